@@ -1,0 +1,1 @@
+"""A serverless training mesh for wireless edge nodes."""

@@ -1,0 +1,1 @@
+"""Identity, wire format, links, the round clock and the byte budget."""

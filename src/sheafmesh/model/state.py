@@ -1,0 +1,34 @@
+"""Immutable model values. Arrays are never written after they are put in one of these."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from sheafmesh.storage.types import FloatArray
+
+# An encoder's weights are one flat vector: the row-major concatenation of matrices of these (rows, columns) shapes.
+EncoderLayout = tuple[tuple[int, int], ...]
+
+
+@dataclass(frozen=True)
+class ModelState:
+    """A node's model: flat encoder weights by sensor, and its private heads and fusion parameters by name."""
+
+    encoders: Mapping[str, FloatArray]
+    private: Mapping[str, FloatArray]
+
+
+@dataclass(frozen=True)
+class EncoderUpdate:
+    """The finite change that one round of local training proposes for an encoder, and the labels behind it."""
+
+    delta: FloatArray
+    label_count: int
+
+
+@dataclass(frozen=True)
+class TrainingResult:
+    """`model` pairs the encoders that training started from with refitted private parameters."""
+
+    model: ModelState
+    updates: Mapping[str, EncoderUpdate]
+    held_out_score: float | None

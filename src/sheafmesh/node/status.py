@@ -1,0 +1,45 @@
+"""What a node reports about itself."""
+
+from dataclasses import dataclass
+
+from msgspec import Struct
+
+from sheafmesh.model.state import ModelState
+from sheafmesh.sync.engine import EncoderStatus
+
+
+@dataclass(frozen=True)
+class ServedModel:
+    """The model of the latest durable round. It is immutable, so any thread may read it."""
+
+    round: int
+    model: ModelState
+    is_in_sync: bool
+
+
+class LinkStatus(Struct, frozen=True, kw_only=True):
+    """One configured peer."""
+
+    peer_id: str
+    address: str
+    is_up: bool
+    sheaf_weight: float | None
+
+
+class NodeStatus(Struct, frozen=True, kw_only=True):
+    """The body of `GET /v1/status`. `round` is durable, and None before this incarnation's first commit."""
+
+    id: str
+    round: int | None
+    is_ready: bool
+    is_clock_confirmed: bool
+    sensors: tuple[str, ...]
+    tasks: tuple[str, ...]
+    sample_count: int
+    held_out_score: float | None
+    budget_bytes: int
+    window_bytes: int
+    links: tuple[LinkStatus, ...]
+    encoders: dict[str, EncoderStatus]
+    refusals: dict[str, int]
+    counters: dict[str, int]

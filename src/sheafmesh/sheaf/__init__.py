@@ -1,0 +1,1 @@
+"""Restriction maps and the coupling of private heads."""

@@ -1,0 +1,1 @@
+"""Encoder agreement among the holders of a sensor."""

@@ -1,0 +1,86 @@
+"""The interface between a node and its encoder agreement engine."""
+
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from typing import Protocol
+
+from msgspec import Struct
+
+from sheafmesh.config import NodeConfig
+from sheafmesh.mesh.budget import Priority
+from sheafmesh.model.state import EncoderLayout, EncoderUpdate
+from sheafmesh.storage.types import FloatArray
+
+
+class SyncPort(Protocol):
+    """The node's services to an engine. Times are mesh times: fractional rounds since the fleet epoch."""
+
+    def get_live_peers(self) -> list[str]:
+        """Return the peers that were heard in the last few rounds and that know this incarnation."""
+
+    def send(self, peer_id: str, payload: bytes, priority: Priority, expiry_time: float) -> None:
+        """Queue at most `MAX_PAYLOAD_BYTES` for one unreliable delivery; drop it if still queued at `expiry_time`."""
+
+    def admit_update(self, peer_id: str, stream: str, update_round: int) -> bool:
+        """Return whether an update is fresh and above the stream's high-water mark, and if so record it as applied."""
+
+    def count_event(self, name: str) -> None:
+        """Increment a counter of the node's status."""
+
+
+@dataclass(frozen=True)
+class SyncContext:
+    """An engine's constructor argument. `layouts` covers the fleet's sensors, `initial_weights` the node's."""
+
+    config: NodeConfig
+    layouts: Mapping[str, EncoderLayout]
+    initial_weights: Mapping[str, FloatArray]
+    records: Mapping[str, bytes]
+    random_seed: int
+    port: SyncPort
+
+
+class EncoderStatus(Struct, frozen=True, kw_only=True):
+    """The agreement state of one encoder. The log fields are None under other engines."""
+
+    is_in_sync: bool
+    sequencer: str | None = None
+    term: int | None = None
+    entry_index: int | None = None
+    entry_hash: str | None = None
+    depth: int | None = None
+
+
+class SyncEngine(Protocol):
+    """A sans-I/O engine. Methods run on the event loop, also during training, and must not block.
+
+    A round is `start_training`, then the returned function and the trainer on the worker thread, then
+    `finish_training`, then a commit of `take_records`, after which the node serves the weights that it trained from.
+    """
+
+    def get_beacon(self) -> bytes:
+        """Return the state that accompanies each round's hello to every peer; it is empty or a valid payload."""
+
+    def receive(self, peer_id: str, payload: bytes, time: float) -> None:
+        """Process a payload or a beacon. Raise `ValueError`, with no state changed, to refuse it."""
+
+    def get_timer(self) -> float:
+        """Return the mesh time of the next `handle_timer` call, or infinity."""
+
+    def handle_timer(self, time: float) -> None:
+        """Run what is due."""
+
+    def get_training_time(self, round_number: int) -> float:
+        """Return the mesh time, below `round_number + 0.9`, at which to start that round's training."""
+
+    def start_training(self, time: float) -> Callable[[], Mapping[str, FloatArray]]:
+        """Return a function for the worker thread that gives the weights to train from and then to serve."""
+
+    def finish_training(self, updates: Mapping[str, EncoderUpdate], time: float) -> None:
+        """Take the round's local updates. A sensor without usable samples has none."""
+
+    def take_records(self) -> dict[str, bytes | None]:
+        """Return the changed durable records, from which the engine's module restores the served weights."""
+
+    def get_status(self) -> dict[str, EncoderStatus]:
+        """Return the state of each encoder that the node holds."""

@@ -1,0 +1,1 @@
+"""Scenarios, the synthetic city, emulated links, the launcher, the simulator, checkers and reports."""

@@ -1,0 +1,205 @@
+"""Low-rank factors of encoder updates. A relay needs only the layout, not the weights.
+
+A basis holds orthonormal rows `P` (rank x rows) and `Q` (rank x columns) for each matrix `D` of the layout. The factor
+of `D` is the pair `A = Q D^T`, `B = P D`, which is linear in `D`, so factors on one basis add. The next basis
+orthonormalises an entry's factor, `P' = orth(A)` and `Q' = orth(B)`: two interleaved PowerSGD iterations (Vogels et
+al., 2019), which keep every entry the same size. A matrix that is smaller than its factor is sent whole.
+"""
+
+import functools
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from sheafmesh.model.state import EncoderLayout
+from sheafmesh.storage.types import FloatArray
+from sheafmesh.sync.quantization import (
+    compute_overhead_bytes,
+    decode_blocks,
+    encode_blocks_within,
+    generate_uniform_noise,
+)
+
+Factor = FloatArray
+
+# Bound on the root mean square of a delta of weight 1.
+MAX_DELTA_RMS = 0.02
+_BITS_PER_VALUE = 4.0
+_MINIMUM_BITS_PER_VALUE = 2.5
+_MAX_RANK = 64
+_HEADER_BYTES = 2
+# Projection on both sides and the noise of 100 requantisations can each raise a sum's norm.
+_NORM_TOLERANCE = 8.0
+_BASIS_GRID = 2.0**12
+_BASIS_NOISE = 0.02
+
+
+class Subspace(NamedTuple):
+    """`P` and `Q` of one matrix. Their elements are multiples of 2^-12."""
+
+    left: FloatArray
+    right: FloatArray
+
+
+@dataclass(frozen=True)
+class FactorShape:
+    """The ranks at one `level` (0 for a whole matrix), and the quantiser's blocks: a row of `A` or `B`, or a matrix."""
+
+    level: int
+    ranks: tuple[int, ...]
+    block_sizes: NDArray[np.int64]
+    value_count: int
+
+    def compute_bytes(self, bits_per_value: float) -> int:
+        """Return the encoded size at `bits_per_value`."""
+        overhead_bytes = _HEADER_BYTES + compute_overhead_bytes(len(self.block_sizes))
+        return overhead_bytes + math.ceil(self.value_count * bits_per_value / 8)
+
+
+@dataclass(frozen=True, eq=False)
+class Basis:
+    """What entry `index` determines. Encoded factors on it take at most `max_bytes`; a whole matrix has no subspace."""
+
+    index: int
+    max_bytes: int
+    shape: FactorShape
+    subspaces: tuple[Subspace | None, ...]
+
+
+class FactorCodec:
+    """Projects, converts and encodes the updates of one encoder layout. It has no mutable state."""
+
+    def __init__(self, layout: EncoderLayout) -> None:
+        self.layout = layout
+        self.parameter_count = sum(rows * columns for rows, columns in layout)
+        self._shapes = _list_factor_shapes(layout)
+        self.minimum_bytes = self._shapes[0].compute_bytes(_MINIMUM_BITS_PER_VALUE)
+
+    def derive_basis(self, encoded_factor: bytes, index: int, target_bytes: int) -> Basis:
+        """Return the basis that follows entry `index`, whose factor is `encoded_factor` (empty if it has none)."""
+        max_bytes = max(target_bytes, self.minimum_bytes)
+        shape = self._shapes[0]
+        for candidate in self._shapes[1:]:
+            if candidate.compute_bytes(_BITS_PER_VALUE) > max_bytes:
+                break
+            shape = candidate
+        parts: list[tuple[FloatArray, ...]] = [()] * len(self.layout)
+        if encoded_factor:
+            parts = self.split_factor(*self._decode(encoded_factor))
+        subspaces: list[Subspace | None] = []
+        for matrix_index, (sizes, rank, part) in enumerate(zip(self.layout, shape.ranks, parts, strict=True)):
+            sides = (
+                _orthonormalize(part[side] if len(part) == 2 else None, rank, size, f"{index}/{matrix_index}/{side}")
+                for side, size in enumerate(sizes)
+            )
+            subspaces.append(Subspace(*sides) if rank else None)
+        return Basis(index, max_bytes, shape, tuple(subspaces))
+
+    def project(self, delta: FloatArray, basis: Basis) -> Factor:
+        """Return the factor of the flat `delta`."""
+        pieces: list[FloatArray] = []
+        for matrix, subspace in zip(split_matrices(delta, self.layout), basis.subspaces, strict=True):
+            pieces += [matrix] if subspace is None else [subspace.right @ matrix.T, subspace.left @ matrix]
+        return join_arrays(pieces)
+
+    def reproject(self, factor: Factor, source_basis: Basis, target_basis: Basis) -> Factor:
+        """Return the factor on `target_basis` of the smallest delta that has `factor` on `source_basis`."""
+        pieces: list[FloatArray] = []
+        parts = self.split_factor(factor, source_basis.shape)
+        for part, source, target in zip(parts, source_basis.subspaces, target_basis.subspaces, strict=True):
+            if source is None:
+                pieces += part if target is None else (target.right @ part[0].T, target.left @ part[0])
+                continue
+            # D = A^T Q + P^T (B - B Q^T Q) = left^T right
+            left = np.concatenate([part[0], source.left])
+            right = np.concatenate([source.right, part[1] - part[1] @ source.right.T @ source.right])
+            if target is None:
+                pieces.append(left.T @ right)
+            else:
+                pieces += [target.right @ right.T @ left, target.left @ left.T @ right]
+        return join_arrays(pieces)
+
+    def encode_sum(self, factor: Factor, basis: Basis) -> bytes:
+        """Return `factor` in at most `basis.max_bytes`. The quantisation error has zero mean."""
+        codes = encode_blocks_within(factor, basis.shape.block_sizes, basis.max_bytes - _HEADER_BYTES)
+        return basis.shape.level.to_bytes(_HEADER_BYTES, "little") + codes
+
+    def decode_sum(self, data: bytes, basis: Basis, weight: int) -> Factor:
+        """Invert `encode_sum`. Raise `ValueError` unless contributions of total `weight` can sum to the result."""
+        factor = self.decode_factor(data, basis)
+        norm = float(np.linalg.norm(factor))
+        max_norm = weight * _NORM_TOLERANCE * MAX_DELTA_RMS * math.sqrt(self.parameter_count)
+        if norm > max_norm:
+            raise ValueError(f"factor norm {norm:.3g} exceeds {max_norm:.3g}, the limit for weight={weight}")
+        return factor
+
+    def decode_factor(self, data: bytes, basis: Basis) -> Factor:
+        """Invert `encode_sum`, with no limit on the norm."""
+        factor, shape = self._decode(data)
+        if shape.level != basis.shape.level:
+            raise ValueError(f"factor has rank level {shape.level}, but its basis has level {basis.shape.level}")
+        return factor
+
+    def split_factor(self, factor: Factor, shape: FactorShape) -> list[tuple[FloatArray, ...]]:
+        """Return views of `factor` for each matrix: `(A, B)`, or `(D,)` if it is whole."""
+        parts, offset = [], 0
+        for (rows, columns), rank in zip(self.layout, shape.ranks, strict=True):
+            layout = ((rank, rows), (rank, columns)) if rank else ((rows, columns),)
+            size = rank * (rows + columns) if rank else rows * columns
+            parts.append(tuple(split_matrices(factor[offset : offset + size], layout)))
+            offset += size
+        return parts
+
+    def _decode(self, data: bytes) -> tuple[Factor, FactorShape]:
+        level = int.from_bytes(data[:_HEADER_BYTES], "little")
+        if level >= len(self._shapes):
+            raise ValueError(f"factor has rank level {level}, but the layout has only {len(self._shapes)} levels")
+        shape = self._shapes[level]
+        return decode_blocks(data[_HEADER_BYTES:], shape.block_sizes), shape
+
+
+def split_matrices(flat: FloatArray, layout: EncoderLayout) -> Iterator[FloatArray]:
+    """Yield a view of `flat` for each matrix of `layout`."""
+    offset = 0
+    for rows, columns in layout:
+        yield flat[offset : offset + rows * columns].reshape(rows, columns)
+        offset += rows * columns
+
+
+def join_arrays(arrays: list[FloatArray]) -> FloatArray:
+    """Return the flat concatenation of `arrays`."""
+    return np.concatenate([array.ravel() for array in arrays], dtype=np.float32)
+
+
+@functools.lru_cache(maxsize=32)
+def _list_factor_shapes(layout: EncoderLayout) -> tuple[FactorShape, ...]:
+    """Return shapes of increasing size: level `n` has rank `n + 1` in every matrix that is not whole."""
+    shapes: list[FactorShape] = []
+    for rank in range(1, _MAX_RANK + 1):
+        ranks = tuple(rank if rank * (rows + columns) < rows * columns else 0 for rows, columns in layout)
+        sizes: list[int] = []
+        for (rows, columns), matrix_rank in zip(layout, ranks, strict=True):
+            sizes += [rows] * rank + [columns] * rank if matrix_rank else [rows * columns]
+        shapes.append(FactorShape(len(shapes), ranks, np.array(sizes, np.int64), sum(sizes)))
+        if not any(ranks):
+            break
+    return tuple(shapes)
+
+
+def _orthonormalize(vectors: FloatArray | None, rank: int, size: int, seed: str) -> FloatArray:
+    """Return `rank` orthonormal rows whose leading ones span `vectors`, on a grid that hides QR's rounding errors.
+
+    Seeded noise fills the missing rows and keeps the decomposition well conditioned when `vectors` is degenerate.
+    """
+    rows = generate_uniform_noise(seed, rank * size).reshape(rank, size).astype(np.float64)
+    if vectors is not None:
+        leading = vectors[:rank].astype(np.float64)
+        scales = np.maximum(np.abs(leading).mean(axis=1, keepdims=True), 1e-30)
+        rows[: len(leading)] = _BASIS_NOISE * rows[: len(leading)] + leading / scales
+    orthonormal, triangular = np.linalg.qr(rows.T)
+    orthonormal *= np.copysign(_BASIS_GRID, np.diagonal(triangular))
+    return np.ascontiguousarray(np.rint(orthonormal.T) / _BASIS_GRID, np.float32)

@@ -1,8 +1,18 @@
 """The fleet definition and the node configuration."""
 
-from typing import Annotated, Any, Literal
+import ipaddress
+import math
+import re
+import tomllib
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+from typing import Annotated, Any, Literal, TypeVar
 
+import msgspec
+import tomli_w
 from msgspec import Meta, Struct, field
+from msgspec.structs import replace
 
 Task = Literal["beam", "blockage"]
 BLOCKAGE_HORIZONS_SECONDS = (0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8)
@@ -10,6 +20,13 @@ BLOCKAGE_HORIZONS_SECONDS = (0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8)
 PositiveInt = Annotated[int, Meta(gt=0)]
 PositiveFloat = Annotated[float, Meta(gt=0)]
 Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,47}\Z")]
+
+MAX_PEER_COUNT = 64
+ValueT = TypeVar("ValueT")
+
+
+class InputError(ValueError):
+    """Bad input from a user. The message is one line that names the field and the value."""
 
 
 class Section(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -58,12 +75,22 @@ class TrainingSettings(Section, frozen=True, kw_only=True):
     """Local training."""
 
 
+class StorageSettings(Section, frozen=True, kw_only=True):
+    """The limit on stored samples."""
+
+    sample_limit_bytes: PositiveInt = 256 * 2**20
+    # "evict_oldest" lets a node ingest forever. It is off because it deletes acknowledged samples (each response
+    # counts them); turn it on where samples stream in and old ones lose their value. See journal/storage.md.
+    sample_overflow: Literal["refuse", "evict_oldest"] = "refuse"
+
+
 class Settings(Section, frozen=True, kw_only=True):
     """The values that `--set KEY=VALUE` overrides."""
 
     encoder: EncoderSettings = field(default_factory=EncoderSettings)
     sheaf: SheafSettings = field(default_factory=SheafSettings)
     training: TrainingSettings = field(default_factory=TrainingSettings)
+    storage: StorageSettings = field(default_factory=StorageSettings)
 
 
 class Peer(Section, frozen=True, kw_only=True):
@@ -87,4 +114,171 @@ class NodeConfig(Section, frozen=True, kw_only=True):
     http_address: str = "127.0.0.1:8000"
     data_directory: str = "data"
     identity_file: str = "identity.key"
+    token_file: str | None = None
     settings: Settings = field(default_factory=Settings)
+
+
+def read_toml(path: Path) -> dict[str, Any]:
+    """Parse a TOML file, or raise `InputError`."""
+    try:
+        return tomllib.loads(path.read_text(encoding="utf-8-sig"))
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror}") from error
+    except (ValueError, RecursionError) as error:
+        raise InputError(f"{path}: not valid UTF-8 TOML: {error}") from error
+
+
+def convert_table(table: Any, value_type: type[ValueT], source: object, *, strict: bool = True) -> ValueT:
+    """Convert parsed data to `value_type`, or raise an `InputError` that names `source`, the field and its value."""
+    try:
+        return msgspec.convert(table, value_type, strict=strict)
+    except msgspec.ValidationError as error:
+        reason, _, location = str(error).partition(" - at `$")
+        location = location.strip(".`")
+        value = table
+        for key in re.findall(r"[^.\[\]]+", location.replace("[...]", "[*]")):
+            if isinstance(value, dict) and key in value:
+                value = value[key]
+            elif isinstance(value, list | tuple) and key.isdigit():
+                value = value[int(key)]
+            else:
+                value = {}
+        assignment = "" if isinstance(value, dict) else f" = {value!r:.80}"
+        raise InputError(": ".join(filter(None, (str(source), location + assignment, reason)))) from error
+
+
+def apply_overrides(settings: Settings, overrides: Iterable[str]) -> Settings:
+    """Return `settings` with each `section.key=value` applied."""
+    for override in overrides:
+        table = msgspec.to_builtins(settings)
+        known_keys = [f"{section}.{name}" for section, values in table.items() for name in values]
+        key, separator, value = (part.strip() for part in override.partition("="))
+        if not separator or key not in known_keys:
+            raise InputError(f"--set {override!r}: expected KEY=VALUE with a KEY among {', '.join(known_keys)}")
+        section, name = key.split(".")
+        table[section][name] = value
+        settings = convert_table(table, Settings, "--set", strict=False)
+    return settings
+
+
+def parse_address(address: str, field_name: str = "address") -> tuple[str, int]:
+    """Split `host:port` or `[IPv6]:port`."""
+    match = re.fullmatch(r"(?:\[([0-9A-Fa-f:.]+(?:%\w+)?)\]|([\w.-]{1,253})):([0-9]{1,5})", address, re.ASCII)
+    if match is None or int(match[3]) > 65535:
+        raise InputError(f"{field_name} = {address!r:.80}: expected host:port, with a port up to 65535")
+    return match[1] or match[2], int(match[3])
+
+
+def is_loopback_host(host: str) -> bool:
+    """Return whether `host` is `localhost` or a loopback IP address."""
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host.lower() == "localhost"
+
+
+def check_unique(field_name: str, values: Iterable[str]) -> None:
+    """Raise `InputError` for a value that occurs twice."""
+    for value, count in Counter(values).items():
+        if count > 1:
+            raise InputError(f"{field_name}: {value!r} occurs {count} times")
+
+
+def validate_peers(node_id: str, peers: Sequence[Peer]) -> None:
+    """Raise `InputError` unless `peers` is a usable peer list for node `node_id`."""
+    if len(peers) > MAX_PEER_COUNT:
+        raise InputError(f"peers: {len(peers)} entries exceed the limit of {MAX_PEER_COUNT}")
+    check_unique("peers", (peer.id for peer in peers))
+    for index, peer in enumerate(peers):
+        if peer.id == node_id:
+            raise InputError(f"peers[{index}].id = {peer.id!r}: a node cannot be its own peer")
+        if parse_address(peer.address, f"peers[{index}].address")[1] == 0:
+            raise InputError(f"peers[{index}].address = {peer.address!r}: the port must not be 0")
+
+
+def validate_node_config(config: NodeConfig) -> None:
+    """Raise `InputError` for what the field types do not exclude."""
+    for field_name, values in (("sensors", config.sensors), ("tasks", config.tasks)):
+        if not values:
+            raise InputError(f"{field_name} = []: at least one is required")
+        check_unique(field_name, values)
+    for sensor in config.sensors:
+        if sensor not in config.fleet.encoders:
+            raise InputError(f"sensors: {sensor!r} is not one of the fleet's: {', '.join(config.fleet.encoders)}")
+    if not math.isfinite(config.uplink_kbps):
+        raise InputError(f"uplink_kbps = {config.uplink_kbps}: expected a finite number")
+    validate_peers(config.id, config.peers)
+    parse_address(config.listen_address, "listen_address")
+    http_host, _ = parse_address(config.http_address, "http_address")
+    if config.token_file is None and not is_loopback_host(http_host):
+        raise InputError(f"http_address = {config.http_address!r} is not a loopback address, so token_file is required")
+
+
+def validate_fleet(fleet: FleetDefinition) -> None:
+    """Raise `InputError` for what the field types do not exclude."""
+    for field_name, key in (("authority_key", fleet.authority_key), *(("revoked_keys", k) for k in fleet.revoked_keys)):
+        if not re.fullmatch(r"[0-9a-f]{64}", key):
+            raise InputError(f"{field_name}: {key!r:.80} is not 64 lower-case hexadecimal digits")
+    for field_name in ("epoch_unix_seconds", "round_seconds", "disagreement_threshold"):
+        if not math.isfinite(getattr(fleet, field_name)):
+            raise InputError(f"{field_name} = {getattr(fleet, field_name)}: expected a finite number")
+    if not fleet.encoders:
+        raise InputError("encoders: at least one is required")
+    for sensor, encoder in fleet.encoders.items():
+        if sensor in ("id", "beam", "blockage"):
+            raise InputError(f"encoders: the sensor name {sensor!r} is reserved for sample ids and labels")
+        if not encoder.input_shape:
+            raise InputError(f"encoders.{sensor}.input_shape = []: at least one dimension is required")
+
+
+def _convert_fleet(table: Any, path: Path) -> FleetDefinition:
+    """Convert and validate a fleet table of the file `path`, against which its relative paths resolve."""
+    fleet = convert_table(table, FleetDefinition, path)
+    try:
+        validate_fleet(fleet)
+    except InputError as error:
+        raise InputError(f"{path}: {error}") from error
+    encoders = {
+        sensor: replace(encoder, pretrained_weights=str(path.absolute().parent / encoder.pretrained_weights))
+        for sensor, encoder in fleet.encoders.items()
+        if encoder.pretrained_weights is not None
+    }
+    return replace(fleet, encoders=fleet.encoders | encoders)
+
+
+def load_fleet_definition(path: Path) -> FleetDefinition:
+    """Read and validate a `fleet.toml`."""
+    return _convert_fleet(read_toml(path), path)
+
+
+def load_node_config(path: Path | str) -> NodeConfig:
+    """Read and validate a `node.toml`, whose `fleet` is a table or a file's path. Paths are relative to the file."""
+    path = Path(path)
+    directory = path.absolute().parent
+    table = read_toml(path)
+    if isinstance(table.get("fleet"), str):
+        table["fleet"] = load_fleet_definition(directory / table["fleet"])
+    elif "fleet" in table:
+        table["fleet"] = _convert_fleet(table["fleet"], path)
+    config = convert_table(table, NodeConfig, path)
+    try:
+        validate_node_config(config)
+    except InputError as error:
+        raise InputError(f"{path}: {error}") from error
+    return replace(
+        config,
+        data_directory=str(directory / config.data_directory),
+        identity_file=str(directory / config.identity_file),
+        token_file=None if config.token_file is None else str(directory / config.token_file),
+    )
+
+
+def format_toml(section: object) -> str:
+    """Return a configuration as TOML, without its None values."""
+
+    def remove_none(value: Any) -> Any:
+        if isinstance(value, dict):
+            return {key: remove_none(item) for key, item in value.items() if item is not None}
+        return value
+
+    return tomli_w.dumps(remove_none(msgspec.to_builtins(section)))

@@ -1,0 +1,5 @@
+"""`python -m sheafmesh`."""
+
+from sheafmesh.cli import main
+
+main()

@@ -1,0 +1,124 @@
+"""The store in a data directory: exclusive ownership, atomic creation and the checks at start-up.
+
+SQLite treats a missing, truncated or damaged write-ahead log as an interrupted transaction, and silently opens an
+older state. So the lock file holds a watermark, the transaction count after the last durable transaction. It is
+written after that transaction and never synced, so it is a lower bound: a database below it has lost data.
+"""
+
+import fcntl
+import os
+import struct
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+
+from sheafmesh.config import NodeConfig
+from sheafmesh.storage import schema
+from sheafmesh.storage.errors import CorruptStorageError, DirectoryLockedError, StorageError
+from sheafmesh.storage.memory import MemoryStore
+from sheafmesh.storage.reader import check_format, connect_database
+from sheafmesh.storage.store import Store
+
+LOCK_FILENAME = "node.lock"
+WAL_CHECKPOINT_PAGES = 256
+WAL_SIZE_LIMIT_BYTES = 2 * 2**20
+# The count and its negation: a torn write fails the comparison and is ignored.
+_WATERMARK = struct.Struct("<qq")
+
+
+class DiskStore(Store):
+    """Lock `config.data_directory`, then open and check its database, or create one if it never had any."""
+
+    def __init__(self, config: NodeConfig) -> None:
+        directory = Path(config.data_directory).resolve()
+        path = directory / schema.DATABASE_FILENAME
+        with ExitStack() as cleanup:
+            with schema.translate_errors(str(path)):
+                self._lock_descriptor = _lock_directory(directory)
+                cleanup.callback(os.close, self._lock_descriptor)
+                watermark = self._read_watermark()
+                if not path.exists():
+                    if watermark is not None or Path(f"{path}-wal").exists():
+                        raise CorruptStorageError("the file is missing from a data directory that had one")
+                    _create_database(path)
+                super().__init__(connect_database(f"{path.as_uri()}?mode=rw"), str(path))
+                cleanup.callback(self._connection.close)
+                self._configure_database()
+            self._check_manifest(f"{config.id} of fleet {config.fleet.authority_key}", watermark or 0)
+            self._cleanup = cleanup.pop_all()
+
+    def close(self) -> None:
+        """Close the database and release the directory."""
+        self._cleanup.close()
+
+    def _configure_database(self) -> None:
+        check_format(self._connection, self._location)
+        problem = self._connection.execute("PRAGMA integrity_check(1)").fetchone()[0]
+        if problem != "ok":
+            raise CorruptStorageError(" ".join(problem.split()))
+        self._connection.executescript(
+            f"""
+            PRAGMA journal_mode = WAL;
+            PRAGMA synchronous = FULL;
+            PRAGMA secure_delete = OFF;
+            PRAGMA wal_autocheckpoint = {WAL_CHECKPOINT_PAGES};
+            PRAGMA journal_size_limit = {WAL_SIZE_LIMIT_BYTES};
+            """
+        )
+
+    def _check_manifest(self, owner: str, watermark: int) -> None:
+        """Raise if the database lost transactions or has another owner; claim a new database for `owner`."""
+        with self._begin_transaction() as manifest:
+            if manifest.transaction_count < watermark:
+                raise CorruptStorageError(f"it holds {manifest.transaction_count} of {watermark} durable transactions")
+        if not manifest.owner:
+            with self._begin_write() as manifest:
+                manifest.owner = owner
+        if manifest.owner != owner:
+            raise StorageError(f"{self._location} belongs to node {manifest.owner}, not to node {owner}")
+
+    def _read_watermark(self) -> int | None:
+        data = os.pread(self._lock_descriptor, _WATERMARK.size, 0)
+        count, negated_count = _WATERMARK.unpack(data.ljust(_WATERMARK.size, b"\0"))
+        return count if count > 0 and count == -negated_count else None
+
+    @contextmanager
+    def _begin_write(self) -> Iterator[schema.Manifest]:
+        with super()._begin_write() as manifest:
+            yield manifest
+        # The transaction is durable, and the previous watermark remains a valid lower bound if this write fails.
+        with suppress(OSError):
+            count = manifest.transaction_count
+            os.pwrite(self._lock_descriptor, _WATERMARK.pack(count, -count), 0)
+
+
+def _lock_directory(directory: Path) -> int:
+    """Return the descriptor that holds the lock. The kernel releases it when the process ends."""
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    descriptor = os.open(directory / LOCK_FILENAME, os.O_RDWR | os.O_CREAT, 0o600)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        os.close(descriptor)
+        raise DirectoryLockedError(f"data_directory {directory} is in use by another process") from None
+    return descriptor
+
+
+def _create_database(path: Path) -> None:
+    """Create the file atomically, so that an empty or partial database always means damage."""
+    temporary_path = path.with_suffix(".new")
+    temporary_path.touch(mode=0o600)
+    with MemoryStore() as empty_store:
+        temporary_path.write_bytes(empty_store.copy_image())
+    _sync_path(temporary_path)
+    temporary_path.rename(path)
+    _sync_path(path.parent)
+    _sync_path(path.parent.parent)
+
+
+def _sync_path(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

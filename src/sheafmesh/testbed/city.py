@@ -1,0 +1,205 @@
+"""The nodes of a scenario, their links over time, and the nodes that each event selects.
+
+Times are mesh times: fractional rounds since the fleet epoch. Nodes are addressed by their index in `City.nodes`.
+"""
+
+import math
+from bisect import bisect_right
+from collections import defaultdict
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+from scipy.spatial import KDTree
+
+from sheafmesh.config import Task
+from sheafmesh.testbed.scenario import Event, Group, Scenario, parse_sensor_set, parse_task_set
+from sheafmesh.testbed.seeding import derive_rng
+from sheafmesh.testbed.topology import Edge, Positions, build_area, draw_cluster_scores
+
+DEFAULT_MOVE_INTERVAL_ROUNDS = 20
+
+
+@dataclass(frozen=True)
+class CityNode:
+    """One node. `area` and `position` (in the area's unit square) are those of its site, where a bus starts."""
+
+    index: int
+    id: str
+    group: Group
+    area: str
+    position: tuple[float, float]
+    sensors: tuple[str, ...]
+    tasks: tuple[Task, ...]
+    initial_sample_count: int
+    uplink_kbps: float
+
+
+class BusStop(NamedTuple):
+    """A bus's location and links from `time` until its next stop. The first stop's time is minus infinity."""
+
+    time: float
+    area: str
+    position: tuple[float, float]
+    neighbors: tuple[int, ...]
+
+
+class City:
+    """Everything about the fleet that the scenario and its seed determine, except samples and faults."""
+
+    def __init__(self, scenario: Scenario) -> None:
+        self.scenario = scenario
+        self._members = _list_members(scenario)
+        self._positions: Positions = np.zeros((scenario.node_count, 2))
+        self.edges = self._build_areas() + self._build_bridges()
+        """The links between fixed nodes."""
+        self.bus_stops = self._build_bus_stops()
+        """Each bus's stops in time order."""
+        self.nodes = [node for group in scenario.groups for node in self._build_nodes(group)]
+        self.index_by_id = {node.id: node.index for node in self.nodes}
+        self._link_intervals = self._build_link_intervals()
+
+    def get_neighbors(self, index: int, time: float) -> list[int]:
+        """Return the nodes that are linked to node `index` at `time`, in ascending order."""
+        return sorted(other for other in self._link_intervals[index] if self.is_linked(index, other, time))
+
+    def get_max_degree(self, index: int) -> int:
+        """Return the largest number of links that node `index` has at one time."""
+        change_times = {time for times in self._link_intervals[index].values() for time in times}
+        return max((len(self.get_neighbors(index, time)) for time in change_times), default=0)
+
+    def is_linked(self, index: int, other: int, time: float) -> bool:
+        """Return whether the two nodes have a link at `time`, whatever its outages and faults."""
+        return bisect_right(self._link_intervals[index].get(other, ()), time) % 2 == 1
+
+    def get_location(self, index: int, time: float) -> tuple[str, tuple[float, float]]:
+        """Return the area and the position of node `index` at `time`."""
+        stops = self.bus_stops.get(index)
+        location = stops[bisect_right(stops, time, key=lambda stop: stop.time) - 1] if stops else self.nodes[index]
+        return location.area, location.position
+
+    def is_target(self, event: Event, index: int, time: float) -> bool:
+        """Return whether `event.targets` names the node's group, or the area that it is in at `time`."""
+        return self.nodes[index].group.name in event.targets or self.get_location(index, time)[0] in event.targets
+
+    def list_targets(self, event: Event) -> list[int]:
+        """Return the targets at the start of `event`."""
+        return [node.index for node in self.nodes if self.is_target(event, node.index, event.start_time)]
+
+    def draw_targets(self, event_index: int) -> list[int]:
+        """Return the event's `fraction` of its targets, rounded up and drawn from the seed."""
+        event = self.scenario.events[event_index]
+        targets = self.list_targets(event)
+        target_count = math.ceil(round(event.fraction * len(targets), 9))
+        order = derive_rng(self.scenario.seed, "targets", event_index).permutation(len(targets))
+        return sorted(targets[position] for position in order[:target_count])
+
+    def _build_areas(self) -> list[Edge]:
+        edges = []
+        for area in self.scenario.area_sizes:
+            members = self._members[area]
+            topology = self.scenario.topologies.get(area, "geometric")
+            rng = derive_rng(self.scenario.seed, "area", area)
+            self._positions[members], area_edges = build_area(topology, len(members), self.scenario.mean_degree, rng)
+            edges += [(members[first], members[second]) for first, second in area_edges]
+        return edges
+
+    def _build_bridges(self) -> list[Edge]:
+        rng = derive_rng(self.scenario.seed, "bridges")
+        edges: set[Edge] = set()
+        for first_area, second_area, link_count in self.scenario.bridges:
+            expected_count = len(edges) + link_count
+            while len(edges) < expected_count:
+                ends = [
+                    self._members[area][rng.integers(len(self._members[area]))] for area in (first_area, second_area)
+                ]
+                edges.add((min(ends), max(ends)))
+        return sorted(edges)
+
+    def _build_bus_stops(self) -> dict[int, list[BusStop]]:
+        trees = {area: KDTree(self._positions[self._members[area]]) for area in self.scenario.area_sizes}
+        buses = [
+            (group, index) for group in self.scenario.groups if group.is_bus for index in self._members[group.name]
+        ]
+        return {index: self._draw_route(group, index, trees) for group, index in buses}
+
+    def _draw_route(self, group: Group, index: int, trees: dict[str, KDTree]) -> list[BusStop]:
+        rng = derive_rng(self.scenario.seed, "route", index)
+        interval = group.move_interval_rounds or DEFAULT_MOVE_INTERVAL_ROUNDS
+        cycle = group.areas + group.areas[-2:0:-1]
+        first_step = int(rng.integers(len(cycle)))
+        move_times = np.arange(rng.uniform(0, interval), self.scenario.round_count, interval).tolist()
+        stops = []
+        for step, time in enumerate([-math.inf, *move_times], first_step):
+            area = cycle[step % len(cycle)]
+            members = self._members[area]
+            x, y = rng.random(2).tolist()
+            link_count = min(max(int(self.scenario.mean_degree // 2), 1), len(members))
+            nearest = np.atleast_1d(trees[area].query((x, y), link_count)[1])
+            stops.append(BusStop(time, area, (x, y), tuple(sorted(members[rank] for rank in nearest))))
+        self._positions[index] = stops[0].position
+        return stops
+
+    def _build_nodes(self, group: Group) -> list[CityNode]:
+        rng = derive_rng(self.scenario.seed, "group", group.name)
+        members = self._members[group.name]
+        task_ranks = rng.permutation(len(members))
+        sample_counts = _draw_log_uniform(group.sample_count_range, len(members), rng)
+        uplinks_kbps = _draw_log_uniform(group.uplink_kbps_range, len(members), rng)
+        sensor_sets = _assign_sensor_sets(group, self._positions[members], rng)
+        task_sets = [parse_task_set(text) for text in group.task_sets]
+        return [
+            CityNode(
+                index=index,
+                id=f"{group.name}-{rank}",
+                group=group,
+                area=self.bus_stops[index][0].area if group.is_bus else group.areas[0],
+                position=tuple(self._positions[index].tolist()),
+                sensors=sensor_sets[rank],
+                tasks=task_sets[task_ranks[rank] % len(task_sets)],
+                initial_sample_count=round(sample_counts[rank]),
+                uplink_kbps=uplinks_kbps[rank],
+            )
+            for rank, index in enumerate(members)
+        ]
+
+    def _build_link_intervals(self) -> list[dict[int, list[float]]]:
+        """Return, for each node and neighbour, the ascending times at which their link appears and disappears."""
+        intervals: list[dict[int, list[float]]] = [{} for _ in self.nodes]
+        for first, second in self.edges:
+            intervals[first][second] = intervals[second][first] = [-math.inf]
+        for bus, stops in self.bus_stops.items():
+            for stop, end_time in zip(stops, [*(stop.time for stop in stops[1:]), math.inf], strict=True):
+                for neighbor in stop.neighbors:
+                    intervals[neighbor][bus] = intervals[bus].setdefault(neighbor, [])
+                    intervals[bus][neighbor] += [stop.time, end_time]
+        return intervals
+
+
+def _list_members(scenario: Scenario) -> dict[str, list[int]]:
+    """Return the node indices of each group, and the fixed nodes' indices of each area."""
+    members: dict[str, list[int]] = defaultdict(list)
+    first_index = 0
+    for group in scenario.groups:
+        members[group.name] += range(first_index, first_index + group.node_count)
+        if not group.is_bus:
+            members[group.areas[0]] += members[group.name]
+        first_index += group.node_count
+    return members
+
+
+def _assign_sensor_sets(group: Group, positions: Positions, rng: np.random.Generator) -> list[tuple[str, ...]]:
+    """Assign the sets in rotation. Clustered placement keeps their counts and moves the cameras close together."""
+    choices = [parse_sensor_set(text) for text in group.sensor_sets]
+    sensor_sets = [choices[rank % len(choices)] for rank in range(group.node_count)]
+    if group.sensor_placement == "rotation":
+        return sensor_sets
+    sensor_sets.sort(key=lambda sensors: "camera" in sensors)
+    return [sensor_sets[rank] for rank in draw_cluster_scores(positions, rng).argsort().argsort()]
+
+
+def _draw_log_uniform(bounds: tuple[float, float], count: int, rng: np.random.Generator) -> list[float]:
+    """Draw from inclusive `bounds`. A lower bound of 0 shifts the distribution by 1, so that its logarithm exists."""
+    shift = 1 if bounds[0] == 0 else 0
+    values = np.exp(rng.uniform(math.log(bounds[0] + shift), math.log(bounds[1] + shift), count)) - shift
+    return [float(value) for value in values.clip(*bounds)]

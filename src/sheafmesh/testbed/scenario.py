@@ -1,0 +1,251 @@
+"""The scenario file: its schema, its defaults and its validation. `docs/scenarios.md` is the reference."""
+
+import math
+from pathlib import Path
+from typing import Annotated, Any, Literal, cast, get_args
+
+import msgspec
+from msgspec import Meta, field
+
+from sheafmesh.config import Section, Task, convert_table, read_toml
+
+SENSORS = ("camera", "lidar", "radar", "position")
+MAX_NODE_COUNT = 100_000
+MAX_SEED = 2**32 - 1
+
+Label = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,39}\Z")]
+Round = Annotated[int, Meta(ge=0, le=1_000_000)]
+Count = Annotated[int, Meta(gt=0, le=1_000_000_000)]
+SampleCount = Annotated[int, Meta(ge=0, le=1_000_000)]
+Positive = Annotated[float, Meta(gt=0, le=1e9)]
+NonNegative = Annotated[float, Meta(ge=0, le=1e9)]
+Fraction = Annotated[float, Meta(ge=0, le=1)]
+Finite = Annotated[float, Meta(ge=-1e9, le=1e9)]
+
+EventKind = Literal[
+    "partition",
+    "one_way",
+    "power_cut",
+    "wipe",
+    "crash_mid_exchange",
+    "pause",
+    "replay",
+    "join",
+    "drift",
+    "dead_sensor",
+    "bad_labels",
+    "surge",
+    "kill_sequencers",
+    "clock_step",
+    "full_disk",
+    "restore_disk",
+]
+_KINDS_WITHOUT_FRACTION = ("partition", "one_way", "join", "surge", "kill_sequencers")
+_KINDS_WITH_FACTOR = ("surge", "kill_sequencers", "clock_step")
+
+
+class Group(Section, frozen=True, kw_only=True):
+    """A set of like nodes: fixed in one area, or buses that travel several."""
+
+    name: Label
+    node_count: Count
+    areas: Annotated[tuple[Label, ...], Meta(min_length=1)] = ("main-area",)
+    move_interval_rounds: Count | None = None
+    sensor_sets: Annotated[tuple[str, ...], Meta(min_length=1)] = ("camera+position", "radar", "lidar+radar")
+    sensor_placement: Literal["rotation", "clustered"] = "rotation"
+    task_sets: Annotated[tuple[str, ...], Meta(min_length=1)] = ("beam+blockage",)
+    sample_count_range: tuple[SampleCount, SampleCount] = (20, 200)
+    sample_rate_per_round: Annotated[float, Meta(ge=0, le=10_000)] = 0.0
+    uplink_kbps_range: tuple[Positive, Positive] = (200.0, 2000.0)
+    outage_fraction: Annotated[float, Meta(ge=0, lt=1)] = 0.0
+    mean_outage_seconds: Annotated[float, Meta(ge=0.01, le=1e9)] = 10.0
+    packet_loss: Fraction = 0.02
+    latency_ms: NonNegative = 20.0
+    request_rate_hz: NonNegative = 0.0
+
+    def __post_init__(self) -> None:
+        _validate_range("sample_count_range", self.sample_count_range)
+        _validate_range("uplink_kbps_range", self.uplink_kbps_range)
+        for text in self.sensor_sets:
+            parse_sensor_set(text)
+        for text in self.task_sets:
+            parse_task_set(text)
+        if self.move_interval_rounds is not None and not self.is_bus:
+            raise ValueError(
+                f"move_interval_rounds = {self.move_interval_rounds} needs several areas, "
+                f"but areas = {list(self.areas)}"
+            )
+
+    @property
+    def is_bus(self) -> bool:
+        """Whether the group's nodes move between areas."""
+        return len(self.areas) > 1
+
+
+class Event(Section, frozen=True, kw_only=True):
+    """A fault or a change. It is active from `start_time` until `end_time`, in rounds."""
+
+    kind: EventKind
+    round_range: tuple[Round, Round]
+    targets: Annotated[tuple[str, ...], Meta(min_length=1)]
+    fraction: Fraction = 1.0
+    factor: Finite | None = None
+
+    def __post_init__(self) -> None:
+        _validate_range("round_range", self.round_range)
+        if self.kind in _KINDS_WITHOUT_FRACTION and self.fraction != 1:
+            raise ValueError(f"kind = {self.kind!r} takes no fraction, but fraction = {self.fraction}")
+        if self.factor is None:
+            if self.kind in _KINDS_WITH_FACTOR:
+                raise ValueError(f"kind = {self.kind!r} needs a factor")
+        elif self.kind not in _KINDS_WITH_FACTOR:
+            raise ValueError(f"kind = {self.kind!r} takes no factor, but factor = {self.factor}")
+        elif self.kind == "surge" and self.factor < 0:
+            raise ValueError(f"kind = 'surge' needs factor >= 0, but factor = {self.factor}")
+        elif self.kind == "kill_sequencers" and self.factor < 1:
+            raise ValueError(f"kind = 'kill_sequencers' needs factor >= 1 round, but factor = {self.factor}")
+
+    @property
+    def start_time(self) -> int:
+        """The start of the range's first round."""
+        return self.round_range[0]
+
+    @property
+    def end_time(self) -> int:
+        """The end of the range's last round."""
+        return self.round_range[1] + 1
+
+
+class Expectations(Section, frozen=True, kw_only=True):
+    """The `[expect]` table. A condition that is None is not judged."""
+
+    min_gap_closed: Finite | None = None
+    min_group_gap_closed: Finite | None = None
+    max_worst_decile_harm: Finite | None = None
+    deadline_round: Round | None = None
+    recovery_rounds: Round = 0
+    max_disagreement: NonNegative | None = None
+    max_p99_ms: Positive | None = None
+
+
+class Scenario(Section, frozen=True, kw_only=True):
+    """A scenario file. The run covers the times 0 to `round_count`, in rounds."""
+
+    seed: Annotated[int, Meta(ge=-(2**31), le=MAX_SEED)] = 0
+    round_count: Annotated[int, Meta(gt=0, le=1_000_000)] = 100
+    round_seconds: Positive = 10.0
+    parameter_count: Count = 100_000
+    budget_bytes: Count = 32_000
+    max_stale_rounds: Count = 4
+    restart_rate_per_hour: Annotated[float, Meta(ge=0, le=3600)] = 0.0
+    mean_degree: Annotated[float, Meta(gt=0, le=64)] = 6.0
+    bridges: tuple[tuple[str, str, Count], ...] = ()
+    topologies: dict[str, Literal["geometric", "line", "star"]] = {}
+    yaw_noise_rad: Annotated[float, Meta(ge=0, le=math.pi)] = 0.03
+    codebook_count: Annotated[int, Meta(gt=0, le=1000)] = 1
+    groups: Annotated[tuple[Group, ...], Meta(min_length=1)] = field(name="group")
+    events: tuple[Event, ...] = field(default=(), name="event")
+    expect: Expectations = field(default_factory=Expectations)
+
+    def __post_init__(self) -> None:
+        if self.node_count > MAX_NODE_COUNT:
+            raise ValueError(f"the groups' node_count values sum to {self.node_count}; the limit is {MAX_NODE_COUNT}")
+        _validate_names(self)
+        _validate_links(self)
+        _validate_rounds(self)
+
+    @property
+    def node_count(self) -> int:
+        """The number of nodes in all groups."""
+        return sum(group.node_count for group in self.groups)
+
+    @property
+    def area_sizes(self) -> dict[str, int]:
+        """The number of fixed nodes in each area, in order of first mention."""
+        sizes = {area: 0 for group in self.groups for area in group.areas}
+        for group in self.groups:
+            if not group.is_bus:
+                sizes[group.areas[0]] += group.node_count
+        return sizes
+
+
+def load_scenario(path: Path, seed: int | None = None) -> Scenario:
+    """Read a scenario file; `seed` replaces the file's. Raise `InputError` with the key and the value at fault.
+
+    `extends` names a file, itself without `extends`, that supplies the top-level keys which this one lacks.
+    """
+    table = read_toml(path)
+    if "extends" in table:
+        base_name = convert_table(table.pop("extends"), str, f"{path}: extends")
+        table = read_toml(path.parent / base_name) | table
+    return parse_scenario(table if seed is None else table | {"seed": seed}, path)
+
+
+def parse_scenario(table: dict[str, Any], source: object = "scenario") -> Scenario:
+    """Validate a decoded scenario file. A negative seed is read as its unsigned 32-bit value."""
+    scenario = convert_table(table, Scenario, source)
+    return msgspec.structs.replace(scenario, seed=scenario.seed & MAX_SEED)
+
+
+def parse_sensor_set(text: str) -> tuple[str, ...]:
+    """Split a set such as `camera+radar`, keeping its order."""
+    return _parse_set("sensor_sets", text, SENSORS)
+
+
+def parse_task_set(text: str) -> tuple[Task, ...]:
+    """Split a set such as `beam+blockage`, in alphabetical order."""
+    return cast(tuple[Task, ...], tuple(sorted(_parse_set("task_sets", text, get_args(Task)))))
+
+
+def _parse_set(key: str, text: str, choices: tuple[str, ...]) -> tuple[str, ...]:
+    members = tuple(member.strip().lower() for member in text.split("+"))
+    if not set(members) <= set(choices) or len(set(members)) < len(members):
+        raise ValueError(f"{key} contains {text!r}; expected distinct names of {', '.join(choices)} joined by '+'")
+    return members
+
+
+def _validate_range(key: str, bounds: tuple[float, float]) -> None:
+    if bounds[0] > bounds[1]:
+        raise ValueError(f"{key} = {list(bounds)} must be [low, high] with low <= high")
+
+
+def _validate_names(scenario: Scenario) -> None:
+    names = set(scenario.area_sizes)
+    for group in scenario.groups:
+        if group.name in names:
+            raise ValueError(f"group name = {group.name!r} is already the name of a group or an area")
+        names.add(group.name)
+    for index, event in enumerate(scenario.events):
+        for target in event.targets:
+            if target not in names:
+                raise ValueError(f"event[{index}].targets contains {target!r}; the names are {sorted(names)}")
+
+
+def _validate_links(scenario: Scenario) -> None:
+    sizes = scenario.area_sizes
+    for area, size in sizes.items():
+        if size == 0:
+            raise ValueError(f"areas contains {area!r}, which has no fixed node for a bus to link to")
+    for area in scenario.topologies:
+        if area not in sizes:
+            raise ValueError(f"topologies contains {area!r}; the areas are {list(sizes)}")
+    link_counts: dict[frozenset[str], int] = {}
+    for first, second, link_count in scenario.bridges:
+        description = f"bridges contains {[first, second, link_count]}"
+        if first == second or first not in sizes or second not in sizes:
+            raise ValueError(f"{description}; expected two different areas of {list(sizes)}")
+        pair = frozenset((first, second))
+        link_counts[pair] = link_counts.get(pair, 0) + link_count
+        if link_counts[pair] > sizes[first] * sizes[second]:
+            raise ValueError(f"{description}, but only {sizes[first] * sizes[second]} node pairs exist")
+
+
+def _validate_rounds(scenario: Scenario) -> None:
+    for index, event in enumerate(scenario.events):
+        if event.round_range[1] > scenario.round_count:
+            raise ValueError(
+                f"event[{index}].round_range = {list(event.round_range)} exceeds round_count = {scenario.round_count}"
+            )
+    deadline = scenario.expect.deadline_round
+    if deadline is not None and deadline > scenario.round_count:
+        raise ValueError(f"expect.deadline_round = {deadline} exceeds round_count = {scenario.round_count}")

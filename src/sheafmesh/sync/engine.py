@@ -58,6 +58,18 @@ class SyncEngine(Protocol):
     `finish_training`, then a commit of `take_records`, after which the node serves the weights that it trained from.
     """
 
+    def __init__(self, context: SyncContext, time: float) -> None: ...
+
+    @staticmethod
+    def restore_weights(
+        records: Mapping[str, bytes], layouts: Mapping[str, EncoderLayout], initial_weights: Mapping[str, FloatArray]
+    ) -> dict[str, FloatArray]:
+        """Return the weights that were served when `records` were committed."""
+
+    @staticmethod
+    def get_minimum_budget_bytes(layouts: Mapping[str, EncoderLayout]) -> int:
+        """Return the bytes per round that a relay of every encoder needs."""
+
     def get_beacon(self) -> bytes:
         """Return the state that accompanies each round's hello to every peer; it is empty or a valid payload."""
 
@@ -68,7 +80,7 @@ class SyncEngine(Protocol):
         """Return the mesh time of the next `handle_timer` call, or infinity."""
 
     def handle_timer(self, time: float) -> None:
-        """Run what is due."""
+        """Run what is due. Also called when the clock steps, which is backward only before the first exchange."""
 
     def get_training_time(self, round_number: int) -> float:
         """Return the mesh time, below `round_number + 0.9`, at which to start that round's training."""

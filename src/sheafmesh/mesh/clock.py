@@ -1,0 +1,70 @@
+"""Mesh time: fractional rounds since the fleet epoch.
+
+The wall clock is read once, at boot; after that, time advances with the monotonic clock. The boot estimate is
+*unconfirmed* until a neighbour corroborates it, and a node exchanges updates only with a confirmed clock.
+
+Invariants:
+- A confirmed clock never goes backward. It follows any confirmed neighbour that is ahead; a received time is never
+  later than its sender's clock, so the fleet cannot run ahead of its fastest member.
+- An unconfirmed time never moves a confirmed clock, so a wrong wall clock does not spread.
+"""
+
+from math import inf
+
+# Two estimates that are this close corroborate each other.
+_AGREEMENT_ROUNDS = 1.0
+# A wall clock that is at most this far past the durable round is believed without waiting for a neighbour.
+_PLAUSIBLE_DOWNTIME_ROUNDS = 4.0
+# How long a node with another estimate listens for a neighbour before it reports that estimate.
+_LISTEN_ROUNDS = 0.7
+# How long a contradicted estimate waits for a current datagram, and two unconfirmed clocks for a third.
+_DISPUTE_ROUNDS = 3.0
+
+
+class MeshClock:
+    """Maps monotonic seconds to mesh time."""
+
+    def __init__(self, round_seconds: float, wall_time: float, durable_round: int | None, now: float) -> None:
+        self._round_seconds = round_seconds
+        self._boot_seconds = now
+        self._boot_time = wall_time if durable_round is None else max(wall_time, durable_round)
+        is_plausible = durable_round is not None and 0 <= wall_time - durable_round <= _PLAUSIBLE_DOWNTIME_ROUNDS
+        self._is_contradicted = False
+        self.is_confirmed = False
+        self.reportable_at = -inf if is_plausible else now + _LISTEN_ROUNDS * round_seconds
+
+    def get_time(self, now: float) -> float:
+        """Return the mesh time at monotonic second `now`."""
+        return self._boot_time + (now - self._boot_seconds) / self._round_seconds
+
+    def get_seconds(self, time: float) -> float:
+        """Return a monotonic second at which the mesh time has reached `time`, despite rounding."""
+        return self._boot_seconds + (time - self._boot_time + 1e-7) * self._round_seconds
+
+    def observe(self, peer_time: float, is_peer_confirmed: bool, is_current: bool, now: float) -> float:
+        """Take a neighbour's time, which may be a replayed one unless `is_current`. Return the step, in rounds."""
+        lead = peer_time - self.get_time(now)
+        if self.is_confirmed:
+            return self._step(max(lead, 0.0)) if is_peer_confirmed else 0.0
+        dispute_end = self._boot_seconds + _DISPUTE_ROUNDS * self._round_seconds
+        if abs(lead) < _AGREEMENT_ROUNDS and (is_peer_confirmed or not self._is_contradicted or now > dispute_end):
+            return self._confirm(max(lead, 0.0))
+        if is_current and (is_peer_confirmed or (lead > 0 and now > dispute_end)):
+            return self._confirm(lead)
+        if not is_peer_confirmed:
+            return 0.0
+        if lead > 0:
+            return self._step(lead)
+        self._is_contradicted = True
+        if now < self.reportable_at:
+            self.reportable_at = dispute_end
+        return 0.0
+
+    def _confirm(self, step: float) -> float:
+        self.is_confirmed = True
+        self.reportable_at = -inf
+        return self._step(step)
+
+    def _step(self, step: float) -> float:
+        self._boot_time += step
+        return step

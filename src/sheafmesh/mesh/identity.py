@@ -1,0 +1,107 @@
+"""Node keys, their certification by the fleet authority, and the keys of a link."""
+
+import hashlib
+import secrets
+from dataclasses import dataclass, field
+from functools import cached_property, lru_cache
+
+from nacl import bindings
+from nacl.exceptions import BadSignatureError
+from nacl.signing import SigningKey, VerifyKey
+
+KEY_BYTES = 32
+SIGNATURE_BYTES = 64
+_IDENTITY_PREFIX = b"sheafmesh-identity-1\n"
+
+
+def _encode_claim(node_id: str, public_key: bytes) -> bytes:
+    return b"sheafmesh-certificate-1" + public_key + node_id.encode()
+
+
+@dataclass(frozen=True)
+class Identity:
+    """A node's X25519 secret key and the authority's signature over its id and public key."""
+
+    node_id: str
+    secret_key: bytes = field(repr=False)
+    signature: bytes
+
+    @cached_property
+    def public_key_bytes(self) -> bytes:
+        return bindings.crypto_scalarmult_base(self.secret_key)
+
+    @property
+    def public_key(self) -> str:
+        """The public key in hexadecimal, as `revoked_keys` lists it."""
+        return self.public_key_bytes.hex()
+
+    def to_bytes(self) -> bytes:
+        """Return the content of an identity file."""
+        return _IDENTITY_PREFIX + self.secret_key + self.signature + self.node_id.encode()
+
+    @classmethod
+    def from_bytes(cls, data: bytes) -> "Identity":
+        """Parse an identity file."""
+        body = data.removeprefix(_IDENTITY_PREFIX)
+        id_offset = KEY_BYTES + SIGNATURE_BYTES
+        if body == data or len(body) <= id_offset:
+            raise ValueError("the data is not a version 1 sheafmesh identity")
+        return cls(body[id_offset:].decode(), body[:KEY_BYTES], body[KEY_BYTES:id_offset])
+
+
+@dataclass(frozen=True)
+class Authority:
+    """The Ed25519 key that certifies a fleet's nodes. Nodes hold only its public half."""
+
+    seed: bytes = field(repr=False)
+
+    @classmethod
+    def generate(cls) -> "Authority":
+        """Return a new random authority."""
+        return cls(secrets.token_bytes(KEY_BYTES))
+
+    @cached_property
+    def _signing_key(self) -> SigningKey:
+        return SigningKey(self.seed)
+
+    @property
+    def public_key(self) -> str:
+        """The verification key in hexadecimal, as `authority_key` holds it."""
+        return bytes(self._signing_key.verify_key).hex()
+
+    def issue_identity(self, node_id: str, secret_key: bytes | None = None) -> Identity:
+        """Certify `secret_key`, by default a new random one, for `node_id`."""
+        secret_key = secret_key or secrets.token_bytes(KEY_BYTES)
+        claim = _encode_claim(node_id, bindings.crypto_scalarmult_base(secret_key))
+        return Identity(node_id, secret_key, self._signing_key.sign(claim).signature)
+
+
+def is_certified(authority_key: str, node_id: str, public_key: bytes, signature: bytes) -> bool:
+    """Return whether the authority signed `public_key` for `node_id`."""
+    try:
+        VerifyKey(bytes.fromhex(authority_key)).verify(_encode_claim(node_id, public_key), signature)
+    except BadSignatureError:
+        return False
+    return True
+
+
+@dataclass(frozen=True, repr=False)
+class LinkKeys:
+    """One end's keys for a link. `shared_secret` is equal at both ends and seeds the link's restriction maps."""
+
+    send_key: bytes
+    receive_key: bytes
+    shared_secret: bytes
+
+
+@lru_cache(maxsize=8192)
+def derive_link_keys(identity: Identity, peer_public_key: bytes) -> LinkKeys:
+    """Derive one key per direction from the X25519 agreement of the two certified keys."""
+    agreement = bindings.crypto_box_beforenm(peer_public_key, identity.secret_key)
+
+    def derive_key(label: bytes) -> bytes:
+        return hashlib.blake2b(label, key=agreement, digest_size=KEY_BYTES).digest()
+
+    return LinkKeys(
+        derive_key(b"from" + identity.public_key_bytes), derive_key(b"from" + peer_public_key), derive_key(b"sheaf")
+    )

@@ -1,0 +1,176 @@
+"""Authenticated links between incarnations of nodes.
+
+Invariants:
+- A peer's key is used only after the fleet authority's signature on it has been verified.
+- A datagram is *current* if it names this node's boot id and comes from the peer's latest incarnation.
+  Only a current datagram's frames are delivered, and each at most once.
+- A nonce is never reused: the counter covers all links and the boot id is new at each start.
+
+There is no handshake state to lose. Every datagram names the last boot id heard from its receiver. Hellos carry the
+sender's certificate until the receiver names the sender's boot id in return, and again when the receiver is silent.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from math import inf
+from typing import NamedTuple
+
+from sheafmesh.config import FleetDefinition, Peer
+from sheafmesh.mesh import wire
+from sheafmesh.mesh.identity import Identity, LinkKeys, derive_link_keys, is_certified
+from sheafmesh.mesh.refusals import RefusalError
+
+LINK_TIMEOUT_ROUNDS = 2.2
+_REPLAY_WINDOW_SIZE = 4096
+_MAX_INCARNATION_COUNT = 8
+_REINTRODUCTION_ROUNDS = 1.05
+
+
+@dataclass(slots=True)
+class ReplayWindow:
+    """The counters seen from one incarnation; bit i of `bitmap` stands for `highest - i`."""
+
+    highest: int = 0
+    bitmap: int = 0
+
+    def admit(self, counter: int) -> bool:
+        """Record `counter`, and return whether it is new and inside the window."""
+        if counter > self.highest:
+            shift = min(counter - self.highest, _REPLAY_WINDOW_SIZE)
+            self.bitmap = (self.bitmap << shift) & ((1 << _REPLAY_WINDOW_SIZE) - 1)
+            self.highest = counter
+        age = self.highest - counter
+        if age >= _REPLAY_WINDOW_SIZE or self.bitmap >> age & 1:
+            return False
+        self.bitmap |= 1 << age
+        return True
+
+
+@dataclass(slots=True)
+class Link:
+    """What this incarnation knows of one peer."""
+
+    peer: Peer
+    introduction: wire.Introduction | None = None
+    keys: LinkKeys | None = None
+    boot_id: bytes = bytes(8)
+    is_established: bool = False
+    heard_at: float = -inf
+    peer_time: float = -inf
+    replay_windows: dict[bytes, ReplayWindow] = field(default_factory=dict)
+
+
+class Delivery(NamedTuple):
+    """An accepted datagram; `packet` is None for a bare introduction."""
+
+    peer_id: str
+    packet: wire.Packet | None
+    is_clock_confirmed: bool
+    is_current: bool
+    needs_reply: bool
+
+
+class LinkTable:
+    """Seals and opens the datagrams of all links of one incarnation."""
+
+    def __init__(self, fleet: FleetDefinition, fleet_digest: bytes, identity: Identity, boot_id: bytes) -> None:
+        self._fleet = fleet
+        self._identity = identity
+        self._boot_id = boot_id
+        self._sender_tag = wire.compute_sender_tag(identity.node_id)
+        self._introduction = wire.Introduction(identity.public_key_bytes, identity.signature, fleet_digest)
+        self._counter = 0
+        self._links_by_tag: dict[bytes, Link] = {}
+        self.links: dict[str, Link] = {}
+        self._verify_introduction(identity.node_id, self._introduction)
+
+    def set_peers(self, peers: Sequence[Peer]) -> None:
+        """Replace the peer list, keeping the state of the links that remain."""
+        peers_by_tag: dict[bytes, Peer] = {}
+        for peer in peers:
+            tag = wire.compute_sender_tag(peer.id)
+            if peer.id == self._identity.node_id:
+                raise ValueError(f"peers must not contain the node's own id {peer.id!r}")
+            if tag in peers_by_tag:
+                raise ValueError(f"peer ids {peers_by_tag[tag].id!r} and {peer.id!r} are equal or have the same hash")
+            peers_by_tag[tag] = peer
+        self._links_by_tag = {tag: self.links.get(peer.id) or Link(peer) for tag, peer in peers_by_tag.items()}
+        for tag, link in self._links_by_tag.items():
+            link.peer = peers_by_tag[tag]
+        self.links = {link.peer.id: link for link in self._links_by_tag.values()}
+
+    def is_up(self, link: Link, now: float) -> bool:
+        """Return whether the latest datagram on `link` was current and recent."""
+        return link.is_established and now - link.heard_at < LINK_TIMEOUT_ROUNDS * self._fleet.round_seconds
+
+    def needs_introduction(self, link: Link, now: float) -> bool:
+        """Return whether the peer may lack this node's certificate."""
+        return not link.is_established or now - link.heard_at > _REINTRODUCTION_ROUNDS * self._fleet.round_seconds
+
+    def seal(
+        self, link: Link, frames: Sequence[wire.Frame], time: float, is_clock_confirmed: bool, has_introduction: bool
+    ) -> bytes:
+        """Return a datagram for `link`: a bare introduction, without the frames, if the peer's key is unknown."""
+        self._counter += 1
+        introduction = self._introduction if has_introduction else None
+        header = wire.Header(self._sender_tag, self._boot_id, self._counter, is_clock_confirmed, introduction)
+        if link.keys is None:
+            return wire.encode_header(header)
+        packet = wire.Packet(link.boot_id[: wire.BOOT_PREFIX_BYTES], time, frames)
+        return wire.seal_datagram(header, packet, link.keys.send_key)
+
+    def open(self, data: bytes, now: float) -> Delivery:
+        """Authenticate a datagram and update its link, or raise `RefusalError`."""
+        header = wire.parse_header(data)
+        link = self._links_by_tag.get(header.sender_tag)
+        if link is None:
+            raise RefusalError("unknown_peer", f"sender tag {header.sender_tag.hex()} matches no configured peer")
+        try:
+            return self._open_on_link(link, data, header, now)
+        except RefusalError as error:
+            raise RefusalError(error.reason, f"datagram from peer {link.peer.id!r}: {error}") from None
+
+    def _open_on_link(self, link: Link, data: bytes, header: wire.Header, now: float) -> Delivery:
+        introduction, keys = header.introduction or link.introduction, link.keys
+        if introduction is None:
+            raise RefusalError("not_introduced", "the peer's certificate has not arrived yet")
+        if keys is None or introduction != link.introduction:
+            self._verify_introduction(link.peer.id, introduction)
+            keys = derive_link_keys(self._identity, introduction.public_key)
+        if wire.is_bare_introduction(data, header):
+            # Anyone can replay this, so it changes nothing on a link that is up.
+            if not self.is_up(link, now):
+                link.introduction, link.keys, link.is_established = introduction, keys, False
+            return Delivery(link.peer.id, None, False, is_current=False, needs_reply=True)
+
+        packet = wire.open_datagram(data, header, keys.receive_key)
+        is_new_incarnation = header.boot_id != link.boot_id
+        if is_new_incarnation and packet.time <= link.peer_time and self.is_up(link, now):
+            raise RefusalError("old_incarnation", f"boot id {header.boot_id.hex()} has been superseded")
+        window = link.replay_windows.get(header.boot_id)
+        if window is None:
+            window = link.replay_windows[header.boot_id] = ReplayWindow()
+            if len(link.replay_windows) > _MAX_INCARNATION_COUNT:
+                del link.replay_windows[next(iter(link.replay_windows))]
+        if not window.admit(header.counter):
+            raise RefusalError("duplicate", f"counter {header.counter} was seen before")
+        is_current = packet.receiver_boot_prefix == self._boot_id[: wire.BOOT_PREFIX_BYTES]
+        is_latest = header.counter == window.highest
+        if is_latest:
+            link.introduction, link.keys, link.boot_id = introduction, keys, header.boot_id
+            link.is_established, link.heard_at, link.peer_time = is_current, now, packet.time
+        needs_reply = is_latest and (is_new_incarnation or not is_current)
+        return Delivery(link.peer.id, packet, header.is_clock_confirmed, is_current, needs_reply)
+
+    def _verify_introduction(self, node_id: str, introduction: wire.Introduction) -> None:
+        public_key, signature, fleet_digest = introduction
+        if not is_certified(self._fleet.authority_key, node_id, public_key, signature):
+            raise RefusalError("certificate", f"this fleet's authority_key did not certify the key of {node_id!r}")
+        if public_key.hex() in self._fleet.revoked_keys:
+            raise RefusalError("revoked", f"the key of {node_id!r} is in revoked_keys")
+        if fleet_digest != self._introduction.fleet_digest:
+            raise RefusalError(
+                "fleet_mismatch",
+                f"the fleet or model definition has digest {fleet_digest.hex()}, "
+                f"expected {self._introduction.fleet_digest.hex()}",
+            )

@@ -1,0 +1,118 @@
+"""The one gate that all outgoing frames pass: priority queues, the byte budget and pacing."""
+
+from collections import deque
+from collections.abc import Callable, Sequence
+from math import inf
+from typing import NamedTuple
+
+from sheafmesh.mesh import wire
+from sheafmesh.mesh.budget import BudgetWindow, Priority
+
+DATAGRAM_OVERHEAD_BYTES = wire.IP_UDP_HEADER_BYTES + wire.ENVELOPE_BYTES
+_MAX_LINK_BYTES = wire.IP_UDP_HEADER_BYTES + wire.MAX_DATAGRAM_BYTES
+# How far the sender may run ahead of the uplink. A short backlog lets urgent frames overtake bulk ones.
+_MAX_BACKLOG_ROUNDS = 0.003
+# Bulk traffic is spread over the round, so that it cannot take the bytes that the next entries need in one burst.
+_BULK_BUDGET_SHARE = 0.75
+_COALESCE_SEARCH_LENGTH = 24
+
+
+class Item(NamedTuple):
+    """Frames for one peer that are dropped if still queued at `expiry`, in monotonic seconds."""
+
+    peer_id: str
+    frames: Sequence[wire.Frame]
+    expiry: float
+    has_introduction: bool = False
+
+    @property
+    def byte_count(self) -> int:
+        frame_bytes = sum(wire.FRAME_HEADER_BYTES + len(payload) for _, payload in self.frames)
+        return frame_bytes + wire.INTRODUCTION_BYTES * self.has_introduction
+
+
+Sealer = Callable[[str, Sequence[wire.Frame], bool], tuple[bytes, str] | None]
+
+
+class Outbox:
+    """Holds at most two budgets of bytes per priority."""
+
+    def __init__(self, budget_bytes: int, round_seconds: float, uplink_kbps: float) -> None:
+        self.window = BudgetWindow(budget_bytes, round_seconds)
+        self.sent_bytes = 0
+        self.dropped_count = 0
+        self._queues: list[deque[Item]] = [deque() for _ in Priority]
+        self._queued_bytes = [0] * len(Priority)
+        self._max_queued_bytes = 2 * budget_bytes
+        self._uplink_seconds_per_byte = 8 / (1000 * uplink_kbps)
+        self._bulk_seconds_per_byte = round_seconds / (_BULK_BUDGET_SHARE * budget_bytes)
+        self._max_backlog_seconds = _MAX_BACKLOG_ROUNDS * round_seconds
+        self._uplink_ready_at = -inf
+        self._bulk_ready_at = -inf
+        self.timer = inf
+
+    def put(self, item: Item, priority: Priority) -> None:
+        """Queue `item`, or drop it if its queue is full."""
+        if self._queued_bytes[priority] > self._max_queued_bytes:
+            self.dropped_count += 1
+            return
+        self._queues[priority].append(item)
+        self._queued_bytes[priority] += item.byte_count
+
+    def take_datagrams(self, now: float, seal: Sealer) -> list[tuple[bytes, str]]:
+        """Seal and charge all that may be sent now, and set `timer` to when more may be."""
+        self.window.advance(now)
+        self.timer = inf
+        datagrams = []
+        for priority in Priority:
+            queue = self._queues[priority]
+            while queue:
+                if queue[0].expiry <= now:
+                    self.dropped_count += 1
+                    self._remove(priority, 0)
+                    continue
+                ready_at = self._get_ready_time(priority)
+                if ready_at > now:
+                    self.timer = min(ready_at, queue[0].expiry)
+                    return datagrams
+                datagram = seal(*self._take_frames(priority, now))
+                if datagram is not None:
+                    self._charge(priority, wire.IP_UDP_HEADER_BYTES + len(datagram[0]), now)
+                    datagrams.append(datagram)
+        return datagrams
+
+    def _get_ready_time(self, priority: Priority) -> float:
+        byte_count = DATAGRAM_OVERHEAD_BYTES + self._queues[priority][0].byte_count
+        paced_at = max(self._uplink_ready_at, self._bulk_ready_at if priority is Priority.BULK else -inf)
+        return max(paced_at, self.window.get_release_time(priority, byte_count))
+
+    def _take_frames(self, priority: Priority, now: float) -> tuple[str, list[wire.Frame], bool]:
+        """Remove the first item, and the later ones for the same peer that fit in its datagram."""
+        first = self._remove(priority, 0)
+        frames = list(first.frames)
+        limit_bytes = min(_MAX_LINK_BYTES, self.window.get_free_bytes(priority))
+        free_bytes = limit_bytes - DATAGRAM_OVERHEAD_BYTES - first.byte_count
+        queue, index = self._queues[priority], 0
+        while index < min(len(queue), _COALESCE_SEARCH_LENGTH):
+            item = queue[index]
+            is_compatible = item.peer_id == first.peer_id and item.expiry > now and not item.has_introduction
+            if is_compatible and item.byte_count <= free_bytes:
+                frames += self._remove(priority, index).frames
+                free_bytes -= item.byte_count
+            else:
+                index += 1
+        return first.peer_id, frames, first.has_introduction
+
+    def _remove(self, priority: Priority, index: int) -> Item:
+        item = self._queues[priority][index]
+        del self._queues[priority][index]
+        self._queued_bytes[priority] -= item.byte_count
+        return item
+
+    def _charge(self, priority: Priority, byte_count: int, now: float) -> None:
+        self.window.charge(byte_count)
+        self.sent_bytes += byte_count
+        backlog_start = max(self._uplink_ready_at, now - self._max_backlog_seconds)
+        self._uplink_ready_at = backlog_start + byte_count * self._uplink_seconds_per_byte
+        if priority is Priority.BULK:
+            self._bulk_ready_at = now + byte_count * self._bulk_seconds_per_byte

@@ -1,0 +1,113 @@
+"""A node's attachment to the mesh: links, the clock and the outbox behind one send and receive interface."""
+
+from collections import Counter
+from collections.abc import Sequence
+from math import floor
+
+from sheafmesh.config import NodeConfig
+from sheafmesh.mesh import wire
+from sheafmesh.mesh.budget import Priority
+from sheafmesh.mesh.clock import MeshClock
+from sheafmesh.mesh.links import LinkTable
+from sheafmesh.mesh.outbox import Item, Outbox
+from sheafmesh.mesh.refusals import RefusalError
+
+# Hellos are sent in mid-round, when this round's entries have passed, so that their beacons repair what was lost.
+_HELLO_PHASE = 0.5
+_MAX_REPLIES_PER_ROUND = 3
+
+
+class Transport:
+    """For one round after boot it sends nothing and delivers nothing, so a crash cannot double a round's budget."""
+
+    def __init__(self, config: NodeConfig, links: LinkTable, clock: MeshClock, now: float) -> None:
+        self._fleet = config.fleet
+        self._clock = clock
+        self._silent_until = now + config.fleet.round_seconds
+        self._reply_counts: Counter[str] = Counter()
+        self._greetings: dict[str, bool] = {}
+        self._hello_at = self._silent_until
+        self.links = links
+        self.outbox = Outbox(config.fleet.budget_bytes, config.fleet.round_seconds, config.uplink_kbps)
+
+    def is_exchanging(self, now: float) -> bool:
+        """Return whether updates may be sent and accepted."""
+        return self._clock.is_confirmed and now >= self._silent_until
+
+    def get_live_peers(self, now: float) -> list[str]:
+        """Return the ids of the peers whose links are up."""
+        return [peer_id for peer_id, link in self.links.links.items() if self.links.is_up(link, now)]
+
+    def get_timer(self) -> float:
+        """Return the monotonic second at which `take_datagrams` next has work."""
+        return min(self._hello_at, self.outbox.timer)
+
+    def greet(self, peer_id: str, now: float, has_introduction: bool = False) -> None:
+        """Send a hello ahead of the periodic one, a few times per round at most."""
+        if now >= self._silent_until and self._reply_counts[peer_id] < _MAX_REPLIES_PER_ROUND:
+            self._reply_counts[peer_id] += 1
+            self._greetings[peer_id] = has_introduction
+
+    def send(self, peer_id: str, frame: wire.Frame, priority: Priority, expiry_time: float, now: float) -> None:
+        """Queue a frame for one unreliable delivery before mesh time `expiry_time`."""
+        if len(frame[1]) > wire.MAX_PAYLOAD_BYTES + 4:
+            raise ValueError(f"a payload of {len(frame[1])} bytes exceeds {wire.MAX_PAYLOAD_BYTES}")
+        link = self.links.links.get(peer_id)
+        if link is not None and link.keys is not None and self.is_exchanging(now):
+            self.outbox.put(Item(peer_id, (frame,), self._clock.get_seconds(expiry_time)), priority)
+
+    def receive(self, data: bytes, now: float) -> tuple[str, Sequence[wire.Frame]]:
+        """Return a datagram's sender and the frames to deliver, or raise `RefusalError`."""
+        peer_id, packet, is_peer_confirmed, is_current, needs_reply = self.links.open(data, now)
+        if needs_reply:
+            self.greet(peer_id, now, has_introduction=not is_current)
+        if packet is None:
+            return peer_id, ()
+        was_confirmed = self._clock.is_confirmed
+        self._clock.observe(packet.time, is_peer_confirmed, is_current, now)
+        if self._clock.is_confirmed and not was_confirmed:
+            self._hello_at = max(now, self._silent_until)
+        if not packet.frames or not self.is_exchanging(now):
+            return peer_id, ()
+        if not is_current:
+            raise RefusalError("old_incarnation", f"peer {peer_id!r} addressed an earlier boot of this node")
+        age_rounds = floor(self._clock.get_time(now)) - floor(packet.time)
+        if age_rounds > self._fleet.max_stale_rounds:
+            raise RefusalError("stale", f"a datagram from peer {peer_id!r} is {age_rounds} rounds old")
+        return peer_id, packet.frames
+
+    def has_hellos_due(self, now: float) -> bool:
+        """Return whether `queue_hellos` must be called."""
+        return now >= self._hello_at or bool(self._greetings)
+
+    def queue_hellos(self, beacon: bytes, now: float) -> None:
+        """Queue the hellos that are due, with the encoder engine's `beacon`."""
+        time = self._clock.get_time(now)
+        greetings, self._greetings = self._greetings, {}
+        if now >= self._hello_at:
+            self._hello_at = self._clock.get_seconds(floor(time - _HELLO_PHASE + 0.25) + 1 + _HELLO_PHASE)
+            self._reply_counts.clear()
+            greetings = dict.fromkeys(self.links.links, False) | greetings
+        for peer_id, has_introduction in greetings.items():
+            link = self.links.links.get(peer_id)
+            if link is not None:
+                has_beacon = beacon and link.is_established and self.is_exchanging(now)
+                frames = ((wire.Channel.SYNC, beacon),) if has_beacon else ()
+                item = Item(peer_id, frames, now + self._fleet.round_seconds)
+                is_introduced = has_introduction or self.links.needs_introduction(link, now)
+                item = item._replace(has_introduction=is_introduced)
+                if item.byte_count > wire.MAX_DATAGRAM_BYTES - wire.ENVELOPE_BYTES:
+                    item = item._replace(frames=())
+                self.outbox.put(item, Priority.CONTROL)
+
+    def take_datagrams(self, now: float) -> list[tuple[bytes, str]]:
+        """Return the datagrams that the budget and the uplink allow now, with their addresses."""
+
+        def seal(peer_id: str, frames: Sequence[wire.Frame], has_introduction: bool) -> tuple[bytes, str] | None:
+            link = self.links.links.get(peer_id)
+            if link is None or (link.keys is None and not has_introduction):
+                return None
+            time = self._clock.get_time(now)
+            return self.links.seal(link, frames, time, self._clock.is_confirmed, has_introduction), link.peer.address
+
+        return self.outbox.take_datagrams(now, seal)

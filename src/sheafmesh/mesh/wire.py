@@ -1,0 +1,152 @@
+"""The datagram format.
+
+    header        version (1) | flags (1) | sender tag (4) | sender boot id (8) | counter (4)
+    introduction  public key (32) | signature (64) | fleet digest (8)       only with the introduction flag
+    ciphertext    receiver boot id prefix (4) | mesh time (6) | frames | authentication tag (16)
+    frame         channel (4 bits) | length (12 bits) | payload
+
+The cipher is ChaCha20-Poly1305. The boot id and the counter are the nonce; all that precedes the ciphertext is
+authenticated with it. A node that does not know its peer's key yet sends a *bare introduction*, with no ciphertext.
+"""
+
+import hashlib
+import struct
+from collections.abc import Sequence
+from enum import IntEnum
+from math import floor, inf
+from typing import NamedTuple
+
+from nacl.bindings import crypto_aead_chacha20poly1305_ietf_decrypt, crypto_aead_chacha20poly1305_ietf_encrypt
+from nacl.exceptions import CryptoError
+
+from sheafmesh.mesh.identity import Identity, derive_link_keys
+from sheafmesh.mesh.refusals import RefusalError
+
+PROTOCOL_VERSION = 1
+MAX_DATAGRAM_BYTES = 1200
+MAX_PAYLOAD_BYTES = 1130
+IP_UDP_HEADER_BYTES = 28
+FRAME_HEADER_BYTES = 2
+BOOT_PREFIX_BYTES = 4
+
+_HEADER = struct.Struct("!BB4s8sI")
+_INTRODUCTION = struct.Struct("!32s64s8s")
+_NONCE = slice(6, _HEADER.size)
+_TIME_BYTES = 6
+_TIME_UNITS_PER_ROUND = 4096
+_TAG_BYTES = 16
+_HAS_INTRODUCTION = 1
+_IS_CLOCK_CONFIRMED = 2
+
+ENVELOPE_BYTES = _HEADER.size + BOOT_PREFIX_BYTES + _TIME_BYTES + _TAG_BYTES
+INTRODUCTION_BYTES = _INTRODUCTION.size
+BARE_INTRODUCTION_BYTES = _HEADER.size + INTRODUCTION_BYTES
+
+
+class Channel(IntEnum):
+    """The consumer of a frame. A sheaf payload starts with its round, as 4 big-endian bytes."""
+
+    SYNC = 1
+    SHEAF = 2
+
+
+Frame = tuple[Channel, bytes]
+
+
+class Introduction(NamedTuple):
+    """The sender's certificate and the digest of its fleet definition."""
+
+    public_key: bytes
+    signature: bytes
+    fleet_digest: bytes
+
+
+class Header(NamedTuple):
+    """The part of a datagram that is readable without a key."""
+
+    sender_tag: bytes
+    boot_id: bytes
+    counter: int
+    is_clock_confirmed: bool
+    introduction: Introduction | None
+
+
+class Packet(NamedTuple):
+    """The encrypted part of a datagram. `time` is the sender's mesh time, rounded down."""
+
+    receiver_boot_prefix: bytes
+    time: float
+    frames: Sequence[Frame]
+
+
+def compute_sender_tag(node_id: str) -> bytes:
+    """Return the 4 bytes by which a receiver finds the sender's link."""
+    return hashlib.blake2b(node_id.encode(), digest_size=4).digest()
+
+
+def encode_header(header: Header) -> bytes:
+    """Encode the header and its introduction."""
+    flags = _HAS_INTRODUCTION * (header.introduction is not None) | _IS_CLOCK_CONFIRMED * header.is_clock_confirmed
+    prefix = _HEADER.pack(PROTOCOL_VERSION, flags, header.sender_tag, header.boot_id, header.counter)
+    return prefix if header.introduction is None else prefix + _INTRODUCTION.pack(*header.introduction)
+
+
+def seal_datagram(header: Header, packet: Packet, key: bytes) -> bytes:
+    """Encode and encrypt a datagram."""
+    prefix = encode_header(header)
+    parts = [packet.receiver_boot_prefix, floor(packet.time * _TIME_UNITS_PER_ROUND).to_bytes(_TIME_BYTES, signed=True)]
+    for channel, payload in packet.frames:
+        parts += ((channel << 12 | len(payload)).to_bytes(FRAME_HEADER_BYTES), payload)
+    return prefix + crypto_aead_chacha20poly1305_ietf_encrypt(b"".join(parts), prefix, prefix[_NONCE], key)
+
+
+def parse_header(data: bytes) -> Header:
+    """Read the header, which is not yet authenticated."""
+    if not ENVELOPE_BYTES <= len(data) <= MAX_DATAGRAM_BYTES:
+        raise RefusalError("malformed", f"length {len(data)} is outside [{ENVELOPE_BYTES}, {MAX_DATAGRAM_BYTES}]")
+    version, flags, sender_tag, boot_id, counter = _HEADER.unpack_from(data)
+    if version != PROTOCOL_VERSION:
+        raise RefusalError("protocol_version", f"protocol version is {version}, expected {PROTOCOL_VERSION}")
+    introduction = None
+    if flags & _HAS_INTRODUCTION:
+        if len(data) < ENVELOPE_BYTES + INTRODUCTION_BYTES and len(data) != BARE_INTRODUCTION_BYTES:
+            raise RefusalError("malformed", f"length {len(data)} is too short for an introduction")
+        introduction = Introduction(*_INTRODUCTION.unpack_from(data, _HEADER.size))
+    return Header(sender_tag, boot_id, counter, bool(flags & _IS_CLOCK_CONFIRMED), introduction)
+
+
+def is_bare_introduction(data: bytes, header: Header) -> bool:
+    """Return whether the datagram ends after its introduction."""
+    return header.introduction is not None and len(data) == BARE_INTRODUCTION_BYTES
+
+
+def open_datagram(data: bytes, header: Header, key: bytes) -> Packet:
+    """Authenticate, decrypt and decode a datagram whose header is `header`."""
+    prefix_bytes = _HEADER.size + (INTRODUCTION_BYTES if header.introduction else 0)
+    try:
+        body = crypto_aead_chacha20poly1305_ietf_decrypt(data[prefix_bytes:], data[:prefix_bytes], data[_NONCE], key)
+    except CryptoError:
+        raise RefusalError("authentication", "the authentication tag is invalid") from None
+    frames_offset = BOOT_PREFIX_BYTES + _TIME_BYTES
+    time = int.from_bytes(body[BOOT_PREFIX_BYTES:frames_offset], signed=True) / _TIME_UNITS_PER_ROUND
+    return Packet(body[:BOOT_PREFIX_BYTES], time, _parse_frames(body, frames_offset))
+
+
+def open_captured_datagram(data: bytes, sender: Identity, receiver: Identity) -> Packet:
+    """Open a datagram as an observer who holds both identities. A bare introduction has no time and no frames."""
+    header = parse_header(data)
+    if is_bare_introduction(data, header):
+        return Packet(b"", -inf, ())
+    return open_datagram(data, header, derive_link_keys(receiver, sender.public_key_bytes).receive_key)
+
+
+def _parse_frames(body: bytes, offset: int) -> list[Frame]:
+    frames = []
+    while offset < len(body):
+        start = offset + FRAME_HEADER_BYTES
+        channel, length = divmod(int.from_bytes(body[offset:start]), 1 << 12)
+        offset = start + length
+        if offset > len(body) or channel not in (Channel.SYNC, Channel.SHEAF):
+            raise RefusalError("malformed", f"invalid frame with channel {channel} and length {length}")
+        frames.append((Channel(channel), body[start:offset]))
+    return frames

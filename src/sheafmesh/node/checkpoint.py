@@ -1,0 +1,96 @@
+"""The records of a node's checkpoint, and the served model that they describe."""
+
+import hashlib
+from collections.abc import Mapping
+
+import msgspec
+import safetensors.numpy
+
+from sheafmesh.config import FleetDefinition, NodeConfig
+from sheafmesh.model.encoders import create_initial_weights, get_encoder_layout
+from sheafmesh.model.state import EncoderLayout, ModelState
+from sheafmesh.storage.types import Checkpoint, FloatArray
+from sheafmesh.sync.engines import ENGINES
+
+OWNER_RECORD = "owner"
+PRIVATE_RECORD = "private"
+SHEAF_RECORD = "sheaf"
+MARKS_RECORD = "marks"
+ENGINE_RECORD_PREFIX = "encoder/"
+
+
+def get_layouts(fleet: FleetDefinition) -> dict[str, EncoderLayout]:
+    """Return the layout of each of the fleet's encoders, sorted by sensor."""
+    return {sensor: get_encoder_layout(fleet, sensor) for sensor in sorted(fleet.encoders)}
+
+
+def get_initial_weights(config: NodeConfig) -> dict[str, FloatArray]:
+    """Return the weights from which each of the node's encoders starts."""
+    return {sensor: create_initial_weights(config.fleet, sensor) for sensor in config.sensors}
+
+
+def compute_model_digest(fleet: FleetDefinition) -> str:
+    """Return a digest of all that gives encoder weights their meaning."""
+    encoders = [
+        (sensor, fleet.encoders[sensor].factory, fleet.encoders[sensor].input_shape, layout)
+        for sensor, layout in get_layouts(fleet).items()
+    ]
+    return hashlib.blake2b(msgspec.json.encode((fleet.seed, fleet.embedding_size, encoders)), digest_size=8).hexdigest()
+
+
+def compute_fleet_digest(config: NodeConfig) -> bytes:
+    """Return a digest of all on which two neighbours must agree."""
+    fleet = config.fleet
+    fields = (compute_model_digest(fleet), fleet.epoch_unix_seconds, fleet.round_seconds, config.settings.encoder.sync)
+    return hashlib.blake2b(msgspec.json.encode(fields), digest_size=8).digest()
+
+
+def encode_owner(config: NodeConfig) -> bytes:
+    """Return the record that ties a checkpoint to the node and the model that wrote it."""
+    return msgspec.json.encode(
+        {
+            "id": config.id,
+            "fleet.name": config.fleet.name,
+            "model digest": compute_model_digest(config.fleet),
+            "encoder.sync": config.settings.encoder.sync,
+        }
+    )
+
+
+def verify_owner(config: NodeConfig, checkpoint: Checkpoint) -> None:
+    """Raise `ValueError` if `checkpoint` was written under a configuration that gives it another meaning."""
+    stored = msgspec.json.decode(checkpoint.records[OWNER_RECORD])
+    for name, value in msgspec.json.decode(encode_owner(config)).items():
+        if stored[name] != value:
+            raise ValueError(
+                f"data_directory {config.data_directory!r} holds a checkpoint with {name} {stored[name]!r}, "
+                f"but the configuration has {value!r}; restore that value or use another data_directory"
+            )
+
+
+def get_engine_records(records: Mapping[str, bytes]) -> dict[str, bytes]:
+    """Return the encoder engine's records under its own keys."""
+    prefix = ENGINE_RECORD_PREFIX
+    return {key.removeprefix(prefix): value for key, value in records.items() if key.startswith(prefix)}
+
+
+def encode_private(private: Mapping[str, FloatArray]) -> bytes:
+    """Return the record of the heads and fusion parameters."""
+    return safetensors.numpy.save({name: array.copy(order="C") for name, array in private.items()})
+
+
+def decode_private(records: Mapping[str, bytes]) -> dict[str, FloatArray]:
+    """Return the heads and fusion parameters; there are none before the first labels."""
+    return safetensors.numpy.load(records[PRIVATE_RECORD]) if PRIVATE_RECORD in records else {}
+
+
+def restore_model(config: NodeConfig, checkpoint: Checkpoint) -> ModelState | None:
+    """Return the model that the node served in the checkpoint's round, or None if it had no trained heads."""
+    verify_owner(config, checkpoint)
+    private = decode_private(checkpoint.records)
+    if not private:
+        return None
+    encoders = ENGINES[config.settings.encoder.sync].restore_weights(
+        get_engine_records(checkpoint.records), get_layouts(config.fleet), get_initial_weights(config)
+    )
+    return ModelState(encoders, private)

@@ -1,0 +1,263 @@
+"""The sans-I/O node. A driver feeds it datagrams, timers and results, and carries out what it returns.
+
+After each input the driver drains `datagrams_to_send`, `take_job` and `take_commit`, and re-arms `get_timer`.
+`now` is always monotonic seconds. A round passes through four phases:
+
+    IDLE -> TRAINING -> TRAINED -> COMMITTING -> IDLE
+
+Invariants:
+- A round is reported, its model served and its projections sent only after its commit has succeeded.
+- The committed round never decreases, whatever the clock does.
+- A commit holds a round's heads together with the encoders that they were fitted to and the high-water marks.
+- Nothing in a round waits for a peer.
+"""
+
+import logging
+from collections.abc import Callable, Sequence
+from enum import Enum, auto
+from functools import partial
+from math import floor
+
+from sheafmesh.config import NodeConfig, Peer
+from sheafmesh.mesh.clock import MeshClock
+from sheafmesh.mesh.identity import Identity
+from sheafmesh.mesh.links import LinkTable
+from sheafmesh.mesh.refusals import RefusalError, RefusalLog
+from sheafmesh.mesh.transport import Transport
+from sheafmesh.mesh.wire import Channel
+from sheafmesh.node import checkpoint as records
+from sheafmesh.node.exchange import Exchange
+from sheafmesh.node.learner import JobInput, JobResult, Learner
+from sheafmesh.node.ledger import UpdateLedger
+from sheafmesh.node.limits import verify_budget
+from sheafmesh.node.status import LinkStatus, NodeStatus, ServedModel
+from sheafmesh.storage.types import Checkpoint, Commit, SampleBatch
+from sheafmesh.sync.engine import SyncContext
+from sheafmesh.sync.engines import ENGINES
+
+__all__ = ["JobResult", "Node"]
+
+_logger = logging.getLogger(__name__)
+
+
+class _Phase(Enum):
+    IDLE = auto()
+    TRAINING = auto()
+    TRAINED = auto()
+    COMMITTING = auto()
+
+
+class Node:
+    """One incarnation of a node. `boot_id` is 8 random bytes, from which all of its randomness derives."""
+
+    def __init__(
+        self,
+        config: NodeConfig,
+        identity: Identity,
+        checkpoint: Checkpoint | None,
+        boot_id: bytes,
+        now: float,
+        unix_time: float,
+    ) -> None:
+        fleet = config.fleet
+        if identity.node_id != config.id:
+            raise ValueError(f"identity_file belongs to node {identity.node_id!r}, but id is {config.id!r}")
+        if checkpoint is not None:
+            records.verify_owner(config, checkpoint)
+        verify_budget(config, len(config.peers))
+        stored = checkpoint.records if checkpoint else {}
+        seed = int.from_bytes(boot_id) >> 1
+        self._config = config
+        self._durable_round = checkpoint.round if checkpoint else None
+        wall_time = (unix_time - fleet.epoch_unix_seconds) / fleet.round_seconds
+        self._clock = MeshClock(fleet.round_seconds, wall_time, self._durable_round, now)
+        links = LinkTable(fleet, records.compute_fleet_digest(config), identity, boot_id)
+        links.set_peers(config.peers)
+        self._transport = Transport(config, links, self._clock, now)
+        self._refusals = RefusalLog(config.id)
+        self._ledger = UpdateLedger(fleet.max_stale_rounds, stored.get(records.MARKS_RECORD))
+        self._exchange = Exchange(self._transport, self._clock, self._ledger, self._refusals, now)
+        context = SyncContext(
+            config,
+            records.get_layouts(fleet),
+            records.get_initial_weights(config),
+            records.get_engine_records(stored),
+            seed,
+            self._exchange,
+        )
+        self._engine = ENGINES[config.settings.encoder.sync](context, self._clock.get_time(now))
+        self._learner = Learner(config, stored, seed)
+
+        self._phase = _Phase.IDLE
+        self._trained_round: int | None = None
+        self._new_samples: list[SampleBatch] = []
+        self._sample_count = 0
+        self._uncommitted_records: dict[str, bytes | None] = {records.OWNER_RECORD: records.encode_owner(config)}
+        self._result: JobResult
+        self._commit: Commit
+        self._committed_result: JobResult | None = None
+        self.served: ServedModel | None = None
+
+    def add_samples(self, batch: SampleBatch) -> None:
+        """Use durable samples from the next round on."""
+        self._new_samples.append(batch)
+        self._sample_count += len(batch)
+
+    def set_peers(self, peers: Sequence[Peer], now: float) -> None:
+        """Replace the neighbours. Raise `ValueError`, with nothing changed, if the list is unusable."""
+        verify_budget(self._config, len(peers))
+        known_ids = set(self._transport.links.links)
+        self._transport.links.set_peers(peers)
+        for peer in peers:
+            if peer.id not in known_ids:
+                self._transport.greet(peer.id, now)
+
+    def receive_datagram(self, data: bytes, now: float) -> None:
+        """Process a datagram from any source. One that is refused is counted and logged."""
+        time_before = self._advance(now)
+        try:
+            peer_id, frames = self._transport.receive(data, now)
+        except RefusalError as error:
+            self._refusals.record(error.reason, str(error))
+            peer_id, frames = "", ()
+        time = self._clock.get_time(now)
+        if time < time_before:
+            self._trained_round = None
+            self._engine.handle_timer(time)
+        for channel, payload in frames:
+            try:
+                if channel is Channel.SHEAF:
+                    self._exchange.receive_projection(peer_id, payload)
+                else:
+                    self._engine.receive(peer_id, payload, time)
+            except ValueError as error:
+                reason = error.reason if isinstance(error, RefusalError) else "invalid_payload"
+                self._refusals.record(reason, f"{channel.name.lower()} payload from peer {peer_id!r}: {error}")
+
+    def get_timer(self) -> float:
+        """Return the monotonic second at which the driver must call `handle_timer`."""
+        timer = min(self._transport.get_timer(), self._clock.get_seconds(self._engine.get_timer()))
+        if self._phase is _Phase.IDLE:
+            return min(timer, self._clock.get_seconds(self._get_training_time()))
+        return min(timer, self._clock.reportable_at) if self._phase is _Phase.TRAINED else timer
+
+    def handle_timer(self, now: float) -> None:
+        """Run what is due."""
+        time = self._advance(now)
+        if time >= self._engine.get_timer():
+            self._engine.handle_timer(time)
+
+    def datagrams_to_send(self, now: float) -> list[tuple[bytes, str]]:
+        """Return datagrams and their addresses. After sending them, call again with a new `now`."""
+        if self._transport.has_hellos_due(now):
+            self._advance(now)
+            self._transport.queue_hellos(self._engine.get_beacon(), now)
+        return self._transport.take_datagrams(now)
+
+    def take_job(self, now: float) -> Callable[[], JobResult] | None:
+        """Return the round's training if it is due. Run it off the event loop, then call `finish_job`."""
+        time = self._advance(now)
+        if self._phase is not _Phase.IDLE or time < self._get_training_time():
+            return None
+        self._phase = _Phase.TRAINING
+        self._trained_round = floor(time)
+        new_samples, self._new_samples = self._new_samples, []
+        job = JobInput(
+            self._trained_round,
+            self._engine.start_training(time),
+            new_samples,
+            self._exchange.get_link_secrets(),
+            self._exchange.take_projections(),
+        )
+        return partial(self._learner.run_round, job)
+
+    def finish_job(self, result: JobResult, now: float) -> None:
+        """Take the result of the function from `take_job`."""
+        self._engine.finish_training(result.training.updates, self._advance(now))
+        self._exchange.count_event("trained_rounds")
+        self._result = result
+        self._phase = _Phase.TRAINED
+
+    def take_commit(self, now: float) -> Commit | None:
+        """Return the round's transaction. Write it durably, then call `finish_commit` or `fail_commit`."""
+        if self._phase is not _Phase.TRAINED or now < self._clock.reportable_at:
+            return None
+        current_round = max(0, floor(self._advance(now)))
+        # A first round may have waited for the clock. It is committed under the round in which it is reported.
+        round_number = current_round if self._committed_result is None else min(self._result.round, current_round)
+        for key, value in self._engine.take_records().items():
+            self._uncommitted_records[records.ENGINE_RECORD_PREFIX + key] = value
+        self._uncommitted_records |= self._result.records
+        self._uncommitted_records[records.MARKS_RECORD] = self._ledger.encode_marks(current_round)
+        self._commit = Commit(
+            max(round_number, self._durable_round or 0), dict(self._uncommitted_records), self._ledger.take_updates()
+        )
+        self._phase = _Phase.COMMITTING
+        return self._commit
+
+    def finish_commit(self, now: float) -> None:
+        """Report the committed round, serve its model and send its projections."""
+        time = self._advance(now)
+        result = self._result
+        if self._committed_result is not None and floor(time) > result.round:
+            self._exchange.count_event("late_rounds")
+        self._exchange.count_event("commits")
+        self._phase = _Phase.IDLE
+        self._committed_result = result
+        self._durable_round = self._commit.round
+        self._uncommitted_records.clear()
+        if result.training.model.private:
+            is_in_sync = all(status.is_in_sync for status in self._engine.get_status().values())
+            self.served = ServedModel(self._commit.round, result.training.model, is_in_sync)
+        self._exchange.send_projections(result.round, result.projections)
+
+    def fail_commit(self, reason: str, now: float) -> None:
+        """Keep serving the last durable round; the next commit includes this one's changes."""
+        _logger.error("node %s could not commit round %d: %s", self._config.id, self._commit.round, reason)
+        self._exchange.count_event("failed_commits")
+        self._ledger.return_updates(self._commit.applied_updates)
+        self._phase = _Phase.IDLE
+
+    def get_status(self, now: float) -> NodeStatus:
+        """Return what the node reports about itself."""
+        result, table, outbox = self._committed_result, self._transport.links, self._transport.outbox
+        link_weights = result.link_weights if result else {}
+        return NodeStatus(
+            id=self._config.id,
+            round=self._durable_round if result else None,
+            is_ready=self.served is not None,
+            is_clock_confirmed=self._clock.is_confirmed,
+            sensors=self._config.sensors,
+            tasks=self._config.tasks,
+            sample_count=self._sample_count,
+            held_out_score=result.training.held_out_score if result else None,
+            budget_bytes=self._config.fleet.budget_bytes,
+            window_bytes=outbox.window.used_bytes,
+            links=tuple(
+                LinkStatus(
+                    peer_id=peer_id,
+                    address=link.peer.address,
+                    is_up=table.is_up(link, now),
+                    sheaf_weight=link_weights.get(peer_id),
+                )
+                for peer_id, link in table.links.items()
+            ),
+            encoders=self._engine.get_status(),
+            refusals=dict(self._refusals.counts),
+            counters={
+                **self._exchange.counters,
+                "sent_bytes": outbox.sent_bytes,
+                "dropped_frames": outbox.dropped_count,
+            },
+        )
+
+    def _advance(self, now: float) -> float:
+        self._exchange.now = now
+        return self._clock.get_time(now)
+
+    def _get_training_time(self) -> float:
+        """A first round starts at once, so that a restarted node answers soon; later ones when the engine is ready."""
+        if self._trained_round is None:
+            return 0.0
+        current_round = floor(self._clock.get_time(self._exchange.now))
+        return self._engine.get_training_time(max(current_round, self._trained_round + 1))

@@ -1,0 +1,79 @@
+"""Routes frames between the transport and its two consumers, the encoder engine and the sheaf."""
+
+from collections import Counter
+from collections.abc import Mapping
+from math import floor
+
+from sheafmesh.mesh.budget import Priority
+from sheafmesh.mesh.clock import MeshClock
+from sheafmesh.mesh.refusals import RefusalError, RefusalLog
+from sheafmesh.mesh.transport import Transport
+from sheafmesh.mesh.wire import Channel
+from sheafmesh.node.ledger import UpdateLedger
+from sheafmesh.sheaf.coupling import validate_message
+
+SHEAF_STREAM = "sheaf"
+_ROUND_BYTES = 4
+
+
+class Exchange:
+    """Implements `SyncPort`, and holds each peer's latest projection until the next round applies it."""
+
+    def __init__(
+        self, transport: Transport, clock: MeshClock, ledger: UpdateLedger, refusals: RefusalLog, now: float
+    ) -> None:
+        self._transport = transport
+        self._clock = clock
+        self._ledger = ledger
+        self._refusals = refusals
+        self._projections: dict[str, tuple[int, bytes]] = {}
+        self.counters: Counter[str] = Counter()
+        self.now = now
+
+    def get_live_peers(self) -> list[str]:
+        return self._transport.get_live_peers(self.now)
+
+    def send(self, peer_id: str, payload: bytes, priority: Priority, expiry_time: float) -> None:
+        self._transport.send(peer_id, (Channel.SYNC, payload), priority, expiry_time, self.now)
+
+    def admit_update(self, peer_id: str, stream: str, update_round: int) -> bool:
+        try:
+            self._ledger.admit(peer_id, stream, update_round, floor(self._clock.get_time(self.now)))
+        except RefusalError as error:
+            self._refusals.record(error.reason, str(error))
+            return False
+        return True
+
+    def count_event(self, name: str) -> None:
+        self.counters[name] += 1
+
+    def receive_projection(self, peer_id: str, frame_payload: bytes) -> None:
+        """Keep a projection unless a later one is waiting. Raise `ValueError` if it is invalid."""
+        update_round, payload = int.from_bytes(frame_payload[:_ROUND_BYTES]), frame_payload[_ROUND_BYTES:]
+        validate_message(payload)
+        if peer_id in self._projections and update_round <= self._projections[peer_id][0]:
+            raise RefusalError("order", f"a projection at or after round {update_round} is waiting")
+        self._projections[peer_id] = (update_round, payload)
+
+    def take_projections(self) -> dict[str, bytes]:
+        """Return the waiting projections that the ledger admits."""
+        waiting, self._projections = self._projections, {}
+        return {
+            peer_id: payload
+            for peer_id, (update_round, payload) in waiting.items()
+            if peer_id in self._transport.links.links and self.admit_update(peer_id, SHEAF_STREAM, update_round)
+        }
+
+    def send_projections(self, round_number: int, projections: Mapping[str, bytes]) -> None:
+        """Queue the projections of a committed round. They are state, so a lost one is never resent."""
+        expiry_time = self._clock.get_time(self.now) + 1
+        live_peers = self.get_live_peers()
+        for peer_id, payload in projections.items():
+            if peer_id in live_peers:
+                frame = (Channel.SHEAF, round_number.to_bytes(_ROUND_BYTES) + payload)
+                self._transport.send(peer_id, frame, Priority.SHEAF, expiry_time, self.now)
+
+    def get_link_secrets(self) -> dict[str, bytes]:
+        """Return the secret of each link whose peer has been introduced."""
+        links = self._transport.links.links
+        return {peer_id: link.keys.shared_secret for peer_id, link in links.items() if link.keys is not None}

@@ -1,0 +1,59 @@
+"""The part of a round that runs on the worker thread: encoder updates, training and the sheaf step."""
+
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
+
+from sheafmesh.config import NodeConfig
+from sheafmesh.model.state import TrainingResult
+from sheafmesh.model.trainer import Trainer
+from sheafmesh.node import checkpoint
+from sheafmesh.sheaf.coupling import Sheaf
+from sheafmesh.storage.types import FloatArray, SampleBatch
+
+SHEAF_BUDGET_SHARE = 0.14
+
+
+@dataclass(frozen=True)
+class JobInput:
+    """All that a round takes from the event loop."""
+
+    round: int
+    get_encoders: Callable[[], Mapping[str, FloatArray]]
+    new_samples: Sequence[SampleBatch]
+    link_secrets: Mapping[str, bytes]
+    projections: Mapping[str, bytes]
+
+
+@dataclass(frozen=True)
+class JobResult:
+    """All that a round returns to the event loop."""
+
+    round: int
+    training: TrainingResult
+    records: Mapping[str, bytes]
+    projections: Mapping[str, bytes]
+    link_weights: Mapping[str, float]
+
+
+class Learner:
+    """Owns the state that only the worker thread touches. At most one job runs at a time."""
+
+    def __init__(self, config: NodeConfig, records: Mapping[str, bytes], seed: int) -> None:
+        self._trainer = Trainer(config, seed)
+        self._sheaf = Sheaf(config, records.get(checkpoint.SHEAF_RECORD))
+        self._private: Mapping[str, FloatArray] = checkpoint.decode_private(records)
+        self._sheaf_budget_bytes = int(SHEAF_BUDGET_SHARE * config.fleet.budget_bytes)
+
+    def run_round(self, job: JobInput) -> JobResult:
+        """Train for one round."""
+        for batch in job.new_samples:
+            self._trainer.add_samples(batch)
+        self._sheaf.start_round(job.round, job.link_secrets, job.projections)
+        training = self._trainer.train_round(job.get_encoders(), self._private, self._sheaf)
+        self._private = training.model.private
+        projections = self._sheaf.build_messages(training.model, self._sheaf_budget_bytes) if self._private else {}
+        records = {
+            checkpoint.PRIVATE_RECORD: checkpoint.encode_private(self._private),
+            checkpoint.SHEAF_RECORD: self._sheaf.encode_state(),
+        }
+        return JobResult(job.round, training, records, projections, self._sheaf.get_link_weights())

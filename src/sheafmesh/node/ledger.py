@@ -1,0 +1,58 @@
+"""At-most-once, in-order admission of neighbours' updates.
+
+Invariant: for each peer and stream, the rounds of admitted updates strictly increase, and none is more than
+`max_stale_rounds` old. The high-water marks are committed with the updates' effects and outlive boot ids.
+"""
+
+from collections import deque
+
+import msgspec
+
+from sheafmesh.mesh.refusals import RefusalError
+from sheafmesh.storage.types import AppliedUpdate
+
+# A mark is dropped this long after the staleness check has made it redundant.
+_MARK_SLACK_ROUNDS = 16
+# Only the audit trail is truncated while commits fail; the marks are not.
+_MAX_UNCOMMITTED_UPDATES = 4096
+_MARKS_DECODER = msgspec.msgpack.Decoder(dict[str, dict[str, int]])
+
+
+class UpdateLedger:
+    """The high-water marks, by stream and peer."""
+
+    def __init__(self, max_stale_rounds: int, record: bytes | None) -> None:
+        self._max_stale_rounds = max_stale_rounds
+        self._marks = _MARKS_DECODER.decode(record) if record else {}
+        self._uncommitted: deque[AppliedUpdate] = deque(maxlen=_MAX_UNCOMMITTED_UPDATES)
+
+    def admit(self, peer_id: str, stream: str, update_round: int, current_round: int) -> None:
+        """Record an update as applied, or raise `RefusalError`."""
+        subject = f"the {stream} update of round {update_round} from peer {peer_id!r}"
+        if not current_round - self._max_stale_rounds <= update_round <= current_round + 1:
+            raise RefusalError("stale", f"{subject} is out of range in round {current_round}")
+        marks = self._marks.setdefault(stream, {})
+        if peer_id in marks and update_round <= marks[peer_id]:
+            raise RefusalError("order", f"{subject} is not after round {marks[peer_id]}")
+        marks[peer_id] = update_round
+        self._uncommitted.append(AppliedUpdate(peer_id, stream, update_round, current_round))
+
+    def take_updates(self) -> tuple[AppliedUpdate, ...]:
+        """Return the updates admitted since the last call, for a commit."""
+        updates = tuple(self._uncommitted)
+        self._uncommitted.clear()
+        return updates
+
+    def return_updates(self, updates: tuple[AppliedUpdate, ...]) -> None:
+        """Put back the updates of a commit that failed."""
+        self._uncommitted = deque((*updates, *self._uncommitted), _MAX_UNCOMMITTED_UPDATES)
+
+    def encode_marks(self, current_round: int) -> bytes:
+        """Drop the marks that can no longer refuse anything, and return the rest as a record."""
+        oldest_round = current_round - self._max_stale_rounds - _MARK_SLACK_ROUNDS
+        pruned = (
+            (stream, {peer_id: mark for peer_id, mark in marks.items() if mark >= oldest_round})
+            for stream, marks in self._marks.items()
+        )
+        self._marks = {stream: marks for stream, marks in pruned if marks}
+        return msgspec.msgpack.encode(self._marks)

@@ -1,0 +1,67 @@
+"""`encoder.sync=none`: each node trains its own copy of every encoder."""
+
+from collections.abc import Callable, Mapping
+from math import inf
+
+import numpy as np
+
+from sheafmesh.model.state import EncoderLayout, EncoderUpdate
+from sheafmesh.storage.types import FloatArray
+from sheafmesh.sync.engine import EncoderStatus, SyncContext
+
+
+class SoloEngine:
+    """Applies each local update as it is and exchanges nothing."""
+
+    def __init__(self, context: SyncContext, time: float) -> None:
+        self._weights = self.restore_weights(context.records, context.layouts, context.initial_weights)
+        self._updates: Mapping[str, EncoderUpdate] = {}
+
+    @staticmethod
+    def restore_weights(
+        records: Mapping[str, bytes], layouts: Mapping[str, EncoderLayout], initial_weights: Mapping[str, FloatArray]
+    ) -> dict[str, FloatArray]:
+        """Return the weights that were served when `records` were committed."""
+        return {
+            sensor: np.frombuffer(records[sensor], "<f4").copy() if sensor in records else weights
+            for sensor, weights in initial_weights.items()
+        }
+
+    @staticmethod
+    def get_minimum_budget_bytes(layouts: Mapping[str, EncoderLayout]) -> int:
+        return 0
+
+    def get_beacon(self) -> bytes:
+        return b""
+
+    def receive(self, peer_id: str, payload: bytes, time: float) -> None:
+        raise ValueError("this node runs with encoder.sync=none")
+
+    def get_timer(self) -> float:
+        return inf
+
+    def handle_timer(self, time: float) -> None:
+        """This engine has no timers."""
+
+    def get_training_time(self, round_number: int) -> float:
+        return round_number
+
+    def start_training(self, time: float) -> Callable[[], Mapping[str, FloatArray]]:
+        updates, self._updates = self._updates, {}
+
+        def apply_updates() -> Mapping[str, FloatArray]:
+            self._weights = self._weights | {
+                sensor: self._weights[sensor] + updates[sensor].delta for sensor in updates
+            }
+            return self._weights
+
+        return apply_updates
+
+    def finish_training(self, updates: Mapping[str, EncoderUpdate], time: float) -> None:
+        self._updates = updates
+
+    def take_records(self) -> dict[str, bytes | None]:
+        return {sensor: weights.astype("<f4").tobytes() for sensor, weights in self._weights.items()}
+
+    def get_status(self) -> dict[str, EncoderStatus]:
+        return {sensor: EncoderStatus(is_in_sync=False) for sensor in self._weights}

@@ -1,0 +1,65 @@
+"""Private heads: ridge regression from fused features to labels, with closed-form leave-one-out predictions.
+
+For features X (rows, embedding + 1) and targets Y (rows, outputs), the head is W = Y^T X A, (outputs, embedding + 1),
+with A = (X^T X + ridge I)^-1. Row i's leverage is h_i = x_i^T A x_i, and the head fitted without that row predicts
+y_i - (y_i - W x_i) / (1 - h_i). A head is stored in `ModelState.private` under its task's name.
+"""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Protocol
+
+import torch
+from torch import Tensor
+
+from sheafmesh.storage.types import FloatArray
+
+RIDGE = 0.3
+BLOCKAGE_THRESHOLD = 0.4
+BLOCKAGE_LOGIT_SCALE = 6.0
+
+
+@dataclass(frozen=True)
+class HeadFit:
+    """One task's ridge problem on the node's own labelled rows, and its solution without any coupling."""
+
+    features: FloatArray
+    targets: FloatArray
+    ridge: float
+    head: FloatArray
+    held_out_outputs: FloatArray
+
+
+class HeadCoupler(Protocol):
+    """Pulls heads toward the neighbours' projections."""
+
+    def couple_heads(self, fits: Mapping[str, HeadFit]) -> Mapping[str, FloatArray]:
+        """Return the head to serve for each task of `fits`. The trainer calls this once per round."""
+
+
+def solve_ridge(features: Tensor, targets: Tensor, ridge: float) -> tuple[Tensor, Tensor]:
+    """Return the head and the leave-one-out outputs. It is differentiable, and leading axes are a batch of problems.
+
+    A row whose features are all zero has no effect, so problems of different sizes can be padded.
+    """
+    gram = features.mT @ features + ridge * torch.eye(features.shape[-1])
+    projected = features @ torch.linalg.inv(gram)
+    head = targets.mT @ projected
+    leverage = (projected * features).sum(dim=-1, keepdim=True)
+    return head, targets - (targets - features @ head.mT) / (1 - leverage)
+
+
+def fit_head(features: Tensor, targets: Tensor) -> HeadFit:
+    """Fit one head on finite `features` and `targets`."""
+    head, held_out_outputs = solve_ridge(features, targets, RIDGE)
+    return HeadFit(features.numpy(), targets.numpy(), RIDGE, head.numpy(), held_out_outputs.numpy())
+
+
+def convert_outputs(task: str, outputs: Tensor) -> Tensor:
+    """Convert a head's linear outputs to predictions: beam scores as they are, blockage to probabilities."""
+    return outputs if task == "beam" else torch.sigmoid(compute_blockage_logits(outputs))
+
+
+def compute_blockage_logits(outputs: Tensor) -> Tensor:
+    """The probability crosses 0.5 at `BLOCKAGE_THRESHOLD`, below an output of 0.5, since blockage is the rare class."""
+    return BLOCKAGE_LOGIT_SCALE * (outputs - BLOCKAGE_THRESHOLD)

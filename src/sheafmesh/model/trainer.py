@@ -1,0 +1,103 @@
+"""One round of local training: refit the heads on the given encoders, then propose a change to each encoder."""
+
+from collections.abc import Mapping
+
+import numpy as np
+import torch
+
+from sheafmesh.config import NodeConfig
+from sheafmesh.model.fusion import FUSION_KEY
+from sheafmesh.model.gradients import compute_gradients
+from sheafmesh.model.heads import HeadCoupler, HeadFit, convert_outputs, fit_head
+from sheafmesh.model.metrics import compute_points
+from sheafmesh.model.predictor import Predictor, find_finite_rows
+from sheafmesh.model.samples import SampleBuffer, draw_rows, select_rows
+from sheafmesh.model.state import EncoderUpdate, ModelState, TrainingResult
+from sheafmesh.storage.types import FloatArray, SampleBatch
+
+MAX_HEAD_ROWS = 1_024
+MAX_STEP_ROWS = 128
+LOCAL_STEP_COUNT = 2
+STEP_NORM = 0.2
+FUSION_LEARNING_RATE = 0.5
+FUSION_DECAY = 0.01
+
+
+class Trainer:
+    """Holds a node's samples. It keeps no model or optimizer state between rounds."""
+
+    def __init__(self, config: NodeConfig, seed: int) -> None:
+        self._config = config
+        self._buffer = SampleBuffer(config)
+        self._rng = np.random.default_rng(seed)
+
+    @property
+    def sample_count(self) -> int:
+        """The number of samples that training draws from."""
+        return len(self._buffer.samples)
+
+    def add_samples(self, batch: SampleBatch) -> None:
+        """Add samples for the following rounds. This is safe while another thread is in `train_round`."""
+        self._buffer.add_samples(batch)
+
+    def train_round(
+        self, encoders: Mapping[str, FloatArray], private: Mapping[str, FloatArray], coupler: HeadCoupler | None
+    ) -> TrainingResult:
+        """Train from `encoders` and the previous round's `private` parameters, which may be empty."""
+        samples = self._buffer.samples
+        if not len(samples):
+            return TrainingResult(ModelState(encoders, private), {}, None)
+        torch.default_generator.manual_seed(int(self._rng.integers(2**63)))
+        fusion = private.get(FUSION_KEY, create_initial_fusion(self._config))
+        updates, fusion = self._train_encoders(encoders, fusion, samples)
+        fits = fit_heads(self._config, encoders, fusion, samples)
+        heads = coupler.couple_heads(fits) if coupler else {task: fit.head for task, fit in fits.items()}
+        model = ModelState(encoders, {**private, FUSION_KEY: fusion, **heads})
+        return TrainingResult(model, updates, _compute_held_out_score(fits))
+
+    def _train_encoders(
+        self, encoders: Mapping[str, FloatArray], fusion: FloatArray, samples: SampleBatch
+    ) -> tuple[dict[str, EncoderUpdate], FloatArray]:
+        """Take `LOCAL_STEP_COUNT` gradient steps, each of norm `STEP_NORM` per encoder."""
+        weights = dict(encoders)
+        for _ in range(LOCAL_STEP_COUNT):
+            gradients = compute_gradients(self._config, weights, fusion, draw_rows(samples, MAX_STEP_ROWS, self._rng))
+            for sensor, gradient in gradients.encoders.items():
+                norm = float(np.linalg.norm(gradient))
+                if 0 < norm < np.inf and np.isfinite(gradients.weights[sensor]).all():
+                    weights[sensor] = gradients.weights[sensor] - (STEP_NORM / norm) * gradient
+            if np.isfinite(gradients.fusion).all():
+                fusion = (1 - FUSION_DECAY) * fusion - FUSION_LEARNING_RATE * gradients.fusion
+        updates = {
+            sensor: EncoderUpdate(weights[sensor] - encoders[sensor], len(samples))
+            for sensor in self._config.sensors
+            if weights[sensor] is not encoders[sensor]
+        }
+        return updates, fusion
+
+
+def create_initial_fusion(config: NodeConfig) -> FloatArray:
+    """Return fusion parameters that weight all present sensors equally."""
+    return np.zeros((len(config.sensors), config.fleet.embedding_size + 1), np.float32)
+
+
+def fit_heads(
+    config: NodeConfig, encoders: Mapping[str, FloatArray], fusion: FloatArray, samples: SampleBatch
+) -> dict[str, HeadFit]:
+    """Fit a head for each task that has a label among the newest `MAX_HEAD_ROWS` samples."""
+    samples = select_rows(samples, slice(-MAX_HEAD_ROWS, None))
+    features = Predictor(config).compute_features(ModelState(encoders, {FUSION_KEY: fusion}), samples.inputs)
+    fits = {}
+    for task, labels in samples.labels.items():
+        is_labelled = find_finite_rows(labels)
+        if is_labelled.any():
+            fits[task] = fit_head(features[torch.from_numpy(is_labelled)], torch.from_numpy(labels[is_labelled]))
+    return fits
+
+
+def _compute_held_out_score(fits: Mapping[str, HeadFit]) -> float | None:
+    points = [
+        compute_points(task, convert_outputs(task, torch.from_numpy(fit.held_out_outputs)).numpy(), fit.targets)
+        for task, fit in fits.items()
+    ]
+    return sum(points) / len(points) if points else None

@@ -10,6 +10,7 @@ import math
 from bisect import bisect_right
 from collections import defaultdict
 from enum import StrEnum
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -111,7 +112,7 @@ class Plan:
 
     def _add_bus_moves(self) -> None:
         for bus, stops in self.city.bus_stops.items():
-            for previous, stop in zip(stops, stops[1:], strict=False):
+            for previous, stop in pairwise(stops):
                 changed = {bus} | (set(previous.neighbors) ^ set(stop.neighbors))
                 self.actions += [Action(stop.time, ActionKind.SET_PEERS, index) for index in changed]
 

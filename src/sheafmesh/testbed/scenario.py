@@ -8,8 +8,9 @@ import msgspec
 from msgspec import Meta, field
 
 from sheafmesh.config import Section, Task, convert_table, read_toml
+from sheafmesh.testbed.sizing import INPUT_SHAPES, MIN_PARAMETER_COUNT
 
-SENSORS = ("camera", "lidar", "radar", "position")
+SENSORS = tuple(INPUT_SHAPES)
 MAX_NODE_COUNT = 100_000
 MAX_SEED = 2**32 - 1
 
@@ -134,13 +135,13 @@ class Scenario(Section, frozen=True, kw_only=True):
     seed: Annotated[int, Meta(ge=-(2**31), le=MAX_SEED)] = 0
     round_count: Annotated[int, Meta(gt=0, le=1_000_000)] = 100
     round_seconds: Positive = 10.0
-    parameter_count: Count = 100_000
+    parameter_count: Annotated[int, Meta(ge=MIN_PARAMETER_COUNT, le=100_000_000)] = 100_000
     budget_bytes: Count = 32_000
     max_stale_rounds: Count = 4
     restart_rate_per_hour: Annotated[float, Meta(ge=0, le=3600)] = 0.0
     mean_degree: Annotated[float, Meta(gt=0, le=64)] = 6.0
     bridges: tuple[tuple[str, str, Count], ...] = ()
-    topologies: dict[str, Literal["geometric", "line", "star"]] = {}
+    topologies: dict[str, Literal["geometric", "line", "star"]] = field(default_factory=dict)
     yaw_noise_rad: Annotated[float, Meta(ge=0, le=math.pi)] = 0.03
     codebook_count: Annotated[int, Meta(gt=0, le=1000)] = 1
     groups: Annotated[tuple[Group, ...], Meta(min_length=1)] = field(name="group")

@@ -1,0 +1,87 @@
+"""The fleet definition, identities and node configurations of a scenario. Each node's are built on demand."""
+
+from collections.abc import Callable, Sequence
+from functools import cached_property
+
+from sheafmesh.config import (
+    MAX_PEER_COUNT,
+    FleetDefinition,
+    InputError,
+    NodeConfig,
+    Peer,
+    Settings,
+    apply_overrides,
+)
+from sheafmesh.mesh.identity import Authority, Identity
+from sheafmesh.testbed.city import City
+from sheafmesh.testbed.plan import Plan
+from sheafmesh.testbed.samples import SampleSource
+from sheafmesh.testbed.scenario import Scenario
+from sheafmesh.testbed.scenes import build_encoder_definitions, choose_embedding_size
+from sheafmesh.testbed.seeding import derive_bytes
+
+
+class Deployment:
+    """A scenario made concrete. Keys derive from the seed, so that all shards agree; they protect nothing."""
+
+    def __init__(
+        self, scenario: Scenario, overrides: Sequence[str] = (), speed: float = 1.0, epoch_unix_seconds: float = 0.0
+    ) -> None:
+        """`overrides` are `--set` values. `speed` divides the round's duration and multiplies the uplink rates."""
+        self.scenario = scenario
+        self.overrides = tuple(overrides)
+        self.speed = speed
+        self.settings = apply_overrides(Settings(), overrides)
+        self.city = City(scenario)
+        self.node_ids = [node.id for node in self.city.nodes]
+        self._authority = Authority(derive_bytes(scenario.seed, "authority"))
+        self._identities: dict[int, Identity] = {}
+        self.fleet = FleetDefinition(
+            name="testbed",
+            authority_key=self._authority.public_key,
+            epoch_unix_seconds=epoch_unix_seconds,
+            round_seconds=scenario.round_seconds / speed,
+            budget_bytes=scenario.budget_bytes,
+            max_stale_rounds=scenario.max_stale_rounds,
+            seed=scenario.seed,
+            embedding_size=choose_embedding_size(scenario.parameter_count),
+            encoders=build_encoder_definitions(scenario.parameter_count),
+        )
+        for node in self.city.nodes:
+            if (degree := self.city.get_max_degree(node.index)) > MAX_PEER_COUNT:
+                raise InputError(f"node {node.id} would have {degree} links; the limit is {MAX_PEER_COUNT}")
+
+    @cached_property
+    def plan(self) -> Plan:
+        """The timeline of faults."""
+        return Plan(self.city)
+
+    @cached_property
+    def samples(self) -> SampleSource:
+        """Every node's training, validation and test samples."""
+        return SampleSource(self.city)
+
+    def get_identity(self, index: int) -> Identity:
+        """Return the identity of node `index`."""
+        if index not in self._identities:
+            secret_key = derive_bytes(self.scenario.seed, "identity", index)
+            self._identities[index] = self._authority.issue_identity(self.node_ids[index], secret_key)
+        return self._identities[index]
+
+    def build_peers(self, index: int, time: float, get_address: Callable[[int], str]) -> tuple[Peer, ...]:
+        """Return the node's peers at `time`; `get_address` maps a neighbour's index to its `host:port`."""
+        neighbors = self.city.get_neighbors(index, time)
+        return tuple(Peer(id=self.node_ids[other], address=get_address(other)) for other in neighbors)
+
+    def build_node_config(self, index: int, peers: tuple[Peer, ...] = ()) -> NodeConfig:
+        """Return the node's configuration, with default addresses and paths."""
+        node = self.city.nodes[index]
+        return NodeConfig(
+            id=node.id,
+            fleet=self.fleet,
+            sensors=node.sensors,
+            tasks=node.tasks,
+            uplink_kbps=node.uplink_kbps * self.speed,
+            peers=peers,
+            settings=self.settings,
+        )

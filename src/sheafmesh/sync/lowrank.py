@@ -93,7 +93,9 @@ class FactorCodec:
         subspaces: list[Subspace | None] = []
         for matrix_index, (sizes, rank, part) in enumerate(zip(self.layout, shape.ranks, parts, strict=True)):
             sides = (
-                _orthonormalize(part[side] if len(part) == 2 else None, rank, size, f"{index}/{matrix_index}/{side}")
+                orthonormalize_rows(
+                    part[side] if len(part) == 2 else None, rank, size, f"{index}/{matrix_index}/{side}"
+                )
                 for side, size in enumerate(sizes)
             )
             subspaces.append(Subspace(*sides) if rank else None)
@@ -190,7 +192,7 @@ def _list_factor_shapes(layout: EncoderLayout) -> tuple[FactorShape, ...]:
     return tuple(shapes)
 
 
-def _orthonormalize(vectors: FloatArray | None, rank: int, size: int, seed: str) -> FloatArray:
+def orthonormalize_rows(vectors: FloatArray | None, rank: int, size: int, seed: str) -> FloatArray:
     """Return `rank` orthonormal rows whose leading ones span `vectors`, on a grid that hides QR's rounding errors.
 
     Seeded noise fills the missing rows and keeps the decomposition well conditioned when `vectors` is degenerate.

@@ -1,0 +1,205 @@
+"""The HTTP routes of a node. docs/api.md is their reference."""
+
+import asyncio
+import time
+from importlib.metadata import version
+from typing import Any
+
+import numpy as np
+from aiohttp import web
+
+from sheafmesh.config import InputError, Peer, Section, convert_table, validate_peers
+from sheafmesh.model.predictor import Predictor
+from sheafmesh.node.status import ServedModel
+from sheafmesh.runtime import tensors
+from sheafmesh.runtime.batching import OverloadError, PredictionBatcher
+from sheafmesh.runtime.driver import NodeDriver
+from sheafmesh.runtime.metrics import CONTENT_TYPE, NodeMetrics
+from sheafmesh.runtime.middleware import RequestGuard, build_json_response, read_body
+from sheafmesh.runtime.samples import MAX_BODY_BYTES, decode_samples
+
+MAX_PENDING_WRITES = 64
+PACKAGE_VERSION = version("sheafmesh")
+
+
+class PeerList(Section, frozen=True, kw_only=True):
+    """The body of `PUT /v1/peers` and of the answer to `GET /v1/peers`."""
+
+    peers: tuple[Peer, ...]
+
+
+def build_application(driver: NodeDriver, token: str | None) -> web.Application:
+    """Return the node's HTTP application. A route's name, up to a dot, is its label in the metrics."""
+    metrics = NodeMetrics(driver)
+    inference = InferenceRoutes(driver)
+    management = ManagementRoutes(driver, metrics)
+    application = web.Application(
+        client_max_size=MAX_BODY_BYTES, middlewares=[RequestGuard(token, metrics).build_middleware()]
+    )
+    for suffix, path in (("latest", "/v2/models/{task}"), ("versioned", "/v2/models/{task}/versions/{version}")):
+        application.add_routes(
+            [
+                web.post(f"{path}/infer", inference.run_inference, name=f"infer.{suffix}"),
+                web.get(path, inference.get_model_metadata, name=f"metadata.{suffix}"),
+                web.get(f"{path}/ready", inference.get_model_readiness, name=f"model_ready.{suffix}"),
+                web.get(f"{path}/config", inference.get_model_configuration, name=f"config.{suffix}"),
+            ]
+        )
+    application.add_routes(
+        [
+            web.get("/v2", inference.get_server_metadata, name="metadata.server"),
+            web.get("/v2/health/live", inference.get_liveness, name="live"),
+            web.get("/v2/health/ready", inference.get_readiness, name="ready"),
+            web.post("/v2/repository/index", inference.list_models, name="metadata.index"),
+            web.get("/v1/status", management.get_status, name="status"),
+            web.post("/v1/samples", management.add_samples, name="samples"),
+            web.get("/v1/peers", management.get_peers, name="peers.get"),
+            web.put("/v1/peers", management.set_peers, name="peers.put"),
+            web.get("/metrics", management.get_metrics, name="metrics"),
+        ]
+    )
+    return application
+
+
+class InferenceRoutes:
+    """The Open Inference Protocol. A model is a task, and its only version is the durable round."""
+
+    def __init__(self, driver: NodeDriver) -> None:
+        self._node = driver.node
+        self._config = driver.config
+        self._batcher = PredictionBatcher(Predictor(driver.config))
+
+    async def get_liveness(self, request: web.Request) -> web.Response:
+        return build_json_response({"live": True})
+
+    async def get_readiness(self, request: web.Request) -> web.Response:
+        is_ready = self._node.served is not None
+        return build_json_response({"ready": is_ready}, 200 if is_ready else 503)
+
+    async def get_server_metadata(self, request: web.Request) -> web.Response:
+        extensions = ["binary_tensor_data", "classification", "model_configuration"]
+        return build_json_response({"name": "sheafmesh", "version": PACKAGE_VERSION, "extensions": extensions})
+
+    async def list_models(self, request: web.Request) -> web.Response:
+        served = self._node.served
+        state = {"state": "UNAVAILABLE"} if served is None else {"state": "READY", "version": str(served.round)}
+        return build_json_response([{"name": task, **state} for task in self._config.tasks])
+
+    async def get_model_readiness(self, request: web.Request) -> web.Response:
+        task = self._get_task(request)
+        self._get_served_model(task)
+        return build_json_response({"name": task, "ready": True})
+
+    async def get_model_metadata(self, request: web.Request) -> web.Response:
+        task = self._get_task(request)
+        inputs, outputs = (
+            [{"name": name, "datatype": "FP32", "shape": [-1, *shape]} for name, shape in shapes.items()]
+            for shapes in self._get_tensor_shapes(task)
+        )
+        versions = [] if self._node.served is None else [str(self._node.served.round)]
+        return build_json_response(
+            {"name": task, "versions": versions, "platform": "sheafmesh", "inputs": inputs, "outputs": outputs}
+        )
+
+    async def get_model_configuration(self, request: web.Request) -> web.Response:
+        task = self._get_task(request)
+        input_shapes, output_shapes = self._get_tensor_shapes(task)
+        configuration: dict[str, Any] = {
+            "name": task,
+            "platform": "sheafmesh",
+            "max_batch_size": tensors.MAX_BATCH_ROWS,
+        }
+        configuration["input"] = [
+            {"name": name, "data_type": "TYPE_FP32", "dims": shape, "optional": True}
+            for name, shape in input_shapes.items()
+        ]
+        configuration["output"] = [
+            {"name": name, "data_type": "TYPE_FP32", "dims": shape} for name, shape in output_shapes.items()
+        ]
+        return build_json_response(configuration)
+
+    async def run_inference(self, request: web.Request) -> web.Response:
+        body = await read_body(request)
+        self._batcher.check_capacity()
+        task = self._get_task(request)
+        json_length = request.headers.get(tensors.JSON_LENGTH_HEADER)
+        inference = tensors.decode_inference_request(self._config, task, body, json_length)
+        served = self._get_served_model(task)
+        values = await self._batcher.predict(served, inference)
+        if not np.isfinite(values).all():
+            row_index = np.argwhere(~np.isfinite(values))[0, 0]
+            raise InputError(f"row {row_index}: the input values are so large that the prediction overflows")
+        parameters = {
+            "encoders_in_sync": served.is_in_sync,
+            "prior_row_count": int(tensors.find_missing_rows(inference.inputs).sum()),
+        }
+        body, headers = tensors.encode_inference_response(inference, values, served.round, parameters)
+        response = web.Response(body=body, headers=headers)
+        # Most HTTP clients accept several encodings by default. Compress only for one that asks for exactly one.
+        if request.headers.get("Accept-Encoding") in ("gzip", "deflate"):
+            response.enable_compression()
+        return response
+
+    def _get_task(self, request: web.Request) -> str:
+        """Return the model that the path names, and check its version if the path has one."""
+        task = request.match_info["task"]
+        if task not in self._config.tasks:
+            raise web.HTTPNotFound(text=f"unknown model {task!a:.80}; this node has {', '.join(self._config.tasks)}")
+        requested_version = request.match_info.get("version")
+        if requested_version is not None and requested_version != str(self._get_served_model(task).round):
+            raise web.HTTPNotFound(
+                text=f"model {task} has only version {self._get_served_model(task).round}, the durable round, "
+                f"not {requested_version!a:.80}; omit the version to get the latest"
+            )
+        return task
+
+    def _get_served_model(self, task: str) -> ServedModel:
+        served = self._node.served
+        if served is None:
+            raise web.HTTPServiceUnavailable(text=f"model {task} is not ready: no round with labels is durable yet")
+        return served
+
+    def _get_tensor_shapes(self, task: str) -> tuple[dict[str, tuple[int, ...]], dict[str, tuple[int, ...]]]:
+        """Return the shapes of one row of the inputs and of the output, by tensor name."""
+        input_shapes = {sensor: self._config.fleet.encoders[sensor].input_shape for sensor in self._config.sensors}
+        return input_shapes, {tensors.OUTPUT_NAMES[task]: (tensors.get_output_size(self._config, task),)}
+
+
+class ManagementRoutes:
+    """Status, metrics, samples and peers."""
+
+    def __init__(self, driver: NodeDriver, metrics: NodeMetrics) -> None:
+        self._driver = driver
+        self._metrics = metrics
+        self._write_slots = asyncio.Semaphore(MAX_PENDING_WRITES)
+
+    async def get_status(self, request: web.Request) -> web.Response:
+        return build_json_response(self._driver.node.get_status(time.monotonic()))
+
+    async def get_metrics(self, request: web.Request) -> web.Response:
+        return web.Response(body=self._metrics.render_metrics(), headers={"Content-Type": CONTENT_TYPE})
+
+    async def get_peers(self, request: web.Request) -> web.Response:
+        return build_json_response(PeerList(peers=self._driver.peers))
+
+    async def set_peers(self, request: web.Request) -> web.Response:
+        peer_list = convert_table(tensors.parse_json(await read_body(request)), PeerList, "request")
+        validate_peers(self._driver.config.id, peer_list.peers)
+        async with self._get_write_slot():
+            await self._driver.set_peers(peer_list.peers)
+        return build_json_response(peer_list)
+
+    async def add_samples(self, request: web.Request) -> web.Response:
+        body = await read_body(request)
+        async with self._get_write_slot():
+            sample_ids, batch = await self._driver.run_on_storage_thread(decode_samples, self._driver.config, body)
+            receipt = await self._driver.add_samples(sample_ids, batch)
+        is_unusable = tensors.find_missing_rows(batch.inputs) | tensors.find_missing_rows(batch.labels)
+        counts = receipt._asdict() | {"added_count": len(receipt.added), "unusable_count": int(is_unusable.sum())}
+        del counts["added"]
+        return build_json_response(counts)
+
+    def _get_write_slot(self) -> asyncio.Semaphore:
+        if self._write_slots.locked():
+            raise OverloadError(f"{MAX_PENDING_WRITES} writes are already waiting for the disk")
+        return self._write_slots

@@ -1,0 +1,71 @@
+"""The entry point of a node process."""
+
+import asyncio
+import gc
+import logging
+import signal
+import sys
+from contextlib import AsyncExitStack, closing
+
+import torch
+import uvloop
+from aiohttp import web
+
+from sheafmesh.config import InputError, NodeConfig, parse_address, validate_node_config
+from sheafmesh.mesh.identity import Identity
+from sheafmesh.runtime.api import build_application
+from sheafmesh.runtime.driver import NodeDriver
+from sheafmesh.runtime.keys import load_identity, load_node_token
+from sheafmesh.runtime.udp import DatagramSocket
+from sheafmesh.storage.disk import DiskStore
+from sheafmesh.storage.errors import StorageError
+
+logger = logging.getLogger(__name__)
+
+# The longest that a prediction waits each time it needs the GIL from the training thread. See journal/serving.md.
+GIL_SWITCH_INTERVAL_SECONDS = 0.0002
+HTTP_BACKLOG = 1024
+HTTP_SHUTDOWN_TIMEOUT_SECONDS = 2.0
+
+
+def run_node(config: NodeConfig, identity: Identity | None = None) -> None:
+    """Run a node on the main thread until SIGTERM or SIGINT. A forked child may call this.
+
+    `identity` defaults to the content of `config.identity_file`. Raises `InputError` if the node cannot start, or
+    if its database turns out to be corrupt.
+    """
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(name)s: %(message)s")
+    validate_node_config(config)
+    torch.set_num_threads(1)
+    sys.setswitchinterval(GIL_SWITCH_INTERVAL_SECONDS)
+    try:
+        uvloop.run(_serve_node(config, identity or load_identity(config.identity_file), load_node_token(config)))
+    except StorageError as error:
+        raise InputError(str(error)) from error
+
+
+async def _serve_node(config: NodeConfig, identity: Identity, token: str | None) -> None:
+    async with AsyncExitStack() as resources:
+        store = resources.enter_context(DiskStore(config))
+        udp_socket = resources.enter_context(closing(DatagramSocket(config.listen_address)))
+        driver = resources.enter_context(closing(NodeDriver(config, identity, store, udp_socket)))
+        for signal_number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(signal_number, driver.request_stop)
+        runner = web.AppRunner(
+            build_application(driver, token), access_log=None, shutdown_timeout=HTTP_SHUTDOWN_TIMEOUT_SECONDS
+        )
+        await runner.setup()
+        resources.push_async_callback(runner.cleanup)
+        try:
+            await web.TCPSite(runner, *parse_address(config.http_address), backlog=HTTP_BACKLOG).start()
+        except (OSError, UnicodeError) as error:
+            raise InputError(f"http_address = {config.http_address!r}: {error}") from error
+        # A full collection that traverses PyTorch's import-time objects would stop the event loop for about 100 ms.
+        gc.freeze()
+        logger.info(
+            "node %s started: durable round %s, %d samples, UDP %s, HTTP %s",
+            *(config.id, driver.manifest.round, driver.manifest.sample_count),
+            *(config.listen_address, config.http_address),
+        )
+        await driver.run()
+    logger.info("node %s stopped at durable round %s", config.id, driver.manifest.round)

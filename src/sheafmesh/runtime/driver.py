@@ -1,0 +1,202 @@
+"""Connects the sans-I/O node to a socket, a clock, a training thread and a storage thread.
+
+Invariants: the node is called only on the event loop, and its outputs are drained after every call. The store is
+used only on the storage thread. The node learns of samples, peers and commits only after they are durable. An
+unexpected exception ends the process, which restarts from its last commit, instead of running on in an unknown state.
+"""
+
+import asyncio
+import logging
+import math
+import os
+import time
+from collections.abc import Callable, Coroutine, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, TypeVar
+
+from sheafmesh.config import InputError, NodeConfig, Peer
+from sheafmesh.mesh.identity import Identity
+from sheafmesh.node.core import Node
+from sheafmesh.runtime.tensors import get_output_size
+from sheafmesh.runtime.udp import DatagramSocket
+from sheafmesh.storage.errors import CorruptStorageError, StorageError
+from sheafmesh.storage.store import SampleReceipt, Store
+from sheafmesh.storage.types import Commit, SampleBatch
+
+logger = logging.getLogger(__name__)
+
+BOOT_ID_BYTES = 8
+TIMER_RESOLUTION_SECONDS = 0.001
+
+ResultT = TypeVar("ResultT")
+
+
+class NodeDriver:
+    """A node restored from `store`. `stopped` resolves on `request_stop`, or holds the exception that ended it."""
+
+    def __init__(self, config: NodeConfig, identity: Identity, store: Store, udp_socket: DatagramSocket) -> None:
+        self.config = config
+        self.udp_socket = udp_socket
+        self._store = store
+        self._loop = asyncio.get_running_loop()
+        self.stopped: asyncio.Future[None] = self._loop.create_future()
+        self._training_executor = ThreadPoolExecutor(1, "training")
+        self._storage_executor = ThreadPoolExecutor(1, "storage")
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_deadline = math.inf
+        self.failed_commit_count = 0
+        self.manifest = store.load_manifest()
+        checkpoint = store.load_checkpoint()
+        samples = _select_usable_samples(config, store.load_samples())
+        try:
+            self.node = Node(config, identity, checkpoint, os.urandom(BOOT_ID_BYTES), time.monotonic(), time.time())
+        except ValueError as error:
+            raise InputError(f"node {config.id}: {error}") from error
+        if len(samples):
+            self.node.add_samples(samples)
+        self._apply_peers(store.load_peers(config.peers))
+
+    async def run(self) -> None:
+        """Drive the node until `request_stop`, then finish and commit the round in progress."""
+        resolver = asyncio.create_task(self.udp_socket.resolve_host_names())
+        self._loop.add_reader(self.udp_socket.fileno(), self._call_or_fail, self._receive_datagrams)
+        self._call_or_fail(self._drain_node)
+        try:
+            await self.stopped
+        finally:
+            resolver.cancel()
+            self._loop.remove_reader(self.udp_socket.fileno())
+            self._set_timer(math.inf)
+        while self._tasks:
+            await asyncio.wait(self._tasks)
+
+    def request_stop(self) -> None:
+        """Make `run` return."""
+        if not self.stopped.done():
+            self.stopped.set_result(None)
+
+    def close(self) -> None:
+        """Wait for the threads. The store may be closed afterwards."""
+        self._storage_executor.shutdown()
+        self._training_executor.shutdown()
+
+    async def add_samples(self, sample_ids: Sequence[str], batch: SampleBatch) -> SampleReceipt:
+        """Store samples durably, then give the new ones to the trainer."""
+        receipt = await self._write_store(self._store.add_samples, sample_ids, batch, self.config.settings.storage)
+        if len(receipt.added):
+            self._call_or_fail(lambda: self.node.add_samples(receipt.added))
+            self._call_or_fail(self._drain_node)
+        return receipt
+
+    async def set_peers(self, peers: tuple[Peer, ...]) -> None:
+        """Store the peers durably, then use them."""
+        await self._write_store(self._store.save_peers, self.config.peers, peers)
+        self._call_or_fail(lambda: self._apply_peers(peers))
+        self._call_or_fail(self._drain_node)
+
+    async def run_on_storage_thread(self, function: Callable[..., ResultT], *arguments: object) -> ResultT:
+        """Call `function` off the event loop, in order with the writes."""
+        return await self._loop.run_in_executor(self._storage_executor, function, *arguments)
+
+    def _apply_peers(self, peers: tuple[Peer, ...]) -> None:
+        self.peers = peers
+        self.udp_socket.set_addresses(peer.address for peer in peers)
+        self.node.set_peers(peers, time.monotonic())
+
+    async def _write_store(self, method: Callable[..., ResultT], *arguments: object) -> ResultT:
+        try:
+            result, self.manifest = await self.run_on_storage_thread(
+                lambda: (method(*arguments), self._store.load_manifest())
+            )
+        except CorruptStorageError as error:
+            self._fail(error)
+            raise
+        return result
+
+    def _fail(self, error: BaseException) -> None:
+        if self.stopped.done():
+            logger.error("error during shutdown", exc_info=error)
+        else:
+            self.stopped.set_exception(error)
+
+    def _call_or_fail(self, function: Callable[[], None]) -> None:
+        try:
+            function()
+        except Exception as error:
+            self._fail(error)
+
+    def _start_task(self, coroutine: Coroutine[None, None, None]) -> None:
+        def finish_task(task: asyncio.Task[None]) -> None:
+            self._tasks.remove(task)
+            if not task.cancelled() and (error := task.exception()) is not None:
+                self._fail(error)
+
+        task = self._loop.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(finish_task)
+
+    def _receive_datagrams(self) -> None:
+        for data in self.udp_socket.read_datagrams():
+            self.node.receive_datagram(data, time.monotonic())
+            self._drain_node()
+
+    def _handle_timer(self) -> None:
+        self._timer_deadline = math.inf
+        self.node.handle_timer(time.monotonic())
+        self._drain_node()
+
+    def _drain_node(self) -> None:
+        """Act on the node's outputs. A stopping node only commits, and a failed one does nothing."""
+        if self.stopped.done() and self.stopped.exception() is not None:
+            return
+        is_running = not self.stopped.done()
+        while is_running and (datagrams := self.node.datagrams_to_send(time.monotonic())):
+            for data, address in datagrams:
+                self.udp_socket.send_datagram(data, address)
+        if is_running and (job := self.node.take_job(time.monotonic())) is not None:
+            self._start_task(self._run_job(job))
+        if (commit := self.node.take_commit(time.monotonic())) is not None:
+            self._start_task(self._write_commit(commit))
+        if is_running:
+            self._set_timer(self.node.get_timer())
+
+    def _set_timer(self, deadline: float) -> None:
+        if deadline == self._timer_deadline:
+            return
+        if self._timer is not None:
+            self._timer.cancel()
+        self._timer_deadline = deadline
+        if deadline < math.inf:
+            # uvloop rounds a delay to the nearest millisecond; a timer that fires early would spin.
+            delay_seconds = deadline - time.monotonic() + TIMER_RESOLUTION_SECONDS
+            self._timer = self._loop.call_later(max(delay_seconds, 0), self._call_or_fail, self._handle_timer)
+
+    async def _run_job(self, job: Callable[[], Any]) -> None:
+        result = await self._loop.run_in_executor(self._training_executor, job)
+        self.node.finish_job(result, time.monotonic())
+        self._drain_node()
+
+    async def _write_commit(self, commit: Commit) -> None:
+        try:
+            await self._write_store(self._store.write_commit, commit)
+        except StorageError as error:
+            self.failed_commit_count += 1
+            self.node.fail_commit(str(error), time.monotonic())
+        else:
+            self.node.finish_commit(time.monotonic())
+        self._drain_node()
+
+
+def _select_usable_samples(config: NodeConfig, samples: SampleBatch) -> SampleBatch:
+    """Omit the sensors and tasks that the node no longer has. Raise `InputError` if a shape has changed."""
+    inputs = {sensor: array for sensor, array in samples.inputs.items() if sensor in config.sensors}
+    labels = {task: array for task, array in samples.labels.items() if task in config.tasks}
+    for name, array in (inputs | labels).items():
+        shape = config.fleet.encoders[name].input_shape if name in inputs else (get_output_size(config, name),)
+        if array.shape[1:] != shape:
+            raise InputError(
+                f"{config.data_directory} holds {name} samples of shape {array.shape[1:]}, "
+                f"but the configuration expects {shape}"
+            )
+    return SampleBatch(inputs, labels)

@@ -1,0 +1,103 @@
+"""Prometheus metrics. Values other than the HTTP statistics are read from the node at each scrape."""
+
+import time
+from collections.abc import Iterator, Mapping
+
+from prometheus_client import CollectorRegistry, Counter, Histogram, Metric, ProcessCollector, generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
+from prometheus_client.registry import Collector
+
+from sheafmesh.node.status import NodeStatus
+from sheafmesh.runtime.driver import NodeDriver
+
+CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
+LATENCY_BUCKETS_SECONDS = (0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.1, 1.0)
+
+
+class NodeMetrics(Collector):
+    """The metrics of one node."""
+
+    def __init__(self, driver: NodeDriver) -> None:
+        self._driver = driver
+        self._registry = CollectorRegistry()
+        self._requests = Counter(
+            "sheafmesh_http_requests", "Answered HTTP requests.", ("route", "status"), registry=self._registry
+        )
+        self._latency = Histogram(
+            "sheafmesh_prediction_seconds",
+            "Time from the start of a prediction's handler to its response.",
+            buckets=LATENCY_BUCKETS_SECONDS,
+            registry=self._registry,
+        )
+        # increase() misses the first event of a series that did not exist before it.
+        for route, status in (("infer", 429), ("infer", 500), ("infer", 503), ("samples", 503), ("samples", 507)):
+            self._requests.labels(route, status)
+        ProcessCollector(registry=self._registry)
+        self._registry.register(self)
+
+    def record_request(self, route: str, status: int, duration_seconds: float) -> None:
+        """Count one answered request."""
+        self._requests.labels(route, status).inc()
+        if route == "infer" and status == 200:
+            self._latency.observe(duration_seconds)
+
+    def render_metrics(self) -> bytes:
+        """Return the body of `GET /metrics`."""
+        return generate_latest(self._registry)
+
+    def collect(self) -> Iterator[Metric]:
+        """Yield the node's current values; prometheus_client calls this."""
+        status = self._driver.node.get_status(time.monotonic())
+        yield _build_family(GaugeMetricFamily, "node_info", "The node's id.", "node", {status.id: 1})
+        for name, description, value in self._list_gauges(status):
+            if value is not None:
+                yield GaugeMetricFamily(f"sheafmesh_{name}", description, value)
+        links, encoders = status.links, status.encoders.items()
+        for name, description, label, values in (
+            ("link_up", "1 if the peer was heard recently.", "peer", {link.peer_id: link.is_up for link in links}),
+            ("sheaf_weight", "Coupling weight.", "peer", {link.peer_id: link.sheaf_weight for link in links}),
+            ("encoder_in_sync", "1 if the encoder is caught up.", "sensor", {s: e.is_in_sync for s, e in encoders}),
+            ("encoder_term", "Term of the encoder's sequencer.", "sensor", {s: e.term for s, e in encoders}),
+            ("encoder_entry_index", "Last applied log entry.", "sensor", {s: e.entry_index for s, e in encoders}),
+        ):
+            yield _build_family(GaugeMetricFamily, name, description, label, values)
+        for name, description, label, counts in (
+            ("refusals", "Refused datagrams and updates.", "reason", status.refusals),
+            ("events", "The counters of the node's status.", "event", status.counters),
+            ("unsent_datagrams", "Datagrams that failed to leave.", "reason", self._driver.udp_socket.dropped_counts),
+        ):
+            yield _build_family(CounterMetricFamily, name, description, label, counts)
+        yield CounterMetricFamily("sheafmesh_failed_commits", "Failed commits.", self._driver.failed_commit_count)
+        evicted_count = self._driver.manifest.evicted_sample_count
+        yield CounterMetricFamily("sheafmesh_evicted_samples", "Samples deleted by evict_oldest.", evicted_count)
+
+    def _list_gauges(self, status: NodeStatus) -> list[tuple[str, str, float | None]]:
+        config, manifest = self._driver.config, self._driver.manifest
+        storage = config.settings.storage
+        return [
+            ("round", "The durable round.", status.round),
+            ("round_seconds", "Length of a round.", config.fleet.round_seconds),
+            ("ready", "1 if the node answers predictions.", status.is_ready),
+            ("clock_confirmed", "1 if neighbours corroborate the round clock.", status.is_clock_confirmed),
+            ("held_out_score", "Score on the node's held-out labels.", status.held_out_score),
+            ("budget_bytes", "Most bytes that the node may send in a round.", status.budget_bytes),
+            ("window_bytes", "Bytes sent during the last round length.", status.window_bytes),
+            ("samples", "Stored samples.", manifest.sample_count),
+            ("sample_bytes", "Size of the stored samples.", manifest.sample_bytes),
+            ("sample_limit_bytes", "Limit on sheafmesh_sample_bytes.", storage.sample_limit_bytes),
+            ("sample_eviction_enabled", "1 under evict_oldest.", storage.sample_overflow == "evict_oldest"),
+        ]
+
+
+def _build_family(
+    family_type: type[GaugeMetricFamily | CounterMetricFamily],
+    name: str,
+    description: str,
+    label: str,
+    values: Mapping[str, float | None],
+) -> Metric:
+    family = family_type(f"sheafmesh_{name}", description, labels=[label])
+    for label_value, value in values.items():
+        if value is not None:
+            family.add_metric([label_value], value)
+    return family

@@ -1,0 +1,132 @@
+"""The sample format of `POST /v1/samples` and `sheafmesh ingest`: NumPy arrays named `id`, by sensor and by task."""
+
+import io
+import math
+import zipfile
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from sheafmesh.config import InputError, NodeConfig
+from sheafmesh.runtime.tensors import SizeLimitError, convert_to_float32, get_output_size
+from sheafmesh.storage.types import FloatArray, SampleBatch
+
+MAX_BODY_BYTES = 16 * 2**20
+MAX_SAMPLE_ROWS = 20_000
+MAX_ARRAY_COUNT = 64
+MAX_ID_LENGTH = 128
+MISSING_BEAM_INDEX = -1
+
+
+def encode_samples(sample_ids: Sequence[str], batch: SampleBatch) -> bytes:
+    """Return the body of a `POST /v1/samples` request."""
+    buffer = io.BytesIO()
+    arrays: dict[str, Any] = {"id": np.array(sample_ids, dtype=str), **batch.inputs, **batch.labels}
+    np.savez(buffer, **arrays)
+    return buffer.getvalue()
+
+
+def decode_samples(config: NodeConfig, body: bytes) -> tuple[list[str], SampleBatch]:
+    """Parse and validate the body of a `POST /v1/samples` request, or raise `InputError`."""
+    arrays = read_npz(body, MAX_BODY_BYTES)
+    if "id" not in arrays:
+        raise InputError(f"the array 'id' is required; got {', '.join(map(repr, arrays)):.200}")
+    if arrays["id"].size > MAX_SAMPLE_ROWS:
+        raise SizeLimitError(f"id: {arrays['id'].size} rows exceed the limit of {MAX_SAMPLE_ROWS} per request")
+    return validate_samples(config, arrays)
+
+
+def read_npz(data: bytes, max_bytes: float = math.inf) -> dict[str, NDArray[Any]]:
+    """Read the arrays of an `.npz` archive that expands to at most `max_bytes`. Pickled arrays are refused."""
+    try:
+        with zipfile.ZipFile(io.BytesIO(data)) as archive:
+            members = archive.infolist()
+            size_bytes = sum(member.file_size for member in members)
+            if size_bytes > max_bytes:
+                raise SizeLimitError(f"the arrays expand to {size_bytes} bytes, above the limit of {max_bytes}")
+            if len(members) > MAX_ARRAY_COUNT:
+                raise SizeLimitError(f"{len(members)} arrays exceed the limit of {MAX_ARRAY_COUNT}")
+            if any(member.compress_type not in (zipfile.ZIP_STORED, zipfile.ZIP_DEFLATED) for member in members):
+                raise ValueError("its compression method is not deflate")
+            return {
+                member.filename.removesuffix(".npy"): np.lib.format.read_array(archive.open(member), allow_pickle=False)
+                for member in members
+            }
+    except SizeLimitError:
+        raise
+    except Exception as error:  # zipfile, zlib and NumPy's header parser have no common exception type.
+        raise InputError(f"not an .npz archive of numeric or string arrays: {error!s:.200}") from error
+
+
+def validate_samples(config: NodeConfig, arrays: Mapping[str, NDArray[Any]]) -> tuple[list[str], SampleBatch]:
+    """Convert named arrays to sample ids and a batch, or raise an `InputError` that names the first bad row."""
+    sample_ids = _convert_ids(arrays["id"])
+    known_names = ("id", *config.sensors, *config.tasks)
+    for name, array in arrays.items():
+        if name not in known_names:
+            raise InputError(f"array {name!r:.80} is not one of this node's: {', '.join(known_names)}")
+        if array.shape[:1] != (len(sample_ids),):
+            raise InputError(f"{name}: shape {array.shape}, expected {len(sample_ids)} rows")
+    for kind, names in (("sensor", config.sensors), ("label", config.tasks)):
+        if not arrays.keys() & set(names):
+            raise InputError(f"at least one {kind} array is required: {', '.join(names)}")
+    inputs = {
+        sensor: _convert_rows(sensor, arrays[sensor], config.fleet.encoders[sensor].input_shape)
+        for sensor in config.sensors
+        if sensor in arrays
+    }
+    labels = {}
+    if "beam" in arrays:
+        labels["beam"] = _convert_beam_labels(arrays["beam"], config.beam_count)
+    if "blockage" in arrays:
+        flags = _convert_rows("blockage", arrays["blockage"], (get_output_size(config, "blockage"),))
+        _check_values("blockage", flags, ~np.isnan(flags) & (flags != 0) & (flags != 1), "0, 1 or NaN")
+        labels["blockage"] = flags
+    return sample_ids, SampleBatch(inputs, labels)
+
+
+def _convert_ids(array: NDArray[Any]) -> list[str]:
+    if array.ndim != 1 or array.dtype.kind not in "iuUS" or not array.nbytes:
+        raise InputError(f"id: expected one or more strings or integers, got shape {array.shape} of {array.dtype}")
+    try:
+        sample_ids: list[str] = array.astype(str).tolist()
+    except (ValueError, SystemError) as error:
+        raise InputError(f"id: not valid text: {error}") from error
+    for row_index, sample_id in enumerate(sample_ids):
+        if not 0 < len(sample_id) <= MAX_ID_LENGTH or not sample_id.isprintable():
+            raise InputError(
+                f"id: row {row_index}: got {sample_id[:80]!a}, expected 1 to {MAX_ID_LENGTH} printable characters"
+            )
+    return sample_ids
+
+
+def _convert_rows(name: str, array: NDArray[Any], row_shape: tuple[int, ...]) -> FloatArray:
+    if array.shape[1:] != row_shape:
+        raise InputError(f"{name}: shape {array.shape}, expected {(len(array), *row_shape)}")
+    return convert_to_float32(name, array)
+
+
+def _check_values(name: str, values: FloatArray, is_invalid: NDArray[np.bool_], expected: str) -> None:
+    if is_invalid.any():
+        index = tuple(np.argwhere(is_invalid)[0])
+        raise InputError(f"{name}: row {index[0]}: got {values[index]:g}, expected {expected}")
+
+
+def _convert_beam_labels(array: NDArray[Any], beam_count: int) -> FloatArray:
+    """Return (rows, beam_count) linear power with a row maximum of 1, from beam indices or from power vectors."""
+    if array.shape[1:] == (beam_count,):
+        powers = convert_to_float32("beam", array)
+        _check_values("beam", powers, powers < 0, "linear power of at least 0; convert dB with 10 ** (x / 10)")
+        maxima = powers.max(axis=1, keepdims=True)
+        _check_values("beam", maxima, maxima == 0, "a positive power on at least one beam")
+        return np.asarray(powers / maxima)
+    if array.shape[1:] not in ((), (1,)):
+        raise InputError(f"beam: shape {array.shape}, expected ({len(array)},) or ({len(array)}, {beam_count})")
+    indices = convert_to_float32("beam", array).reshape(-1, 1)
+    is_missing = np.isnan(indices) | (indices == MISSING_BEAM_INDEX)
+    is_selected = indices == np.arange(beam_count)
+    is_invalid = ~is_missing & ~is_selected.any(axis=1, keepdims=True)
+    _check_values("beam", indices, is_invalid, f"a beam index from 0 to {beam_count - 1}, or -1 for no label")
+    return np.where(is_missing, np.float32("nan"), is_selected.astype(np.float32))

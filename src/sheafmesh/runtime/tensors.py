@@ -1,0 +1,203 @@
+"""Request and response bodies of the Open Inference Protocol, with its binary tensor and classification extensions."""
+
+import json
+import math
+import struct
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Annotated, Any, Literal
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from sheafmesh.config import BLOCKAGE_HORIZONS_SECONDS, InputError, NodeConfig, check_unique, convert_table
+from sheafmesh.storage.types import FloatArray
+
+JSON_LENGTH_HEADER = "Inference-Header-Content-Length"
+MAX_JSON_BYTES = 2**20
+MAX_BATCH_ROWS = 4096
+OUTPUT_NAMES = {"beam": "scores", "blockage": "probabilities"}
+NUMPY_TYPES = {
+    "BOOL": "u1",
+    **{f"FP{bits}": f"<f{bits // 8}" for bits in (16, 32, 64)},
+    **{f"INT{bits}": f"<i{bits // 8}" for bits in (8, 16, 32, 64)},
+    **{f"UINT{bits}": f"<u{bits // 8}" for bits in (8, 16, 32, 64)},
+}
+
+NonNegativeInt = Annotated[int, msgspec.Meta(ge=0)]
+
+
+class SizeLimitError(InputError):
+    """A request exceeds a stated size limit."""
+
+
+class _Parameters(msgspec.Struct, frozen=True):
+    """The parameters that the extensions define, on a request or a tensor. Others are ignored, as the protocol says."""
+
+    binary_data_size: NonNegativeInt | None = None
+    binary_data: bool | None = None
+    binary_data_output: bool = False
+    classification: NonNegativeInt = 0
+    shared_memory_region: Literal[None] = None
+
+
+class _InputTensor(msgspec.Struct):
+    name: str
+    shape: list[NonNegativeInt]
+    datatype: str
+    data: list[Any] | None = None
+    parameters: _Parameters = _Parameters()
+
+
+class _RequestedOutput(msgspec.Struct):
+    name: str
+    parameters: _Parameters = _Parameters()
+
+
+class _RequestHeader(msgspec.Struct):
+    inputs: Annotated[list[_InputTensor], msgspec.Meta(min_length=1)]
+    outputs: Annotated[list[_RequestedOutput], msgspec.Meta(max_length=1)] = []
+    id: Annotated[str, msgspec.Meta(max_length=1024, pattern=r"^[^\ud800-\udfff]*\Z")] | None = None
+    parameters: _Parameters = _Parameters()
+
+
+@dataclass(frozen=True)
+class InferenceRequest:
+    """A validated request. `inputs[sensor]` is (row_count, *input_shape), with no infinite value."""
+
+    id: str | None
+    task: str
+    inputs: Mapping[str, FloatArray]
+    row_count: int
+    is_binary_output: bool
+    class_count: int
+
+
+def get_output_size(config: NodeConfig, task: str) -> int:
+    """Return the number of values that `task` predicts per row."""
+    return config.beam_count if task == "beam" else len(BLOCKAGE_HORIZONS_SECONDS)
+
+
+def convert_to_float32(name: str, array: NDArray[Any]) -> FloatArray:
+    """Return a float32 copy, or raise `InputError` for a value that is not a number or is infinite."""
+    if array.dtype.kind not in "biuf":
+        raise InputError(f"{name}: expected numbers, got values of type {array.dtype}")
+    with np.errstate(over="ignore", invalid="ignore"):
+        converted = array.astype(np.float32, order="C")
+    is_infinite = np.isinf(converted)
+    if is_infinite.any():
+        index = tuple(np.argwhere(is_infinite)[0])
+        raise InputError(f"{name}: row {index[0]}: {array[index]} is outside the float32 range; NaN marks missing data")
+    return converted
+
+
+def find_missing_rows(arrays: Mapping[str, FloatArray]) -> NDArray[np.bool_]:
+    """Return, for each row, whether every one of the non-empty `arrays` has a NaN in it."""
+    masks = [np.isnan(array.reshape(len(array), -1)).any(axis=1) for array in arrays.values()]
+    return np.asarray(np.logical_and.reduce(masks))
+
+
+def parse_json(data: bytes) -> Any:
+    """Parse JSON of at most `MAX_JSON_BYTES`. `NaN` is accepted, because tritonclient writes it."""
+    if len(data) > MAX_JSON_BYTES:
+        raise SizeLimitError(f"{len(data)} bytes of JSON exceed the limit of {MAX_JSON_BYTES}; use binary tensors")
+    try:
+        return json.loads(data)
+    except (ValueError, RecursionError) as error:
+        raise InputError(f"the body is not valid JSON: {error}") from error
+
+
+def decode_inference_request(config: NodeConfig, task: str, body: bytes, json_length: str | None) -> InferenceRequest:
+    """Parse a request body, whose `JSON_LENGTH_HEADER` is `json_length`, or raise `InputError`."""
+    offset = len(body) if json_length is None else convert_table(json_length, int, JSON_LENGTH_HEADER, strict=False)
+    if not 0 <= offset <= len(body):
+        raise InputError(f"{JSON_LENGTH_HEADER} = {offset}: the body has {len(body)} bytes")
+    header = convert_table(parse_json(body[:offset]), _RequestHeader, "request")
+    check_unique("inputs", (tensor.name for tensor in header.inputs))
+    inputs = {}
+    for tensor in header.inputs:
+        _check_tensor(config, tensor, header.inputs[0])
+        size_bytes = tensor.parameters.binary_data_size or 0
+        inputs[tensor.name] = _decode_tensor(tensor, memoryview(body)[offset : offset + size_bytes])
+        offset += size_bytes
+    if offset != len(body):
+        raise InputError(f"the body has {len(body) - offset} bytes after its last tensor")
+    output = header.outputs[0] if header.outputs else _RequestedOutput(OUTPUT_NAMES[task])
+    if output.name != OUTPUT_NAMES[task]:
+        raise InputError(f"outputs[0].name = {output.name!r:.80}: the output of model {task} is {OUTPUT_NAMES[task]!r}")
+    is_binary = output.parameters.binary_data
+    is_binary = header.parameters.binary_data_output if is_binary is None else is_binary
+    row_count = header.inputs[0].shape[0]
+    return InferenceRequest(header.id, task, inputs, row_count, is_binary, output.parameters.classification)
+
+
+def _check_tensor(config: NodeConfig, tensor: _InputTensor, first_tensor: _InputTensor) -> None:
+    if tensor.name not in config.sensors:
+        raise InputError(f"input {tensor.name!r:.80} is not one of this node's sensors: {', '.join(config.sensors)}")
+    if tensor.datatype not in NUMPY_TYPES:
+        raise InputError(f"{tensor.name}: datatype {tensor.datatype!r:.80} is not one of {', '.join(NUMPY_TYPES)}")
+    input_shape = list(config.fleet.encoders[tensor.name].input_shape)
+    if tensor.shape[1:] != input_shape or tensor.shape[0] == 0:
+        raise InputError(f"{tensor.name}: shape {tensor.shape!r:.80}, expected a batch axis and then {input_shape}")
+    if tensor.shape[0] > MAX_BATCH_ROWS:
+        raise SizeLimitError(f"{tensor.name}: {tensor.shape[0]} rows exceed the limit of {MAX_BATCH_ROWS}")
+    if tensor.shape[0] != first_tensor.shape[0]:
+        raise InputError(f"{tensor.name}: {tensor.shape[0]} rows, but {first_tensor.name} has {first_tensor.shape[0]}")
+    if (tensor.data is None) == (tensor.parameters.binary_data_size is None):
+        raise InputError(f"{tensor.name}: expected exactly one of data and parameters.binary_data_size")
+
+
+def _decode_tensor(tensor: _InputTensor, binary_data: memoryview) -> FloatArray:
+    value_count = math.prod(tensor.shape)
+    if tensor.data is None:
+        numpy_type = np.dtype(NUMPY_TYPES[tensor.datatype])
+        expected_bytes = value_count * numpy_type.itemsize
+        if not tensor.parameters.binary_data_size == len(binary_data) == expected_bytes:
+            raise InputError(
+                f"{tensor.name}: shape {tensor.shape} of {tensor.datatype} takes {expected_bytes} bytes; "
+                f"binary_data_size is {tensor.parameters.binary_data_size} and the body supplies {len(binary_data)}"
+            )
+        array = np.frombuffer(binary_data, numpy_type)
+    else:
+        array = _convert_json_data(tensor)
+        if array.shape not in ((value_count,), tuple(tensor.shape)):
+            raise InputError(f"{tensor.name}: data has shape {list(array.shape)}, but shape is {tensor.shape}")
+    return convert_to_float32(tensor.name, array.reshape(tensor.shape))
+
+
+def _convert_json_data(tensor: _InputTensor) -> NDArray[np.float64]:
+    """Convert a flat or nested list of numbers, in which null is NaN."""
+    try:
+        values = np.array(tensor.data, dtype=object)
+        if values.ndim > len(tensor.shape) or not {type(v) for v in values.flat} <= {float, int, bool, type(None)}:
+            raise ValueError(f"expected numbers, flat or nested as {tensor.shape}")
+        return values.astype(np.float64)
+    except (ValueError, OverflowError) as error:
+        raise InputError(f"{tensor.name}: data: {error}") from error
+
+
+def encode_inference_response(
+    request: InferenceRequest, values: FloatArray, round_number: int, parameters: Mapping[str, int | bool]
+) -> tuple[bytes, dict[str, str]]:
+    """Return the body and the headers that answer `request` with `values`, of shape (row_count, outputs)."""
+    output: dict[str, Any] = {"name": OUTPUT_NAMES[request.task], "datatype": "FP32", "shape": values.shape}
+    if request.class_count:
+        indices = np.argsort(-values, axis=1, kind="stable")[:, : min(request.class_count, values.shape[1])]
+        labels = [f"{values[row, index]:f}:{index}" for row in range(len(values)) for index in indices[row]]
+        output.update(datatype="BYTES", shape=indices.shape)
+        binary_data = b"".join(struct.pack("<I", len(label)) + label.encode() for label in labels)
+    else:
+        binary_data = values.astype("<f4", copy=False).tobytes()
+    if request.is_binary_output:
+        output["parameters"] = {"binary_data_size": len(binary_data)}
+    else:
+        output["data"] = labels if request.class_count else values.ravel().tolist()
+    header = {"model_name": request.task, "model_version": str(round_number), "parameters": parameters}
+    if request.id is not None:
+        header["id"] = request.id
+    json_data = msgspec.json.encode({**header, "outputs": [output]})
+    if not request.is_binary_output:
+        return json_data, {"Content-Type": "application/json"}
+    headers = {"Content-Type": "application/octet-stream", JSON_LENGTH_HEADER: str(len(json_data))}
+    return json_data + binary_data, headers

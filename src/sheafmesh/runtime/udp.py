@@ -1,0 +1,99 @@
+"""The node's UDP socket. Sending never blocks: host names are resolved by a background task."""
+
+import asyncio
+import logging
+import socket
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from typing import Any
+
+from sheafmesh.config import InputError, parse_address
+
+logger = logging.getLogger(__name__)
+
+# Above the protocol's maximum, so that the node sees an oversized datagram as one and counts the refusal.
+RECEIVE_BUFFER_BYTES = 2048
+# Bounds the time for which a flood of datagrams can delay HTTP requests.
+MAX_DATAGRAMS_PER_READ = 32
+RESOLVE_INTERVAL_SECONDS = 30.0
+
+
+class DatagramSocket:
+    """A non-blocking socket bound to `listen_address`. `dropped_counts` counts unsent datagrams by reason."""
+
+    def __init__(self, listen_address: str) -> None:
+        host, port = parse_address(listen_address)
+        self._socket = socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET, socket.SOCK_DGRAM)
+        try:
+            self._socket.bind((host, port))
+        except (OSError, TypeError) as error:
+            self._socket.close()
+            raise InputError(f"listen_address = {listen_address!r}: {error}") from error
+        self._socket.setblocking(False)
+        self._destinations: dict[str, Any] = {}
+        self._named_addresses: list[str] = []
+        self._addresses_changed = asyncio.Event()
+        self.dropped_counts: Counter[str] = Counter()
+
+    def fileno(self) -> int:
+        """Return the descriptor, for the event loop."""
+        return self._socket.fileno()
+
+    def close(self) -> None:
+        """Close the socket."""
+        self._socket.close()
+
+    def set_addresses(self, addresses: Iterable[str]) -> None:
+        """Replace the destinations. An IP address is usable at once, a host name after `resolve_host_names` ran."""
+        self._destinations = {address: self._destinations.get(address) for address in addresses}
+        self._named_addresses = []
+        for address in self._destinations:
+            try:
+                self._destinations[address] = self._resolve_address(address, socket.AI_NUMERICHOST)
+            except (OSError, UnicodeError):
+                self._named_addresses.append(address)
+        self._addresses_changed.set()
+
+    async def resolve_host_names(self) -> None:
+        """Refresh the destinations forever. A failed look-up keeps the last result."""
+        while True:
+            self._addresses_changed.clear()
+            await asyncio.gather(*map(self._refresh_destination, self._named_addresses))
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._addresses_changed.wait(), RESOLVE_INTERVAL_SECONDS)
+
+    def send_datagram(self, data: bytes, address: str) -> None:
+        """Send one datagram, or count it as dropped."""
+        destination = self._destinations.get(address)
+        if destination is None:
+            self.dropped_counts["unresolved_address"] += 1
+            return
+        try:
+            self._socket.sendto(data, destination)
+        except OSError:
+            self.dropped_counts["socket_error"] += 1
+
+    def read_datagrams(self) -> Iterator[bytes]:
+        """Yield the waiting datagrams, at most `MAX_DATAGRAMS_PER_READ`."""
+        for _ in range(MAX_DATAGRAMS_PER_READ):
+            try:
+                data = self._socket.recv(RECEIVE_BUFFER_BYTES)
+            except BlockingIOError:
+                return
+            yield data
+
+    def _resolve_address(self, address: str, flags: int = 0) -> Any:
+        host, port = parse_address(address)
+        return socket.getaddrinfo(host, port, self._socket.family, socket.SOCK_DGRAM, 0, flags | socket.AI_V4MAPPED)[0][
+            4
+        ]
+
+    async def _refresh_destination(self, address: str) -> None:
+        try:
+            destination = await asyncio.to_thread(self._resolve_address, address)
+        except (OSError, UnicodeError) as error:
+            logger.warning("cannot resolve peer address %r for %s: %s", address, self._socket.family.name, error)
+            return
+        if address in self._destinations:
+            self._destinations[address] = destination

@@ -1,0 +1,186 @@
+"""The log engine's optimizer with no network: the roofline for time to target, and the harness for tuning it.
+
+A scenario's nodes run the production `Trainer`, `FactorCodec` and outer optimizer in lockstep. Sums travel up a
+shortest-path tree and are requantised wherever two meet. The sheaf is off, and the scenario's faults are ignored
+except those that change samples. The output is one JSON line with the mean score by round.
+
+    python benchmarks/lockstep.py scenarios/district.toml --seed 1 --constant sync.outer.MOMENTUM=0.7
+"""
+
+import argparse
+import ast
+import importlib
+import json
+import time
+from collections import defaultdict
+from dataclasses import dataclass
+from pathlib import Path
+
+import networkx as nx
+import numpy as np
+import torch
+
+from sheafmesh.model.encoders import create_initial_weights, get_encoder_layout
+from sheafmesh.model.state import ModelState
+from sheafmesh.model.trainer import Trainer
+from sheafmesh.sync import outer
+from sheafmesh.sync.lowrank import Factor, FactorCodec
+from sheafmesh.testbed import scoring
+from sheafmesh.testbed.deployment import Deployment
+from sheafmesh.testbed.scenario import load_scenario
+
+UNCOMPRESSED_BYTES = 10**9
+
+
+@dataclass
+class PartialSum:
+    factor: Factor
+    weight: int
+    contributor_count: int = 1
+
+    def add(self, other: "PartialSum | None") -> "PartialSum":
+        if other is None:
+            return self
+        count = self.contributor_count + other.contributor_count
+        return PartialSum(self.factor + other.factor, self.weight + other.weight, count)
+
+
+class EncoderLog:
+    """One sensor's replica, and the tree that sums its contributions."""
+
+    def __init__(self, deployment: Deployment, sensor: str, graph: nx.Graph, options: argparse.Namespace) -> None:
+        self.options = options
+        self.codec = FactorCodec(get_encoder_layout(deployment.fleet, sensor))
+        self.replica = outer.Replica.create(create_initial_weights(deployment.fleet, sensor))
+        self.entry_bytes = options.entry_bytes or UNCOMPRESSED_BYTES
+        self.basis = self.codec.derive_basis(b"", 0, self.entry_bytes)
+        self.rng = np.random.default_rng([options.seed, len(sensor)])
+        holders = [node.index for node in deployment.city.nodes if sensor in node.sensors]
+        candidates = self.rng.permutation(holders)[:16].tolist()
+        self.root = min(candidates, key=lambda index: nx.eccentricity(graph, index))
+        self.parents = dict(nx.bfs_predecessors(graph, self.root))
+        self.depths = nx.single_source_shortest_path_length(graph, self.root)
+        holder_depths = [self.depths[index] for index in holders]
+        self.hop_loss = 1 - (1 - options.lost_fraction) ** (1 / max(np.mean(holder_depths), 1))
+        self.late_depth = np.quantile(holder_depths, 1 - options.late_fraction)
+        self.late_sum: PartialSum | None = None
+
+    def append_entry(self, contributions: dict[int, PartialSum]) -> None:
+        """Sum the round's contributions. Those from beyond `late_depth` count in the next entry."""
+        late = {index: value for index, value in contributions.items() if self.depths[index] > self.late_depth}
+        total = self.sum_along_tree({index: value for index, value in contributions.items() if index not in late})
+        total = total.add(self.late_sum) if total else self.late_sum
+        self.late_sum = self.sum_along_tree(late)
+        codec, basis, index, encoded = self.codec, self.basis, self.basis.index + 1, b""
+        if total:
+            encoded = outer.build_entry_factor(codec, total.factor, total.weight, total.contributor_count, basis, index)
+        self.replica = outer.apply_entry(self.replica, codec, encoded, basis, index)
+        if index % self.options.snapshot_interval == 0:
+            self.replica = outer.decode_snapshot(outer.encode_snapshot(self.replica, codec.layout), codec.layout)
+        self.basis = codec.derive_basis(encoded, index, self.entry_bytes)
+        if self.late_sum:
+            self.late_sum.factor = codec.reproject(self.late_sum.factor, basis, self.basis)
+
+    def sum_along_tree(self, sums: dict[int, PartialSum]) -> PartialSum | None:
+        sums, changed = dict(sums), set(sums)
+        for index, parent in reversed(self.parents.items()):
+            if index not in sums or self.rng.random() < self.hop_loss:
+                continue
+            partial = sums[index]
+            if index in changed and self.options.entry_bytes:
+                encoded = self.codec.encode_sum(partial.factor, self.basis)
+                partial.factor = self.codec.decode_sum(encoded, self.basis, partial.weight)
+            if parent in sums:
+                changed.add(parent)
+            sums[parent] = partial.add(sums.get(parent))
+        return sums.get(self.root)
+
+
+class Fleet:
+    """The trainers, models and logs of a scenario."""
+
+    def __init__(self, options: argparse.Namespace) -> None:
+        self.deployment = deployment = Deployment(load_scenario(options.scenario, options.seed))
+        nodes = deployment.city.nodes
+        graph = nx.Graph({node.index: deployment.city.get_neighbors(node.index, 0) for node in nodes})
+        self.configs = [deployment.build_node_config(node.index) for node in nodes]
+        self.trainers = [Trainer(config, options.seed << 20 | index) for index, config in enumerate(self.configs)]
+        self.models = [ModelState({}, {}) for _ in nodes]
+        sensors = sorted({sensor for node in nodes for sensor in node.sensors})
+        self.logs = {sensor: EncoderLog(deployment, sensor, graph, options) for sensor in sensors}
+        honest = [node.index for node in nodes if node.index not in deployment.samples.bad_label_nodes]
+        self.scored = honest[:: max(len(honest) // options.scored_node_count, 1)]
+        self.training_seconds = 0.0
+
+    def run_round(self, round_number: int) -> None:
+        contributions: dict[str, dict[int, PartialSum]] = defaultdict(dict)
+        for index, (config, trainer) in enumerate(zip(self.configs, self.trainers, strict=True)):
+            if self.deployment.samples.get_sample_range(index, round_number):
+                trainer.add_samples(self.deployment.samples.render_round_samples(index, round_number))
+            encoders = {sensor: self.logs[sensor].replica.weights for sensor in config.sensors}
+            start_seconds = time.process_time()
+            result = trainer.train_round(encoders, self.models[index].private, None)
+            self.training_seconds += time.process_time() - start_seconds
+            self.models[index] = result.model
+            for sensor, update in result.updates.items():
+                delta, weight = outer.weigh_update(update)
+                log = self.logs[sensor]
+                contributions[sensor][index] = PartialSum(log.codec.project(delta, log.basis), weight)
+        for sensor, log in self.logs.items():
+            log.append_entry(contributions[sensor])
+
+    def score_nodes(self, round_number: int, sample_count: int) -> dict[int, float]:
+        points = {}
+        for index in self.scored:
+            samples = self.deployment.samples.render_validation_samples(index, round_number, sample_count)
+            points[index] = scoring.score_model(self.configs[index], self.models[index], samples).points
+        return points
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("scenario", type=Path)
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--rounds", type=int, nargs="+", default=[10, 20, 30, 50, 100], help="rounds to score")
+    parser.add_argument("--entry-bytes", type=int, default=1800, help="0 sends whole matrices")
+    parser.add_argument("--lost-fraction", type=float, default=0.15, help="contributions lost, in whole subtrees")
+    parser.add_argument("--late-fraction", type=float, default=0.2, help="deepest holders that are one round late")
+    parser.add_argument("--snapshot-interval", type=int, default=32)
+    parser.add_argument("--scored-node-count", type=int, default=100)
+    parser.add_argument("--scored-sample-count", type=int, default=500)
+    parser.add_argument("--constant", action="append", default=[], metavar="MODULE.NAME=VALUE")
+    return parser.parse_args()
+
+
+def override_constant(assignment: str) -> None:
+    path, value = assignment.split("=", 1)
+    module_name, name = path.rsplit(".", 1)
+    module = importlib.import_module(f"sheafmesh.{module_name}")
+    if not hasattr(module, name):
+        raise SystemExit(f"--constant {assignment}: sheafmesh.{module_name} has no {name}")
+    setattr(module, name, ast.literal_eval(value))
+
+
+def main() -> None:
+    options = parse_options()
+    torch.set_num_threads(1)
+    for assignment in options.constant:
+        override_constant(assignment)
+    fleet, curve, groups = Fleet(options), {}, defaultdict(list)
+    for round_number in range(max(options.rounds) + 1):
+        fleet.run_round(round_number)
+        if round_number in options.rounds:
+            points = fleet.score_nodes(round_number, options.scored_sample_count)
+            curve[round_number] = round(float(np.mean(list(points.values()))), 2)
+    for index, value in points.items():
+        groups[fleet.deployment.city.nodes[index].group.name].append(value)
+    result = {
+        "curve": curve,
+        "groups": {name: round(float(np.mean(values)), 2) for name, values in groups.items()},
+        "training_ms": round(1000 * fleet.training_seconds / len(fleet.trainers) / (round_number + 1), 2),
+    }
+    print(json.dumps(result))
+
+
+if __name__ == "__main__":
+    main()

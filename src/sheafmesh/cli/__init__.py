@@ -7,10 +7,11 @@ import sys
 
 import typer
 
-from sheafmesh.cli import node
+from sheafmesh.cli import enroll, export, ingest, init, node, status
 from sheafmesh.config import InputError
 
 EXIT_BAD_INPUT = 2
+_INPUT_ERRORS = (InputError, FileNotFoundError, FileExistsError, IsADirectoryError, NotADirectoryError, PermissionError)
 
 app = typer.Typer(add_completion=False, no_args_is_help=True, pretty_exceptions_enable=False, rich_markup_mode=None)
 
@@ -20,13 +21,18 @@ def describe_program() -> None:
     """A serverless training mesh for wireless edge nodes."""
 
 
+app.command("init")(init.run_init_command)
+app.command("enroll")(enroll.run_enroll_command)
 app.command("node")(node.run_node_command)
+app.command("ingest")(ingest.run_ingest_command)
+app.command("status")(status.run_status_command)
+app.command("export")(export.run_export_command)
 
 
 def main() -> None:
-    """Run the command line, and report an `InputError` as one line with exit status 2."""
+    """Run the command line, and report bad input or an unusable path as one line with exit status 2."""
     try:
         app(prog_name="sheafmesh")
-    except InputError as error:
+    except _INPUT_ERRORS as error:
         print(f"error: {error}", file=sys.stderr)
         sys.exit(EXIT_BAD_INPUT)

@@ -5,10 +5,9 @@ import time
 from importlib.metadata import version
 from typing import Any
 
-import numpy as np
 from aiohttp import web
 
-from sheafmesh.config import InputError, Peer, Section, convert_table, validate_peers
+from sheafmesh.config import Peer, Section, convert_table
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.node.status import ServedModel
 from sheafmesh.runtime import tensors
@@ -16,7 +15,7 @@ from sheafmesh.runtime.batching import OverloadError, PredictionBatcher
 from sheafmesh.runtime.driver import NodeDriver
 from sheafmesh.runtime.metrics import CONTENT_TYPE, NodeMetrics
 from sheafmesh.runtime.middleware import RequestGuard, build_json_response, read_body
-from sheafmesh.runtime.samples import MAX_BODY_BYTES, decode_samples
+from sheafmesh.runtime.samples import MAX_BODY_BYTES, decode_samples, summarize_receipt
 
 MAX_PENDING_WRITES = 64
 PACKAGE_VERSION = version("sheafmesh")
@@ -82,8 +81,13 @@ class InferenceRoutes:
 
     async def list_models(self, request: web.Request) -> web.Response:
         served = self._node.served
-        state = {"state": "UNAVAILABLE"} if served is None else {"state": "READY", "version": str(served.round)}
-        return build_json_response([{"name": task, **state} for task in self._config.tasks])
+        models = [
+            {"name": task, "state": "READY", "version": str(served.round)}
+            if served is not None and task in served.model.private
+            else {"name": task, "state": "UNAVAILABLE"}
+            for task in self._config.tasks
+        ]
+        return build_json_response(models)
 
     async def get_model_readiness(self, request: web.Request) -> web.Response:
         task = self._get_task(request)
@@ -126,9 +130,6 @@ class InferenceRoutes:
         inference = tensors.decode_inference_request(self._config, task, body, json_length)
         served = self._get_served_model(task)
         values = await self._batcher.predict(served, inference)
-        if not np.isfinite(values).all():
-            row_index = np.argwhere(~np.isfinite(values))[0, 0]
-            raise InputError(f"row {row_index}: the input values are so large that the prediction overflows")
         parameters = {
             "encoders_in_sync": served.is_in_sync,
             "prior_row_count": int(tensors.find_missing_rows(inference.inputs).sum()),
@@ -155,8 +156,8 @@ class InferenceRoutes:
 
     def _get_served_model(self, task: str) -> ServedModel:
         served = self._node.served
-        if served is None:
-            raise web.HTTPServiceUnavailable(text=f"model {task} is not ready: no round with labels is durable yet")
+        if served is None or task not in served.model.private:
+            raise web.HTTPServiceUnavailable(text=f"model {task} is not ready: no round with its labels is durable yet")
         return served
 
     def _get_tensor_shapes(self, task: str) -> tuple[dict[str, tuple[int, ...]], dict[str, tuple[int, ...]]]:
@@ -184,7 +185,6 @@ class ManagementRoutes:
 
     async def set_peers(self, request: web.Request) -> web.Response:
         peer_list = convert_table(tensors.parse_json(await read_body(request)), PeerList, "request")
-        validate_peers(self._driver.config.id, peer_list.peers)
         async with self._get_write_slot():
             await self._driver.set_peers(peer_list.peers)
         return build_json_response(peer_list)
@@ -194,10 +194,7 @@ class ManagementRoutes:
         async with self._get_write_slot():
             sample_ids, batch = await self._driver.run_on_storage_thread(decode_samples, self._driver.config, body)
             receipt = await self._driver.add_samples(sample_ids, batch)
-        is_unusable = tensors.find_missing_rows(batch.inputs) | tensors.find_missing_rows(batch.labels)
-        counts = receipt._asdict() | {"added_count": len(receipt.added), "unusable_count": int(is_unusable.sum())}
-        del counts["added"]
-        return build_json_response(counts)
+        return build_json_response(summarize_receipt(batch, receipt))
 
     def _get_write_slot(self) -> asyncio.Semaphore:
         if self._write_slots.locked():

@@ -9,12 +9,20 @@ from urllib.parse import urlsplit
 import msgspec
 import numpy as np
 
-from sheafmesh.config import InputError, Peer
+from sheafmesh.config import InputError, NodeConfig, Peer, parse_address
+from sheafmesh.runtime.keys import load_node_token
 from sheafmesh.runtime.samples import encode_samples
 from sheafmesh.runtime.tensors import JSON_LENGTH_HEADER
 from sheafmesh.storage.types import FloatArray, SampleBatch
 
-__all__ = ["NodeClient", "NodeRequestError", "decode_inference_response", "encode_inference_request", "encode_samples"]
+__all__ = [
+    "NodeClient",
+    "NodeRequestError",
+    "create_client",
+    "decode_inference_response",
+    "encode_inference_request",
+    "encode_samples",
+]
 
 REQUEST_TIMEOUT_SECONDS = 30.0
 
@@ -56,6 +64,7 @@ class NodeClient:
                 raise ValueError("expected http://host:port")
         except ValueError as error:
             raise InputError(f"URL {url!r}: {error}") from error
+        self.url = self._url.geturl()
         self._headers = {} if token is None else {"Authorization": f"Bearer {token}"}
 
     def get_status(self) -> Any:
@@ -79,7 +88,7 @@ class NodeClient:
         try:
             return json.loads(self._send_request(method, path, body, {})[0])
         except ValueError as error:
-            raise NodeRequestError(f"{self._url.geturl()}{path}: the response is not JSON: {error}") from error
+            raise NodeRequestError(f"{self.url}{path}: the response is not JSON: {error}") from error
 
     def _send_request(
         self, method: str, path: str, body: bytes | None, headers: Mapping[str, str]
@@ -91,11 +100,18 @@ class NodeClient:
             response = connection.getresponse()
             content = response.read()
         except (OSError, http.client.HTTPException) as error:
-            raise NodeRequestError(f"no answer from {self._url.geturl()}: {error}") from error
+            raise NodeRequestError(f"no answer from {self.url}: {error}") from error
         finally:
             connection.close()
         if response.status != http.client.OK:
             is_json = response.headers.get_content_type() == "application/json"
             reason = json.loads(content).get("error") if is_json else response.reason
-            raise NodeRequestError(f"{self._url.geturl()} answered {response.status}: {reason}", response.status)
+            raise NodeRequestError(f"{self.url} answered {response.status}: {reason}", response.status)
         return content, dict(response.headers)
+
+
+def create_client(config: NodeConfig, url: str | None = None) -> NodeClient:
+    """Return a client with the node's token, for `url` or else for the node on this machine."""
+    host, port = parse_address(config.http_address)
+    host = {"0.0.0.0": "127.0.0.1", "::": "::1"}.get(host, host)
+    return NodeClient(url or (f"[{host}]:{port}" if ":" in host else f"{host}:{port}"), load_node_token(config))

@@ -14,14 +14,15 @@ from collections.abc import Callable, Coroutine, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
-from sheafmesh.config import InputError, NodeConfig, Peer
+from sheafmesh.config import InputError, NodeConfig, Peer, validate_peers
 from sheafmesh.mesh.identity import Identity
 from sheafmesh.node.core import Node
+from sheafmesh.node.limits import verify_budget
 from sheafmesh.runtime.tensors import get_output_size
 from sheafmesh.runtime.udp import DatagramSocket
 from sheafmesh.storage.errors import CorruptStorageError, StorageError
 from sheafmesh.storage.store import SampleReceipt, Store
-from sheafmesh.storage.types import Commit, SampleBatch
+from sheafmesh.storage.types import Commit, FloatArray, SampleBatch
 
 logger = logging.getLogger(__name__)
 
@@ -45,17 +46,16 @@ class NodeDriver:
         self._tasks: set[asyncio.Task[None]] = set()
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline = math.inf
-        self.failed_commit_count = 0
         self.manifest = store.load_manifest()
         checkpoint = store.load_checkpoint()
         samples = _select_usable_samples(config, store.load_samples())
         try:
             self.node = Node(config, identity, checkpoint, os.urandom(BOOT_ID_BYTES), time.monotonic(), time.time())
+            self._apply_peers(store.load_peers(config.peers))
         except ValueError as error:
             raise InputError(f"node {config.id}: {error}") from error
         if len(samples):
             self.node.add_samples(samples)
-        self._apply_peers(store.load_peers(config.peers))
 
     async def run(self) -> None:
         """Drive the node until `request_stop`, then finish and commit the round in progress."""
@@ -90,7 +90,12 @@ class NodeDriver:
         return receipt
 
     async def set_peers(self, peers: tuple[Peer, ...]) -> None:
-        """Store the peers durably, then use them."""
+        """Store the peers durably, then use them. Raise `InputError`, with nothing changed, if they are unusable."""
+        validate_peers(self.config.id, peers)
+        try:
+            verify_budget(self.config, len(peers))
+        except ValueError as error:
+            raise InputError(f"peers: {error}") from error
         await self._write_store(self._store.save_peers, self.config.peers, peers)
         self._call_or_fail(lambda: self._apply_peers(peers))
         self._call_or_fail(self._drain_node)
@@ -181,7 +186,6 @@ class NodeDriver:
         try:
             await self._write_store(self._store.write_commit, commit)
         except StorageError as error:
-            self.failed_commit_count += 1
             self.node.fail_commit(str(error), time.monotonic())
         else:
             self.node.finish_commit(time.monotonic())
@@ -191,7 +195,7 @@ class NodeDriver:
 def _select_usable_samples(config: NodeConfig, samples: SampleBatch) -> SampleBatch:
     """Omit the sensors and tasks that the node no longer has. Raise `InputError` if a shape has changed."""
     inputs = {sensor: array for sensor, array in samples.inputs.items() if sensor in config.sensors}
-    labels = {task: array for task, array in samples.labels.items() if task in config.tasks}
+    labels: dict[str, FloatArray] = {task: array for task, array in samples.labels.items() if task in config.tasks}
     for name, array in (inputs | labels).items():
         shape = config.fleet.encoders[name].input_shape if name in inputs else (get_output_size(config, name),)
         if array.shape[1:] != shape:

@@ -3,7 +3,15 @@
 import time
 from collections.abc import Iterator, Mapping
 
-from prometheus_client import CollectorRegistry, Counter, Histogram, Metric, ProcessCollector, generate_latest
+from prometheus_client import (
+    CollectorRegistry,
+    Counter,
+    Histogram,
+    Metric,
+    ProcessCollector,
+    disable_created_metrics,
+    generate_latest,
+)
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 from prometheus_client.registry import Collector
 
@@ -19,6 +27,7 @@ class NodeMetrics(Collector):
 
     def __init__(self, driver: NodeDriver) -> None:
         self._driver = driver
+        disable_created_metrics()  # type: ignore[no-untyped-call]
         self._registry = CollectorRegistry()
         self._requests = Counter(
             "sheafmesh_http_requests", "Answered HTTP requests.", ("route", "status"), registry=self._registry
@@ -63,11 +72,10 @@ class NodeMetrics(Collector):
             yield _build_family(GaugeMetricFamily, name, description, label, values)
         for name, description, label, counts in (
             ("refusals", "Refused datagrams and updates.", "reason", status.refusals),
-            ("events", "The counters of the node's status.", "event", status.counters),
+            ("events", "The counters of the node's status.", "event", {"failed_commits": 0} | status.counters),
             ("unsent_datagrams", "Datagrams that failed to leave.", "reason", self._driver.udp_socket.dropped_counts),
         ):
             yield _build_family(CounterMetricFamily, name, description, label, counts)
-        yield CounterMetricFamily("sheafmesh_failed_commits", "Failed commits.", self._driver.failed_commit_count)
         evicted_count = self._driver.manifest.evicted_sample_count
         yield CounterMetricFamily("sheafmesh_evicted_samples", "Samples deleted by evict_oldest.", evicted_count)
 

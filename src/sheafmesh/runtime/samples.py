@@ -10,7 +10,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sheafmesh.config import InputError, NodeConfig
-from sheafmesh.runtime.tensors import SizeLimitError, convert_to_float32, get_output_size
+from sheafmesh.runtime.tensors import SizeLimitError, convert_to_float32, find_missing_rows, get_output_size
+from sheafmesh.storage.store import SampleReceipt
 from sheafmesh.storage.types import FloatArray, SampleBatch
 
 MAX_BODY_BYTES = 16 * 2**20
@@ -36,6 +37,17 @@ def decode_samples(config: NodeConfig, body: bytes) -> tuple[list[str], SampleBa
     if arrays["id"].size > MAX_SAMPLE_ROWS:
         raise SizeLimitError(f"id: {arrays['id'].size} rows exceed the limit of {MAX_SAMPLE_ROWS} per request")
     return validate_samples(config, arrays)
+
+
+def summarize_receipt(batch: SampleBatch, receipt: SampleReceipt) -> dict[str, int]:
+    """Return the body of the answer to a `POST /v1/samples` request that held `batch`."""
+    return {
+        "added_count": len(receipt.added),
+        "duplicate_count": receipt.duplicate_count,
+        "unusable_count": int((find_missing_rows(batch.inputs) | find_missing_rows(batch.labels)).sum()),
+        "evicted_count": receipt.evicted_count,
+        "sample_count": receipt.sample_count,
+    }
 
 
 def read_npz(data: bytes, max_bytes: float = math.inf) -> dict[str, NDArray[Any]]:

@@ -62,10 +62,7 @@ class Store(StoreReader):
                 if self._insert_sample(manifest, row_index, sample_id, schema.encode_sample(batch, row_index))
             ]
             evicted_count = self._enforce_limit(manifest, settings or StorageSettings(), len(added_indices))
-        added = SampleBatch(
-            {sensor: array[added_indices] for sensor, array in batch.inputs.items()},
-            {task: array[added_indices] for task, array in batch.labels.items()},
-        )
+        added = batch.select_rows(added_indices)
         return SampleReceipt(added, len(batch) - len(added_indices), evicted_count, manifest.sample_count)
 
     def save_peers(self, configured_peers: tuple[Peer, ...], peers: tuple[Peer, ...]) -> None:

@@ -24,6 +24,13 @@ class SampleBatch:
     def __len__(self) -> int:
         return max((len(array) for array in self.inputs.values()), default=0)
 
+    def select_rows(self, rows: NDArray[np.intp] | list[int] | slice) -> "SampleBatch":
+        """Return the samples at the indices `rows`."""
+        return SampleBatch(
+            {sensor: array[rows] for sensor, array in self.inputs.items()},
+            {task: array[rows] for task, array in self.labels.items()},
+        )
+
 
 class AppliedUpdate(NamedTuple):
     """A neighbour's update of `update_round` that this node applied in `applied_round`."""

@@ -1,0 +1,47 @@
+"""`sheafmesh enroll`."""
+
+import sys
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from sheafmesh.config import load_fleet_definition
+
+
+def run_enroll_command(
+    directory: Annotated[Path, typer.Argument(help="The fleet directory from `sheafmesh init`.")],
+    inventory_path: Annotated[
+        Path, typer.Argument(metavar="INVENTORY", help="A CSV with columns id, address, sensors, tasks, neighbours.")
+    ],
+    revoked_ids: Annotated[
+        list[str] | None, typer.Option("--revoke", metavar="ID", help="Revoke this node's key. Repeatable.")
+    ] = None,
+    reissued_ids: Annotated[
+        list[str] | None,
+        typer.Option("--reissue", metavar="ID", help="Revoke this node's key and issue a new one. Repeatable."),
+    ] = None,
+) -> None:
+    """Write each node's configuration and key, or revoke a key.
+
+    Repeating the command keeps existing keys and the settings that you added to a node.toml.
+    """
+    from sheafmesh.runtime.enrollment import FLEET_FILENAME, enroll_nodes
+    from sheafmesh.runtime.inventory import read_inventory
+
+    inventory = read_inventory(inventory_path, load_fleet_definition(directory / FLEET_FILENAME))
+    result = enroll_nodes(directory, inventory, revoked_ids or (), reissued_ids or ())
+    for heading in inventory.ignored_columns:
+        print(f"note: column {heading!r} is not used", file=sys.stderr)
+    for node_id in result.revoked_ids:
+        print(f"note: node {node_id} is revoked and left out; --reissue {node_id} gives it a new key", file=sys.stderr)
+    isolated_ids = [config.id for config in result.configs if not config.peers]
+    if isolated_ids:
+        print(f"note: {len(isolated_ids)} nodes have no neighbour: {', '.join(isolated_ids):.200}", file=sys.stderr)
+    link_count = sum(len(config.peers) for config in result.configs) // 2
+    print(
+        f"Wrote {len(result.configs)} nodes with {link_count} links to {directory / 'nodes'}; "
+        f"issued {len(result.issued_ids)} new keys."
+    )
+    if revoked_ids or reissued_ids:
+        print("A revocation takes effect on each node when it restarts with its new fleet.toml.")

@@ -1,0 +1,103 @@
+"""`sheafmesh status`."""
+
+import json
+import sys
+import time
+from contextlib import nullcontext
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any
+
+import typer
+
+from sheafmesh.config import load_node_config
+
+if TYPE_CHECKING:
+    from rich.console import RenderableType
+
+    from sheafmesh.runtime.client import NodeClient
+
+WATCH_INTERVAL_SECONDS = 1.0
+
+
+def run_status_command(
+    node: Annotated[str, typer.Argument(metavar="NODE", help="The node's node.toml, or its URL.")],
+    is_watching: Annotated[bool, typer.Option("--watch", help="Refresh every second until Ctrl-C.")] = False,
+    is_json: Annotated[bool, typer.Option("--json", help="Print the body of GET /v1/status, one per line.")] = False,
+    token_file: Annotated[Path | None, typer.Option(help="The token for a URL that requires one.")] = None,
+) -> None:
+    """Show a node's round, links, budget use, encoder state and held-out score."""
+    from rich.console import Console
+    from rich.live import Live
+
+    from sheafmesh.runtime.client import NodeClient, create_client
+    from sheafmesh.runtime.keys import load_token
+
+    if ":" in node and not Path(node).exists():
+        client = NodeClient(node, None if token_file is None else load_token(token_file))
+    else:
+        client = create_client(load_node_config(node))
+    console = Console(markup=False, highlight=False, emoji=False)
+    is_live = is_watching and not is_json and console.is_terminal
+    with Live(console=console, auto_refresh=False) if is_live else nullcontext() as live:
+        while True:
+            status = _fetch_status(client, is_watching)
+            if is_json:
+                print(json.dumps(status), flush=True)
+            elif live is not None:
+                live.update(render_status(status), refresh=True)
+            else:
+                console.print(render_status(status))
+            if not is_watching:
+                return
+            time.sleep(WATCH_INTERVAL_SECONDS)
+
+
+def _fetch_status(client: "NodeClient", is_watching: bool) -> Any:
+    """Return the status. A watch outlasts a restart of the node, and gets `{"error": message}` meanwhile."""
+    from sheafmesh.runtime.client import NodeRequestError
+
+    try:
+        return client.get_status()
+    except NodeRequestError as error:
+        if is_watching:
+            return {"error": str(error)}
+        print(f"error: {error}", file=sys.stderr)
+        raise typer.Exit(1) from error
+
+
+def render_status(status: dict[str, Any]) -> "RenderableType":
+    """Return the body of `GET /v1/status` as a summary and two tables."""
+    from rich.console import Group
+    from rich.table import Table
+
+    if "error" in status:
+        return f"error: {status['error']}"
+    summary = Table.grid(padding=(0, 2))
+    budget_share = status["window_bytes"] / status["budget_bytes"]
+    for name, value in (
+        ("node", f"{status['id']} ({'+'.join(status['sensors'])}; {'+'.join(status['tasks'])})"),
+        ("durable round", _format_value(status["round"])),
+        ("serving", "yes" if status["is_ready"] else "no: waiting for labelled samples and a durable round"),
+        ("clock", "confirmed" if status["is_clock_confirmed"] else "not confirmed by a neighbour"),
+        ("samples", f"{status['sample_count']:,}"),
+        ("held-out score", _format_value(status["held_out_score"])),
+        ("budget use", f"{status['window_bytes']:,} of {status['budget_bytes']:,} bytes ({budget_share:.0%})"),
+        ("refusals", ", ".join(f"{reason} {count}" for reason, count in status["refusals"].items()) or "none"),
+    ):
+        summary.add_row(name, value)
+    encoders = Table("encoder", "in sync", "sequencer", "term", "entry", "depth", box=None, pad_edge=False)
+    for sensor, encoder in status["encoders"].items():
+        keys = ("is_in_sync", "sequencer", "term", "entry_index", "depth")
+        encoders.add_row(sensor, *(_format_value(encoder[key]) for key in keys))
+    links = Table("peer", "address", "up", "sheaf weight", box=None, pad_edge=False)
+    for link in status["links"]:
+        links.add_row(*(_format_value(link[key]) for key in ("peer_id", "address", "is_up", "sheaf_weight")))
+    return Group(summary, "", encoders, "", links if status["links"] else "no peers")
+
+
+def _format_value(value: object) -> str:
+    if isinstance(value, bool):
+        return "yes" if value else "no"
+    if isinstance(value, float):
+        return f"{value:.2f}"
+    return "-" if value is None else str(value)

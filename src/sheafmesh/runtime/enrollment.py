@@ -1,0 +1,174 @@
+"""A fleet directory: the definition, the authority, the registry of issued keys, and one directory per node.
+
+Invariants: nothing is written until every node's configuration is valid. A key is replaced only on request, and
+the key that it replaces is revoked first. The operator's `fleet.toml` is never rewritten.
+"""
+
+import secrets
+import shutil
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import msgspec
+from msgspec.structs import replace
+
+from sheafmesh import config as configuration
+from sheafmesh.config import FleetDefinition, InputError, NodeConfig, convert_table, format_toml, read_toml
+from sheafmesh.mesh.identity import KEY_BYTES, Authority
+from sheafmesh.runtime.inventory import Inventory
+from sheafmesh.runtime.keys import load_identity, read_private_file, write_private_file
+
+FLEET_FILENAME = "fleet.toml"
+AUTHORITY_FILENAME = "authority.key"
+REGISTRY_FILENAME = "registry.toml"
+NODE_FILENAME = "node.toml"
+TOKEN_FILENAME = "http.token"
+
+
+class Registry(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
+    """Each enrolled node's current public key, and all revoked keys. It outlives the node directories."""
+
+    revoked_keys: list[str] = []
+    issued_keys: dict[str, str] = {}
+
+
+@dataclass(frozen=True)
+class EnrollmentResult:
+    """The configurations written, the ids that got a new key, and the inventory's ids that are revoked."""
+
+    configs: list[NodeConfig]
+    issued_ids: list[str]
+    revoked_ids: list[str]
+
+
+def create_fleet(directory: Path, fields: dict[str, Any]) -> None:
+    """Write a new authority, and a fleet definition with `fields`."""
+    authority = Authority.generate()
+    fleet = convert_table({**fields, "authority_key": authority.public_key}, FleetDefinition, "")
+    configuration.validate_fleet(fleet)
+    for filename in (FLEET_FILENAME, AUTHORITY_FILENAME, REGISTRY_FILENAME):
+        if (directory / filename).exists():
+            raise InputError(f"{directory / filename} already exists; a fleet is never overwritten")
+    directory.mkdir(parents=True, exist_ok=True)
+    write_private_file(directory / AUTHORITY_FILENAME, authority.seed)
+    _replace_file(directory / FLEET_FILENAME, format_toml(fleet))
+
+
+def enroll_nodes(
+    directory: Path, inventory: Inventory, revoked_ids: Sequence[str] = (), reissued_ids: Sequence[str] = ()
+) -> EnrollmentResult:
+    """Write `directory/nodes/ID/` for each node of `inventory` whose key is not revoked, or is in `reissued_ids`."""
+    fleet = configuration.load_fleet_definition(directory / FLEET_FILENAME)
+    authority = _load_authority(directory, fleet)
+    registry = _load_registry(directory, fleet, [*revoked_ids, *reissued_ids])
+    for node_id in reissued_ids:
+        if node_id not in inventory.nodes or node_id in revoked_ids:
+            raise InputError(f"--reissue {node_id!r}: the node must be in the inventory, and not in --revoke")
+    fleet = replace(fleet, revoked_keys=tuple(registry.revoked_keys))
+    excluded_ids = {i for i, key in registry.issued_keys.items() if key in fleet.revoked_keys and i not in reissued_ids}
+    node_ids = [node_id for node_id in inventory.nodes if node_id not in excluded_ids]
+    tables = [_build_node_table(directory / "nodes" / i, inventory, i, excluded_ids) for i in node_ids]
+    configs = [_validate_node_table(table, fleet, inventory) for table in tables]
+
+    _replace_file(directory / REGISTRY_FILENAME, format_toml(registry))
+    issued_ids = [node_id for node_id in node_ids if node_id not in registry.issued_keys or node_id in reissued_ids]
+    for table, config in zip(tables, configs, strict=True):
+        node_directory = directory / "nodes" / config.id
+        _write_node_files(node_directory, table, config)
+        if config.id not in registry.issued_keys or config.id in reissued_ids:
+            registry.issued_keys[config.id] = _issue_key(node_directory, config, authority)
+    _replace_file(directory / REGISTRY_FILENAME, format_toml(registry))
+    return EnrollmentResult(configs, issued_ids, sorted(excluded_ids & inventory.nodes.keys()))
+
+
+def _load_authority(directory: Path, fleet: FleetDefinition) -> Authority:
+    authority = Authority(read_private_file(directory / AUTHORITY_FILENAME))
+    if len(authority.seed) != KEY_BYTES or authority.public_key != fleet.authority_key:
+        raise InputError(f"{directory / AUTHORITY_FILENAME} does not match authority_key in {FLEET_FILENAME}")
+    return authority
+
+
+def _load_registry(directory: Path, fleet: FleetDefinition, revoked_ids: Sequence[str]) -> Registry:
+    """Return the registry, with the fleet's `revoked_keys` and the keys of `revoked_ids` revoked."""
+    path = directory / REGISTRY_FILENAME
+    registry = convert_table(read_toml(path), Registry, path) if path.exists() else Registry()
+    for node_id in revoked_ids:
+        if node_id not in registry.issued_keys:
+            raise InputError(f"node {node_id!r} has no key in {path}")
+    revoked_keys = {*registry.revoked_keys, *fleet.revoked_keys, *(registry.issued_keys[i] for i in revoked_ids)}
+    return replace(registry, revoked_keys=sorted(revoked_keys))
+
+
+def _build_node_table(
+    node_directory: Path, inventory: Inventory, node_id: str, excluded_ids: set[str]
+) -> dict[str, Any]:
+    """Return the existing `node.toml`, if any, with the inventory's values in place of its own."""
+    node = inventory.nodes[node_id]
+    host, port = configuration.parse_address(node.address)
+    wildcard_host = "[::]" if ":" in host else "0.0.0.0"
+    table: dict[str, Any] = {"id": node.id, "fleet": FLEET_FILENAME, "http_address": f"127.0.0.1:{port}"}
+    if (node_directory / NODE_FILENAME).exists():
+        table |= read_toml(node_directory / NODE_FILENAME)
+    inventory_values = {
+        "id": node.id,
+        "sensors": node.sensors,
+        "tasks": node.tasks,
+        "beam_count": node.beam_count,
+        "uplink_kbps": node.uplink_kbps,
+        "listen_address": node.address if configuration.is_loopback_host(host) else f"{wildcard_host}:{port}",
+        "http_address": node.http_address,
+        "peers": [peer for peer in inventory.list_peers(node_id) if peer.id not in excluded_ids],
+    }
+    table |= {key: value for key, value in inventory_values.items() if value is not None}
+    http_host, _ = configuration.parse_address(str(table["http_address"]), f"line {node.line_number}: http_address")
+    if not configuration.is_loopback_host(http_host):
+        table.setdefault("token_file", TOKEN_FILENAME)
+    return table
+
+
+def _validate_node_table(table: dict[str, Any], fleet: FleetDefinition, inventory: Inventory) -> NodeConfig:
+    from sheafmesh.node.limits import verify_budget  # Imports PyTorch, which `create_fleet` does not need.
+
+    try:
+        config = convert_table({**table, "fleet": fleet}, NodeConfig, NODE_FILENAME)
+        configuration.validate_node_config(config)
+        verify_budget(config, len(config.peers))
+    except ValueError as error:
+        raise InputError(f"node {table['id']} (line {inventory.nodes[table['id']].line_number}): {error}") from error
+    return config
+
+
+def _write_node_files(node_directory: Path, table: dict[str, Any], config: NodeConfig) -> None:
+    """Write all but the identity. The directory is self-contained, so it can be copied to the node's machine."""
+    node_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    encoders = dict(config.fleet.encoders)
+    for sensor, encoder in config.fleet.encoders.items():
+        if encoder.pretrained_weights is not None:
+            shutil.copyfile(encoder.pretrained_weights, node_directory / f"{sensor}.safetensors")
+            encoders[sensor] = replace(encoder, pretrained_weights=f"{sensor}.safetensors")
+    _replace_file(node_directory / FLEET_FILENAME, format_toml(replace(config.fleet, encoders=encoders)))
+    _replace_file(node_directory / NODE_FILENAME, format_toml(table))
+    if config.token_file == TOKEN_FILENAME and not (node_directory / TOKEN_FILENAME).exists():
+        write_private_file(node_directory / TOKEN_FILENAME, secrets.token_urlsafe().encode())
+
+
+def _issue_key(node_directory: Path, config: NodeConfig, authority: Authority) -> str:
+    """Return the public key of a new identity file, or of one that an interrupted run left unregistered."""
+    path = node_directory / Path(config.identity_file).name
+    if path.exists():
+        identity = load_identity(path)
+        is_certified = authority.issue_identity(config.id, identity.secret_key) == identity
+        if is_certified and identity.public_key not in config.fleet.revoked_keys:
+            return identity.public_key
+        path.unlink()
+    identity = authority.issue_identity(config.id)
+    write_private_file(path, identity.to_bytes())
+    return identity.public_key
+
+
+def _replace_file(path: Path, text: str) -> None:
+    temporary_path = path.with_suffix(".new")
+    temporary_path.write_text(text, encoding="utf-8")
+    temporary_path.replace(path)

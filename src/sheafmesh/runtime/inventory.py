@@ -1,0 +1,152 @@
+"""The inventory CSV that `sheafmesh enroll` reads."""
+
+import csv
+import io
+import re
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Annotated, Any, get_args
+
+import msgspec
+
+from sheafmesh.config import FleetDefinition, InputError, Name, Peer, Task, convert_table, parse_address
+
+DEFAULT_PORT = 7400
+DELIMITERS = ",;\t|"
+REQUIRED_COLUMNS = ("id", "address", "sensors", "tasks", "neighbours")
+OPTIONAL_COLUMNS = ("beam_count", "uplink_kbps", "http_address")
+# By heading in lower case, without spaces and punctuation.
+_COLUMNS_BY_HEADING = {
+    **{column.replace("_", ""): column for column in (*REQUIRED_COLUMNS, *OPTIONAL_COLUMNS)},
+    "nodeid": "id",
+    "neighbors": "neighbours",
+    "peers": "neighbours",
+}
+
+
+class InventoryNode(msgspec.Struct, kw_only=True):
+    """One row. `neighbours` also holds the nodes whose rows name this one."""
+
+    line_number: int
+    id: Name
+    address: str
+    sensors: list[str]
+    tasks: list[str]
+    neighbours: list[str]
+    beam_count: Annotated[int, msgspec.Meta(gt=1)] | None = None
+    uplink_kbps: Annotated[float, msgspec.Meta(gt=0)] | None = None
+    http_address: str | None = None
+
+
+@dataclass(frozen=True)
+class Inventory:
+    """The nodes by id, and the headings of the columns that were not read."""
+
+    nodes: dict[str, InventoryNode]
+    ignored_columns: list[str]
+
+    def list_peers(self, node_id: str) -> list[Peer]:
+        """Return a node's neighbours, sorted by id."""
+        return [Peer(id=peer, address=self.nodes[peer].address) for peer in sorted(self.nodes[node_id].neighbours)]
+
+
+def read_inventory(path: Path, fleet: FleetDefinition) -> Inventory:
+    """Parse an inventory, or raise an `InputError` that names the line, the column and the value."""
+    try:
+        headings, rows = _read_table(path.read_text(encoding="utf-8-sig"))
+        columns = [_find_column(heading) for heading in headings]
+        for column in (*REQUIRED_COLUMNS, *OPTIONAL_COLUMNS):
+            if not (column in REQUIRED_COLUMNS) <= columns.count(column) <= 1:
+                raise InputError(f"the header has {columns.count(column)} columns for {column!r}, expected 1")
+        nodes = [_parse_row(line_number, columns, cells, fleet) for line_number, cells in rows]
+        if not nodes:
+            raise InputError("there are no nodes below the header")
+        _link_nodes(nodes)
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror}") from error
+    except UnicodeDecodeError as error:
+        raise InputError(f"{path}: save the file as UTF-8: {error}") from error
+    except (InputError, csv.Error) as error:
+        raise InputError(f"{path}: {error}") from error
+    ignored_columns = [heading for heading, column in zip(headings, columns, strict=True) if heading and not column]
+    return Inventory({node.id: node for node in nodes}, ignored_columns)
+
+
+def _find_column(heading: str) -> str | None:
+    return _COLUMNS_BY_HEADING.get(re.sub(r"[\W_]", "", heading.lower()))
+
+
+def _read_rows(text: str, delimiter: str) -> Iterator[tuple[int, list[str]]]:
+    """Yield the line number and the trimmed cells of each row that is not empty or a comment."""
+    reader = csv.reader(io.StringIO(text), delimiter=delimiter, skipinitialspace=True)
+    for row in reader:
+        cells = [cell.strip() for cell in row]
+        if any(cells) and not cells[0].startswith("# "):
+            yield reader.line_num, cells
+
+
+def _read_table(text: str) -> tuple[list[str], list[tuple[int, list[str]]]]:
+    """Return the header and the rows below it. The header is the first row with an id and an address column."""
+    for delimiter in DELIMITERS:
+        rows = _read_rows(text, delimiter)
+        for _, headings in rows:
+            if {"id", "address"} <= set(map(_find_column, headings)):
+                return headings, [row for row in rows if row[1] != headings]
+    raise InputError(f"no header row with the columns {', '.join(REQUIRED_COLUMNS)}")
+
+
+def _parse_row(line_number: int, columns: list[str | None], cells: list[str], fleet: FleetDefinition) -> InventoryNode:
+    source = f"line {line_number}"
+    if any(cells[len(columns) :]):
+        raise InputError(f"{source}: more cells than headings at {cells[len(columns) :]}; join a list's items with +")
+    table: dict[str, Any] = dict.fromkeys(REQUIRED_COLUMNS, "")
+    table |= {column: cell for column, cell in zip(columns, cells, strict=False) if column and cell}
+    for column in ("id", "address", "sensors", "tasks"):
+        if not table[column]:
+            raise InputError(f"{source}: {column} is empty in the row {' '.join(cells).strip()!r:.80}")
+    for column in ("beam_count", "uplink_kbps"):
+        if re.fullmatch(r"\d{1,3}[.,]\d{3}", table.get(column, "")):
+            raise InputError(f"{source}: {column} = {table[column]!r} is ambiguous; omit the thousands separator")
+        if column in table:
+            table[column] = table[column].replace(",", ".")
+    if ":" not in table["address"]:
+        table["address"] += f":{DEFAULT_PORT}"
+    parse_address(table["address"], f"{source}: address")
+    table["sensors"] = _match_names(f"{source}: sensors", _split_list(table["sensors"]), list(fleet.encoders))
+    table["tasks"] = _match_names(f"{source}: tasks", _split_list(table["tasks"]), list(get_args(Task)))
+    table["neighbours"] = _split_list(table["neighbours"])
+    return convert_table({**table, "line_number": line_number}, InventoryNode, source, strict=False)
+
+
+def _split_list(cell: str) -> list[str]:
+    return [item for item in re.split(r"[\s+,;|/]+", cell) if item not in ("", "-")]
+
+
+def _match_names(source: str, names: list[str], known_names: list[str]) -> list[str]:
+    """Return the `known_names` that `names` holds in any letter case, in their own order."""
+    for name in names:
+        if name.lower() not in map(str.lower, known_names):
+            raise InputError(f"{source}: {name!r:.80} is not one of {', '.join(known_names)}")
+    return [known_name for known_name in known_names if known_name.lower() in map(str.lower, names)]
+
+
+def _link_nodes(nodes: list[InventoryNode]) -> None:
+    """Check that ids and addresses are unique, then make each link known to both of its ends."""
+    for column in ("id", "address"):
+        first_lines: dict[str, int] = {}
+        for node in nodes:
+            value = getattr(node, column)
+            if (first_line := first_lines.setdefault(value.lower(), node.line_number)) != node.line_number:
+                raise InputError(f"line {node.line_number}: {column} {value!r} is already on line {first_line}")
+    ids_by_lower_case = {node.id.lower(): node.id for node in nodes}
+    neighbours: dict[str, set[str]] = {node.id: set() for node in nodes}
+    for node in nodes:
+        for name in node.neighbours:
+            peer_id = ids_by_lower_case.get(name.lower())
+            if peer_id is None or peer_id == node.id:
+                raise InputError(f"line {node.line_number}: neighbours: {name!r:.80} is not the id of another row")
+            neighbours[node.id].add(peer_id)
+            neighbours[peer_id].add(node.id)
+    for node in nodes:
+        node.neighbours = sorted(neighbours[node.id])

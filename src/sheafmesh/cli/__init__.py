@@ -7,7 +7,7 @@ import sys
 
 import typer
 
-from sheafmesh.cli import enroll, export, ingest, init, node, status
+from sheafmesh.cli import enroll, export, ingest, init, node, simulate, status
 from sheafmesh.config import InputError
 
 EXIT_BAD_INPUT = 2
@@ -21,6 +21,7 @@ def describe_program() -> None:
     """A serverless training mesh for wireless edge nodes."""
 
 
+app.command("simulate")(simulate.run_simulate_command)
 app.command("init")(init.run_init_command)
 app.command("enroll")(enroll.run_enroll_command)
 app.command("node")(node.run_node_command)

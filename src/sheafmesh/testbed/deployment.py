@@ -13,6 +13,7 @@ from sheafmesh.config import (
     apply_overrides,
 )
 from sheafmesh.mesh.identity import Authority, Identity
+from sheafmesh.node.limits import verify_budget
 from sheafmesh.testbed.city import City
 from sheafmesh.testbed.plan import Plan
 from sheafmesh.testbed.samples import SampleSource
@@ -60,6 +61,14 @@ class Deployment:
     def samples(self) -> SampleSource:
         """Every node's training, validation and test samples."""
         return SampleSource(self.city)
+
+    def verify_budgets(self) -> None:
+        """Raise `InputError` if a node would refuse to start, or refuse its peers, for its budget or its uplink."""
+        for index in range(len(self.node_ids)):
+            try:
+                verify_budget(self.build_node_config(index), self.city.get_max_degree(index))
+            except ValueError as error:
+                raise InputError(str(error)) from error
 
     def get_identity(self, index: int) -> Identity:
         """Return the identity of node `index`."""

@@ -1,0 +1,44 @@
+"""The hooks through which a simulation is watched. An observer must not change a node."""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from typing import TYPE_CHECKING
+
+from sheafmesh.storage.types import Commit
+from sheafmesh.testbed.record.format import ProcessEventKind
+
+if TYPE_CHECKING:
+    from sheafmesh.testbed.simulator.host import CrashPoint, Host
+
+
+class Observer:
+    """Ignores everything except errors, which it raises. Subclasses override what they need."""
+
+    def observe_datagram(self, sender: int, receiver: int, data: bytes, time: float, is_delivered: bool) -> None:
+        """A datagram left its sender."""
+
+    def observe_process_event(self, host: Host, time: float, kind: ProcessEventKind) -> None:
+        """A process has started or resumed, or is about to exit or pause."""
+
+    def observe_crash(self, point: CrashPoint) -> None:
+        """A process reached its armed crash point."""
+
+    def observe_error(self, error: Exception) -> None:
+        """A node raised `error`. If this method returns, the node's process dies and restarts."""
+        raise error
+
+    def observe_disk(self, host: Host, time: float, is_disk_kept: bool) -> None:
+        """The host is about to boot or to lose its disk, or the run has ended."""
+
+    def observe_commit(self, host: Host, time: float, commit: Commit) -> None:
+        """A commit became durable."""
+
+    def observe_served_round(self, host: Host, time: float) -> None:
+        """A node has begun to report the round that it committed."""
+
+    def observe_acknowledgement(self, host: Host, time: float, sample_numbers: range) -> None:
+        """A node acknowledged samples."""
+
+    def observe_round(self, round_number: int, hosts: Sequence[Host]) -> None:
+        """The time is `round_number`, and nothing that is due at that instant has happened yet."""

@@ -1,0 +1,91 @@
+"""The observer that writes a run's record: it watches hosts as the cluster's emulator and clients watch processes."""
+
+import logging
+from collections.abc import Sequence
+from pathlib import Path
+
+import numpy as np
+
+from sheafmesh.mesh.wire import IP_UDP_HEADER_BYTES
+from sheafmesh.model.predictor import Predictor
+from sheafmesh.storage.types import Commit
+from sheafmesh.testbed.deployment import Deployment
+from sheafmesh.testbed.record.format import ProcessEventKind
+from sheafmesh.testbed.record.models import ModelObserver
+from sheafmesh.testbed.record.recorder import Recorder
+from sheafmesh.testbed.simulator.host import Host
+from sheafmesh.testbed.simulator.observer import Observer
+
+MAX_LOGGED_ERROR_COUNT = 3
+
+_logger = logging.getLogger(__name__)
+
+
+class RecordingObserver(Observer):
+    """Each round, every running node gets one status request and one prediction request."""
+
+    def __init__(self, deployment: Deployment, output_directory: Path) -> None:
+        self._deployment = deployment
+        self._node_ids = deployment.node_ids
+        self._recorder = Recorder(output_directory, deployment.node_ids)
+        self._models = ModelObserver(self._recorder, deployment)
+        self._error_count = 0
+
+    def observe_datagram(self, sender: int, receiver: int, data: bytes, time: float, is_delivered: bool) -> None:
+        sender_id, receiver_id = self._node_ids[sender], self._node_ids[receiver]
+        self._recorder.record_sent(sender_id, time, len(data) + IP_UDP_HEADER_BYTES)
+        if is_delivered:
+            self._recorder.record_delivery(sender_id, receiver_id, time)
+        if self._models.is_captured(sender_id, time):
+            self._models.capture_datagram(sender_id, receiver_id, data, time)
+
+    def observe_process_event(self, host: Host, time: float, kind: ProcessEventKind) -> None:
+        if kind == "exit" and host.node and host.node.served:
+            # The worst case for durability: a client reads the round at the last instant before the crash.
+            self._recorder.record_request(host.id, time, 0.0, host.node.served.round, time)
+        self._recorder.record_process_event(host.id, time, kind)
+
+    def observe_error(self, error: Exception) -> None:
+        self._error_count += 1
+        if self._error_count <= MAX_LOGGED_ERROR_COUNT:
+            _logger.error("a simulated node died", exc_info=error)
+
+    def observe_disk(self, host: Host, time: float, is_disk_kept: bool) -> None:
+        sample_numbers = map(int, host.store.load_sample_ids())
+        self._recorder.record_disk(host.id, time, host.store.load_manifest().round, sample_numbers, is_disk_kept)
+
+    def observe_commit(self, host: Host, time: float, commit: Commit) -> None:
+        self._recorder.record_applied_updates(host.id, time, commit.applied_updates)
+
+    def observe_acknowledgement(self, host: Host, time: float, sample_numbers: range) -> None:
+        self._recorder.record_acknowledged_samples(host.id, time, sample_numbers)
+
+    def observe_round(self, round_number: int, hosts: Sequence[Host]) -> None:
+        models = []
+        for host in hosts:
+            if host.node is not None and not host.is_paused:
+                self._recorder.record_status(host.id, round_number, host.get_status(), round_number)
+                self._recorder.record_request(
+                    host.id, round_number, 0.0, self._predict(host, round_number), round_number
+                )
+                models.append((host.id, host.node.served.model if host.node.served else None))
+        if self._models.get_due_nodes(round_number):
+            self._models.observe_models(round_number, models)
+        self._recorder.flush()
+
+    def finish_record(self, hosts: Sequence[Host]) -> None:
+        """Record the final disks and complete this process's part."""
+        for host in hosts:
+            host.report_disk()
+        self._recorder.add_total("simulator_processes", 1)
+        self._recorder.close()
+
+    def _predict(self, host: Host, round_number: int) -> int | None:
+        """Return the round that answered a request for each of the node's tasks, or None if one failed."""
+        served = host.node.served if host.node else None
+        if served is None:
+            return None
+        inputs = self._deployment.samples.render_request_inputs(host.index, round_number, 1)
+        outputs = Predictor(host.config).predict_tasks(served.model, inputs)
+        is_answered = all(task in outputs and np.isfinite(outputs[task]).all() for task in host.config.tasks)
+        return served.round if is_answered else None

@@ -7,7 +7,7 @@ import sys
 
 import typer
 
-from sheafmesh.cli import enroll, export, ingest, init, node, simulate, status
+from sheafmesh.cli import enroll, export, ingest, init, node, report, simulate, status
 from sheafmesh.config import InputError
 
 EXIT_BAD_INPUT = 2
@@ -25,6 +25,7 @@ app.command("simulate")(simulate.run_simulate_command)
 app.command("init")(init.run_init_command)
 app.command("enroll")(enroll.run_enroll_command)
 app.command("node")(node.run_node_command)
+app.command("report")(report.report_run)
 app.command("ingest")(ingest.run_ingest_command)
 app.command("status")(status.run_status_command)
 app.command("export")(export.run_export_command)

@@ -17,6 +17,8 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from sheafmesh.config import InputError
+
 IntTable = NDArray[np.int64]
 ProcessEventKind = Literal["start", "exit", "unprovoked_exit", "pause", "resume"]
 
@@ -90,7 +92,7 @@ class DiskState(Struct, frozen=True, array_like=True):
 
 
 class NodeScore(Struct, frozen=True, array_like=True):
-    """The metrics of the model that a node served at `round`. They are empty if it served none."""
+    """The metrics of the model that a node served at `round`. Without a model it has 0 points."""
 
     round: int
     node: int
@@ -153,12 +155,12 @@ def write_manifest(output_directory: Path, manifest: Manifest) -> None:
 
 
 def read_manifest(output_directory: Path) -> Manifest:
-    """Return a shard's manifest. Raise `ValueError` if `output_directory` holds no valid one."""
+    """Return a shard's manifest. Raise `InputError` if `output_directory` holds no valid one."""
     path = output_directory / RECORD_DIRECTORY_NAME / MANIFEST_NAME
     try:
         return msgspec.json.decode(path.read_bytes(), type=Manifest)
     except (OSError, msgspec.DecodeError) as error:
-        raise ValueError(f"{output_directory} is not the output directory of a run: {path}: {error}") from error
+        raise InputError(f"{output_directory} is not the output directory of a run: {path}: {error}") from error
 
 
 class PartWriter:

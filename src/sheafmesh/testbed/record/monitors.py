@@ -12,6 +12,7 @@ REMEMBERED_UPDATE_COUNT = 64
 REMEMBERED_REPORT_COUNT = 8
 # A node may train early in one round and late in the next, so up to two rounds without progress are normal.
 STALL_ROUNDS = 2.5
+PROGRESS_COUNTERS = ("trained_rounds", "commits")
 
 
 class OrderingMonitor:
@@ -66,16 +67,16 @@ class RollbackMonitor:
 
 
 class ProgressMonitor:
-    """Finds intervals in which a node's durable round or its count of trained rounds does not change."""
+    """Finds intervals in which a node's count of trained rounds or of commits does not change."""
 
     def __init__(self) -> None:
         self._changes: dict[tuple[int, str], tuple[int | None, float]] = {}
 
     def check_status(self, node: int, time: float, status: NodeStatus | None) -> list[Stall]:
         """Return the stall that this status extends, if any. The checker excuses those of a node that was down."""
-        values = {"round": status.round, "trained": status.counters.get("trained_rounds", 0)} if status else {}
+        values = {name: status.counters.get(name, 0) for name in PROGRESS_COUNTERS} if status else {}
         progress_time = time
-        for name in ("round", "trained"):
+        for name in PROGRESS_COUNTERS:
             value, change_time = self._changes.setdefault((node, name), (values.get(name), time))
             if values.get(name, value) != value:
                 self._changes[node, name] = (values[name], time)

@@ -1,0 +1,29 @@
+"""`sheafmesh report`: merge the shards of a run, check it, and write its report."""
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Annotated, NoReturn
+
+import typer
+
+
+def report_run(
+    directories: Annotated[list[Path], typer.Argument(metavar="DIR...", help="The output directory of each shard.")],
+    output: Annotated[Path | None, typer.Option(help="Where to write the report. Default: the first DIR.")] = None,
+) -> None:
+    """Merge shards, check the promises, and write report.json and report.html."""
+    finish_run(directories, output)
+
+
+def finish_run(directories: Sequence[Path], output_directory: Path | None = None) -> NoReturn:
+    """Write the report, print its summary, and exit with status 0 if the run passed and 1 otherwise."""
+    from rich.console import Console
+
+    from sheafmesh.testbed.report.build import write_report
+    from sheafmesh.testbed.report.summary import print_summary
+
+    output_directory = output_directory or directories[0]
+    with Console(stderr=True).status("Checking the run and training the local and central references"):
+        report = write_report(directories, output_directory)
+    print_summary(report, output_directory)
+    raise typer.Exit(0 if report.passed else 1)

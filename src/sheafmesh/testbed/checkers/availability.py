@@ -1,0 +1,33 @@
+"""Promise 4, first half: a running node keeps answering and training, whatever happens to its links."""
+
+import math
+from collections.abc import Iterable
+
+import numpy as np
+
+from sheafmesh.testbed.checkers.run import STARTUP_ROUNDS, Run
+from sheafmesh.testbed.record.format import FAILURE_BIN, SLOTS_PER_ROUND, Finding, Stall
+
+
+def check_availability(run: Run) -> Iterable[Finding]:
+    """Find each unprovoked exit, and each node and round with a failed request or without training."""
+    details: dict[tuple[int, int], str] = {}
+    for stall in run.observations.stalls:
+        if _is_unexcused(run, stall):
+            duration = stall.end_time - stall.start_time
+            details[math.floor(stall.end_time), stall.node] = f"did not train and commit for {duration:.1f} rounds"
+    for node, slot, _, _ in run.judged_requests[run.judged_requests[:, 2] == FAILURE_BIN].tolist():
+        details[slot // SLOTS_PER_ROUND, node] = "answered a request with an error or a NaN, or not at all"
+    for (round_number, node), detail in details.items():
+        yield Finding("availability", round_number, node, detail)
+    for event in run.observations.process_events:
+        if event.kind == "unprovoked_exit":
+            yield Finding("availability", math.floor(event.time), event.node, "exited unprovoked")
+
+
+def _is_unexcused(run: Run, stall: Stall) -> bool:
+    """A node cannot commit while it is down or while the testbed keeps its disk full."""
+    full_intervals = run.deployment.plan.full_disk_intervals.get(stall.node, ())
+    if any(start < stall.end_time and stall.start_time < end + STARTUP_ROUNDS for start, end in full_intervals):
+        return False
+    return bool(run.is_serving(stall.node, np.array([stall.start_time]), stall.end_time - stall.start_time)[0])

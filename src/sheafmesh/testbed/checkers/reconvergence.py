@@ -1,0 +1,111 @@
+"""Promise 4, second half: after a heal, the copies of each encoder agree again within the computed bound."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from typing import Literal
+
+import numpy as np
+from msgspec import Struct
+
+from sheafmesh.testbed.checkers.run import Run
+from sheafmesh.testbed.record.format import Finding, ProbeSummary
+from sheafmesh.testbed.record.schedule import HEALING_KINDS, Heal
+
+# The value for copies that output a NaN or that differ while their mean is constant. JSON has no infinity.
+MAX_DISAGREEMENT = 1e6
+
+
+class HealOutcome(Struct, frozen=True, kw_only=True):
+    """`heal_rounds` counts from the heal to the first probe with all encoders at or below the threshold."""
+
+    kind: str
+    round: int
+    diameter_hops: int | None
+    bound_rounds: int | None
+    heal_rounds: int | None
+    disagreement_at_bound: float | None
+    verdict: Literal["passed", "failed", "not judged"]
+    reason: str
+
+
+def compute_disagreement(summaries: Sequence[ProbeSummary], embedding_size: int) -> float:
+    """Return the worst group's disagreement, from the summaries of one encoder and round.
+
+    With outputs x_c (probes, embedding) of the copies c, their mean m, and m's mean over the probes u, a group G has
+    sqrt(mean_{c in G} |x_c - m|^2 / |m - u|^2).
+    """
+    means = np.array([np.frombuffer(summary.mean, "<f2") for summary in summaries], np.float64)
+    if not np.isfinite(means).all():
+        return MAX_DISAGREEMENT
+    counts = np.array([summary.copy_count for summary in summaries])
+    fleet_mean = np.average(means, axis=0, weights=counts)
+    spread = np.var(fleet_mean.reshape(-1, embedding_size), axis=0).sum() * len(fleet_mean) / embedding_size
+    distances = counts * np.square(means - fleet_mean).sum(axis=1) + [summary.scatter for summary in summaries]
+    groups = np.unique([summary.group for summary in summaries], return_inverse=True)[1]
+    worst_distance = (np.bincount(groups, distances) / np.bincount(groups, counts)).max()
+    return min(math.sqrt(worst_distance / max(spread, 1e-30)), MAX_DISAGREEMENT)
+
+
+def compute_disagreements(run: Run) -> dict[int, dict[str, float]]:
+    """Return the disagreement of each encoder in each probed round, in round order."""
+    summaries: defaultdict[tuple[int, str], list[ProbeSummary]] = defaultdict(list)
+    for summary in run.observations.probes:
+        summaries[summary.round, summary.sensor].append(summary)
+    disagreements: dict[int, dict[str, float]] = {}
+    for (round_number, sensor), parts in summaries.items():
+        value = compute_disagreement(parts, run.deployment.fleet.embedding_size)
+        disagreements.setdefault(round_number, {})[sensor] = value
+    return disagreements
+
+
+def judge_heals(run: Run) -> list[HealOutcome]:
+    """Return the outcome of each heal."""
+    worst = {round_number: max(values.values()) for round_number, values in compute_disagreements(run).items()}
+    return [_judge_heal(run, heal, worst) for heal in run.schedule.heals]
+
+
+def check_reconvergence(run: Run) -> Iterable[Finding]:
+    """Find each heal after which an encoder's disagreement is above the threshold when the bound has passed."""
+    for outcome in judge_heals(run):
+        if outcome.verdict == "failed":
+            yield Finding("reconvergence", outcome.round, -1, f"after the {outcome.kind}, {outcome.reason}")
+
+
+def _judge_heal(run: Run, heal: Heal, worst: dict[int, float]) -> HealOutcome:
+    threshold, heal_round = run.deployment.fleet.disagreement_threshold, heal.event.end_time
+    agreed_round = next(
+        (number for number, value in worst.items() if number >= heal_round and value <= threshold), None
+    )
+    bound_round = heal_round + (heal.bound_rounds or 0)
+    # The bound holds for a fleet that stays connected. A later cut has a heal and a bound of its own.
+    next_cut_round = min(
+        (
+            event.start_time
+            for event in run.scenario.events
+            if event.kind in (*HEALING_KINDS, "pause") and event.end_time > heal_round
+        ),
+        default=math.inf,
+    )
+    # A shard that was down at the bound leaves a gap, so the first probe from then on counts.
+    value = next((value for number, value in worst.items() if bound_round <= number <= next_cut_round), None)
+    verdict: Literal["passed", "failed", "not judged"] = "not judged"
+    if heal.bound_rounds is None:
+        value, reason = None, "the links do not connect the whole fleet"
+    elif value is not None:
+        verdict = "passed" if value <= threshold else "failed"
+        reason = f"disagreement is {value:.3f} at the bound of {heal.bound_rounds} rounds; the threshold is {threshold}"
+    elif agreed_round is not None and agreed_round <= min(next_cut_round, bound_round):
+        verdict, reason = "passed", "the copies agreed before the bound"
+    else:
+        reason = "another cut began before the bound" if next_cut_round < bound_round else "the run ended first"
+    return HealOutcome(
+        kind=heal.event.kind,
+        round=heal_round,
+        diameter_hops=heal.diameter_hops,
+        bound_rounds=heal.bound_rounds,
+        heal_rounds=None if agreed_round is None else agreed_round - heal_round,
+        disagreement_at_bound=value,
+        verdict=verdict,
+        reason=reason,
+    )

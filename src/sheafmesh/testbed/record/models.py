@@ -1,0 +1,131 @@
+"""Observes served models within a shard: their scores, their encoders' outputs on probes, and leaks of their heads."""
+
+import zlib
+from collections import defaultdict
+from collections.abc import Iterable
+
+import msgspec
+import numpy as np
+
+from sheafmesh.mesh.wire import open_captured_datagram
+from sheafmesh.model.predictor import encode_readings
+from sheafmesh.model.state import ModelState
+from sheafmesh.storage.types import FloatArray
+from sheafmesh.testbed.deployment import Deployment
+from sheafmesh.testbed.record.format import Finding, NodeScore, ProbeSummary
+from sheafmesh.testbed.record.leaks import LeakScanner
+from sheafmesh.testbed.record.recorder import Recorder
+from sheafmesh.testbed.record.schedule import MAX_FINELY_PROBED_NODE_COUNT, Schedule
+from sheafmesh.testbed.scenes import render_samples
+from sheafmesh.testbed.scoring import Scores, render_test_samples, score_model
+from sheafmesh.testbed.seeding import derive_rng
+
+PROBE_COUNT = 64
+# Each shard stores a mean output for each group, so large fleets use fewer probes to keep the record small.
+LARGE_FLEET_PROBE_COUNT = 16
+PROBES_PER_SITE = 4
+
+
+class ModelObserver:
+    """Reduces the models of some nodes to a few numbers in a recorder's part."""
+
+    def __init__(self, recorder: Recorder, deployment: Deployment) -> None:
+        self.schedule = Schedule(deployment)
+        self._recorder = recorder
+        self._deployment = deployment
+        self._probes: dict[str, FloatArray] = {}
+        self._captures: defaultdict[tuple[int, int], list[tuple[int, bytes]]] = defaultdict(list)
+
+    def get_due_nodes(self, round_number: int) -> list[str]:
+        """Return the nodes whose models are due at time `round_number`: the whole fleet, or none."""
+        return self._deployment.node_ids if round_number in self.schedule.probed_rounds else []
+
+    def is_captured(self, node_id: str, time: float) -> bool:
+        """Return whether `capture_datagram` expects the datagram that the node sends at `time`."""
+        return self.schedule.is_captured(node_id, time)
+
+    def capture_datagram(self, sender_id: str, receiver_id: str, data: bytes, time: float) -> None:
+        """Keep a datagram until the sender's model is observed at the end of the round."""
+        indices = self._recorder.node_indices
+        self._captures[int(time) + 1, indices[sender_id]].append((indices[receiver_id], data))
+
+    def observe_models(self, round_number: int, models: Iterable[tuple[str, ModelState | None]]) -> None:
+        """Observe the models that running nodes serve, once for each due round. None is a node without a model."""
+        outputs: defaultdict[tuple[str, str], list[FloatArray]] = defaultdict(list)
+        known_outputs: dict[tuple[str, int], FloatArray] = {}
+        for node_id, model in models:
+            node = self._deployment.city.nodes[self._recorder.node_indices[node_id]]
+            if round_number in self.schedule.scored_rounds and node.index in self.schedule.scored_weights:
+                self._score_node(round_number, node.index, model)
+            self._search_captures(round_number, node.index, model)
+            for sensor, weights in model.encoders.items() if model else ():
+                key = (sensor, zlib.crc32(np.ascontiguousarray(weights).data))
+                if key not in known_outputs:
+                    known_outputs[key] = self._run_probes(sensor, weights)
+                outputs[sensor, node.group.name].append(known_outputs[key])
+        for capture_round, index in [key for key in self._captures if key[0] <= round_number]:
+            self._search_captures(capture_round, index, None)
+        for (sensor, group), copies in outputs.items():
+            self._recorder.block.probes.append(summarize_outputs(round_number, sensor, group, copies))
+
+    def _score_node(self, round_number: int, index: int, model: ModelState | None) -> None:
+        metrics = {"points": 0.0}
+        if model is not None:
+            config, site = (
+                self._deployment.build_node_config(index),
+                self._deployment.samples.get_site(index, round_number),
+            )
+            samples = render_test_samples(config, site, self._deployment.scenario.seed)
+            metrics = list_metrics(score_model(config, model, samples))
+        self._recorder.block.scores.append(NodeScore(round_number, index, metrics))
+
+    def _run_probes(self, sensor: str, weights: FloatArray) -> FloatArray:
+        if sensor not in self._probes:
+            self._probes[sensor] = self._render_probes(sensor)
+        return encode_readings(self._deployment.fleet, sensor, weights, self._probes[sensor])[0]
+
+    def _render_probes(self, sensor: str) -> FloatArray:
+        """Return inputs from the sites of holders across the fleet."""
+        nodes = self._deployment.city.nodes
+        holders = [node.index for node in nodes if sensor in node.sensors]
+        probe_count = PROBE_COUNT if len(nodes) <= MAX_FINELY_PROBED_NODE_COUNT else LARGE_FLEET_PROBE_COUNT
+        ranks = np.linspace(0, len(holders) - 1, probe_count // PROBES_PER_SITE).astype(int)
+        sites = [self._deployment.samples.get_site(holders[rank], 0) for rank in ranks]
+        rng = derive_rng(self._deployment.scenario.seed, "probes", sensor)
+        return np.concatenate(
+            [render_samples(site, [sensor], [], PROBES_PER_SITE, rng).inputs[sensor] for site in sites]
+        )
+
+    def _search_captures(self, round_number: int, index: int, model: ModelState | None) -> None:
+        captures = self._captures.pop((round_number, index), None)
+        if captures is None:
+            return
+        get_identity = self._deployment.get_identity
+        payloads: defaultdict[int, list[bytes]] = defaultdict(list)
+        for receiver, data in captures:
+            try:
+                packet = open_captured_datagram(data, get_identity(index), get_identity(receiver))
+                payloads[receiver] += (payload for _, payload in packet.frames)
+            except ValueError:
+                payloads[receiver].append(data)  # A datagram that is not sealed may hold plain text.
+        samples = self._deployment.samples.render_training_samples(index, round_number)
+        scanner = LeakScanner(samples, model.private if model else {})
+        for receiver, parts in payloads.items():
+            if leak := scanner.find_leak(b"".join(parts)):
+                detail = f"sent {leak} to {self._deployment.node_ids[receiver]}"
+                self._recorder.block.findings.append(Finding("privacy", round_number - 1, index, detail))
+        self._recorder.add_total("searched_datagrams", len(captures))
+        self._recorder.add_total("searched_node_rounds", 1)
+
+
+def list_metrics(scores: Scores) -> dict[str, float]:
+    """Return the metrics of the tasks that the node has."""
+    return {name: float(value) for name, value in msgspec.structs.asdict(scores).items() if value is not None}
+
+
+def summarize_outputs(round_number: int, sensor: str, group: str, copies: list[FloatArray]) -> ProbeSummary:
+    """Reduce the (probes, embedding) outputs of some copies to the statistics from which disagreement follows."""
+    stacked = np.array(copies, np.float64)
+    mean = stacked.mean(axis=0)
+    scatter = float(np.square(stacked - mean).sum())
+    return ProbeSummary(round_number, sensor, group, len(copies), mean.astype("<f2").tobytes(), scatter)

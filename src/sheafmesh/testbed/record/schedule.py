@@ -1,0 +1,136 @@
+"""Which nodes are scored, probed and searched for leaks, and in which rounds. All shards derive the same schedule."""
+
+import math
+from functools import cached_property
+from itertools import pairwise
+from typing import NamedTuple
+
+import networkx as nx
+
+from sheafmesh.model.encoders import get_encoder_layout
+from sheafmesh.testbed.deployment import Deployment
+from sheafmesh.testbed.scenario import Event
+from sheafmesh.testbed.seeding import derive_rng
+
+SCORE_INTERVAL_ROUNDS = 5
+MAX_SCORED_NODE_COUNT = 200
+MIN_SCORED_NODES_PER_GROUP = 8
+CAPTURED_NODES_PER_SCORED_ROUND = 20
+# After a heal, fleets up to this size are probed in every round of this window.
+MAX_FINELY_PROBED_NODE_COUNT = 2_000
+FINE_PROBE_ROUND_COUNT = 20
+
+HEALING_KINDS = ("partition", "one_way", "power_cut", "wipe", "join")
+UNEXCUSED_KINDS = ("replay", "bad_labels", "surge")
+
+
+class Heal(NamedTuple):
+    """The end of an event that cuts nodes off. `bound_rounds` is None if the links never connect the whole fleet."""
+
+    event: Event
+    diameter_hops: int | None
+    bound_rounds: int | None
+    first_unexcused_round: int | None
+
+
+class Schedule:
+    """The observation plan of a deployment."""
+
+    def __init__(self, deployment: Deployment) -> None:
+        self._deployment = deployment
+        self._scenario = scenario = deployment.scenario
+        last_round = scenario.round_count
+        self.scored_rounds = [*range(SCORE_INTERVAL_ROUNDS, last_round, SCORE_INTERVAL_ROUNDS), last_round]
+        self._capture_turns = {round_number - 1: turn for turn, round_number in enumerate(self.scored_rounds)}
+        self._capture_stride = min(
+            math.ceil(scenario.node_count / CAPTURED_NODES_PER_SCORED_ROUND), len(self.scored_rounds)
+        )
+
+    def is_captured(self, node_id: str, time: float) -> bool:
+        """Return whether to search the datagram that a node sends at `time`.
+
+        Nodes take turns in the rounds that end at a scored round, so that each is searched at least once.
+        """
+        turn = self._capture_turns.get(math.floor(time))
+        return turn is not None and (self._deployment.city.index_by_id[node_id] - turn) % self._capture_stride == 0
+
+    def is_excused(self, round_number: int) -> bool:
+        """Return whether an event, or the recovery after it, excuses the scores of that round."""
+        recovery_rounds = self._scenario.expect.recovery_rounds
+        return any(
+            event.start_time <= round_number < event.end_time + recovery_rounds
+            for event in self._scenario.events
+            if event.kind not in UNEXCUSED_KINDS
+        )
+
+    @cached_property
+    def scored_weights(self) -> dict[int, float]:
+        """The scored nodes' indices, each with the number of nodes that it represents.
+
+        A large fleet gets a systematic sample of each group, ordered by sensors, tasks and label count.
+        """
+        excluded = self._deployment.samples.bad_label_nodes
+        nodes = [node for node in self._deployment.city.nodes if node.index not in excluded]
+        if len(nodes) <= MAX_SCORED_NODE_COUNT:
+            return {node.index: 1.0 for node in nodes}
+        nodes.sort(key=lambda node: (node.sensors, node.tasks, node.initial_sample_count))
+        strata = [[node for node in nodes if node.group is group] for group in self._scenario.groups]
+        strata = [stratum for stratum in strata if stratum]
+        rng = derive_rng(self._scenario.seed, "scored nodes")
+        weights = {}
+        for stratum, count in zip(strata, _allocate_sample([len(stratum) for stratum in strata]), strict=True):
+            stride, offset = len(stratum) / count, rng.random()
+            weights |= {stratum[int((rank + offset) * stride)].index: stride for rank in range(count)}
+        return dict(sorted(weights.items()))
+
+    @cached_property
+    def heals(self) -> list[Heal]:
+        """The heals within the run, in time order."""
+        events = [event for event in self._scenario.events if event.kind in HEALING_KINDS]
+        events.sort(key=lambda event: event.end_time)
+        return [self._build_heal(event) for event in events if event.end_time <= self._scenario.round_count]
+
+    @cached_property
+    def probed_rounds(self) -> set[int]:
+        """The rounds at which every serving encoder is probed."""
+        rounds = set(self.scored_rounds)
+        for heal in self.heals:
+            heal_round = heal.event.end_time
+            if heal.first_unexcused_round is not None:
+                rounds.add(heal.first_unexcused_round)
+            if heal.bound_rounds is not None:
+                rounds.add(heal_round + heal.bound_rounds)
+            if self._scenario.node_count <= MAX_FINELY_PROBED_NODE_COUNT:
+                rounds.update(range(heal_round, heal_round + FINE_PROBE_ROUND_COUNT + 1))
+        return {round_number for round_number in rounds if round_number <= self._scenario.round_count}
+
+    def _build_heal(self, event: Event) -> Heal:
+        later_rounds = range(event.end_time, self._scenario.round_count + 1)
+        first_unexcused_round = next((number for number in later_rounds if not self.is_excused(number)), None)
+        diameter_hops = self._estimate_diameter(event.end_time)
+        if diameter_hops is None:
+            return Heal(event, None, None, first_unexcused_round)
+        try:
+            from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
+        except ImportError:
+            return Heal(event, diameter_hops, None, first_unexcused_round)
+        fleet = self._deployment.fleet
+        layouts = {sensor: get_encoder_layout(fleet, sensor) for sensor in fleet.encoders}
+        bound_rounds = math.ceil(compute_reconvergence_bound_rounds(fleet, layouts, diameter_hops))
+        return Heal(event, diameter_hops, bound_rounds, first_unexcused_round)
+
+    def _estimate_diameter(self, time: float) -> int | None:
+        """Return a lower bound from two breadth-first searches, which errs toward a stricter reconvergence bound."""
+        city = self._deployment.city
+        graph = nx.Graph({node.index: city.get_neighbors(node.index, time) for node in city.nodes})
+        return int(nx.approximation.diameter(graph, seed=0)) if nx.is_connected(graph) else None
+
+
+def _allocate_sample(sizes: list[int]) -> list[int]:
+    """Give each stratum a minimum, and share the rest of `MAX_SCORED_NODE_COUNT` in proportion to what is left."""
+    minimum = max(1, min(MIN_SCORED_NODES_PER_GROUP, MAX_SCORED_NODE_COUNT // len(sizes)))
+    minima = [min(size, minimum) for size in sizes]
+    remainders = [size - count for size, count in zip(sizes, minima, strict=True)]
+    share = max(MAX_SCORED_NODE_COUNT - sum(minima), 0) / max(sum(remainders), 1)
+    bounds = [round(share * sum(remainders[:index])) for index in range(len(sizes) + 1)]
+    return [count + end - start for count, (start, end) in zip(minima, pairwise(bounds), strict=True)]

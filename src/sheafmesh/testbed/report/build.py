@@ -1,0 +1,186 @@
+"""Assembles the report of a run and writes its two files."""
+
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+
+import msgspec
+
+from sheafmesh.testbed.checkers import find_violations
+from sheafmesh.testbed.checkers.reconvergence import compute_disagreements, judge_heals
+from sheafmesh.testbed.checkers.run import Run
+from sheafmesh.testbed.plan import ActionKind
+from sheafmesh.testbed.record.format import Finding
+from sheafmesh.testbed.report.expectations import find_rounds_to_target, judge_expectations
+from sheafmesh.testbed.report.measurements import (
+    Latency,
+    compute_ratio,
+    list_totals,
+    measure_group_latency,
+    measure_traffic,
+)
+from sheafmesh.testbed.report.page import render_page
+from sheafmesh.testbed.report.schema import CurvePoint, GroupResult, Report, ViolationExample, encode_json
+from sheafmesh.testbed.report.scores import SYSTEMS, References, ScoreSet, build_score_sets, train_references
+
+MAX_EXAMPLE_COUNT = 20
+DETAIL_METRICS = ("beam", "blockage", "top_1", "top_3", "power_loss_db")
+
+
+def write_report(directories: Sequence[Path], output_directory: Path) -> Report:
+    """Merge the shards in `directories`, and write `report.json` and `report.html` to `output_directory`."""
+    run = Run(directories)
+    references = train_references(run.deployment)
+    report = build_report(run, references)
+    output_directory.mkdir(parents=True, exist_ok=True)
+    (output_directory / "report.json").write_bytes(msgspec.json.format(encode_json(report)) + b"\n")
+    page = render_page(run, report, build_score_sets(run, references))
+    (output_directory / "report.html").write_text(page, encoding="utf-8")
+    return report
+
+
+def build_report(run: Run, references: References) -> Report:
+    """Check the promises and the expectations, and collect the figures."""
+    scenario, totals = run.scenario, run.observations.totals
+    score_sets, disagreements = build_score_sets(run, references), compute_disagreements(run)
+    last_scores = score_sets[scenario.round_count]
+    latencies, traffic, counters = measure_group_latency(run), measure_traffic(run), list_totals(run, "counter.")
+    violations = find_violations(run)
+    examples = {kind: _list_examples(run, findings) for kind, findings in violations.items() if findings}
+    expectations = judge_expectations(run, score_sets, disagreements, latencies)
+    failures = [
+        *_list_record_failures(run),
+        *(_describe_violation(kind, len(violations[kind]), listed[0]) for kind, listed in examples.items()),
+        *(outcome.message for outcome in expectations if outcome.verdict in ("failed", "inconclusive")),
+    ]
+    node_count = len(run.up_intervals)
+    return Report(
+        passed=not failures,
+        failures=failures,
+        notes=_list_notes(run, references),
+        name=run.manifest.name,
+        mode=run.manifest.mode,
+        seed=scenario.seed,
+        overrides=run.manifest.overrides,
+        speed=run.manifest.speed,
+        node_count=node_count,
+        process_count=node_count if run.manifest.mode == "cluster" else round(totals.get("simulator_processes", 1)),
+        round_count=scenario.round_count,
+        round_seconds=scenario.round_seconds,
+        parameter_count=scenario.parameter_count,
+        budget_bytes=scenario.budget_bytes,
+        score=dict.fromkeys(SYSTEMS) | (last_scores.compute_means() or {}),
+        gap_closed=last_scores.compute_gap_closed(),
+        worst_decile_harm=last_scores.compute_worst_decile_harm(),
+        rounds_to_target=find_rounds_to_target(run, score_sets),
+        max_round_bytes=max((row.max_bytes for row in traffic), default=0),
+        p99_ms=max((row.p99_ms for row in latencies.values() if row.p99_ms is not None), default=None),
+        p999_ms=max((row.p999_ms for row in latencies.values() if row.p999_ms is not None), default=None),
+        memory_mib_per_node=compute_ratio(run, "pss_bytes", "pss_readings", 2**20),
+        cpu_seconds_per_round=compute_ratio(run, "cpu_seconds", "resource_rounds"),
+        disk_bytes_per_round=compute_ratio(run, "written_bytes", "resource_rounds"),
+        late_round_share=compute_ratio(run, "counter.late_rounds", "counter.trained_rounds"),
+        election_count=counters.get("elections", 0),
+        branch_switch_count=counters.get("branch_switches", 0),
+        violations={kind: len(findings) for kind, findings in violations.items()},
+        violation_examples=examples,
+        coverage=_measure_coverage(run),
+        expectations=expectations,
+        heals=judge_heals(run),
+        metrics={name: means for name in DETAIL_METRICS if (means := last_scores.compute_means(name))},
+        groups=_build_groups(run, last_scores, latencies),
+        counters=counters,
+        refusals=list_totals(run, "refusal."),
+        reference_rounds=sorted(references),
+        curve=[_build_curve_point(run, number, scores, disagreements) for number, scores in score_sets.items()],
+        disagreement_by_round=disagreements,
+        traffic=traffic,
+    )
+
+
+def _list_record_failures(run: Run) -> list[str]:
+    """A checker finds nothing in what was not recorded, so an incomplete record cannot pass."""
+    failures = []
+    if run.record.missing_shards:
+        failures.append(f"shards {run.record.missing_shards} of {run.manifest.shard_count} are missing")
+    planned = {action.node_index for action in run.deployment.plan.actions if action.kind == ActionKind.START}
+    if absent := sorted(planned - set(run.up_intervals)):
+        failures.append(f"{len(absent)} nodes never started, among them {run.deployment.node_ids[absent[0]]}")
+    last_round = run.scenario.round_count
+    if not any(probe.round == last_round for probe in run.observations.probes):
+        failures.append(f"no model was observed at round {last_round}: the run did not finish, or no node served")
+    return failures
+
+
+def _list_notes(run: Run, references: References) -> list[str]:
+    notes = []
+    if run.record.interrupted_parts:
+        notes.append(f"{len(run.record.interrupted_parts)} recorders were interrupted; each lost up to one round")
+    if any(weight != 1 for weight in run.schedule.scored_weights.values()):
+        notes.append(f"scores come from a stratified sample of {len(run.schedule.scored_weights)} nodes")
+    if len(references) > 1:
+        notes.append(f"the references are exact at rounds {sorted(references)} and interpolated between them")
+    return notes
+
+
+def _list_examples(run: Run, findings: Sequence[Finding]) -> list[ViolationExample]:
+    return [
+        ViolationExample(
+            round=finding.round,
+            node=run.deployment.node_ids[finding.node] if finding.node >= 0 else None,
+            detail=finding.detail,
+        )
+        for finding in findings[:MAX_EXAMPLE_COUNT]
+    ]
+
+
+def _describe_violation(kind: str, count: int, first: ViolationExample) -> str:
+    subject = f"{first.node} " if first.node else ""
+    return f"violations.{kind} is {count}; the first is in round {first.round}: {subject}{first.detail}"
+
+
+def _measure_coverage(run: Run) -> dict[str, int]:
+    """Return how much each checker had to look at."""
+    totals = run.observations.totals
+    return {
+        "sending_node_rounds": len(run.tables["sent"]),
+        "applied_updates": round(totals.get("applied_updates", 0)),
+        "searched_datagrams": round(totals.get("searched_datagrams", 0)),
+        "reporting_node_rounds": len(run.tables["reported"]),
+        "inspected_disks": len(run.observations.disks),
+        "acknowledged_samples": int((run.tables["acknowledged"][:, 3] - run.tables["acknowledged"][:, 2]).sum()),
+        "judged_requests": int(run.judged_requests[:, 3].sum()),
+        "restarts": sum(event.kind == "start" for event in run.observations.process_events) - len(run.up_intervals),
+    }
+
+
+def _build_groups(run: Run, scores: ScoreSet, latencies: Mapping[str, Latency]) -> dict[str, GroupResult]:
+    group_scores = scores.split_groups()
+    results = {}
+    for group in run.scenario.groups:
+        members = group_scores.get(group.name, ScoreSet([]))
+        results[group.name] = GroupResult(
+            node_count=group.node_count,
+            scored_node_count=len(members.nodes),
+            score=members.compute_means(),
+            gap_closed=members.compute_gap_closed(),
+            latency=latencies.get(group.name),
+        )
+    return results
+
+
+def _build_curve_point(
+    run: Run, round_number: int, scores: ScoreSet, disagreements: Mapping[int, Mapping[str, float]]
+) -> CurvePoint:
+    means, groups = scores.compute_means() or {}, scores.split_groups()
+    return CurvePoint(
+        round=round_number,
+        score=means.get("mesh"),
+        disagreement=max(disagreements.get(round_number, {}).values(), default=None),
+        local=means.get("local"),
+        central=means.get("central"),
+        gap_closed=scores.compute_gap_closed(),
+        worst_decile_harm=scores.compute_worst_decile_harm(),
+        group_gap_closed={name: group.compute_gap_closed() for name, group in groups.items()},
+        group_scores={name: (group.compute_means() or {}).get("mesh") for name, group in groups.items()},
+        is_excused=run.schedule.is_excused(round_number),
+    )

@@ -1,0 +1,124 @@
+"""The conditions of a scenario's `[expect]` table."""
+
+from collections.abc import Callable, Mapping
+from typing import Literal
+
+from msgspec import Struct
+
+from sheafmesh.testbed.checkers.run import Run
+from sheafmesh.testbed.report.measurements import Latency
+from sheafmesh.testbed.report.scores import MIN_CONCLUSIVE_GAP_POINTS, ScoreSet
+
+TARGET_GAP_CLOSED = 0.9
+
+Verdict = Literal["passed", "failed", "inconclusive", "not judged"]
+# A value to compare with the limit, or None if it is inconclusive, and where it was measured or why it was not.
+Measurement = tuple[float | None, str]
+
+
+class ExpectationOutcome(Struct, frozen=True):
+    """`value` is the worst one among the judged rounds and groups. An inconclusive condition fails the run."""
+
+    key: str
+    limit: float
+    value: float | None
+    verdict: Verdict
+    message: str
+
+
+def judge_expectations(
+    run: Run,
+    score_sets: Mapping[int, ScoreSet],
+    disagreements: Mapping[int, Mapping[str, float]],
+    latencies: Mapping[str, Latency],
+) -> list[ExpectationOutcome]:
+    """Return the outcome of each condition that the scenario sets."""
+    expect = run.scenario.expect
+    deadline_round = run.scenario.round_count if expect.deadline_round is None else expect.deadline_round
+    judged_sets = {
+        number: scores
+        for number, scores in score_sets.items()
+        if number >= deadline_round and not run.schedule.is_excused(number)
+    }
+
+    def measure_rounds(measure: Callable[[ScoreSet], Measurement]) -> list[Measurement]:
+        measurements = {
+            number: measure(scores) if scores.nodes else (None, "no node was scored")
+            for number, scores in judged_sets.items()
+        }
+        return [(value, f"round {number}: {text}") for number, (value, text) in measurements.items()]
+
+    is_timed = run.manifest.mode == "cluster" and run.manifest.speed == 1
+    all_excused = "every scored round from the deadline on is excused"
+    conditions = (
+        ("min_gap_closed", measure_rounds(_measure_gap), all_excused),
+        ("min_group_gap_closed", measure_rounds(_measure_group_gap), all_excused),
+        ("max_worst_decile_harm", measure_rounds(_measure_harm), all_excused),
+        ("max_disagreement", _measure_disagreement(run, disagreements), ""),
+        ("max_p99_ms", _measure_latency(latencies) if is_timed else [], "it needs a cluster at speed 1"),
+    )
+    return [
+        _judge_condition(key, limit, measurements, skip_reason)
+        for key, measurements, skip_reason in conditions
+        if (limit := getattr(expect, key)) is not None
+    ]
+
+
+def find_rounds_to_target(run: Run, score_sets: Mapping[int, ScoreSet]) -> int | None:
+    """Return the first scored round from which the gap closed stays at the target, excused rounds aside."""
+    first_round = None
+    for round_number in sorted(score_sets, reverse=True):
+        gap_closed = score_sets[round_number].compute_gap_closed()
+        if gap_closed is not None and gap_closed >= TARGET_GAP_CLOSED:
+            first_round = round_number
+        elif not run.schedule.is_excused(round_number):
+            break
+    return first_round
+
+
+def _judge_condition(key: str, limit: float, measurements: list[Measurement], skip_reason: str) -> ExpectationOutcome:
+    if not measurements:
+        return ExpectationOutcome(key, limit, None, "not judged", f"{key} = {limit:g} is not judged: {skip_reason}")
+    sign = -1 if key.startswith("min_") else 1
+    conclusive = [(value, text) for value, text in measurements if value is not None]
+    value, text = max(conclusive, key=lambda measurement: sign * measurement[0], default=(None, ""))
+    if value is not None and sign * value > sign * limit:
+        return ExpectationOutcome(key, limit, value, "failed", f"{key} = {limit:g} failed with {value:.4g} ({text})")
+    if reason := next((text for other, text in measurements if other is None), None):
+        return ExpectationOutcome(key, limit, value, "inconclusive", f"{key} = {limit:g} is inconclusive ({reason})")
+    return ExpectationOutcome(key, limit, value, "passed", f"{key} = {limit:g} holds with {value:.4g} ({text})")
+
+
+def _measure_gap(scores: ScoreSet) -> Measurement:
+    gap_points = scores.compute_gap_points()
+    if gap_points < MIN_CONCLUSIVE_GAP_POINTS:
+        return None, f"central beats local by {gap_points:.1f} points, under {MIN_CONCLUSIVE_GAP_POINTS:g}"
+    return scores.compute_gap_closed(), f"the gap is {gap_points:.1f} points"
+
+
+def _measure_group_gap(scores: ScoreSet) -> Measurement:
+    if (fleet_measurement := _measure_gap(scores))[0] is None:
+        return fleet_measurement
+    # The fleet's gap is a weighted mean of the groups', so at least one group is conclusive.
+    gaps = {name: _measure_gap(group)[0] for name, group in scores.split_groups().items()}
+    return min((gap_closed, f"group {name}") for name, gap_closed in gaps.items() if gap_closed is not None)
+
+
+def _measure_harm(scores: ScoreSet) -> Measurement:
+    return scores.compute_worst_decile_harm(), f"{len(scores.nodes)} nodes scored"
+
+
+def _measure_disagreement(run: Run, disagreements: Mapping[int, Mapping[str, float]]) -> list[Measurement]:
+    rounds = {heal.first_unexcused_round for heal in run.schedule.heals if heal.first_unexcused_round is not None}
+    measurements: list[Measurement] = []
+    for number in sorted(rounds | {run.scenario.round_count}):
+        values = disagreements.get(number, {})
+        measurements += [(value, f"round {number}: {sensor} encoder") for sensor, value in values.items()]
+        if not values:
+            measurements.append((None, f"round {number}: no encoder was probed"))
+    return measurements
+
+
+def _measure_latency(latencies: Mapping[str, Latency]) -> list[Measurement]:
+    measurements: list[Measurement] = [(latency.p99_ms, f"group {name}") for name, latency in latencies.items()]
+    return measurements or [(None, "no request was due at a running node")]

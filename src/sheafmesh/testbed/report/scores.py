@@ -1,0 +1,164 @@
+"""The scores of the mesh and of the two references at each scored round."""
+
+import math
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from itertools import pairwise
+
+import numpy as np
+
+from sheafmesh.testbed.checkers.run import Run
+from sheafmesh.testbed.deployment import Deployment
+from sheafmesh.testbed.record.models import list_metrics
+from sheafmesh.testbed.record.schedule import Schedule
+from sheafmesh.testbed.references import ReferenceNode, compute_references
+
+SYSTEMS = ("mesh", "local", "central")
+MIN_CONCLUSIVE_GAP_POINTS = 5.0
+WORST_SHARE = 0.1
+# The references are trained again whenever the typical node's label count has grown by this factor.
+MAX_SAMPLE_GROWTH = 1.5
+
+Metrics = Mapping[str, float]
+# By round, then node index, then "local" or "central".
+References = Mapping[int, Mapping[int, Mapping[str, Metrics]]]
+
+
+@dataclass(frozen=True)
+class ScoredNode:
+    """One node's metrics under each of `SYSTEMS`. `weight` is the number of nodes that it represents."""
+
+    index: int
+    group: str
+    weight: float
+    metrics: Mapping[str, Metrics]
+
+
+@dataclass(frozen=True)
+class ScoreSet:
+    """Some nodes at one round. A node that is down is left out of all three systems' means."""
+
+    nodes: Sequence[ScoredNode]
+
+    def compute_means(self, metric: str = "points") -> dict[str, float] | None:
+        """Return each system's weighted mean over the nodes that have the metric, or None if none has."""
+        nodes = [node for node in self.nodes if all(metric in node.metrics[system] for system in SYSTEMS)]
+        if not nodes:
+            return None
+        values = [[node.metrics[system][metric] for system in SYSTEMS] for node in nodes]
+        means = np.average(values, axis=0, weights=[node.weight for node in nodes])
+        return dict(zip(SYSTEMS, means.tolist(), strict=True))
+
+    def compute_gap_points(self) -> float:
+        """Return central - local."""
+        means = self.compute_means()
+        return means["central"] - means["local"] if means else 0.0
+
+    def compute_gap_closed(self) -> float | None:
+        """Return (mesh - local) / (central - local), or None unless central beats local."""
+        means, gap_points = self.compute_means(), self.compute_gap_points()
+        return (means["mesh"] - means["local"]) / gap_points if means and gap_points > 0 else None
+
+    def compute_worst_decile_harm(self) -> float | None:
+        """Return the mean of local - mesh over the tenth of the nodes, rounded up, where it is largest."""
+        if not self.nodes:
+            return None
+        harms = np.array([node.metrics["local"]["points"] - node.metrics["mesh"]["points"] for node in self.nodes])
+        order = np.argsort(-harms)
+        weights = np.array([node.weight for node in self.nodes])[order]
+        worst_weight = math.ceil(round(WORST_SHARE * weights.sum(), 6))
+        return float(np.average(harms[order], weights=np.diff(weights.cumsum().clip(max=worst_weight), prepend=0)))
+
+    def split_groups(self) -> dict[str, "ScoreSet"]:
+        """Return the nodes of each group."""
+        groups = dict.fromkeys(node.group for node in self.nodes)
+        return {group: ScoreSet([node for node in self.nodes if node.group == group]) for group in groups}
+
+
+def list_reference_rounds(deployment: Deployment, schedule: Schedule) -> list[int]:
+    """Return the scored rounds at which to train the references. Other rounds' scores are interpolated.
+
+    Without arrivals or drift one training serves all rounds exactly.
+    """
+    scenario, scored_rounds = deployment.scenario, schedule.scored_rounds
+    rounds = {scored_rounds[-1]}
+    for event in scenario.events:
+        if event.kind == "drift":
+            rounds.add(
+                max((number for number in scored_rounds if number <= event.start_time), default=scored_rounds[0])
+            )
+            rounds.add(min((number for number in scored_rounds if number >= event.end_time), default=scored_rounds[-1]))
+    if not schedule.scored_weights or not any(group.sample_rate_per_round for group in scenario.groups):
+        return sorted(rounds)
+
+    log_counts = {
+        number: np.mean(
+            [math.log1p(deployment.samples.get_sample_count(i, number - 1)) for i in schedule.scored_weights]
+        )
+        for number in scored_rounds
+    }
+    later_round = scored_rounds[-1]
+    for earlier, current in reversed(list(pairwise(scored_rounds))):
+        if current in rounds or log_counts[later_round] - log_counts[earlier] > math.log(MAX_SAMPLE_GROWTH):
+            rounds.add(current)
+            later_round = current
+    return sorted(rounds | {scored_rounds[0]})
+
+
+def train_references(deployment: Deployment) -> References:
+    """Return the references' metrics. They are cached on disk, so a launcher may call this while its fleet runs."""
+    schedule, samples = Schedule(deployment), deployment.samples
+    references = {}
+    for round_number in list_reference_rounds(deployment, schedule) if schedule.scored_weights else ():
+        nodes = [
+            ReferenceNode(
+                config=deployment.build_node_config(node.index),
+                samples=samples.render_training_samples(node.index, round_number - 1),
+                site=samples.get_site(node.index, round_number),
+                is_scored=node.index in schedule.scored_weights,
+            )
+            for node in deployment.city.nodes
+            if node.index not in samples.bad_label_nodes
+        ]
+        references[round_number] = {
+            deployment.city.index_by_id[node_id]: {
+                "local": list_metrics(scores.local),
+                "central": list_metrics(scores.central),
+            }
+            for node_id, scores in compute_references(nodes, deployment.scenario.seed).items()
+        }
+    return references
+
+
+def build_score_sets(run: Run, references: References) -> dict[int, ScoreSet]:
+    """Return the fleet's scores at each scored round, with no nodes if none was scored."""
+    mesh_metrics: defaultdict[int, dict[int, Metrics]] = defaultdict(dict)
+    for score in run.observations.scores:
+        mesh_metrics[score.round][score.node] = score.metrics
+    return {
+        round_number: ScoreSet(
+            [
+                ScoredNode(
+                    index,
+                    run.deployment.city.nodes[index].group.name,
+                    run.schedule.scored_weights[index],
+                    {"mesh": metrics, **_interpolate_references(references, index, round_number)},
+                )
+                for index, metrics in mesh_metrics[round_number].items()
+            ]
+        )
+        for round_number in run.schedule.scored_rounds
+    }
+
+
+def _interpolate_references(references: References, index: int, round_number: int) -> dict[str, Metrics]:
+    before = max((number for number in references if number <= round_number), default=min(references))
+    after = min(number for number in references if number >= round_number)
+    share = (round_number - before) / (after - before) if after > before else 0.0
+    return {
+        system: {
+            name: value + share * (references[after][index][system][name] - value) for name, value in first.items()
+        }
+        for system, first in references[before][index].items()
+    }

@@ -1,0 +1,68 @@
+"""The summary that `report`, `simulate`, `cluster` and `demo` print."""
+
+from pathlib import Path
+
+from rich import box
+from rich.console import Console
+from rich.table import Table
+from rich.text import Text
+
+from sheafmesh.testbed.report.schema import Report
+from sheafmesh.testbed.report.scores import SYSTEMS
+
+MAX_LISTED_GROUP_COUNT = 12
+
+
+def print_summary(report: Report, output_directory: Path) -> None:
+    """Print the scores, the main figures, each failure and the verdict."""
+    console = Console(markup=False, emoji=False, highlight=False)
+    mode = "simulated" if report.mode == "simulate" else f"{report.process_count:,} processes"
+    title = f"{report.name}: {report.node_count:,} nodes ({mode}), {report.round_count} rounds, seed {report.seed}"
+    console.print(f"\n{title}", style="bold")
+    console.print(_build_score_table(report))
+    figures = Table.grid(padding=(0, 2))
+    for label, value in _list_figures(report):
+        figures.add_row(Text(f"  {label}", "dim"), value)
+    console.print(figures, "")
+    for note in [*report.notes, *(row.message for row in report.expectations if row.message not in report.failures)]:
+        console.print(f"  {note}", style="dim", soft_wrap=True)
+    for failure in report.failures:
+        console.print(f"  {failure}", style="red", soft_wrap=True)
+    verdict = Text("PASSED", "bold green") if report.passed else Text(f"FAILED with seed {report.seed}", "bold red")
+    console.print(verdict, f" {output_directory / 'report.html'}", soft_wrap=True)
+
+
+def _build_score_table(report: Report) -> Table:
+    table = Table("score", box=box.SIMPLE_HEAD)
+    for heading in (*SYSTEMS, "gap closed"):
+        table.add_column(heading, justify="right")
+    points = [_format(report.score[system], ".1f") for system in SYSTEMS]
+    table.add_row("fleet", *points, _format(report.gap_closed, ".0%"), style="bold")
+    if 1 < len(report.groups) <= MAX_LISTED_GROUP_COUNT:
+        for name, group in report.groups.items():
+            points = [_format((group.score or {}).get(system), ".1f") for system in SYSTEMS]
+            table.add_row(name, *points, _format(group.gap_closed, ".0%"))
+    return table
+
+
+def _list_figures(report: Report) -> list[tuple[str, str]]:
+    violations = ", ".join(f"{kind} {count:,}" for kind, count in report.violations.items() if count)
+    figures = [
+        ("rounds to 90% of the gap", str(report.rounds_to_target or "not reached")),
+        ("worst decile's harm", _format(report.worst_decile_harm, ".1f") + " points"),
+        ("final disagreement", _format(report.curve[-1].disagreement, ".3f")),
+        ("most bytes in a round", f"{report.max_round_bytes:,} of {report.budget_bytes:,}"),
+    ]
+    for heal in report.heals:
+        outcome = "no agreement" if heal.heal_rounds is None else f"agreement after {heal.heal_rounds} rounds"
+        figures.append((f"{heal.kind} until round {heal.round}", f"{outcome} (bound {heal.bound_rounds or 'none'})"))
+    if report.p99_ms is not None:
+        figures.append(("prediction latency", f"p99 {report.p99_ms:.1f} ms, p99.9 {report.p999_ms:.1f} ms"))
+    if report.memory_mib_per_node is not None:
+        cpu, disk = _format(report.cpu_seconds_per_round, ".3f"), _format(report.disk_bytes_per_round, ",.0f")
+        figures.append(("per node", f"{report.memory_mib_per_node:.0f} MiB; a round: {cpu} CPU s, {disk} B written"))
+    return [*figures, ("violations", violations or f"none of {len(report.violations)} kinds")]
+
+
+def _format(value: float | None, specification: str) -> str:
+    return "-" if value is None else format(value, specification)

@@ -1,0 +1,100 @@
+// Line charts over rounds. A series is {label, color, points: [[round, value]], isDashed}.
+
+const CHART_HEIGHT = 190;
+const CHART_MARGIN = { left: 42, right: 12, top: 18, bottom: 22 };
+const EVENT_LABEL_CHARACTER_WIDTH = 6;
+
+function listLinearTicks(low, high, maxCount) {
+  const minStep = (high - low || 1) / maxCount;
+  const step = [1, 2, 5, 10].map((n) => n * 10 ** Math.floor(Math.log10(minStep))).find((n) => n >= minStep);
+  const first = Math.floor(low / step);
+  const count = Math.max(Math.ceil(high / step) - first, 1) + 1;
+  return Array.from({ length: count }, (_, index) => Number(((first + index) * step).toPrecision(12)));
+}
+
+// Returns the ticks, and a function from a value to [0, 1]. Values beyond the ticks, such as infinity, are clamped.
+function createValueAxis(series, { logFloor, isZeroBased }) {
+  const values = series.flatMap(({ points }) => points.map((point) => point[1])).filter(Number.isFinite);
+  const transform = logFloor ? (value) => Math.log10(Math.max(value, logFloor)) : (value) => value;
+  const low = transform(values.reduce((a, b) => Math.min(a, b), isZeroBased ? 0 : (values[0] ?? 1)));
+  const high = transform(values.reduce((a, b) => Math.max(a, b), values[0] ?? 1));
+  const listPowers = () => Array.from({ length: Math.floor(high) - Math.floor(low) + 2 }, (_, n) => Math.floor(low) + n);
+  const ticks = logFloor ? listPowers().map((power) => Number(`1e${power}`)) : listLinearTicks(low, high, 5);
+  const [first, last] = [transform(ticks[0]), transform(ticks.at(-1))];
+  return { ticks, normalize: (value) => Math.min(Math.max((transform(value) - first) / (last - first), 0), 1) };
+}
+
+function drawEventBands(svg, events, scaleX, roundCount) {
+  let labelEnd = 0;
+  for (const event of [...events].sort((a, b) => a.round_range[0] - b.round_range[0])) {
+    const [x, end] = [scaleX(event.round_range[0]), scaleX(Math.min(event.round_range[1] + 1, roundCount))];
+    const height = CHART_HEIGHT - CHART_MARGIN.top - CHART_MARGIN.bottom;
+    svg.append(createSvgElement("rect", { class: "event", x, y: CHART_MARGIN.top, width: end - x, height }));
+    if (x < labelEnd) continue;
+    svg.append(createSvgElement("text", { x, y: CHART_MARGIN.top - 5 }, event.kind));
+    labelEnd = x + (event.kind.length + 1) * EVENT_LABEL_CHARACTER_WIDTH;
+  }
+}
+
+function drawChart(width, series, options) {
+  const { left, right, top, bottom } = CHART_MARGIN;
+  const { roundCount, events, digits } = options;
+  const axis = createValueAxis(series, options);
+  const scaleX = (round) => left + (round / roundCount) * (width - left - right);
+  const scaleY = (value) => top + (1 - axis.normalize(value)) * (CHART_HEIGHT - top - bottom);
+  const svg = createSvgElement("svg", { viewBox: `0 0 ${width} ${CHART_HEIGHT}`, height: CHART_HEIGHT, role: "img" });
+  svg.setAttribute("aria-label", `${series.map(({ label }) => label).join(", ")} by round`);
+  drawEventBands(svg, events, scaleX, roundCount);
+  for (const tick of axis.ticks) {
+    const y = scaleY(tick);
+    svg.append(createSvgElement("line", { class: "grid", x1: left, x2: width - right, y1: y, y2: y }));
+    svg.append(createSvgElement("text", { x: left - 6, y: y + 4, "text-anchor": "end" }, String(tick)));
+  }
+  for (const tick of listLinearTicks(0, roundCount, 8).filter((n) => n <= roundCount && Number.isInteger(n))) {
+    const position = { x: scaleX(tick), y: CHART_HEIGHT - 6, "text-anchor": "middle" };
+    svg.append(createSvgElement("text", position, tick ? String(tick) : "round 0"));
+  }
+  for (const { points, color, isDashed } of [...series].reverse()) {
+    // The first point is doubled, so that a series of one point shows as a dot.
+    const path = [points[0], ...points].map(([round, value]) => `${scaleX(round)},${scaleY(value)}`).join(" ");
+    const style = `stroke: ${color}; stroke-dasharray: ${isDashed ? "4 5" : "none"}`;
+    svg.append(createSvgElement("polyline", { class: "series", points: path, style }));
+  }
+  const cursor = createSvgElement("line", { class: "cursor", x1: -1, x2: -1, y1: top, y2: CHART_HEIGHT - bottom });
+  svg.append(cursor);
+  const moveCursor = (x) => ["x1", "x2"].forEach((name) => cursor.setAttribute(name, x));
+  svg.onpointermove = (event) => {
+    const x = event.clientX - svg.getBoundingClientRect().left;
+    const [round] = series[0].points.reduce((a, b) => (Math.abs(scaleX(b[0]) - x) < Math.abs(scaleX(a[0]) - x) ? b : a));
+    const values = series.map(({ label, points }) => [label, points.find((point) => point[0] === round)?.[1]]);
+    const lines = values.filter((pair) => pair[1] !== undefined).map(([k, v]) => `${k}: ${formatNumber(v, digits)}`);
+    const active = events.filter(({ round_range: [low, high] }) => low <= round && round <= high);
+    moveCursor(scaleX(round));
+    showTooltip(event, [`Round ${round}`, ...lines, ...active.map(({ kind, targets }) => `${kind}: ${targets}`)]);
+  };
+  svg.onpointerleave = () => {
+    moveCursor(-1);
+    hideTooltip();
+  };
+  return svg;
+}
+
+// Appends a chart that follows its section's width. `options.limit` is a horizontal line: {label, value}.
+function appendChart(sectionId, allSeries, options) {
+  const series = allSeries
+    .map((one) => ({ ...one, points: one.points.filter(([round, value]) => round >= 0 && (value ?? null) !== null) }))
+    .filter(({ points }) => points.length);
+  if (!series.length) {
+    getElement(sectionId).append(createElement("p", "muted", options.emptyText ?? "Nothing was measured."));
+    return;
+  }
+  if (options.limit?.value) {
+    const points = [0, options.roundCount].map((round) => [round, options.limit.value]);
+    series.push({ label: options.limit.label, color: "var(--failed)", isDashed: true, points });
+  }
+  const container = createElement("div", "chart");
+  container.style.height = `${CHART_HEIGHT}px`;
+  const legend = createElement("div", "legend", ...series.map(({ color, label }) => createLegendItem(color, label)));
+  getElement(sectionId).append(container, legend);
+  new ResizeObserver(() => container.replaceChildren(drawChart(container.clientWidth, series, options))).observe(container);
+}

@@ -63,7 +63,7 @@ class Outbox:
         """Seal and charge all that may be sent now, and set `timer` to when more may be."""
         self.window.advance(now)
         self.timer = inf
-        datagrams = []
+        datagrams: list[tuple[bytes, str]] = []
         for priority in Priority:
             queue = self._queues[priority]
             while queue:

@@ -136,6 +136,10 @@ class Host:
         restart_time = self._deployment.plan.get_restart_time(self.index, environment.time)
         environment.schedule_call(restart_time, self.index, self.start_process)
 
+    def arm_crash(self, point: CrashPoint | None) -> None:
+        """Make the process die and restart when it next reaches `point`. None disarms."""
+        self.crash_point = point
+
     def pause_process(self) -> None:
         """Stop the process as SIGSTOP does. Its clock runs on, and its socket buffer fills."""
         if self.node is not None and not self.is_paused:

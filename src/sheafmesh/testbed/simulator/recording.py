@@ -36,7 +36,7 @@ class RecordingObserver(Observer):
         self._recorder.record_sent(sender_id, time, len(data) + IP_UDP_HEADER_BYTES)
         if is_delivered:
             self._recorder.record_delivery(sender_id, receiver_id, time)
-        if self._models.is_captured(sender_id, time):
+        if self._is_captured(sender_id, time):
             self._models.capture_datagram(sender_id, receiver_id, data, time)
 
     def observe_process_event(self, host: Host, time: float, kind: ProcessEventKind) -> None:
@@ -79,6 +79,9 @@ class RecordingObserver(Observer):
             host.report_disk()
         self._recorder.add_total("simulator_processes", 1)
         self._recorder.close()
+
+    def _is_captured(self, sender_id: str, time: float) -> bool:
+        return self._models.is_captured(sender_id, time)
 
     def _predict(self, host: Host, round_number: int) -> int | None:
         """Return the round that answered a request for each of the node's tasks, or None if one failed."""

@@ -131,12 +131,12 @@ class Simulation:
             case ActionKind.SET_PEERS:
                 host.update_peers()
             case ActionKind.ARM_CRASH_AFTER_UPDATE:
-                host.crash_point = CrashPoint.AFTER_UPDATE
+                host.arm_crash(CrashPoint.AFTER_UPDATE)
             case ActionKind.ARM_CRASH_IN_CHECKPOINT:
                 is_durable = (index + math.floor(self.time)) % 2
-                host.crash_point = CrashPoint.AFTER_WRITE if is_durable else CrashPoint.BEFORE_WRITE
+                host.arm_crash(CrashPoint.AFTER_WRITE if is_durable else CrashPoint.BEFORE_WRITE)
             case ActionKind.DISARM_CRASH:
-                host.crash_point = None
+                host.arm_crash(None)
             case ActionKind.KILL_IF_SEQUENCER:
                 status = host.get_status()
                 if status and any(encoder.sequencer == host.id for encoder in status.encoders.values()):

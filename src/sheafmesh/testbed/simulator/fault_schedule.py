@@ -1,0 +1,111 @@
+"""Random fault schedules: a small fleet with the smallest model, faults for `FAULT_ROUNDS`, then none.
+
+Each seed enables its own random subset of the fault kinds (swarm testing), so that frequent faults do not mask rare
+ones. Each node is a group of its own, so that an event can target any subset of the nodes.
+"""
+
+import random
+from functools import partial
+from typing import Any, get_args
+
+from sheafmesh.testbed.city import City
+from sheafmesh.testbed.links import LinkModel
+from sheafmesh.testbed.scenario import SENSORS, EventKind, Scenario, parse_scenario
+from sheafmesh.testbed.seeding import derive_seed
+from sheafmesh.testbed.simulator.host import CrashPoint
+from sheafmesh.testbed.simulator.simulation import Simulation
+from sheafmesh.testbed.sizing import MIN_PARAMETER_COUNT
+
+FAULT_ROUNDS = 24
+QUIET_ROUNDS = 24
+CLOCK_STEPS_SECONDS = (-3600, 3600, -25, 25, -4, 4)
+
+_NETWORK_KINDS = ("partition", "one_way")
+_EVENT_KINDS = [kind for kind in get_args(EventKind) if kind not in ("drift", "surge")]
+
+
+def draw_scenario(seed: int) -> Scenario:
+    """Return the seed's fleet and events."""
+    rng = random.Random(derive_seed(seed, "fault scenario"))
+    sensors = rng.sample(SENSORS, 2)
+    groups = [_draw_group(f"n{index}", sensors, rng) for index in range(rng.randint(2, 6))]
+    if rng.random() < 0.15:
+        groups[-1] |= {"areas": ["main-area", "main-area"], "move_interval_rounds": rng.randint(4, 12)}
+    kinds = rng.sample(_EVENT_KINDS, rng.randint(1, 5)) + list(_NETWORK_KINDS[: rng.randint(0, 2)])
+    names = [group["name"] for group in groups]
+    return parse_scenario(
+        {
+            "seed": seed,
+            "round_count": FAULT_ROUNDS + QUIET_ROUNDS,
+            "parameter_count": MIN_PARAMETER_COUNT,
+            "budget_bytes": rng.choice((24_000, 32_000)),
+            "max_stale_rounds": rng.randint(2, 5),
+            "mean_degree": rng.uniform(1, 4),
+            "topologies": {"main-area": rng.choice(("geometric", "geometric", "line", "star"))},
+            "group": groups,
+            "event": [_draw_event(rng.choice(kinds), names, rng) for _ in range(rng.randint(1, 7))],
+        }
+    )
+
+
+def inject_faults(simulation: Simulation) -> None:
+    """Add the faults that a scenario file cannot express: erratic links, and crashes at enumerated points."""
+    rng = random.Random(derive_seed(simulation.deployment.scenario.seed, "injected faults"))
+    simulation.links = _ErraticLinks(simulation.deployment.city, rng)
+    for _ in range(rng.choice((0, 1, 3, 8))):
+        host, point = rng.choice(list(simulation.hosts.values())), rng.choice(list(CrashPoint))
+        simulation.schedule_call(rng.uniform(0, FAULT_ROUNDS - 2), host.index, partial(host.arm_crash, point))
+    for host in simulation.hosts.values():
+        simulation.schedule_call(FAULT_ROUNDS - 1, host.index, partial(host.arm_crash, None))
+
+
+class _ErraticLinks(LinkModel):
+    """Until `FAULT_ROUNDS`: extra loss, duplication, long delays, and outages of single directions."""
+
+    def __init__(self, city: City, rng: random.Random) -> None:
+        super().__init__(city)
+        self._rng = rng
+        self._loss, self._duplication, self._delay = (rng.choice((0, 0, 0.05, 0.3)) for _ in range(3))
+        self._outages = []
+        for _ in range(rng.choice((0, 2, 6)) if city.edges else 0):
+            start_time = rng.uniform(-1, FAULT_ROUNDS)
+            self._outages.append((tuple(rng.sample(rng.choice(city.edges), 2)), start_time, rng.expovariate(1 / 5)))
+
+    def transmit_datagram(self, sender: int, receiver: int, datagram_bytes: int, time: float) -> tuple[float, ...]:
+        arrival_times, rng = super().transmit_datagram(sender, receiver, datagram_bytes, time), self._rng
+        if time >= FAULT_ROUNDS:
+            return arrival_times
+        is_down = any(
+            link == (sender, receiver) and 0 <= time - start < length for link, start, length in self._outages
+        )
+        if is_down or rng.random() < self._loss:
+            return ()
+        if rng.random() < self._duplication:
+            arrival_times *= 2
+        return tuple(arrival + (rng.random() < self._delay) * 8 * rng.random() ** 4 for arrival in arrival_times)
+
+
+def _draw_group(name: str, sensors: list[str], rng: random.Random) -> dict[str, Any]:
+    return {
+        "name": name,
+        "node_count": 1,
+        "sensor_sets": [rng.choice((sensors[0], sensors[0], sensors[1], "+".join(sensors)))],
+        "task_sets": [rng.choice(("beam", "beam", "blockage", "beam+blockage"))],
+        "sample_count_range": [8, 24],
+        "sample_rate_per_round": rng.choice((0, 0.3)),
+        "latency_ms": rng.choice((5, 20, 20, 100)),
+    }
+
+
+def _draw_event(kind: str, names: list[str], rng: random.Random) -> dict[str, Any]:
+    first_round = rng.choice((0, *range(FAULT_ROUNDS - 2)))
+    last_round = min(first_round + rng.choice((0, 1, 3, 6, 12, 18)), FAULT_ROUNDS - 2)
+    target_count = rng.randint(1, len(names) - (kind in _NETWORK_KINDS))
+    if kind in ("clock_step", "bad_labels", "join"):
+        target_count = rng.choice((1, 1, target_count))
+    event = {"kind": kind, "round_range": [first_round, last_round], "targets": rng.sample(names, target_count)}
+    if kind in ("replay", "crash_mid_exchange"):
+        return event | {"fraction": rng.uniform(0.1, 0.8)}
+    if kind == "clock_step":
+        return event | {"factor": rng.choice(CLOCK_STEPS_SECONDS)}
+    return event | {"factor": rng.randint(2, 8)} if kind == "kill_sequencers" else event

@@ -55,6 +55,7 @@ class Encoder:
         self.module = module.eval()
         self._slots, self.layout = _assign_slots(module)
         self.parameters = [slot.tensor for slot in self._slots if slot.tensor.requires_grad]
+        self.has_statistics = len(self.parameters) < len(self._slots)
         self._offsets = np.cumsum([0, *(rows * columns for rows, columns in self.layout)]).tolist()
         self._bound_weights: FloatArray | None = None
 

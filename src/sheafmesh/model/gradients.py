@@ -1,13 +1,13 @@
-"""The gradient of the training objective on one node's samples."""
+"""The gradient of the training objective, on one node's samples or on several nodes' at once."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
 import torch
 from torch import Tensor
 
-from sheafmesh.config import NodeConfig
+from sheafmesh.config import FleetDefinition, NodeConfig
 from sheafmesh.model.encoders import Encoder, get_encoder
 from sheafmesh.model.fusion import stack_embeddings
 from sheafmesh.model.objective import compute_loss
@@ -15,14 +15,13 @@ from sheafmesh.model.predictor import find_finite_rows
 from sheafmesh.storage.types import FloatArray, SampleBatch
 
 MIN_TRAINING_ROWS = 2  # Leave-one-out and batch normalisation both need a second row.
-INPUT_NOISE = 0.0
 
 
 @dataclass(frozen=True)
 class Gradients:
     """Gradients of the mean loss per row. `encoders` and `weights` omit a sensor with too few readings.
 
-    `weights[sensor]` is a new copy of the given weights, with the running statistics that the forward pass updated.
+    `weights[sensor]` is the given weights with the running statistics that the forward pass updated.
     """
 
     encoders: dict[str, FloatArray]
@@ -34,38 +33,65 @@ def compute_gradients(
     config: NodeConfig, weights: Mapping[str, FloatArray], fusion: FloatArray, samples: SampleBatch
 ) -> Gradients:
     """Run one forward and backward pass over `samples`. The result may hold NaN if the readings overflow."""
-    encoders = {sensor: get_encoder(config.fleet, sensor) for sensor in config.sensors}
+    return compute_pooled_gradients(config.fleet, {name: weights[name] for name in config.sensors}, fusion, [samples])
+
+
+def compute_pooled_gradients(
+    fleet: FleetDefinition, weights: Mapping[str, FloatArray], fusion: FloatArray, batches: Sequence[SampleBatch]
+) -> Gradients:
+    """Do the same for several nodes' `batches`, each with its own heads. A batch may lack sensors and tasks.
+
+    `fusion` is (sensors, embedding + 1) or (batches, 1, sensors, embedding + 1), in the sensor order of `weights`.
+    """
+    shape = (len(batches), max(map(len, batches)))
+    trained: dict[str, Encoder] = {}
     outputs, presence = [], []
-    for sensor, encoder in encoders.items():
-        encoder.bind(weights[sensor], is_training=True)
-        values, is_present = encode_for_training(encoder, samples.inputs[sensor], config.fleet.embedding_size)
-        outputs.append(values)
-        presence.append(is_present)
-    trained = {name: encoders[name] for name, values in zip(encoders, outputs, strict=True) if values.requires_grad}
+    for sensor in weights:
+        readings, rows = _gather_rows([batch.inputs.get(sensor) for batch in batches], shape[1])
+        sensor_outputs = torch.zeros(shape[0] * shape[1], fleet.embedding_size)
+        is_present = torch.zeros(len(sensor_outputs), dtype=torch.bool)
+        if len(rows) >= MIN_TRAINING_ROWS:
+            encoder = trained[sensor] = get_encoder(fleet, sensor)
+            encoder.bind(weights[sensor], is_training=True)
+            sensor_outputs = sensor_outputs.index_copy(0, rows, encoder.module(readings))
+            is_present[rows] = True
+        outputs.append(sensor_outputs.view(*shape, -1))
+        presence.append(is_present.view(shape))
     fusion_tensor = torch.tensor(fusion, requires_grad=True)
-    labels = {task: torch.from_numpy(values) for task, values in samples.labels.items()}
-    loss = compute_loss(stack_embeddings(outputs), torch.stack(presence, dim=1), fusion_tensor, labels) / len(samples)
-    parameters = [parameter for encoder in trained.values() for parameter in encoder.parameters]
-    fusion_gradient, *gradients = torch.autograd.grad(loss, [fusion_tensor, *parameters], allow_unused=True)
-    remaining = iter(gradients)
+    loss = compute_loss(
+        stack_embeddings(outputs), torch.stack(presence, dim=-1), fusion_tensor, _pad_labels(batches, shape)
+    )
+    parameters = [fusion_tensor, *(parameter for encoder in trained.values() for parameter in encoder.parameters)]
+    gradients = iter(torch.autograd.grad(loss / sum(map(len, batches)), parameters, materialize_grads=True))
     return Gradients(
-        {
-            name: encoder.flatten_gradients([next(remaining) for _ in encoder.parameters])
-            for name, encoder in trained.items()
+        fusion=next(gradients).numpy(),
+        encoders={
+            sensor: encoder.flatten_gradients([next(gradients) for _ in encoder.parameters])
+            for sensor, encoder in trained.items()
         },
-        fusion_gradient.numpy(),
-        {name: encoder.read_weights() for name, encoder in trained.items()},
+        weights={
+            sensor: encoder.read_weights() if encoder.has_statistics else weights[sensor]
+            for sensor, encoder in trained.items()
+        },
     )
 
 
-def encode_for_training(encoder: Encoder, readings: FloatArray, embedding_size: int) -> tuple[Tensor, Tensor]:
-    """Return differentiable (rows, embedding) outputs, zero where the reading is missing, and the presence mask."""
-    is_present = find_finite_rows(readings)
-    outputs = torch.zeros(len(readings), embedding_size)
-    if is_present.sum() < MIN_TRAINING_ROWS:
-        return outputs, torch.zeros(len(readings), dtype=torch.bool)
-    inputs = torch.from_numpy(readings[is_present])
-    if INPUT_NOISE:
-        inputs = inputs + (torch.rand(inputs.shape) - 0.5) * (INPUT_NOISE * 12**0.5 * inputs.std(dim=0))
-    rows = torch.from_numpy(np.flatnonzero(is_present))
-    return outputs.index_copy(0, rows, encoder.module(inputs)), torch.from_numpy(is_present)
+def _gather_rows(arrays: Sequence[FloatArray | None], padded_row_count: int) -> tuple[Tensor, Tensor]:
+    """Concatenate the finite rows of `arrays`, and return them with their indices in the padded batch."""
+    present = {index: array for index, array in enumerate(arrays) if array is not None}
+    if not present:
+        return torch.empty(0), torch.empty(0, dtype=torch.int64)
+    values = np.concatenate(list(present.values()))
+    rows = np.concatenate([index * padded_row_count + np.arange(len(array)) for index, array in present.items()])
+    is_finite = find_finite_rows(values)
+    return torch.from_numpy(values[is_finite]), torch.from_numpy(rows[is_finite])
+
+
+def _pad_labels(batches: Sequence[SampleBatch], shape: tuple[int, int]) -> dict[str, Tensor]:
+    labels: dict[str, FloatArray] = {}
+    for index, batch in enumerate(batches):
+        for task, values in batch.labels.items():
+            if task not in labels:
+                labels[task] = np.full((*shape, values.shape[1]), np.nan, np.float32)
+            labels[task][index, : len(values)] = values
+    return {task: torch.from_numpy(values) for task, values in labels.items()}

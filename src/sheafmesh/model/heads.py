@@ -14,14 +14,16 @@ from torch import Tensor
 
 from sheafmesh.storage.types import FloatArray
 
-RIDGE = 0.3
-BLOCKAGE_THRESHOLD = 0.4
+RIDGE = 0.1
+OTHER_TASK_FEATURE_SCALE = 0.2
+# The probability crosses 0.5 at this output. It is below 0.5 because blockage is the rare class and is scored by F1.
+BLOCKAGE_THRESHOLD = 0.37
 BLOCKAGE_LOGIT_SCALE = 6.0
 
 
 @dataclass(frozen=True)
 class HeadFit:
-    """One task's ridge problem on the node's own labelled rows, and its solution without any coupling."""
+    """One task's ridge problem on the node's own labelled rows (`features` are scaled), and its uncoupled solution."""
 
     features: FloatArray
     targets: FloatArray
@@ -35,6 +37,19 @@ class HeadCoupler(Protocol):
 
     def couple_heads(self, fits: Mapping[str, HeadFit]) -> Mapping[str, FloatArray]:
         """Return the head to serve for each task of `fits`. The trainer calls this once per round."""
+
+
+def scale_features(task: str, features: Tensor) -> Tensor:
+    """Return the inputs of the task's head, from fused features (..., embedding + 1).
+
+    Blockage favours the first quarter of the embedding, and beam the rest. Beams need many narrow features and blockage
+    a few broad ones, so one ridge penalty on all of them costs few-label nodes 4 points (journal/head-fitting.md).
+    """
+    embedding_size = features.shape[-1] - 1
+    scales = torch.ones(embedding_size + 1)
+    boundary = embedding_size // 4
+    scales[slice(boundary) if task == "beam" else slice(boundary, embedding_size)] = OTHER_TASK_FEATURE_SCALE
+    return features * scales
 
 
 def solve_ridge(features: Tensor, targets: Tensor, ridge: float) -> tuple[Tensor, Tensor]:
@@ -57,9 +72,4 @@ def fit_head(features: Tensor, targets: Tensor) -> HeadFit:
 
 def convert_outputs(task: str, outputs: Tensor) -> Tensor:
     """Convert a head's linear outputs to predictions: beam scores as they are, blockage to probabilities."""
-    return outputs if task == "beam" else torch.sigmoid(compute_blockage_logits(outputs))
-
-
-def compute_blockage_logits(outputs: Tensor) -> Tensor:
-    """The probability crosses 0.5 at `BLOCKAGE_THRESHOLD`, below an output of 0.5, since blockage is the rare class."""
-    return BLOCKAGE_LOGIT_SCALE * (outputs - BLOCKAGE_THRESHOLD)
+    return outputs if task == "beam" else torch.sigmoid(BLOCKAGE_LOGIT_SCALE * (outputs - BLOCKAGE_THRESHOLD))

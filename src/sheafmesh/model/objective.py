@@ -1,4 +1,4 @@
-"""The encoders' training objective: the leave-one-out loss of ridge heads fitted on the same rows.
+"""The encoders' training objective: the squared leave-one-out error of ridge heads fitted on the same rows.
 
 The gradient flows through the closed-form fit (Bertinetto et al., "Meta-learning with differentiable closed-form
 solvers"). The loss therefore rewards embeddings from which few labels give a good head, and it does not depend on any
@@ -9,17 +9,12 @@ from collections.abc import Mapping
 
 import torch
 from torch import Tensor
-from torch.nn import functional
 
-from sheafmesh.model import heads
 from sheafmesh.model.fusion import fuse_embeddings
+from sheafmesh.model.heads import RIDGE, scale_features, solve_ridge
 
-MODALITY_DROPOUT = 0.25
-ALIGNMENT_WEIGHT = 0.3
-BEAM_LOGIT_SCALE = 8.0
-BEAM_TARGET_EXPONENT = 4
-BLOCKAGE_WEIGHT = 2.0
-USE_MSE = 0
+MODALITY_DROPOUT = 0.4
+ALIGNMENT_WEIGHT = 0.2
 
 
 def compute_loss(embeddings: Tensor, is_present: Tensor, fusion: Tensor, labels: Mapping[str, Tensor]) -> Tensor:
@@ -33,8 +28,8 @@ def compute_loss(embeddings: Tensor, is_present: Tensor, fusion: Tensor, labels:
     for task, task_labels in labels.items():
         is_labelled = (task_labels.isfinite().all(dim=-1) & is_present.any(dim=-1)).unsqueeze(-1)
         targets = task_labels.nan_to_num(0, 0, 0) * is_labelled
-        _, outputs = heads.solve_ridge(features * is_labelled, targets, heads.RIDGE)
-        loss = loss + (_compute_task_losses(task, outputs, targets) * is_labelled).sum()
+        _, outputs = solve_ridge(scale_features(task, features) * is_labelled, targets, RIDGE)
+        loss = loss + (outputs - targets).square().sum()
     return loss
 
 
@@ -49,15 +44,3 @@ def _compute_alignment_loss(embeddings: Tensor, is_present: Tensor) -> Tensor:
     counts = is_present.sum(dim=-1)
     sums = (embeddings * is_present.unsqueeze(-1)).sum(dim=-2)
     return (counts - sums.square().sum(dim=-1) / counts.clamp(min=1)).sum()
-
-
-def _compute_task_losses(task: str, outputs: Tensor, targets: Tensor) -> Tensor:
-    """Return cross-entropy terms whose sum over the last axis is a row's loss."""
-    if USE_MSE:
-        return (outputs - targets).square()
-    if task == "beam":
-        distribution = functional.normalize(targets**BEAM_TARGET_EXPONENT, p=1, dim=-1)
-        return -distribution * (BEAM_LOGIT_SCALE * outputs).log_softmax(dim=-1)
-    logits = heads.compute_blockage_logits(outputs)
-    losses = functional.binary_cross_entropy_with_logits(logits, targets, reduction="none")
-    return losses * (BLOCKAGE_WEIGHT / targets.shape[-1])

@@ -9,7 +9,7 @@ from torch import Tensor
 from sheafmesh.config import FleetDefinition, NodeConfig
 from sheafmesh.model.encoders import get_encoder
 from sheafmesh.model.fusion import FUSION_KEY, fuse_embeddings, stack_embeddings
-from sheafmesh.model.heads import convert_outputs
+from sheafmesh.model.heads import convert_outputs, scale_features
 from sheafmesh.model.state import ModelState
 from sheafmesh.storage.types import FloatArray
 
@@ -75,4 +75,4 @@ def find_finite_rows(values: FloatArray) -> np.typing.NDArray[np.bool_]:
 
 
 def _apply_head(model: ModelState, task: str, features: Tensor) -> FloatArray:
-    return convert_outputs(task, features @ torch.tensor(model.private[task]).T).numpy()
+    return convert_outputs(task, scale_features(task, features) @ torch.tensor(model.private[task]).T).numpy()

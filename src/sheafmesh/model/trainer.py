@@ -8,7 +8,7 @@ import torch
 from sheafmesh.config import NodeConfig
 from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.gradients import compute_gradients
-from sheafmesh.model.heads import HeadCoupler, HeadFit, convert_outputs, fit_head
+from sheafmesh.model.heads import HeadCoupler, HeadFit, convert_outputs, fit_head, scale_features
 from sheafmesh.model.metrics import compute_points
 from sheafmesh.model.predictor import Predictor, find_finite_rows
 from sheafmesh.model.samples import SampleBuffer, draw_rows, select_rows
@@ -91,7 +91,8 @@ def fit_heads(
     for task, labels in samples.labels.items():
         is_labelled = find_finite_rows(labels)
         if is_labelled.any():
-            fits[task] = fit_head(features[torch.from_numpy(is_labelled)], torch.from_numpy(labels[is_labelled]))
+            task_features = scale_features(task, features[torch.from_numpy(is_labelled)])
+            fits[task] = fit_head(task_features, torch.from_numpy(labels[is_labelled]))
     return fits
 
 

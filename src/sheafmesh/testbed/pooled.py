@@ -1,0 +1,105 @@
+"""Training with no network: shared encoders and per-node heads on the pooled samples of one or more nodes.
+
+The objective and the head fit are the product's. The optimizer is AdamW with full-precision gradients.
+"""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+import torch
+
+from sheafmesh.config import NodeConfig
+from sheafmesh.model.encoders import create_initial_weights
+from sheafmesh.model.fusion import FUSION_KEY
+from sheafmesh.model.gradients import compute_pooled_gradients
+from sheafmesh.model.samples import draw_rows
+from sheafmesh.model.state import ModelState
+from sheafmesh.model.trainer import fit_heads
+from sheafmesh.storage.types import FloatArray, SampleBatch
+
+NODES_PER_STEP = 16
+ROWS_PER_NODE = 64
+ROWS_PER_LONE_NODE = 256
+EPOCH_COUNT = 40
+MIN_STEP_COUNT = 60
+MAX_STEP_COUNT = 3_000
+CHECKPOINT_COUNT = 5
+LEARNING_RATE = 0.015  # For an encoder of REFERENCE_SIZE parameters. It falls with the cube root of the size.
+REFERENCE_SIZE = 25_000
+MOMENTUM_DECAY = 0.9
+SQUARE_DECAY = 0.99
+FUSION_LEARNING_RATE = 0.02
+FUSION_DECAY = 0.01
+
+
+@dataclass(frozen=True)
+class PooledModel:
+    """Shared encoders, and every node's fusion parameters as (nodes, 1, sensors, embedding + 1)."""
+
+    encoders: dict[str, FloatArray]
+    fusion: FloatArray
+
+    def fit_node_model(self, node_index: int, config: NodeConfig, samples: SampleBatch) -> ModelState:
+        """Return the model of one node, with heads fitted on its `samples`."""
+        sensors = list(self.encoders)
+        fusion = self.fusion[node_index, 0, [sensors.index(sensor) for sensor in config.sensors]]
+        fits = fit_heads(config, self.encoders, fusion, samples) if len(samples) else {}
+        return ModelState(self.encoders, {FUSION_KEY: fusion, **{task: fit.head for task, fit in fits.items()}})
+
+
+class _AdamW:
+    """AdamW on one flat vector (Loshchilov and Hutter). `torch.optim` would add a second of imports per process."""
+
+    def __init__(self, weights: FloatArray, decay_per_step: float) -> None:
+        self.weights = weights.copy()
+        self._learning_rate = LEARNING_RATE * min(REFERENCE_SIZE / weights.size, 1) ** (1 / 3)
+        self._decay_per_step = decay_per_step
+        self._momentum, self._square = torch.zeros(2, weights.size)
+        self._step_count = 0
+
+    def apply_gradient(self, gradient: FloatArray, rate_factor: float) -> None:
+        self._step_count += 1
+        values = torch.from_numpy(gradient)
+        self._momentum.lerp_(values, 1 - MOMENTUM_DECAY)
+        self._square.mul_(SQUARE_DECAY).addcmul_(values, values, value=1 - SQUARE_DECAY)
+        correction = (1 - SQUARE_DECAY**self._step_count) ** 0.5 / (1 - MOMENTUM_DECAY**self._step_count)
+        weights = torch.from_numpy(self.weights).mul_(1 - rate_factor * self._decay_per_step)
+        step_size = rate_factor * self._learning_rate * correction
+        weights.addcdiv_(self._momentum, self._square.sqrt().add_(1e-8), value=-step_size)
+
+
+def train_pooled(
+    configs: Sequence[NodeConfig], batches: Sequence[SampleBatch], decay_epochs: float, seed: int
+) -> Iterator[PooledModel]:
+    """Train on each node's batch, and yield `CHECKPOINT_COUNT` evenly spaced models for the caller to validate.
+
+    Weight decay shrinks the encoders by a factor of e every `decay_epochs` passes over the samples.
+    """
+    rng = np.random.default_rng(seed)
+    torch.default_generator.manual_seed(seed)
+    fleet = configs[0].fleet
+    sensors = [sensor for sensor in fleet.encoders if any(sensor in config.sensors for config in configs)]
+    fusion = np.zeros((len(configs), 1, len(sensors), fleet.embedding_size + 1), np.float32)
+    row_counts = np.array([len(batch) for batch in batches])
+    if not row_counts.any():
+        yield PooledModel({sensor: create_initial_weights(fleet, sensor) for sensor in sensors}, fusion)
+        return
+    max_rows = ROWS_PER_NODE if len(configs) > 1 else ROWS_PER_LONE_NODE
+    nodes_per_step = min(NODES_PER_STEP, np.count_nonzero(row_counts))
+    # A node with more rows than one draw holds is drawn more often, so that every row is used about equally often.
+    frequencies = np.maximum(row_counts / max_rows, 1) * (row_counts > 0)
+    steps_per_epoch = frequencies.sum() / nodes_per_step
+    step_count = int(np.clip(EPOCH_COUNT * steps_per_epoch, MIN_STEP_COUNT * nodes_per_step**0.5, MAX_STEP_COUNT))
+    decay_per_step = 1 / (decay_epochs * steps_per_epoch)
+    optimizers = {sensor: _AdamW(create_initial_weights(fleet, sensor), decay_per_step) for sensor in sensors}
+    weights = {sensor: optimizer.weights for sensor, optimizer in optimizers.items()}
+    for steps in np.array_split(np.arange(step_count), CHECKPOINT_COUNT):
+        for step in steps:
+            nodes = rng.choice(len(configs), nodes_per_step, p=frequencies / frequencies.sum())
+            step_batches = [draw_rows(batches[node], max_rows, rng) for node in nodes]
+            gradients = compute_pooled_gradients(fleet, weights, fusion[nodes], step_batches)
+            fusion[nodes] = (1 - FUSION_DECAY) * fusion[nodes] - FUSION_LEARNING_RATE * len(nodes) * gradients.fusion
+            for sensor, gradient in gradients.encoders.items():
+                optimizers[sensor].apply_gradient(gradient, rate_factor=min(1, 2 * (1 - step / step_count)))
+        yield PooledModel({sensor: values.copy() for sensor, values in weights.items()}, fusion.copy())

@@ -75,7 +75,7 @@ class Holder:
         }
 
         def compute_step() -> Step:
-            stepped = replica.apply_step(update.delta if update else None, exchanges)
+            stepped = replica.apply_movement(replica.compute_movement(update, exchanges))
             projections = stepped.build_projections(
                 list(requests.values()), link_count, update.label_count if update else 0
             )

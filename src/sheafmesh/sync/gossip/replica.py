@@ -15,7 +15,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from sheafmesh.model.state import EncoderLayout
+from sheafmesh.model.state import EncoderLayout, EncoderUpdate
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.gossip import power
 from sheafmesh.sync.gossip.link import CompletedExchange, DecodedProjection, SentProjection
@@ -28,11 +28,15 @@ MIXING_GAIN = 1.5
 LABEL_COUNT_EXPONENT = 0.5
 
 
-def compute_mixing_weight(own: Projection, peer: Projection) -> float:
-    """Return a Metropolis weight, shifted so that the end with fewer labels moves more."""
-    own_mass, peer_mass = ((1.0 + end.label_count) ** LABEL_COUNT_EXPONENT for end in (own, peer))
-    total_weight = min(1.0, 2 * MIXING_GAIN / (1 + max(own.link_count, peer.link_count)))
-    return float(total_weight * peer_mass / (own_mass + peer_mass))
+def compute_mixing_weight(own_label_count: int, peer_label_count: int, link_count: int) -> np.float32:
+    """Return a Metropolis weight for the ends' larger `link_count`. The end with fewer labels moves more."""
+    own_mass, peer_mass = ((1.0 + count) ** LABEL_COUNT_EXPONENT for count in (own_label_count, peer_label_count))
+    return np.float32(min(1.0, 2 * MIXING_GAIN / (1 + link_count)) * peer_mass / (own_mass + peer_mass))
+
+
+def scale_update(update: EncoderUpdate) -> FloatArray:
+    """Return the movement that a local update causes."""
+    return np.float32(LEARNING_RATE) * update.delta
 
 
 @dataclass(frozen=True)
@@ -44,13 +48,17 @@ class Replica:
     weights: FloatArray
     velocity: FloatArray
 
-    def apply_step(self, delta: FloatArray | None, exchanges: Sequence[CompletedExchange]) -> "Replica":
-        """Return the replica after one round."""
-        movement = np.zeros_like(self.weights) if delta is None else np.float32(LEARNING_RATE) * delta
+    def compute_movement(self, update: EncoderUpdate | None, exchanges: Sequence[CompletedExchange]) -> FloatArray:
+        """Return `m`."""
+        movement = np.zeros_like(self.weights) if update is None else scale_update(update)
         for own, peer, rows, differences in exchanges:
-            weight = np.float32(compute_mixing_weight(own, peer))
+            weight = compute_mixing_weight(own.label_count, peer.label_count, max(own.link_count, peer.link_count))
             power.add_expansion(movement, self.layout, own.basis_id, rows, [weight * d for d in differences])
-        movement += MOMENTUM * self.velocity
+        return movement
+
+    def apply_movement(self, movement: FloatArray) -> "Replica":
+        """Return the replica after a round whose `m` is `movement`."""
+        movement = movement + np.float32(MOMENTUM) * self.velocity
         velocity = self.velocity + np.float32(VELOCITY_RATE) * (movement - self.velocity)
         return Replica(self.layout, self.initial_weights, self.weights + movement, velocity)
 

@@ -8,6 +8,7 @@ from typing import NamedTuple
 import networkx as nx
 
 from sheafmesh.model.encoders import get_encoder_layout
+from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.scenario import Event
 from sheafmesh.testbed.seeding import derive_rng
@@ -110,10 +111,6 @@ class Schedule:
         diameter_hops = self._estimate_diameter(event.end_time)
         if diameter_hops is None:
             return Heal(event, None, None, first_unexcused_round)
-        try:
-            from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
-        except ImportError:
-            return Heal(event, diameter_hops, None, first_unexcused_round)
         fleet = self._deployment.fleet
         layouts = {sensor: get_encoder_layout(fleet, sensor) for sensor in fleet.encoders}
         bound_rounds = math.ceil(compute_reconvergence_bound_rounds(fleet, layouts, diameter_hops))

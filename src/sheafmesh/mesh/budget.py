@@ -20,7 +20,7 @@ class Priority(IntEnum):
 
 
 # The share of the budget up to which each class may fill the window. The rest is headroom for more urgent classes.
-_WINDOW_SHARES = (1.0, 0.97, 0.95, 0.92, 0.86)
+_WINDOW_SHARES = (1.0, 0.96, 0.96, 0.8, 0.78)
 # The window is slightly longer than a round, to cover the difference between two machines' clock rates.
 _WINDOW_ROUNDS = 1.001
 

@@ -17,8 +17,10 @@ _AGREEMENT_ROUNDS = 1.0
 _PLAUSIBLE_DOWNTIME_ROUNDS = 4.0
 # How long a node with another estimate listens for a neighbour before it reports that estimate.
 _LISTEN_ROUNDS = 0.7
-# How long a contradicted estimate waits for a current datagram, and two unconfirmed clocks for a third.
+# How long two unconfirmed clocks that disagree wait for a third.
 _DISPUTE_ROUNDS = 3.0
+# A neighbour's time that is further behind than this shows a wrong wall clock, not a delayed datagram.
+_MAX_REPLAY_AGE_ROUNDS = 64.0
 
 
 class MeshClock:
@@ -53,12 +55,8 @@ class MeshClock:
             return self._confirm(lead)
         if not is_peer_confirmed:
             return 0.0
-        if lead > 0:
-            return self._step(lead)
         self._is_contradicted = True
-        if now < self.reportable_at:
-            self.reportable_at = dispute_end
-        return 0.0
+        return 0.0 if -_MAX_REPLAY_AGE_ROUNDS < lead < 0 else self._step(lead)
 
     def _confirm(self, step: float) -> float:
         self.is_confirmed = True

@@ -59,6 +59,11 @@ class Outbox:
         self._queues[priority].append(item)
         self._queued_bytes[priority] += item.byte_count
 
+    def get_free_bytes(self, priority: Priority, now: float) -> int:
+        """Return how much `priority` can send now, after all that is queued with at least that priority."""
+        self.window.advance(now)
+        return self.window.get_free_bytes(priority) - sum(self._queued_bytes[: priority + 1])
+
     def take_datagrams(self, now: float, seal: Sealer) -> list[tuple[bytes, str]]:
         """Seal and charge all that may be sent now, and set `timer` to when more may be."""
         self.window.advance(now)

@@ -36,6 +36,9 @@ class Exchange:
     def send(self, peer_id: str, payload: bytes, priority: Priority, expiry_time: float) -> None:
         self._transport.send(peer_id, (Channel.SYNC, payload), priority, expiry_time, self.now)
 
+    def get_free_bytes(self, priority: Priority) -> int:
+        return self._transport.outbox.get_free_bytes(priority, self.now)
+
     def admit_update(self, peer_id: str, stream: str, update_round: int) -> bool:
         try:
             self._ledger.admit(peer_id, stream, update_round, floor(self._clock.get_time(self.now)))

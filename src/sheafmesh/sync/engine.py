@@ -21,6 +21,9 @@ class SyncPort(Protocol):
     def send(self, peer_id: str, payload: bytes, priority: Priority, expiry_time: float) -> None:
         """Queue at most `MAX_PAYLOAD_BYTES` for one unreliable delivery; drop it if still queued at `expiry_time`."""
 
+    def get_free_bytes(self, priority: Priority) -> int:
+        """Return how much of the budget `priority` can use now, after what is already queued ahead of it."""
+
     def admit_update(self, peer_id: str, stream: str, update_round: int) -> bool:
         """Return whether an update is fresh and above the stream's high-water mark, and if so record it as applied."""
 

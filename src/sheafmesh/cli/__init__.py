@@ -7,7 +7,7 @@ import sys
 
 import typer
 
-from sheafmesh.cli import enroll, export, ingest, init, node, report, simulate, status
+from sheafmesh.cli import cluster, demo, enroll, export, ingest, init, node, report, simulate, status
 from sheafmesh.config import InputError
 
 EXIT_BAD_INPUT = 2
@@ -21,6 +21,8 @@ def describe_program() -> None:
     """A serverless training mesh for wireless edge nodes."""
 
 
+app.command("demo")(demo.run_demo_command)
+app.command("cluster")(cluster.run_cluster_command)
 app.command("simulate")(simulate.run_simulate_command)
 app.command("init")(init.run_init_command)
 app.command("enroll")(enroll.run_enroll_command)

@@ -1,0 +1,91 @@
+"""The scorer of one slice. It reads the nodes' checkpoints on time, and evaluates them on a low-priority thread."""
+
+import os
+import socket
+import threading
+from collections import deque
+from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
+
+from sheafmesh.model.state import ModelState
+from sheafmesh.node.checkpoint import restore_model
+from sheafmesh.storage.errors import StorageError
+from sheafmesh.storage.reader import open_reader
+from sheafmesh.storage.types import Checkpoint
+from sheafmesh.testbed.cluster.emulator import CAPTURE_HEADER, MAX_DATAGRAM_BYTES
+from sheafmesh.testbed.cluster.shard import Shard, Slice
+from sheafmesh.testbed.record.models import ModelObserver
+from sheafmesh.testbed.record.recorder import Recorder
+
+MAX_PENDING_ROUNDS = 8
+EVALUATION_NICENESS = 10
+LATE_SNAPSHOT_ROUNDS = 0.5
+# A node is not required to serve in the first round after it starts.
+START_GRACE_ROUNDS = 1.0
+
+
+class Scorer:
+    """`captures` delivers the datagrams that the emulator copies for the privacy check."""
+
+    def __init__(self, shard: Shard, nodes: Slice, captures: socket.socket) -> None:
+        self._shard = shard
+        self._node_indices = nodes.node_indices
+        self._captures = captures
+        self._recorder = Recorder(shard.options.output_directory, shard.deployment.node_ids)
+        self._observer = ModelObserver(self._recorder, shard.deployment)
+
+    def run(self) -> None:
+        """Observe every due round of the run."""
+        shard = self._shard
+        first_time = 0.0 if shard.loss_time is None else shard.get_time()
+        pending: deque[Future[None]] = deque()
+        with ThreadPoolExecutor(1, "evaluation", _lower_thread_priority) as executor:
+            for round_number in sorted(
+                number for number in self._observer.schedule.probed_rounds if number > first_time
+            ):
+                datagrams = list(self._receive_captures(round_number))
+                checkpoints = dict(self._load_checkpoints(round_number))
+                is_late = shard.get_time() - round_number > LATE_SNAPSHOT_ROUNDS
+                pending.append(executor.submit(self._observe_round, round_number, checkpoints, datagrams, is_late))
+                while pending and (pending[0].done() or len(pending) > MAX_PENDING_ROUNDS):
+                    pending.popleft().result()
+        for evaluation in pending:
+            evaluation.result()
+        self._recorder.close()
+
+    def _receive_captures(self, end_time: float) -> Iterator[bytes]:
+        while delay_seconds := self._shard.get_delay_seconds(end_time):
+            self._captures.settimeout(delay_seconds)
+            with suppress(TimeoutError):
+                yield self._captures.recv(CAPTURE_HEADER.size + MAX_DATAGRAM_BYTES)
+
+    def _load_checkpoints(self, round_number: int) -> Iterator[tuple[int, Checkpoint | None]]:
+        """Yield the checkpoint of each node that is serving. One whose database is unreadable has none."""
+        for index in self._node_indices:
+            row = self._shard.table[index]
+            if row["process_id"] and not row["is_paused"] and row["start_time"] <= round_number - START_GRACE_ROUNDS:
+                checkpoint = None
+                with suppress(StorageError), open_reader(self._shard.get_data_directory(index)) as reader:
+                    checkpoint = reader.load_checkpoint()
+                if row["process_id"]:
+                    yield index, checkpoint
+
+    def _observe_round(
+        self, round_number: int, checkpoints: dict[int, Checkpoint | None], datagrams: list[bytes], is_late: bool
+    ) -> None:
+        node_ids = self._shard.deployment.node_ids
+        for datagram in datagrams:
+            sender, receiver, time = CAPTURE_HEADER.unpack_from(datagram)
+            self._observer.capture_datagram(node_ids[sender], node_ids[receiver], datagram[CAPTURE_HEADER.size :], time)
+        models = ((node_ids[index], self._restore_model(index, state)) for index, state in checkpoints.items())
+        self._observer.observe_models(round_number, models)
+        self._recorder.add_total("late_snapshots", is_late)
+        self._recorder.flush()
+
+    def _restore_model(self, index: int, checkpoint: Checkpoint | None) -> ModelState | None:
+        return restore_model(self._shard.deployment.build_node_config(index), checkpoint) if checkpoint else None
+
+
+def _lower_thread_priority() -> None:
+    os.setpriority(os.PRIO_PROCESS, threading.get_native_id(), max(EVALUATION_NICENESS, os.nice(0)))

@@ -8,7 +8,7 @@ from sheafmesh.sync.engine import EncoderStatus
 from sheafmesh.testbed.checkers.run import Run
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.record.format import Manifest, NodeScore, write_manifest
-from sheafmesh.testbed.record.models import summarize_outputs
+from sheafmesh.testbed.record.probes import summarize_outputs
 from sheafmesh.testbed.record.recorder import Recorder
 from sheafmesh.testbed.record.schedule import Schedule
 from sheafmesh.testbed.report.build import build_report
@@ -76,7 +76,9 @@ class SyntheticRun:
         for round_number in self.schedule.probed_rounds:
             copies = [mean + sign * get_disagreement(round_number) for sign in (1, -1)]
             for group in self.deployment.scenario.groups:
-                self.recorder.block.probes.append(summarize_outputs(round_number, "radar", group.name, copies))
+                self.recorder.block.probes.append(
+                    summarize_outputs(round_number, "radar", group.name, copies, len(self.ids))
+                )
         return self
 
     def create_references(self, get_local=lambda index: 50.0, get_central=lambda index: 80.0):

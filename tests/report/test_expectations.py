@@ -6,8 +6,7 @@ import math
 import numpy as np
 import pytest
 
-from sheafmesh.testbed.checkers.reconvergence import compute_disagreement
-from sheafmesh.testbed.record.models import summarize_outputs
+from sheafmesh.testbed.record.probes import compute_disagreement, summarize_outputs
 from sheafmesh.testbed.report.schema import encode_json
 from sheafmesh.testbed.report.scores import list_reference_rounds
 from tests.report.support import TWO_GROUPS, SyntheticRun, create_event
@@ -86,14 +85,15 @@ def test_references_are_trained_once_without_arrivals_and_more_often_with_them(t
     assert 3 <= len(rounds) <= 6
 
 
-def test_disagreement_from_shard_summaries_equals_its_definition():
+@pytest.mark.parametrize(("node_count", "tolerance"), [(100, 0.001), (1000, 0.05), (12_000, 0.15)])
+def test_disagreement_from_shard_summaries_equals_its_definition(node_count, tolerance):
     rng = np.random.default_rng(0)
-    outputs = rng.normal(size=(64, 8)) + 3 + rng.normal(size=(12, 64, 8)) * np.repeat([0.1, 0.3], 6)[:, None, None]
+    outputs = rng.normal(size=(64, 48)) + 3 + rng.normal(size=(12, 64, 48)) * np.repeat([0.1, 0.3], 6)[:, None, None]
     mean = outputs.mean(axis=0)
     expected = math.sqrt(np.square(outputs[6:] - mean).mean() / np.square(mean - mean.mean(axis=0)).mean())
     shards = [("a", outputs[:5]), ("a", outputs[5:6]), ("b", outputs[6:8]), ("b", outputs[8:])]
-    summaries = [summarize_outputs(0, "radar", group, list(copies)) for group, copies in shards]
-    assert compute_disagreement(summaries, 8) == pytest.approx(expected, rel=1e-3)
+    summaries = [summarize_outputs(0, "radar", group, list(copies), node_count) for group, copies in shards]
+    assert compute_disagreement(summaries) == pytest.approx(expected, rel=tolerance)
 
 
 @pytest.mark.parametrize(("bad_round", "expected"), [(11, "passed"), (12, "failed"), (15, "passed"), (20, "failed")])

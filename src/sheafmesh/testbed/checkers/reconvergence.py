@@ -2,18 +2,15 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from typing import Literal
 
-import numpy as np
 from msgspec import Struct
 
 from sheafmesh.testbed.checkers.run import Run
 from sheafmesh.testbed.record.format import Finding, ProbeSummary
+from sheafmesh.testbed.record.probes import compute_disagreement
 from sheafmesh.testbed.record.schedule import HEALING_KINDS, Heal
-
-# The value for copies that output a NaN or that differ while their mean is constant. JSON has no infinity.
-MAX_DISAGREEMENT = 1e6
 
 
 class HealOutcome(Struct, frozen=True, kw_only=True):
@@ -29,24 +26,6 @@ class HealOutcome(Struct, frozen=True, kw_only=True):
     reason: str
 
 
-def compute_disagreement(summaries: Sequence[ProbeSummary], embedding_size: int) -> float:
-    """Return the worst group's disagreement, from the summaries of one encoder and round.
-
-    With outputs x_c (probes, embedding) of the copies c, their mean m, and m's mean over the probes u, a group G has
-    sqrt(mean_{c in G} |x_c - m|^2 / |m - u|^2).
-    """
-    means = np.array([np.frombuffer(summary.mean, "<f2") for summary in summaries], np.float64)
-    if not np.isfinite(means).all():
-        return MAX_DISAGREEMENT
-    counts = np.array([summary.copy_count for summary in summaries])
-    fleet_mean = np.average(means, axis=0, weights=counts)
-    spread = np.var(fleet_mean.reshape(-1, embedding_size), axis=0).sum() * len(fleet_mean) / embedding_size
-    distances = counts * np.square(means - fleet_mean).sum(axis=1) + [summary.scatter for summary in summaries]
-    groups = np.unique([summary.group for summary in summaries], return_inverse=True)[1]
-    worst_distance = (np.bincount(groups, distances) / np.bincount(groups, counts)).max()
-    return min(math.sqrt(worst_distance / max(spread, 1e-30)), MAX_DISAGREEMENT)
-
-
 def compute_disagreements(run: Run) -> dict[int, dict[str, float]]:
     """Return the disagreement of each encoder in each probed round, in round order."""
     summaries: defaultdict[tuple[int, str], list[ProbeSummary]] = defaultdict(list)
@@ -54,8 +33,7 @@ def compute_disagreements(run: Run) -> dict[int, dict[str, float]]:
         summaries[summary.round, summary.sensor].append(summary)
     disagreements: dict[int, dict[str, float]] = {}
     for (round_number, sensor), parts in summaries.items():
-        value = compute_disagreement(parts, run.deployment.fleet.embedding_size)
-        disagreements.setdefault(round_number, {})[sensor] = value
+        disagreements.setdefault(round_number, {})[sensor] = compute_disagreement(parts)
     return disagreements
 
 

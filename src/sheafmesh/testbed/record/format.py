@@ -8,7 +8,7 @@ import os
 import struct
 import tempfile
 import zlib
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any, Literal
 
@@ -100,13 +100,15 @@ class NodeScore(Struct, frozen=True, array_like=True):
 
 
 class ProbeSummary(Struct, frozen=True, array_like=True):
-    """The outputs of some copies of an encoder: their float16 mean, and the sum of squared distances from it."""
+    """The outputs of some copies of an encoder, reduced as `probes` describes. The vectors are float16."""
 
     round: int
     sensor: str
     group: str
     copy_count: int
-    mean: bytes
+    offset: bytes
+    variation: bytes
+    variation_energy: float
     scatter: float
 
 
@@ -126,9 +128,10 @@ class Block(Struct, kw_only=True, omit_defaults=True):
     totals: dict[str, float] = {}
 
 
-def encode_table(rows: Iterable[Sequence[int]]) -> bytes:
+def encode_table(rows: Iterable[tuple[int, ...]]) -> bytes:
     """Return the sorted rows as byte planes of column-wise differences, which zlib compresses to 1-3 bytes a row."""
-    differences = np.diff(np.array(sorted(rows), dtype=np.int64), axis=0, prepend=0).T
+    table: IntTable = np.array(sorted(rows), np.int64)
+    differences = np.diff(table, axis=0, prepend=0).T
     zigzag = np.ascontiguousarray((differences << 1) ^ (differences >> 63), dtype="<i8")
     return zigzag.view(np.uint8).reshape(len(zigzag), -1, 8).transpose(0, 2, 1).tobytes()
 

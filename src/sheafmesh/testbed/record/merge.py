@@ -68,7 +68,7 @@ def load_record(directories: Sequence[Path]) -> Record:
     observations.process_events.sort()
     observations.disks.sort(key=lambda disk: (disk.time, disk.node))
     observations.scores.sort(key=lambda score: (score.round, score.node))
-    observations.probes.sort(key=lambda probe: (probe.round, probe.sensor, probe.group, probe.mean, probe.scatter))
+    observations.probes.sort(key=msgspec.structs.astuple)
     return record
 
 

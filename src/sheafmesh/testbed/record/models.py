@@ -12,18 +12,12 @@ from sheafmesh.model.predictor import encode_readings
 from sheafmesh.model.state import ModelState
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.testbed.deployment import Deployment
-from sheafmesh.testbed.record.format import Finding, NodeScore, ProbeSummary
+from sheafmesh.testbed.record.format import Finding, NodeScore
 from sheafmesh.testbed.record.leaks import LeakScanner
+from sheafmesh.testbed.record.probes import render_probes, summarize_outputs
 from sheafmesh.testbed.record.recorder import Recorder
-from sheafmesh.testbed.record.schedule import MAX_FINELY_PROBED_NODE_COUNT, Schedule
-from sheafmesh.testbed.scenes import render_samples
+from sheafmesh.testbed.record.schedule import Schedule
 from sheafmesh.testbed.scoring import Scores, render_test_samples, score_model
-from sheafmesh.testbed.seeding import derive_rng
-
-PROBE_COUNT = 64
-# Each shard stores a mean output for each group, so large fleets use fewer probes to keep the record small.
-LARGE_FLEET_PROBE_COUNT = 16
-PROBES_PER_SITE = 4
 
 
 class ModelObserver:
@@ -65,8 +59,9 @@ class ModelObserver:
                 outputs[sensor, node.group.name].append(known_outputs[key])
         for capture_round, index in [key for key in self._captures if key[0] <= round_number]:
             self._search_captures(capture_round, index, None)
+        node_count = self._deployment.scenario.node_count
         for (sensor, group), copies in outputs.items():
-            self._recorder.block.probes.append(summarize_outputs(round_number, sensor, group, copies))
+            self._recorder.block.probes.append(summarize_outputs(round_number, sensor, group, copies, node_count))
 
     def _score_node(self, round_number: int, index: int, model: ModelState | None) -> None:
         metrics = {"points": 0.0}
@@ -81,20 +76,8 @@ class ModelObserver:
 
     def _run_probes(self, sensor: str, weights: FloatArray) -> FloatArray:
         if sensor not in self._probes:
-            self._probes[sensor] = self._render_probes(sensor)
+            self._probes[sensor] = render_probes(self._deployment, sensor)
         return encode_readings(self._deployment.fleet, sensor, weights, self._probes[sensor])[0]
-
-    def _render_probes(self, sensor: str) -> FloatArray:
-        """Return inputs from the sites of holders across the fleet."""
-        nodes = self._deployment.city.nodes
-        holders = [node.index for node in nodes if sensor in node.sensors]
-        probe_count = PROBE_COUNT if len(nodes) <= MAX_FINELY_PROBED_NODE_COUNT else LARGE_FLEET_PROBE_COUNT
-        ranks = np.linspace(0, len(holders) - 1, probe_count // PROBES_PER_SITE).astype(int)
-        sites = [self._deployment.samples.get_site(holders[rank], 0) for rank in ranks]
-        rng = derive_rng(self._deployment.scenario.seed, "probes", sensor)
-        return np.concatenate(
-            [render_samples(site, [sensor], [], PROBES_PER_SITE, rng).inputs[sensor] for site in sites]
-        )
 
     def _search_captures(self, round_number: int, index: int, model: ModelState | None) -> None:
         captures = self._captures.pop((round_number, index), None)
@@ -121,11 +104,3 @@ class ModelObserver:
 def list_metrics(scores: Scores) -> dict[str, float]:
     """Return the metrics of the tasks that the node has."""
     return {name: float(value) for name, value in msgspec.structs.asdict(scores).items() if value is not None}
-
-
-def summarize_outputs(round_number: int, sensor: str, group: str, copies: list[FloatArray]) -> ProbeSummary:
-    """Reduce the (probes, embedding) outputs of some copies to the statistics from which disagreement follows."""
-    stacked = np.array(copies, np.float64)
-    mean = stacked.mean(axis=0)
-    scatter = float(np.square(stacked - mean).sum())
-    return ProbeSummary(round_number, sensor, group, len(copies), mean.astype("<f2").tobytes(), scatter)

@@ -78,7 +78,7 @@ class Schedule:
         strata = [[node for node in nodes if node.group is group] for group in self._scenario.groups]
         strata = [stratum for stratum in strata if stratum]
         rng = derive_rng(self._scenario.seed, "scored nodes")
-        weights = {}
+        weights: dict[int, float] = {}
         for stratum, count in zip(strata, _allocate_sample([len(stratum) for stratum in strata]), strict=True):
             stride, offset = len(stratum) / count, rng.random()
             weights |= {stratum[int((rank + offset) * stride)].index: stride for rank in range(count)}

@@ -117,6 +117,8 @@ def _list_notes(run: Run, references: References) -> list[str]:
         notes.append(f"{len(run.record.interrupted_parts)} recorders were interrupted; each lost up to one round")
     if any(weight != 1 for weight in run.schedule.scored_weights.values()):
         notes.append(f"scores come from a stratified sample of {len(run.schedule.scored_weights)} nodes")
+    if late_count := round(run.observations.totals.get("late_snapshots", 0)):
+        notes.append(f"{late_count} snapshots of served models were taken over half a round late")
     if len(references) > 1:
         notes.append(f"the references are exact at rounds {sorted(references)} and interpolated between them")
     return notes
@@ -162,7 +164,7 @@ def _build_groups(run: Run, scores: ScoreSet, latencies: Mapping[str, Latency]) 
             node_count=group.node_count,
             scored_node_count=len(members.nodes),
             score=members.compute_means(),
-            gap_closed=members.compute_gap_closed(),
+            gap_closed=members.compute_conclusive_gap_closed(),
             latency=latencies.get(group.name),
         )
     return results
@@ -180,7 +182,7 @@ def _build_curve_point(
         central=means.get("central"),
         gap_closed=scores.compute_gap_closed(),
         worst_decile_harm=scores.compute_worst_decile_harm(),
-        group_gap_closed={name: group.compute_gap_closed() for name, group in groups.items()},
+        group_gap_closed={name: group.compute_conclusive_gap_closed() for name, group in groups.items()},
         group_scores={name: (group.compute_means() or {}).get("mesh") for name, group in groups.items()},
         is_excused=run.schedule.is_excused(round_number),
     )

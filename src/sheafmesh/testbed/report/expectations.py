@@ -100,7 +100,7 @@ def _measure_group_gap(scores: ScoreSet) -> Measurement:
     if (fleet_measurement := _measure_gap(scores))[0] is None:
         return fleet_measurement
     # The fleet's gap is a weighted mean of the groups', so at least one group is conclusive.
-    gaps = {name: _measure_gap(group)[0] for name, group in scores.split_groups().items()}
+    gaps = {name: group.compute_conclusive_gap_closed() for name, group in scores.split_groups().items()}
     return min((gap_closed, f"group {name}") for name, gap_closed in gaps.items() if gap_closed is not None)
 
 

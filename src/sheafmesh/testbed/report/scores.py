@@ -60,6 +60,10 @@ class ScoreSet:
         means, gap_points = self.compute_means(), self.compute_gap_points()
         return (means["mesh"] - means["local"]) / gap_points if means and gap_points > 0 else None
 
+    def compute_conclusive_gap_closed(self) -> float | None:
+        """Return the gap closed, or None if the gap is too small for the ratio to mean anything."""
+        return self.compute_gap_closed() if self.compute_gap_points() >= MIN_CONCLUSIVE_GAP_POINTS else None
+
     def compute_worst_decile_harm(self) -> float | None:
         """Return the mean of local - mesh over the tenth of the nodes, rounded up, where it is largest."""
         if not self.nodes:

@@ -79,13 +79,14 @@ function drawChart(width, series, options) {
   return svg;
 }
 
-// Appends a chart that follows its section's width. `options.limit` is a horizontal line: {label, value}.
+// Appends a chart that follows its section's width, or hides the section if nothing was measured.
+// `options.limit` is a horizontal line: {label, value}.
 function appendChart(sectionId, allSeries, options) {
   const series = allSeries
     .map((one) => ({ ...one, points: one.points.filter(([round, value]) => round >= 0 && (value ?? null) !== null) }))
     .filter(({ points }) => points.length);
   if (!series.length) {
-    getElement(sectionId).append(createElement("p", "muted", options.emptyText ?? "Nothing was measured."));
+    getElement(sectionId).hidden = true;
     return;
   }
   if (options.limit?.value) {

@@ -76,9 +76,8 @@ function renderCharts() {
 
   const latencyKeys = { p99: "p99_ms", "p99.9": "p999_ms", median: "p50_ms" };
   const latencies = Object.entries(latencyKeys).map(([label, key], i) => createSeries(label, PALETTE[i], listRows(data.latency_by_round), key));
-  const emptyText = report.mode === "simulate" ? "A simulation does not measure latency." : "No request was sent.";
   const limit = { label: "max_p99_ms", value: data.expect.max_p99_ms };
-  appendChart("latency", latencies, { ...common, digits: 1, logFloor: 0.1, limit, emptyText });
+  appendChart("latency", latencies, { ...common, digits: 1, logFloor: 0.1, limit });
 }
 
 function createPromiseRow([kind, [promise, property, coverageField]]) {

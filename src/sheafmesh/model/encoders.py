@@ -65,7 +65,7 @@ class Encoder:
             raise ValueError(f"encoder weights must have shape ({self._offsets[-1]},), got {weights.shape}")
         if weights is self._bound_weights and not is_training and not self.module.training:
             return
-        for slot, view in zip(self._slots, self._get_views(np.require(weights, np.float32, "CW")), strict=True):
+        for slot, view in zip(self._slots, self._get_views(np.require(weights, np.float32, ["C", "W"])), strict=True):
             if slot.tensor.requires_grad:
                 slot.tensor.data = view
             else:

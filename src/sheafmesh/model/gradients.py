@@ -11,7 +11,7 @@ from sheafmesh.config import FleetDefinition, NodeConfig
 from sheafmesh.model.encoders import Encoder, get_encoder
 from sheafmesh.model.fusion import stack_embeddings
 from sheafmesh.model.objective import compute_loss
-from sheafmesh.model.predictor import find_finite_rows
+from sheafmesh.model.predictor import find_usable_readings
 from sheafmesh.storage.types import FloatArray, SampleBatch
 
 MIN_TRAINING_ROWS = 2  # Leave-one-out and batch normalisation both need a second row.
@@ -27,6 +27,7 @@ class Gradients:
     encoders: dict[str, FloatArray]
     fusion: FloatArray
     weights: dict[str, FloatArray]
+    loss: float
 
 
 def compute_gradients(
@@ -60,10 +61,11 @@ def compute_pooled_gradients(
     fusion_tensor = torch.tensor(fusion, requires_grad=True)
     loss = compute_loss(
         stack_embeddings(outputs), torch.stack(presence, dim=-1), fusion_tensor, _pad_labels(batches, shape)
-    )
+    ) / sum(map(len, batches))
     parameters = [fusion_tensor, *(parameter for encoder in trained.values() for parameter in encoder.parameters)]
-    gradients = iter(torch.autograd.grad(loss / sum(map(len, batches)), parameters, materialize_grads=True))
+    gradients = iter(torch.autograd.grad(loss, parameters, materialize_grads=True))
     return Gradients(
+        loss=loss.item(),
         fusion=next(gradients).numpy(),
         encoders={
             sensor: encoder.flatten_gradients([next(gradients) for _ in encoder.parameters])
@@ -77,14 +79,14 @@ def compute_pooled_gradients(
 
 
 def _gather_rows(arrays: Sequence[FloatArray | None], padded_row_count: int) -> tuple[Tensor, Tensor]:
-    """Concatenate the finite rows of `arrays`, and return them with their indices in the padded batch."""
+    """Concatenate the usable rows of `arrays`, and return them with their indices in the padded batch."""
     present = {index: array for index, array in enumerate(arrays) if array is not None}
     if not present:
         return torch.empty(0), torch.empty(0, dtype=torch.int64)
     values = np.concatenate(list(present.values()))
     rows = np.concatenate([index * padded_row_count + np.arange(len(array)) for index, array in present.items()])
-    is_finite = find_finite_rows(values)
-    return torch.from_numpy(values[is_finite]), torch.from_numpy(rows[is_finite])
+    is_usable = find_usable_readings(values)
+    return torch.from_numpy(values[is_usable]), torch.from_numpy(rows[is_usable])
 
 
 def _pad_labels(batches: Sequence[SampleBatch], shape: tuple[int, int]) -> dict[str, Tensor]:

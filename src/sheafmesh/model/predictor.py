@@ -4,6 +4,7 @@ from collections.abc import Mapping
 
 import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch import Tensor
 
 from sheafmesh.config import FleetDefinition, NodeConfig
@@ -13,9 +14,12 @@ from sheafmesh.model.heads import convert_outputs, scale_features
 from sheafmesh.model.state import ModelState
 from sheafmesh.storage.types import FloatArray
 
+# A larger value could overflow float32 in an encoder, and then spoil the gradient of every row of its batch.
+MAX_READING_MAGNITUDE = 1e12
+
 
 class Predictor:
-    """Predicts from any non-empty subset of a node's sensors. A reading that is not finite is a missing reading."""
+    """Predicts from any non-empty subset of a node's sensors. An unusable reading counts as missing."""
 
     def __init__(self, config: NodeConfig) -> None:
         self._config = config
@@ -59,17 +63,22 @@ class Predictor:
 
 def encode_readings(
     fleet: FleetDefinition, sensor: str, weights: FloatArray, readings: FloatArray
-) -> tuple[FloatArray, np.typing.NDArray[np.bool_]]:
+) -> tuple[FloatArray, NDArray[np.bool_]]:
     """Return the encoder's (rows, embedding) outputs, and which rows are usable. The other rows' outputs are zero."""
     encoder = get_encoder(fleet, sensor)
     encoder.bind(weights)
     with torch.no_grad():
-        outputs = encoder.module(torch.from_numpy(np.require(readings, np.float32, "CW"))).numpy()
-    is_usable = find_finite_rows(readings) & find_finite_rows(outputs)
+        outputs = encoder.module(torch.from_numpy(np.require(readings, np.float32, ["C", "W"]))).numpy()
+    is_usable = find_usable_readings(readings) & find_finite_rows(outputs)
     return np.where(is_usable[:, None], outputs, np.float32(0)), is_usable
 
 
-def find_finite_rows(values: FloatArray) -> np.typing.NDArray[np.bool_]:
+def find_usable_readings(readings: FloatArray) -> NDArray[np.bool_]:
+    """Return whether each row of `readings` is free of NaN and of values beyond `MAX_READING_MAGNITUDE`."""
+    return np.asarray((np.abs(readings) <= MAX_READING_MAGNITUDE).all(axis=tuple(range(1, readings.ndim))))
+
+
+def find_finite_rows(values: FloatArray) -> NDArray[np.bool_]:
     """Return whether each row of `values` is free of NaN and infinity."""
     return np.asarray(np.isfinite(values).all(axis=tuple(range(1, values.ndim))))
 

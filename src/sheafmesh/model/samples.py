@@ -4,7 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sheafmesh.config import BLOCKAGE_HORIZONS_SECONDS, NodeConfig
-from sheafmesh.model.predictor import find_finite_rows
+from sheafmesh.model.predictor import find_finite_rows, find_usable_readings
 from sheafmesh.storage.types import FloatArray, SampleBatch
 
 MAX_BUFFERED_ROWS = 8_192
@@ -28,7 +28,7 @@ class SampleBuffer:
         old, row_count = self.samples, len(batch)
         inputs = {name: _fill_column(name, batch.inputs.get(name), old.inputs[name], row_count) for name in old.inputs}
         labels = {name: _fill_column(name, batch.labels.get(name), old.labels[name], row_count) for name in old.labels}
-        has_reading = np.any([find_finite_rows(values) for values in inputs.values()], axis=0)
+        has_reading = np.any([find_usable_readings(values) for values in inputs.values()], axis=0)
         has_label = np.any([find_finite_rows(values) for values in labels.values()], axis=0)
         new = select_rows(SampleBatch(inputs, labels), np.flatnonzero(has_reading & has_label)[-MAX_BUFFERED_ROWS:])
         start = max(len(old) + len(new) - MAX_BUFFERED_ROWS, 0)

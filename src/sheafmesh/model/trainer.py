@@ -6,16 +6,15 @@ import numpy as np
 import torch
 
 from sheafmesh.config import NodeConfig
+from sheafmesh.model.fitting import fit_heads
 from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.gradients import compute_gradients
-from sheafmesh.model.heads import HeadCoupler, HeadFit, convert_outputs, fit_head, scale_features
+from sheafmesh.model.heads import HeadCoupler, HeadFit, convert_outputs
 from sheafmesh.model.metrics import compute_points
-from sheafmesh.model.predictor import Predictor, find_finite_rows
-from sheafmesh.model.samples import SampleBuffer, draw_rows, select_rows
+from sheafmesh.model.samples import SampleBuffer, draw_rows
 from sheafmesh.model.state import EncoderUpdate, ModelState, TrainingResult
 from sheafmesh.storage.types import FloatArray, SampleBatch
 
-MAX_HEAD_ROWS = 1_024
 MAX_STEP_ROWS = 128
 LOCAL_STEP_COUNT = 2
 STEP_NORM = 0.2
@@ -79,21 +78,6 @@ class Trainer:
 def create_initial_fusion(config: NodeConfig) -> FloatArray:
     """Return fusion parameters that weight all present sensors equally."""
     return np.zeros((len(config.sensors), config.fleet.embedding_size + 1), np.float32)
-
-
-def fit_heads(
-    config: NodeConfig, encoders: Mapping[str, FloatArray], fusion: FloatArray, samples: SampleBatch
-) -> dict[str, HeadFit]:
-    """Fit a head for each task that has a label among the newest `MAX_HEAD_ROWS` samples."""
-    samples = select_rows(samples, slice(-MAX_HEAD_ROWS, None))
-    features = Predictor(config).compute_features(ModelState(encoders, {FUSION_KEY: fusion}), samples.inputs)
-    fits = {}
-    for task, labels in samples.labels.items():
-        is_labelled = find_finite_rows(labels)
-        if is_labelled.any():
-            task_features = scale_features(task, features[torch.from_numpy(is_labelled)])
-            fits[task] = fit_head(task_features, torch.from_numpy(labels[is_labelled]))
-    return fits
 
 
 def _compute_held_out_score(fits: Mapping[str, HeadFit]) -> float | None:

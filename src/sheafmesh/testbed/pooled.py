@@ -11,11 +11,11 @@ import torch
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.model.encoders import create_initial_weights
+from sheafmesh.model.fitting import fit_heads
 from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.gradients import compute_pooled_gradients
 from sheafmesh.model.samples import draw_rows
 from sheafmesh.model.state import ModelState
-from sheafmesh.model.trainer import fit_heads
 from sheafmesh.storage.types import FloatArray, SampleBatch
 
 NODES_PER_STEP = 16
@@ -44,7 +44,7 @@ class PooledModel:
         """Return the model of one node, with heads fitted on its `samples`."""
         sensors = list(self.encoders)
         fusion = self.fusion[node_index, 0, [sensors.index(sensor) for sensor in config.sensors]]
-        fits = fit_heads(config, self.encoders, fusion, samples) if len(samples) else {}
+        fits = fit_heads(config, self.encoders, fusion, samples)
         return ModelState(self.encoders, {FUSION_KEY: fusion, **{task: fit.head for task, fit in fits.items()}})
 
 
@@ -86,7 +86,7 @@ def train_pooled(
         yield PooledModel({sensor: create_initial_weights(fleet, sensor) for sensor in sensors}, fusion)
         return
     max_rows = ROWS_PER_NODE if len(configs) > 1 else ROWS_PER_LONE_NODE
-    nodes_per_step = min(NODES_PER_STEP, np.count_nonzero(row_counts))
+    nodes_per_step = min(NODES_PER_STEP, int(np.count_nonzero(row_counts)))
     # A node with more rows than one draw holds is drawn more often, so that every row is used about equally often.
     frequencies = np.maximum(row_counts / max_rows, 1) * (row_counts > 0)
     steps_per_epoch = frequencies.sum() / nodes_per_step

@@ -122,10 +122,9 @@ def _render_camera(site: SiteParameters, scenes: _Scenes, rng: np.random.Generat
     """Two grey frames: a bright car and dark trucks over the site's background, under varying light."""
     _, row_count, column_count = INPUT_SHAPES["camera"]
     y = scenes.y[:, None]
+    bearings: FloatArray = np.divide(_get_frame_positions(scenes), y)
     width = 0.6 * scenes.half_length[:, None] / y
-    columns = _render_profile(
-        _get_frame_positions(scenes) / y, width, -MAX_VIEW_BEARING, MAX_VIEW_BEARING, column_count
-    )
+    columns = _render_profile(bearings, width, -MAX_VIEW_BEARING, MAX_VIEW_BEARING, column_count)
     light = rng.uniform(0.6, 1.4, (len(y), 1))
     contrast = (light * (1.5, -1, -1) * scenes.is_present).astype(np.float32)
     rows = _render_profile(8 / scenes.y, 0.14, 0.4, 1.2, row_count) * contrast[..., None]
@@ -158,7 +157,7 @@ def _render_radar(site: SiteParameters, scenes: _Scenes, rng: np.random.Generato
 def _render_position(site: SiteParameters, scenes: _Scenes, rng: np.random.Generator) -> FloatArray:
     """Each vehicle's reported (1, x, y, velocity), scaled to about unit range. 10% of the trucks report nothing."""
     is_reported = scenes.is_present * (rng.random(scenes.x.shape) < (1, 0.9, 0.9))
-    columns = [
+    columns: list[FloatArray] = [
         np.ones_like(scenes.x),
         _add_noise(scenes.x, 0.4, rng) / 5,
         (_add_noise(scenes.y, 0.4, rng) - 12) / 5,

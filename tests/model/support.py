@@ -1,0 +1,57 @@
+import numpy as np
+import torch
+from torch import nn
+
+from sheafmesh.config import EncoderDefinition, FleetDefinition, NodeConfig
+from sheafmesh.model.encoders import create_initial_weights
+from sheafmesh.model.state import ModelState
+from sheafmesh.model.trainer import Trainer
+from sheafmesh.testbed import scenes
+
+torch.set_num_threads(1)
+
+(SITE,) = scenes.draw_sites(0, "area", [(0.5, 0.5)], 0.03, 1, ["node"])
+CNN = EncoderDefinition(input_shape=scenes.INPUT_SHAPES["camera"], factory="tests.model.support:build_cnn")
+
+
+def build_cnn(input_shape, embedding_size):
+    channel_count, height, width = input_shape
+    return nn.Sequential(
+        nn.Conv2d(channel_count, 4, 3, padding=1),
+        nn.BatchNorm2d(4),
+        nn.ReLU(),
+        nn.Flatten(),
+        nn.Linear(4 * height * width, embedding_size, bias=False),
+        nn.LayerNorm(embedding_size),
+    )
+
+
+def build_config(sensors=("camera", "position"), tasks=("beam", "blockage"), seed=0, beam_count=32, **definitions):
+    fleet = FleetDefinition(
+        name="test",
+        authority_key="",
+        epoch_unix_seconds=0,
+        seed=seed,
+        embedding_size=scenes.choose_embedding_size(50_000),
+        encoders=scenes.build_encoder_definitions(50_000) | definitions,
+    )
+    return NodeConfig(id="node", fleet=fleet, sensors=sensors, tasks=tasks, beam_count=beam_count)
+
+
+def render_samples(config, count, seed=0):
+    return scenes.render_samples(SITE, config.sensors, config.tasks, count, np.random.default_rng(seed))
+
+
+def create_encoders(config):
+    return {sensor: create_initial_weights(config.fleet, sensor) for sensor in config.sensors}
+
+
+def train_model(config, samples, round_count):
+    trainer = Trainer(config, 0)
+    trainer.add_samples(samples)
+    encoders, model = create_encoders(config), ModelState({}, {})
+    for _ in range(round_count):
+        result = trainer.train_round(encoders, model.private, None)
+        model = result.model
+        encoders = encoders | {sensor: encoders[sensor] + update.delta for sensor, update in result.updates.items()}
+    return model

@@ -1,0 +1,135 @@
+import numpy as np
+import pytest
+import torch
+
+from sheafmesh.model import samples as sample_buffer
+from sheafmesh.model.heads import solve_ridge
+from sheafmesh.model.state import ModelState
+from sheafmesh.model.trainer import Trainer
+from sheafmesh.storage.types import SampleBatch
+from sheafmesh.testbed.scoring import score_model
+from tests.model.support import build_config, create_encoders, render_samples, train_model
+
+
+def train_one_round(config, samples, encoders=None, private=None):
+    trainer = Trainer(config, 0)
+    trainer.add_samples(samples)
+    return trainer.train_round(encoders or create_encoders(config), private or {}, None)
+
+
+def test_leave_one_out_outputs_equal_refits_without_each_row():
+    generator = torch.Generator().manual_seed(0)
+    features, targets = torch.randn(12, 5, generator=generator), torch.randn(12, 3, generator=generator)
+
+    _, outputs = solve_ridge(features, targets, 0.5)
+
+    for index in range(12):
+        is_kept = torch.arange(12) != index
+        head, _ = solve_ridge(features[is_kept], targets[is_kept], 0.5)
+        torch.testing.assert_close(outputs[index], head @ features[index], atol=1e-4, rtol=0)
+
+
+def test_training_improves_both_tasks():
+    config = build_config()
+    samples, test_samples = render_samples(config, 600), render_samples(config, 1000, seed=1)
+
+    before, after = (score_model(config, train_model(config, samples, count), test_samples) for count in (1, 60))
+
+    assert after.beam > before.beam + 10
+    assert after.blockage > before.blockage + 5
+
+
+def test_one_round_refits_the_heads_after_the_encoders_change():
+    config = build_config()
+    samples, test_samples = render_samples(config, 300), render_samples(config, 1000, seed=1)
+    first, second = train_model(config, samples, 30), train_model(build_config(seed=1), samples, 30)
+
+    stale = ModelState(second.encoders, first.private)
+    refitted = train_one_round(config, samples, second.encoders, first.private).model
+
+    expected_points = score_model(config, second, test_samples).points
+    assert score_model(config, stale, test_samples).points < expected_points - 20
+    assert score_model(config, refitted, test_samples).points > expected_points - 2
+
+
+def test_equal_seeds_give_equal_updates():
+    config = build_config()
+    first, second = (train_one_round(config, render_samples(config, 300)) for _ in range(2))
+
+    np.testing.assert_array_equal(first.updates["camera"].delta, second.updates["camera"].delta)
+
+
+def test_node_without_labels_has_no_heads_and_no_updates():
+    config = build_config()
+
+    result = train_one_round(config, SampleBatch(render_samples(config, 20).inputs, {}))
+
+    assert (result.model.private, result.updates, result.held_out_score) == ({}, {}, None)
+
+
+def test_dead_sensor_gets_no_update():
+    config = build_config()
+    samples = render_samples(config, 50)
+    samples.inputs["camera"][:] = np.nan
+
+    assert list(train_one_round(config, samples).updates) == ["position"]
+
+
+@pytest.mark.parametrize("value", [np.nan, np.inf, 3e38, 1e12])
+def test_bad_reading_does_not_stop_the_other_rows_from_training(value):
+    config = build_config()
+    samples = render_samples(config, 50)
+    samples.inputs["camera"][3] = value
+
+    result = train_one_round(config, samples)
+
+    assert set(result.updates) == {"camera", "position"}
+    assert all(np.isfinite(update.delta).all() and update.delta.any() for update in result.updates.values())
+    assert all(np.isfinite(values).all() for values in result.model.private.values())
+
+
+@pytest.mark.parametrize("row_count", [1, 2])
+def test_node_with_few_samples_has_finite_heads(row_count):
+    config = build_config()
+
+    private = train_one_round(config, render_samples(config, row_count)).model.private
+
+    assert np.isfinite(private["beam"]).all() and np.isfinite(private["blockage"]).all()
+
+
+def test_head_has_the_beam_count_of_its_node():
+    config = build_config(tasks=("beam",), beam_count=16)
+    samples = render_samples(config, 30)
+
+    result = train_one_round(config, SampleBatch(samples.inputs, {"beam": samples.labels["beam"][:, ::2]}))
+
+    assert result.model.private["beam"].shape == (16, 49)
+
+
+def test_task_whose_labels_are_all_old_keeps_a_head():
+    config = build_config(("position",))
+    samples = render_samples(config, 6000)
+    samples.labels["blockage"][50:] = np.nan
+
+    assert "blockage" in train_one_round(config, samples).model.private
+
+
+def test_wrong_shape_is_refused_and_adds_nothing():
+    config = build_config()
+    trainer, samples = Trainer(config, 0), render_samples(config, 5)
+
+    with pytest.raises(ValueError, match=r"'beam' must have shape \(5, 32\), got \(5, 16\)"):
+        trainer.add_samples(SampleBatch(samples.inputs, {"beam": samples.labels["beam"][:, :16]}))
+    assert trainer.sample_count == 0
+
+
+def test_buffer_keeps_the_newest_rows(monkeypatch):
+    monkeypatch.setattr(sample_buffer, "MAX_BUFFERED_ROWS", 10)
+    config = build_config()
+    buffer, samples = sample_buffer.SampleBuffer(config), render_samples(config, 16)
+
+    for rows in (slice(12), slice(12, 16)):
+        buffer.add_samples(sample_buffer.select_rows(samples, rows))
+
+    np.testing.assert_array_equal(buffer.samples.inputs["camera"], samples.inputs["camera"][6:])
+    np.testing.assert_array_equal(buffer.samples.labels["beam"], samples.labels["beam"][6:])

@@ -15,12 +15,12 @@ class Priority(IntEnum):
     CONTROL = 0
     ENTRY = 1
     UPDATE = 2
-    SHEAF = 3
-    BULK = 4
+    BULK = 3
+    SHEAF = 4
 
 
 # The share of the budget up to which each class may fill the window. The rest is headroom for more urgent classes.
-_WINDOW_SHARES = (1.0, 0.96, 0.96, 0.8, 0.78)
+_WINDOW_SHARES = (1.0, 0.96, 0.96, 0.86, 0.8)
 # The window is slightly longer than a round, to cover the difference between two machines' clock rates.
 _WINDOW_ROUNDS = 1.001
 

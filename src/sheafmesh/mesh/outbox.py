@@ -15,6 +15,7 @@ _MAX_BACKLOG_ROUNDS = 0.003
 # Bulk traffic is spread over the round, so that it cannot take the bytes that the next entries need in one burst.
 _BULK_BUDGET_SHARE = 0.75
 _COALESCE_SEARCH_LENGTH = 24
+_PRIORITIES = tuple(Priority)
 
 
 class Item(NamedTuple):
@@ -69,8 +70,9 @@ class Outbox:
         self.window.advance(now)
         self.timer = inf
         datagrams: list[tuple[bytes, str]] = []
-        for priority in Priority:
-            queue = self._queues[priority]
+        if not any(self._queues):
+            return datagrams
+        for priority, queue in zip(_PRIORITIES, self._queues, strict=True):
             while queue:
                 if queue[0].expiry <= now:
                     self.dropped_count += 1
@@ -78,8 +80,8 @@ class Outbox:
                     continue
                 ready_at = self._get_ready_time(priority)
                 if ready_at > now:
-                    self.timer = min(ready_at, queue[0].expiry)
-                    return datagrams
+                    self.timer = min(self.timer, ready_at, queue[0].expiry)
+                    break
                 datagram = seal(*self._take_frames(priority, now))
                 if datagram is not None:
                     self._charge(priority, wire.IP_UDP_HEADER_BYTES + len(datagram[0]), now)

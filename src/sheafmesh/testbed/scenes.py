@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from sheafmesh.config import BLOCKAGE_HORIZONS_SECONDS
 from sheafmesh.storage.types import FloatArray, SampleBatch
@@ -100,7 +100,7 @@ def _compute_beam_powers(site: SiteParameters, scenes: _Scenes) -> FloatArray:
     return np.asarray(power / power.max(axis=1, keepdims=True), dtype=np.float32)
 
 
-def _render_profile(centre: FloatArray, width: FloatArray | float, low: float, high: float, size: int) -> FloatArray:
+def _render_profile(centre: NDArray[np.floating], width: ArrayLike, low: float, high: float, size: int) -> FloatArray:
     """Return Gaussian profiles over `size` bins from `low` to `high`, on a new last axis."""
     offset = (np.linspace(low, high, size, dtype=np.float32) - centre[..., None]) / np.asarray(width, np.float32)[
         ..., None
@@ -122,7 +122,7 @@ def _render_camera(site: SiteParameters, scenes: _Scenes, rng: np.random.Generat
     """Two grey frames: a bright car and dark trucks over the site's background, under varying light."""
     _, row_count, column_count = INPUT_SHAPES["camera"]
     y = scenes.y[:, None]
-    bearings: FloatArray = np.divide(_get_frame_positions(scenes), y)
+    bearings = _get_frame_positions(scenes) / y
     width = 0.6 * scenes.half_length[:, None] / y
     columns = _render_profile(bearings, width, -MAX_VIEW_BEARING, MAX_VIEW_BEARING, column_count)
     light = rng.uniform(0.6, 1.4, (len(y), 1))
@@ -157,7 +157,7 @@ def _render_radar(site: SiteParameters, scenes: _Scenes, rng: np.random.Generato
 def _render_position(site: SiteParameters, scenes: _Scenes, rng: np.random.Generator) -> FloatArray:
     """Each vehicle's reported (1, x, y, velocity), scaled to about unit range. 10% of the trucks report nothing."""
     is_reported = scenes.is_present * (rng.random(scenes.x.shape) < (1, 0.9, 0.9))
-    columns: list[FloatArray] = [
+    columns: list[NDArray[np.floating]] = [
         np.ones_like(scenes.x),
         _add_noise(scenes.x, 0.4, rng) / 5,
         (_add_noise(scenes.y, 0.4, rng) - 12) / 5,

@@ -1,5 +1,6 @@
 """Random fault schedules: a small fleet with the smallest model, faults for `FAULT_ROUNDS`, then none.
 
+A fifth of the schedules also have a cut that never heals, and so end with several stable components.
 Each seed enables its own random subset of the fault kinds (swarm testing), so that frequent faults do not mask rare
 ones. Each node is a group of its own, so that an event can target any subset of the nodes.
 """
@@ -17,7 +18,7 @@ from sheafmesh.testbed.simulator.simulation import Simulation
 from sheafmesh.testbed.sizing import MIN_PARAMETER_COUNT
 
 FAULT_ROUNDS = 24
-QUIET_ROUNDS = 24
+QUIET_ROUNDS = 20
 CLOCK_STEPS_SECONDS = (-3600, 3600, -25, 25, -4, 4)
 
 _NETWORK_KINDS = ("partition", "one_way")
@@ -33,6 +34,11 @@ def draw_scenario(seed: int) -> Scenario:
         groups[-1] |= {"areas": ["main-area", "main-area"], "move_interval_rounds": rng.randint(4, 12)}
     kinds = rng.sample(_EVENT_KINDS, rng.randint(1, 5)) + list(_NETWORK_KINDS[: rng.randint(0, 2)])
     names = [group["name"] for group in groups]
+    events = [_draw_event(rng.choice(kinds), names, rng) for _ in range(rng.randint(1, 7))]
+    if rng.random() < 0.2:
+        events.append(_draw_event(rng.choice(_NETWORK_KINDS), names, rng))
+        events[-1]["round_range"][1] = FAULT_ROUNDS + QUIET_ROUNDS
+        groups[-1] |= {"areas": ["main-area"], "move_interval_rounds": None}
     return parse_scenario(
         {
             "seed": seed,
@@ -43,7 +49,7 @@ def draw_scenario(seed: int) -> Scenario:
             "mean_degree": rng.uniform(1, 4),
             "topologies": {"main-area": rng.choice(("geometric", "geometric", "line", "star"))},
             "group": groups,
-            "event": [_draw_event(rng.choice(kinds), names, rng) for _ in range(rng.randint(1, 7))],
+            "event": events,
         }
     )
 

@@ -252,6 +252,7 @@ class Host:
 
     def _finish_job(self, result: JobResult, node: Node) -> None:
         node.finish_job(result, self._now)
+        self._environment.observer.observe_training(self, self._environment.time, result.training)
         self._check_crash(CrashPoint.AFTER_TRAINING)
 
     def _finish_commit(self, commit: Commit, node: Node) -> None:

@@ -2,9 +2,11 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from functools import partial
 from typing import TYPE_CHECKING
 
+from sheafmesh.model.state import TrainingResult
 from sheafmesh.storage.types import Commit
 from sheafmesh.testbed.record.format import ProcessEventKind
 
@@ -31,6 +33,9 @@ class Observer:
     def observe_disk(self, host: Host, time: float, is_disk_kept: bool) -> None:
         """The host is about to boot or to lose its disk, or the run has ended."""
 
+    def observe_training(self, host: Host, time: float, result: TrainingResult) -> None:
+        """A node has taken the result of a round's training."""
+
     def observe_commit(self, host: Host, time: float, commit: Commit) -> None:
         """A commit became durable."""
 
@@ -42,3 +47,17 @@ class Observer:
 
     def observe_round(self, round_number: int, hosts: Sequence[Host]) -> None:
         """The time is `round_number`, and nothing that is due at that instant has happened yet."""
+
+
+def combine_observers(*observers: Observer) -> Observer:
+    """Return an observer that calls each of `observers` in order."""
+
+    def call_hooks(hooks: list[Callable[..., None]], *arguments: object) -> None:
+        for hook in hooks:
+            hook(*arguments)
+
+    combined = Observer()
+    for name in vars(Observer):
+        if name.startswith("observe_"):
+            setattr(combined, name, partial(call_hooks, [getattr(observer, name) for observer in observers]))
+    return combined

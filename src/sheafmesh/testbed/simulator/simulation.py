@@ -124,6 +124,7 @@ class Simulation:
                 host.replace_disk(self._disk_images[index])
             case ActionKind.FILL_DISK | ActionKind.FREE_DISK:
                 host.is_disk_full = kind is ActionKind.FILL_DISK
+                host.supply_samples()
             case ActionKind.PAUSE:
                 host.pause_process()
             case ActionKind.RESUME:

@@ -35,7 +35,7 @@ class ErraticTiming(Timing):
     """Widely varying durations, and jobs that run at any point of them, as a loaded machine's threads do."""
 
     def draw_job_times(self, time: float, rng: random.Random) -> tuple[float, float]:
-        duration = MAX_JOB_ROUNDS * rng.random() ** 4
+        duration = max(JOB_ROUNDS / 4, MAX_JOB_ROUNDS * rng.random() ** 4)
         return time + duration * rng.random(), time + duration
 
     def draw_commit_time(self, time: float, rng: random.Random) -> float:

@@ -62,7 +62,7 @@ class FleetDefinition(Section, frozen=True, kw_only=True):
 class EncoderSettings(Section, frozen=True, kw_only=True):
     """Encoder agreement."""
 
-    sync: Literal["gossip", "none"] = "gossip"
+    sync: Literal["log", "gossip", "none"] = "log"
 
 
 class SheafSettings(Section, frozen=True, kw_only=True):

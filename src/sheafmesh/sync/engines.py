@@ -2,6 +2,7 @@
 
 from sheafmesh.sync.engine import SyncEngine
 from sheafmesh.sync.gossip.engine import GossipEngine
+from sheafmesh.sync.log.engine import LogEngine
 from sheafmesh.sync.solo import SoloEngine
 
-ENGINES: dict[str, type[SyncEngine]] = {"gossip": GossipEngine, "none": SoloEngine}
+ENGINES: dict[str, type[SyncEngine]] = {"log": LogEngine, "gossip": GossipEngine, "none": SoloEngine}

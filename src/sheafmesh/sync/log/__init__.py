@@ -1,0 +1,1 @@
+"""`encoder.sync=log`: fleet-wide averaging of encoder updates through a hash-chained log."""

@@ -1,0 +1,103 @@
+"""A holder's chain of entries, its durable records, and its replay into weights.
+
+Invariant: the weights after an entry are a function of that entry's hash, bit for bit, whether they were reached by
+replay from genesis, after leaving another branch, or from a snapshot.
+"""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from functools import cached_property
+
+import msgspec
+
+from sheafmesh.storage.types import FloatArray
+from sheafmesh.sync.log.entry import GENESIS, Entry
+from sheafmesh.sync.log.store import derive_basis
+from sheafmesh.sync.lowrank import FactorCodec
+from sheafmesh.sync.outer import Replica, apply_entry, decode_snapshot, encode_snapshot
+
+_decode_base_record = msgspec.msgpack.Decoder(tuple[bytes, bytes]).decode
+
+
+@dataclass(frozen=True, eq=False)
+class Chain:
+    """Consecutive entries from a snapshot entry on. `snapshot` holds the weights after the first; genesis has none."""
+
+    entries: tuple[Entry, ...] = (GENESIS,)
+    snapshot: bytes = b""
+
+    @property
+    def base(self) -> Entry:
+        return self.entries[0]
+
+    @property
+    def tip(self) -> Entry:
+        return self.entries[-1]
+
+    @cached_property
+    def offsets(self) -> dict[bytes, int]:
+        """The offset of each entry, by hash."""
+        return {entry.hash: offset for offset, entry in enumerate(self.entries)}
+
+    def extend(self, entries: Sequence[Entry]) -> "Chain":
+        """Return the chain in which `entries` replace all that follows their parent."""
+        return Chain((*self.entries[: self.offsets[entries[0].fields.parent] + 1], *entries), self.snapshot)
+
+    def rebase(self, base: Entry, snapshot: bytes) -> "Chain":
+        """Return the chain without the entries before the snapshot entry `base`."""
+        return Chain(self.entries[self.offsets[base.hash] :], snapshot)
+
+    def encode_changes(self, sensor: str, stored: "Chain") -> dict[str, bytes | None]:
+        """Return the record changes that turn the `stored` chain into this one."""
+        changes: dict[str, bytes | None] = {}
+        if self.base.hash != stored.base.hash or self.snapshot != stored.snapshot:
+            changes[f"{sensor}/base"] = msgspec.msgpack.encode((self.base.data, self.snapshot))
+        entries, stored_entries = ({entry.hash: entry for entry in chain.entries[1:]} for chain in (self, stored))
+        changes |= {f"{sensor}/{entry.index}": None for key, entry in stored_entries.items() if key not in entries}
+        changes |= {
+            f"{sensor}/{entry.index}": entry.data for key, entry in entries.items() if key not in stored_entries
+        }
+        return changes
+
+    @classmethod
+    def decode(cls, sensor: str, records: Mapping[str, bytes]) -> "Chain":
+        """Return the chain that `records` hold for `sensor`."""
+        base_record = records.get(f"{sensor}/base")
+        base_data, snapshot = _decode_base_record(base_record) if base_record else (GENESIS.data, b"")
+        entries = [Entry.decode(base_data)]
+        while (data := records.get(f"{sensor}/{entries[-1].index + 1}")) is not None:
+            entries.append(Entry.decode(data))
+        return cls(tuple(entries), snapshot)
+
+
+@dataclass(frozen=True)
+class Replay:
+    """The state at the tip of `chain`. `rejected` is the entry at which the replay stopped, if it found a drift."""
+
+    chain: Chain
+    replica: Replica
+    rejected: Entry | None = None
+
+
+def replay_chain(chain: Chain, previous: Replay | None, codec: FactorCodec, initial_weights: FloatArray) -> Replay:
+    """Compute the state at the tip of `chain`, continuing from `previous` if that is on it.
+
+    The returned chain starts at the latest snapshot entry, and ends before an entry that does not fit the state.
+    """
+    offset = chain.offsets.get(previous.chain.tip.hash) if previous and previous.rejected is None else None
+    if previous is not None and offset is not None:
+        replica = previous.replica
+    else:
+        offset = 0
+        replica = decode_snapshot(chain.snapshot, codec.layout) if chain.snapshot else Replica.create(initial_weights)
+    for parent, entry in zip(chain.entries[offset:], chain.entries[offset + 1 :], strict=False):
+        try:
+            if entry.fields.parent_digest not in (None, replica.digest):
+                raise ValueError("the sequencer computed other weights for the parent")
+            replica = apply_entry(replica, codec, entry.fields.factor, derive_basis(codec, parent), entry.index)
+        except ValueError:
+            return Replay(Chain(chain.entries[: chain.offsets[entry.hash]], chain.snapshot), replica, entry)
+        if entry.is_snapshot:
+            chain = chain.rebase(entry, encode_snapshot(replica, codec.layout))
+            replica = decode_snapshot(chain.snapshot, codec.layout)
+    return Replay(chain, replica)

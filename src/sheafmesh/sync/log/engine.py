@@ -1,0 +1,120 @@
+"""The log engine: one `Holder` or `Relay` per modality, and the timing of the node's training."""
+
+from collections.abc import Callable, Mapping
+from math import inf
+
+from sheafmesh.model.state import EncoderLayout, EncoderUpdate
+from sheafmesh.storage.types import FloatArray
+from sheafmesh.sync.engine import EncoderStatus, SyncContext
+from sheafmesh.sync.log.chain import Chain, Replay, replay_chain
+from sheafmesh.sync.log.channel import Channel
+from sheafmesh.sync.log.holder import Holder
+from sheafmesh.sync.log.messages import decode_messages, encode_messages
+from sheafmesh.sync.log.relay import Relay
+from sheafmesh.sync.log.store import create_codec
+
+# A relay sends an entry twice and a sum once per modality, each with its request or offer and their headers.
+_MESSAGES_PER_MODALITY = 3
+_MESSAGE_OVERHEAD_BYTES = 350
+_LATEST_TRAINING_PHASE = 0.7
+# A longer gap between calls means that the process was paused or that the clock stepped.
+_MAX_CALL_GAP_ROUNDS = 2.0
+
+
+class LogEngine:
+    """Implements `SyncEngine`."""
+
+    def __init__(self, context: SyncContext, time: float) -> None:
+        self._channel = Channel(context.port, context.config.fleet.budget_bytes)
+        self._holders: dict[str, Holder] = {}
+        self._modalities: list[Relay] = []
+        for modality, sensor in enumerate(sorted(context.layouts)):
+            if sensor in context.config.sensors:
+                self._holders[sensor] = Holder(modality, sensor, context, self._channel, time)
+            self._modalities.append(self._holders.get(sensor) or Relay(modality, sensor, context, self._channel, time))
+        self._replays: dict[str, Replay] = {}
+        self._time = time
+        self._training_start_time = time
+        self._training_rounds = 0.03
+
+    @staticmethod
+    def restore_weights(
+        records: Mapping[str, bytes], layouts: Mapping[str, EncoderLayout], initial_weights: Mapping[str, FloatArray]
+    ) -> dict[str, FloatArray]:
+        """Return the weights that were served when `records` were committed."""
+        restored = {}
+        for sensor, weights in initial_weights.items():
+            codec = create_codec(layouts[sensor])
+            replay = replay_chain(Chain.decode(sensor, records), None, codec, weights)
+            restored[sensor] = replay.replica.weights
+        return restored
+
+    @staticmethod
+    def get_minimum_budget_bytes(layouts: Mapping[str, EncoderLayout]) -> int:
+        message_bytes = (create_codec(layout).minimum_bytes + _MESSAGE_OVERHEAD_BYTES for layout in layouts.values())
+        return _MESSAGES_PER_MODALITY * sum(message_bytes)
+
+    def get_beacon(self) -> bytes:
+        announcements = [announcement for relay in self._modalities if (announcement := relay.get_announcement())]
+        return encode_messages(announcements) if announcements else b""
+
+    def receive(self, peer_id: str, payload: bytes, time: float) -> None:
+        messages = decode_messages(payload)
+        for message in messages:
+            if message.modality >= len(self._modalities):
+                raise ValueError(f"modality is {message.modality}, but the fleet has {len(self._modalities)} encoders")
+        self._advance(time)
+        for message in messages:
+            relay = self._modalities[message.modality]
+            relay.receive(peer_id, message, time)
+            relay.run_due_work(time)
+
+    def get_timer(self) -> float:
+        return min([relay.timer for relay in self._modalities])
+
+    def handle_timer(self, time: float) -> None:
+        self._advance(time)
+        for relay in self._modalities:
+            if time >= relay.timer:
+                relay.run_due_work(time)
+
+    def get_training_time(self, round_number: int) -> float:
+        """Train when every modality has this round's entry, or in time for the first contribution that is due."""
+        is_all_ready, due_time = True, inf
+        for holder in self._holders.values():
+            is_ready, deadline = holder.get_training_window(round_number)
+            is_all_ready, due_time = is_all_ready and is_ready, min(due_time, deadline)
+        if is_all_ready:
+            return round_number
+        margin = 1.5 * self._training_rounds + 0.01
+        return max(round_number, min(due_time - margin, round_number + min(_LATEST_TRAINING_PHASE, 0.95 - margin)))
+
+    def start_training(self, time: float) -> Callable[[], Mapping[str, FloatArray]]:
+        self._advance(time)
+        self._training_start_time = time
+        replay_functions = {sensor: holder.start_replay() for sensor, holder in self._holders.items()}
+
+        def replay_chains() -> dict[str, FloatArray]:
+            self._replays = {sensor: compute_replay() for sensor, compute_replay in replay_functions.items()}
+            return {sensor: replay.replica.weights for sensor, replay in self._replays.items()}
+
+        return replay_chains
+
+    def finish_training(self, updates: Mapping[str, EncoderUpdate], time: float) -> None:
+        self._advance(time)
+        self._training_rounds += 0.25 * (min(abs(time - self._training_start_time), 0.5) - self._training_rounds)
+        for sensor, holder in self._holders.items():
+            holder.finish_training(self._replays[sensor], updates.get(sensor), time)
+            holder.run_due_work(time)
+
+    def take_records(self) -> dict[str, bytes | None]:
+        return {key: value for holder in self._holders.values() for key, value in holder.take_records().items()}
+
+    def get_status(self) -> dict[str, EncoderStatus]:
+        return {sensor: holder.get_status() for sensor, holder in self._holders.items()}
+
+    def _advance(self, time: float) -> None:
+        if not 0 <= time - self._time <= _MAX_CALL_GAP_ROUNDS and max(time, self._time) > 1:
+            for holder in self._holders.values():
+                holder.restart_timeout(time + 1)
+        self._time = time

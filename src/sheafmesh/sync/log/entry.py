@@ -1,0 +1,90 @@
+"""Log entries. An entry is named by the hash of its bytes and names its parent, so a hash identifies a whole chain."""
+
+import hashlib
+from dataclasses import dataclass, field
+from typing import Annotated, NamedTuple
+
+import msgspec
+
+HASH_BYTES = 8
+
+Hash = Annotated[bytes, msgspec.Meta(min_length=HASH_BYTES, max_length=HASH_BYTES)]
+Count = Annotated[int, msgspec.Meta(ge=0, lt=2**62)]
+Fraction = Annotated[int, msgspec.Meta(ge=0, lt=2**16)]
+FRACTION_UNITS = 1000
+
+
+class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
+    """The encoded content of an entry. The defaults are the genesis entry."""
+
+    index: Count = 0
+    parent: Hash = bytes(HASH_BYTES)
+    parent_digest: Count | None = None  # Of the parent's weights, if the sequencer had computed them.
+    round: Count = 0
+    term: Count = 0
+    term_start_index: Count = 0
+    sequencer: str = ""
+    successor: str | None = None  # The holder that is to append the next entry instead of the sequencer.
+    weight: Count = 0
+    cumulative_weight: Count = 0
+    holder_count: Count = 0  # A slowly decaying maximum of the surveys.
+    snapshot_index: Count = 0  # Of the latest snapshot entry, which may be this one.
+    logged_bytes: Count = 0  # Of the factors after that snapshot entry.
+    next_factor_bytes: Count = 0
+    mean_arrival: Fraction = 0  # How long recent entries took to reach the average holder, in thousandths of a round.
+    factor: bytes = b""
+
+
+class BranchOrder(NamedTuple):
+    """The total order of branch heads. It increases along every chain, and the greater head wins."""
+
+    cumulative_weight: int
+    term: int
+    hash: bytes
+
+
+_DECODER = msgspec.msgpack.Decoder(EntryFields)
+
+
+@dataclass(frozen=True, slots=True)
+class Entry:
+    """An entry with its encoding and its hash."""
+
+    fields: EntryFields = field(compare=False)
+    data: bytes = field(compare=False)
+    hash: bytes
+
+    @classmethod
+    def create(cls, fields: EntryFields) -> "Entry":
+        """Encode `fields`."""
+        data = msgspec.msgpack.encode(fields)
+        return cls(fields, data, _compute_hash(data))
+
+    @classmethod
+    def decode(cls, data: bytes) -> "Entry":
+        """Parse `data`, or raise `ValueError`."""
+        return GENESIS if data == GENESIS.data else cls(_DECODER.decode(data), data, _compute_hash(data))
+
+    @property
+    def index(self) -> int:
+        return self.fields.index
+
+    @property
+    def is_snapshot(self) -> bool:
+        """Whether every holder rounds its weights to the snapshot grid after applying this entry."""
+        return self.fields.snapshot_index == self.fields.index
+
+    @property
+    def order(self) -> BranchOrder:
+        return BranchOrder(self.fields.cumulative_weight, self.fields.term, self.hash)
+
+    def is_in_term_of(self, other: "Entry") -> bool:
+        """Return whether one sequencer appended both entries without interruption."""
+        return (self.fields.term, self.fields.sequencer) == (other.fields.term, other.fields.sequencer)
+
+
+def _compute_hash(data: bytes) -> bytes:
+    return hashlib.blake2b(data, digest_size=HASH_BYTES).digest()
+
+
+GENESIS = Entry.create(EntryFields())

@@ -1,0 +1,200 @@
+"""A modality at a node that has its sensor: a relay that also keeps the chain, contributes and may be the sequencer.
+
+Invariants:
+- A holder contributes and appends only while its chain is at the head, so an old or empty disk first catches up.
+- It contributes at most once per entry that it trained from.
+- It is the sequencer only for a term that this incarnation started, and only until it sees a greater head.
+"""
+
+from collections.abc import Callable, Mapping
+from functools import partial
+from math import inf
+
+from sheafmesh.model.state import EncoderUpdate
+from sheafmesh.sync.engine import EncoderStatus, SyncContext
+from sheafmesh.sync.log import sequencer
+from sheafmesh.sync.log.catchup import CatchUp
+from sheafmesh.sync.log.chain import Chain, Replay, replay_chain
+from sheafmesh.sync.log.channel import Channel
+from sheafmesh.sync.log.entry import FRACTION_UNITS, GENESIS
+from sheafmesh.sync.log.messages import Kind, ObjectKey, Survey
+from sheafmesh.sync.log.relay import Relay
+from sheafmesh.sync.log.sums import Part
+from sheafmesh.sync.log.wave import Wave
+from sheafmesh.sync.outer import weigh_update
+
+_CATCH_UP_INTERVAL_ROUNDS = 0.5
+_CATCH_UP_LIFETIME_ROUNDS = 1.5
+# An entry that arrives later than this in a round is trained on in the next.
+_LATE_ARRIVAL_PHASE = 0.7
+# The served weights count as in sync while they are at most this many entries behind the head.
+_MAX_SYNC_LAG = 2
+_MAX_STALLED_HEAD_COUNT = 4
+
+
+class Holder(Relay):
+    """The chain advances on the event loop; its weights are computed once per round on the worker thread."""
+
+    def __init__(self, modality: int, sensor: str, context: SyncContext, channel: Channel, time: float) -> None:
+        super().__init__(modality, sensor, context, channel, time)
+        fleet = context.config.fleet
+        self._sensor = sensor
+        self._node_id = context.config.id
+        self._initial_weights = context.initial_weights[sensor]
+        self._placement = sequencer.Placement(len(context.config.peers))
+        self._builder = sequencer.EntryBuilder(
+            self._node_id, self._store, self._placement, fleet.budget_bytes / len(fleet.encoders)
+        )
+        self._stored_chain = Chain.decode(sensor, context.records)
+        self._catch_up = CatchUp(self._stored_chain, self._store)
+        self._replay: Replay | None = None
+        self._contributed_hash = self._stored_chain.tip.hash
+        self._fetched_key: ObjectKey | None = None
+        self._stalled_head_count = 0
+        self._catch_up_time = inf
+        self._append_time = inf
+        self._appended_hash = b""
+        self._flood.wave = Wave(self._stored_chain.tip, time, is_flooded=False)
+        self.restart_timeout(time + 1)
+
+    def restart_timeout(self, time: float) -> None:
+        """Listen for a live branch before appending to this node's own."""
+        self._append_time = max(
+            0.0, time + sequencer.BOOT_TIMEOUT_ROUNDS + self._placement.draw_jitter(self._generator) - 1
+        )
+        self.timer = min(self.timer, self._append_time)
+
+    def run_due_work(self, time: float) -> None:
+        if time >= self._catch_up_time:
+            self._follow_head(time)
+        if self._is_at_head() and time >= self._append_time:
+            self._append_entry(time)
+        super().run_due_work(time)
+        self.timer = min(self.timer, self._catch_up_time, self._append_time if self._is_at_head() else inf)
+
+    def get_training_window(self, round_number: int) -> tuple[bool, float]:
+        """Return whether this round's entry is here or of no use, and when its contribution is due, if it is."""
+        if not self._is_at_head():
+            return True, inf
+        is_recent = self._flood.wave.arrival_time >= round_number - 1 + _LATE_ARRIVAL_PHASE
+        is_ready = is_recent and self._is_contribution_pending()
+        return is_ready, self._echo.deadline if is_ready else inf
+
+    def start_replay(self) -> Callable[[], Replay]:
+        """Return the function that computes the weights of the present chain."""
+        return partial(replay_chain, self._catch_up.chain, self._replay, self._store.codec, self._initial_weights)
+
+    def finish_training(self, replay: Replay, update: EncoderUpdate | None, time: float) -> None:
+        """Take the replay that the round trained from, and contribute its update."""
+        self._replay = replay
+        self._catch_up.take_replay(replay)
+        if replay.rejected is not None:
+            self._channel.port.count_event("replica_drifts")
+            self._follow_head(time)
+        base = replay.chain.tip
+        if replay.chain.snapshot and base.hash in self._catch_up.chain.offsets:
+            self._transfers.complete((Kind.SNAPSHOT, replay.chain.base.hash), replay.chain.snapshot)
+        if base.hash != self._contributed_hash and base.hash in self._catch_up.chain.offsets and self._is_at_head():
+            self._contributed_hash = base.hash
+            if update is not None:
+                delta, weight = weigh_update(update)
+                self._accumulator.add(Part(base, delta, None, weight, 1, base.fields.round))
+
+    def take_records(self) -> Mapping[str, bytes | None]:
+        """Return the record changes for the chain that was last trained from."""
+        stored_chain = self._stored_chain
+        self._stored_chain = self._replay.chain if self._replay else stored_chain
+        return self._stored_chain.encode_changes(self._sensor, stored_chain)
+
+    def get_status(self) -> EncoderStatus:
+        """Describe the weights that were last trained from."""
+        wave = self._flood.wave
+        served = (self._replay.chain if self._replay else self._stored_chain).tip
+        is_on_chain = self._is_at_head() and served.hash in self._catch_up.chain.offsets
+        return EncoderStatus(
+            is_in_sync=wave.is_flooded and is_on_chain and wave.head.index - served.index <= _MAX_SYNC_LAG,
+            sequencer=wave.head.fields.sequencer if wave.is_flooded else None,
+            term=wave.head.fields.term,
+            entry_index=served.index,
+            entry_hash=served.hash.hex(),
+            depth=wave.depth,
+        )
+
+    def _is_at_head(self) -> bool:
+        return self._catch_up.chain.tip.hash == self._flood.wave.head.hash
+
+    def _is_sequencer(self) -> bool:
+        return self._appended_hash == self._flood.wave.head.hash
+
+    def _is_collecting(self) -> bool:
+        successor = self._flood.wave.head.fields.successor
+        return self._is_sequencer() or (successor == self._node_id and self._is_at_head())
+
+    def _is_contribution_pending(self) -> bool:
+        return self._is_at_head() and self._contributed_hash != self._flood.wave.head.hash
+
+    def _create_survey(self, time: float) -> Survey:
+        wave = self._flood.wave
+        survey = super()._create_survey(time)
+        holder_share = min(1.0, (survey.holder_count + 1) / max(1, wave.head.fields.holder_count))
+        self._placement.update(len(self._channel.port.get_live_peers()), wave, holder_share)
+        is_candidate = self._is_at_head() and not self._is_collecting()
+        own_survey = Survey(
+            holder_count=1,
+            lagging_count=int(self._fetched_key is not None and self._fetched_key[0] is Kind.SNAPSHOT),
+            arrival_sum=round(wave.arrival_delay * FRACTION_UNITS),
+            needs_snapshot=self._catch_up.needs_snapshot,
+            best_holder=(self._placement.get_score(), self._node_id) if is_candidate else None,
+        )
+        return survey.merge(own_survey)
+
+    def _abandon_head(self, time: float) -> None:
+        self._set_wave(Wave(self._catch_up.chain.tip, time, is_flooded=False), time)
+        self.restart_timeout(time)
+
+    def _handle_new_head(self, time: float) -> None:
+        # A stall is counted in heads, not in time, so that a link outage is not taken for one.
+        download = self._transfers.downloads.get(self._fetched_key) if self._fetched_key else None
+        self._stalled_head_count = (
+            self._stalled_head_count + 1 if download and time - download.progress_time > 0.9 else 0
+        )
+        self._follow_head(time)
+        wave = self._flood.wave
+        jitter = self._placement.draw_jitter(self._generator)
+        self._append_time = sequencer.compute_append_time(wave, self._node_id, self._is_sequencer(), jitter)
+
+    def _handle_new_object(self, time: float) -> None:
+        if not self._is_at_head():
+            self._follow_head(time)
+
+    def _follow_head(self, time: float) -> None:
+        old_tip, old_key = self._catch_up.chain.tip, self._fetched_key
+        stalled_key = old_key if self._stalled_head_count >= _MAX_STALLED_HEAD_COUNT else None
+        self._fetched_key = self._catch_up.follow(self._flood.wave.head, stalled_key, time)
+        if self._fetched_key != old_key:
+            self._stalled_head_count = 0
+        if self._fetched_key is not None:
+            sources = self._flood.list_catch_up_sources
+            self._transfers.fetch(self._fetched_key, sources, True, time + _CATCH_UP_LIFETIME_ROUNDS, time)
+        self._catch_up_time = inf if self._is_at_head() else time + _CATCH_UP_INTERVAL_ROUNDS
+        if old_tip is not GENESIS and old_tip.hash not in self._catch_up.chain.offsets:
+            self._channel.port.count_event("branch_switches")
+
+    def _append_entry(self, time: float) -> None:
+        wave = self._flood.wave
+        is_new_term = not self._is_sequencer()
+        if is_new_term:
+            self._channel.port.count_event("handovers" if self._is_collecting() else "elections")
+        survey = self._create_survey(time)
+        # After a partition many holders can time out together. Their entries are empty, so the losers cost little.
+        is_usable = self._accumulator.discard_unusable(wave.head, time) and wave.is_flooded
+        has_factor = is_usable and (
+            self._is_collecting() or time - wave.arrival_time < sequencer.PARTITION_TIMEOUT_ROUNDS
+        )
+        total = self._accumulator.take_total(wave.head) if has_factor else None
+        is_replayed = self._replay is not None and self._replay.chain.tip.hash == wave.head.hash
+        digest = self._replay.replica.digest if self._replay and is_replayed else None
+        entry = self._builder.build_entry(wave.head, digest, is_new_term, total, survey, time)
+        self._appended_hash = entry.hash
+        self._store.add_entry(entry)
+        self._set_wave(Wave(entry, time), time)

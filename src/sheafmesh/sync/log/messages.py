@@ -1,0 +1,120 @@
+"""The messages of the log engine. A payload is a MessagePack list of them."""
+
+from enum import IntEnum
+from typing import Annotated
+
+import msgspec
+
+from sheafmesh.sync.log.entry import BranchOrder, Count, Fraction, Hash
+
+CHUNK_BYTES = 1095
+
+
+class Kind(IntEnum):
+    """What a transferred object is. Entries and snapshots are named by entry hash, a sum by its offer."""
+
+    ENTRY = 0
+    SNAPSHOT = 1
+    SUM = 2
+
+
+ObjectKey = tuple[Kind, Hash]
+
+
+class Message(msgspec.Struct, array_like=True, frozen=True):
+    """`modality` is the index of a sensor among the fleet's sorted sensor names."""
+
+    modality: Count
+
+
+class Announcement(Message, tag=0, frozen=True):
+    """The sender has this head entry. `holder_depth` counts the holders from the sequencer (0) down to the sender."""
+
+    hash: Hash
+    cumulative_weight: Count
+    term: Count
+    round: Count
+    depth: Count
+    holder_depth: Count
+    is_in_sync: bool
+
+    @property
+    def order(self) -> BranchOrder:
+        return BranchOrder(self.cumulative_weight, self.term, self.hash)
+
+
+class Request(Message, tag=1, frozen=True):
+    """Asks for chunk `first_index + i` for each bit i of `mask`, within `timeout`.
+
+    A catch-up request has a `lifetime`, for which the receiver fetches the object on the sender's behalf.
+    """
+
+    key: ObjectKey
+    checksum: Count | None
+    first_index: Count
+    mask: Annotated[int, msgspec.Meta(ge=0, lt=2**32)]
+    attempt: Count
+    is_repeated: bool
+    timeout: Fraction
+    lifetime: Fraction
+
+
+class Chunk(Message, tag=2, frozen=True):
+    """A part of an object, in answer to request number `attempt`. `checksum` covers the whole object."""
+
+    key: ObjectKey
+    checksum: Count
+    chunk_index: Count
+    chunk_count: Count
+    attempt: Count
+    data: bytes
+
+
+class Survey(msgspec.Struct, array_like=True, frozen=True):
+    """What a subtree reports to the sequencer. It only steers entry sizes, deadlines, snapshots and handovers."""
+
+    holder_count: Count = 0
+    lagging_count: Count = 0
+    arrival_sum: Count = 0
+    is_overloaded: bool = False
+    needs_snapshot: bool = False
+    best_holder: tuple[int, str] | None = None  # Its score as a sequencer, and its id.
+
+    def merge(self, other: "Survey") -> "Survey":
+        """Return the survey of both subtrees."""
+        return Survey(
+            self.holder_count + other.holder_count,
+            self.lagging_count + other.lagging_count,
+            self.arrival_sum + other.arrival_sum,
+            self.is_overloaded or other.is_overloaded,
+            self.needs_snapshot or other.needs_snapshot,
+            max(filter(None, (self.best_holder, other.best_holder)), default=None),
+        )
+
+
+class Offer(Message, tag=3, frozen=True):
+    """The sender's subtree is complete. The first neighbour to request the sum, on `basis_hash`, gets it."""
+
+    sum_name: Hash
+    round: Count
+    basis_hash: Hash
+    has_sum: bool
+    is_late: bool
+    is_repeated: bool
+    survey: Survey
+
+
+class Sum(msgspec.Struct, array_like=True, frozen=True):
+    """The object behind an offer. `oldest_round` is the earliest round of an entry that a contributor trained from."""
+
+    weight: Count
+    contributor_count: Count
+    oldest_round: Count
+    factor: bytes
+
+
+AnyMessage = Announcement | Request | Chunk | Offer
+
+encode_messages = msgspec.msgpack.Encoder().encode
+decode_messages = msgspec.msgpack.Decoder(list[AnyMessage]).decode
+decode_sum = msgspec.msgpack.Decoder(Sum).decode

@@ -1,0 +1,155 @@
+"""What every node does for a modality, whether or not it has the sensor: flood entries, add sums, serve catch-up."""
+
+import random
+from math import inf
+
+from msgspec.structs import replace
+
+from sheafmesh.sync.engine import SyncContext
+from sheafmesh.sync.log.channel import Channel
+from sheafmesh.sync.log.echo import Echo
+from sheafmesh.sync.log.entry import GENESIS, Entry
+from sheafmesh.sync.log.messages import Announcement, AnyMessage, Chunk, Kind, Offer, Request, Survey
+from sheafmesh.sync.log.store import ObjectStore, create_codec
+from sheafmesh.sync.log.sums import Accumulator
+from sheafmesh.sync.log.transfer import Transfers
+from sheafmesh.sync.log.wave import HEAD_EXPIRY_ROUNDS, Flood, Wave
+from sheafmesh.sync.outer import decode_snapshot
+
+# Of the last four rounds, how many with a shortage of budget slow a relay's subtree, and how many overload it.
+_CONGESTED_ROUND_COUNT = 2
+_OVERLOADED_ROUND_COUNT = 4
+
+
+class Relay:
+    """A modality at a node that lacks its sensor. `Holder` adds the chain, contributions and the sequencer role."""
+
+    def __init__(self, modality: int, sensor: str, context: SyncContext, channel: Channel, time: float) -> None:
+        fleet = context.config.fleet
+        self.timer = inf
+        self._channel = channel
+        self._generator = random.Random(f"{context.random_seed}/{sensor}")
+        self._store = ObjectStore(create_codec(context.layouts[sensor]))
+        self._accumulator = Accumulator(self._store, fleet.max_stale_rounds)
+        max_object_bytes = 2 * self._store.codec.parameter_count + fleet.budget_bytes
+        self._transfers = Transfers(modality, channel, max_object_bytes)
+        is_holder = sensor in context.config.sensors
+        self._flood = Flood(modality, is_holder, channel, self._transfers, Wave(GENESIS, time, is_flooded=False))
+        self._echo = Echo(modality, sensor, channel, self._transfers, self._store, self._accumulator, self._generator)
+
+    def get_announcement(self) -> Announcement | None:
+        """Describe the head, unless it comes from this node's disk and may be out of date."""
+        return self._flood.create_announcement(self._is_at_head()) if self._flood.wave.is_flooded else None
+
+    def receive(self, peer_id: str, message: AnyMessage, time: float) -> None:
+        """Process one message, or raise `ValueError`."""
+        match message:
+            case Announcement():
+                self._receive_announcement(peer_id, message, time)
+            case Request():
+                self._receive_request(peer_id, message, time)
+            case Chunk():
+                self._receive_chunk(peer_id, message, time)
+            case Offer():
+                self._echo.receive_offer(peer_id, message, self._flood.wave, self._is_collecting(), time)
+
+    def run_due_work(self, time: float) -> None:
+        """Run what is due, and set `timer`."""
+        wave = self._flood.wave
+        expiry_time = (
+            max(wave.head.fields.round, wave.arrival_time - 2) + HEAD_EXPIRY_ROUNDS if wave.is_flooded else inf
+        )
+        if time >= expiry_time:
+            self._abandon_head(time)
+            wave, expiry_time = self._flood.wave, inf
+        offer_time = inf if self._is_collecting() else self._echo.get_offer_time(wave, self._is_contribution_pending())
+        if time >= offer_time:
+            self._echo.start_offer(wave, self._create_survey, time)
+            offer_time = inf
+        self.timer = min(
+            expiry_time, offer_time, self._echo.repeat_offer(wave, time), self._transfers.send_requests(time)
+        )
+
+    def _is_at_head(self) -> bool:
+        """Return whether this node holds the encoder of the head."""
+        return False
+
+    def _is_collecting(self) -> bool:
+        """Return whether this node appends the next entry, so that sums end here."""
+        return False
+
+    def _is_contribution_pending(self) -> bool:
+        return False
+
+    def _create_survey(self, time: float) -> Survey:
+        survey = self._echo.take_survey()
+        shortage_count = self._channel.count_shortage_rounds(time)
+        return replace(
+            survey,
+            lagging_count=survey.holder_count if shortage_count >= _CONGESTED_ROUND_COUNT else survey.lagging_count,
+            is_overloaded=survey.is_overloaded or shortage_count >= _OVERLOADED_ROUND_COUNT,
+        )
+
+    def _abandon_head(self, time: float) -> None:
+        self._set_wave(Wave(GENESIS, time, is_flooded=False), time)
+
+    def _set_wave(self, wave: Wave, time: float) -> None:
+        self._flood.wave = wave
+        self._echo.start_wave(wave)
+        self._handle_new_head(time)
+        if wave.is_flooded:
+            self._flood.announce(self._is_at_head(), time)
+
+    def _handle_new_head(self, time: float) -> None:
+        """A relay only passes the head on."""
+
+    def _handle_new_object(self, time: float) -> None:
+        """A relay only caches entries and snapshots."""
+
+    def _receive_announcement(self, peer_id: str, announcement: Announcement, time: float) -> None:
+        if self._flood.receive_announcement(peer_id, announcement, time):
+            entry = self._store.get_entry(announcement.hash)
+            if entry is None:
+                self._flood.fetch(announcement.hash, time)
+            else:
+                self._consider_head(entry, peer_id, time)
+
+    def _consider_head(self, entry: Entry, peer_id: str, time: float) -> None:
+        wave = self._flood.create_wave(entry, peer_id, time) if entry.order > self._flood.wave.head.order else None
+        if wave is None:
+            self._handle_new_object(time)
+        else:
+            self._set_wave(wave, time)
+
+    def _receive_request(self, peer_id: str, request: Request, time: float) -> None:
+        kind, name = request.key
+        if kind is Kind.SUM:
+            self._echo.receive_request(peer_id, request, time)
+            return
+        entry = self._store.get_entry(name)
+        entry_data = None if entry is None else entry.data
+        data = self._store.get_snapshot(name) if kind is Kind.SNAPSHOT else entry_data
+        if data is None:
+            if request.lifetime:
+                self._transfers.relay(peer_id, request, self._flood.list_catch_up_sources, time)
+        elif request.lifetime or self._flood.admit_request(peer_id, request, len(data), time):
+            self._transfers.serve(peer_id, request, data, time)
+
+    def _receive_chunk(self, peer_id: str, chunk: Chunk, time: float) -> None:
+        data = self._transfers.receive_chunk(chunk, time)
+        if data is None:
+            return
+        kind, name = chunk.key
+        if kind is Kind.SUM:
+            self._echo.receive_sum(name, data, self._flood.wave)
+        elif kind is Kind.SNAPSHOT:
+            decode_snapshot(data, self._store.codec.layout)  # Refuses a malformed snapshot before it is cached.
+            self._store.add_snapshot(name, data)
+            self._handle_new_object(time)
+        else:
+            entry = Entry.decode(data)
+            if entry.hash != name:
+                raise ValueError(f"the entry requested as {name.hex()} has hash {entry.hash.hex()}")
+            self._store.get_basis(entry)  # Refuses a malformed or huge factor before it is cached.
+            self._store.add_entry(entry)
+            self._consider_head(entry, peer_id, time)

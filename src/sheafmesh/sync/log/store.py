@@ -1,0 +1,61 @@
+"""A bounded cache of one modality's entries and snapshots, which holders and relays both keep."""
+
+from functools import cache, lru_cache, partial
+
+from sheafmesh.sync.bound import estimate_snapshot_bytes
+from sheafmesh.sync.log.entry import GENESIS, Entry
+from sheafmesh.sync.lowrank import Basis, FactorCodec
+
+MAX_SNAPSHOT_INTERVAL = 64
+# A node that is fetching a snapshot needs all entries after it, also when a later snapshot has been taken meanwhile.
+_ENTRY_CAPACITY = 2 * MAX_SNAPSHOT_INTERVAL
+_SNAPSHOT_CAPACITY = 3
+_BASIS_CAPACITY = 24
+
+
+create_codec = cache(FactorCodec)
+
+
+@lru_cache(maxsize=_BASIS_CAPACITY)
+def derive_basis(codec: FactorCodec, entry: Entry) -> Basis:
+    """Return the basis of the factors that follow `entry`, or raise `ValueError` if its factor is invalid."""
+    return codec.derive_basis(entry.fields.factor, entry.index, entry.fields.next_factor_bytes)
+
+
+class ObjectStore:
+    """Evicts the entries that were added first and the snapshots that were used least recently."""
+
+    def __init__(self, codec: FactorCodec) -> None:
+        self.codec = codec
+        self.snapshot_bytes = estimate_snapshot_bytes(codec.parameter_count)
+        self.get_basis = partial(derive_basis, codec)
+        self._entries: dict[bytes, Entry] = {}
+        self._snapshots: dict[bytes, bytes] = {}
+
+    def get_entry(self, entry_hash: bytes) -> Entry | None:
+        """Return the entry with this hash, if it is cached."""
+        return GENESIS if entry_hash == GENESIS.hash else self._entries.get(entry_hash)
+
+    def add_entry(self, entry: Entry) -> None:
+        """Cache `entry`."""
+        self._entries[entry.hash] = entry
+        if len(self._entries) > _ENTRY_CAPACITY:
+            del self._entries[next(iter(self._entries))]
+
+    def get_snapshot(self, entry_hash: bytes) -> bytes | None:
+        """Return the weights after the snapshot entry with this hash, if they are cached."""
+        data = self._snapshots.get(entry_hash)
+        if data is not None:
+            self.add_snapshot(entry_hash, data)
+        return data
+
+    def add_snapshot(self, entry_hash: bytes, data: bytes) -> None:
+        """Cache a snapshot."""
+        self.remove_snapshot(entry_hash)
+        self._snapshots[entry_hash] = data
+        if len(self._snapshots) > _SNAPSHOT_CAPACITY:
+            del self._snapshots[next(iter(self._snapshots))]
+
+    def remove_snapshot(self, entry_hash: bytes) -> None:
+        """Forget a snapshot."""
+        self._snapshots.pop(entry_hash, None)

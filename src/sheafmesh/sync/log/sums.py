@@ -1,0 +1,104 @@
+"""The contributions that a node has collected and not yet passed on.
+
+Invariant: a contribution is in one place at a time. Taking the total empties the accumulator.
+"""
+
+from dataclasses import dataclass
+from math import floor
+
+import numpy as np
+
+from sheafmesh.storage.types import FloatArray
+from sheafmesh.sync.log.entry import Entry
+from sheafmesh.sync.log.messages import Sum
+from sheafmesh.sync.log.store import ObjectStore
+from sheafmesh.sync.lowrank import Factor
+
+_MAX_PART_COUNT = 32
+# The assumed probability that a sum is delayed by one more round.
+_EXPIRY_RISK = 0.3
+
+
+@dataclass(frozen=True, slots=True)
+class Part:
+    """A factor on the basis of `entry`, with its encoding; or, if `encoded` is None, a whole delta from `entry`."""
+
+    entry: Entry
+    values: FloatArray
+    encoded: bytes | None
+    weight: int
+    contributor_count: int
+    oldest_round: int
+
+
+def is_on_branch(entry: Entry, head: Entry) -> bool:
+    """Return whether `entry` is in the term of `head` or in the term that it continued."""
+    if entry.is_in_term_of(head):
+        return True
+    return entry.fields.term == head.fields.term - 1 and entry.index <= head.fields.term_start_index
+
+
+class Accumulator:
+    """Holds parts on different bases and adds them on one."""
+
+    def __init__(self, store: ObjectStore, max_stale_rounds: int) -> None:
+        self._store = store
+        self._max_stale_rounds = max_stale_rounds
+        self._parts: list[Part] = []
+
+    def add(self, part: Part) -> None:
+        """Keep `part`, in place of the oldest if the accumulator is full."""
+        self._parts = [*self._parts[1 - _MAX_PART_COUNT :], part]
+
+    def decode_part(self, body: Sum, entry: Entry) -> Part:
+        """Return a child's sum on the basis of `entry`, or raise `ValueError`."""
+        factor = self._store.codec.decode_sum(body.factor, self._store.get_basis(entry), body.weight)
+        return Part(entry, factor, body.factor, body.weight, body.contributor_count, body.oldest_round)
+
+    def discard_unusable(self, head: Entry, time: float) -> bool:
+        """Drop the parts that are stale or from another branch, and return whether any remain.
+
+        A sum is as old as its oldest part, so a small old part is dropped rather than put a large sum at risk.
+        """
+        oldest_round = floor(time) - self._max_stale_rounds
+        parts = [part for part in self._parts if part.oldest_round >= oldest_round and is_on_branch(part.entry, head)]
+
+        def compute_expected_weight(cutoff_round: int) -> float:
+            weight = sum(part.weight for part in parts if part.oldest_round >= cutoff_round)
+            return weight * (1 - _EXPIRY_RISK ** (cutoff_round - oldest_round + 1))
+
+        cutoff_round = max({part.oldest_round for part in parts}, key=compute_expected_weight, default=0)
+        self._parts = [part for part in parts if part.oldest_round >= cutoff_round]
+        return bool(self._parts)
+
+    def get_weight(self) -> int:
+        """Return the total weight."""
+        return sum(part.weight for part in self._parts)
+
+    def take_total(self, entry: Entry) -> Part:
+        """Remove all parts and return their sum on the basis of `entry`. `encoded` is empty if it must be encoded."""
+        parts, self._parts = self._parts, []
+        if len(parts) == 1 and parts[0].encoded is not None and parts[0].entry.hash == entry.hash:
+            return parts[0]
+        return Part(
+            entry,
+            np.sum([self._convert(part, entry) for part in parts], axis=0),
+            b"",
+            sum(part.weight for part in parts),
+            sum(part.contributor_count for part in parts),
+            min(part.oldest_round for part in parts),
+        )
+
+    def take_sum(self, entry: Entry) -> Sum:
+        """Remove all parts and return the object for the parent. A single part is not quantised again."""
+        total = self.take_total(entry)
+        factor = total.encoded or self._store.codec.encode_sum(total.values, self._store.get_basis(entry))
+        return Sum(total.weight, total.contributor_count, total.oldest_round, factor)
+
+    def _convert(self, part: Part, entry: Entry) -> Factor:
+        codec, basis = self._store.codec, self._store.get_basis(entry)
+        if part.encoded is None:
+            return codec.project(part.values, basis)
+        if part.entry.hash == entry.hash:
+            return part.values
+        return codec.reproject(part.values, self._store.get_basis(part.entry), basis)

@@ -1,0 +1,161 @@
+"""The downward half of a round: a new entry floods the mesh, and its path becomes the tree for the sums.
+
+A node fetches the greatest head that its neighbours announce, and then announces it in turn. The neighbours that had
+the entry earlier are its *upstream*. That relation follows time, so it has no cycle, and it was verified on both
+directions of a link moments ago, so there is no routing table to repair.
+
+Invariant: the order of a node's head only increases, except that a head that nobody extends is given up.
+"""
+
+from dataclasses import dataclass, field
+from functools import partial
+from math import inf
+
+from sheafmesh.mesh.budget import Priority
+from sheafmesh.sync.log.channel import Channel
+from sheafmesh.sync.log.entry import Entry
+from sheafmesh.sync.log.messages import Announcement, Kind, Request
+from sheafmesh.sync.log.transfer import Transfers
+
+# Longer than any election timeout, so that a branch is given up only if no holder that has it can be reached.
+HEAD_EXPIRY_ROUNDS = 9
+_FAN_OUT = 2
+_RESERVE_SHARE = 0.12
+_OVERDUE_TIMEOUTS = 2.5
+_SHORTAGE_ROUNDS = 0.15
+_FETCH_ROUNDS = 1.5
+_MAX_PEER_COUNT = 256
+
+
+@dataclass(slots=True)
+class Wave:
+    """A node's position in the flood of one entry. `upstream` starts with the parent and is empty at the root."""
+
+    head: Entry
+    arrival_time: float
+    depth: int = 0
+    holder_depth: int = 0
+    upstream: tuple[str, ...] = ()
+    is_flooded: bool = True
+    served_peers: set[str] = field(default_factory=set)
+    served_time: float = -inf
+
+    @property
+    def arrival_delay(self) -> float:
+        return max(0.0, self.arrival_time - self.head.fields.round)
+
+
+class Flood:
+    """Tracks the neighbours' heads, and fetches and announces this node's."""
+
+    def __init__(self, modality: int, is_holder: bool, channel: Channel, transfers: Transfers, wave: Wave) -> None:
+        self.wave = wave
+        self._modality = modality
+        self._is_holder = is_holder
+        self._channel = channel
+        self._transfers = transfers
+        self._announcements: dict[str, Announcement] = {}
+
+    def receive_announcement(self, peer_id: str, announcement: Announcement, time: float) -> bool:
+        """Remember a neighbour's head, and return whether it is alive and greater than this node's."""
+        self._announcements.pop(peer_id, None)
+        self._announcements[peer_id] = announcement
+        if len(self._announcements) > _MAX_PEER_COUNT:
+            del self._announcements[next(iter(self._announcements))]
+        return announcement.order > self.wave.head.order and time - announcement.round < HEAD_EXPIRY_ROUNDS
+
+    def fetch(self, entry_hash: bytes, time: float) -> None:
+        """Download an announced entry."""
+        key = (Kind.ENTRY, entry_hash)
+        download = self._transfers.downloads.get(key)
+        if download is not None and download.is_catch_up:
+            return
+        download = self._transfers.fetch(
+            key, partial(self._list_sources, entry_hash), False, time + _FETCH_ROUNDS, time
+        )
+        if download is not None and not download.chunks:
+            # The new announcer is asked as soon as the present source has had time to answer.
+            request_time = -inf if download.source is None else download.request_time or time
+            download.retry_time = min(download.retry_time, max(time, request_time + self._channel.compute_timeout(0)))
+
+    def create_wave(self, entry: Entry, parent_id: str, time: float) -> Wave | None:
+        """Return this node's position below the neighbours that announced `entry`, or None if none did."""
+        upstream = sorted(self._list_announcers(entry.hash), key=lambda peer_id: peer_id != parent_id)
+        if not upstream:
+            return None
+        parent = self._announcements[upstream[0]]
+        return Wave(entry, time, parent.depth + 1, parent.holder_depth + self._is_holder, tuple(upstream))
+
+    def create_announcement(self, is_in_sync: bool) -> Announcement:
+        """Describe the head."""
+        wave, fields = self.wave, self.wave.head.fields
+        return Announcement(
+            self._modality,
+            wave.head.hash,
+            fields.cumulative_weight,
+            fields.term,
+            fields.round,
+            wave.depth,
+            wave.holder_depth,
+            is_in_sync,
+        )
+
+    def announce(self, is_in_sync: bool, time: float) -> None:
+        """Tell the neighbours that do not have the head yet."""
+        announcement = self.create_announcement(is_in_sync)
+        for peer_id in self._list_uninformed_peers(announcement.hash):
+            self._channel.send(peer_id, announcement, Priority.CONTROL, time + 0.4)
+
+    def admit_request(self, peer_id: str, request: Request, byte_count: int, time: float) -> bool:
+        """Cap the fan-out, and keep part of the budget for sums.
+
+        A request that is ignored moves on to other neighbours. Beyond the cap, a neighbour is served only if it is
+        still asking after a delay, which shows that it has no other source.
+        """
+        wave, channel = self.wave, self._channel
+        free_bytes = channel.port.get_free_bytes(Priority.ENTRY) - byte_count
+        is_head = request.key[1] == wave.head.hash
+        if is_head and peer_id not in wave.served_peers:
+            reserve_bytes = _RESERVE_SHARE * channel.budget_bytes * (len(wave.served_peers) + 1) if wave.upstream else 0
+            has_reserve = free_bytes >= reserve_bytes
+            is_within_cap = len(wave.served_peers) < _FAN_OUT and has_reserve
+            is_overdue = request.is_repeated and time >= max(
+                wave.served_time, wave.arrival_time
+            ) + _OVERDUE_TIMEOUTS * channel.compute_timeout(0)
+            if not (is_within_cap or is_overdue):
+                return False
+        if free_bytes < 0:
+            if request.is_repeated and time > wave.arrival_time + _SHORTAGE_ROUNDS:
+                channel.record_shortage(time)
+            return False
+        if is_head and peer_id not in wave.served_peers:
+            wave.served_peers.add(peer_id)
+            wave.served_time = time
+        return True
+
+    def list_catch_up_sources(self) -> list[str]:
+        """Return the holders that are known to be in sync on the head's term, and then the upstream neighbours."""
+        term = self.wave.head.fields.term
+        live_peers = self._channel.port.get_live_peers()
+        holders = [
+            peer_id
+            for peer_id, announcement in self._announcements.items()
+            if announcement.is_in_sync
+            and announcement.term == term
+            and announcement.round >= self.wave.head.fields.round - 1
+        ]
+        return [peer_id for peer_id in (*holders, *self.wave.upstream) if peer_id in live_peers]
+
+    def _list_announcers(self, entry_hash: bytes) -> list[str]:
+        return [peer_id for peer_id, announcement in self._announcements.items() if announcement.hash == entry_hash]
+
+    def _list_uninformed_peers(self, entry_hash: bytes) -> list[str]:
+        announcers = self._list_announcers(entry_hash)
+        return [peer_id for peer_id in self._channel.port.get_live_peers() if peer_id not in announcers]
+
+    def _list_sources(self, entry_hash: bytes) -> list[str]:
+        """A relay whose neighbours all have the entry does not need it, and nobody needs one that has lost."""
+        announcers = self._list_announcers(entry_hash)
+        if not announcers or self._announcements[announcers[0]].order <= self.wave.head.order:
+            return []
+        return announcers if self._is_holder or self._list_uninformed_peers(entry_hash) else []

@@ -6,11 +6,13 @@ import numpy as np
 import pytest
 
 from sheafmesh.mesh.budget import BudgetWindow, Priority
+from sheafmesh.mesh.transport import Transport
 from sheafmesh.node.core import Node
 from sheafmesh.node.exchange import Exchange
 from sheafmesh.node.ledger import UpdateLedger
 from sheafmesh.storage.store import Store
 from sheafmesh.testbed.checkers import find_violations
+from sheafmesh.testbed.checkers.reconvergence import judge_heals
 from sheafmesh.testbed.checkers.run import Run
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.scenario import parse_scenario
@@ -214,3 +216,16 @@ def test_availability_fails_if_a_head_holds_a_nan(count_violations, wrap_method)
 
     wrap_method(Node, "finish_commit", serve_nan)
     assert count_violations(round_count=5) == {"availability": 4}
+
+
+def test_reconvergence_fails_if_a_link_that_was_down_never_carries_encoders_again(
+    count_violations, wrap_method, tmp_path
+):
+    def drop_across_areas(send, transport, peer_id, frame, priority, expiry_time, now):
+        if transport.links._identity.node_id[0] == peer_id[0] or expiry_time < PARTITION["round_range"][1]:
+            send(transport, peer_id, frame, priority, expiry_time, now)
+
+    assert count_violations(PARTITION, round_count=30) == {}
+    assert [heal.verdict for heal in judge_heals(Run([tmp_path]))] == ["passed"]
+    wrap_method(Transport, "send", drop_across_areas)
+    assert count_violations(PARTITION, round_count=30) == {"reconvergence": 1}

@@ -10,7 +10,6 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 
 import numpy as np
-from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 from scipy.stats import rankdata
 
@@ -57,6 +56,8 @@ class LeakScanner:
         patterns = _compute_patterns(self._segments).ravel()
         self._pattern_order = np.argsort(patterns, kind="stable")
         self._patterns = patterns[self._pattern_order]
+        self._pattern_bitmap = np.zeros(1 << PATTERN_BITS - 3, np.uint8)
+        np.bitwise_or.at(self._pattern_bitmap, patterns >> 3, (1 << (patterns & 7)).astype(np.uint8))
 
     def find_leak(self, data: bytes) -> str | None:
         """Return a description of what `data`, the payloads of one link and round, holds, or None."""
@@ -86,7 +87,7 @@ class LeakScanner:
     def _find_candidates(self, values: Values) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
         """Return the segments that share a pattern with `values`, and the positions at which they would start."""
         patterns = _compute_patterns(values)
-        positions = np.flatnonzero(np.isin(patterns, self._patterns, kind="table"))
+        positions = np.flatnonzero(self._pattern_bitmap[patterns >> 3] >> (patterns & 7) & 1)
         first = np.searchsorted(self._patterns, patterns[positions])
         last = np.searchsorted(self._patterns, patterns[positions], side="right") - 1
         segments, shifts = np.divmod(self._pattern_order[np.concatenate([first, last])], SEGMENT_LENGTH - PATTERN_BITS)
@@ -153,8 +154,7 @@ def _compute_patterns(values: Values) -> NDArray[np.int32]:
 
 
 def _get_windows(values: Values, starts: NDArray[np.int64]) -> Values:
-    windows: Values = sliding_window_view(values, SEGMENT_LENGTH)[starts]
-    return windows
+    return values[starts[:, None] + np.arange(SEGMENT_LENGTH)]
 
 
 def _correlate_rows(first: Values, second: Values) -> Values:

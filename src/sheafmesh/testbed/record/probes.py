@@ -27,8 +27,8 @@ PROBED_SITE_COUNT = 16
 PROBES_PER_SITE = 4
 # (node count above which it applies, size of the projection), largest fleets first.
 PROJECTION_SIZES = ((2_000, 64), (200, 512))
-# The value for outputs that overflow, or that differ while their mean is constant.
-MAX_DISAGREEMENT = 1e6
+# The cap, which is also the value for outputs that overflow, or that differ while their mean is constant.
+MAX_DISAGREEMENT = 99.0
 
 
 def render_probes(deployment: Deployment, sensor: str) -> FloatArray:

@@ -4,6 +4,7 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 import msgspec
+import numpy as np
 
 from sheafmesh.testbed.checkers import find_violations
 from sheafmesh.testbed.checkers.reconvergence import compute_disagreements, judge_heals
@@ -143,11 +144,15 @@ def _describe_violation(kind: str, count: int, first: ViolationExample) -> str:
 def _measure_coverage(run: Run) -> dict[str, int]:
     """Return how much each checker had to look at."""
     totals = run.observations.totals
+
+    def count_node_rounds(name: str) -> int:
+        return len(np.unique(run.tables[name][:, 0] * run.scenario.node_count + run.tables[name][:, 1]))
+
     return {
-        "sending_node_rounds": len(run.tables["sent"]),
+        "sending_node_rounds": count_node_rounds("sent"),
         "applied_updates": round(totals.get("applied_updates", 0)),
         "searched_datagrams": round(totals.get("searched_datagrams", 0)),
-        "reporting_node_rounds": len(run.tables["reported"]),
+        "reporting_node_rounds": count_node_rounds("reported"),
         "inspected_disks": len(run.observations.disks),
         "acknowledged_samples": int((run.tables["acknowledged"][:, 3] - run.tables["acknowledged"][:, 2]).sum()),
         "judged_requests": int(run.judged_requests[:, 3].sum()),

@@ -48,7 +48,8 @@ def build_city_map(run: Run, score_sets: Mapping[int, ScoreSet]) -> dict[str, An
         "tasks": ["+".join(node.tasks) for node in city.nodes],
         "label_counts": [node.initial_sample_count for node in city.nodes],
         "positions": [locate_node(node.index, 0) for node in city.nodes],
-        "edges": city.edges,
+        "edges": [edge for edge in city.edges if city.nodes[edge[0]].area == city.nodes[edge[1]].area],
+        "bridges": [edge for edge in city.edges if city.nodes[edge[0]].area != city.nodes[edge[1]].area],
         "frames": [
             _build_frame(run, number, score_sets[number])
             | {"buses": [(bus, locate_node(bus, number), city.get_neighbors(bus, number)) for bus in city.bus_stops]}

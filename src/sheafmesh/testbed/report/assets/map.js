@@ -6,6 +6,7 @@ const SCORE_COLORS = ["#46327e", "#3f4a8a", "#365c8d", "#2b748e", "#228b8d", "#1
 const GAIN_COLORS = ["#c0392b", "#d6604d", "#eb9078", "#e3bcb0", "#b9bfc9", "#9ec3e0", "#67a5d4", "#3b82c4", "#1d5aa8"];
 const UNKNOWN_COLOR = "#8b95a566";
 const LINK_COLOR = "#8b95a555";
+const BRIDGE_COLOR = "#8b95a5cc";
 const CUT_COLOR = "#e5484d";
 const FRAME_INTERVAL_MS = 350;
 const MAP_PADDING = 18;
@@ -179,15 +180,19 @@ class CityMap {
 
   drawLinks(context, radius) {
     const { states, buses } = this.frame;
-    const [intactPath, cutPath] = [new Path2D(), new Path2D()];
+    const [localPath, bridgePath, cutPath] = [new Path2D(), new Path2D(), new Path2D()];
     const busEdges = buses.flatMap(([bus, , neighbors]) => neighbors.map((neighbor) => [bus, neighbor]));
-    for (const [first, second] of this.city.edges.concat(busEdges)) {
+    const addLink = (intactPath, first, second) => {
       const path = (states[first] ^ states[second]) & NODE_STATE.CUT_OFF ? cutPath : intactPath;
       path.moveTo(...this.points[first]);
       path.lineTo(...this.points[second]);
-    }
+    };
+    for (const [first, second] of this.city.edges.concat(busEdges)) addLink(localPath, first, second);
+    for (const [first, second] of this.city.bridges) addLink(bridgePath, first, second);
     Object.assign(context, { strokeStyle: LINK_COLOR, lineWidth: Math.min(radius / 4, 1) });
-    context.stroke(intactPath);
+    context.stroke(localPath);
+    Object.assign(context, { strokeStyle: BRIDGE_COLOR, lineWidth: 1 });
+    context.stroke(bridgePath);
     Object.assign(context, { strokeStyle: CUT_COLOR, lineWidth: 1.5 });
     context.setLineDash([4, 4]);
     context.stroke(cutPath);

@@ -30,7 +30,7 @@ def create_line(holders="ad", **arguments):
 
 def encode_projection(mesh, value, **fields):
     factors = [np.full(shape, value, np.float32) for shape in ((1, 24), (1, 24), (1, 12))]
-    body = encode_message(Projection(0, 1, 1, 0, power.encode_factors(factors, LAYOUT, 0, 1)))
+    body = encode_message(Projection(0, 1, 0, power.encode_factors(factors, LAYOUT, 0, 1)))
     fragment = Fragment(0, compute_address("d"), compute_address("a"), 0, mesh.round, 1000, 0, 1, body)
     return encode_message(replace(fragment, **fields))
 
@@ -156,8 +156,8 @@ def test_busiest_relay_uses_most_of_its_share_and_stays_within_the_budget(budget
         (1e6, {}, "factor magnitude"),
         (1.0, {"sensor_index": 1}, "sensor_index is 1"),
         (1.0, {"index": 1}, "index=1 count=1"),
-        (1.0, {"data": encode_message(Projection(0, 1, 1, 0, np.full(60, np.nan, "<f4").tobytes()))}, "cod"),
-        (1.0, {"data": encode_message(Projection(0, 1000, 1, 0, b""))}, "<= 32"),
+        (1.0, {"data": encode_message(Projection(0, 1, 0, np.full(60, np.nan, "<f4").tobytes()))}, "cod"),
+        (1.0, {"data": encode_message(Projection(0, 1000, 0, b""))}, "<= 32"),
     ],
 )
 def test_invalid_projection_is_refused_and_changes_nothing(value, fields, message):

@@ -66,7 +66,7 @@ class Holder:
         """Close the earlier rounds' exchanges, and return the function that computes this round's step."""
         exchanges = self._close_exchanges(round_number)
         self._update_links()
-        replica, update, link_count = self.replica, self._update, len(self.links)
+        replica, update = self.replica, self._update
         self._update = None
         requests = {
             address: (link.basis or power.create_random_basis(replica.layout, link.id, round_number), rank)
@@ -76,9 +76,7 @@ class Holder:
 
         def compute_step() -> Step:
             stepped = replica.apply_movement(replica.compute_movement(update, exchanges))
-            projections = stepped.build_projections(
-                list(requests.values()), link_count, update.label_count if update else 0
-            )
+            projections = stepped.build_projections(list(requests.values()), update.label_count if update else 0)
             return Step(round_number, stepped, dict(zip(requests, projections, strict=True)))
 
         return compute_step

@@ -74,7 +74,6 @@ class Projection(Struct, frozen=True, array_like=True):
 
     basis_id: Unsigned
     rank: Annotated[int, Meta(gt=0, le=MAX_RANK)]
-    link_count: Annotated[int, Meta(gt=0, le=MAX_LINK_COUNT)]
     label_count: Unsigned
     factors: bytes
 

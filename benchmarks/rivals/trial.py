@@ -1,0 +1,104 @@
+"""One run of one method, and a pool that caches the results of many."""
+
+import hashlib
+import multiprocessing
+import time
+from collections.abc import Sequence
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+from types import ModuleType
+
+import msgspec
+import numpy as np
+import torch
+
+from benchmarks.rivals import mixers
+from benchmarks.rivals.fleets import LockstepFleet, SimulatedFleet
+from benchmarks.rivals.mixers import MIXERS, Mixer
+from sheafmesh.storage.types import FloatArray
+from sheafmesh.sync.gossip import power, replica
+from sheafmesh.testbed.deployment import Deployment
+from sheafmesh.testbed.record.schedule import Schedule
+from sheafmesh.testbed.scenario import load_scenario
+from sheafmesh.testbed.scoring import render_test_samples, score_model
+
+ENGINE_METHODS = ("log", "gossip", "none")
+PRETRAINING_SCENARIO = Path(__file__).parents[2] / "scenarios/district.toml"
+PRETRAINING_SEED_OFFSET = 1000
+PRETRAINING_ROUND_COUNT = 150
+_CONSTANT_MODULES = (replica, power, mixers)
+
+Constants = dict[str, float | str]
+
+
+class Trial(msgspec.Struct, frozen=True):
+    """`constants` replaces constants of the gossip engine or the mixers, by name."""
+
+    method: str
+    scenario: str
+    seed: int
+    rounds: tuple[int, ...]
+    constants: Constants = {}
+
+
+class Result(msgspec.Struct):
+    """The fleet-mean score at each of the trial's rounds, on the nodes and test samples that `simulate` uses."""
+
+    trial: Trial
+    scores: dict[int, float]
+    cpu_seconds: float
+
+
+def _find_owner(name: str) -> ModuleType:
+    return next(module for module in _CONSTANT_MODULES if hasattr(module, name))
+
+
+def get_constant(name: str) -> float | str:
+    return getattr(_find_owner(name), name)
+
+
+def pretrain_encoders(deployment: Deployment) -> dict[str, FloatArray]:
+    """Return the encoders that the log engine trains on another district, with other sites and samples."""
+    scenario = load_scenario(PRETRAINING_SCENARIO, deployment.scenario.seed + PRETRAINING_SEED_OFFSET)
+    models = SimulatedFleet(Deployment(scenario, ["encoder.sync=log"])).run_until(PRETRAINING_ROUND_COUNT)
+    # The first node is a rooftop with every sensor.
+    return dict(models[0].encoders)
+
+
+def run_trial(trial: Trial) -> Result:
+    """Run `trial`. It changes module constants, so it needs a process of its own."""
+    torch.set_num_threads(1)
+    for name, value in trial.constants.items():
+        setattr(_find_owner(name), name, value)
+    overrides = [f"encoder.sync={trial.method}"] if trial.method in ENGINE_METHODS else []
+    deployment = Deployment(load_scenario(Path(trial.scenario), trial.seed), overrides)
+    if trial.method in ENGINE_METHODS:
+        fleet = SimulatedFleet(deployment)
+    elif trial.method == "frozen":
+        fleet = LockstepFleet(deployment, Mixer, pretrain_encoders(deployment))
+    else:
+        fleet = LockstepFleet(deployment, MIXERS[trial.method])
+    node_weights, scores = Schedule(deployment).scored_weights, {}
+    for round_number in trial.rounds:
+        models, points = fleet.run_until(round_number), []
+        for index in node_weights:
+            config = deployment.build_node_config(index)
+            samples = render_test_samples(config, deployment.samples.get_site(index, round_number), trial.seed)
+            points.append(score_model(config, models[index], samples).points if index in models else 0.0)
+        scores[round_number] = round(float(np.average(points, weights=list(node_weights.values()))), 2)
+    return Result(trial, scores, round(time.process_time()))
+
+
+def _run_cached_trial(trial: Trial, output_directory: Path) -> Result:
+    digest = hashlib.sha256(msgspec.json.encode(trial, order="sorted")).hexdigest()[:12]
+    path = output_directory / f"{trial.method}-{Path(trial.scenario).stem}-{trial.seed}-{digest}.json"
+    if not path.exists():
+        path.write_bytes(msgspec.json.encode(run_trial(trial)) + b"\n")
+    return msgspec.json.decode(path.read_bytes(), type=Result)
+
+
+def run_trials(trials: Sequence[Trial], output_directory: Path, process_count: int) -> list[Result]:
+    """Return each trial's result. Those already in `output_directory` are reused, so clear it after a code change."""
+    output_directory.mkdir(parents=True, exist_ok=True)
+    with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn"), max_tasks_per_child=1) as pool:
+        return list(pool.map(_run_cached_trial, trials, [output_directory] * len(trials)))

@@ -1,0 +1,45 @@
+"""Each rival's constants, and the pattern search that chose them by the score at round 150."""
+
+from pathlib import Path
+
+from benchmarks.rivals.trial import Constants, Trial, get_constant, run_trials
+
+TUNING_ROUNDS = (50, 100, 150)
+
+# The values that differ from those in the source.
+TUNED_CONSTANTS: dict[str, Constants] = {"gossip": {}, "power": {}, "choco": {}, "whole": {}}
+
+_SHARED_SPACE = {
+    "LEARNING_RATE": (0.25, 0.5, 1, 2, 4, 8, 16, 32),
+    "MOMENTUM": (0, 0.5, 0.8, 0.9, 0.95),
+    "WEIGHT_DECAY": (0, 0.005, 0.01, 0.02, 0.04),
+    "STEP_LABEL_EXPONENT": (0, 0.25, 0.5, 0.75, 1),
+    "MIXING_LABEL_EXPONENT": (0, 0.5, 1, 2),
+    "MAX_TOTAL_MIXING_WEIGHT": (0.1, 0.2, 0.35, 0.6, 0.9, 1.2, 1.6),
+}
+SEARCH_SPACES = {
+    "gossip": _SHARED_SPACE | {"BITS_PER_VALUE": (3, 4, 5, 6)},
+    "power": _SHARED_SPACE | {"BITS_PER_VALUE": (3, 4, 5, 6)},
+    "choco": _SHARED_SPACE | {"CHOCO_COMPRESSOR": ("top-k", "low-rank"), "CHOCO_BITS_PER_VALUE": (2.5, 3, 4, 5)},
+    "whole": _SHARED_SPACE | {"WHOLE_BITS_PER_WEIGHT": (2, 3, 4, 5, 6, 8)},
+}
+
+
+def tune_method(method: str, scenario: Path, pass_count: int, output_directory: Path, process_count: int) -> None:
+    """In pass `n`, on seed `n`, try each constant's adjacent values, then adopt each one's best."""
+    space = SEARCH_SPACES[method]
+    best = {name: get_constant(name) for name in space} | TUNED_CONSTANTS[method]
+    for seed in range(pass_count):
+        changes: list[Constants] = [{}]
+        for name, values in space.items():
+            index = values.index(best[name])
+            changes += [{name: values[other]} for other in (index - 1, index + 1) if 0 <= other < len(values)]
+        trials = [Trial(method, str(scenario), seed, TUNING_ROUNDS, best | change) for change in changes]
+        results = run_trials(trials, output_directory, process_count)
+        print(f"{method}, seed {seed}, around {best}")
+        scores = [result.scores[TUNING_ROUNDS[-1]] for result in results]
+        for score, change, result in sorted(zip(scores, changes, results, strict=True), key=lambda row: row[0]):
+            print(f"  {change or 'unchanged'}: {result.scores}", flush=True)
+            if score > scores[0]:
+                best = best | change
+    print(f"{method}: {best}")

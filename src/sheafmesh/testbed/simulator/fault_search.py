@@ -6,16 +6,25 @@ from collections import Counter
 from dataclasses import dataclass, field
 from pathlib import Path
 
+import numpy as np
+
+from sheafmesh.node.checkpoint import get_layouts, restore_model
+from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
 from sheafmesh.testbed.checkers import find_violations
-from sheafmesh.testbed.checkers.reconvergence import compute_disagreements
 from sheafmesh.testbed.checkers.run import Run
 from sheafmesh.testbed.deployment import Deployment
+from sheafmesh.testbed.simulator.fault_limits import find_limit
 from sheafmesh.testbed.simulator.fault_schedule import FAULT_ROUNDS, draw_scenario, inject_faults
-from sheafmesh.testbed.simulator.host import CrashPoint
+from sheafmesh.testbed.simulator.host import CrashPoint, Host
+from sheafmesh.testbed.simulator.log_invariants import LogInvariants
+from sheafmesh.testbed.simulator.observer import combine_observers
 from sheafmesh.testbed.simulator.recording import RecordingObserver
 from sheafmesh.testbed.simulator.runner import start_record
 from sheafmesh.testbed.simulator.simulation import Simulation
 from sheafmesh.testbed.simulator.timing import ErraticTiming
+
+RESTORE_CHECK_INTERVAL_COMMITS = 11
+MAX_PRINTED_FAILURE_COUNT = 4
 
 
 @dataclass
@@ -28,9 +37,10 @@ class SeedResult:
     coverage: Counter[str] = field(default_factory=Counter)
 
     def format_failures(self) -> str:
-        """Return the failures, under the command that reproduces them."""
+        """Return the first failures, under the command that reproduces them."""
         command = f"python benchmarks/fault_seeds.py --first-seed {self.seed} --seed-count 1 --engine {self.engine}"
-        return "\n  ".join([f"seed {self.seed} failed; reproduce it with: {command}", *self.failures])
+        title = f"seed {self.seed} has {len(self.failures)} failures; reproduce them with: {command}"
+        return "\n  ".join([title, *self.failures[:MAX_PRINTED_FAILURE_COUNT]])
 
 
 class _FaultObserver(RecordingObserver):
@@ -50,6 +60,13 @@ class _FaultObserver(RecordingObserver):
     def observe_crash(self, point: CrashPoint) -> None:
         self._result.coverage[f"crash.{point}"] += 1
 
+    def observe_served_round(self, host: Host, time: float) -> None:
+        self._result.coverage["served_rounds"] += 1
+        if self._result.coverage["served_rounds"] % RESTORE_CHECK_INTERVAL_COMMITS == 0 and not _is_served_durable(
+            host
+        ):
+            self._result.failures.append(f"durability: at time {time:.2f}, {host.id} serves what its disk lacks")
+
     def _is_captured(self, sender_id: str, time: float) -> bool:
         return self._captured_round <= time < self._captured_round + 1
 
@@ -62,30 +79,44 @@ def run_seed(seed: int, engine: str) -> SeedResult:
     with tempfile.TemporaryDirectory() as directory:
         output_directory = Path(directory)
         start_record(deployment, "fault-schedule", output_directory)
-        observer = _FaultObserver(deployment, output_directory, result)
+        recording, invariants = _FaultObserver(deployment, output_directory, result), LogInvariants(deployment)
+        observer = combine_observers(recording, invariants) if engine == "log" else recording
         simulation = Simulation(deployment, observer, timing=ErraticTiming(deployment.scenario.parameter_count))
         inject_faults(simulation)
         try:
             simulation.run_until(deployment.scenario.round_count)
         except Exception as error:
-            result.failures.append("exception: " + "".join(traceback.format_exception(error, limit=-4)))
-        observer.finish_record(list(simulation.hosts.values()))
-        if not result.failures:
-            _judge_run(Run([output_directory]), result)
+            result.failures.insert(0, "exception: " + "".join(traceback.format_exception(error, limit=-4)))
+            return result
+        finally:
+            recording.finish_record(list(simulation.hosts.values()))
+        if engine == "log":
+            fleet, diameter_hops = deployment.fleet, deployment.scenario.node_count - 1
+            bound_rounds = compute_reconvergence_bound_rounds(fleet, get_layouts(fleet), diameter_hops)
+            invariants.check_convergence(FAULT_ROUNDS, bound_rounds)
+        result.failures += invariants.failures
+        _judge_run(Run([output_directory]), result)
     return result
+
+
+def _is_served_durable(host: Host) -> bool:
+    """Return whether the disk restores, bit for bit, the round and the model that the node serves."""
+    served, checkpoint = host.node.served if host.node else None, host.store.load_checkpoint()
+    if served is None:
+        return True
+    restored = restore_model(host.config, checkpoint) if checkpoint and checkpoint.round == served.round else None
+    if restored is None:
+        return False
+    expected, actual = ({**model.encoders, **model.private} for model in (served.model, restored))
+    return expected.keys() == actual.keys() and all(np.array_equal(expected[key], actual[key]) for key in expected)
 
 
 def _judge_run(run: Run, result: SeedResult) -> None:
     result.coverage.update({name: int(total) for name, total in run.observations.totals.items()})
-    violations = find_violations(run)
-    if result.engine == "log":
-        for sensor, value in compute_disagreements(run)[run.scenario.round_count].items():
-            if value > run.deployment.fleet.disagreement_threshold:
-                result.failures.append(f"agreement: the {sensor} encoders end with a disagreement of {value:.3f}")
-    else:
-        # Only the log promises reconvergence; see journal/simulator.md for gossip's misses.
-        result.coverage["reconvergence_misses"] += len(violations.pop("reconvergence"))
-    for kind, findings in violations.items():
+    for findings in find_violations(run).values():
         for finding in findings:
-            subject = "the fleet" if finding.node < 0 else run.deployment.node_ids[finding.node]
-            result.failures.append(f"{kind}: in round {finding.round}, {subject} {finding.detail}")
+            if limit := find_limit(run, finding):
+                result.coverage[f"limit.{limit}"] = 1
+            else:
+                subject = run.deployment.node_ids[finding.node]
+                result.failures.append(f"{finding.kind}: in round {finding.round}, {subject} {finding.detail}")

@@ -104,9 +104,8 @@ class Simulation:
     def schedule_arrival(self, datagram: Datagram) -> None:
         """Deliver a datagram to one of this shard's hosts at its arrival time."""
         arrival_time, sender, sequence, receiver, data = datagram
-        heapq.heappush(
-            self._queue, (arrival_time, sender, sequence, partial(self.hosts[receiver].receive_datagram, data))
-        )
+        deliver: Callable[[], None] = partial(self.hosts[receiver].receive_datagram, data)
+        heapq.heappush(self._queue, (arrival_time, sender, sequence, deliver))
 
     def apply_action(self, kind: ActionKind, index: int) -> None:
         """Do one step of a plan to node `index`, now."""

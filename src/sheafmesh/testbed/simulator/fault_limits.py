@@ -1,0 +1,39 @@
+"""The combinations of faults under which no node can keep a promise. A fault search counts them and does not fail."""
+
+from sheafmesh.testbed.checkers.run import STARTUP_ROUNDS, Run
+from sheafmesh.testbed.record.format import DiskState, Finding
+
+# Samples that a freed disk accepts just after a round's training are first used in the next round.
+FIRST_MODEL_ROUNDS = 2
+
+
+def find_limit(run: Run, finding: Finding) -> str | None:
+    """Return the name of the limit that explains `finding`, or None if it is a bug."""
+    boots = [disk for disk in run.observations.disks if disk.node == finding.node and disk.time < finding.round + 1]
+    if finding.kind == "rollback" and any(_is_history_lost(run, boot) for boot in boots):
+        return "lost_disk_and_wrong_clock"
+    if finding.kind == "availability" and boots and boots[-1].checkpoint_round is None:
+        if _has_full_disk_since(run, boots[-1], finding.round - FIRST_MODEL_ROUNDS):
+            return "full_disk_before_first_commit"
+        if finding.round + _get_clock_error_rounds(run, boots[-1]) < STARTUP_ROUNDS <= finding.round:
+            return "empty_disk_and_clock_before_epoch"
+    # The bound of a heal assumes usable links from then on, but a schedule injects faults that the checker cannot see.
+    # `LogInvariants.check_convergence` judges the bound from the end of all faults. Gossip has no such bound.
+    return "faults_within_bound" if finding.kind == "reconvergence" else None
+
+
+def _is_history_lost(run: Run, boot: DiskState) -> bool:
+    """A node that lost its disk has only clocks to bound what it reported: one was ahead then, or is behind now."""
+    rounds, nodes, _, maxima = run.tables["reported"].T
+    was_ahead = ((nodes == boot.node) & (rounds <= boot.time) & (maxima > rounds)).any()
+    return not boot.is_disk_kept and (was_ahead or _get_clock_error_rounds(run, boot) < 0)
+
+
+def _has_full_disk_since(run: Run, boot: DiskState, end_time: float) -> bool:
+    """Return whether the disk filled before the boot's first commit was due, and was still full at `end_time`."""
+    intervals = run.deployment.plan.full_disk_intervals.get(boot.node, ())
+    return any(start < max(boot.time, 0) + STARTUP_ROUNDS and end_time < end for start, end in intervals)
+
+
+def _get_clock_error_rounds(run: Run, boot: DiskState) -> float:
+    return run.deployment.plan.get_clock_offset_seconds(boot.node, boot.time) / run.scenario.round_seconds

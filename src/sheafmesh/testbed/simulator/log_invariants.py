@@ -1,0 +1,153 @@
+"""The invariants of `encoder.sync=log`, checked from statuses, served models and opened datagrams.
+
+1. Nodes that report the same entry hash serve bit-identical weights.
+2. No contribution counts twice: a sum goes to one neighbour only, and the weight that a node passes on, in sums and
+   in entries, is covered by what it recently trained and was sent.
+3. In each stable component, all holders of a modality serve one entry of one sequencer among them: within the
+   reconvergence bound after the last fault, and again at the end.
+"""
+
+import hashlib
+from collections import defaultdict, deque
+from collections.abc import Iterator
+from dataclasses import dataclass
+from itertools import product
+
+import networkx as nx
+
+from sheafmesh.mesh.wire import Channel, open_captured_datagram
+from sheafmesh.model.state import TrainingResult
+from sheafmesh.sync.engine import EncoderStatus
+from sheafmesh.sync.log.entry import Entry
+from sheafmesh.sync.log.messages import Chunk, Kind, decode_messages, decode_sum
+from sheafmesh.sync.outer import weigh_update
+from sheafmesh.testbed.deployment import Deployment
+from sheafmesh.testbed.links import LinkModel
+from sheafmesh.testbed.record.format import ProcessEventKind
+from sheafmesh.testbed.simulator.host import Host
+from sheafmesh.testbed.simulator.observer import Observer
+
+# A contribution is stale after `max_stale_rounds`; its sum or entry may be queued for a little longer.
+CREDIT_SLACK_ROUNDS = 4
+# Links still lose datagrams, so holders skip single entries. One common entry in these last rounds suffices.
+FINAL_ROUND_COUNT = 6
+
+
+@dataclass
+class _Credit:
+    time: float
+    weight: int
+
+
+class LogInvariants(Observer):
+    """Collects violations in `failures`. It must observe the whole fleet."""
+
+    def __init__(self, deployment: Deployment) -> None:
+        self.failures: list[str] = []
+        self._deployment = deployment
+        self._sensors = sorted(deployment.fleet.encoders)
+        self._weight_digests: dict[tuple[str, str | None], tuple[bytes, str]] = {}
+        self._trained_entries: defaultdict[int, set[tuple[str, str | None]]] = defaultdict(set)
+        self._credits: defaultdict[tuple[int, str], deque[_Credit]] = defaultdict(deque)
+        self._chunks: defaultdict[tuple[int, Kind, bytes], dict[int, bytes]] = defaultdict(dict)
+        self._sum_receivers: dict[bytes, int] = {}
+        self._served: defaultdict[str, list[tuple[float, str, EncoderStatus]]] = defaultdict(list)
+
+    def observe_served_round(self, host: Host, time: float) -> None:
+        status = host.get_status()
+        if status is None or host.node is None or host.node.served is None:
+            return
+        for sensor, weights in host.node.served.model.encoders.items():
+            self._served[sensor].append((time, host.id, status.encoders[sensor]))
+            entry_hash, digest = status.encoders[sensor].entry_hash, hashlib.sha256(weights.tobytes()).digest()
+            expected_digest, other_id = self._weight_digests.setdefault((sensor, entry_hash), (digest, host.id))
+            if digest != expected_digest:
+                self._add_failure("replica", time, f"{host.id} and {other_id} differ at {sensor} entry {entry_hash}")
+
+    def observe_process_event(self, host: Host, time: float, kind: ProcessEventKind) -> None:
+        if kind == "start":
+            self._trained_entries.pop(host.index, None)
+
+    def observe_training(self, host: Host, time: float, result: TrainingResult) -> None:
+        status = host.get_status()
+        assert status is not None
+        for sensor, update in result.updates.items():
+            entry = (sensor, status.encoders[sensor].entry_hash)
+            if entry not in self._trained_entries[host.index]:
+                self._trained_entries[host.index].add(entry)
+                self._credits[host.index, sensor].append(_Credit(time, weigh_update(update)[1]))
+
+    def observe_datagram(self, sender: int, receiver: int, data: bytes, time: float, is_delivered: bool) -> None:
+        for mesh_time, chunk in self._list_chunks(sender, receiver, data):
+            kind, name = chunk.key
+            sensor, sender_id = self._sensors[chunk.modality], self._deployment.node_ids[sender]
+            if kind is Kind.SUM and self._sum_receivers.setdefault(name, receiver) != receiver:
+                self._add_failure("double_count", time, f"{sender_id} sent one {sensor} sum to two neighbours")
+            content = self._assemble_object(sender, chunk)
+            if content is not None and kind is Kind.SUM:
+                weight = decode_sum(content).weight
+                self._spend_credit(sender, sensor, weight, time)
+                self._credits[receiver, sensor].append(_Credit(time, weight))
+            elif content is not None and kind is Kind.ENTRY:
+                fields = Entry.decode(content).fields
+                if fields.sequencer == sender_id and mesh_time < fields.round + 2:
+                    self._spend_credit(sender, sensor, fields.weight, time)
+
+    def check_convergence(self, stable_time: float, bound_rounds: int) -> None:
+        """Check invariant 3 after the run, whose faults other than plain loss ended at `stable_time`."""
+        end_time = self._deployment.scenario.round_count
+        windows = ((stable_time, stable_time + bound_rounds), (end_time - FINAL_ROUND_COUNT, end_time))
+        nodes = self._deployment.city.nodes
+        for component, sensor, window in product(list_components(self._deployment, end_time), self._sensors, windows):
+            holder_ids = {nodes[index].id for index in component if sensor in nodes[index].sensors}
+            servers: defaultdict[tuple[str | None, str | None], set[str]] = defaultdict(set)
+            for time, node_id, status in self._served[sensor]:
+                if window[0] <= time <= window[1] and node_id in holder_ids and status.sequencer in holder_ids:
+                    servers[status.sequencer, status.entry_hash].add(node_id)
+            if holder_ids and holder_ids not in servers.values():
+                detail = f"the {sensor} holders {sorted(holder_ids)} shared no sequencer and entry since {window[0]}"
+                self._add_failure("convergence", window[1], detail)
+
+    def _list_chunks(self, sender: int, receiver: int, data: bytes) -> Iterator[tuple[float, Chunk]]:
+        get_identity = self._deployment.get_identity
+        try:
+            packet = open_captured_datagram(data, get_identity(sender), get_identity(receiver))
+        except ValueError:
+            return  # A bare introduction has no frames.
+        for channel, payload in packet.frames:
+            messages = decode_messages(payload) if channel is Channel.SYNC else ()
+            yield from ((packet.time, message) for message in messages if isinstance(message, Chunk))
+
+    def _assemble_object(self, sender: int, chunk: Chunk) -> bytes | None:
+        """Return an object when the sender has sent its last missing chunk; a repeated chunk returns None."""
+        chunks = self._chunks[sender, *chunk.key]
+        if chunk.chunk_index in chunks:
+            return None
+        chunks[chunk.chunk_index] = chunk.data
+        return b"".join(data for _, data in sorted(chunks.items())) if len(chunks) == chunk.chunk_count else None
+
+    def _spend_credit(self, index: int, sensor: str, weight: int, time: float) -> None:
+        credits = self._credits[index, sensor]
+        oldest_time = time - self._deployment.scenario.max_stale_rounds - CREDIT_SLACK_ROUNDS
+        while credits and weight:
+            spent = min(weight, credits[0].weight) if credits[0].time >= oldest_time else 0
+            weight, credits[0].weight = weight - spent, credits[0].weight - spent
+            if weight or not credits[0].weight:
+                credits.popleft()
+        if weight:
+            node_id = self._deployment.node_ids[index]
+            self._add_failure("double_count", time, f"{node_id} passed on {weight} more {sensor} weight than it got")
+
+    def _add_failure(self, kind: str, time: float, detail: str) -> None:
+        self.failures.append(f"{kind}: at time {time:.2f}, {detail}")
+
+
+def list_components(deployment: Deployment, time: float) -> list[list[int]]:
+    """Return the sets of nodes that links with two working directions connect at `time`, each in ascending order."""
+    city, links = deployment.city, LinkModel(deployment.city)
+    graph = nx.empty_graph(len(city.nodes))
+    for node in city.nodes:
+        for other in city.get_neighbors(node.index, time):
+            if links.is_reachable(node.index, other, time) and links.is_reachable(other, node.index, time):
+                graph.add_edge(node.index, other)
+    return [sorted(component) for component in nx.connected_components(graph)]

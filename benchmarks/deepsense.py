@@ -31,7 +31,7 @@ from sheafmesh.storage.types import SampleBatch
 from sheafmesh.testbed import deepsense
 from sheafmesh.testbed.cluster.processes import fork_process
 from sheafmesh.testbed.pooled import train_pooled
-from sheafmesh.testbed.references import DECAY_EPOCHS
+from sheafmesh.testbed.references import LOCAL_DECAY_EPOCHS
 from sheafmesh.testbed.scoring import score_model, score_predictions
 from sheafmesh.testbed.topology import build_area
 
@@ -139,7 +139,7 @@ def score_alone(config: NodeConfig, batch: SampleBatch, validation: SampleBatch,
     """Return the top-1 of the node's best model without peers."""
     models = (
         model.fit_node_model(0, config, batch)
-        for decay_epochs in DECAY_EPOCHS
+        for decay_epochs in LOCAL_DECAY_EPOCHS
         for model in train_pooled([config], [batch], decay_epochs, seed)
     )
     return score_model(config, max(models, key=lambda model: score_model(config, model, validation).top_1), test).top_1

@@ -1,8 +1,8 @@
 """The `local` and `central` references, between which the mesh's score is placed.
 
 `local` trains each scored node on its own samples; `central` trains shared encoders on all nodes' samples, with
-per-node heads. Each tries every weight decay of `DECAY_EPOCHS` and keeps the checkpoint that scores best on fresh
-validation samples, which no mesh node has. Results are cached under a digest of the samples, the sites and the code.
+per-node heads. Each keeps the checkpoint that scores best on fresh validation samples, which no mesh node has.
+Results are cached under a digest of the samples, the sites and the code.
 """
 
 import hashlib
@@ -26,7 +26,8 @@ from sheafmesh.testbed.scenes import render_samples
 from sheafmesh.testbed.scoring import Scores, render_test_samples, score_model
 from sheafmesh.testbed.sites import SiteParameters, create_rng
 
-DECAY_EPOCHS = (5.0, 20.0)
+LOCAL_DECAY_EPOCHS = (5.0, 15.0)
+CENTRAL_DECAY_EPOCHS = (10.0,)  # From 2.5 to 20, the score varies by 0.4 points (journal/references.md).
 VALIDATION_SAMPLE_COUNT = 500
 MAX_VALIDATION_NODES = 64
 MAX_CACHE_FILES = 1_000
@@ -84,13 +85,15 @@ def get_cache_directory() -> Path:
 
 def _train_references(nodes: Sequence[ReferenceNode], seed: int, process_count: int) -> dict[str, ReferenceScores]:
     scored = {index: node.config.id for index, node in enumerate(nodes) if node.is_scored}
-    jobs = [_Job(index, decay_epochs) for index in (None, *scored) for decay_epochs in DECAY_EPOCHS]
+    decays: dict[int | None, tuple[float, ...]] = {None: CENTRAL_DECAY_EPOCHS}
+    decays |= dict.fromkeys(scored, LOCAL_DECAY_EPOCHS)
+    jobs = [_Job(index, decay_epochs) for index, values in decays.items() for decay_epochs in values]
     # Forked workers inherit the samples, which take gigabytes in a large fleet.
     with multiprocessing.get_context("fork").Pool(min(process_count, len(jobs)), _start_worker, (nodes, seed)) as pool:
         results = dict(zip(jobs, pool.map(_run_job, jobs, chunksize=1), strict=True))
 
     def get_best_scores(node_index: int | None) -> dict[str, Scores]:
-        candidates = [results[_Job(node_index, decay_epochs)] for decay_epochs in DECAY_EPOCHS]
+        candidates = [results[_Job(node_index, decay_epochs)] for decay_epochs in decays[node_index]]
         return max(candidates, key=lambda result: result.validation_points).test_scores
 
     central = get_best_scores(None)

@@ -9,13 +9,18 @@ from sheafmesh.node.core import Node
 from sheafmesh.sync.log import chain
 from sheafmesh.sync.log.relay import Relay
 from sheafmesh.sync.log.sums import Accumulator
+from sheafmesh.testbed.simulator.fault_schedule import draw_scenario
 from sheafmesh.testbed.simulator.fault_search import run_seed
 
-# Its holders share a sensor and end in one component.
-CONNECTED_SEED = 10
+
+def is_single_modality_pair(scenario):
+    has_brief_events = all(event.round_range[1] < 12 for event in scenario.events)
+    is_one_sensor = len({group.sensor_sets for group in scenario.groups}) == 1
+    return scenario.node_count == 2 and is_one_sensor and has_brief_events
 
 
-def list_failure_kinds(seed=CONNECTED_SEED):
+def list_failure_kinds():
+    seed = next(seed for seed in itertools.count() if is_single_modality_pair(draw_scenario(seed)))
     return {failure.partition(":")[0] for failure in run_seed(seed, "log").failures}
 
 
@@ -23,7 +28,7 @@ def list_failure_kinds(seed=CONNECTED_SEED):
 def test_fault_schedule_breaks_no_promise(engine, seed):
     result = run_seed(seed, engine)
     assert not result.failures, result.format_failures()
-    assert result.coverage["applied_updates"] > 0
+    assert result.coverage["served_rounds"] > 0
 
 
 def test_contribution_that_is_added_twice_is_found(monkeypatch):

@@ -1,4 +1,7 @@
-"""The combinations of faults under which no node can keep a promise. A fault search counts them and does not fail."""
+"""The combinations of faults under which no node can keep a promise, or a checker cannot judge it.
+
+A fault search counts them and does not fail.
+"""
 
 from sheafmesh.testbed.checkers.run import STARTUP_ROUNDS, Run
 from sheafmesh.testbed.record.format import DiskState, Finding
@@ -17,6 +20,9 @@ def find_limit(run: Run, finding: Finding) -> str | None:
             return "full_disk_before_first_commit"
         if finding.round + _get_clock_error_rounds(run, boots[-1]) < STARTUP_ROUNDS <= finding.round:
             return "empty_disk_and_clock_before_epoch"
+    if finding.kind == "stale" and finding not in run.observations.findings and _has_late_clock(run, finding.round):
+        # This check compares the node's rounds with the testbed's, which a fleet with late wall clocks can trail.
+        return "mesh_time_behind"
     # The bound of a heal assumes usable links from then on, but a schedule injects faults that the checker cannot see.
     # `LogInvariants.check_convergence` judges the bound from the end of all faults. Gossip has no such bound.
     return "faults_within_bound" if finding.kind == "reconvergence" else None
@@ -27,6 +33,11 @@ def _is_history_lost(run: Run, boot: DiskState) -> bool:
     rounds, nodes, _, maxima = run.tables["reported"].T
     was_ahead = ((nodes == boot.node) & (rounds <= boot.time) & (maxima > rounds)).any()
     return not boot.is_disk_kept and (was_ahead or _get_clock_error_rounds(run, boot) < 0)
+
+
+def _has_late_clock(run: Run, round_number: int) -> bool:
+    steps = (event for event in run.scenario.events if event.kind == "clock_step" and (event.factor or 0) < 0)
+    return any(event.start_time <= round_number + run.scenario.max_stale_rounds for event in steps)
 
 
 def _has_full_disk_since(run: Run, boot: DiskState, end_time: float) -> bool:

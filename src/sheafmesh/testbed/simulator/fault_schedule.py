@@ -1,4 +1,4 @@
-"""Random fault schedules: a small fleet with the smallest model, faults for `FAULT_ROUNDS`, then none.
+"""Random fault schedules: a small fleet with a small model, overlapping faults, then `QUIET_ROUNDS` without any.
 
 A fifth of the schedules also have a cut that never heals, and so end with several stable components.
 Each seed enables its own random subset of the fault kinds (swarm testing), so that frequent faults do not mask rare
@@ -18,6 +18,10 @@ from sheafmesh.testbed.simulator.simulation import Simulation
 from sheafmesh.testbed.sizing import MIN_PARAMETER_COUNT
 
 FAULT_ROUNDS = 24
+# Long runs pass the periodic snapshots, and larger models split entries and snapshots into many chunks.
+LONG_FAULT_ROUNDS = 96
+LONG_RUN_PROBABILITY = 0.03
+PARAMETER_COUNTS = (MIN_PARAMETER_COUNT, MIN_PARAMETER_COUNT, 6_000, 24_000)
 QUIET_ROUNDS = 20
 CLOCK_STEPS_SECONDS = (-3600, 3600, -25, 25, -4, 4)
 
@@ -25,25 +29,31 @@ _NETWORK_KINDS = ("partition", "one_way")
 _EVENT_KINDS = [kind for kind in get_args(EventKind) if kind not in ("drift", "surge")]
 
 
+def get_stable_time(scenario: Scenario) -> int:
+    """Return the time at which a schedule's faults have ended."""
+    return scenario.round_count - QUIET_ROUNDS
+
+
 def draw_scenario(seed: int) -> Scenario:
     """Return the seed's fleet and events."""
     rng = random.Random(derive_seed(seed, "fault scenario"))
+    fault_rounds = LONG_FAULT_ROUNDS if rng.random() < LONG_RUN_PROBABILITY else FAULT_ROUNDS
     sensors = rng.sample(SENSORS, 2)
     groups = [_draw_group(f"n{index}", sensors, rng) for index in range(rng.randint(2, 6))]
     if rng.random() < 0.15:
         groups[-1] |= {"areas": ["main-area", "main-area"], "move_interval_rounds": rng.randint(4, 12)}
     kinds = rng.sample(_EVENT_KINDS, rng.randint(1, 5)) + list(_NETWORK_KINDS[: rng.randint(0, 2)])
     names = [group["name"] for group in groups]
-    events = [_draw_event(rng.choice(kinds), names, rng) for _ in range(rng.randint(1, 7))]
+    events = [_draw_event(rng.choice(kinds), names, fault_rounds, rng) for _ in range(rng.randint(1, 7))]
     if rng.random() < 0.2:
-        events.append(_draw_event(rng.choice(_NETWORK_KINDS), names, rng))
-        events[-1]["round_range"][1] = FAULT_ROUNDS + QUIET_ROUNDS
+        events.append(_draw_event(rng.choice(_NETWORK_KINDS), names, fault_rounds, rng))
+        events[-1]["round_range"][1] = fault_rounds + QUIET_ROUNDS
         groups[-1] |= {"areas": ["main-area"], "move_interval_rounds": None}
     return parse_scenario(
         {
             "seed": seed,
-            "round_count": FAULT_ROUNDS + QUIET_ROUNDS,
-            "parameter_count": MIN_PARAMETER_COUNT,
+            "round_count": fault_rounds + QUIET_ROUNDS,
+            "parameter_count": rng.choice(PARAMETER_COUNTS),
             "budget_bytes": rng.choice((24_000, 32_000)),
             "max_stale_rounds": rng.randint(2, 5),
             "mean_degree": rng.uniform(1, 4),
@@ -57,29 +67,31 @@ def draw_scenario(seed: int) -> Scenario:
 def inject_faults(simulation: Simulation) -> None:
     """Add the faults that a scenario file cannot express: erratic links, and crashes at enumerated points."""
     rng = random.Random(derive_seed(simulation.deployment.scenario.seed, "injected faults"))
+    stable_time = get_stable_time(simulation.deployment.scenario)
     simulation.links = _ErraticLinks(simulation.deployment.city, rng)
     for _ in range(rng.choice((0, 1, 3, 8))):
         host, point = rng.choice(list(simulation.hosts.values())), rng.choice(list(CrashPoint))
-        simulation.schedule_call(rng.uniform(0, FAULT_ROUNDS - 2), host.index, partial(host.arm_crash, point))
+        simulation.schedule_call(rng.uniform(0, stable_time - 2), host.index, partial(host.arm_crash, point))
     for host in simulation.hosts.values():
-        simulation.schedule_call(FAULT_ROUNDS - 1, host.index, partial(host.arm_crash, None))
+        simulation.schedule_call(stable_time - 1, host.index, partial(host.arm_crash, None))
 
 
 class _ErraticLinks(LinkModel):
-    """Until `FAULT_ROUNDS`: extra loss, duplication, long delays, and outages of single directions."""
+    """Until the stable time: extra loss, duplication, long delays, and outages of single directions."""
 
     def __init__(self, city: City, rng: random.Random) -> None:
         super().__init__(city)
         self._rng = rng
+        self._stable_time = get_stable_time(city.scenario)
         self._loss, self._duplication, self._delay = (rng.choice((0, 0, 0.05, 0.3)) for _ in range(3))
         self._outages = []
         for _ in range(rng.choice((0, 2, 6)) if city.edges else 0):
-            start_time = rng.uniform(-1, FAULT_ROUNDS)
+            start_time = rng.uniform(-1, self._stable_time)
             self._outages.append((tuple(rng.sample(rng.choice(city.edges), 2)), start_time, rng.expovariate(1 / 5)))
 
     def transmit_datagram(self, sender: int, receiver: int, datagram_bytes: int, time: float) -> tuple[float, ...]:
         arrival_times, rng = super().transmit_datagram(sender, receiver, datagram_bytes, time), self._rng
-        if time >= FAULT_ROUNDS:
+        if time >= self._stable_time:
             return arrival_times
         is_down = any(
             link == (sender, receiver) and 0 <= time - start < length for link, start, length in self._outages
@@ -103,9 +115,9 @@ def _draw_group(name: str, sensors: list[str], rng: random.Random) -> dict[str, 
     }
 
 
-def _draw_event(kind: str, names: list[str], rng: random.Random) -> dict[str, Any]:
-    first_round = rng.choice((0, *range(FAULT_ROUNDS - 2)))
-    last_round = min(first_round + rng.choice((0, 1, 3, 6, 12, 18)), FAULT_ROUNDS - 2)
+def _draw_event(kind: str, names: list[str], fault_rounds: int, rng: random.Random) -> dict[str, Any]:
+    first_round = rng.choice((0, *range(fault_rounds - 2)))
+    last_round = min(first_round + rng.choice((0, 1, 3, 6, fault_rounds // 2, fault_rounds - 6)), fault_rounds - 2)
     target_count = rng.randint(1, len(names) - (kind in _NETWORK_KINDS))
     if kind in ("clock_step", "bad_labels", "join"):
         target_count = rng.choice((1, 1, target_count))

@@ -14,7 +14,7 @@ from sheafmesh.testbed.checkers import find_violations
 from sheafmesh.testbed.checkers.run import Run
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.simulator.fault_limits import find_limit
-from sheafmesh.testbed.simulator.fault_schedule import FAULT_ROUNDS, draw_scenario, inject_faults
+from sheafmesh.testbed.simulator.fault_schedule import FAULT_ROUNDS, draw_scenario, get_stable_time, inject_faults
 from sheafmesh.testbed.simulator.host import CrashPoint, Host
 from sheafmesh.testbed.simulator.log_invariants import LogInvariants
 from sheafmesh.testbed.simulator.observer import combine_observers
@@ -93,7 +93,7 @@ def run_seed(seed: int, engine: str) -> SeedResult:
         if engine == "log":
             fleet, diameter_hops = deployment.fleet, deployment.scenario.node_count - 1
             bound_rounds = compute_reconvergence_bound_rounds(fleet, get_layouts(fleet), diameter_hops)
-            invariants.check_convergence(FAULT_ROUNDS, bound_rounds)
+            invariants.check_convergence(get_stable_time(deployment.scenario), bound_rounds)
         result.failures += invariants.failures
         _judge_run(Run([output_directory]), result)
     return result

@@ -142,7 +142,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("scenario", type=Path)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--rounds", type=int, nargs="+", default=[10, 20, 30, 50, 100], help="rounds to score")
-    parser.add_argument("--entry-bytes", type=int, default=1800, help="0 sends whole matrices")
+    parser.add_argument("--entry-bytes", type=int, default=1020, help="0 sends whole matrices")
     parser.add_argument("--lost-fraction", type=float, default=0.15, help="contributions lost, in whole subtrees")
     parser.add_argument("--late-fraction", type=float, default=0.2, help="deepest holders that are one round late")
     parser.add_argument("--snapshot-interval", type=int, default=32)

@@ -15,10 +15,13 @@ from sheafmesh.model.samples import SampleBuffer, draw_rows
 from sheafmesh.model.state import EncoderUpdate, ModelState, TrainingResult
 from sheafmesh.storage.types import FloatArray, SampleBatch
 
-MAX_STEP_ROWS = 128
-LOCAL_STEP_COUNT = 2
-STEP_NORM = 0.2
-FUSION_LEARNING_RATE = 0.5
+# A step uses as many rows as one forward pass of this many multiplications covers, within limits.
+STEP_MULTIPLICATION_COUNT = 50_000_000
+MIN_STEP_ROWS = 128
+MAX_STEP_ROWS = 512
+LOCAL_STEP_COUNT = 4
+STEP_NORM = 0.6
+FUSION_LEARNING_RATE = 0.125
 FUSION_DECAY = 0.01
 
 
@@ -59,8 +62,10 @@ class Trainer:
     ) -> tuple[dict[str, EncoderUpdate], FloatArray]:
         """Take `LOCAL_STEP_COUNT` gradient steps, each of norm `STEP_NORM` per encoder."""
         weights = dict(encoders)
+        parameter_count = sum(values.size for values in encoders.values())
+        row_count = min(max(STEP_MULTIPLICATION_COUNT // parameter_count, MIN_STEP_ROWS), MAX_STEP_ROWS)
         for _ in range(LOCAL_STEP_COUNT):
-            gradients = compute_gradients(self._config, weights, fusion, draw_rows(samples, MAX_STEP_ROWS, self._rng))
+            gradients = compute_gradients(self._config, weights, fusion, draw_rows(samples, row_count, self._rng))
             for sensor, gradient in gradients.encoders.items():
                 norm = float(np.linalg.norm(gradient))
                 if 0 < norm < np.inf and np.isfinite(gradients.weights[sensor]).all():

@@ -28,9 +28,13 @@ Factor = FloatArray
 
 # Bound on the root mean square of a delta of weight 1.
 MAX_DELTA_RMS = 0.02
-_BITS_PER_VALUE = 4.0
+_BITS_PER_VALUE = 2.8
 _MINIMUM_BITS_PER_VALUE = 2.5
-_MAX_RANK = 64
+_MAX_RANK = 128
+# A matrix's rank is proportional to (rows + columns) to the power of minus this: cheap ranks are bought first.
+_RANK_COST_EXPONENT = 0.6
+_LEVEL_GROWTH = 1.03
+# An encoded factor starts with its shape's level and a tag.
 _HEADER_BYTES = 2
 # Projection on both sides and the noise of 100 requantisations can each raise a sum's norm.
 _NORM_TOLERANCE = 8.0
@@ -125,10 +129,10 @@ class FactorCodec:
                 pieces += [target.right @ right.T @ left, target.left @ left.T @ right]
         return join_arrays(pieces)
 
-    def encode_sum(self, factor: Factor, basis: Basis) -> bytes:
-        """Return `factor` in at most `basis.max_bytes`. The quantisation error has zero mean."""
+    def encode_sum(self, factor: Factor, basis: Basis, tag: int = 0) -> bytes:
+        """Return `factor` and the byte `tag` in at most `basis.max_bytes`. The quantisation error has zero mean."""
         codes = encode_blocks_within(factor, basis.shape.block_sizes, basis.max_bytes - _HEADER_BYTES)
-        return basis.shape.level.to_bytes(_HEADER_BYTES, "little") + codes
+        return bytes([basis.shape.level, tag]) + codes
 
     def decode_sum(self, data: bytes, basis: Basis, weight: int) -> Factor:
         """Invert `encode_sum`. Raise `ValueError` unless contributions of total `weight` can sum to the result."""
@@ -157,11 +161,16 @@ class FactorCodec:
         return parts
 
     def _decode(self, data: bytes) -> tuple[Factor, FactorShape]:
-        level = int.from_bytes(data[:_HEADER_BYTES], "little")
+        level = int.from_bytes(data[:1])
         if level >= len(self._shapes):
             raise ValueError(f"factor has rank level {level}, but the layout has only {len(self._shapes)} levels")
         shape = self._shapes[level]
         return decode_blocks(data[_HEADER_BYTES:], shape.block_sizes), shape
+
+
+def get_tag(encoded_factor: bytes) -> int:
+    """Return the `tag` of a valid result of `FactorCodec.encode_sum`."""
+    return encoded_factor[1]
 
 
 def split_matrices(flat: FloatArray, layout: EncoderLayout) -> Iterator[FloatArray]:
@@ -179,16 +188,22 @@ def join_arrays(arrays: list[FloatArray]) -> FloatArray:
 
 @functools.lru_cache(maxsize=32)
 def _list_factor_shapes(layout: EncoderLayout) -> tuple[FactorShape, ...]:
-    """Return shapes of increasing size: level `n` has rank `n + 1` in every matrix that is not whole."""
+    """Return at most 256 shapes of increasing size, from rank 1 to `_MAX_RANK`, indexed by level."""
+    costs = [rows + columns for rows, columns in layout]
+    # Rounding keeps the last bit of the C library's `pow` from changing a rank.
+    shares = [round((min(costs) / cost) ** _RANK_COST_EXPONENT, 3) for cost in costs]
     shapes: list[FactorShape] = []
-    for rank in range(1, _MAX_RANK + 1):
-        ranks = tuple(rank if rank * (rows + columns) < rows * columns else 0 for rows, columns in layout)
-        sizes: list[int] = []
-        for (rows, columns), matrix_rank in zip(layout, ranks, strict=True):
-            sizes += [rows] * rank + [columns] * rank if matrix_rank else [rows * columns]
-        shapes.append(FactorShape(len(shapes), ranks, np.array(sizes, np.int64), sum(sizes)))
-        if not any(ranks):
-            break
+    scale = 1.0
+    while scale <= _MAX_RANK:
+        ranks, sizes = [], []
+        for (rows, columns), share in zip(layout, shares, strict=True):
+            rank = max(1, round(scale * share))
+            is_whole = rank * (rows + columns) >= rows * columns
+            ranks.append(0 if is_whole else rank)
+            sizes += [rows * columns] if is_whole else [rows] * rank + [columns] * rank
+        if not shapes or tuple(ranks) != shapes[-1].ranks:
+            shapes.append(FactorShape(len(shapes), tuple(ranks), np.array(sizes, np.int64), sum(sizes)))
+        scale *= _LEVEL_GROWTH
     return tuple(shapes)
 
 

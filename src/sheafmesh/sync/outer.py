@@ -13,11 +13,30 @@ import numpy as np
 
 from sheafmesh.model.state import EncoderLayout, EncoderUpdate
 from sheafmesh.storage.types import FloatArray
-from sheafmesh.sync.lowrank import MAX_DELTA_RMS, Basis, Factor, FactorCodec, Subspace, split_matrices
+from sheafmesh.sync.lowrank import (
+    MAX_DELTA_RMS,
+    Basis,
+    Factor,
+    FactorCodec,
+    Subspace,
+    get_tag,
+    join_arrays,
+    split_matrices,
+)
 from sheafmesh.sync.quantization import decode_blocks, encode_blocks
 
 MAX_CONTRIBUTION_WEIGHT = 32
-_MOMENTUM = np.float32(0.8)
+_MOMENTUM = 0.9
+# The root mean square singular value of each side of a rank-1 step, at the start and at full weight.
+_STEP_SIZE = 0.16
+_SINGULAR_VALUE_EXPONENT = 0.3
+_VECTOR_STEP_SIZE = 0.2
+_WEIGHT_DECAY = 0.04
+_WEIGHT_DECAY_UNIT = 2.0**-12
+_FULL_STEP_WEIGHT = 100
+_CONSTANT_STEP_ENTRIES = 8
+_SCHEDULE_EXPONENT = 0.7
+_MIN_SCHEDULE_FACTOR = 0.1
 _SNAPSHOT_RELATIVE_STEP = 0.11
 _FIXED_POINT_BITS = 24
 
@@ -55,8 +74,17 @@ def build_entry_factor(
     """Return the encoded factor of entry `index`, from the sum on `basis` of contributions of total `weight`."""
     if weight < 1 or contributor_count < 1:
         return b""
-    step = min(1.0, 0.2 * math.sqrt(contributor_count))
-    return codec.encode_sum(factor_sum * np.float32(step / weight), basis)
+    schedule = max(min(1.0, _CONSTANT_STEP_ENTRIES / index) ** _SCHEDULE_EXPONENT, _MIN_SCHEDULE_FACTOR)
+    rate = schedule * math.sqrt(min(1.0, weight / _FULL_STEP_WEIGHT))
+    pieces = []
+    parts = codec.split_factor(factor_sum / np.float32(weight), basis.shape)
+    for shape, part, subspace in zip(codec.layout, parts, basis.subspaces, strict=True):
+        if min(shape) == 1:
+            pieces.append(part[0] * np.float32(_VECTOR_STEP_SIZE))
+        else:
+            sides = part if subspace is None else _remove_core(part[0], part[1], subspace)
+            pieces += [_flatten_spectrum(side, rate * _STEP_SIZE) for side in sides]
+    return codec.encode_sum(join_arrays(pieces), basis, tag=round(rate * _WEIGHT_DECAY / _WEIGHT_DECAY_UNIT))
 
 
 def apply_entry(replica: Replica, codec: FactorCodec, encoded_factor: bytes, basis: Basis, index: int) -> Replica:
@@ -64,14 +92,17 @@ def apply_entry(replica: Replica, codec: FactorCodec, encoded_factor: bytes, bas
     if not encoded_factor:
         return replica
     parts = codec.split_factor(codec.decode_factor(encoded_factor, basis), basis.shape)
-    update = np.empty_like(replica.weights)
-    for matrix, part, subspace in zip(split_matrices(update, codec.layout), parts, basis.subspaces, strict=True):
+    step, weights = np.empty_like(replica.weights), replica.weights.copy()
+    for matrix, part, subspace in zip(split_matrices(step, codec.layout), parts, basis.subspaces, strict=True):
         matrix[:] = part[0] if subspace is None else _expand_exactly(part[0], part[1], subspace)
-    momentum = replica.momentum * _MOMENTUM
-    momentum += update
-    update += momentum * _MOMENTUM
-    update += replica.weights
-    return Replica(update, momentum)
+    for matrix in split_matrices(weights, codec.layout):
+        if min(matrix.shape) > 1:
+            matrix *= np.float32(1 - get_tag(encoded_factor) * _WEIGHT_DECAY_UNIT)
+    momentum = replica.momentum * np.float32(_MOMENTUM)
+    momentum += step
+    weights += step
+    weights += momentum * np.float32(_MOMENTUM)
+    return Replica(weights, momentum)
 
 
 def encode_snapshot(replica: Replica, layout: EncoderLayout) -> bytes:
@@ -83,6 +114,20 @@ def encode_snapshot(replica: Replica, layout: EncoderLayout) -> bytes:
 def decode_snapshot(data: bytes, layout: EncoderLayout) -> Replica:
     """Return the state from which every holder continues. Malformed `data` raises `ValueError`."""
     return Replica.create(decode_blocks(data, [rows * columns for rows, columns in layout]))
+
+
+def _remove_core(left_factor: FloatArray, right_factor: FloatArray, subspace: Subspace) -> tuple[FloatArray, ...]:
+    """Remove `Q D^T P^T` from both sides. The next basis is then orthogonal to this one, so it finds new directions."""
+    core = left_factor @ subspace.left.T
+    return left_factor - core @ subspace.left, right_factor - core.T @ subspace.right
+
+
+def _flatten_spectrum(matrix: FloatArray, step_size: float) -> FloatArray:
+    """Return `matrix` with nearly equal singular values, whose root mean square is `step_size / rank^(1/4)`."""
+    left, values, right = np.linalg.svd(matrix, full_matrices=False)
+    values = values**_SINGULAR_VALUE_EXPONENT
+    values *= step_size * len(values) ** 0.25 / max(float(np.linalg.norm(values)), 1e-30)
+    return np.asarray(left * values @ right, np.float32)
 
 
 def _expand_exactly(left_factor: FloatArray, right_factor: FloatArray, subspace: Subspace) -> FloatArray:

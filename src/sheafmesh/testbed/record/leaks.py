@@ -154,7 +154,8 @@ def _compute_patterns(values: Values) -> NDArray[np.int32]:
 
 
 def _get_windows(values: Values, starts: NDArray[np.int64]) -> Values:
-    return values[starts[:, None] + np.arange(SEGMENT_LENGTH)]
+    windows: Values = values[starts[:, None] + np.arange(SEGMENT_LENGTH)]
+    return windows
 
 
 def _correlate_rows(first: Values, second: Values) -> Values:

@@ -27,7 +27,7 @@ class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
     successor: str | None = None  # The holder that is to append the next entry instead of the sequencer.
     weight: Count = 0
     cumulative_weight: Count = 0
-    holder_count: Count = 0  # A slowly decaying maximum of the surveys.
+    mean_contributor_count: Count = 0  # Over recent entries.
     snapshot_index: Count = 0  # Of the latest snapshot entry, which may be this one.
     logged_bytes: Count = 0  # Of the factors after that snapshot entry.
     next_factor_bytes: Count = 0

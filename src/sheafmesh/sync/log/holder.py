@@ -136,7 +136,7 @@ class Holder(Relay):
     def _create_survey(self, time: float) -> Survey:
         wave = self._flood.wave
         survey = super()._create_survey(time)
-        holder_share = min(1.0, (survey.holder_count + 1) / max(1, wave.head.fields.holder_count))
+        holder_share = min(1.0, (survey.holder_count + 1) / (1 + wave.head.fields.mean_contributor_count))
         self._placement.update(len(self._channel.port.get_live_peers()), wave, holder_share)
         is_candidate = self._is_at_head() and not self._is_collecting()
         own_survey = Survey(

@@ -8,6 +8,8 @@ import msgspec
 from sheafmesh.sync.log.entry import BranchOrder, Count, Fraction, Hash
 
 CHUNK_BYTES = 1095
+# How many sums a node may send for one entry.
+MAX_TURN_COUNT = 4
 
 
 class Kind(IntEnum):
@@ -97,11 +99,17 @@ class Offer(Message, tag=3, frozen=True):
 
     sum_name: Hash
     round: Count
+    turn: Annotated[int, msgspec.Meta(ge=0, lt=MAX_TURN_COUNT)]
     basis_hash: Hash
-    has_sum: bool
-    is_late: bool
+    contributor_count: Count
     is_repeated: bool
     survey: Survey
+
+
+class Rejection(Message, tag=4, frozen=True):
+    """The sender cannot pass the offered sum on."""
+
+    sum_name: Hash
 
 
 class Sum(msgspec.Struct, array_like=True, frozen=True):
@@ -113,7 +121,7 @@ class Sum(msgspec.Struct, array_like=True, frozen=True):
     factor: bytes
 
 
-AnyMessage = Announcement | Request | Chunk | Offer
+AnyMessage = Announcement | Request | Chunk | Offer | Rejection
 
 encode_messages = msgspec.msgpack.Encoder().encode
 decode_messages = msgspec.msgpack.Decoder(list[AnyMessage]).decode

@@ -9,7 +9,7 @@ from sheafmesh.sync.engine import SyncContext
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.echo import Echo
 from sheafmesh.sync.log.entry import GENESIS, Entry
-from sheafmesh.sync.log.messages import Announcement, AnyMessage, Chunk, Kind, Offer, Request, Survey
+from sheafmesh.sync.log.messages import Announcement, AnyMessage, Chunk, Kind, Offer, Rejection, Request, Survey
 from sheafmesh.sync.log.store import ObjectStore, create_codec
 from sheafmesh.sync.log.sums import Accumulator
 from sheafmesh.sync.log.transfer import Transfers
@@ -35,7 +35,16 @@ class Relay:
         self._transfers = Transfers(modality, channel, max_object_bytes)
         is_holder = sensor in context.config.sensors
         self._flood = Flood(modality, is_holder, channel, self._transfers, Wave(GENESIS, time, is_flooded=False))
-        self._echo = Echo(modality, sensor, channel, self._transfers, self._store, self._accumulator, self._generator)
+        self._echo = Echo(
+            modality,
+            sensor,
+            channel,
+            self._transfers,
+            self._store,
+            self._accumulator,
+            self._generator,
+            self._flood.wave,
+        )
 
     def get_announcement(self) -> Announcement | None:
         """Describe the head, unless it comes from this node's disk and may be out of date."""
@@ -51,7 +60,9 @@ class Relay:
             case Chunk():
                 self._receive_chunk(peer_id, message, time)
             case Offer():
-                self._echo.receive_offer(peer_id, message, self._flood.wave, self._is_collecting(), time)
+                self._echo.receive_offer(peer_id, message, self._is_collecting(), time)
+            case Rejection():
+                self._echo.receive_rejection(peer_id, message, time)
 
     def run_due_work(self, time: float) -> None:
         """Run what is due, and set `timer`."""
@@ -61,14 +72,11 @@ class Relay:
         )
         if time >= expiry_time:
             self._abandon_head(time)
-            wave, expiry_time = self._flood.wave, inf
-        offer_time = inf if self._is_collecting() else self._echo.get_offer_time(wave, self._is_contribution_pending())
-        if time >= offer_time:
-            self._echo.start_offer(wave, self._create_survey, time)
-            offer_time = inf
-        self.timer = min(
-            expiry_time, offer_time, self._echo.repeat_offer(wave, time), self._transfers.send_requests(time)
-        )
+            expiry_time = inf
+        offer_time = inf
+        if not self._is_collecting():
+            offer_time = self._echo.send_offers(self._is_contribution_pending(), self._create_survey, time)
+        self.timer = min(expiry_time, offer_time, self._transfers.send_requests(time))
 
     def _is_at_head(self) -> bool:
         """Return whether this node holds the encoder of the head."""
@@ -141,7 +149,7 @@ class Relay:
             return
         kind, name = chunk.key
         if kind is Kind.SUM:
-            self._echo.receive_sum(name, data, self._flood.wave)
+            self._echo.receive_sum(name, data)
         elif kind is Kind.SNAPSHOT:
             decode_snapshot(data, self._store.codec.layout)  # Refuses a malformed snapshot before it is cached.
             self._store.add_snapshot(name, data)

@@ -6,7 +6,7 @@ it failed, and long elsewhere, where it usually means that a link is flapping.
 """
 
 import random
-from math import floor, log
+from math import ceil, floor, log
 
 from sheafmesh.sync.log.catchup import SNAPSHOT_REQUEST_SHARE
 from sheafmesh.sync.log.entry import Entry, EntryFields
@@ -30,7 +30,6 @@ _MAX_LAGGING_SHARE = 0.15
 
 _MIN_SNAPSHOT_INTERVAL = 4
 _MIN_TERM_LENGTH = 3
-_HOLDER_COUNT_DECAY = 0.9
 
 # A holder's score as a sequencer is in tenths of a link.
 _MAX_SCORE = 70
@@ -48,8 +47,8 @@ class Placement:
 
     def update(self, link_count: int, wave: Wave, holder_share: float) -> None:
         """Take one round's observation. `holder_share` of all holders are in this node's subtree."""
-        if wave.head.index == wave.head.fields.term_start_index:
-            self._saved_hops = -wave.depth
+        if wave.head.index - wave.head.fields.term_start_index < _MIN_TERM_LENGTH:
+            self._saved_hops = -wave.depth / 2
         self._link_count += _PLACEMENT_SMOOTHING * (link_count - self._link_count)
         self._saved_hops += _PLACEMENT_SMOOTHING * (wave.depth * (2 * holder_share - 1) - self._saved_hops)
 
@@ -71,7 +70,7 @@ def compute_append_time(wave: Wave, node_id: str, is_sequencer: bool, jitter: fl
     round_start = floor(wave.arrival_time + 0.25)
     if node_id == successor or (is_sequencer and successor is None):
         return round_start + 1
-    if wave.holder_depth <= 1 and wave.depth <= 2:
+    if wave.holder_depth <= 1 and wave.depth <= 2 and successor is None:
         return max(wave.arrival_time, round_start) + _FAILOVER_TIMEOUT_ROUNDS + _FAILOVER_JITTER_SHARE * jitter
     timeout = _BACKUP_TIMEOUT_ROUNDS if wave.holder_depth <= 2 else PARTITION_TIMEOUT_ROUNDS
     return wave.arrival_time + timeout + jitter
@@ -101,6 +100,7 @@ class EntryBuilder:
         term_start_index = index if is_new_term else parent.term_start_index
         is_term_established = index - term_start_index >= _MIN_TERM_LENGTH
         is_snapshot = self._is_snapshot_due(parent, survey, is_new_term)
+        mean_contributor_count = (2 * parent.mean_contributor_count + (total.contributor_count if total else 0)) / 3
         mean_arrival = parent.mean_arrival
         if not is_new_term and survey.holder_count:
             mean_arrival = (mean_arrival + survey.arrival_sum // survey.holder_count) // 2
@@ -114,7 +114,7 @@ class EntryBuilder:
             sequencer=self._node_id,
             successor=_choose_successor(survey, self._placement.get_link_score()) if is_term_established else None,
             weight=weight,
-            holder_count=max(survey.holder_count, round(_HOLDER_COUNT_DECAY * parent.holder_count)),
+            mean_contributor_count=ceil(mean_contributor_count),
             cumulative_weight=parent.cumulative_weight + weight + 1,
             snapshot_index=index if is_snapshot else parent.snapshot_index,
             logged_bytes=0 if is_snapshot else parent.logged_bytes + len(factor),

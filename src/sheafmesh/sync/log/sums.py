@@ -15,8 +15,8 @@ from sheafmesh.sync.log.store import ObjectStore
 from sheafmesh.sync.lowrank import Factor
 
 _MAX_PART_COUNT = 32
-# The assumed probability that a sum is delayed by one more round.
-_EXPIRY_RISK = 0.3
+# The share of the fleet's contributors that a part needs, by how many rounds it is older than the head.
+_MIN_SHARES_BY_AGE = (0.0, 0.0, 0.03, 0.15)
 
 
 @dataclass(frozen=True, slots=True)
@@ -58,22 +58,26 @@ class Accumulator:
     def discard_unusable(self, head: Entry, time: float) -> bool:
         """Drop the parts that are stale or from another branch, and return whether any remain.
 
-        A sum is as old as its oldest part, so a small old part is dropped rather than put a large sum at risk.
+        A sum is as old as its oldest part, so a small old part is dropped rather than age the sum that it would join.
         """
         oldest_round = floor(time) - self._max_stale_rounds
-        parts = [part for part in self._parts if part.oldest_round >= oldest_round and is_on_branch(part.entry, head)]
+        fields = head.fields
 
-        def compute_expected_weight(cutoff_round: int) -> float:
-            weight = sum(part.weight for part in parts if part.oldest_round >= cutoff_round)
-            return weight * (1 - _EXPIRY_RISK ** (cutoff_round - oldest_round + 1))
+        def is_usable(part: Part) -> bool:
+            min_share = _MIN_SHARES_BY_AGE[min(max(0, fields.round - part.oldest_round), len(_MIN_SHARES_BY_AGE) - 1)]
+            is_large_enough = part.contributor_count >= min_share * fields.mean_contributor_count
+            return part.oldest_round >= oldest_round and is_large_enough and is_on_branch(part.entry, head)
 
-        cutoff_round = max({part.oldest_round for part in parts}, key=compute_expected_weight, default=0)
-        self._parts = [part for part in parts if part.oldest_round >= cutoff_round]
+        self._parts = [part for part in self._parts if is_usable(part)]
         return bool(self._parts)
 
     def get_weight(self) -> int:
         """Return the total weight."""
         return sum(part.weight for part in self._parts)
+
+    def get_contributor_count(self) -> int:
+        """Return the number of contributions."""
+        return sum(part.contributor_count for part in self._parts)
 
     def take_total(self, entry: Entry) -> Part:
         """Remove all parts and return their sum on the basis of `entry`. `encoded` is empty if it must be encoded."""

@@ -1,0 +1,154 @@
+"""Measure the log engine's network protocol on a scenario, with training replaced by random updates of weight 1.
+
+    python benchmarks/log_protocol.py scenarios/city-1000.toml --rounds 30 --workers 8
+
+Each row covers `--interval` rounds. Per holder and round: `sent` contributions were made, `counted` reached an entry
+(the roofline is 1), `expired` were dropped as stale or off the branch, and `lost` were bound to a link that failed.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import tempfile
+from collections import Counter, defaultdict
+from pathlib import Path
+from unittest import mock
+
+import msgspec
+import numpy as np
+
+from sheafmesh.mesh.outbox import DATAGRAM_OVERHEAD_BYTES
+from sheafmesh.mesh.wire import IP_UDP_HEADER_BYTES
+from sheafmesh.model.state import EncoderUpdate, ModelState, TrainingResult
+from sheafmesh.node.exchange import Exchange
+from sheafmesh.node.learner import SHEAF_BUDGET_SHARE, JobResult
+from sheafmesh.sync.log.sequencer import EntryBuilder
+from sheafmesh.sync.log.sums import Accumulator
+from sheafmesh.testbed.deployment import Deployment
+from sheafmesh.testbed.scenario import load_scenario
+from sheafmesh.testbed.simulator.host import Host
+from sheafmesh.testbed.simulator.observer import Observer
+from sheafmesh.testbed.simulator.simulation import Simulation
+from sheafmesh.testbed.simulator.workers import run_shards
+
+
+class RandomLearner:
+    """Returns random deltas, and projections that use the sheaf's whole budget."""
+
+    def __init__(self, config, records, seed):
+        self._rng = np.random.default_rng(seed)
+        self._sheaf_bytes = int(SHEAF_BUDGET_SHARE * config.fleet.budget_bytes)
+
+    def run_round(self, job):
+        encoders = job.get_encoders()
+        updates = {
+            sensor: EncoderUpdate((self._rng.random(len(weights), np.float32) - 0.5) * 1e-3, 1)
+            for sensor, weights in encoders.items()
+        }
+        payload_bytes = min(600, self._sheaf_bytes // max(1, len(job.link_secrets)) - DATAGRAM_OVERHEAD_BYTES)
+        projections = dict.fromkeys(job.link_secrets, bytes(payload_bytes))
+        return JobResult(job.round, TrainingResult(ModelState(encoders, {}), updates, None), {}, projections, {})
+
+
+class Totals(Observer):
+    """One shard's counts, which it appends to a file at the end of each round."""
+
+    def __init__(self, directory):
+        self.counts = Counter()
+        self._directory = directory
+
+    def observe_datagram(self, sender, receiver, data, time, is_delivered):
+        self.counts["bytes"] += len(data) + IP_UDP_HEADER_BYTES
+
+    def observe_round(self, round_number, hosts):
+        for status in filter(None, (host.get_status() for host in hosts)):
+            self.counts["nodes"] += 1
+            for encoder in status.encoders.values():
+                self.counts.update(holders=1, depth=encoder.depth, in_sync=encoder.is_in_sync)
+        with (self._directory / str(os.getpid())).open("a") as file:
+            print(json.dumps([round_number, self.counts]), file=file)
+        self.counts.clear()
+
+
+def install_probes(stack, counts):
+    """Wrap the methods through which every contribution and entry passes."""
+
+    def wrap(owner, name, probe):
+        method = getattr(owner, name)
+        stack.enter_context(mock.patch.object(owner, name, lambda *arguments: probe(method, *arguments)))
+
+    def add(method, accumulator, part):
+        counts["sent" if part.encoded is None else "received"] += part.weight
+        return method(accumulator, part)
+
+    def discard_unusable(method, accumulator, *arguments):
+        weight, result = accumulator.get_weight(), method(accumulator, *arguments)
+        counts["expired"] += weight - accumulator.get_weight()
+        return result
+
+    def take_sum(method, accumulator, *arguments):
+        counts["bound"] += accumulator.get_weight()
+        return method(accumulator, *arguments)
+
+    def build_entry(method, *arguments):
+        entry = method(*arguments)
+        fields = entry.fields
+        counts.update(entries=1, counted=fields.weight, snapshots=entry.is_snapshot)
+        counts.update(factor=fields.weight * len(fields.factor), arrival=fields.weight * fields.mean_arrival)
+        return entry
+
+    wrap(Accumulator, "add", add)
+    wrap(Accumulator, "discard_unusable", discard_unusable)
+    wrap(Accumulator, "take_sum", take_sum)
+    wrap(EntryBuilder, "build_entry", build_entry)
+    wrap(Exchange, "count_event", lambda method, exchange, name: counts.update([name]))
+    stack.enter_context(mock.patch("sheafmesh.node.core.Learner", RandomLearner))
+    stack.enter_context(mock.patch("sheafmesh.node.exchange.validate_message", len))
+    stack.enter_context(mock.patch("sheafmesh.sync.log.holder.weigh_update", lambda update: (update.delta, 1)))
+    stack.enter_context(mock.patch.object(Host, "_ingest_samples", lambda *_: None))
+
+
+def print_rows(directory, interval):
+    rows = defaultdict(Counter)
+    for path in directory.iterdir():
+        for round_number, counts in map(json.loads, path.read_text().splitlines()):
+            rows[-(-round_number // interval) * interval].update(counts)
+    for end_round, row in sorted(rows.items())[1:]:
+        row["lost"] = row["bound"] - row["received"]
+        weight = max(1, row["counted"])
+        print(
+            f"round {end_round:3}",
+            *(f"{name} {row[name] / row['holders']:.2f}" for name in ("sent", "counted", "expired", "lost", "in_sync")),
+            f"depth {row['depth'] / row['holders']:4.1f} arrival {row['arrival'] / weight / 1000:.2f}",
+            f"factor {row['factor'] / weight:4.0f} bytes {row['bytes'] / row['nodes']:5.0f}",
+            *(f"{name} {row[name]}" for name in ("entries", "snapshots", "elections", "handovers", "branch_switches")),
+        )
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenario", type=Path)
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--rounds", type=int, default=0)
+    parser.add_argument("--interval", type=int, default=5)
+    parser.add_argument("--workers", type=int, default=1)
+    arguments = parser.parse_args()
+    scenario = load_scenario(arguments.scenario, arguments.seed)
+    round_count = arguments.rounds or scenario.round_count
+    scenario = msgspec.structs.replace(scenario, round_count=round_count, expect=type(scenario.expect)())
+    deployment = Deployment(scenario, ["encoder.sync=log"])
+    with contextlib.ExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        totals = Totals(directory)
+        install_probes(stack, totals.counts)
+
+        def open_shard(node_indices):
+            return contextlib.nullcontext(Simulation(deployment, totals, node_indices))
+
+        run_shards(deployment.city, arguments.workers, open_shard, lambda round_number: None)
+        print_rows(directory, arguments.interval)
+
+
+if __name__ == "__main__":
+    main()

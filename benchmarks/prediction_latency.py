@@ -1,0 +1,284 @@
+"""Prediction latency of one real node, through tritonclient, open loop and timed from when each request was due.
+
+    python benchmarks/prediction_latency.py --parameter-count 100000
+    python benchmarks/prediction_latency.py --parameter-count 5000000 --saturation-rates 1000 2000 4000
+
+The measured node holds all four sensors and both tasks, trains on 2,000 samples and has two neighbours, each its own
+`sheafmesh node` process. A request is one row of all four sensors. An error counts as infinite latency. Every answer
+is compared with the model that the checkpoint of its `model_version` holds.
+"""
+
+import argparse
+import asyncio
+import functools
+import gc
+import math
+import multiprocessing
+import os
+import shutil
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import ExitStack, suppress
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+import tritonclient.http.aio as triton
+import uvloop
+from tritonclient.utils import InferenceServerException
+
+from sheafmesh.config import FleetDefinition, NodeConfig, Peer, Settings, apply_overrides, format_toml
+from sheafmesh.mesh.identity import Authority
+from sheafmesh.runtime.client import NodeRequestError, create_client
+from sheafmesh.runtime.keys import write_private_file
+from sheafmesh.storage.disk import DiskStore
+from sheafmesh.storage.reader import open_reader
+from sheafmesh.testbed import scenes
+
+SENSORS = ("camera", "lidar", "radar", "position")
+TASKS = ("beam", "blockage")
+SAMPLE_COUNT = 2000
+INPUT_COUNT = 512
+MAX_RATE_PER_CLIENT_HZ = 1500
+CONNECTIONS_PER_CLIENT = 500
+
+
+class Outcome(NamedTuple):
+    status: int
+    latency_seconds: float
+    send_delay_seconds: float
+    round: int
+    input_index: int
+    values: np.ndarray | None
+
+
+async def send_requests(address, inputs, rate_hz, start_time, duration_seconds, seed):
+    """Send Poisson requests on schedule, whether or not earlier ones were answered."""
+    rng = np.random.default_rng(seed)
+    due_times = start_time + np.sort(rng.uniform(0, duration_seconds, rng.poisson(rate_hz * duration_seconds)))
+    outcomes = []
+
+    async def send_request(client, due_time, input_index):
+        send_delay = time.monotonic() - due_time
+        tensors = [
+            triton.InferInput(name, [1, *array.shape[1:]], "FP32").set_data_from_numpy(array[input_index][None])
+            for name, array in inputs.items()
+        ]
+        try:
+            result = await client.infer("beam", tensors)
+            status, round_number = 200, int(result.get_response()["model_version"])
+            values = result.as_numpy("scores")[0]
+        except InferenceServerException as error:
+            status, round_number, values = int(error.status() or 0), -1, None
+        except (OSError, triton.aiohttp.ClientError):
+            status, round_number, values = 0, -1, None
+        outcomes.append(Outcome(status, time.monotonic() - due_time, send_delay, round_number, input_index, values))
+
+    async with (
+        triton.InferenceServerClient(address, conn_limit=CONNECTIONS_PER_CLIENT) as client,
+        asyncio.TaskGroup() as group,
+    ):
+        for due_time, input_index in zip(due_times, rng.integers(INPUT_COUNT, size=len(due_times)), strict=True):
+            while (delay_seconds := due_time - time.monotonic()) > 0:
+                await asyncio.sleep(max(delay_seconds, 0.001))
+            group.create_task(send_request(client, due_time, int(input_index)))
+    return outcomes
+
+
+def run_client(*arguments):
+    gc.disable()  # A collection in the client would be charged to the node.
+    return uvloop.run(send_requests(*arguments))
+
+
+def find_free_port():
+    with socket.socket() as probe:
+        probe.bind(("127.0.0.1", 0))
+        return probe.getsockname()[1]
+
+
+class NodeProcess:
+    """One `sheafmesh node` process and its files."""
+
+    def __init__(self, config, identity, samples, cores):
+        self.config, self.samples, self.cores = config, samples, cores
+        self.client = create_client(config)
+        self.directory = Path(config.data_directory).parent
+        self.directory.mkdir()
+        (self.directory / "node.toml").write_text(format_toml(config))
+        write_private_file(self.directory / "identity.key", identity.to_bytes())
+        self.reset_disk()
+
+    def reset_disk(self):
+        shutil.rmtree(self.config.data_directory, ignore_errors=True)
+        with DiskStore(self.config) as store:
+            store.add_samples([str(index) for index in range(len(self.samples))], self.samples)
+
+    def start(self):
+        command = [sys.executable, "-m", "sheafmesh", "node", str(self.directory / "node.toml")]
+        self.process = subprocess.Popen(command, preexec_fn=lambda: os.sched_setaffinity(0, self.cores))
+
+    def kill(self):
+        self.process.kill()
+        self.process.wait()
+
+    def restart(self, *, is_wiped):
+        self.kill()
+        if is_wiped:
+            self.reset_disk()
+        self.start()
+
+    def wait_until_ready(self):
+        """Return the seconds until the node serves."""
+        start_time = time.monotonic()
+        while self.process.poll() is None:
+            with suppress(NodeRequestError):
+                if self.client.get_status()["is_ready"]:
+                    return time.monotonic() - start_time
+            time.sleep(0.05)
+        raise RuntimeError(f"node {self.config.id} exited with status {self.process.returncode}")
+
+
+def create_nodes(directory, options):
+    """Return the measured node and its two neighbours, and the request inputs."""
+    authority = Authority.generate()
+    fleet = FleetDefinition(
+        name="latency",
+        authority_key=authority.public_key,
+        epoch_unix_seconds=time.time(),
+        round_seconds=options.round_seconds,
+        budget_bytes=32_000 if options.parameter_count < 1_000_000 else 160_000,
+        embedding_size=scenes.choose_embedding_size(options.parameter_count),
+        encoders=scenes.build_encoder_definitions(options.parameter_count),
+    )
+    peers = [Peer(id=f"node-{index}", address=f"127.0.0.1:{find_free_port()}") for index in range(3)]
+    rng = np.random.default_rng(options.seed)
+    sites = scenes.draw_sites(options.seed, "area", rng.random((3, 2)), 0.03, 1, [peer.id for peer in peers])
+    cores = sorted(os.sched_getaffinity(0))
+    node_cores, other_cores = cores[-options.core_count :], cores[: -options.core_count] or cores
+    os.sched_setaffinity(0, other_cores)
+    nodes = []
+    for peer, site in zip(peers, sites, strict=True):
+        config = NodeConfig(
+            id=peer.id,
+            fleet=fleet,
+            sensors=SENSORS,
+            tasks=TASKS,
+            peers=tuple(other for other in peers if other != peer),
+            listen_address=peer.address,
+            http_address=peer.address,
+            data_directory=str(directory / peer.id / "data"),
+            settings=apply_overrides(Settings(), options.set),
+        )
+        samples = scenes.render_samples(site, SENSORS, TASKS, SAMPLE_COUNT, rng)
+        nodes.append(
+            NodeProcess(config, authority.issue_identity(peer.id), samples, other_cores if nodes else node_cores)
+        )
+    return nodes, scenes.render_samples(sites[0], SENSORS, (), INPUT_COUNT, rng).inputs
+
+
+def count_wrong_answers(config, checkpoints, inputs, outcomes):
+    """Return how many answers differ from the durable model of their round."""
+    from sheafmesh.model.predictor import Predictor
+    from sheafmesh.node.checkpoint import restore_model
+
+    expected = {}
+    for checkpoint in checkpoints:
+        values = Predictor(config).predict(restore_model(config, checkpoint), "beam", inputs)
+        expected.setdefault(checkpoint.round, []).append(values)
+    return sum(
+        not any(
+            np.allclose(item.values, values[item.input_index], atol=1e-3) for values in expected.get(item.round, ())
+        )
+        for item in outcomes
+        if item.status == 200
+    )
+
+
+def measure_phase(name, node, inputs, rate_hz, options, pool, action=None):
+    """Print one table row. `action` runs one second into the phase."""
+    client_count = math.ceil(rate_hz / MAX_RATE_PER_CLIENT_HZ)
+    duration_seconds = options.phase_rounds * options.round_seconds
+    start_time = time.monotonic() + 1.5
+    arguments = (node.config.http_address, inputs, rate_hz / client_count, start_time, duration_seconds)
+    futures = [pool.submit(run_client, *arguments, [options.seed, index]) for index in range(client_count)]
+    first_status, checkpoints, is_last_poll = node.client.get_status(), {}, False
+    with open_reader(node.config.data_directory) as reader:
+        while not is_last_poll:
+            is_last_poll = all(future.done() for future in futures)
+            if (commit_count := reader.load_manifest().commit_count) not in checkpoints:
+                checkpoints[commit_count] = reader.load_checkpoint()
+            if action is not None and time.monotonic() > start_time + 1:
+                action, _ = None, action()
+            time.sleep(0.1)
+    last_status = node.client.get_status()
+    outcomes = [outcome for future in futures for outcome in future.result()]
+    latencies = [1000 * item.latency_seconds if item.status == 200 else math.inf for item in outcomes]
+    refusal_latencies = [1000 * item.latency_seconds for item in outcomes if item.status in (429, 503)]
+    errors = Counter(item.status for item in outcomes if item.status != 200)
+    trained, late = (
+        last_status["counters"].get(key, 0) - first_status["counters"].get(key, 0)
+        for key in ("trained_rounds", "late_rounds")
+    )
+    cells = [
+        name,
+        rate_hz,
+        round((len(outcomes) - errors.total()) / duration_seconds),
+        *(f"{value:.1f}" for value in np.quantile(latencies, [0.5, 0.99, 0.999, 1], method="higher")),
+        f"{1000 * np.quantile([item.send_delay_seconds for item in outcomes], 0.99):.1f}",
+        f"{dict(errors)} in {np.median(refusal_latencies):.0f} ms" if refusal_latencies else errors.total(),
+        count_wrong_answers(node.config, checkpoints.values(), inputs, outcomes),
+        f"{trained} ({late} late)",
+    ]
+    print(f"| {' | '.join(map(str, cells))} |", flush=True)
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--parameter-count", type=int, default=100_000)
+    parser.add_argument("--rate-hz", type=int, default=500)
+    parser.add_argument("--saturation-rates", type=int, nargs="*", default=[], help="further rates, one phase each")
+    parser.add_argument("--round-seconds", type=float, default=10.0)
+    parser.add_argument("--phase-rounds", type=int, default=3)
+    parser.add_argument("--core-count", type=int, default=2, help="cores to which the measured node is pinned")
+    parser.add_argument("--no-faults", action="store_true", help="skip the crash and catch-up phases")
+    parser.add_argument("--seed", type=int, default=101)
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    return parser.parse_args()
+
+
+def main():
+    options = parse_options()
+    with ExitStack() as resources:
+        directory = Path(resources.enter_context(tempfile.TemporaryDirectory()))
+        (node, neighbour, other_neighbour), inputs = create_nodes(directory, options)
+        pool = resources.enter_context(ProcessPoolExecutor(16, multiprocessing.get_context("spawn")))
+        for process in (node, neighbour, other_neighbour):
+            process.start()
+            resources.callback(process.kill)
+        node.wait_until_ready()
+        time.sleep(2 * options.round_seconds)  # Links come up one round after a start.
+        print("| phase | offered/s | answered/s | p50 ms | p99 ms | p99.9 ms | max ms ", end="")
+        print("| client's p99 send delay, ms | errors | wrong answers | trained rounds |\n" + "| --- " * 11 + "|")
+        measure_phase("training and checkpoints", node, inputs, options.rate_hz, options, pool)
+        for rate_hz in options.saturation_rates:
+            measure_phase("saturation", node, inputs, rate_hz, options, pool)
+        if options.no_faults:
+            return
+        for name, is_wiped in (("neighbour's crash", False), ("serving a wiped neighbour's catch-up", True)):
+            action = functools.partial(neighbour.restart, is_wiped=is_wiped)
+            measure_phase(name, node, inputs, options.rate_hz, options, pool, action)
+        node.restart(is_wiped=False)
+        restart_seconds = node.wait_until_ready()
+        node.restart(is_wiped=True)
+        wipe_seconds = node.wait_until_ready()
+        measure_phase("own catch-up after a wipe", node, inputs, options.rate_hz, options, pool)
+        print(f"\nFrom process start to serving: {restart_seconds:.1f} s after SIGKILL, {wipe_seconds:.1f} s if wiped.")
+
+
+if __name__ == "__main__":
+    main()

@@ -68,6 +68,8 @@ class EncoderSettings(Section, frozen=True, kw_only=True):
 class SheafSettings(Section, frozen=True, kw_only=True):
     """Coupling of heads."""
 
+    # "frozen" (maps never learned) and "gradient" (the published update) are baselines: they gain less, and "frozen"
+    # keeps a head private only if its beams are numbered by angle. See journal/sheaf-formulation.md.
     mode: Literal["procrustes", "frozen", "gradient", "off"] = "procrustes"
 
 
@@ -132,7 +134,7 @@ def convert_table(table: Any, value_type: type[ValueT], source: object, *, stric
     """Convert parsed data to `value_type`, or raise an `InputError` that names `source`, the field and its value."""
     try:
         return msgspec.convert(table, value_type, strict=strict)
-    except msgspec.ValidationError as error:
+    except (msgspec.ValidationError, UnicodeError) as error:
         reason, _, location = str(error).partition(" - at `$")
         location = location.strip(".`")
         value = table
@@ -233,6 +235,9 @@ def validate_fleet(fleet: FleetDefinition) -> None:
 
 def _convert_fleet(table: Any, path: Path) -> FleetDefinition:
     """Convert and validate a fleet table of the file `path`, against which its relative paths resolve."""
+    if isinstance(table, dict) and isinstance(table.get("encoders"), dict):
+        for sensor, encoder in table["encoders"].items():  # msgspec's errors omit the keys of a dictionary.
+            convert_table(encoder, EncoderDefinition, f"{path}: encoders.{sensor}")
     fleet = convert_table(table, FleetDefinition, path)
     try:
         validate_fleet(fleet)

@@ -8,7 +8,6 @@ from typing import Any
 from aiohttp import web
 
 from sheafmesh.config import Peer, Section, convert_table
-from sheafmesh.model.predictor import Predictor
 from sheafmesh.node.status import ServedModel
 from sheafmesh.runtime import tensors
 from sheafmesh.runtime.batching import OverloadError, PredictionBatcher
@@ -66,7 +65,7 @@ class InferenceRoutes:
     def __init__(self, driver: NodeDriver) -> None:
         self._node = driver.node
         self._config = driver.config
-        self._batcher = PredictionBatcher(Predictor(driver.config))
+        self._batcher = PredictionBatcher(driver.config)
 
     async def get_liveness(self, request: web.Request) -> web.Response:
         return build_json_response({"live": True})

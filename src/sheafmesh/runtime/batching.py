@@ -11,7 +11,9 @@ from typing import NamedTuple
 
 import numpy as np
 
+from sheafmesh.config import NodeConfig
 from sheafmesh.model.predictor import Predictor
+from sheafmesh.model.serving import PreparedModel
 from sheafmesh.node.status import ServedModel
 from sheafmesh.runtime.tensors import InferenceRequest
 from sheafmesh.storage.types import FloatArray
@@ -35,8 +37,10 @@ class _PendingRequest(NamedTuple):
 class PredictionBatcher:
     """Runs predictions for the event loop."""
 
-    def __init__(self, predictor: Predictor) -> None:
-        self._predictor = predictor
+    def __init__(self, config: NodeConfig) -> None:
+        self._config = config
+        self._predictor = Predictor(config)
+        self._prepared: PreparedModel | None = None
         self._pending: list[_PendingRequest] = []
         self._large_request_count = 0
         self._executor = ThreadPoolExecutor(1, "prediction")
@@ -86,7 +90,9 @@ class PredictionBatcher:
         inputs = request.inputs
         if len(group) > 1:
             inputs = {sensor: np.concatenate([item.request.inputs[sensor] for item in group]) for sensor in inputs}
-        values = self._predictor.predict(served.model, request.task, inputs)
+        if self._prepared is None or self._prepared.model is not served.model:
+            self._prepared = PreparedModel(self._config, served.model)
+        values = self._prepared.predict(request.task, inputs)
         offset = 0
         for pending in group:
             pending.future.set_result(values[offset : offset + pending.request.row_count])

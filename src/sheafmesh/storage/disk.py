@@ -20,7 +20,7 @@ from sheafmesh.storage.reader import check_format, connect_database
 from sheafmesh.storage.store import Store
 
 LOCK_FILENAME = "node.lock"
-WAL_CHECKPOINT_PAGES = 256
+WAL_CHECKPOINT_PAGES = 512
 WAL_SIZE_LIMIT_BYTES = 2 * 2**20
 # The count and its negation: a torn write fails the comparison and is ignored.
 _WATERMARK = struct.Struct("<qq")
@@ -37,10 +37,13 @@ class DiskStore(Store):
                 self._lock_descriptor = _lock_directory(directory)
                 cleanup.callback(os.close, self._lock_descriptor)
                 watermark = self._read_watermark()
+                has_log = Path(f"{path}-wal").exists()
                 if not path.exists():
-                    if watermark is not None or Path(f"{path}-wal").exists():
+                    if watermark is not None or has_log:
                         raise CorruptStorageError("the file is missing from a data directory that had one")
                     _create_database(path)
+                if not has_log and path.stat().st_size % schema.PAGE_BYTES:
+                    raise CorruptStorageError("the file ends inside a page")
                 super().__init__(connect_database(f"{path.as_uri()}?mode=rw"), str(path))
                 cleanup.callback(self._connection.close)
                 self._configure_database()

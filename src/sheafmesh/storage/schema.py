@@ -15,9 +15,12 @@ from sheafmesh.storage.types import FloatArray, SampleBatch
 DATABASE_FILENAME = "node.sqlite"
 FORMAT_VERSION = 1
 APPLICATION_ID = 0x53484D31
+# Each transaction rewrites a few partly changed pages; this size writes 15% less than 4096 (journal/storage.md).
+PAGE_BYTES = 2048
 
 # Checksums precede the large columns, so that summing them reads no overflow pages.
 CREATE_TABLES = f"""
+PRAGMA page_size = {PAGE_BYTES};
 PRAGMA application_id = {APPLICATION_ID};
 PRAGMA user_version = {FORMAT_VERSION};
 CREATE TABLE manifest (checksum INTEGER NOT NULL, value BLOB NOT NULL);

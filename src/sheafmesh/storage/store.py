@@ -71,9 +71,8 @@ class Store(StoreReader):
             manifest.peer_override = msgspec.msgpack.encode((configured_peers, peers))
 
     def _create_tables(self, owner: str) -> None:
-        self._connection.executescript(f"BEGIN; {schema.CREATE_TABLES}")
+        self._connection.executescript(schema.CREATE_TABLES)
         self._write_manifest(schema.Manifest(owner))
-        self._connection.commit()
 
     def _write_manifest(self, manifest: schema.Manifest) -> None:
         value = msgspec.msgpack.encode(manifest)

@@ -1,0 +1,192 @@
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from sheafmesh.cli import main
+from sheafmesh.config import load_node_config
+from sheafmesh.runtime.keys import load_identity
+from sheafmesh.storage.reader import open_reader
+from tests.runtime.support import NodeProcess, create_samples, find_free_address, wait_until
+
+INVENTORY = """\
+id,address,sensors,tasks,neighbours,beam_count,uplink_kbps
+roof,127.0.0.1:7401,radar+position,beam+blockage,pole+bus,4,1500.5
+pole,127.0.0.1:7402,position,beam,,4,
+bus,127.0.0.1:7403,radar,blockage,pole,,
+"""
+
+
+@pytest.fixture
+def run_command(tmp_path, monkeypatch, capsys):
+    """Return a function that runs a command line beside a new fleet and returns its output."""
+
+    def run_arguments(command_line, expected_status=0):
+        monkeypatch.setattr(sys, "argv", ["sheafmesh", *command_line.split()])
+        with pytest.raises(SystemExit) as exit_info:
+            main()
+        output = capsys.readouterr()
+        assert exit_info.value.code == expected_status, output
+        return output.err if expected_status else output.out
+
+    monkeypatch.chdir(tmp_path)
+    Path("inventory.csv").write_text(INVENTORY)
+    run_arguments("init fleet --sensor radar=2x3 --sensor position=2 --round-seconds 0.5")
+    return run_arguments
+
+
+def read_fleet_files():
+    return {path: path.read_bytes() for path in Path("fleet").rglob("*") if path.is_file()}
+
+
+def load_config(node_id):
+    return load_node_config(f"fleet/nodes/{node_id}/node.toml")
+
+
+def test_help_imports_no_heavy_library():
+    script = "import sys, sheafmesh.cli; print({'torch', 'numpy', 'aiohttp', 'networkx'} & set(sys.modules))"
+    assert subprocess.check_output([sys.executable, "-c", script], text=True) == "set()\n"
+
+
+def test_init_never_replaces_an_authority(run_command):
+    files = read_fleet_files()
+    assert "already exists" in run_command("init fleet", 2)
+    assert "expected NAME=SHAPE" in run_command("init other --sensor camera", 2)
+    assert read_fleet_files() == files
+
+
+def test_enroll_writes_symmetric_links_and_private_keys(run_command):
+    run_command("enroll fleet inventory.csv")
+    assert [peer.id for peer in load_config("pole").peers] == ["bus", "roof"]
+    assert (load_config("roof").uplink_kbps, load_config("bus").tasks) == (1500.5, ("blockage",))
+    assert [path.stat().st_mode & 0o777 for path in Path("fleet").rglob("*.key")] == [0o600] * 4
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "\ufeff" + INVENTORY.replace("\n", "\r\n"),
+        INVENTORY.replace(",", ";").replace("1500.5", "1500,5"),
+        INVENTORY.replace(",", "\t"),
+        INVENTORY.replace(",", " , "),
+        "Sites, north district\n\n" + INVENTORY.replace("\n", "\n,,,\n"),
+        INVENTORY.replace("id,address", "Node ID,ADDRESS").replace("neighbours", "Neighbors"),
+        INVENTORY.replace("radar+position", '"Position, RADAR"').replace("pole+bus", "Pole bus"),
+        INVENTORY.replace("\n", ",notes\n"),
+    ],
+    ids=["excel", "semicolons", "tabs", "spaces", "title", "headings", "lists", "extra-column"],
+)
+def test_inventory_as_users_save_it_gives_the_same_files(run_command, text):
+    run_command("enroll fleet inventory.csv")
+    expected = read_fleet_files()
+    for path in Path("fleet").rglob("node.toml"):
+        path.unlink()
+    Path("inventory.csv").write_text(text, encoding="utf-8")
+    run_command("enroll fleet inventory.csv")
+    assert read_fleet_files() == expected
+
+
+@pytest.mark.parametrize(
+    ("old_text", "new_text", "expected_message"),
+    [
+        ("radar,blockage", "sonar,blockage", "line 4: sensors: 'sonar' is not one of radar, position"),
+        ("pole+bus", "pole+tram", "line 2: neighbours: 'tram'"),
+        ("bus,127", "ROOF,127", "line 4: id 'ROOF' is already on line 2"),
+        ("bus,127", "../bus,127", "line 4: id = '../bus'"),
+        (":7403", ":7401", "line 4: address '127.0.0.1:7401' is already on line 2"),
+        (":7403", ":70000", "line 4: address = '127.0.0.1:70000'"),
+        ("1500.5", "1.500", "line 2: uplink_kbps = '1.500' is ambiguous"),
+        ("1500.5", "2", "node roof (line 2): uplink_kbps is 2"),
+        ("pole+bus", "pole,bus", "line 2: more cells than headings"),
+        ("tasks,", "jobs,", "0 columns for 'tasks'"),
+    ],
+)
+def test_bad_inventory_is_named_and_writes_nothing(run_command, old_text, new_text, expected_message):
+    files = read_fleet_files()
+    Path("inventory.csv").write_text(INVENTORY.replace(old_text, new_text))
+    assert expected_message in run_command("enroll fleet inventory.csv", 2)
+    assert read_fleet_files() == files
+
+
+def test_revocation_lasts_until_a_reissue_and_edits_are_kept(run_command):
+    run_command("enroll fleet inventory.csv")
+    old_key = load_identity("fleet/nodes/bus/identity.key").public_key
+    with Path("fleet/nodes/roof/node.toml").open("a") as file:
+        file.write('[settings.sheaf]\nmode = "off"\n')
+    for options in ("--revoke bus", ""):
+        run_command(f"enroll fleet inventory.csv {options}")
+        assert [peer.id for peer in load_config("roof").peers] == ["pole"]
+    run_command("enroll fleet inventory.csv --reissue bus")
+    config = load_config("roof")
+    assert (config.fleet.revoked_keys, len(config.peers), config.settings.sheaf.mode) == ((old_key,), 2, "off")
+    assert load_identity("fleet/nodes/bus/identity.key").public_key != old_key
+    assert "'tram' has no key" in run_command("enroll fleet inventory.csv --revoke tram", 2)
+
+
+def test_enroll_creates_a_token_for_a_non_loopback_api(run_command):
+    Path("inventory.csv").write_text(
+        "id,address,sensors,tasks,neighbours,http_address\na,127.0.0.1,radar,beam,,0.0.0.0:80"
+    )
+    run_command("enroll fleet inventory.csv")
+    assert Path(load_config("a").token_file).stat().st_mode & 0o777 == 0o600
+
+
+def test_ingest_validates_all_files_first_and_keeps_equal_rows(run_command):
+    run_command("enroll fleet inventory.csv")
+    np.save("position.npy", np.zeros((3, 2)))
+    np.save("beam.npy", [1, 1, 2])
+    np.savez("bad.npz", position=np.zeros((3, 2)), beam=[0, 1, 9])
+    command_line = "ingest fleet/nodes/pole/node.toml position.npy beam.npy"
+    assert "bad.npz: beam: row 2: got 9" in run_command(f"{command_line} bad.npz", 2)
+    assert "missing.npz" in run_command(f"{command_line} missing.npz", 2)
+    assert "Stored 3 samples" in run_command(command_line)
+    assert "3 were already there" in run_command(command_line)
+    with open_reader(load_config("pole").data_directory) as reader:
+        assert reader.load_samples().labels["beam"].argmax(axis=1).tolist() == [1, 1, 2]
+
+
+def test_corrupt_database_stops_the_node_and_is_left_as_it_is(run_command):
+    run_command("enroll fleet inventory.csv")
+    path = Path("fleet/nodes/pole/data/node.sqlite")
+    path.parent.mkdir()
+    path.write_bytes(b"damaged" * 1000)
+    assert "node.sqlite is corrupt" in run_command("node fleet/nodes/pole/node.toml", 2)
+    assert path.read_bytes() == b"damaged" * 1000
+
+
+def test_enrolled_node_is_fed_watched_and_exported(run_command):
+    import torch
+
+    inventory = INVENTORY
+    for port in (7401, 7402, 7403):
+        inventory = inventory.replace(f"127.0.0.1:{port}", find_free_address())
+    Path("inventory.csv").write_text(inventory)
+    run_command("enroll fleet inventory.csv")
+    path, batch = "fleet/nodes/roof/node.toml", create_samples(50)[1]
+    np.savez("samples.npz", **batch.inputs, **batch.labels)
+    assert "no answer from" in run_command(f"status {path}", 1)
+    with NodeProcess(load_config("roof")) as node:
+        assert "no trained model" in run_command(f"export {path}", 2)
+        assert f"Stored 50 samples in {node.client.url}" in run_command(f"ingest {path} samples.npz")
+        np.savez("radar.npz", radar=batch.inputs["radar"], blockage=batch.labels["blockage"])
+        assert "is node 'roof'" in run_command(f"ingest fleet/nodes/bus/node.toml radar.npz --url {node.client.url}", 2)
+        node.wait_until_ready()
+        assert json.loads(run_command(f"status {node.client.url} --json"))["sample_count"] == 50
+        assert "roof (radar+position; beam+blockage)" in run_command(f"status {path}")
+
+        def predict_from_last_round():
+            round_number, values = node.client.predict("beam", batch.inputs)
+            node.kill()
+            with open_reader(node.config.data_directory) as reader:
+                if reader.load_manifest().round == round_number:
+                    return [values]
+            node.start()
+            return None
+
+        (expected,) = wait_until(predict_from_last_round)
+    run_command(f"export {path} --output model.pt2")
+    outputs = torch.export.load("model.pt2").module()({name: torch.tensor(x) for name, x in batch.inputs.items()})
+    np.testing.assert_allclose(outputs["beam"], expected, atol=1e-4)

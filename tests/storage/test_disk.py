@@ -1,0 +1,131 @@
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from sheafmesh.storage.disk import DiskStore
+from sheafmesh.storage.errors import CorruptStorageError, DirectoryLockedError, StorageError
+from sheafmesh.storage.reader import open_reader
+from sheafmesh.storage.types import Commit
+from tests.runtime.support import CONFIG, create_samples
+
+FILE_SIZE_LIMIT_SCRIPT = """
+import resource, sys
+from msgspec.structs import replace
+from sheafmesh.storage.disk import DiskStore
+from sheafmesh.storage.errors import CorruptStorageError, StorageError
+from sheafmesh.storage.types import Commit
+from tests.runtime.support import CONFIG
+
+store = DiskStore(replace(CONFIG, data_directory=sys.argv[1]))
+store.write_commit(Commit(1, {"a": b"1"}, ()))
+resource.setrlimit(resource.RLIMIT_FSIZE, (100_000, resource.RLIM_INFINITY))
+try:
+    store.write_commit(Commit(2, {"a": bytes(500_000)}, ()))
+except StorageError as error:
+    print(isinstance(error, CorruptStorageError), store.load_checkpoint())
+resource.setrlimit(resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
+store.write_commit(Commit(3, {"a": bytes(500_000)}, ()))
+"""
+
+
+def open_store(directory, **fields):
+    return DiskStore(replace(CONFIG, data_directory=str(directory), **fields))
+
+
+def load_state(directory):
+    with open_store(directory) as store:
+        samples = store.load_samples()
+        return store.load_checkpoint(), store.load_sample_ids(), samples.inputs["radar"].tobytes()
+
+
+@pytest.fixture
+def directories(tmp_path):
+    """The data directory of a node that stopped cleanly, and that of one that was killed, with equal content."""
+    with open_store(tmp_path / "stopped") as store:
+        store.add_samples(*create_samples(30))
+        for round_number in range(4):
+            store.write_commit(Commit(round_number, {"head": np.random.default_rng(round_number).bytes(5000)}, ()))
+        shutil.copytree(tmp_path / "stopped", tmp_path / "killed")
+    return tmp_path / "stopped", tmp_path / "killed"
+
+
+def test_killed_node_recovers_from_the_write_ahead_log(directories):
+    stopped, killed = directories
+    assert load_state(killed) == load_state(stopped)
+    assert load_state(killed)[0].round == 3
+
+
+@pytest.mark.parametrize("filename", ["node.sqlite", "node.sqlite-wal"])
+@pytest.mark.parametrize("kept_fraction", [None, 0, 0.1, 0.5, 0.99])
+def test_deleted_or_truncated_file_is_never_a_fresh_or_older_store(directories, filename, kept_fraction):
+    path = directories[filename.endswith("wal")] / filename
+    if kept_fraction is None:
+        path.unlink()
+    else:
+        path.write_bytes(path.read_bytes()[: int(kept_fraction * path.stat().st_size)])
+    for _ in range(2):
+        with pytest.raises(CorruptStorageError, match=r"node\.sqlite"):
+            load_state(path.parent)
+
+
+@pytest.mark.parametrize("filename", ["node.sqlite", "node.sqlite-wal"])
+def test_flipped_bit_is_detected_or_harmless(directories, tmp_path, filename):
+    original = directories[filename.endswith("wal")]
+    content = (original / filename).read_bytes()
+    rng, detected_count = np.random.default_rng(0), 0
+    expected = load_state(shutil.copytree(original, tmp_path / "expected"))
+    for index, offset in enumerate(rng.integers(len(content), size=100)):
+        damaged = bytearray(content)
+        damaged[offset] ^= 1 << int(rng.integers(8))
+        directory = shutil.copytree(original, tmp_path / str(index))
+        (directory / filename).write_bytes(damaged)
+        try:
+            assert load_state(directory) == expected, offset
+        except StorageError:
+            detected_count += 1
+    assert detected_count > 20
+
+
+def test_lost_watermark_write_is_harmless(directories):
+    stopped, killed = directories
+    (killed / "node.lock").write_bytes(b"\xff" * 9)
+    assert load_state(killed) == load_state(stopped)
+
+
+def test_directory_has_one_writer_and_any_number_of_readers(tmp_path):
+    with open_store(tmp_path) as store, open_reader(tmp_path) as reader:
+        with pytest.raises(DirectoryLockedError, match="in use by another process"):
+            open_store(tmp_path)
+        store.write_commit(Commit(7, {}, ()))
+        assert reader.load_manifest().round == 7
+    open_store(tmp_path).close()
+
+
+def test_other_nodes_directory_is_refused(directories):
+    with pytest.raises(StorageError, match="belongs to node node-a"):
+        open_store(directories[0], id="node-b")
+
+
+def test_newer_format_is_refused(directories):
+    with (directories[0] / "node.sqlite").open("r+b") as file:
+        file.seek(60)  # user_version in the SQLite header
+        file.write((2).to_bytes(4))
+    with pytest.raises(StorageError, match="format version 2; this release reads 1"):
+        open_store(directories[0])
+
+
+def test_database_files_are_private(directories):
+    assert {path.stat().st_mode & 0o777 for path in directories[1].iterdir()} == {0o600}
+
+
+def test_failed_write_system_call_is_reported_and_the_store_recovers(tmp_path):
+    command = [sys.executable, "-c", FILE_SIZE_LIMIT_SCRIPT, str(tmp_path)]
+    result = subprocess.run(command, cwd=Path(__file__).parents[2], capture_output=True, text=True, check=True)
+    assert result.stdout == "False Checkpoint(round=1, records={'a': b'1'})\n"
+    with open_store(tmp_path) as store:
+        assert store.load_checkpoint().round == 3

@@ -1,0 +1,52 @@
+import pytest
+from msgspec.structs import replace
+
+from sheafmesh.config import InputError, Settings, apply_overrides, format_toml, load_node_config, parse_address
+from tests.runtime.support import CONFIG
+
+
+def test_configuration_survives_a_file_and_paths_become_relative_to_it(tmp_path):
+    (tmp_path / "node.toml").write_text(format_toml(CONFIG), encoding="utf-8-sig")
+    expected = replace(CONFIG, data_directory=str(tmp_path / "data"), identity_file=str(tmp_path / "identity.key"))
+    assert load_node_config(tmp_path / "node.toml") == expected
+
+
+@pytest.mark.parametrize(
+    ("old_text", "new_text", "expected_message"),
+    [
+        ("beam_count = 4", "beam_count = -4", "beam_count = -4: Expected `int` >= 1"),
+        ("beam_count = 4", "beams = 4", "unknown field `beams`"),
+        ("beam_count = 4", "beam_count = ", "line 10"),
+        ('"blockage"', '"weather"', r"tasks\[1\] = 'weather'"),
+        ('"blockage"', '"beam"', "tasks: 'beam' occurs 2 times"),
+        ('"position",', '"sonar",', "sensors: 'sonar' is not one of the fleet's"),
+        ("round_seconds = 0.25", "round_seconds = inf", "round_seconds = inf"),
+        ("    3,", "    -3,", r"encoders.radar: input_shape\[1\] = -3"),
+        ("127.0.0.1:7400", "127.0.0.1", "listen_address = '127.0.0.1': expected host:port"),
+        ("127.0.0.1:8000", "0.0.0.0:8000", "token_file is required"),
+    ],
+)
+def test_bad_configuration_names_the_field_and_the_value(tmp_path, old_text, new_text, expected_message):
+    (tmp_path / "node.toml").write_text(format_toml(CONFIG).replace(old_text, new_text))
+    with pytest.raises(InputError, match=f"node.toml: .*{expected_message}"):
+        load_node_config(tmp_path / "node.toml")
+
+
+def test_overrides_convert_text_to_the_fields_types():
+    settings = apply_overrides(Settings(), ["sheaf.mode=off", "storage.sample_limit_bytes = 5"])
+    assert (settings.sheaf.mode, settings.storage.sample_limit_bytes) == ("off", 5)
+
+
+@pytest.mark.parametrize(
+    ("override", "expected_message"),
+    [("sheaf.mode=of", "sheaf.mode = 'of'"), ("sheaf.node=off", "among .*sheaf.mode"), ("sheaf.mode", "KEY=VALUE")],
+)
+def test_bad_override_is_named(override, expected_message):
+    with pytest.raises(InputError, match=expected_message):
+        apply_overrides(Settings(), [override])
+
+
+def test_ipv6_address_needs_brackets():
+    assert parse_address("[::1]:7400") == ("::1", 7400)
+    with pytest.raises(InputError):
+        parse_address("::1:7400")

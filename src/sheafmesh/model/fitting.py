@@ -37,6 +37,7 @@ def fit_heads(
     features = Predictor(config).compute_features(ModelState(encoders, {FUSION_KEY: fusion}), inputs)
     return {
         task: fit_head(
+            task,
             scale_features(task, features[torch.from_numpy(used_rows.searchsorted(rows))]),
             torch.from_numpy(samples.labels[task][rows]),
         )

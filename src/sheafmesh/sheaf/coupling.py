@@ -1,23 +1,41 @@
-"""A node's end of the sheaf: it pulls the heads toward the neighbours' projections and builds its own."""
+"""A node's end of the sheaf: its links, their latest projections, and one stalk per task.
 
+A round is `start_round`, `couple_heads` (called by the trainer), `build_messages` and `encode_state`, all on the worker
+thread. A projection is state: it replaces the link's previous one, and expires after `max_stale_rounds`.
+"""
+
+import hashlib
 from collections.abc import Mapping
-from dataclasses import dataclass, field
+from dataclasses import replace
 
 import msgspec
 import numpy as np
-from scipy.optimize import nnls
+from msgspec import Struct
 
-from sheafmesh.config import NodeConfig, Task
+from sheafmesh.config import BLOCKAGE_HORIZONS_SECONDS, MAX_PEER_COUNT, NodeConfig, Task
 from sheafmesh.model.heads import HeadFit
 from sheafmesh.model.state import ModelState
-from sheafmesh.sheaf.maps import Matrix, derive_initial_map, update_map
-from sheafmesh.sheaf.messages import Projection, decode_message, encode_message, is_encodable
+from sheafmesh.sheaf.gradient import VectorStalk
+from sheafmesh.sheaf.messages import Projection, count_rows, decode_message, encode_message, is_encodable
+from sheafmesh.sheaf.stalks import BeamAxis, BeamStalk, BlockageStalk, Stalk, get_sector_side
 from sheafmesh.storage.types import FloatArray
 
 DATAGRAM_OVERHEAD_BYTES = 75
-MAX_ROW_COUNT = 4
-MAX_CODE_COUNT = 500
-WEIGHT_SHRINKAGE_LABELS = 4.0
+MAX_LINK_COUNT = 2 * MAX_PEER_COUNT
+
+
+class _Link(Struct, kw_only=True):
+    """`payload` is the neighbour's latest message, or None if there is none or it has expired."""
+
+    seed: int
+    payload: bytes | None = None
+    received_round: int = 0
+    sent_round: int = -1
+
+
+class _State(Struct, kw_only=True):
+    axis: BeamAxis
+    links: dict[str, _Link] = {}
 
 
 def validate_message(payload: bytes) -> None:
@@ -25,98 +43,134 @@ def validate_message(payload: bytes) -> None:
     decode_message(payload)
 
 
-@dataclass
-class _Link:
-    secret: bytes
-    projections: dict[Task, Projection] = field(default_factory=dict)
-    maps: dict[str, Matrix] = field(default_factory=dict)
-    received_round: int = 0
-    sent_round: int = -1
-    weight: float = 0.0
+def derive_link_seed(link_secret: bytes) -> int:
+    """Return the seed of a link's initial map. It does not reveal the secret."""
+    return int.from_bytes(hashlib.blake2b(link_secret, digest_size=8, person=b"sheaf").digest())
 
 
 class Sheaf:
-    """Used only on the worker thread: `start_round`, `couple_heads` (by the trainer), then `build_messages`."""
+    """Implements `HeadCoupler`. `state` is the result of an earlier `encode_state`, or None."""
 
     def __init__(self, config: NodeConfig, state: bytes | None) -> None:
         self._config = config
         self._mode = config.settings.sheaf.mode
-        self._links: dict[str, _Link] = {}
-        self._label_counts: dict[str, int] = {}
+        self._state = _restore_state(state, config.beam_count)
+        self.stalks = _create_stalks(config, self._state.axis)
         self._round = 0
+        self._peer_ids: list[str] = []
+        self._projections: dict[str, dict[Task, Projection]] = {}
+        self._label_counts: dict[str, int] = {}
+        self._weights: dict[int, float] = {}
 
     def start_round(self, round_number: int, link_secrets: Mapping[str, bytes], received: Mapping[str, bytes]) -> None:
-        """Keep exactly the links of `link_secrets`, and take their new payloads."""
-        self._round = round_number
-        self._links = {peer: self._links.get(peer) or _Link(secret) for peer, secret in link_secrets.items()}
-        for peer_id, link in self._links.items():
+        """Take the current links and their new, validated payloads. A removed link stays until its payload expires."""
+        if self._mode == "off":
+            self._state.links = {}
+            return
+        self._round, self._peer_ids = round_number, list(link_secrets)
+        links = self._state.links
+        for peer_id, secret in link_secrets.items():
+            seed, link = derive_link_seed(secret), links.pop(peer_id, None)
+            link = links[peer_id] = link if link and link.seed == seed else _Link(seed=seed)
             if peer_id in received:
-                link.projections, link.received_round = decode_message(received[peer_id]), round_number
-            elif round_number - link.received_round > self._config.fleet.max_stale_rounds:
-                link.projections = {}
+                link.payload, link.received_round = received[peer_id], round_number
+        for link in links.values():
+            if round_number - link.received_round >= self._config.fleet.max_stale_rounds:
+                link.payload = None
+        retained = [(peer_id, link) for peer_id, link in links.items() if link.payload or peer_id in link_secrets]
+        self._state.links = dict(retained[-MAX_LINK_COUNT:])
+        self._projections = {
+            peer_id: decode_message(link.payload) for peer_id, link in self._state.links.items() if link.payload
+        }
 
     def couple_heads(self, fits: Mapping[str, HeadFit]) -> Mapping[str, FloatArray]:
-        """Return each task's head after the pull."""
+        """Return each task's head after the pull toward the neighbours' projections."""
         self._label_counts = {task: len(fit.features) for task, fit in fits.items()}
-        if self._mode == "off":
-            return {task: fit.head for task, fit in fits.items()}
-        return {task: self._couple_head(task, fits[task]) for task in self._config.tasks if task in fits}
-
-    def _couple_head(self, task: Task, fit: HeadFit) -> FloatArray:
-        head = fit.head.astype(np.float64)
-        links, pulls, columns = [], [], []
-        for link in self._links.values():
-            projection = link.projections.get(task)
-            if projection is None or (projection.output_count, projection.values.shape[1]) != head.shape:
-                continue
-            values = projection.values
-            current = link.maps.get(task, derive_initial_map(link.secret, task, len(values), len(head)))
-            if len(current) != len(values):
-                continue
-            if self._mode == "procrustes":
-                link.maps[task] = current = update_map(current, head, (values + current @ head) / 2)
-            links.append(link)
-            pulls.append(current.T @ (values - current @ head))
-            columns.append(
-                ((fit.features[-256:] @ values.T - fit.held_out_outputs[-256:] @ current.T) @ current).ravel()
-            )
-        if not links:
-            return fit.head
-        design = np.stack(columns, axis=1)
-        shrinkage = np.sqrt(WEIGHT_SHRINKAGE_LABELS / len(fit.features)) * np.diag(np.linalg.norm(design, axis=0))
-        errors = np.concatenate([(fit.targets - fit.held_out_outputs)[-256:].ravel(), np.zeros(len(links))])
-        weights = np.minimum(nnls(np.concatenate([design, shrinkage]), errors)[0], 1.0)
-        for link, weight in zip(links, weights, strict=True):
-            link.weight = float(weight)
-        return (head + np.tensordot(weights, np.stack(pulls), 1)).astype(np.float32)
+        self._weights = {}
+        heads = {task: fit.head for task, fit in fits.items()}
+        for task, stalk in self.stalks.items():
+            if task in fits and np.isfinite(fits[task].head).all():
+                projections = {self._state.links[peer].seed: item for peer, item in self._get_projections(task).items()}
+                head, weights = stalk.couple_head(fits[task], projections)
+                heads[task] = head.astype(np.float32)
+                self._weights |= {seed: max(weight, self._weights.get(seed, 0.0)) for seed, weight in weights.items()}
+        return heads
 
     def build_messages(self, model: ModelState, budget_bytes: int) -> dict[str, bytes]:
-        """Return payloads for as many links as fit in `budget_bytes`, least recently served first."""
-        messages: dict[str, bytes] = {}
-        if self._mode == "off":
-            return messages
-        for peer_id, link in sorted(self._links.items(), key=lambda item: (item[1].sent_round, item[0])):
-            projections = []
-            for task in self._config.tasks:
-                head = model.private.get(task)
-                if head is None or not self._label_counts.get(task):
-                    continue
-                row_count = min(len(head) // 8, MAX_ROW_COUNT, MAX_CODE_COUNT // head.shape[1])
-                if row_count == 0:
-                    continue
-                values = derive_initial_map(link.secret, task, row_count, len(head)) @ head
-                if is_encodable(values):
-                    projections.append(Projection(task, len(head), self._label_counts[task], values))
-            payload = encode_message(projections)
+        """Return payloads for as many links as fit in `budget_bytes`, the least recently served links first."""
+        messages, links = {}, self._state.links
+        for peer_id in sorted(self._peer_ids, key=lambda peer_id: links[peer_id].sent_round):
+            projections = self._project_heads(model, links[peer_id].seed)
+            if "beam" not in projections and (relayed := self._select_relayed_projection(peer_id)):
+                projections["beam"] = relayed
+            payload = encode_message(list(projections.values()))
             if projections and len(payload) + DATAGRAM_OVERHEAD_BYTES <= budget_bytes:
                 budget_bytes -= len(payload) + DATAGRAM_OVERHEAD_BYTES
-                messages[peer_id], link.sent_round = payload, self._round
+                messages[peer_id], links[peer_id].sent_round = payload, self._round
         return messages
 
     def encode_state(self) -> bytes:
-        """Serialise the durable state."""
-        return msgspec.msgpack.encode(self.get_link_weights())
+        """Serialise the beam axis and the links, about 400 bytes for each."""
+        return msgspec.msgpack.encode(self._state)
 
     def get_link_weights(self) -> dict[str, float]:
-        """Return each link's learned weight, from 0 to 1."""
-        return {peer_id: link.weight for peer_id, link in self._links.items()}
+        """Return each link's largest weight over the tasks. A weight counts like that much ridge penalty."""
+        return {peer_id: self._weights.get(link.seed, 0.0) for peer_id, link in self._state.links.items()}
+
+    def _get_projections(self, task: Task) -> dict[str, Projection]:
+        """Return the unexpired projections for `task` that have this fleet's feature count, by peer."""
+        return {
+            peer_id: message[task]
+            for peer_id, message in self._projections.items()
+            if task in message and message[task].values.shape[1] == self._config.fleet.embedding_size + 1
+        }
+
+    def _project_heads(self, model: ModelState, link_seed: int) -> dict[Task, Projection]:
+        projections = {}
+        for task, stalk in self.stalks.items():
+            if task in model.private and task in self._label_counts:
+                head = model.private[task].astype(np.float64)
+                values = stalk.project_head(head, link_seed)
+                if values is not None and is_encodable(values):
+                    projections[task] = Projection(task, len(head), self._label_counts[task], values)
+        return projections
+
+    def _select_relayed_projection(self, destination_id: str) -> Projection | None:
+        """Return the first-hand beam projection with the most labels among the other links on the same sector.
+
+        This gives the link between a beam head and a node without one a useful space.
+        """
+        if self._mode == "gradient":
+            return None
+        sides = {peer_id: get_sector_side(link.seed) for peer_id, link in self._state.links.items()}
+        candidates = [
+            projection
+            for peer_id, projection in self._get_projections("beam").items()
+            if peer_id != destination_id and sides[peer_id] == sides[destination_id] and not projection.is_relayed
+        ]
+        return replace(max(candidates, key=lambda item: item.label_count), is_relayed=True) if candidates else None
+
+
+def _restore_state(data: bytes | None, beam_count: int) -> _State:
+    state = msgspec.msgpack.decode(data, type=_State) if data else None
+    if state is None or len(state.axis.order) != beam_count:
+        return _State(axis=BeamAxis(order=list(range(beam_count))))
+    return state
+
+
+def _create_stalks(config: NodeConfig, axis: BeamAxis) -> dict[Task, Stalk]:
+    """Return a stalk for each of the node's tasks whose projection has at least one row."""
+    mode, feature_count = config.settings.sheaf.mode, config.fleet.embedding_size + 1
+    stalks: dict[Task, Stalk] = {}
+    for task in config.tasks:
+        output_count = config.beam_count if task == "beam" else len(BLOCKAGE_HORIZONS_SECONDS)
+        row_count = count_rows(task, output_count, feature_count)
+        if mode == "off" or row_count == 0:
+            continue
+        if mode == "gradient":
+            stalks[task] = VectorStalk(row_count)
+        elif task == "beam":
+            stalks[task] = BeamStalk(axis, row_count, is_frozen=mode == "frozen")
+        else:
+            stalks[task] = BlockageStalk(output_count, row_count)
+    return stalks

@@ -1,33 +1,65 @@
 """Restriction maps: matrices (rows, outputs) with orthonormal rows that project a head into a link's space."""
 
-import hashlib
+from functools import lru_cache
 
 import numpy as np
 from numpy.typing import NDArray
 
 Matrix = NDArray[np.float64]
 
-PROCRUSTES_RATE = 0.1
-
-
-def create_link_generator(link_secret: bytes, task: str) -> np.random.Generator:
-    """Return the random generator that both ends of a link share for one task."""
-    return np.random.default_rng(list(hashlib.sha256(link_secret + task.encode()).digest()))
+# Sector positions that a map fit compares, evenly spaced over the beam axis: every half beam at 32 beams.
+SECTOR_POSITION_COUNT = 64
+# The even and the low cosines over the horizons reveal a working blockage head (journal/sheaf-privacy.md).
+CONTRAST_FREQUENCIES = [3, 5, 7]
 
 
 def compute_polar_factor(matrix: Matrix) -> Matrix:
-    """Return the nearest matrix with orthonormal rows. It has full row rank whatever the rank of `matrix`."""
+    """Return the nearest matrix with orthonormal rows. Leading axes are a batch."""
     left, _, right = np.linalg.svd(matrix, full_matrices=False)
     return np.asarray(left @ right)
 
 
-def derive_initial_map(link_secret: bytes, task: str, row_count: int, output_count: int) -> Matrix:
-    """Return the random map from which both ends of a link start."""
-    return compute_polar_factor(create_link_generator(link_secret, task).standard_normal((row_count, output_count)))
+def build_cosine_basis(row_count: int, size: int) -> Matrix:
+    """Return the first `row_count` rows of the orthonormal DCT-II matrix of `size` points."""
+    basis = np.cos(np.pi * np.outer(np.arange(row_count), np.arange(size) + 0.5) / size)
+    return np.asarray(basis / np.linalg.norm(basis, axis=1, keepdims=True))
 
 
-def update_map(current_map: Matrix, head: Matrix, target: Matrix) -> Matrix:
-    """Take one damped Procrustes step toward the map P that minimises |P head - target|."""
-    covariance = target @ head.T
-    covariance *= np.sqrt(len(current_map)) / max(float(np.linalg.norm(covariance)), 1e-12)
-    return compute_polar_factor((1 - PROCRUSTES_RATE) * current_map + PROCRUSTES_RATE * covariance)
+def build_sector_map(row_count: int, width: int, beam_count: int, inner_edge: int, side: int) -> Matrix:
+    """Return cosines over the `width` beams from `inner_edge` in direction `side` (1 or -1), and zero elsewhere.
+
+    The axis is cyclic, as the response of a half-wavelength array is.
+    """
+    sector_map = np.zeros((row_count, beam_count))
+    sector_map[:, (inner_edge + side * np.arange(width)) % beam_count] = build_cosine_basis(row_count, width)
+    return sector_map
+
+
+@lru_cache(maxsize=8)
+def build_shifted_sector_maps(row_count: int, width: int, beam_count: int, side: int) -> Matrix:
+    """Return (`SECTOR_POSITION_COUNT`, rows, beams): the sector map at each position, by Fourier interpolation."""
+    spectrum = np.fft.rfft(build_sector_map(row_count, width, beam_count, 0, side))
+    phases = np.outer(np.arange(SECTOR_POSITION_COUNT) / SECTOR_POSITION_COUNT, np.arange(spectrum.shape[1]))
+    maps = compute_polar_factor(np.fft.irfft(spectrum * np.exp(-2j * np.pi * phases)[:, None], beam_count))
+    maps.flags.writeable = False
+    return maps
+
+
+@lru_cache(maxsize=128)
+def build_contrast_map(row_count: int, horizon_count: int, link_seed: int) -> Matrix:
+    """Return random orthonormal combinations of the `CONTRAST_FREQUENCIES` cosines over the blockage horizons."""
+    basis = build_cosine_basis(horizon_count, horizon_count)[CONTRAST_FREQUENCIES]
+    contrast_map = (
+        compute_polar_factor(np.random.default_rng(link_seed).standard_normal((row_count, len(basis)))) @ basis
+    )
+    contrast_map.flags.writeable = False
+    return contrast_map
+
+
+def compute_map_errors(candidates: Matrix, targets: Matrix, projected_outputs: Matrix) -> Matrix:
+    """Return the Procrustes objective sum_n |R y_n - z_n|^2 for each map R of `candidates` (maps, rows, outputs).
+
+    `targets` holds the labels y_n, and `projected_outputs` a neighbour's predictions z_n in the link's space.
+    """
+    terms = candidates @ (targets.T @ targets) - 2 * projected_outputs.T @ targets
+    return np.asarray(np.einsum("mro,mro->m", terms, candidates) + np.square(projected_outputs).sum())

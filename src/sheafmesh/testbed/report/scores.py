@@ -102,6 +102,8 @@ def list_reference_rounds(deployment: Deployment, schedule: Schedule) -> list[in
         )
         for number in scored_rounds
     }
+    if scenario.expect.deadline_round is not None:
+        rounds.add(min(number for number in scored_rounds if number >= scenario.expect.deadline_round))
     later_round = scored_rounds[-1]
     for earlier, current in reversed(list(pairwise(scored_rounds))):
         if current in rounds or log_counts[later_round] - log_counts[earlier] > math.log(MAX_SAMPLE_GROWTH):

@@ -1,0 +1,91 @@
+# Checking the promises from outside the nodes
+
+## Problem
+
+The same checkers must judge a simulation in one process and 12,000 processes on 50 hosts, one of which loses power.
+A packet record of that run would be about 35 GB (12,000 nodes x 150 rounds x 20 kB), and its checkpoints of every fifth
+round about 70 GB. The goal for the whole record was 40 MB, which is 22 bytes per node and round.
+
+## Decision: reduce on the host, but only into forms that merge
+
+| option | why not, or the result |
+| --- | --- |
+| Store everything and check afterwards | Three orders of magnitude too large. |
+| Check everything online and store only findings | A recorder dies with its host, so the check that matters most, acknowledged samples and reported rounds across a power loss, would have no memory. It also needs one process to see a node's packets, requests and disk. |
+| Store mergeable summaries; check online only what cannot be summarised | Chosen. |
+
+What each promise became:
+
+- **Rollback.** Per node and round, the minimum reply by time of request and the maximum by time of reply. Within one
+  recorder an exact check also runs, which does not compare overlapping requests.
+- **A restart hides a rollback.** A restarted node jumps to the fleet's round, so its replies look fine even if its
+  commits were never written. The checker therefore also compares the checkpoint at each restart with the last reply.
+- **Lost samples.** Ranges of sample numbers, not ids.
+- **Ordering.** Checked online from the applied-update table. That table is the node's own word, so one bit per link
+  and round says that the link delivered a fresh datagram. The planted bug that relabels old updates passes the table
+  check and fails this one.
+- **Latency.** Counts by node, 1/64 round and 4.4% bin. Histograms per group would be smaller, but the load generator
+  does not know when a node is down, so requests could not be excused afterwards.
+
+`benchmarks/record_size.py scenarios/city-12000.toml` (no nodes run; random observations at the scenario's rates;
+50 hosts, 150 rounds) gives 29.8 MB. From a tenth of the hosts, compressed table by table:
+
+| content | MB |
+| --- | --- |
+| probe summaries | 8.3 |
+| bytes sent | 6.2 |
+| reported rounds | 3.6 |
+| requests | 2.7 |
+| applied bits, delivered bits | 2.5, 1.8 |
+| status for the map | 1.7 |
+| acknowledgements | 0.6 |
+
+Merging, checking and drawing it took 30 s and 1.7 GB. The page is 2.9 MB, and Chromium redraws its map in 76 ms. The
+machine had a load of 70 or more on 32 cores. A real 100-process, 150-round cluster wrote 3.0 MB.
+
+## Disagreement: a wrong first estimate
+
+Disagreement needs the fleet's mean output, so each scorer stores the mean output and the scatter of each group. The
+first version assumed one scorer and one group per host, and cut the probes from 64 to 16 in large fleets. But a host
+has two scorers, each with nodes of several groups: about 56 MB by calculation. Now all fleets use 64 probes, and large
+ones store a random projection of the mean (64 values above 2,000 nodes). The spread in the denominator comes from exact
+norms, so equal copies still give exactly 0, and the projection's error is relative to the disagreement itself.
+
+## Privacy: finding a head under an unknown scale
+
+Searching for exact bytes finds float32 and float16 copies and nothing quantised. Correlating every payload window with
+every secret costs gigaflops per node and round. The pattern of increases among 25 consecutive values does not depend on
+scale or offset, so it serves as a hash key, and only hits are correlated.
+
+Secrets hidden in random bytes (100 synthetic readings per sensor, 50 Gaussian 32 x 49 heads), share found:
+
+| encoding | camera | lidar | radar | position | head |
+| --- | --- | --- | --- | --- | --- |
+| float32 | 100% | 100% | 100% | 99% | 100% |
+| float16 | 100% | 100% | 100% | 100% | 100% |
+| scaled float32, uint8 | 100% | 100% | 100% | 0 | 100% |
+| int8 | 100% | 99% | 100% | 0 | 100% |
+| int4 | 0 | 0 | 0 | 0 | 100% |
+
+The zeros are deliberate. A position has 12 values, too few to tell from chance. A first layer's gradient is a sum of
+samples, so a threshold low enough for 4-bit samples could flag honest updates. A head needs more than half of its rows
+to match, because a projection of a nearly rank-1 head resembles each row. There was no false alarm in 10 MB of random
+payloads, nor in 77,000 datagrams of three 100-node runs with both engines.
+
+The search costs 75 ms per node and round. Searching every node in every round would be about 1,100 core-seconds for
+100 nodes and 150 rounds, more than the whole simulation (790), so 20 nodes take turns at every fifth round: 45 s.
+Scoring takes another 83 s, and probes 0.5 s (`all-faults`, simulated, 0.1M parameters, on a busy machine).
+
+## References between trainings
+
+With arriving samples, exact references at all 30 scored rounds would take 30 trainings. They are interpolated instead.
+On `district` (seed 0), trained at rounds 5 and 150, round 75 is 61.7 and 83.2 by interpolation, and 61.6 and 83.9
+exactly (local, central). That error flatters the gap closed by about 3% of the gap in mid-run, so the deadline round
+now gets its own training. `rounds_to_target` can still be a little early in such scenarios.
+
+## What the checkers found
+
+The first runs of the `log` engine passed eight checkers and failed `reconvergence`: 50 rounds after a single bridge
+healed, 40 of 92 nodes were out of sync and disagreement was 0.59. The bridge node had the snapshot and was sending
+17 kB of it a round. The relays behind it dropped their partial downloads whenever a requester tried another source,
+and began again at the first chunk. Gossip fails the same checker with only four nodes.

@@ -21,7 +21,7 @@ from sheafmesh.sync.gossip import power
 from sheafmesh.sync.gossip.link import CompletedExchange, DecodedProjection, SentProjection
 from sheafmesh.sync.gossip.messages import FRAGMENT_BYTES, Projection, encode_message
 
-LEARNING_RATE = 8.0
+LEARNING_RATE = 2.0
 # Nodes with fewer labels take shorter steps, since their gradients mostly memorise.
 FULL_STEP_LABEL_COUNT = 512
 STEP_LABEL_EXPONENT = 0.5
@@ -29,7 +29,7 @@ WEIGHT_DECAY = 0.0
 MOMENTUM = 0.8
 VELOCITY_RATE = 0.1
 # Links' bases overlap, so a total near 2 diverges.
-MAX_TOTAL_MIXING_WEIGHT = 1.2
+MAX_TOTAL_MIXING_WEIGHT = 0.9
 MIXING_LABEL_EXPONENT = 1.0
 
 

@@ -88,4 +88,4 @@ now gets its own training. `rounds_to_target` can still be a little early in suc
 The first runs of the `log` engine passed eight checkers and failed `reconvergence`: 50 rounds after a single bridge
 healed, 40 of 92 nodes were out of sync and disagreement was 0.59. The bridge node had the snapshot and was sending
 17 kB of it a round. The relays behind it dropped their partial downloads whenever a requester tried another source,
-and began again at the first chunk. Gossip fails the same checker with only four nodes.
+and began again at the first chunk. Gossip, before it was tuned, failed the same checker with four nodes.

@@ -113,6 +113,12 @@ def test_reconvergence_is_judged_exactly_at_the_bound(tmp_path, extra_rounds, ex
     assert report.violations["reconvergence"] == extra_rounds
 
 
+def test_agreement_before_joining_nodes_serve_does_not_count(tmp_path):
+    synthetic = SyntheticRun(tmp_path, event=[create_event("join", 0, 8)])
+    report = synthetic.add_models(get_disagreement=lambda number: 0.5 * (11 <= number < 15)).build_report()
+    assert [heal.heal_rounds for heal in report.heals] == [6]
+
+
 def test_a_heal_that_another_cut_interrupts_is_not_judged_but_the_later_one_is(tmp_path):
     events = [create_event("partition", 4, 8), create_event("wipe", 10, 11)]
     synthetic = SyntheticRun(tmp_path, event=events, round_count=LONG_RUN_ROUNDS)

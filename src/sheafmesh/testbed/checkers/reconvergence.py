@@ -12,6 +12,9 @@ from sheafmesh.testbed.record.format import Finding, ProbeSummary
 from sheafmesh.testbed.record.probes import compute_disagreement
 from sheafmesh.testbed.record.schedule import HEALING_KINDS, Heal
 
+# Nodes that start at a heal have no copy in the probes before this, so agreement until then says nothing of them.
+RESTART_ROUNDS = 2
+
 
 class HealOutcome(Struct, frozen=True, kw_only=True):
     """`heal_rounds` counts from the heal to the first probe with all encoders at or below the threshold."""
@@ -52,8 +55,9 @@ def check_reconvergence(run: Run) -> Iterable[Finding]:
 
 def _judge_heal(run: Run, heal: Heal, worst: dict[int, float]) -> HealOutcome:
     threshold, heal_round = run.deployment.fleet.disagreement_threshold, heal.event.end_time
+    first_round = heal_round + (0 if heal.event.kind in ("partition", "one_way") else RESTART_ROUNDS)
     agreed_round = next(
-        (number for number, value in worst.items() if number >= heal_round and value <= threshold), None
+        (number for number, value in worst.items() if number >= first_round and value <= threshold), None
     )
     bound_round = heal_round + (heal.bound_rounds or 0)
     # The bound holds for a fleet that stays connected. A later cut has a heal and a bound of its own.

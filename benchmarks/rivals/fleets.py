@@ -4,23 +4,39 @@
 losses, outages or restarts; routes are known at once; and a round's local update is mixed within that round.
 """
 
-from collections.abc import Mapping
+from collections.abc import Collection, Hashable, Mapping, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
-from benchmarks.rivals.links import allocate_bytes, find_paths
+from benchmarks.rivals.actor import Actor
+from benchmarks.rivals.links import Paths, allocate_bytes, find_paths
 from benchmarks.rivals.mixers import Mixer
+from sheafmesh.model.encoders import create_initial_weights
 from sheafmesh.model.state import EncoderUpdate, ModelState
-from sheafmesh.node.checkpoint import get_initial_weights, get_layouts
+from sheafmesh.node.checkpoint import get_layouts
 from sheafmesh.node.learner import JobInput, Learner
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.gossip.replica import Replica, scale_update
+from sheafmesh.testbed.city import CityNode
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.seeding import derive_bytes
 from sheafmesh.testbed.simulator.simulation import Simulation
 
 # Payload bytes per node, as a share of the budget. The engines have about as much, but pay for headers from it.
 PAYLOAD_BUDGET_SHARE = 0.75
+
+
+class NodeInput(NamedTuple):
+    encoders: dict[str, FloatArray]
+    neighbors: list[int]
+    projections: Mapping[str, bytes]
+
+
+class NodeOutput(NamedTuple):
+    private: Mapping[str, FloatArray]
+    updates: Mapping[str, EncoderUpdate]
+    projections: Mapping[str, bytes]
 
 
 class SimulatedFleet:
@@ -37,75 +53,128 @@ class SimulatedFleet:
                 self.models[index] = host.node.served.model
         return self.models
 
+    def close(self) -> None:
+        """The simulator holds no processes."""
+
+
+class NodeShard:
+    """The trainers and sheaves of some nodes."""
+
+    def __init__(self, deployment: Deployment, indices: Sequence[int]) -> None:
+        self.deployment, seed = deployment, deployment.scenario.seed
+        self.learners = {
+            index: Learner(deployment.build_node_config(index), {}, seed << 20 | index) for index in indices
+        }
+
+    def train_nodes(self, round_number: int, inputs: Mapping[int, NodeInput]) -> dict[int, NodeOutput]:
+        samples, node_ids, outputs = self.deployment.samples, self.deployment.node_ids, {}
+        for index, (encoders, neighbors, projections) in inputs.items():
+            has_samples = samples.get_sample_range(index, round_number)
+            batches = [samples.render_round_samples(index, round_number)] if has_samples else []
+            secrets = {node_ids[other]: derive_bytes(0, "link", *sorted((index, other))) for other in neighbors}
+            result = self.learners[index].run_round(
+                JobInput(round_number, encoders.copy, batches, secrets, projections)
+            )
+            outputs[index] = NodeOutput(result.training.model.private, result.training.updates, result.projections)
+        return outputs
+
+
+class SensorGossip:
+    """All replicas of one encoder."""
+
+    def __init__(self, mixer: Mixer, initial_weights: FloatArray, holders: Collection[int]) -> None:
+        self.mixer = mixer
+        self.replicas = dict.fromkeys(
+            holders, Replica(mixer.layout, initial_weights, initial_weights, 0 * initial_weights)
+        )
+
+    def set_links(self, paths: Paths, message_bytes: dict[Hashable, float]) -> None:
+        self.mixer.set_links(paths, message_bytes)
+
+    def mix_updates(self, round_number: int, updates: Mapping[int, EncoderUpdate | None]) -> dict[int, FloatArray]:
+        replicas, movements = self.replicas, {}
+        for index, update in updates.items():
+            movements[index] = scale_update(update) if update else np.zeros_like(replicas[index].weights)
+            self.mixer.label_counts[index] = update.label_count if update else 0
+        vectors = {index: each.weights - each.initial_weights + movements[index] for index, each in replicas.items()}
+        self.mixer.add_flows(vectors, movements, round_number)
+        self.replicas = {index: each.apply_movement(movements[index]) for index, each in replicas.items()}
+        return {index: each.weights for index, each in self.replicas.items()}
+
 
 class LockstepFleet:
     """With `frozen_weights`, every node serves those encoders and trains only its heads and fusion."""
 
     def __init__(
-        self, deployment: Deployment, mixer_type: type[Mixer], frozen_weights: Mapping[str, FloatArray] | None = None
+        self,
+        deployment: Deployment,
+        mixer_type: type[Mixer],
+        shard_count: int,
+        frozen_weights: Mapping[str, FloatArray] | None = None,
     ) -> None:
-        self.deployment, self.round, self.is_frozen = deployment, 0, frozen_weights is not None
-        self.configs = [deployment.build_node_config(node.index) for node in deployment.city.nodes]
-        seed = deployment.scenario.seed
-        self.learners = [Learner(config, {}, seed << 20 | index) for index, config in enumerate(self.configs)]
-        self.mixers = {sensor: mixer_type(layout) for sensor, layout in get_layouts(deployment.fleet).items()}
-        self.replicas: dict[str, dict[int, Replica]] = {sensor: {} for sensor in self.mixers}
-        for index, config in enumerate(self.configs):
-            for sensor, initial in get_initial_weights(config).items():
-                weights = frozen_weights[sensor] if frozen_weights else initial
-                self.replicas[sensor][index] = Replica(self.mixers[sensor].layout, initial, weights, 0 * initial)
+        self.deployment, self.mixer_type, self.round = deployment, mixer_type, 0
+        nodes, is_forked = deployment.city.nodes, shard_count > 1
+        self.shard_indices = [range(start, len(nodes), shard_count) for start in range(shard_count)]
+        self.shards = [Actor(NodeShard(deployment, indices), is_forked) for indices in self.shard_indices]
+        self.weights: dict[str, dict[int, FloatArray]] = {}
+        self.gossips: dict[str, Actor] = {}
+        for sensor, layout in get_layouts(deployment.fleet).items():
+            holders = [node.index for node in nodes if sensor in node.sensors]
+            weights = frozen_weights[sensor] if frozen_weights else create_initial_weights(deployment.fleet, sensor)
+            self.weights[sensor] = dict.fromkeys(holders, weights)
+            if not frozen_weights:
+                self.gossips[sensor] = Actor(SensorGossip(mixer_type(layout), weights, holders), is_forked)
         self.neighbors: dict[int, list[int]] = {}
-        self.projections: list[Mapping[str, bytes]] = [{} for _ in self.configs]
+        self.outputs = {node.index: NodeOutput({}, {}, {}) for node in nodes}
         self.models: dict[int, ModelState] = {}
 
     def run_until(self, time: int) -> Mapping[int, ModelState]:
         while self.round < time:
             self.update_links()
-            previous_projections = list(self.projections)
-            updates = [self.train_node(index, previous_projections) for index in range(len(self.configs))]
-            for sensor in () if self.is_frozen else self.mixers:
-                self.mix_sensor(sensor, updates)
+            self.train_nodes()
+            self.mix_updates()
             self.round += 1
         return self.models
 
     def update_links(self) -> None:
         city = self.deployment.city
         neighbors = {node.index: city.get_neighbors(node.index, self.round) for node in city.nodes}
-        has_changed, self.neighbors = neighbors != self.neighbors, neighbors
-        if self.is_frozen or not has_changed:
+        if neighbors == self.neighbors:
             return
-        paths = {sensor: find_paths(neighbors, replicas) for sensor, replicas in self.replicas.items()}
+        self.neighbors = neighbors
+        paths = {sensor: find_paths(neighbors, self.weights[sensor]) for sensor in self.gossips}
         streams = {
             (sensor, stream): transmissions
-            for sensor, mixer in self.mixers.items()
-            for stream, transmissions in mixer.count_transmissions(paths[sensor]).items()
+            for sensor in self.gossips
+            for stream, transmissions in self.mixer_type.count_transmissions(paths[sensor]).items()
         }
         sizes = allocate_bytes(streams, PAYLOAD_BUDGET_SHARE * self.deployment.fleet.budget_bytes)
-        for sensor, mixer in self.mixers.items():
-            mixer.set_links(paths[sensor], {stream: size for (name, stream), size in sizes.items() if name == sensor})
+        for sensor, gossip in self.gossips.items():
+            sensor_sizes = {stream: size for (name, stream), size in sizes.items() if name == sensor}
+            gossip.call_method("set_links", paths[sensor], sensor_sizes).result()
 
-    def train_node(self, index: int, projections: list[Mapping[str, bytes]]) -> Mapping[str, EncoderUpdate]:
-        config, samples, node_ids = self.configs[index], self.deployment.samples, self.deployment.node_ids
-        encoders = {sensor: self.replicas[sensor][index].weights for sensor in config.sensors}
-        has_samples = samples.get_sample_range(index, self.round)
-        neighbors = self.neighbors[index]
-        job = JobInput(
-            self.round,
-            lambda: encoders,
-            [samples.render_round_samples(index, self.round)] if has_samples else [],
-            {node_ids[other]: derive_bytes(0, "link", *sorted((index, other))) for other in neighbors},
-            {node_ids[other]: projections[other][config.id] for other in neighbors if config.id in projections[other]},
-        )
-        result = self.learners[index].run_round(job)
-        self.models[index], self.projections[index] = result.training.model, result.projections
-        return result.training.updates
+    def train_nodes(self) -> None:
+        inputs = {node.index: self.build_input(node) for node in self.deployment.city.nodes}
+        futures = [
+            shard.call_method("train_nodes", self.round, {index: inputs[index] for index in indices})
+            for shard, indices in zip(self.shards, self.shard_indices, strict=True)
+        ]
+        self.outputs = {index: output for future in futures for index, output in future.result().items()}
+        self.models = {index: ModelState(inputs[index].encoders, each.private) for index, each in self.outputs.items()}
 
-    def mix_sensor(self, sensor: str, updates: list[Mapping[str, EncoderUpdate]]) -> None:
-        mixer, replicas, movements = self.mixers[sensor], self.replicas[sensor], {}
-        for index, replica in replicas.items():
-            update = updates[index].get(sensor)
-            movements[index] = scale_update(update) if update else np.zeros_like(replica.weights)
-            mixer.label_counts[index] = update.label_count if update else 0
-        vectors = {index: each.weights - each.initial_weights + movements[index] for index, each in replicas.items()}
-        mixer.add_flows(vectors, movements, self.round)
-        self.replicas[sensor] = {index: each.apply_movement(movements[index]) for index, each in replicas.items()}
+    def build_input(self, node: CityNode) -> NodeInput:
+        neighbors = self.neighbors[node.index]
+        sent = {self.deployment.node_ids[other]: self.outputs[other].projections.get(node.id) for other in neighbors}
+        encoders = {sensor: self.weights[sensor][node.index] for sensor in node.sensors}
+        return NodeInput(encoders, neighbors, {peer_id: payload for peer_id, payload in sent.items() if payload})
+
+    def mix_updates(self) -> None:
+        futures = {}
+        for sensor, gossip in self.gossips.items():
+            updates = {index: self.outputs[index].updates.get(sensor) for index in self.weights[sensor]}
+            futures[sensor] = gossip.call_method("mix_updates", self.round, updates)
+        self.weights |= {sensor: future.result() for sensor, future in futures.items()}
+
+    def close(self) -> None:
+        for actor in (*self.shards, *self.gossips.values()):
+            actor.close()

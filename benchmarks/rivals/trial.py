@@ -2,9 +2,9 @@
 
 import hashlib
 import multiprocessing
-import time
 from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
+from itertools import repeat
 from pathlib import Path
 from types import ModuleType
 
@@ -46,7 +46,6 @@ class Result(msgspec.Struct):
 
     trial: Trial
     scores: dict[int, float]
-    cpu_seconds: float
 
 
 def _find_owner(name: str) -> ModuleType:
@@ -65,7 +64,7 @@ def pretrain_encoders(deployment: Deployment) -> dict[str, FloatArray]:
     return dict(models[0].encoders)
 
 
-def run_trial(trial: Trial) -> Result:
+def run_trial(trial: Trial, shard_count: int) -> Result:
     """Run `trial`. It changes module constants, so it needs a process of its own."""
     torch.set_num_threads(1)
     for name, value in trial.constants.items():
@@ -75,9 +74,9 @@ def run_trial(trial: Trial) -> Result:
     if trial.method in ENGINE_METHODS:
         fleet = SimulatedFleet(deployment)
     elif trial.method == "frozen":
-        fleet = LockstepFleet(deployment, Mixer, pretrain_encoders(deployment))
+        fleet = LockstepFleet(deployment, Mixer, shard_count, pretrain_encoders(deployment))
     else:
-        fleet = LockstepFleet(deployment, MIXERS[trial.method])
+        fleet = LockstepFleet(deployment, MIXERS[trial.method], shard_count)
     node_weights, scores = Schedule(deployment).scored_weights, {}
     for round_number in trial.rounds:
         models, points = fleet.run_until(round_number), []
@@ -86,19 +85,21 @@ def run_trial(trial: Trial) -> Result:
             samples = render_test_samples(config, deployment.samples.get_site(index, round_number), trial.seed)
             points.append(score_model(config, models[index], samples).points if index in models else 0.0)
         scores[round_number] = round(float(np.average(points, weights=list(node_weights.values()))), 2)
-    return Result(trial, scores, round(time.process_time()))
+    fleet.close()
+    return Result(trial, scores)
 
 
-def _run_cached_trial(trial: Trial, output_directory: Path) -> Result:
+def _run_cached_trial(trial: Trial, output_directory: Path, shard_count: int) -> Result:
     digest = hashlib.sha256(msgspec.json.encode(trial, order="sorted")).hexdigest()[:12]
     path = output_directory / f"{trial.method}-{Path(trial.scenario).stem}-{trial.seed}-{digest}.json"
     if not path.exists():
-        path.write_bytes(msgspec.json.encode(run_trial(trial)) + b"\n")
+        path.write_bytes(msgspec.json.encode(run_trial(trial, shard_count)) + b"\n")
     return msgspec.json.decode(path.read_bytes(), type=Result)
 
 
 def run_trials(trials: Sequence[Trial], output_directory: Path, process_count: int) -> list[Result]:
     """Return each trial's result. Those already in `output_directory` are reused, so clear it after a code change."""
     output_directory.mkdir(parents=True, exist_ok=True)
+    shard_count = max(1, process_count // len(trials))
     with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn"), max_tasks_per_child=1) as pool:
-        return list(pool.map(_run_cached_trial, trials, [output_directory] * len(trials)))
+        return list(pool.map(_run_cached_trial, trials, repeat(output_directory), repeat(shard_count)))

@@ -18,22 +18,27 @@ _SHARED_SPACE = {
     "MAX_TOTAL_MIXING_WEIGHT": (0.1, 0.2, 0.35, 0.6, 0.9, 1.2, 1.6),
 }
 SEARCH_SPACES = {
-    "gossip": _SHARED_SPACE | {"BITS_PER_VALUE": (3, 4, 5, 6)},
-    "power": _SHARED_SPACE | {"BITS_PER_VALUE": (3, 4, 5, 6)},
+    "gossip": _SHARED_SPACE | {"BITS_PER_VALUE": (2.5, 3, 4, 5, 6)},
+    "power": _SHARED_SPACE | {"BITS_PER_VALUE": (2.5, 3, 4, 5, 6)},
     "choco": _SHARED_SPACE | {"CHOCO_COMPRESSOR": ("top-k", "low-rank"), "CHOCO_BITS_PER_VALUE": (2.5, 3, 4, 5)},
     "whole": _SHARED_SPACE | {"WHOLE_BITS_PER_WEIGHT": (2, 3, 4, 5, 6, 8)},
 }
 
 
+def list_changes(method: str, constants: Constants) -> list[Constants]:
+    """Return no change, then each move of one constant to an adjacent value."""
+    changes: list[Constants] = [{}]
+    for name, values in SEARCH_SPACES[method].items():
+        index = values.index(constants[name])
+        changes += [{name: values[other]} for other in (index - 1, index + 1) if 0 <= other < len(values)]
+    return changes
+
+
 def tune_method(method: str, scenario: Path, pass_count: int, output_directory: Path, process_count: int) -> None:
     """In pass `n`, on seed `n`, try each constant's adjacent values, then adopt each one's best."""
-    space = SEARCH_SPACES[method]
-    best = {name: get_constant(name) for name in space} | TUNED_CONSTANTS[method]
+    best = {name: get_constant(name) for name in SEARCH_SPACES[method]} | TUNED_CONSTANTS[method]
     for seed in range(pass_count):
-        changes: list[Constants] = [{}]
-        for name, values in space.items():
-            index = values.index(best[name])
-            changes += [{name: values[other]} for other in (index - 1, index + 1) if 0 <= other < len(values)]
+        changes = list_changes(method, best)
         trials = [Trial(method, str(scenario), seed, TUNING_ROUNDS, best | change) for change in changes]
         results = run_trials(trials, output_directory, process_count)
         print(f"{method}, seed {seed}, around {best}")

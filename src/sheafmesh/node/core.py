@@ -96,8 +96,7 @@ class Node:
         self._result: JobResult
         self._commit: Commit
         self._committed_result: JobResult | None = None
-        # The stored model is served only if the first commit fails: the disk may be an old copy.
-        self._boot_checkpoint = checkpoint
+        # The stored model is never served before a commit of this incarnation: the disk may be an old copy.
         self.served: ServedModel | None = None
 
     def add_samples(self, batch: SampleBatch) -> None:
@@ -205,7 +204,7 @@ class Node:
             self._exchange.count_event("late_rounds")
         self._exchange.count_event("commits")
         self._phase = _Phase.IDLE
-        self._committed_result, self._boot_checkpoint = result, None
+        self._committed_result = result
         self._durable_round = self._commit.round
         self._uncommitted_records.clear()
         if result.training.model.private:
@@ -219,10 +218,6 @@ class Node:
         self._exchange.count_event("failed_commits")
         self._ledger.return_updates(self._commit.applied_updates)
         self._phase = _Phase.IDLE
-        if self._boot_checkpoint is not None:
-            checkpoint, self._boot_checkpoint = self._boot_checkpoint, None
-            model = records.restore_model(self._config, checkpoint)
-            self.served = ServedModel(checkpoint.round, model, is_in_sync=False) if model else None
 
     def get_status(self, now: float) -> NodeStatus:
         """Return what the node reports about itself."""

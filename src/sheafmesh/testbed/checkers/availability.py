@@ -17,12 +17,20 @@ def check_availability(run: Run) -> Iterable[Finding]:
             duration = stall.end_time - stall.start_time
             details[math.floor(stall.end_time), stall.node] = f"did not train and commit for {duration:.1f} rounds"
     for node, slot, _, _ in run.judged_requests[run.judged_requests[:, 2] == FAILURE_BIN].tolist():
-        details[slot // SLOTS_PER_ROUND, node] = "answered a request with an error or a NaN, or not at all"
+        if not _is_first_commit_blocked(run, node, slot / SLOTS_PER_ROUND):
+            details[slot // SLOTS_PER_ROUND, node] = "answered a request with an error or a NaN, or not at all"
     for (round_number, node), detail in details.items():
         yield Finding("availability", round_number, node, detail)
     for event in run.observations.process_events:
         if event.kind == "unprovoked_exit":
             yield Finding("availability", math.floor(event.time), event.node, "exited unprovoked")
+
+
+def _is_first_commit_blocked(run: Run, node: int, time: float) -> bool:
+    """A process that starts on a full disk has no round to report. Freed, it needs a round each to ingest and train."""
+    up_time = max([0.0, *(start for start, _ in run.up_intervals[node] if start <= time)])
+    full_intervals = run.deployment.plan.full_disk_intervals.get(node, ())
+    return any(start < up_time + STARTUP_ROUNDS and time < end + 2 * STARTUP_ROUNDS for start, end in full_intervals)
 
 
 def _is_unexcused(run: Run, stall: Stall) -> bool:

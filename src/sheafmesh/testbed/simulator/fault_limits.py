@@ -6,20 +6,14 @@ A fault search counts them and does not fail.
 from sheafmesh.testbed.checkers.run import STARTUP_ROUNDS, Run
 from sheafmesh.testbed.record.format import DiskState, Finding
 
-# Samples that a freed disk accepts just after a round's training are first used in the next round.
-FIRST_MODEL_ROUNDS = 2
-
 
 def find_limit(run: Run, finding: Finding) -> str | None:
     """Return the name of the limit that explains `finding`, or None if it is a bug."""
     boots = [disk for disk in run.observations.disks if disk.node == finding.node and disk.time < finding.round + 1]
     if finding.kind == "rollback" and any(_is_history_lost(run, boot) for boot in boots):
         return "lost_disk_and_wrong_clock"
-    if finding.kind == "availability" and boots and boots[-1].checkpoint_round is None:
-        if _has_full_disk_since(run, boots[-1], finding.round - FIRST_MODEL_ROUNDS):
-            return "full_disk_before_first_commit"
-        if finding.round + _get_clock_error_rounds(run, boots[-1]) < STARTUP_ROUNDS <= finding.round:
-            return "empty_disk_and_clock_before_epoch"
+    if finding.kind == "availability" and _is_before_epoch(run, boots, finding.round):
+        return "empty_disk_and_clock_before_epoch"
     if finding.kind == "stale" and finding not in run.observations.findings and _has_late_clock(run, finding.round):
         # This check compares the node's rounds with the testbed's, which a fleet with late wall clocks can trail.
         return "mesh_time_behind"
@@ -35,15 +29,17 @@ def _is_history_lost(run: Run, boot: DiskState) -> bool:
     return not boot.is_disk_kept and (was_ahead or _get_clock_error_rounds(run, boot) < 0)
 
 
+def _is_before_epoch(run: Run, boots: list[DiskState], round_number: int) -> bool:
+    """Return whether the node had no durable round, and a wall clock by which it had not yet trained for a round."""
+    boot = max((boot for boot in boots if boot.time <= round_number), key=lambda boot: boot.time, default=None)
+    if boot is None or boot.checkpoint_round is not None:
+        return False
+    return round_number + _get_clock_error_rounds(run, boot) < STARTUP_ROUNDS <= round_number
+
+
 def _has_late_clock(run: Run, round_number: int) -> bool:
     steps = (event for event in run.scenario.events if event.kind == "clock_step" and (event.factor or 0) < 0)
     return any(event.start_time <= round_number + run.scenario.max_stale_rounds for event in steps)
-
-
-def _has_full_disk_since(run: Run, boot: DiskState, end_time: float) -> bool:
-    """Return whether the disk filled before the boot's first commit was due, and was still full at `end_time`."""
-    intervals = run.deployment.plan.full_disk_intervals.get(boot.node, ())
-    return any(start < max(boot.time, 0) + STARTUP_ROUNDS and end_time < end for start, end in intervals)
 
 
 def _get_clock_error_rounds(run: Run, boot: DiskState) -> float:

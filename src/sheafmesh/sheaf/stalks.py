@@ -86,11 +86,7 @@ class MatrixStalk(ABC):
         return CoupledHead(problem.solve_head(strength), weights)
 
     def fit_constraint(self, fit: HeadFit, link_seed: int, projection: Projection) -> Constraint:
-        """Fit a link's map and weight to the node's labels, from this one projection.
-
-        The weight falls with the squared ratio of the node's leave-one-out error to the neighbour's error, both
-        measured on the node's labels in the link's space.
-        """
+        """Fit a link's map and weight to the node's labels, from this one projection."""
         rows = slice(-MAX_HELD_OUT_ROWS, None)
         targets = fit.targets[rows].astype(np.float64)
         candidates, log_priors = self._list_candidate_maps(link_seed)
@@ -98,8 +94,19 @@ class MatrixStalk(ABC):
         values = projection.values[: candidates.shape[1]] * np.sqrt(targets.shape[1] / projection.output_count)
         errors = maps.compute_map_errors(candidates, targets, fit.features[rows] @ values.T).clip(min=1e-12)
         index = np.argmax(log_priors - MAP_EVIDENCE_PER_ROW * len(targets) * np.log(errors))
-        own_error = np.square((targets - fit.held_out_outputs[rows]) @ candidates[index].T).sum()
-        return Constraint(candidates[index], values, BASE_WEIGHT * min(float(own_error / errors[index]), 1.0) ** 2)
+        fitted_map = candidates[index]
+        weight = _compute_weight(targets @ fitted_map.T, fit.held_out_outputs[rows] @ fitted_map.T, errors[index])
+        return Constraint(fitted_map, values, weight)
+
+
+def _compute_weight(labels: Matrix, held_out_outputs: Matrix, neighbor_error: float) -> float:
+    """Return a link's weight, from the node's labels and leave-one-out outputs in the link's space.
+
+    It is 0 if the neighbour predicts the labels no better than their mean does, and small if the node itself is better.
+    """
+    explained_share = 1 - neighbor_error / max(np.square(labels - labels.mean(axis=0)).sum(), neighbor_error)
+    error_ratio = min(np.square(labels - held_out_outputs).sum() / neighbor_error, 1.0)
+    return float(BASE_WEIGHT * explained_share * error_ratio**2)
 
 
 class BlockageStalk(MatrixStalk):

@@ -1,0 +1,162 @@
+from dataclasses import replace
+
+import numpy as np
+import pytest
+import torch
+
+from sheafmesh.model.heads import fit_head
+from sheafmesh.model.state import ModelState
+from sheafmesh.sheaf.coupling import DATAGRAM_OVERHEAD_BYTES, MAX_LINK_COUNT, Sheaf
+from sheafmesh.sheaf.messages import MAX_MAGNITUDE, Projection, decode_message, encode_message
+from tests.sheaf.support import BUDGET_BYTES, SheafNode, couple_star, create_config, find_secret
+
+COUPLED_MODES = ["procrustes", "frozen", "gradient"]
+SPARSE_ANGLES = np.array([-0.62, -0.3, -0.2, -0.15, -0.1, -0.05, 0, 0.05, 0.1, 0.15, 0.2, 0.28, 0.6])
+CODEBOOK = np.random.default_rng(0).permutation(32)
+
+
+@pytest.mark.parametrize(
+    "sender_options",
+    [{}, {"yaw": 0.15}, {"codebook": CODEBOOK}, {"beam_count": 64}, {"tasks": ("beam", "blockage")}],
+    ids=["same site", "misaligned", "other codebook", "other beam count", "both tasks"],
+)
+def test_first_message_of_new_links_halves_error_of_few_label_node(sender_options):
+    receiver = SheafNode(angles=SPARSE_ANGLES)
+    couple_star(receiver, [SheafNode(**sender_options), SheafNode(**sender_options)])
+    assert receiver.compute_error_ratio() < 0.5
+
+
+def test_frozen_maps_do_not_follow_misalignment():
+    ratios = {}
+    for mode in ("procrustes", "frozen"):
+        receiver = SheafNode(angles=SPARSE_ANGLES, mode=mode)
+        couple_star(receiver, [SheafNode(yaw=0.2, mode=mode), SheafNode(yaw=0.2, mode=mode)])
+        ratios[mode] = receiver.compute_error_ratio()
+    assert ratios["procrustes"] < ratios["frozen"] / 2
+
+
+@pytest.mark.parametrize("label_count", [15, 200])
+def test_neighbor_with_random_labels_gets_negligible_weight_and_does_no_harm(label_count):
+    receiver = SheafNode(label_count)
+    couple_star(receiver, [SheafNode(has_random_labels=True), SheafNode()])
+    weights = receiver.sheaf.get_link_weights()
+    assert weights["peer-0"] < weights["peer-1"] / 100
+    assert receiver.compute_error_ratio() < 1.05
+
+
+def test_largest_valid_projection_has_bounded_influence():
+    values = MAX_MAGNITUDE * np.random.default_rng(0).uniform(-1, 1, (6, 25))
+    receiver = SheafNode(angles=SPARSE_ANGLES)
+    receiver.run_round(1, {"peer": b"secret"}, {"peer": encode_message([Projection("beam", 32, 1000, values)])})
+    np.testing.assert_allclose(receiver.heads["beam"], receiver.fits["beam"].head, atol=1e-3)
+
+
+@pytest.mark.parametrize("mode", COUPLED_MODES)
+@pytest.mark.parametrize("task", ["beam", "blockage"])
+def test_each_task_is_coupled(mode, task):
+    receiver = SheafNode(100, tasks=(task,), mode=mode)
+    couple_star(receiver, [SheafNode(tasks=("beam", "blockage"), mode=mode)])
+    assert receiver.sheaf.get_link_weights()["peer-0"] > 0
+    assert receiver.heads[task].dtype == np.float32
+    assert not np.allclose(receiver.heads[task], receiver.fits[task].head, atol=1e-5)
+
+
+@pytest.mark.parametrize("mode", COUPLED_MODES)
+@pytest.mark.parametrize("angles", [[0.3], [0.3, -0.5], [0.3] * 20], ids=["one label", "two labels", "equal labels"])
+def test_degenerate_samples_give_finite_heads(mode, angles):
+    tasks = ("beam", "blockage")
+    receiver = SheafNode(angles=np.array(angles), tasks=tasks, mode=mode)
+    couple_star(receiver, [SheafNode(tasks=tasks, mode=mode)])
+    assert all(np.isfinite(receiver.heads[task]).all() for task in tasks)
+
+
+def test_all_zero_labels_give_zero_head():
+    receiver = SheafNode(20)
+    receiver.fits["beam"] = fit_head("beam", torch.tensor(receiver.fits["beam"].features), torch.zeros(20, 32))
+    couple_star(receiver, [SheafNode()])
+    assert not receiver.heads["beam"].any()
+
+
+def test_off_mode_sends_nothing_and_ignores_messages():
+    receiver = SheafNode(angles=SPARSE_ANGLES, mode="off")
+    secrets = couple_star(receiver, [SheafNode()])
+    np.testing.assert_array_equal(receiver.heads["beam"], receiver.fits["beam"].head)
+    assert receiver.run_round(2, secrets) == {}
+
+
+@pytest.mark.parametrize("mode", COUPLED_MODES)
+def test_projection_with_other_feature_count_is_ignored(mode):
+    receiver = SheafNode(angles=SPARSE_ANGLES, mode=mode)
+    couple_star(receiver, [SheafNode(embedding_size=16, mode=mode)])
+    assert receiver.sheaf.get_link_weights() == {"peer-0": 0}
+
+
+@pytest.mark.parametrize("mode", COUPLED_MODES)
+@pytest.mark.parametrize("value", [np.nan, np.inf, 1e12])
+def test_unbounded_head_is_not_sent(mode, value):
+    node = SheafNode(mode=mode)
+    assert node.run_round(0, {"peer": b"secret"})
+    head = node.heads["beam"].copy()
+    head[:, 0] = value
+    with np.errstate(invalid="ignore"):
+        assert node.sheaf.build_messages(ModelState({}, {"beam": head}), BUDGET_BYTES) == {}
+
+
+def test_non_finite_fit_is_returned_unchanged():
+    receiver = SheafNode(20)
+    fit = receiver.fits["beam"]
+    receiver.fits["beam"] = replace(fit, features=fit.features * np.nan, head=fit.head * np.nan)
+    couple_star(receiver, [SheafNode()])
+    assert receiver.heads["beam"] is receiver.fits["beam"].head
+
+
+def test_blockage_node_relays_beam_sector_for_one_hop_and_not_to_its_source():
+    secrets = {"source": find_secret(1, 0), "same-side": find_secret(1, 1), "other-side": find_secret(-1)}
+    payload = SheafNode().run_round(0, {"relay": secrets["source"]})["relay"]
+    messages = SheafNode(tasks=("blockage",)).run_round(1, secrets, {"source": payload})
+    assert [peer_id for peer_id, message in messages.items() if "beam" in decode_message(message)] == ["same-side"]
+
+    receiver = SheafNode(angles=SPARSE_ANGLES)
+    receiver.run_round(2, {"relay": secrets["same-side"]}, {"relay": messages["same-side"]})
+    assert receiver.compute_error_ratio() < 0.8
+
+    second_messages = SheafNode(tasks=("blockage",)).run_round(2, secrets, {"source": messages["same-side"]})
+    assert "beam" not in decode_message(second_messages["same-side"])
+
+
+def test_small_budget_rotates_over_all_links():
+    node, secrets, served_peers = SheafNode(), {f"peer-{index}": bytes([index]) for index in range(9)}, []
+    for round_number in range(3):
+        messages = node.run_round(round_number, secrets, budget_bytes=800)
+        assert sum(len(payload) + DATAGRAM_OVERHEAD_BYTES for payload in messages.values()) <= 800
+        served_peers += messages
+    assert sorted(served_peers) == sorted(secrets)
+
+
+def test_projection_survives_restart_and_expires_after_max_stale_rounds():
+    receiver = SheafNode(angles=SPARSE_ANGLES)
+    couple_star(receiver, [SheafNode(), SheafNode()], round_number=10)
+    expected_head = receiver.heads["beam"]
+    receiver.sheaf = Sheaf(receiver.config, receiver.sheaf.encode_state())
+    receiver.run_round(10 + receiver.config.fleet.max_stale_rounds - 1, {})
+    np.testing.assert_array_equal(receiver.heads["beam"], expected_head)
+    receiver.run_round(10 + receiver.config.fleet.max_stale_rounds, {})
+    np.testing.assert_array_equal(receiver.heads["beam"], receiver.fits["beam"].head)
+    assert receiver.sheaf.get_link_weights() == {}
+
+
+def test_state_of_other_beam_count_is_discarded():
+    node = SheafNode(beam_count=64)
+    node.sheaf = Sheaf(node.config, Sheaf(create_config(beam_count=32), None).encode_state())
+    assert decode_message(node.run_round(0, {"peer": b"secret"})["peer"])["beam"].output_count == 64
+
+
+@pytest.mark.parametrize(("links_per_round", "max_link_count"), [(3, 12), (64, MAX_LINK_COUNT)])
+def test_state_stays_bounded_while_links_change(links_per_round, max_link_count):
+    payload = SheafNode().run_round(0, {"peer": b"secret"})["peer"]
+    node = SheafNode(20)
+    for round_number in range(8):
+        secrets = {f"{round_number}-{index}": bytes([round_number, index]) for index in range(links_per_round)}
+        node.run_round(round_number, secrets, dict.fromkeys(secrets, payload))
+    assert len(node.sheaf.get_link_weights()) == max_link_count
+    assert len(node.sheaf.encode_state()) < 300 * max_link_count

@@ -1,0 +1,62 @@
+"""The invariants that limit what a link reveals. `benchmarks/sheaf_ablation.py` scores actual reconstructions."""
+
+import numpy as np
+import pytest
+
+from sheafmesh.model.state import ModelState
+from sheafmesh.sheaf.coupling import Sheaf
+from sheafmesh.sheaf.messages import decode_message
+from sheafmesh.sheaf.stalks import MIN_SECTOR_LABELS
+from tests.sheaf.support import BUDGET_BYTES, TEST_ANGLES, SheafNode, couple_star, find_secret
+
+
+def find_revealed_beams(node, secret):
+    """Return the beams whose head rows influence the link's message."""
+    node.run_round(0, {"peer": secret})
+    beams = set()
+    for beam in range(node.config.beam_count):
+        head = np.zeros_like(node.heads["beam"])
+        head[beam] = 1
+        payload = node.sheaf.build_messages(ModelState({}, {"beam": head}), BUDGET_BYTES)["peer"]
+        if decode_message(payload)["beam"].values.any():
+            beams.add(beam)
+    return beams
+
+
+@pytest.mark.parametrize("side", [-1, 1])
+@pytest.mark.parametrize("yaw", [-0.25, 0, 0.2])
+@pytest.mark.parametrize("codebook", [None, np.random.default_rng(0).permutation(32)], ids=["ordered", "permuted"])
+def test_link_covers_best_beam_of_under_40_percent_of_scenes(side, yaw, codebook):
+    node = SheafNode(yaw=yaw, codebook=codebook)
+    revealed_beams = find_revealed_beams(node, find_secret(side))
+    assert len(revealed_beams) == 10
+    assert 0.2 < np.isin(node.compute_powers(TEST_ANGLES).argmax(axis=1), list(revealed_beams)).mean() < 0.4
+
+
+def test_sector_never_moves_inward_even_across_restart():
+    node, secret = SheafNode(yaw=0.1), find_secret(1)
+    initial_beams = find_revealed_beams(node, secret)
+    node.sheaf = Sheaf(node.config, node.sheaf.encode_state())
+    node.yaw = -0.2
+    node.set_samples(np.linspace(-0.7, 0.7, 400))
+    assert find_revealed_beams(node, secret) == initial_beams
+
+
+def test_sector_moves_outward_when_traffic_enters_it():
+    node, secret = SheafNode(yaw=-0.2), find_secret(1)
+    initial_edge = min(find_revealed_beams(node, secret))
+    node.yaw = 0.05
+    node.set_samples(np.linspace(-0.7, 0.7, 200))
+    assert min(find_revealed_beams(node, secret)) == initial_edge + 4
+
+
+def test_neighbor_cannot_change_sending_map():
+    node = SheafNode(20)
+    expected_beams = find_revealed_beams(node, find_secret(1))
+    secrets = couple_star(node, [SheafNode(yaw=-0.25)])
+    assert find_revealed_beams(node, secrets["peer-0"]) == expected_beams
+
+
+def test_beam_head_with_too_few_labels_is_not_sent():
+    assert SheafNode(MIN_SECTOR_LABELS - 1).run_round(0, {"peer": b"secret"}) == {}
+    assert SheafNode(MIN_SECTOR_LABELS).run_round(0, {"peer": b"secret"})

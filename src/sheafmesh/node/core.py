@@ -100,7 +100,9 @@ class Node:
         self.served: ServedModel | None = None
 
     def add_samples(self, batch: SampleBatch) -> None:
-        """Use durable samples from the next round on."""
+        """Use durable samples from the next round on. A node's first samples are trained on at once."""
+        if not self._sample_count:
+            self._trained_round = None
         self._new_samples.append(batch)
         self._sample_count += len(batch)
 

@@ -19,7 +19,7 @@ from sheafmesh.testbed.record.models import ModelObserver
 from sheafmesh.testbed.record.recorder import Recorder
 
 MAX_PENDING_ROUNDS = 8
-EVALUATION_NICENESS = 10
+EVALUATION_NICENESS = 14
 LATE_SNAPSHOT_ROUNDS = 0.5
 # A node is not required to serve in the first round after it starts.
 START_GRACE_ROUNDS = 1.0
@@ -88,4 +88,4 @@ class Scorer:
 
 
 def _lower_thread_priority() -> None:
-    os.setpriority(os.PRIO_PROCESS, threading.get_native_id(), max(EVALUATION_NICENESS, os.nice(0)))
+    os.setpriority(os.PRIO_PROCESS, threading.get_native_id(), os.nice(0) + EVALUATION_NICENESS)

@@ -24,7 +24,7 @@ class CatchUp:
         self.chain = chain
         self.needs_snapshot = False
         self._store = store
-        self._behind_since = inf
+        self.behind_since = inf
         self._snapshot_target: Entry | None = None
         self._drift_index: int | None = None
         for entry in chain.entries:
@@ -40,7 +40,7 @@ class CatchUp:
         if head.hash == self.chain.tip.hash:
             self._finish(self.chain)
             return None
-        self._behind_since = min(self._behind_since, time)
+        self.behind_since = min(self.behind_since, time)
         path, is_connected = self._walk(head)
         if is_connected:
             self._finish(self.chain.extend(path[::-1]))
@@ -56,14 +56,14 @@ class CatchUp:
         if target is not None and target in snapshots and stalled_key != (Kind.SNAPSHOT, target.hash):
             return Kind.SNAPSHOT, target.hash
         is_stalled = stalled_key == (Kind.ENTRY, path[-1].fields.parent)
-        if self._is_replay_cheaper(head, path[-1]) and not is_stalled:
+        if self._is_replay_cheaper(path[-1]) and not is_stalled:
             return Kind.ENTRY, path[-1].fields.parent
         if snapshots:
             self._snapshot_target = snapshots[0]
             return Kind.SNAPSHOT, snapshots[0].hash
         is_snapshot_old = head.fields.logged_bytes >= SNAPSHOT_REQUEST_SHARE * self._store.snapshot_bytes
         self.needs_snapshot = is_snapshot_old or self._drift_index is not None or is_stalled
-        is_waiting = is_snapshot_old and time - self._behind_since < _SNAPSHOT_REQUEST_ROUNDS
+        is_waiting = is_snapshot_old and time - self.behind_since < _SNAPSHOT_REQUEST_ROUNDS
         return None if is_waiting or self._drift_index is not None else (Kind.ENTRY, path[-1].fields.parent)
 
     def take_replay(self, replay: Replay) -> None:
@@ -86,7 +86,7 @@ class CatchUp:
             path.append(parent)
         return path, True
 
-    def _is_replay_cheaper(self, head: Entry, oldest: Entry) -> bool:
+    def _is_replay_cheaper(self, oldest: Entry) -> bool:
         """Estimate the fork point from the terms, and compare the entries from there to `oldest` with a snapshot."""
         tip = self.chain.tip
         fork_index = tip.index
@@ -98,10 +98,10 @@ class CatchUp:
         missing_count = oldest.index - 1 - fork_index
         if self._drift_index is not None or fork_index < self.chain.base.index or missing_count <= 0:
             return False
-        return missing_count * head.fields.next_factor_bytes <= self._store.snapshot_bytes
+        return missing_count * max(len(oldest.data), oldest.fields.next_factor_bytes) <= self._store.snapshot_bytes
 
     def _finish(self, chain: Chain) -> None:
         self.chain = chain
         self.needs_snapshot = False
-        self._behind_since = inf
+        self.behind_since = inf
         self._snapshot_target = self._drift_index = None

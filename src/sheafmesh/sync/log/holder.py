@@ -29,6 +29,8 @@ _CATCH_UP_LIFETIME_ROUNDS = 1.5
 _LATE_ARRIVAL_PHASE = 0.7
 # The served weights count as in sync while they are at most this many entries behind the head.
 _MAX_SYNC_LAG = 2
+# A holder that has been catching up for this long asks for smaller entries.
+_LAGGING_ROUNDS = 1.0
 _MAX_STALLED_HEAD_COUNT = 4
 
 
@@ -141,7 +143,7 @@ class Holder(Relay):
         is_candidate = self._is_at_head() and not self._is_collecting()
         own_survey = Survey(
             holder_count=1,
-            lagging_count=int(self._fetched_key is not None and self._fetched_key[0] is Kind.SNAPSHOT),
+            lagging_count=int(time - self._catch_up.behind_since > _LAGGING_ROUNDS),
             arrival_sum=round(wave.arrival_delay * FRACTION_UNITS),
             needs_snapshot=self._catch_up.needs_snapshot,
             best_holder=(self._placement.get_score(), self._node_id) if is_candidate else None,

@@ -38,7 +38,6 @@ class Announcement(Message, tag=0, frozen=True):
     round: Count
     depth: Count
     holder_depth: Count
-    is_in_sync: bool
 
     @property
     def order(self) -> BranchOrder:

@@ -48,7 +48,7 @@ class Relay:
 
     def get_announcement(self) -> Announcement | None:
         """Describe the head, unless it comes from this node's disk and may be out of date."""
-        return self._flood.create_announcement(self._is_at_head()) if self._flood.wave.is_flooded else None
+        return self._flood.create_announcement() if self._flood.wave.is_flooded else None
 
     def receive(self, peer_id: str, message: AnyMessage, time: float) -> None:
         """Process one message, or raise `ValueError`."""
@@ -78,10 +78,6 @@ class Relay:
             offer_time = self._echo.send_offers(self._is_contribution_pending(), self._create_survey, time)
         self.timer = min(expiry_time, offer_time, self._transfers.send_requests(time))
 
-    def _is_at_head(self) -> bool:
-        """Return whether this node holds the encoder of the head."""
-        return False
-
     def _is_collecting(self) -> bool:
         """Return whether this node appends the next entry, so that sums end here."""
         return False
@@ -104,9 +100,10 @@ class Relay:
     def _set_wave(self, wave: Wave, time: float) -> None:
         self._flood.wave = wave
         self._echo.start_wave(wave)
+        self._transfers.reset_sources()
         self._handle_new_head(time)
         if wave.is_flooded:
-            self._flood.announce(self._is_at_head(), time)
+            self._flood.announce(time)
 
     def _handle_new_head(self, time: float) -> None:
         """A relay only passes the head on."""

@@ -25,8 +25,8 @@ _FAILOVER_JITTER_SHARE = 0.35
 # A relay sends each modality's entry twice and its sum once. These are the bounds on one of those, in budgets.
 _INITIAL_FACTOR_SHARE = 0.125
 _MAX_FACTOR_SHARE = 0.125
-_CATCH_UP_FACTOR_SHARE = 0.07
-_MAX_LAGGING_SHARE = 0.15
+_CATCH_UP_FACTOR_SHARE = 0.05
+_MAX_LAGGING_SHARE = 0.1
 
 _MIN_SNAPSHOT_INTERVAL = 4
 _MIN_TERM_LENGTH = 3
@@ -139,9 +139,9 @@ class EntryBuilder:
         if survey.is_overloaded:
             factor_bytes *= 0.85
         elif survey.lagging_count > _MAX_LAGGING_SHARE * survey.holder_count:
-            factor_bytes = max(0.75 * factor_bytes, min(factor_bytes, _CATCH_UP_FACTOR_SHARE * self._budget_bytes))
+            factor_bytes = max(0.6 * factor_bytes, min(factor_bytes, _CATCH_UP_FACTOR_SHARE * self._budget_bytes))
         else:
-            factor_bytes += 0.015 * self._budget_bytes
+            factor_bytes += 0.02 * self._budget_bytes
         return max(self._store.codec.minimum_bytes, int(min(factor_bytes, _MAX_FACTOR_SHARE * self._budget_bytes)))
 
 

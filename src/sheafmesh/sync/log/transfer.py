@@ -18,27 +18,34 @@ from sheafmesh.sync.log.entry import FRACTION_UNITS
 from sheafmesh.sync.log.messages import CHUNK_BYTES, Chunk, Kind, ObjectKey, Request
 
 _MASK_BITS = 32
+_UNKNOWN_CHUNK_COUNT = 1 << 30
+_MAX_SUSPENDED_COUNT = 2
 _CATCH_UP_TIMEOUT_ROUNDS = 0.4
 # A catch-up request covers about this share of a round's budget.
 _CATCH_UP_WINDOW_SHARE = 0.14
 _MAX_LIFETIME_ROUNDS = 2.0
 _MAX_DOWNLOAD_COUNT = 64
-# Two compressors can encode one snapshot differently. A download follows one encoding until it stalls for this long.
-_ENCODING_TIMEOUT_ROUNDS = 6.0
+# Two compressors can encode one snapshot differently. A download that stalls for this long accepts another encoding.
+_ENCODING_TIMEOUT_ROUNDS = 3.0
 
 
 @dataclass(slots=True)
 class Download:
-    """An object being fetched until `expiry_time`. `get_sources` lists the peers to ask, best first."""
+    """An object being fetched for this node until `expiry_time`, and for neighbours until `relay_expiry_time`.
+
+    `get_sources` lists the peers to ask, best first. `relay_index` is the first chunk that a neighbour last asked for.
+    """
 
     key: ObjectKey
     get_sources: Callable[[], Sequence[str]]
     is_catch_up: bool
-    expiry_time: float
     progress_time: float
+    expiry_time: float = -inf
+    relay_expiry_time: float = -inf
+    relay_index: int = 0
     retry_time: float = -inf
     checksum: int | None = None
-    chunk_count: int = 1 << 30
+    chunk_count: int = _UNKNOWN_CHUNK_COUNT
     chunks: dict[int, bytes] = field(default_factory=dict)
     attempt: int = 0
     failure_counts: dict[str, int] = field(default_factory=dict)
@@ -56,6 +63,7 @@ class Transfers:
         self._channel = channel
         self._max_chunk_count = ceil(max_object_bytes / CHUNK_BYTES)
         self._catch_up_window = min(_MASK_BITS, ceil(_CATCH_UP_WINDOW_SHARE * channel.budget_bytes / CHUNK_BYTES))
+        self._suspended: dict[ObjectKey, Download] = {}
         self.downloads: dict[ObjectKey, Download] = {}
 
     def fetch(
@@ -66,24 +74,31 @@ class Transfers:
         expiry_time: float,
         time: float,
     ) -> Download | None:
-        """Start a download, or extend it and turn it into a catch-up. Return None if too many are running."""
+        """Start or resume a download, or extend it and turn it into a catch-up. Return None if too many are running."""
         download = self.downloads.get(key)
         if download is None:
             if len(self.downloads) >= _MAX_DOWNLOAD_COUNT:
                 return None
-            download = self.downloads[key] = Download(key, get_sources, is_catch_up, expiry_time, time)
+            download = self._suspended.pop(key, None) or Download(key, get_sources, is_catch_up, time)
+            self.downloads[key] = download
         elif is_catch_up and not download.is_catch_up:
             download.get_sources, download.is_catch_up, download.retry_time = get_sources, True, time
         download.expiry_time = max(download.expiry_time, expiry_time)
         return download
+
+    def reset_sources(self) -> None:
+        """Let catch-up downloads start again from their best source, after the routes have changed."""
+        for download in self.downloads.values():
+            if download.is_catch_up:
+                download.failure_counts.clear()
 
     def send_requests(self, time: float) -> float:
         """Send the requests that are due, and return the time of the next."""
         timer = inf
         for download in list(self.downloads.values()):
             if time >= download.retry_time:
-                if time >= download.expiry_time:
-                    del self.downloads[download.key]
+                if time >= max(download.expiry_time, download.relay_expiry_time):
+                    self._suspend(download)
                     continue
                 self._send_request(download, time)
             timer = min(timer, download.retry_time)
@@ -100,10 +115,17 @@ class Transfers:
     def relay(self, peer_id: str, request: Request, get_sources: Callable[[], Sequence[str]], time: float) -> None:
         """Fetch an object for a neighbour, and answer its request from the chunks that are here or that arrive."""
         lifetime = min(request.lifetime / FRACTION_UNITS, _MAX_LIFETIME_ROUNDS)
-        download = self.fetch(request.key, get_sources, True, time + lifetime, time)
+        download = self.fetch(request.key, get_sources, True, -inf, time)
         if download is not None:
+            download.relay_expiry_time = max(download.relay_expiry_time, time + lifetime)
             download.waiting_requests[peer_id] = (request, time)
-            self._forward(download, peer_id, _list_indices(request, download.chunk_count))
+            indices = _list_indices(request, download.chunk_count)
+            self._forward(download, peer_id, indices)
+            download.relay_index = next(
+                (index for index in indices if index not in download.chunks), download.relay_index
+            )
+            if download.request_time is None:
+                download.retry_time = time
 
     def complete(self, key: ObjectKey, data: bytes) -> None:
         """End the download of an object that this node has computed itself, and answer the waiting requests."""
@@ -118,12 +140,12 @@ class Transfers:
                 f"chunk {chunk.chunk_index} of {chunk.chunk_count} is outside {self._max_chunk_count} chunks"
             )
         download = self.downloads.get(chunk.key)
+        if download is not None and (download.checksum, download.chunk_count) != (chunk.checksum, chunk.chunk_count):
+            if download.chunks and time - download.progress_time < _ENCODING_TIMEOUT_ROUNDS:
+                return None
+            download.checksum, download.chunk_count, download.chunks = chunk.checksum, chunk.chunk_count, {}
         if download is None or chunk.chunk_index in download.chunks:
             self._channel.port.count_event("redundant_chunks")
-            return None
-        if download.checksum is None:
-            download.checksum, download.chunk_count = chunk.checksum, chunk.chunk_count
-        elif (download.checksum, download.chunk_count) != (chunk.checksum, chunk.chunk_count):
             return None
         download.chunks[chunk.chunk_index] = chunk.data
         download.progress_time = time
@@ -150,37 +172,54 @@ class Transfers:
         if download.is_catch_up and chunk_index == min(download.last_requested_index, download.chunk_count - 1):
             download.retry_time = time
 
+    def _suspend(self, download: Download) -> None:
+        """Keep a partial snapshot, since the routes change each round and may come back to this node."""
+        del self.downloads[download.key]
+        if download.key[0] is Kind.SNAPSHOT and download.chunks:
+            download.waiting_requests.clear()
+            self._suspended[download.key] = download
+            if len(self._suspended) > _MAX_SUSPENDED_COUNT:
+                del self._suspended[next(iter(self._suspended))]
+
+    def _list_missing_indices(self, download: Download, time: float) -> list[int]:
+        """For neighbours alone, only the chunks from the one that they wait for to a window ahead are fetched."""
+        window = self._catch_up_window if download.is_catch_up else _MASK_BITS
+        indices = range(download.chunk_count)
+        if time >= download.expiry_time:
+            indices = indices[download.relay_index : download.relay_index + 2 * window]
+        missing = list(islice((index for index in indices if index not in download.chunks), window))
+        return [index for index in missing if index < missing[0] + _MASK_BITS]
+
     def _send_request(self, download: Download, time: float) -> None:
         failure_counts = download.failure_counts
         if download.source is not None and download.request_time is not None:
             failure_counts[download.source] = failure_counts.get(download.source, 0) + 1
-        if download.chunks and time - download.progress_time > _ENCODING_TIMEOUT_ROUNDS:
-            download.checksum, download.chunk_count, download.chunks = None, 1 << 30, {}
-        download.source = min(download.get_sources(), key=lambda peer_id: failure_counts.get(peer_id, 0), default=None)
-        if download.is_catch_up:
-            timeout, window = _CATCH_UP_TIMEOUT_ROUNDS, self._catch_up_window
-        else:
-            timeout, window = self._channel.compute_timeout(failure_counts.get(download.source or "", 0)), _MASK_BITS
-        download.retry_time = time + timeout
-        if download.source is None:
+        # A silent source of a catch-up is usually still fetching, so it gets a second attempt.
+        attempts_per_source = 1 + download.is_catch_up
+        source = min(
+            download.get_sources(), key=lambda peer: failure_counts.get(peer, 0) // attempts_per_source, default=None
+        )
+        failure_count = failure_counts.get(source or "", 0)
+        timeout = _CATCH_UP_TIMEOUT_ROUNDS if download.is_catch_up else self._channel.compute_timeout(failure_count)
+        download.source, download.retry_time, download.request_time = source, time + timeout, None
+        missing = self._list_missing_indices(download, time)
+        if source is None or not missing:
             return
-        missing = list(islice((index for index in range(download.chunk_count) if index not in download.chunks), window))
-        missing = [index for index in missing if index < missing[0] + _MASK_BITS]
         download.attempt += 1
         download.request_time, download.last_requested_index = time, missing[-1]
-        lifetime = max(1, int((download.expiry_time - time) * FRACTION_UNITS) - 1) if download.is_catch_up else 0
+        lifetime = max(download.expiry_time, download.relay_expiry_time) - time
         request = Request(
             self._modality,
             download.key,
-            download.checksum,
+            download.checksum if time - download.progress_time < _ENCODING_TIMEOUT_ROUNDS else None,
             missing[0],
             sum(1 << index - missing[0] for index in missing),
             download.attempt,
-            download.source in failure_counts,
+            failure_count > 0,
             int(timeout * FRACTION_UNITS),
-            lifetime,
+            max(1, int(lifetime * FRACTION_UNITS) - 1) if download.is_catch_up else 0,
         )
-        self._channel.send(download.source, request, Priority.CONTROL, download.retry_time)
+        self._channel.send(source, request, Priority.CONTROL, download.retry_time)
 
     def _forward(self, download: Download, peer_id: str, indices: Iterable[int]) -> None:
         request, request_time = download.waiting_requests[peer_id]

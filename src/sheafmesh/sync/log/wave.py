@@ -7,6 +7,7 @@ directions of a link moments ago, so there is no routing table to repair.
 Invariant: the order of a node's head only increases, except that a head that nobody extends is given up.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from math import inf
@@ -86,7 +87,7 @@ class Flood:
         parent = self._announcements[upstream[0]]
         return Wave(entry, time, parent.depth + 1, parent.holder_depth + self._is_holder, tuple(upstream))
 
-    def create_announcement(self, is_in_sync: bool) -> Announcement:
+    def create_announcement(self) -> Announcement:
         """Describe the head."""
         wave, fields = self.wave, self.wave.head.fields
         return Announcement(
@@ -97,12 +98,11 @@ class Flood:
             fields.round,
             wave.depth,
             wave.holder_depth,
-            is_in_sync,
         )
 
-    def announce(self, is_in_sync: bool, time: float) -> None:
+    def announce(self, time: float) -> None:
         """Tell the neighbours that do not have the head yet."""
-        announcement = self.create_announcement(is_in_sync)
+        announcement = self.create_announcement()
         for peer_id in self._list_uninformed_peers(announcement.hash):
             self._channel.send(peer_id, announcement, Priority.CONTROL, time + 0.4)
 
@@ -133,18 +133,9 @@ class Flood:
             wave.served_time = time
         return True
 
-    def list_catch_up_sources(self) -> list[str]:
-        """Return the holders that are known to be in sync on the head's term, and then the upstream neighbours."""
-        term = self.wave.head.fields.term
-        live_peers = self._channel.port.get_live_peers()
-        holders = [
-            peer_id
-            for peer_id, announcement in self._announcements.items()
-            if announcement.is_in_sync
-            and announcement.term == term
-            and announcement.round >= self.wave.head.fields.round - 1
-        ]
-        return [peer_id for peer_id in (*holders, *self.wave.upstream) if peer_id in live_peers]
+    def list_catch_up_sources(self) -> Sequence[str]:
+        """Catch-up follows the flood's tree, which has a small fan-out and ends at a holder that has every object."""
+        return self.wave.upstream
 
     def _list_announcers(self, entry_hash: bytes) -> list[str]:
         return [peer_id for peer_id, announcement in self._announcements.items() if announcement.hash == entry_hash]

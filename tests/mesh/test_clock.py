@@ -1,0 +1,51 @@
+import pytest
+
+from sheafmesh.mesh.clock import MeshClock
+
+HOUR_ROUNDS = 360
+
+
+def create_clock(wall_time, durable_round=None):
+    return MeshClock(10.0, wall_time, durable_round, now=0.0)
+
+
+def test_agreeing_wall_clocks_confirm_each_other():
+    clock = create_clock(500.0)
+    clock.observe(500.2, is_peer_confirmed=False, is_current=False, now=0.0)
+    assert clock.is_confirmed
+    assert clock.get_time(10.0) == pytest.approx(501.2)
+
+
+@pytest.mark.parametrize("error_rounds", [HOUR_ROUNDS, -HOUR_ROUNDS, 3, -3])
+def test_wrong_wall_clock_adopts_a_confirmed_neighbour(error_rounds):
+    clock = create_clock(500.0 + error_rounds)
+    clock.observe(500.0, is_peer_confirmed=True, is_current=True, now=0.0)
+    assert (clock.is_confirmed, clock.get_time(0.0)) == (True, 500.0)
+
+
+def test_confirmed_clock_ignores_an_unconfirmed_one_and_never_goes_back():
+    clock = create_clock(500.0)
+    clock.observe(500.0, is_peer_confirmed=True, is_current=True, now=0.0)
+    clock.observe(500.0 + HOUR_ROUNDS, is_peer_confirmed=False, is_current=True, now=0.0)
+    clock.observe(500.0 - HOUR_ROUNDS, is_peer_confirmed=True, is_current=True, now=0.0)
+    assert clock.get_time(0.0) == 500.0
+
+
+def test_two_equally_wrong_clocks_do_not_outvote_a_confirmed_neighbour():
+    clock = create_clock(510.0)
+    clock.observe(500.0, is_peer_confirmed=True, is_current=False, now=0.0)
+    clock.observe(510.0, is_peer_confirmed=False, is_current=True, now=0.0)
+    assert not clock.is_confirmed
+
+
+def test_replayed_datagram_does_not_set_a_booting_clock_back():
+    clock = create_clock(500.0)
+    clock.observe(488.0, is_peer_confirmed=True, is_current=False, now=0.0)
+    assert (clock.is_confirmed, clock.get_time(0.0)) == (False, 500.0)
+
+
+def test_clock_starts_no_earlier_than_the_durable_round_and_reports_within_a_round():
+    clock = create_clock(500.0 - HOUR_ROUNDS, durable_round=499)
+    assert clock.get_time(0.0) == 499
+    assert 0 < clock.reportable_at < 10
+    assert create_clock(500.0, durable_round=499).reportable_at < 0

@@ -1,0 +1,74 @@
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from sheafmesh.mesh import wire
+from sheafmesh.mesh.budget import Priority
+from sheafmesh.mesh.outbox import Item, Outbox
+
+BUDGET_BYTES = 6000
+ROUND_SECONDS = 10.0
+
+
+def seal(peer_id, frames, has_introduction):
+    return bytes(wire.ENVELOPE_BYTES + Item(peer_id, frames, 0, has_introduction).byte_count), peer_id
+
+
+def put(outbox, peer_id, byte_count, priority, expiry=1e9):
+    outbox.put(Item(peer_id, [(wire.Channel.SYNC, bytes(byte_count))], expiry), priority)
+
+
+@settings(derandomize=True, max_examples=150, deadline=None)
+@given(
+    st.lists(
+        st.tuples(
+            st.floats(0, 2),
+            st.sampled_from([0, 0, 0, 3.0, 11.0]),
+            st.lists(st.tuples(st.sampled_from("ab"), st.integers(1, 1130), st.sampled_from(Priority)), max_size=8),
+        ),
+        min_size=10,
+        max_size=40,
+    )
+)
+def test_no_interval_of_one_round_exceeds_the_budget_however_late_the_sends_are(steps):
+    outbox, now, sends = Outbox(BUDGET_BYTES, ROUND_SECONDS, 1e6), 0.0, []
+    for idle_seconds, send_delay_seconds, items in steps:
+        now += idle_seconds
+        for item in items:
+            put(outbox, *item)
+        datagrams = outbox.take_datagrams(now, seal)
+        now += send_delay_seconds
+        assert all(len(data) <= wire.MAX_DATAGRAM_BYTES for data, _ in datagrams)
+        sends += [(now, len(data) + wire.IP_UDP_HEADER_BYTES) for data, _ in datagrams]
+    for start, _ in sends:
+        assert sum(size for time, size in sends if start <= time < start + ROUND_SECONDS) <= BUDGET_BYTES
+
+
+def test_urgent_frames_go_first_and_frames_for_one_peer_share_a_datagram():
+    outbox = Outbox(BUDGET_BYTES, ROUND_SECONDS, 1e6)
+    put(outbox, "sheaf", 100, Priority.SHEAF)
+    for peer_id in ("first", "second", "first"):
+        put(outbox, peer_id, 100, Priority.CONTROL)
+    assert [address for _, address in outbox.take_datagrams(0, seal)] == ["first", "second", "sheaf"]
+
+
+def test_blocked_frame_is_sent_at_the_timer_unless_it_has_expired():
+    outbox = Outbox(BUDGET_BYTES, ROUND_SECONDS, 1e6)
+    for index in range(5):
+        put(outbox, f"peer-{index}", 1100, Priority.CONTROL)
+    assert len(outbox.take_datagrams(0, seal)) == 5
+    put(outbox, "expired", 1100, Priority.CONTROL, expiry=5)
+    put(outbox, "waiting", 1100, Priority.CONTROL)
+    assert outbox.take_datagrams(0, seal) == outbox.take_datagrams(outbox.timer, seal) == []
+    assert ROUND_SECONDS <= outbox.timer < 1.01 * ROUND_SECONDS
+    assert [address for _, address in outbox.take_datagrams(outbox.timer, seal)] == ["waiting"]
+
+
+def test_sends_are_paced_to_the_uplink():
+    outbox = Outbox(100_000, ROUND_SECONDS, uplink_kbps=80)
+    for index in range(20):
+        put(outbox, f"peer-{index}", 926, Priority.ENTRY)
+    now, sent_count = 0.0, 0
+    while now < 1:
+        sent_count += len(outbox.take_datagrams(now, seal))
+        now = outbox.timer
+    assert sent_count == 11

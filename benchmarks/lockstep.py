@@ -4,7 +4,7 @@ A scenario's nodes run the production `Trainer`, `FactorCodec` and outer optimiz
 shortest-path tree and are requantised wherever two meet. The sheaf is off, and the scenario's faults are ignored
 except those that change samples. The output is one JSON line with the mean score by round.
 
-    python benchmarks/lockstep.py scenarios/district.toml --seed 1 --constant sync.outer.MOMENTUM=0.7
+    python benchmarks/lockstep.py scenarios/district.toml --seed 1 --constant sync.outer._MOMENTUM=0.8
 """
 
 import argparse
@@ -36,13 +36,11 @@ UNCOMPRESSED_BYTES = 10**9
 class PartialSum:
     factor: Factor
     weight: int
-    contributor_count: int = 1
 
     def add(self, other: "PartialSum | None") -> "PartialSum":
         if other is None:
             return self
-        count = self.contributor_count + other.contributor_count
-        return PartialSum(self.factor + other.factor, self.weight + other.weight, count)
+        return PartialSum(self.factor + other.factor, self.weight + other.weight)
 
 
 class EncoderLog:
@@ -64,6 +62,7 @@ class EncoderLog:
         self.hop_loss = 1 - (1 - options.lost_fraction) ** (1 / max(np.mean(holder_depths), 1))
         self.late_depth = np.quantile(holder_depths, 1 - options.late_fraction)
         self.late_sum: PartialSum | None = None
+        self.cumulative_weight = 0
 
     def append_entry(self, contributions: dict[int, PartialSum]) -> None:
         """Sum the round's contributions. Those from beyond `late_depth` count in the next entry."""
@@ -73,7 +72,8 @@ class EncoderLog:
         self.late_sum = self.sum_along_tree(late)
         codec, basis, index, encoded = self.codec, self.basis, self.basis.index + 1, b""
         if total:
-            encoded = outer.build_entry_factor(codec, total.factor, total.weight, total.contributor_count, basis, index)
+            encoded = outer.build_entry_factor(codec, total.factor, total.weight, self.cumulative_weight, basis, index)
+            self.cumulative_weight += total.weight
         self.replica = outer.apply_entry(self.replica, codec, encoded, basis, index)
         if index % self.options.snapshot_interval == 0:
             self.replica = outer.decode_snapshot(outer.encode_snapshot(self.replica, codec.layout), codec.layout)
@@ -117,9 +117,10 @@ class Fleet:
         for index, (config, trainer) in enumerate(zip(self.configs, self.trainers, strict=True)):
             if self.deployment.samples.get_sample_range(index, round_number):
                 trainer.add_samples(self.deployment.samples.render_round_samples(index, round_number))
-            encoders = {sensor: self.logs[sensor].replica.weights for sensor in config.sensors}
+            served = {sensor: self.logs[sensor].replica.served_weights for sensor in config.sensors}
+            trained = {sensor: self.logs[sensor].replica.weights for sensor in config.sensors}
             start_seconds = time.process_time()
-            result = trainer.train_round(encoders, self.models[index].private, None)
+            result = trainer.train_round(served, self.models[index].private, None, trained)
             self.training_seconds += time.process_time() - start_seconds
             self.models[index] = result.model
             for sensor, update in result.updates.items():
@@ -145,7 +146,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--entry-bytes", type=int, default=1020, help="0 sends whole matrices")
     parser.add_argument("--lost-fraction", type=float, default=0.15, help="contributions lost, in whole subtrees")
     parser.add_argument("--late-fraction", type=float, default=0.2, help="deepest holders that are one round late")
-    parser.add_argument("--snapshot-interval", type=int, default=32)
+    parser.add_argument("--snapshot-interval", type=int, default=64)
     parser.add_argument("--scored-node-count", type=int, default=100)
     parser.add_argument("--scored-sample-count", type=int, default=500)
     parser.add_argument("--constant", action="append", default=[], metavar="MODULE.NAME=VALUE")

@@ -19,15 +19,19 @@ class ModelState:
 
 @dataclass(frozen=True)
 class EncoderUpdate:
-    """The finite change that one round of local training proposes for an encoder, and the labels behind it."""
+    """The finite change that one round of local training proposes for an encoder, and the labels behind it.
+
+    `reliability`, at most 1, is low if the labels cannot be predicted on held-out rows, as when they are random.
+    """
 
     delta: FloatArray
     label_count: int
+    reliability: float = 1.0
 
 
 @dataclass(frozen=True)
 class TrainingResult:
-    """`model` pairs the encoders that training started from with refitted private parameters."""
+    """`model` pairs the encoders to serve with refitted private parameters."""
 
     model: ModelState
     updates: Mapping[str, EncoderUpdate]

@@ -23,6 +23,9 @@ LOCAL_STEP_COUNT = 4
 STEP_NORM = 0.6
 FUSION_LEARNING_RATE = 0.125
 FUSION_DECAY = 0.01
+# An update has full weight if the heads explain this share of the labels' variance on held-out rows.
+RELIABLE_EXPLAINED_VARIANCE = 0.4
+MIN_RELIABILITY = 0.05
 
 
 class Trainer:
@@ -43,24 +46,33 @@ class Trainer:
         self._buffer.add_samples(batch)
 
     def train_round(
-        self, encoders: Mapping[str, FloatArray], private: Mapping[str, FloatArray], coupler: HeadCoupler | None
+        self,
+        encoders: Mapping[str, FloatArray],
+        private: Mapping[str, FloatArray],
+        coupler: HeadCoupler | None,
+        training_encoders: Mapping[str, FloatArray] | None = None,
     ) -> TrainingResult:
-        """Train from `encoders` and the previous round's `private` parameters, which may be empty."""
+        """Fit heads for `encoders`, given the previous round's `private` parameters, which may be empty.
+
+        The updates are changes to `training_encoders`, or to `encoders` for a sensor that is not in it.
+        """
         samples = self._buffer.samples
         if not len(samples):
             return TrainingResult(ModelState(encoders, private), {}, None)
         torch.default_generator.manual_seed(int(self._rng.integers(2**63)))
         fusion = private.get(FUSION_KEY, create_initial_fusion(self._config))
-        updates, fusion = self._train_encoders(encoders, fusion, samples)
+        deltas, fusion = self._train_encoders({**encoders, **(training_encoders or {})}, fusion, samples)
         fits = fit_heads(self._config, encoders, fusion, samples)
+        reliability = _compute_reliability(fits)
+        updates = {sensor: EncoderUpdate(delta, len(samples), reliability) for sensor, delta in deltas.items()}
         heads = coupler.couple_heads(fits) if coupler else {task: fit.head for task, fit in fits.items()}
         model = ModelState(encoders, {**private, FUSION_KEY: fusion, **heads})
         return TrainingResult(model, updates, _compute_held_out_score(fits))
 
     def _train_encoders(
         self, encoders: Mapping[str, FloatArray], fusion: FloatArray, samples: SampleBatch
-    ) -> tuple[dict[str, EncoderUpdate], FloatArray]:
-        """Take `LOCAL_STEP_COUNT` gradient steps, each of norm `STEP_NORM` per encoder."""
+    ) -> tuple[dict[str, FloatArray], FloatArray]:
+        """Take `LOCAL_STEP_COUNT` gradient steps, each of norm `STEP_NORM` per encoder. Return the deltas."""
         weights = dict(encoders)
         parameter_count = sum(values.size for values in encoders.values())
         row_count = min(max(STEP_MULTIPLICATION_COUNT // parameter_count, MIN_STEP_ROWS), MAX_STEP_ROWS)
@@ -72,17 +84,25 @@ class Trainer:
                     weights[sensor] = gradients.weights[sensor] - (STEP_NORM / norm) * gradient
             if np.isfinite(gradients.fusion).all():
                 fusion = (1 - FUSION_DECAY) * fusion - FUSION_LEARNING_RATE * gradients.fusion
-        updates = {
-            sensor: EncoderUpdate(weights[sensor] - encoders[sensor], len(samples))
-            for sensor in self._config.sensors
-            if weights[sensor] is not encoders[sensor]
-        }
-        return updates, fusion
+        deltas = {sensor: weights[sensor] - start for sensor, start in encoders.items() if weights[sensor] is not start}
+        return deltas, fusion
 
 
 def create_initial_fusion(config: NodeConfig) -> FloatArray:
     """Return fusion parameters that weight all present sensors equally."""
     return np.zeros((len(config.sensors), config.fleet.embedding_size + 1), np.float32)
+
+
+def _compute_reliability(fits: Mapping[str, HeadFit]) -> float:
+    """Compare the heads' leave-one-out error with that of answering the mean label."""
+    error = baseline_error = 0.0
+    for fit in fits.values():
+        row_count = len(fit.targets)
+        error += float(np.square(fit.held_out_outputs - fit.targets).sum())
+        baseline_error += float(fit.targets.var(axis=0).sum()) * row_count**3 / max(row_count - 1, 1) ** 2
+    if not error < baseline_error:
+        return MIN_RELIABILITY
+    return min(max((1 - error / baseline_error) / RELIABLE_EXPLAINED_VARIANCE, MIN_RELIABILITY), 1.0)
 
 
 def _compute_held_out_score(fits: Mapping[str, HeadFit]) -> float | None:

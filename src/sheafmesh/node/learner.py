@@ -22,6 +22,7 @@ class JobInput:
     new_samples: Sequence[SampleBatch]
     link_secrets: Mapping[str, bytes]
     projections: Mapping[str, bytes]
+    get_training_encoders: Callable[[], Mapping[str, FloatArray]] = dict
 
 
 @dataclass(frozen=True)
@@ -49,7 +50,8 @@ class Learner:
         for batch in job.new_samples:
             self._trainer.add_samples(batch)
         self._sheaf.start_round(job.round, job.link_secrets, job.projections)
-        training = self._trainer.train_round(job.get_encoders(), self._private, self._sheaf)
+        encoders = job.get_encoders()
+        training = self._trainer.train_round(encoders, self._private, self._sheaf, job.get_training_encoders())
         self._private = training.model.private
         projections = self._sheaf.build_messages(training.model, self._sheaf_budget_bytes) if self._private else {}
         records = {

@@ -89,7 +89,10 @@ class SyncEngine(Protocol):
         """Return the mesh time, below `round_number + 0.9`, at which to start that round's training."""
 
     def start_training(self, time: float) -> Callable[[], Mapping[str, FloatArray]]:
-        """Return a function for the worker thread that gives the weights to train from and then to serve."""
+        """Return a function for the worker thread that gives the weights to serve after this round."""
+
+    def get_training_weights(self) -> Mapping[str, FloatArray]:
+        """On the worker thread, after that function: the weights to train from, where they are not those to serve."""
 
     def finish_training(self, updates: Mapping[str, EncoderUpdate], time: float) -> None:
         """Take the round's local updates. A sensor without usable samples has none."""

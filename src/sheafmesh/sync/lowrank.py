@@ -28,6 +28,7 @@ Factor = FloatArray
 
 # Bound on the root mean square of a delta of weight 1.
 MAX_DELTA_RMS = 0.02
+LATE_DISCOUNT = 0.25
 _BITS_PER_VALUE = 2.8
 _MINIMUM_BITS_PER_VALUE = 2.5
 _MAX_RANK = 128
@@ -113,7 +114,11 @@ class FactorCodec:
         return join_arrays(pieces)
 
     def reproject(self, factor: Factor, source_basis: Basis, target_basis: Basis) -> Factor:
-        """Return the factor on `target_basis` of the smallest delta that has `factor` on `source_basis`."""
+        """Return the factor on `target_basis` of the smallest delta that has `factor` on `source_basis`.
+
+        It is scaled by `LATE_DISCOUNT` for each entry between the bases. A late sum lies in the directions that its
+        own round's entry has already stepped along, so a majority of such sums at full weight would stall training.
+        """
         pieces: list[FloatArray] = []
         parts = self.split_factor(factor, source_basis.shape)
         for part, source, target in zip(parts, source_basis.subspaces, target_basis.subspaces, strict=True):
@@ -127,7 +132,7 @@ class FactorCodec:
                 pieces.append(left.T @ right)
             else:
                 pieces += [target.right @ right.T @ left, target.left @ left.T @ right]
-        return join_arrays(pieces)
+        return join_arrays(pieces) * np.float32(LATE_DISCOUNT ** abs(target_basis.index - source_basis.index))
 
     def encode_sum(self, factor: Factor, basis: Basis, tag: int = 0) -> bytes:
         """Return `factor` and the byte `tag` in at most `basis.max_bytes`. The quantisation error has zero mean."""

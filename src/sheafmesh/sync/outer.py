@@ -1,7 +1,15 @@
 """The outer optimizer: how contributions are weighted, how their sum becomes an entry, and how replicas apply it.
 
-Replicas are bit-identical on every CPU. The only matrix product has fixed-point operands and is exact in float64, so
-its summation order is irrelevant; every other operation is elementwise IEEE arithmetic.
+The sequencer turns the summed factor into a step `U` with nearly equal singular values, as Muon (Jordan et al., 2024)
+and Dion (Ahn et al., 2025) do, and chooses a weight decay `d`. Every holder then computes
+
+    momentum = b momentum + U
+    weights = (1 - d) weights + U + b momentum
+    served_weights += a (weights - served_weights)
+
+Replicas are bit-identical on every CPU. Their only matrix product has fixed-point operands and is exact in float64, so
+its summation order is irrelevant; every other operation is elementwise IEEE arithmetic. The sequencer's linear algebra
+need not be reproducible, since its result is in the entry. journal/outer-optimizer.md has the measurements.
 """
 
 import math
@@ -26,32 +34,46 @@ from sheafmesh.sync.lowrank import (
 from sheafmesh.sync.quantization import decode_blocks, encode_blocks
 
 MAX_CONTRIBUTION_WEIGHT = 32
-_MOMENTUM = 0.9
-# The root mean square singular value of each side of a rank-1 step, at the start and at full weight.
+
+# At a rate of 1: the singular value of each side of a rank-1 step, and the decay in a fleet of `_REFERENCE_WEIGHT`.
 _STEP_SIZE = 0.16
-_SINGULAR_VALUE_EXPONENT = 0.3
-_VECTOR_STEP_SIZE = 0.2
 _WEIGHT_DECAY = 0.04
-_WEIGHT_DECAY_UNIT = 2.0**-12
-_FULL_STEP_WEIGHT = 100
-_CONSTANT_STEP_ENTRIES = 8
-_SCHEDULE_EXPONENT = 0.7
-_MIN_SCHEDULE_FACTOR = 0.1
-_SNAPSHOT_RELATIVE_STEP = 0.11
+_REFERENCE_WEIGHT = 400
+_WEIGHT_DECAY_EXPONENT = 0.35
+_WEIGHT_DECAY_UNIT = 2.0**-11
+_SINGULAR_VALUE_EXPONENT = 0.3
+# A vector (gains, or running statistics) moves by this share of its mean delta, and has no decay.
+_VECTOR_STEP_SIZE = 0.2
+
+_FULL_RATE_ENTRY_COUNT = 8
+_RATE_EXPONENT = 0.7
+_MIN_SCHEDULED_RATE = 0.1
+_MAX_WEIGHT_RATIO = 4.0
+
+_MOMENTUM = 0.9
+_UNAVERAGED_ENTRY_COUNT = 5
+_MIN_AVERAGING_RATE = 0.15
+_SNAPSHOT_RELATIVE_STEP = 0.15
 _FIXED_POINT_BITS = 24
 
 
 @dataclass(frozen=True, eq=False)
 class Replica:
-    """One holder's copy of the shared state. `weights` is the flat encoder to train from and to serve."""
+    """One holder's copy of the shared state, as flat vectors.
+
+    Training starts from `weights`. Predictions use their moving average `served_weights`, which one entry changes
+    several times less, so a holder that lags by a few entries still agrees with the others.
+    """
 
     weights: FloatArray
     momentum: FloatArray
+    served_weights: FloatArray
 
     @staticmethod
     def create(weights: FloatArray) -> "Replica":
-        """Return the state at genesis."""
-        return Replica(np.ascontiguousarray(weights, np.float32), np.zeros(len(weights), np.float32))
+        """Return the state at genesis or at a snapshot."""
+        weights = np.ascontiguousarray(weights, np.float32)
+        return Replica(weights, np.zeros(len(weights), np.float32), weights)
 
     @cached_property
     def digest(self) -> int:
@@ -60,31 +82,43 @@ class Replica:
 
 
 def weigh_update(update: EncoderUpdate) -> tuple[FloatArray, int]:
-    """Return the clipped delta times its weight, and that weight, from 1 to `MAX_CONTRIBUTION_WEIGHT`."""
+    """Return the clipped, weighted delta and its weight, rounded up to 1 to `MAX_CONTRIBUTION_WEIGHT`."""
     rms = float(np.linalg.norm(update.delta)) / math.sqrt(len(update.delta))
     if not math.isfinite(rms):
         return np.zeros_like(update.delta), 1
-    weight = min(max(round(math.sqrt(update.label_count)), 1), MAX_CONTRIBUTION_WEIGHT)
-    return update.delta * np.float32(weight * MAX_DELTA_RMS / max(rms, MAX_DELTA_RMS)), weight
+    weight = update.reliability * min(math.sqrt(update.label_count), MAX_CONTRIBUTION_WEIGHT)
+    return update.delta * np.float32(weight * MAX_DELTA_RMS / max(rms, MAX_DELTA_RMS)), max(1, math.ceil(weight))
+
+
+def compute_rate(weight: int, mean_weight: float, index: int) -> float:
+    """Return the scale of entry `index`, at most 1, in a log whose entries have `mean_weight` on average.
+
+    The schedule falls to a floor, since a fleet trains for ever. An entry with a fraction of the usual weight, after a
+    failover or on the small side of a partition, steps that fraction as far.
+    """
+    scheduled_rate = max(min(1.0, _FULL_RATE_ENTRY_COUNT / index) ** _RATE_EXPONENT, _MIN_SCHEDULED_RATE)
+    return float(min(1.0, scheduled_rate * min(weight / mean_weight, _MAX_WEIGHT_RATIO)))
 
 
 def build_entry_factor(
-    codec: FactorCodec, factor_sum: Factor, weight: int, contributor_count: int, basis: Basis, index: int
+    codec: FactorCodec, factor_sum: Factor, weight: int, previous_weight: int, basis: Basis, index: int
 ) -> bytes:
-    """Return the encoded factor of entry `index`, from the sum on `basis` of contributions of total `weight`."""
-    if weight < 1 or contributor_count < 1:
-        return b""
-    schedule = max(min(1.0, _CONSTANT_STEP_ENTRIES / index) ** _SCHEDULE_EXPONENT, _MIN_SCHEDULE_FACTOR)
-    rate = schedule * math.sqrt(min(1.0, weight / _FULL_STEP_WEIGHT))
+    """Return the encoded factor of entry `index`, from the sum on `basis` of contributions of total `weight` >= 1.
+
+    `previous_weight` is the total of all earlier entries. A fleet with fewer labels gets a stronger weight decay.
+    """
+    mean_weight = (previous_weight + weight) / index
+    rate = compute_rate(weight, mean_weight, index)
     pieces = []
     parts = codec.split_factor(factor_sum / np.float32(weight), basis.shape)
     for shape, part, subspace in zip(codec.layout, parts, basis.subspaces, strict=True):
         if min(shape) == 1:
-            pieces.append(part[0] * np.float32(_VECTOR_STEP_SIZE))
+            pieces.append(part[0] * np.float32(_VECTOR_STEP_SIZE * min(1.0, weight / mean_weight)))
         else:
             sides = part if subspace is None else _remove_core(part[0], part[1], subspace)
             pieces += [_flatten_spectrum(side, rate * _STEP_SIZE) for side in sides]
-    return codec.encode_sum(join_arrays(pieces), basis, tag=round(rate * _WEIGHT_DECAY / _WEIGHT_DECAY_UNIT))
+    decay = rate * _WEIGHT_DECAY * (_REFERENCE_WEIGHT / mean_weight) ** _WEIGHT_DECAY_EXPONENT
+    return codec.encode_sum(join_arrays(pieces), basis, tag=min(round(decay / _WEIGHT_DECAY_UNIT), 255))
 
 
 def apply_entry(replica: Replica, codec: FactorCodec, encoded_factor: bytes, basis: Basis, index: int) -> Replica:
@@ -101,12 +135,15 @@ def apply_entry(replica: Replica, codec: FactorCodec, encoded_factor: bytes, bas
     momentum = replica.momentum * np.float32(_MOMENTUM)
     momentum += step
     weights += step
-    weights += momentum * np.float32(_MOMENTUM)
-    return Replica(weights, momentum)
+    weights += np.multiply(momentum, np.float32(_MOMENTUM), out=step)
+    served_weights = np.subtract(weights, replica.served_weights, out=step)
+    served_weights *= np.float32(max(min(1.0, _UNAVERAGED_ENTRY_COUNT / index), _MIN_AVERAGING_RATE))
+    served_weights += replica.served_weights
+    return Replica(weights, momentum, served_weights)
 
 
 def encode_snapshot(replica: Replica, layout: EncoderLayout) -> bytes:
-    """Return the weights at about 5.5 bits each. Vectors, such as biases and gains, get the finest step."""
+    """Return `replica.weights` at about 5 bits each, and vectors at the finest step. Momentum and average restart."""
     relative_steps = np.array([_SNAPSHOT_RELATIVE_STEP if min(shape) > 1 else 0.0 for shape in layout])
     return encode_blocks(replica.weights, [rows * columns for rows, columns in layout], relative_steps)
 

@@ -57,6 +57,9 @@ class SoloEngine:
 
         return apply_updates
 
+    def get_training_weights(self) -> Mapping[str, FloatArray]:
+        return {}
+
     def finish_training(self, updates: Mapping[str, EncoderUpdate], time: float) -> None:
         self._updates = updates
 

@@ -87,6 +87,9 @@ class GossipEngine:
 
         return compute_weights
 
+    def get_training_weights(self) -> Mapping[str, FloatArray]:
+        return {}
+
     def finish_training(self, updates: Mapping[str, EncoderUpdate], time: float) -> None:
         steps, self._steps = self._steps, {}
         for sensor, step in steps.items():

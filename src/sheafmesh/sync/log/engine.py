@@ -46,7 +46,7 @@ class LogEngine:
         for sensor, weights in initial_weights.items():
             codec = create_codec(layouts[sensor])
             replay = replay_chain(Chain.decode(sensor, records), None, codec, weights)
-            restored[sensor] = replay.replica.weights
+            restored[sensor] = replay.replica.served_weights
         return restored
 
     @staticmethod
@@ -96,9 +96,12 @@ class LogEngine:
 
         def replay_chains() -> dict[str, FloatArray]:
             self._replays = {sensor: compute_replay() for sensor, compute_replay in replay_functions.items()}
-            return {sensor: replay.replica.weights for sensor, replay in self._replays.items()}
+            return {sensor: replay.replica.served_weights for sensor, replay in self._replays.items()}
 
         return replay_chains
+
+    def get_training_weights(self) -> Mapping[str, FloatArray]:
+        return {sensor: replay.replica.weights for sensor, replay in self._replays.items()}
 
     def finish_training(self, updates: Mapping[str, EncoderUpdate], time: float) -> None:
         self._advance(time)

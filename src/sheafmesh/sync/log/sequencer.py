@@ -94,7 +94,7 @@ class EntryBuilder:
         if total is not None:
             basis = self._store.get_basis(head)
             factor = build_entry_factor(
-                self._store.codec, total.values, total.weight, total.contributor_count, basis, index
+                self._store.codec, total.values, total.weight, parent.cumulative_weight, basis, index
             )
             weight = total.weight
         term_start_index = index if is_new_term else parent.term_start_index

@@ -1,0 +1,103 @@
+import numpy as np
+import pytest
+
+from sheafmesh.sync.lowrank import LATE_DISCOUNT, MAX_DELTA_RMS, FactorCodec, get_tag, split_matrices
+
+LAYOUT = ((40, 129), (1, 40), (40, 41), (3, 4))
+CODEC = FactorCodec(LAYOUT)
+
+
+def draw_delta(seed=0):
+    return np.random.default_rng(seed).normal(0, MAX_DELTA_RMS, CODEC.parameter_count).astype(np.float32)
+
+
+def draw_low_rank_delta(rank):
+    rng = np.random.default_rng(0)
+    matrices = [rng.normal(size=(rows, rank)) @ rng.normal(size=(rank, columns)) for rows, columns in LAYOUT]
+    return np.concatenate([matrix.ravel() for matrix in matrices], dtype=np.float32) / 100
+
+
+def advance_basis(delta, basis, target_bytes):
+    return CODEC.derive_basis(CODEC.encode_sum(CODEC.project(delta, basis), basis), basis.index + 1, target_bytes)
+
+
+def compute_relative_error(actual, expected):
+    return np.linalg.norm(actual - expected) / np.linalg.norm(expected)
+
+
+@pytest.mark.parametrize("target_bytes", [0, CODEC.minimum_bytes, 400, 700, 1020, 2200])
+def test_an_encoded_factor_fills_but_never_exceeds_its_target(target_bytes):
+    basis = CODEC.derive_basis(b"", 0, target_bytes)
+    max_bytes = max(target_bytes, CODEC.minimum_bytes)
+    for seed in range(10):
+        assert 0.9 * max_bytes < len(CODEC.encode_sum(CODEC.project(draw_delta(seed), basis), basis)) <= max_bytes
+
+
+def test_ranks_grow_with_the_target_and_small_matrices_are_whole():
+    small, large = (CODEC.derive_basis(b"", 0, target_bytes).shape.ranks for target_bytes in (400, 1020))
+    assert 0 < small[0] < large[0] < large[2]
+    assert large[1] == large[3] == 0
+
+
+def test_factors_on_one_basis_add():
+    basis = CODEC.derive_basis(b"", 0, 700)
+    total = CODEC.project(draw_delta(0), basis) + CODEC.project(draw_delta(1), basis)
+    assert compute_relative_error(total, CODEC.project(draw_delta(0) + draw_delta(1), basis)) < 1e-5
+
+
+@pytest.mark.parametrize("delta", [draw_delta(), draw_low_rank_delta(1), 0 * draw_delta()])
+@pytest.mark.parametrize("target_bytes", [400, 1020])
+def test_a_basis_is_orthonormal_and_on_its_grid_whatever_the_factor(delta, target_bytes):
+    basis = advance_basis(delta, CODEC.derive_basis(b"", 0, 700), target_bytes)
+    for side in [side for subspace in basis.subspaces if subspace for side in subspace]:
+        assert side @ side.T == pytest.approx(np.eye(len(side)), abs=2e-3)
+        assert np.array_equal(side * 4096, np.rint(side * 4096))
+
+
+def test_power_iteration_finds_the_subspace_of_a_low_rank_delta():
+    delta, basis = draw_low_rank_delta(2), CODEC.derive_basis(b"", 0, 700)
+    matrix = next(split_matrices(delta, LAYOUT))
+    assert np.linalg.norm(matrix @ basis.subspaces[0].right.T) < 0.4 * np.linalg.norm(matrix)
+    for _ in range(2):
+        basis = advance_basis(delta, basis, 700)
+    assert np.linalg.norm(matrix @ basis.subspaces[0].right.T) > 0.95 * np.linalg.norm(matrix)
+
+
+@pytest.mark.parametrize(("source_bytes", "target_bytes"), [(700, 400), (400, 1020), (700, 10**6), (10**6, 700)])
+def test_reprojection_equals_projecting_the_captured_delta_with_a_discount(source_bytes, target_bytes):
+    source, target = CODEC.derive_basis(b"", 3, source_bytes), CODEC.derive_basis(b"", 5, target_bytes)
+    captured = draw_delta()
+    for matrix, subspace in zip(split_matrices(captured, LAYOUT), source.subspaces, strict=True):
+        if subspace:
+            outside_rows = matrix - subspace.left.T @ subspace.left @ matrix
+            matrix -= outside_rows - outside_rows @ subspace.right.T @ subspace.right
+    actual = CODEC.reproject(CODEC.project(draw_delta(), source), source, target)
+    assert compute_relative_error(actual, LATE_DISCOUNT**2 * CODEC.project(captured, target)) < 5e-3
+
+
+def test_the_largest_contributions_survive_100_hops():
+    basis = CODEC.derive_basis(b"", 0, 1020)
+    contribution = CODEC.project(draw_delta(), basis)
+    total = np.zeros_like(contribution)
+    for weight in range(1, 101):
+        total = CODEC.decode_sum(CODEC.encode_sum(total + contribution, basis), basis, weight)
+    assert total @ contribution / (contribution @ contribution) == pytest.approx(100, rel=0.15)
+
+
+def test_a_sum_too_large_for_its_weight_is_refused():
+    basis = CODEC.derive_basis(b"", 0, 700)
+    data = CODEC.encode_sum(CODEC.project(100 * draw_delta(), basis), basis)
+    CODEC.decode_sum(data, basis, 100)
+    with pytest.raises(ValueError, match="weight=1"):
+        CODEC.decode_sum(data, basis, 1)
+
+
+def test_a_factor_of_another_shape_is_refused():
+    basis = CODEC.derive_basis(b"", 0, 700)
+    data = CODEC.encode_sum(CODEC.project(draw_delta(), basis), basis, tag=7)
+    assert get_tag(data) == 7
+    with pytest.raises(ValueError, match="level"):
+        CODEC.decode_sum(data, CODEC.derive_basis(b"", 0, 400), 1)
+    for malformed in (b"\xff" + data[1:], data[:1], data[:-1]):
+        with pytest.raises(ValueError):
+            CODEC.derive_basis(malformed, 1, 700)

@@ -41,7 +41,7 @@ def find_secret(side, index=0):
 
 
 class SheafNode:
-    """A `Sheaf` and its head fits. The samples' angles are evenly spaced, or `angles` if given."""
+    """A `Sheaf` and its head fits. The samples' angles are evenly spaced, or `angles` if given, in random order."""
 
     def __init__(self, label_count=200, yaw=0.0, codebook=None, angles=None, has_random_labels=False, **options):
         self.config = create_config(**options)
@@ -50,7 +50,8 @@ class SheafNode:
         self.codebook = np.arange(self.config.beam_count) if codebook is None else codebook
         self.set_samples(np.linspace(-0.7, 0.7, label_count) if angles is None else angles, has_random_labels)
 
-    def set_samples(self, angles, has_random_labels=False):
+    def set_samples(self, angles, has_random_labels=False, is_shuffled=True):
+        angles = np.random.default_rng(1).permutation(angles) if is_shuffled else angles
         features = torch.tensor(compute_features(angles, self.config.fleet.embedding_size), dtype=torch.float32)
         angles = np.random.default_rng(0).permutation(angles) if has_random_labels else angles
         labels = {"beam": self.compute_powers(angles), "blockage": np.abs(angles[:, None] + np.arange(8) / 10) < 0.2}

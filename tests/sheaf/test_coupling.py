@@ -26,6 +26,13 @@ def test_first_message_of_new_links_halves_error_of_few_label_node(sender_option
     assert receiver.compute_error_ratio() < 0.5
 
 
+def test_node_with_one_partial_drive_learns_scenes_that_it_has_no_labels_for():
+    receiver = SheafNode()
+    receiver.set_samples(np.linspace(-0.7, -0.2, 50), is_shuffled=False)
+    couple_star(receiver, [SheafNode(), SheafNode()])
+    assert receiver.compute_error_ratio() < 0.6
+
+
 def test_frozen_maps_do_not_follow_misalignment():
     ratios = {}
     for mode in ("procrustes", "frozen"):
@@ -44,9 +51,11 @@ def test_neighbor_with_random_labels_gets_negligible_weight_and_does_no_harm(lab
     assert receiver.compute_error_ratio() < 1.05
 
 
-def test_largest_valid_projection_has_bounded_influence():
+@pytest.mark.parametrize("is_shuffled", [True, False])
+def test_largest_valid_projection_has_no_influence(is_shuffled):
     values = MAX_MAGNITUDE * np.random.default_rng(0).uniform(-1, 1, (6, 25))
-    receiver = SheafNode(angles=SPARSE_ANGLES)
+    receiver = SheafNode()
+    receiver.set_samples(SPARSE_ANGLES, is_shuffled=is_shuffled)
     receiver.run_round(1, {"peer": b"secret"}, {"peer": encode_message([Projection("beam", 32, 1000, values)])})
     np.testing.assert_allclose(receiver.heads["beam"], receiver.fits["beam"].head, atol=1e-3)
 

@@ -7,7 +7,7 @@ import torch
 from sheafmesh.model.heads import fit_head
 from sheafmesh.sheaf import maps
 from sheafmesh.sheaf.gradient import VectorStalk
-from sheafmesh.sheaf.messages import Projection, count_rows
+from sheafmesh.sheaf.messages import count_rows
 from sheafmesh.sheaf.ordering import estimate_beam_order
 from sheafmesh.sheaf.solver import Constraint, CoupledProblem, compute_coupling_terms
 from sheafmesh.sheaf.stalks import SECTOR_WIDTH
@@ -109,22 +109,18 @@ def test_every_candidate_map_has_orthonormal_rows(beam_count):
     assert np.abs(candidates @ candidates.mT - np.eye(row_count)).max() < 1e-12
 
 
-def test_contrast_map_has_unit_norm_and_ignores_mean_over_horizons():
-    contrast_map = maps.build_contrast_map(1, 8, link_seed=7)
-    assert np.linalg.norm(contrast_map) == pytest.approx(1)
-    assert contrast_map.sum() == pytest.approx(0)
-
-
 @pytest.mark.parametrize("shift_beams", [-3, -1.5, 0, 2.5])
 @pytest.mark.parametrize("link_seed", [0, 1])
 def test_planted_rotation_is_recovered(shift_beams, link_seed):
-    sender, receiver = SheafNode(), SheafNode(label_count=12, yaw=shift_beams * 2 / 32)
+    sender, receiver = SheafNode(), SheafNode(label_count=20, yaw=shift_beams * 2 / 32)
     sender.run_round(0, {})
     receiver.run_round(0, {})
     sending_map = sender.sheaf.stalks["beam"].get_sending_map(link_seed)
-    projection = Projection("beam", 32, 200, sending_map @ sender.heads["beam"])
+    projection = sender.sheaf.stalks["beam"].project_head(sender.heads["beam"], link_seed, 200)
     fitted_map = (
-        receiver.sheaf.stalks["beam"].fit_constraint(receiver.fits["beam"], link_seed, projection).restriction_map
+        receiver.sheaf.stalks["beam"]
+        .fit_constraint(receiver.fits["beam"], link_seed, projection, independence=1)
+        .restriction_map
     )
     angles = np.linspace(-0.7, 0.7, 50)
     expected = sender.compute_powers(angles) @ sending_map.T
@@ -146,10 +142,10 @@ def test_noisy_beams_in_angular_order_keep_their_numbering():
 
 
 def test_gradient_mode_reduces_disagreement():
-    fit, stalk = SheafNode(label_count=12).fits["beam"], VectorStalk(ROW_COUNT)
-    target = stalk.project_head(SheafNode(yaw=0.2).fits["beam"].head, link_seed=3)
-    disagreements = [np.linalg.norm(stalk.project_head(fit.head, 3) - target)]
+    fit, stalk = SheafNode(label_count=12).fits["beam"], VectorStalk("beam", ROW_COUNT)
+    target = stalk.project_head(SheafNode(yaw=0.2).fits["beam"].head, link_seed=3, label_count=200)
+    disagreements = [np.linalg.norm(stalk.project_head(fit.head, 3, 12).values - target.values)]
     for _ in range(20):
-        head, _ = stalk.couple_head(fit, {3: Projection("beam", 32, 200, target)})
-        disagreements.append(np.linalg.norm(stalk.project_head(head, 3) - target))
+        head, _ = stalk.couple_head(fit, {3: target})
+        disagreements.append(np.linalg.norm(stalk.project_head(head, 3, 12).values - target.values))
     assert np.all(np.diff(disagreements) < 0)

@@ -16,6 +16,7 @@ VALID_FIELDS = {
     "row_count": 2,
     "magnitude": 1.0,
     "codes": bytes(50),
+    "sector_edge": 20,
     "is_relayed": False,
 }
 ROUND_HEADER_BYTES = 4
@@ -40,6 +41,7 @@ def test_round_trip_error_is_within_half_a_quantization_step():
         {"magnitude": 1e9},
         {"task": "unknown"},
         {"label_count": 0},
+        {"sector_edge": -1},
         {"row_count": 0},
         {"row_count": 3},
         {"row_count": 10},

@@ -44,7 +44,7 @@ def validate_message(payload: bytes) -> None:
 
 
 def derive_link_seed(link_secret: bytes) -> int:
-    """Return the seed of a link's initial map. It does not reveal the secret."""
+    """Return the seed that identifies a link and selects its sector. It does not reveal the secret."""
     return int.from_bytes(hashlib.blake2b(link_secret, digest_size=8, person=b"sheaf").digest())
 
 
@@ -129,10 +129,11 @@ class Sheaf:
         projections = {}
         for task, stalk in self.stalks.items():
             if task in model.private and task in self._label_counts:
-                head = model.private[task].astype(np.float64)
-                values = stalk.project_head(head, link_seed)
-                if values is not None and is_encodable(values):
-                    projections[task] = Projection(task, len(head), self._label_counts[task], values)
+                projection = stalk.project_head(
+                    model.private[task].astype(np.float64), link_seed, self._label_counts[task]
+                )
+                if projection and is_encodable(projection.values):
+                    projections[task] = projection
         return projections
 
     def _select_relayed_projection(self, destination_id: str) -> Projection | None:
@@ -168,9 +169,9 @@ def _create_stalks(config: NodeConfig, axis: BeamAxis) -> dict[Task, Stalk]:
         if mode == "off" or row_count == 0:
             continue
         if mode == "gradient":
-            stalks[task] = VectorStalk(row_count)
+            stalks[task] = VectorStalk(task, row_count)
         elif task == "beam":
             stalks[task] = BeamStalk(axis, row_count, is_frozen=mode == "frozen")
         else:
-            stalks[task] = BlockageStalk(output_count, row_count)
+            stalks[task] = BlockageStalk(output_count)
     return stalks

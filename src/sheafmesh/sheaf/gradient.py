@@ -9,6 +9,7 @@ from collections.abc import Mapping
 
 import numpy as np
 
+from sheafmesh.config import Task
 from sheafmesh.model.heads import HeadFit
 from sheafmesh.sheaf.maps import Matrix
 from sheafmesh.sheaf.messages import Projection
@@ -23,15 +24,16 @@ MAX_SQUARED_MAP_NORM = 2.25  # A Gaussian map with at most a quarter as many row
 class VectorStalk:
     """Sends `row_count` x d values per link, as many as a matrix stalk does."""
 
-    def __init__(self, row_count: int) -> None:
+    def __init__(self, task: Task, row_count: int) -> None:
+        self._task = task
         self._row_count = row_count
         self._maps: dict[int, FloatArray] = {}
         self._used_seeds: set[int] = set()
         self._head: FloatArray | None = None
 
-    def project_head(self, head: Matrix, link_seed: int) -> Matrix:
+    def project_head(self, head: Matrix, link_seed: int, label_count: int) -> Projection:
         values = self._get_map(link_seed, head.shape) @ head.astype(np.float32).ravel()
-        return values.reshape(self._row_count, -1).astype(np.float64)
+        return Projection(self._task, len(head), label_count, values.reshape(self._row_count, -1).astype(np.float64))
 
     def couple_head(self, fit: HeadFit, projections: Mapping[int, Projection]) -> CoupledHead:
         """Take a gradient step on each map, and a proximal gradient step on the head."""

@@ -9,8 +9,6 @@ Matrix = NDArray[np.float64]
 
 # Sector positions that a map fit compares, evenly spaced over the beam axis: every half beam at 32 beams.
 SECTOR_POSITION_COUNT = 64
-# The even and the low cosines over the horizons reveal a working blockage head (journal/sheaf-privacy.md).
-CONTRAST_FREQUENCIES = [3, 5, 7]
 
 
 def compute_polar_factor(matrix: Matrix) -> Matrix:
@@ -43,17 +41,6 @@ def build_shifted_sector_maps(row_count: int, width: int, beam_count: int, side:
     maps = compute_polar_factor(np.fft.irfft(spectrum * np.exp(-2j * np.pi * phases)[:, None], beam_count))
     maps.flags.writeable = False
     return maps
-
-
-@lru_cache(maxsize=128)
-def build_contrast_map(row_count: int, horizon_count: int, link_seed: int) -> Matrix:
-    """Return random orthonormal combinations of the `CONTRAST_FREQUENCIES` cosines over the blockage horizons."""
-    basis = build_cosine_basis(horizon_count, horizon_count)[CONTRAST_FREQUENCIES]
-    contrast_map = (
-        compute_polar_factor(np.random.default_rng(link_seed).standard_normal((row_count, len(basis)))) @ basis
-    )
-    contrast_map.flags.writeable = False
-    return contrast_map
 
 
 def compute_map_errors(candidates: Matrix, targets: Matrix, projected_outputs: Matrix) -> Matrix:

@@ -24,6 +24,7 @@ MAX_CODE_COUNTS: dict[Task, int] = {"beam": 800, "blockage": 250}
 class Projection:
     """The image `values` (rows, features) of a head with `output_count` outputs fitted on `label_count` labels.
 
+    `sector_edge` is the position, along the head's beam axis, of the inner edge of the sector that `values` cover.
     If `is_relayed`, the head is that of one of the sender's other neighbours.
     """
 
@@ -31,6 +32,7 @@ class Projection:
     output_count: int
     label_count: int
     values: Matrix
+    sector_edge: int = 0
     is_relayed: bool = False
 
 
@@ -43,6 +45,7 @@ class _EncodedProjection(Struct, array_like=True, frozen=True, forbid_unknown_fi
     row_count: Annotated[int, Meta(gt=0)]
     magnitude: Annotated[float, Meta(ge=0, le=MAX_MAGNITUDE)]
     codes: Annotated[bytes, Meta(min_length=1)]
+    sector_edge: Annotated[int, Meta(ge=0, lt=MAX_OUTPUT_COUNT)]
     is_relayed: bool
 
     def __post_init__(self) -> None:
@@ -81,6 +84,7 @@ def encode_message(projections: Sequence[Projection]) -> bytes:
                 len(codes),
                 magnitude,
                 codes.tobytes(),
+                projection.sector_edge,
                 projection.is_relayed,
             )
         )
@@ -99,5 +103,7 @@ def decode_message(payload: bytes) -> dict[Task, Projection]:
             raise ValueError(f"invalid sheaf message: task={item.task!r} occurs twice")
         codes = np.frombuffer(item.codes, np.int8).reshape(item.row_count, -1)
         values = codes.astype(np.float64) * (item.magnitude / QUANTIZATION_LEVELS)
-        projections[item.task] = Projection(item.task, item.output_count, item.label_count, values, item.is_relayed)
+        projections[item.task] = Projection(
+            item.task, item.output_count, item.label_count, values, item.sector_edge, item.is_relayed
+        )
     return projections

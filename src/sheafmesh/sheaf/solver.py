@@ -78,13 +78,14 @@ class CoupledProblem:
         residuals = (self._targets - self._features @ coefficients.T) / (1 - leverages)
         return float(np.square(residuals @ self._output_basis.T).sum())
 
-    def select_strength(self) -> float:
+    def select_strength(self, independence: float) -> float:
         """Return the posterior geometric mean of the strength, from leave-one-out errors and a log-normal prior.
 
         Unlike the minimum of the error, the mean does not follow the noise of a few labels.
+        `independence`, from 0 to 1, discounts the errors of correlated rows.
         """
         errors = np.array([self.compute_held_out_error(STRENGTH_BASE**exponent) for exponent in STRENGTH_EXPONENTS])
-        evidence = -STRENGTH_EVIDENCE_PER_ROW * len(self._features) * np.log(errors + 1e-12)
+        evidence = -STRENGTH_EVIDENCE_PER_ROW * independence * len(self._features) * np.log(errors + 1e-12)
         log_posterior = evidence - np.square(STRENGTH_EXPONENTS) / 2
         return float(
             STRENGTH_BASE ** np.average(STRENGTH_EXPONENTS, weights=np.exp(log_posterior - log_posterior.max()))

@@ -65,7 +65,7 @@ def _judge_heal(run: Run, heal: Heal, worst: dict[int, float]) -> HealOutcome:
         (
             event.start_time
             for event in run.scenario.events
-            if event.kind in (*HEALING_KINDS, "pause") and event.end_time > heal_round
+            if event.kind in (*HEALING_KINDS, "pause", "full_disk") and event.end_time > heal_round
         ),
         default=math.inf,
     )

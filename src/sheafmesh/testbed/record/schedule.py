@@ -21,7 +21,7 @@ CAPTURED_NODES_PER_SCORED_ROUND = 20
 MAX_FINELY_PROBED_NODE_COUNT = 2_000
 FINE_PROBE_ROUND_COUNT = 20
 
-HEALING_KINDS = ("partition", "one_way", "power_cut", "wipe", "join")
+HEALING_KINDS = ("partition", "one_way", "power_cut", "wipe", "join", "restore_disk")
 UNEXCUSED_KINDS = ("replay", "bad_labels", "surge")
 
 

@@ -38,8 +38,8 @@ function createColorModes(city) {
   const getHeldOutScore = (frame, i) => (frame.held_out_scores[i] === NO_SCORE ? undefined : frame.held_out_scores[i]);
   const getSyncState = (frame, i) => (frame.states[i] & NODE_STATE.OUT_OF_SYNC ? "out of sync" : "in sync");
   return {
-    "test score": createRampMode(SCORE_COLORS, 20, 100, (frame, i) => frame.scores[i]?.[0]),
-    "held-out score": createRampMode(SCORE_COLORS, 20, 100, getHeldOutScore),
+    "test score": createRampMode(SCORE_COLORS, 40, 100, (frame, i) => frame.scores[i]?.[0]),
+    "held-out score": createRampMode(SCORE_COLORS, 40, 100, getHeldOutScore),
     "gain over local": createRampMode(GAIN_COLORS, -30, 30, (f, i) => f.scores[i] && f.scores[i][0] - f.scores[i][1]),
     sensors: createCategoryMode([...new Set(city.sensors)].sort(), (_, i) => city.sensors[i]),
     tasks: createCategoryMode([...new Set(city.tasks)].sort(), (_, i) => city.tasks[i]),

@@ -70,7 +70,8 @@ function renderCharts() {
   appendChart("disagreement", disagreements, { ...common, digits: 4, logFloor: 0.001, limit: threshold });
 
   const trafficKeys = { "busiest node": "max_bytes", "95th percentile": "p95_bytes", median: "median_bytes" };
-  const traffic = Object.entries(trafficKeys).map(([label, key], i) => createSeries(label, PALETTE[i], report.traffic, key, 1000));
+  const wholeRounds = report.traffic.filter(({ round }) => round < report.round_count);
+  const traffic = Object.entries(trafficKeys).map(([label, key], i) => createSeries(label, PALETTE[i], wholeRounds, key, 1000));
   const budget = { label: "budget", value: report.budget_bytes / 1000 };
   appendChart("traffic", traffic, { ...common, digits: 2, isZeroBased: true, limit: budget });
 

@@ -18,6 +18,8 @@ from functools import partial
 from sheafmesh.testbed.simulator.fault_schedule import draw_scenario
 from sheafmesh.testbed.simulator.fault_search import run_seed
 
+PROGRESS_INTERVAL_SEEDS = 500
+
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
@@ -39,7 +41,10 @@ def main() -> int:
     coverage: Counter[str] = Counter()
     failed_seeds = []
     with multiprocessing.get_context("fork").Pool(min(arguments.workers, len(seeds))) as pool:
-        for result in pool.imap_unordered(partial(run_seed, engine=arguments.engine), seeds):
+        results = pool.imap_unordered(partial(run_seed, engine=arguments.engine), seeds)
+        for finished_count, result in enumerate(results, 1):
+            if finished_count % PROGRESS_INTERVAL_SEEDS == 0:
+                print(f"{finished_count} of {len(seeds)} seeds finished", flush=True)
             coverage.update(result.coverage)
             if result.failures:
                 failed_seeds.append(result.seed)

@@ -17,9 +17,10 @@ def test_configuration_survives_a_file_and_paths_become_relative_to_it(tmp_path)
         ("beam_count = 4", "beam_count = -4", "beam_count = -4: Expected `int` >= 1"),
         ("beam_count = 4", "beams = 4", "unknown field `beams`"),
         ("beam_count = 4", "beam_count = ", "line 10"),
-        ('"blockage"', '"weather"', r"tasks\[1\] = 'weather'"),
+        ('"blockage"', '"weather"', r"tasks\[1\] = 'weather': expected one of beam, blockage"),
         ('"blockage"', '"beam"', "tasks: 'beam' occurs 2 times"),
         ('"position",', '"sonar",', "sensors: 'sonar' is not one of the fleet's"),
+        ("epoch_unix_seconds = ", "epoch_unix_seconds = 1800000000000 # ", "expected seconds, not milliseconds"),
         ("round_seconds = 0.25", "round_seconds = inf", "round_seconds = inf"),
         ("    3,", "    -3,", r"encoders.radar: input_shape\[1\] = -3"),
         ("127.0.0.1:7400", "127.0.0.1", "listen_address = '127.0.0.1': expected host:port"),
@@ -39,7 +40,11 @@ def test_overrides_convert_text_to_the_fields_types():
 
 @pytest.mark.parametrize(
     ("override", "expected_message"),
-    [("sheaf.mode=of", "sheaf.mode = 'of'"), ("sheaf.node=off", "among .*sheaf.mode"), ("sheaf.mode", "KEY=VALUE")],
+    [
+        ("sheaf.mode=of", "sheaf.mode = 'of': expected one of .*procrustes"),
+        ("sheaf.node=off", "among .*sheaf.mode"),
+        ("sheaf.mode", "KEY=VALUE"),
+    ],
 )
 def test_bad_override_is_named(override, expected_message):
     with pytest.raises(InputError, match=expected_message):

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Annotated, Any, Literal, TypeVar
 
 import msgspec
+import msgspec.inspect
 import tomli_w
 from msgspec import Meta, Struct, field
 from msgspec.structs import replace
@@ -22,6 +23,7 @@ PositiveFloat = Annotated[float, Meta(gt=0)]
 Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,47}\Z")]
 
 MAX_PEER_COUNT = 64
+MAX_EPOCH_UNIX_SECONDS = 1e11
 ValueT = TypeVar("ValueT")
 
 
@@ -145,8 +147,27 @@ def convert_table(table: Any, value_type: type[ValueT], source: object, *, stric
                 value = value[int(key)]
             else:
                 value = {}
+        if "matching regex '^[A-Za-z0-9]" in reason:
+            reason += " (a short name of ASCII letters, digits, '_', '.' and '-')"
+        if reason.startswith("Invalid enum value"):
+            reason = f"expected one of {', '.join(_list_choices(value_type, location))}"
         assignment = "" if isinstance(value, dict) else f" = {value!r:.80}"
         raise InputError(": ".join(filter(None, (str(source), location + assignment, reason)))) from error
+
+
+def _list_choices(value_type: type, location: str) -> list[str]:
+    """Return the values that the literal or enumeration at `location`, such as `a.b[0]`, allows."""
+    info: Any = msgspec.inspect.type_info(value_type)
+    for key in re.findall(r"\[[^\]]*\]|[^.\[]+", location):
+        info = getattr(info, "types", [info])[0]  # The first member of an optional type.
+        if key.startswith("["):
+            info = getattr(info, "item_type", None) or getattr(info, "value_type", None)
+        else:
+            info = next((item.type for item in getattr(info, "fields", ()) if item.encode_name == key), None)
+    info = getattr(info, "types", [info])[0]
+    if isinstance(info, msgspec.inspect.EnumType):
+        return [str(member.value) for member in info.cls]
+    return [str(value) for value in getattr(info, "values", ["the documented values"])]
 
 
 def apply_overrides(settings: Settings, overrides: Iterable[str]) -> Settings:
@@ -224,6 +245,8 @@ def validate_fleet(fleet: FleetDefinition) -> None:
     for field_name in ("epoch_unix_seconds", "round_seconds", "disagreement_threshold"):
         if not math.isfinite(getattr(fleet, field_name)):
             raise InputError(f"{field_name} = {getattr(fleet, field_name)}: expected a finite number")
+    if fleet.epoch_unix_seconds > MAX_EPOCH_UNIX_SECONDS:
+        raise InputError(f"epoch_unix_seconds = {fleet.epoch_unix_seconds:.0f}: expected seconds, not milliseconds")
     if not fleet.encoders:
         raise InputError("encoders: at least one is required")
     for sensor, encoder in fleet.encoders.items():

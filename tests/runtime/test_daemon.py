@@ -1,6 +1,7 @@
 import resource
 import socket
 import threading
+from contextlib import ExitStack
 from pathlib import Path
 
 import psutil
@@ -12,7 +13,7 @@ from sheafmesh.runtime.daemon import run_node
 from sheafmesh.runtime.keys import load_token, write_private_file
 from sheafmesh.storage.reader import open_reader
 from sheafmesh.storage.types import SampleBatch
-from tests.runtime.support import AUTHORITY, NodeProcess, build_config, create_samples, wait_until
+from tests.runtime.support import AUTHORITY, TIMEOUT_SECONDS, NodeProcess, build_config, create_samples, wait_until
 
 
 def test_node_answers_only_for_tasks_that_have_labels(tmp_path):
@@ -101,6 +102,21 @@ def test_node_serves_through_failed_writes_and_recovers(tmp_path):
         resource.prlimit(node.process.pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
         assert node.client.add_samples(sample_ids, batch)["added_count"] == 20
         wait_until(lambda: node.client.get_status()["round"] > served_round)
+
+
+@pytest.mark.skipif(not psutil.LINUX, reason="only Linux changes the limits of a running process")
+def test_connections_past_the_descriptor_limit_get_503_and_training_goes_on(tmp_path):
+    with NodeProcess(build_config(tmp_path)) as node:
+        resource.prlimit(node.process.pid, resource.RLIMIT_NOFILE, (100, 100))
+        with ExitStack() as connections:
+            address = parse_address(node.config.http_address)
+            for _ in range(150):
+                connection = connections.enter_context(socket.create_connection(address, TIMEOUT_SECONDS))
+            assert connection.recv(1000).startswith(b"HTTP/1.1 503")
+            with open_reader(node.config.data_directory) as reader:
+                commit_count = reader.load_manifest().commit_count
+                wait_until(lambda: reader.load_manifest().commit_count > commit_count)
+        wait_until(node.client.get_status)
 
 
 def test_token_guards_all_but_the_health_routes(tmp_path):

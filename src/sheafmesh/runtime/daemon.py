@@ -11,11 +11,12 @@ import torch
 import uvloop
 from aiohttp import web
 
-from sheafmesh.config import InputError, NodeConfig, parse_address, validate_node_config
+from sheafmesh.config import InputError, NodeConfig, validate_node_config
 from sheafmesh.mesh.identity import Identity
 from sheafmesh.runtime.api import build_application
 from sheafmesh.runtime.driver import NodeDriver
 from sheafmesh.runtime.keys import load_identity, load_node_token
+from sheafmesh.runtime.listener import HttpListener
 from sheafmesh.runtime.udp import DatagramSocket
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import StorageError
@@ -24,7 +25,6 @@ logger = logging.getLogger(__name__)
 
 # The longest that a prediction waits each time it needs the GIL from the training thread. See journal/serving.md.
 GIL_SWITCH_INTERVAL_SECONDS = 0.0002
-HTTP_BACKLOG = 1024
 HTTP_SHUTDOWN_TIMEOUT_SECONDS = 2.0
 
 
@@ -56,10 +56,8 @@ async def _serve_node(config: NodeConfig, identity: Identity, token: str | None)
         )
         await runner.setup()
         resources.push_async_callback(runner.cleanup)
-        try:
-            await web.TCPSite(runner, *parse_address(config.http_address), backlog=HTTP_BACKLOG).start()
-        except (OSError, UnicodeError) as error:
-            raise InputError(f"http_address = {config.http_address!r}: {error}") from error
+        assert runner.server is not None
+        resources.enter_context(closing(HttpListener(config.http_address, runner.server)))
         # A full collection that traverses PyTorch's import-time objects would stop the event loop for about 100 ms.
         gc.freeze()
         logger.info(

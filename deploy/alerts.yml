@@ -1,0 +1,71 @@
+# Prometheus alert rules. The durations assume rounds of about 10 s and a scrape interval of at most a minute.
+groups:
+  - name: sheafmesh
+    rules:
+      - alert: SheafmeshNodeDown
+        expr: up{job="sheafmesh"} == 0
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Its log says why it cannot start."
+      - alert: SheafmeshNotServing
+        expr: sheafmesh_ready == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has no durable model. It needs labelled samples and a writable disk."
+      - alert: SheafmeshRoundStalled
+        expr: changes(sheafmesh_round[3m]) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The durable round of {{ $labels.instance }} does not advance. Check its disk and its clock."
+      - alert: SheafmeshCommitsFailing
+        expr: increase(sheafmesh_events_total{event="failed_commits"}[3m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write to its disk, and serves its last durable round."
+      - alert: SheafmeshNodeIsolated
+        expr: max without (peer) (sheafmesh_link_up) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} hears none of its peers, and trains alone."
+      - alert: SheafmeshEncoderOutOfSync
+        expr: sheafmesh_encoder_in_sync == 0
+        for: 20m
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.sensor }} encoder of {{ $labels.instance }} is not catching up."
+      - alert: SheafmeshPeerRefused
+        # The excluded reasons are normal on a lossy link.
+        expr: >-
+          rate(sheafmesh_refusals_total{reason!~"duplicate|stale|order|old_incarnation|not_introduced"}[3m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps refusing input ({{ $labels.reason }}). Its log names the peer."
+      - alert: SheafmeshSamplesRefused
+        expr: increase(sheafmesh_http_requests_total{route="samples", status=~"503|507"}[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} could not store new samples (HTTP {{ $labels.status }})."
+      - alert: SheafmeshSampleStorageNearlyFull
+        expr: sheafmesh_sample_bytes / sheafmesh_sample_limit_bytes > 0.9 and sheafmesh_sample_eviction_enabled == 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is at {{ $value | humanizePercentage }} of storage.sample_limit_bytes."
+      - alert: SheafmeshPredictionsFailing
+        expr: >-
+          sum without (status) (rate(sheafmesh_http_requests_total{route="infer", status=~"429|5.."}[3m]))
+          / sum without (status) (rate(sheafmesh_http_requests_total{route="infer"}[3m])) > 0.01
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} fails {{ $value | humanizePercentage }} of its predictions."
+      - alert: SheafmeshPredictionsSlow
+        expr: histogram_quantile(0.99, rate(sheafmesh_prediction_seconds_bucket[3m])) > 0.01
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 prediction time of {{ $labels.instance }} is {{ $value | humanizeDuration }}."

@@ -4,13 +4,11 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
-import torch
-from torch import Tensor
+from numpy.typing import NDArray
 
 from sheafmesh.config import FleetDefinition, NodeConfig
-from sheafmesh.model.encoders import Encoder, get_encoder
-from sheafmesh.model.fusion import stack_embeddings
-from sheafmesh.model.objective import compute_loss
+from sheafmesh.model.backpropagation import ForwardPass, run_forward_pass
+from sheafmesh.model.objective import Loss, Mask, compute_loss, drop_modalities
 from sheafmesh.model.predictor import find_usable_readings
 from sheafmesh.storage.types import FloatArray, SampleBatch
 
@@ -44,56 +42,58 @@ def compute_pooled_gradients(
 
     `fusion` is (sensors, embedding + 1) or (batches, 1, sensors, embedding + 1), in the sensor order of `weights`.
     """
-    shape = (len(batches), max(map(len, batches)))
-    trained: dict[str, Encoder] = {}
-    outputs, presence = [], []
-    for sensor in weights:
-        readings, rows = _gather_rows([batch.inputs.get(sensor) for batch in batches], shape[1])
-        sensor_outputs = torch.zeros(shape[0] * shape[1], fleet.embedding_size)
-        is_present = torch.zeros(len(sensor_outputs), dtype=torch.bool)
-        if len(rows) >= MIN_TRAINING_ROWS:
-            encoder = trained[sensor] = get_encoder(fleet, sensor)
-            encoder.bind(weights[sensor], is_training=True)
-            sensor_outputs = sensor_outputs.index_copy(0, rows, encoder.module(readings))
-            is_present[rows] = True
-        outputs.append(sensor_outputs.view(*shape, -1))
-        presence.append(is_present.view(shape))
-    fusion_tensor = torch.tensor(fusion, requires_grad=True)
-    loss = compute_loss(
-        stack_embeddings(outputs), torch.stack(presence, dim=-1), fusion_tensor, _pad_labels(batches, shape)
-    ) / sum(map(len, batches))
-    parameters = [fusion_tensor, *(parameter for encoder in trained.values() for parameter in encoder.parameters)]
-    gradients = iter(torch.autograd.grad(loss, parameters, materialize_grads=True))
-    return Gradients(
-        loss=loss.item(),
-        fusion=next(gradients).numpy(),
-        encoders={
-            sensor: encoder.flatten_gradients([next(gradients) for _ in encoder.parameters])
-            for sensor, encoder in trained.items()
-        },
-        weights={
-            sensor: encoder.read_weights() if encoder.has_statistics else weights[sensor]
-            for sensor, encoder in trained.items()
-        },
-    )
+    starts = np.cumsum([0, *map(len, batches)]).tolist()
+    is_present = np.zeros((len(weights), starts[-1]), np.bool_)
+    outputs = np.zeros((*is_present.shape, fleet.embedding_size), np.float32)
+    passes: dict[str, tuple[int, ForwardPass]] = {}
+    with np.errstate(all="ignore"):
+        for index, sensor in enumerate(weights):
+            arrays = {
+                start: batch.inputs[sensor]
+                for start, batch in zip(starts, batches, strict=False)
+                if sensor in batch.inputs
+            }
+            readings, rows = _gather_rows(arrays)
+            if len(rows) >= MIN_TRAINING_ROWS:
+                passes[sensor] = index, (forward := run_forward_pass(fleet, sensor, weights[sensor], readings))
+                outputs[index, rows], is_present[index, rows] = forward.outputs, True
+        loss, output_gradient, fusion_gradient = _sum_losses(outputs, is_present, fusion, batches, starts)
+        scale = np.float32(1 / max(starts[-1], 1))
+        encoder_gradients = {
+            sensor: forward.backpropagate(output_gradient[index, is_present[index]] * scale)
+            for sensor, (index, forward) in passes.items()
+        }
+    updated_weights = {sensor: forward.weights for sensor, (_, forward) in passes.items()}
+    return Gradients(encoder_gradients, fusion_gradient * scale, updated_weights, loss * float(scale))
 
 
-def _gather_rows(arrays: Sequence[FloatArray | None], padded_row_count: int) -> tuple[Tensor, Tensor]:
-    """Concatenate the usable rows of `arrays`, and return them with their indices in the padded batch."""
-    present = {index: array for index, array in enumerate(arrays) if array is not None}
-    if not present:
-        return torch.empty(0), torch.empty(0, dtype=torch.int64)
-    values = np.concatenate(list(present.values()))
-    rows = np.concatenate([index * padded_row_count + np.arange(len(array)) for index, array in present.items()])
+def _gather_rows(arrays: Mapping[int, FloatArray]) -> tuple[FloatArray, NDArray[np.intp]]:
+    """Concatenate the usable rows of `arrays`, which are keyed by their first row's index, and return their indices."""
+    if not arrays:
+        return np.empty(0, np.float32), np.empty(0, np.intp)
+    values = np.concatenate(list(arrays.values())) if len(arrays) > 1 else next(iter(arrays.values()))
+    rows = np.concatenate([np.arange(start, start + len(array)) for start, array in arrays.items()])
     is_usable = find_usable_readings(values)
-    return torch.from_numpy(values[is_usable]), torch.from_numpy(rows[is_usable])
+    return (values, rows) if is_usable.all() else (values[is_usable], rows[is_usable])
 
 
-def _pad_labels(batches: Sequence[SampleBatch], shape: tuple[int, int]) -> dict[str, Tensor]:
-    labels: dict[str, FloatArray] = {}
+def _sum_losses(
+    outputs: FloatArray, is_present: Mask, fusion: FloatArray, batches: Sequence[SampleBatch], starts: Sequence[int]
+) -> Loss:
+    """Add the losses of the batches, whose rows of `outputs` (sensors, rows, embedding) begin at `starts`."""
+    fusions = fusion.reshape(len(batches), *fusion.shape[-2:])
+    value, output_gradient, fusion_gradients = 0.0, np.zeros_like(outputs), np.zeros_like(fusions)
     for index, batch in enumerate(batches):
-        for task, values in batch.labels.items():
-            if task not in labels:
-                labels[task] = np.full((*shape, values.shape[1]), np.nan, np.float32)
-            labels[task][index, : len(values)] = values
-    return {task: torch.from_numpy(values) for task, values in labels.items()}
+        rows = slice(starts[index], starts[index + 1])
+        sensors = np.flatnonzero(is_present[:, rows].any(axis=1))
+        if len(sensors):
+            mask = is_present[sensors, rows]
+            loss = compute_loss(
+                outputs[sensors, rows], mask, drop_modalities(mask), fusions[index, sensors], batch.labels
+            )
+            value += loss.value
+            output_gradient[sensors, rows], fusion_gradients[index, sensors] = (
+                loss.output_gradient,
+                loss.fusion_gradient,
+            )
+    return Loss(value, output_gradient, fusion_gradients.reshape(fusion.shape))

@@ -1,0 +1,164 @@
+import os
+import subprocess
+import sys
+from fractions import Fraction
+
+import numpy as np
+import pytest
+
+from sheafmesh.model.state import EncoderUpdate
+from sheafmesh.sync.lowrank import MAX_DELTA_RMS, FactorCodec, split_matrices
+from sheafmesh.sync.outer import (
+    MAX_CONTRIBUTION_WEIGHT,
+    Replica,
+    _expand_exactly,
+    apply_entry,
+    build_entry_factor,
+    compute_rate,
+    decode_snapshot,
+    encode_snapshot,
+    weigh_update,
+)
+
+LAYOUT = ((40, 129), (1, 40), (40, 41), (3, 4))
+CODEC = FactorCodec(LAYOUT)
+TARGET_BYTES = 700
+VECTOR = slice(40 * 129, 40 * 129 + 40)
+
+REPLAY_SCRIPT = f"""
+import sys
+import numpy as np
+from sheafmesh.sync.lowrank import FactorCodec
+from sheafmesh.sync.outer import Replica, apply_entry, decode_snapshot, encode_snapshot
+codec, factor = FactorCodec({LAYOUT}), b""
+weights, *factors = map(bytes.fromhex, sys.stdin.read().split())
+replica = Replica.create(np.frombuffer(weights, np.float32))
+for index, next_factor in enumerate(factors):
+    replica = apply_entry(replica, codec, next_factor, codec.derive_basis(factor, index, {TARGET_BYTES}), index + 1)
+    factor = next_factor
+snapshot = decode_snapshot(encode_snapshot(replica, codec.layout), codec.layout)
+print(replica.digest, Replica.create(replica.served_weights).digest, snapshot.digest)
+"""
+
+
+def draw_weights(seed):
+    return np.random.default_rng(seed).normal(0, 0.1, CODEC.parameter_count).astype(np.float32)
+
+
+def minimize_distance(optimum, entry_count):
+    """Return the replicas and factors of a log whose contributions point at `optimum`."""
+    replicas, factors, basis = [Replica.create(draw_weights(0))], [], CODEC.derive_basis(b"", 0, TARGET_BYTES)
+    for index in range(1, entry_count + 1):
+        factor_sum = 400 * CODEC.project(0.3 * (optimum - replicas[-1].weights), basis)
+        factors.append(build_entry_factor(CODEC, factor_sum, 400, 400 * (index - 1), basis, index))
+        replicas.append(apply_entry(replicas[-1], CODEC, factors[-1], basis, index))
+        basis = CODEC.derive_basis(factors[-1], index, TARGET_BYTES)
+    return replicas, factors
+
+
+def take_step(delta, weight, previous_weight, index, weights=None):
+    basis = CODEC.derive_basis(b"", index - 1, TARGET_BYTES)
+    factor = build_entry_factor(CODEC, weight * CODEC.project(delta, basis), weight, previous_weight, basis, index)
+    return apply_entry(Replica.create(0 * delta if weights is None else weights), CODEC, factor, basis, index).weights
+
+
+@pytest.mark.parametrize("scale", [1e-3, 1, 1e12])
+@pytest.mark.parametrize("label_count", [0, 9, 10**9])
+def test_a_contribution_is_bounded_by_its_weight(scale, label_count):
+    delta, weight = weigh_update(EncoderUpdate(scale * draw_weights(0), label_count))
+    assert 1 <= weight <= MAX_CONTRIBUTION_WEIGHT
+    assert np.sqrt(np.mean(delta**2)) <= 1.001 * weight * MAX_DELTA_RMS
+
+
+def test_weight_follows_the_root_of_the_label_count_and_the_reliability():
+    delta = draw_weights(0) / 100
+    weighted, weight = weigh_update(EncoderUpdate(delta, 400, reliability=0.25))
+    assert weight == 5
+    assert weighted == pytest.approx(5 * delta)
+
+
+def test_a_non_finite_delta_contributes_nothing():
+    delta = draw_weights(0)
+    delta[7] = np.nan
+    assert not weigh_update(EncoderUpdate(delta, 50))[0].any()
+
+
+def test_the_log_converges_on_a_quadratic_and_serves_a_smoother_copy():
+    optimum = draw_weights(1)
+    replicas, _ = minimize_distance(optimum, 150)
+    assert np.linalg.norm(replicas[-1].served_weights - optimum) < 0.3 * np.linalg.norm(replicas[0].weights - optimum)
+    assert replicas[-1].served_weights[VECTOR] == pytest.approx(optimum[VECTOR], abs=1e-3)
+    step, served_step = (
+        np.linalg.norm(getattr(replicas[-1], name) - getattr(replicas[-2], name))
+        for name in ("weights", "served_weights")
+    )
+    assert served_step < 0.5 * step
+
+
+def test_the_rate_falls_to_a_positive_floor():
+    rates = [compute_rate(100, 100, index) for index in (1, 20, 100, 10**4, 10**9)]
+    assert rates[0] == 1 > rates[1] > rates[2] > rates[3] == rates[4] > 0
+
+
+def test_an_entry_with_a_twentieth_of_the_usual_weight_steps_a_twentieth_as_far():
+    usual, small = (take_step(draw_weights(1), weight, 400 * 49, 50) for weight in (400, 20))
+    assert np.linalg.norm(small) / np.linalg.norm(usual) == pytest.approx(0.05, rel=0.1)
+
+
+def test_a_matrix_step_does_not_depend_on_the_size_of_the_contributions():
+    small, large = (next(split_matrices(take_step(s * draw_weights(1), 50, 0, 1), LAYOUT)) for s in (1e-4, 1))
+    assert np.linalg.norm(small) == pytest.approx(np.linalg.norm(large), rel=0.05)
+
+
+def test_weight_decay_spares_vectors_and_is_stronger_in_a_small_fleet():
+    weights = draw_weights(0)
+    small, large = (take_step(0 * weights, weight, 0, 1, weights) / weights for weight in (20, 4000))
+    assert 0.8 < small[0] < large[0] < 1
+    assert (small[VECTOR] == 1).all()
+
+
+def test_applying_an_entry_leaves_its_input_unchanged_and_an_empty_entry_changes_nothing():
+    (first, second), _ = minimize_distance(draw_weights(1), 1)
+    assert np.array_equal(first.served_weights, draw_weights(0))
+    assert not first.momentum.any()
+    assert first.digest != second.digest
+    assert apply_entry(second, CODEC, b"", CODEC.derive_basis(b"", 1, TARGET_BYTES), 2) is second
+
+
+def test_the_expansion_of_a_factor_has_no_rounding_before_its_last_step():
+    basis = CODEC.derive_basis(b"", 0, TARGET_BYTES)
+    left_factor, right_factor = CODEC.split_factor(CODEC.project(draw_weights(0), basis), basis.shape)[0]
+    left_factor, right_factor = (np.rint(side * 2**20) / 2**20 for side in (left_factor, right_factor))
+    subspace = basis.subspaces[0]
+    left, right = np.concatenate([left_factor, subspace.left]), np.concatenate([subspace.right, right_factor])
+    expected = [
+        sum(Fraction(float(a)) * Fraction(float(b)) for a, b in zip(left[:, 0], c, strict=True)) for c in right.T
+    ]
+    assert np.array_equal(_expand_exactly(left_factor, right_factor, subspace)[0], np.float32([*map(float, expected)]))
+
+
+def test_a_replay_with_other_cpu_kernels_is_bit_identical():
+    replicas, factors = minimize_distance(draw_weights(1), 60)
+    dispatched_features = " ".join(np._core._multiarray_umath.__cpu_dispatch__)
+    output = subprocess.run(
+        [sys.executable, "-c", REPLAY_SCRIPT],
+        input=" ".join(data.hex() for data in (replicas[0].weights.tobytes(), *factors)),
+        env=os.environ | {"OPENBLAS_CORETYPE": "Nehalem", "NPY_DISABLE_CPU_FEATURES": dispatched_features},
+        capture_output=True,
+        text=True,
+        check=True,
+    ).stdout
+    snapshot = decode_snapshot(encode_snapshot(replicas[-1], LAYOUT), LAYOUT)
+    expected = [replicas[-1].digest, Replica.create(replicas[-1].served_weights).digest, snapshot.digest]
+    assert [*map(int, output.split())] == expected
+
+
+def test_a_snapshot_is_small_and_close():
+    weights = draw_weights(0)
+    data = encode_snapshot(Replica.create(weights), LAYOUT)
+    errors = decode_snapshot(data, LAYOUT).weights - weights
+    assert 8 * len(data) / len(weights) < 5.5
+    assert np.linalg.norm(errors) < 0.045 * np.linalg.norm(weights)
+    assert np.linalg.norm(errors[VECTOR]) < 0.01 * np.linalg.norm(weights[VECTOR])
+    with pytest.raises(ValueError, match="codes"):
+        decode_snapshot(data[:-1], LAYOUT)

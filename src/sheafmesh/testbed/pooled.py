@@ -23,12 +23,16 @@ ROWS_PER_NODE = 64
 ROWS_PER_LONE_NODE = 256
 EPOCH_COUNT = 40
 MIN_STEP_COUNT = 60
-MAX_STEP_COUNT = 3_000
+MAX_STEP_COUNT = 8_000
 CHECKPOINT_COUNT = 5
 LEARNING_RATE = 0.01  # For an encoder of REFERENCE_SIZE parameters. It falls with the cube root of the size.
 REFERENCE_SIZE = 25_000
 MOMENTUM_DECAY = 0.9
 SQUARE_DECAY = 0.99
+# Several nodes' model is an average of the iterates, with weights that grow as the step to this power, and its rate
+# decays only to MIN_RATE_FACTOR. A lone node scores better without either (journal/references.md).
+AVERAGING_EXPONENT = 4
+MIN_RATE_FACTOR = 0.3
 FUSION_LEARNING_RATE = 0.02
 FUSION_DECAY = 0.01
 
@@ -52,7 +56,7 @@ class _AdamW:
     """AdamW on one flat vector (Loshchilov and Hutter). `torch.optim` would add a second of imports per process."""
 
     def __init__(self, weights: FloatArray, decay_per_step: float) -> None:
-        self.weights = weights.copy()
+        self.weights, self.averaged_weights = weights.copy(), weights.copy()
         self._learning_rate = LEARNING_RATE * min(REFERENCE_SIZE / weights.size, 1) ** (1 / 3)
         self._decay_per_step = decay_per_step
         self._momentum, self._square = torch.zeros(2, weights.size)
@@ -67,6 +71,8 @@ class _AdamW:
         weights = torch.from_numpy(self.weights).mul_(1 - rate_factor * self._decay_per_step)
         step_size = rate_factor * self._learning_rate * correction
         weights.addcdiv_(self._momentum, self._square.sqrt().add_(1e-8), value=-step_size)
+        average_rate = (AVERAGING_EXPONENT + 1) / (AVERAGING_EXPONENT + self._step_count)
+        torch.from_numpy(self.averaged_weights).lerp_(weights, average_rate)
 
 
 def train_pooled(
@@ -85,7 +91,8 @@ def train_pooled(
     if not row_counts.any():
         yield PooledModel({sensor: create_initial_weights(fleet, sensor) for sensor in sensors}, fusion)
         return
-    max_rows = ROWS_PER_NODE if len(configs) > 1 else ROWS_PER_LONE_NODE
+    is_lone = len(configs) == 1
+    max_rows, min_rate_factor = (ROWS_PER_LONE_NODE, 0.0) if is_lone else (ROWS_PER_NODE, MIN_RATE_FACTOR)
     nodes_per_step = min(NODES_PER_STEP, int(np.count_nonzero(row_counts)))
     # A node with more rows than one draw holds is drawn more often, so that every row is used about equally often.
     frequencies = np.maximum(row_counts / max_rows, 1) * (row_counts > 0)
@@ -94,12 +101,14 @@ def train_pooled(
     decay_per_step = 1 / (decay_epochs * steps_per_epoch)
     optimizers = {sensor: _AdamW(create_initial_weights(fleet, sensor), decay_per_step) for sensor in sensors}
     weights = {sensor: optimizer.weights for sensor, optimizer in optimizers.items()}
+    results = weights if is_lone else {sensor: optimizer.averaged_weights for sensor, optimizer in optimizers.items()}
     for steps in np.array_split(np.arange(step_count), CHECKPOINT_COUNT):
         for step in steps:
             nodes = rng.choice(len(configs), nodes_per_step, p=frequencies / frequencies.sum())
             step_batches = [draw_rows(batches[node], max_rows, rng) for node in nodes]
             gradients = compute_pooled_gradients(fleet, weights, fusion[nodes], step_batches)
             fusion[nodes] = (1 - FUSION_DECAY) * fusion[nodes] - FUSION_LEARNING_RATE * len(nodes) * gradients.fusion
+            rate_factor = min(max(2 * (1 - step / step_count), min_rate_factor), 1)
             for sensor, gradient in gradients.encoders.items():
-                optimizers[sensor].apply_gradient(gradient, rate_factor=min(1, 2 * (1 - step / step_count)))
-        yield PooledModel({sensor: values.copy() for sensor, values in weights.items()}, fusion.copy())
+                optimizers[sensor].apply_gradient(gradient, rate_factor)
+        yield PooledModel({sensor: values.copy() for sensor, values in results.items()}, fusion.copy())

@@ -1,0 +1,58 @@
+# Tuning the local and central references
+
+## Problem
+
+A weak `local` or a weak `central` flatters the share of the gap that the mesh closes. They must be as good as the
+architecture allows, and quick enough to run for every scenario and seed.
+
+## Method
+
+Both use one trainer, `testbed/pooled.py`, with the product's objective and head fit. Weight decay is set as a time
+constant in epochs, so one value serves 10 labels and a million. The step count is 40 epochs, within 60 and 8,000
+steps. A step of `central` takes 64 rows from each of 16 nodes and solves their heads as one batch.
+
+## Sensitivity
+
+Validation points, simulated, seed 0, 0.1M parameters unless stated. CPU time is for one core of a busy AMD EPYC.
+
+| `central` on | decay epochs | other change | points | CPU s |
+| --- | --- | --- | --- | --- |
+| `district`, 100 nodes | 2.5 / 5 / 10 / 20 | | 84.5 / 84.7 / 84.7 / 84.6 | 24 |
+| `district` | 10 | a third of the rate | 84.7 | 25 |
+| `district` | 5 | three times the steps | 84.6 | 59 |
+| `demo` | 5 / 20 | | 79.4 / 79.4 | 7 |
+| `demo` | 10 | three times the steps | 78.5 | 23 |
+| `city-1000` | 2 / 5 / 20 | | 87.9 / 88.3 / 88.2 | 97 |
+| `large-model`, 5M | 5 / 20 | | 87.8 / 87.9 | 168 |
+
+| `local` on a third of `district`'s nodes | points at each node's best checkpoint |
+| --- | --- |
+| decay epochs 5 / 10 / 20, rate 0.015 | 63.0 / 63.4 / 62.1 |
+| rate 0.005 / 0.04 | 63.6 / 62.6 |
+| three times the steps | 63.6 |
+
+Both are on a plateau. `central` therefore trains once, at 10 epochs; it first trained twice, which doubled the time for
+nothing. `local` trains at 5 and at 15 epochs, and each node keeps its own best checkpoint. That selection is worth
+about 1.3 points, and uses 500 validation labels that a real node would not have, so `local` errs on the strong side.
+
+## Correction: the mesh beat central
+
+On `demo` a mesh scored 80.7 against a `central` of 79.7. The sheaf may do that legitimately, but the mesh's optimizer
+also won with the sheaf off, so `central` was not at its best. The sweeps above had varied only rate, decay and length.
+
+| `demo`, test points, mean of seeds 0 to 2 | points |
+| --- | --- |
+| mesh optimizer in lockstep, sheaf off | 80.7 |
+| `central`, last iterate | 80.5 |
+| with averaged iterates | 80.9 |
+| with averaged iterates and no rate decay | 81.0 |
+| nodes weighted by the square root of their labels | 79.8 |
+| 32 or 256 rows per node instead of 64 | 80.1, 80.0 |
+
+Averaging changed nothing on `district` (85.4) and `city-1000` (88.6), and cost `local` 0.4, so only `central` uses it.
+On `city-12000`, 9,000 steps scored 89.4 against 89.0 for 3,000, so the step limit rose from 3,000 to 8,000.
+
+## Cache
+
+The key is a digest of the samples, the sites and the model's source files. A key of scenario name and seed would have
+been cheaper, but would return stale scores after any change to the model.

@@ -93,7 +93,7 @@ def test_flipped_bit_is_detected_or_harmless(directories, tmp_path, filename):
 
 def test_lost_watermark_write_is_harmless(directories):
     stopped, killed = directories
-    (killed / "node.lock").write_bytes(b"\xff" * 9)
+    (killed / "node.watermark").write_bytes(b"\xff" * 9)
     assert load_state(killed) == load_state(stopped)
 
 

@@ -20,8 +20,10 @@ from sheafmesh.node.core import Node
 from sheafmesh.node.limits import verify_budget
 from sheafmesh.runtime.tensors import get_output_size
 from sheafmesh.runtime.udp import DatagramSocket
+from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import CorruptStorageError, StorageError
-from sheafmesh.storage.store import SampleReceipt, Store
+from sheafmesh.storage.schema import Manifest
+from sheafmesh.storage.store import SampleReceipt
 from sheafmesh.storage.types import Commit, FloatArray, SampleBatch
 
 logger = logging.getLogger(__name__)
@@ -35,7 +37,7 @@ ResultT = TypeVar("ResultT")
 class NodeDriver:
     """A node restored from `store`. `stopped` resolves on `request_stop`, or holds the exception that ended it."""
 
-    def __init__(self, config: NodeConfig, identity: Identity, store: Store, udp_socket: DatagramSocket) -> None:
+    def __init__(self, config: NodeConfig, identity: Identity, store: DiskStore, udp_socket: DatagramSocket) -> None:
         self.config = config
         self.udp_socket = udp_socket
         self._store = store
@@ -46,7 +48,6 @@ class NodeDriver:
         self._tasks: set[asyncio.Task[None]] = set()
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline = math.inf
-        self.manifest = store.load_manifest()
         checkpoint = store.load_checkpoint()
         samples = _select_usable_samples(config, store.load_samples())
         try:
@@ -56,6 +57,11 @@ class NodeDriver:
             raise InputError(f"node {config.id}: {error}") from error
         if len(samples):
             self.node.add_samples(samples)
+
+    @property
+    def manifest(self) -> Manifest:
+        """The store's totals after its last durable transaction."""
+        return self._store.manifest
 
     async def run(self) -> None:
         """Drive the node until `request_stop`, then finish and commit the round in progress."""
@@ -83,7 +89,9 @@ class NodeDriver:
 
     async def add_samples(self, sample_ids: Sequence[str], batch: SampleBatch) -> SampleReceipt:
         """Store samples durably, then give the new ones to the trainer."""
-        receipt = await self._write_store(self._store.add_samples, sample_ids, batch, self.config.settings.storage)
+        receipt = await self.run_on_storage_thread(
+            self._store.add_samples, sample_ids, batch, self.config.settings.storage
+        )
         if len(receipt.added):
             self._call_or_fail(lambda: self.node.add_samples(receipt.added))
             self._call_or_fail(self._drain_node)
@@ -96,28 +104,22 @@ class NodeDriver:
             verify_budget(self.config, len(peers))
         except ValueError as error:
             raise InputError(f"peers: {error}") from error
-        await self._write_store(self._store.save_peers, self.config.peers, peers)
+        await self.run_on_storage_thread(self._store.save_peers, self.config.peers, peers)
         self._call_or_fail(lambda: self._apply_peers(peers))
         self._call_or_fail(self._drain_node)
 
     async def run_on_storage_thread(self, function: Callable[..., ResultT], *arguments: object) -> ResultT:
-        """Call `function` off the event loop, in order with the writes."""
-        return await self._loop.run_in_executor(self._storage_executor, function, *arguments)
+        """Call `function` off the event loop, in order with the writes. Corruption stops the node."""
+        try:
+            return await self._loop.run_in_executor(self._storage_executor, function, *arguments)
+        except CorruptStorageError as error:
+            self._fail(error)
+            raise
 
     def _apply_peers(self, peers: tuple[Peer, ...]) -> None:
         self.peers = peers
         self.udp_socket.set_addresses(peer.address for peer in peers)
         self.node.set_peers(peers, time.monotonic())
-
-    async def _write_store(self, method: Callable[..., ResultT], *arguments: object) -> ResultT:
-        try:
-            result, self.manifest = await self.run_on_storage_thread(
-                lambda: (method(*arguments), self._store.load_manifest())
-            )
-        except CorruptStorageError as error:
-            self._fail(error)
-            raise
-        return result
 
     def _fail(self, error: BaseException) -> None:
         if self.stopped.done():
@@ -184,7 +186,7 @@ class NodeDriver:
 
     async def _write_commit(self, commit: Commit) -> None:
         try:
-            await self._write_store(self._store.write_commit, commit)
+            await self.run_on_storage_thread(self._store.write_commit, commit)
         except StorageError as error:
             self.node.fail_commit(str(error), time.monotonic())
         else:

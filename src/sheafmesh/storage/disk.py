@@ -1,7 +1,7 @@
 """The store in a data directory: exclusive ownership, atomic creation and the checks at start-up.
 
 SQLite treats a missing, truncated or damaged write-ahead log as an interrupted transaction, and silently opens an
-older state. So the lock file holds a watermark, the transaction count after the last durable transaction. It is
+older state. So a separate file holds a watermark, the transaction count after the last durable transaction. It is
 written after that transaction and never synced, so it is a lower bound: a database below it has lost data.
 """
 
@@ -19,7 +19,7 @@ from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.storage.reader import check_format, connect_database
 from sheafmesh.storage.store import Store
 
-LOCK_FILENAME = "node.lock"
+WATERMARK_FILENAME = "node.watermark"
 WAL_CHECKPOINT_PAGES = 512
 WAL_SIZE_LIMIT_BYTES = 2 * 2**20
 # The count and its negation: a torn write fails the comparison and is ignored.
@@ -27,15 +27,19 @@ _WATERMARK = struct.Struct("<qq")
 
 
 class DiskStore(Store):
-    """Lock `config.data_directory`, then open and check its database, or create one if it never had any."""
+    """Lock `config.data_directory`, then open and check its database, or create one if it never had any.
+
+    `manifest` is that of the last durable transaction. It is replaced, never modified, so any thread may read it.
+    """
 
     def __init__(self, config: NodeConfig) -> None:
         directory = Path(config.data_directory).resolve()
         path = directory / schema.DATABASE_FILENAME
         with ExitStack() as cleanup:
             with schema.translate_errors(str(path)):
-                self._lock_descriptor = _lock_directory(directory)
-                cleanup.callback(os.close, self._lock_descriptor)
+                cleanup.callback(os.close, _lock_directory(directory))
+                self._watermark_descriptor = os.open(directory / WATERMARK_FILENAME, os.O_RDWR | os.O_CREAT, 0o600)
+                cleanup.callback(os.close, self._watermark_descriptor)
                 watermark = self._read_watermark()
                 has_log = Path(f"{path}-wal").exists()
                 if not path.exists():
@@ -77,11 +81,12 @@ class DiskStore(Store):
         if not manifest.owner:
             with self._begin_write() as manifest:
                 manifest.owner = owner
+        self.manifest = manifest
         if manifest.owner != owner:
             raise StorageError(f"{self._location} belongs to node {manifest.owner}, not to node {owner}")
 
     def _read_watermark(self) -> int | None:
-        data = os.pread(self._lock_descriptor, _WATERMARK.size, 0)
+        data = os.pread(self._watermark_descriptor, _WATERMARK.size, 0)
         count, negated_count = _WATERMARK.unpack(data.ljust(_WATERMARK.size, b"\0"))
         return count if count > 0 and count == -negated_count else None
 
@@ -89,16 +94,17 @@ class DiskStore(Store):
     def _begin_write(self) -> Iterator[schema.Manifest]:
         with super()._begin_write() as manifest:
             yield manifest
+        self.manifest = manifest
         # The transaction is durable, and the previous watermark remains a valid lower bound if this write fails.
         with suppress(OSError):
             count = manifest.transaction_count
-            os.pwrite(self._lock_descriptor, _WATERMARK.pack(count, -count), 0)
+            os.pwrite(self._watermark_descriptor, _WATERMARK.pack(count, -count), 0)
 
 
 def _lock_directory(directory: Path) -> int:
     """Return the descriptor that holds the lock. The kernel releases it when the process ends."""
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    descriptor = os.open(directory / LOCK_FILENAME, os.O_RDWR | os.O_CREAT, 0o600)
+    descriptor = os.open(directory, os.O_RDONLY)
     try:
         fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
     except BlockingIOError:

@@ -6,6 +6,7 @@ import torch
 
 from sheafmesh.model.heads import fit_head
 from sheafmesh.sheaf import maps
+from sheafmesh.sheaf.evidence import LabelEvidence
 from sheafmesh.sheaf.gradient import VectorStalk
 from sheafmesh.sheaf.messages import count_rows
 from sheafmesh.sheaf.ordering import estimate_beam_order
@@ -117,11 +118,8 @@ def test_planted_rotation_is_recovered(shift_beams, link_seed):
     receiver.run_round(0, {})
     sending_map = sender.sheaf.stalks["beam"].get_sending_map(link_seed)
     projection = sender.sheaf.stalks["beam"].project_head(sender.heads["beam"], link_seed, 200)
-    fitted_map = (
-        receiver.sheaf.stalks["beam"]
-        .fit_constraint(receiver.fits["beam"], link_seed, projection, independence=1)
-        .restriction_map
-    )
+    evidence = LabelEvidence(receiver.fits["beam"])
+    fitted_map = receiver.sheaf.stalks["beam"].fit_constraint(evidence, link_seed, projection).restriction_map
     angles = np.linspace(-0.7, 0.7, 50)
     expected = sender.compute_powers(angles) @ sending_map.T
     np.testing.assert_allclose(receiver.compute_powers(angles) @ fitted_map.T, expected, atol=0.01)

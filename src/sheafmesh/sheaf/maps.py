@@ -41,12 +41,3 @@ def build_shifted_sector_maps(row_count: int, width: int, beam_count: int, side:
     maps = compute_polar_factor(np.fft.irfft(spectrum * np.exp(-2j * np.pi * phases)[:, None], beam_count))
     maps.flags.writeable = False
     return maps
-
-
-def compute_map_errors(candidates: Matrix, targets: Matrix, projected_outputs: Matrix) -> Matrix:
-    """Return the Procrustes objective sum_n |R y_n - z_n|^2 for each map R of `candidates` (maps, rows, outputs).
-
-    `targets` holds the labels y_n, and `projected_outputs` a neighbour's predictions z_n in the link's space.
-    """
-    terms = candidates @ (targets.T @ targets) - 2 * projected_outputs.T @ targets
-    return np.asarray(np.einsum("mro,mro->m", terms, candidates) + np.square(projected_outputs).sum())

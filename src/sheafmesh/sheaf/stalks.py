@@ -17,11 +17,11 @@ from scipy.linalg import toeplitz
 
 from sheafmesh.model.heads import HeadFit
 from sheafmesh.sheaf import maps
-from sheafmesh.sheaf.evidence import MIN_ERROR, compute_link_weight, estimate_independence
+from sheafmesh.sheaf.evidence import LabelEvidence
 from sheafmesh.sheaf.maps import Matrix
 from sheafmesh.sheaf.messages import Projection
 from sheafmesh.sheaf.ordering import estimate_beam_order
-from sheafmesh.sheaf.solver import MAX_HELD_OUT_ROWS, Constraint, CoupledProblem
+from sheafmesh.sheaf.solver import Constraint, CoupledProblem
 from sheafmesh.storage.types import FloatArray
 
 # Lengths along the beam axis are fractions of the beam count.
@@ -29,7 +29,6 @@ SECTOR_WIDTH = 10 / 32
 SECTOR_MARGIN = 3.5 / 32  # From the mean best beam to a sector's inner edge. It trades gain for privacy.
 SHIFT_SCALE = 0.4 / 32  # A shift this far from the sender's sector position costs 1 in the log prior.
 REVERSED_ORDER_LOG_PRIOR = -5.0
-MAP_EVIDENCE_PER_ROW = 0.5
 COVARIANCE_JITTER = 0.02
 MIN_SECTOR_LABELS = 8  # With fewer labels the beam order and the mean best beam are too uncertain to place a sector.
 REORDERING_GROWTH = 1.2
@@ -70,26 +69,19 @@ class MatrixStalk(ABC):
     def couple_head(self, fit: HeadFit, projections: Mapping[int, Projection]) -> CoupledHead:
         if not projections:
             return CoupledHead(fit.head.astype(np.float64), {})
-        targets = fit.targets[-MAX_HELD_OUT_ROWS:].astype(np.float64)
-        independence = estimate_independence(targets)
-        constraints = {seed: self.fit_constraint(fit, seed, item, independence) for seed, item in projections.items()}
-        problem = CoupledProblem(fit, list(constraints.values()), self._compute_covariance(targets))
-        strength = problem.select_strength(independence)
+        evidence = LabelEvidence(fit)
+        constraints = {seed: self.fit_constraint(evidence, seed, item) for seed, item in projections.items()}
+        problem = CoupledProblem(fit, list(constraints.values()), self._compute_covariance(evidence.targets))
+        strength = problem.select_strength(evidence.independence)
         weights = {seed: strength * constraint.weight for seed, constraint in constraints.items()}
         return CoupledHead(problem.solve_head(strength), weights)
 
-    def fit_constraint(self, fit: HeadFit, link_seed: int, projection: Projection, independence: float) -> Constraint:
-        """Fit a link's map and weight to the node's labels, from this one projection."""
-        rows = slice(-MAX_HELD_OUT_ROWS, None)
-        targets = fit.targets[rows].astype(np.float64)
+    def fit_constraint(self, evidence: LabelEvidence, link_seed: int, projection: Projection) -> Constraint:
+        """Fit a link's map and weight from this one projection, whose head may have another number of outputs."""
         candidates, log_priors = self._list_candidate_maps(link_seed, projection)
-        candidates = candidates[:, : len(projection.values)]
-        values = projection.values[: candidates.shape[1]] * np.sqrt(targets.shape[1] / projection.output_count)
-        errors = maps.compute_map_errors(candidates, targets, fit.features[rows] @ values.T).clip(min=MIN_ERROR)
-        index = np.argmax(log_priors - MAP_EVIDENCE_PER_ROW * independence * len(targets) * np.log(errors))
-        held_out_outputs = fit.held_out_outputs[rows].astype(np.float64)
-        weight = compute_link_weight(targets, held_out_outputs, candidates[index], float(errors[index]), independence)
-        return Constraint(candidates[index], values, weight)
+        row_count = min(candidates.shape[1], len(projection.values))
+        values = projection.values[:row_count] * np.sqrt(candidates.shape[2] / projection.output_count)
+        return evidence.fit_constraint(candidates[:, :row_count], log_priors, values)
 
 
 class BlockageStalk(MatrixStalk):
@@ -185,7 +177,7 @@ class BeamStalk(MatrixStalk):
             _compute_shift_log_priors(edge),
             REVERSED_ORDER_LOG_PRIOR + _compute_shift_log_priors(mirrored_edge),
         ]
-        return np.concatenate(candidates)[..., self._positions], np.concatenate(log_priors)
+        return np.concatenate(candidates).take(self._positions, axis=2), np.concatenate(log_priors)
 
     def _compute_covariance(self, targets: Matrix) -> Matrix:
         """Return the stationary covariance along the beam axis that the labels' autocorrelation gives."""

@@ -52,6 +52,7 @@ class Outcome(NamedTuple):
     status: int
     latency_seconds: float
     send_delay_seconds: float
+    due_time: float
     round: int
     input_index: int
     values: np.ndarray | None
@@ -77,7 +78,9 @@ async def send_requests(address, inputs, rate_hz, start_time, duration_seconds, 
             status, round_number, values = int(error.status() or 0), -1, None
         except (OSError, triton.aiohttp.ClientError):
             status, round_number, values = 0, -1, None
-        outcomes.append(Outcome(status, time.monotonic() - due_time, send_delay, round_number, input_index, values))
+        outcomes.append(
+            Outcome(status, time.monotonic() - due_time, send_delay, due_time, round_number, input_index, values)
+        )
 
     async with (
         triton.InferenceServerClient(address, conn_limit=CONNECTIONS_PER_CLIENT) as client,
@@ -220,6 +223,7 @@ def measure_phase(name, node, inputs, rate_hz, options, pool, action=None):
     latencies = [1000 * item.latency_seconds if item.status == 200 else math.inf for item in outcomes]
     refusal_latencies = [1000 * item.latency_seconds for item in outcomes if item.status in (429, 503)]
     errors = Counter(item.status for item in outcomes if item.status != 200)
+    elapsed_seconds = max(item.due_time + item.latency_seconds for item in outcomes) - start_time
     trained, late = (
         last_status["counters"].get(key, 0) - first_status["counters"].get(key, 0)
         for key in ("trained_rounds", "late_rounds")
@@ -227,10 +231,10 @@ def measure_phase(name, node, inputs, rate_hz, options, pool, action=None):
     cells = [
         name,
         rate_hz,
-        round((len(outcomes) - errors.total()) / duration_seconds),
+        round((len(outcomes) - errors.total()) / elapsed_seconds),
         *(f"{value:.1f}" for value in np.quantile(latencies, [0.5, 0.99, 0.999, 1], method="higher")),
         f"{1000 * np.quantile([item.send_delay_seconds for item in outcomes], 0.99):.1f}",
-        f"{dict(errors)} in {np.median(refusal_latencies):.0f} ms" if refusal_latencies else errors.total(),
+        f"{dict(errors)}, median {np.median(refusal_latencies):.0f} ms" if refusal_latencies else errors.total(),
         count_wrong_answers(node.config, checkpoints.values(), inputs, outcomes),
         f"{trained} ({late} late)",
     ]

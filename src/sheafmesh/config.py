@@ -189,7 +189,13 @@ def parse_address(address: str, field_name: str = "address") -> tuple[str, int]:
     match = re.fullmatch(r"(?:\[([0-9A-Fa-f:.]+(?:%\w+)?)\]|([\w.-]{1,253})):([0-9]{1,5})", address, re.ASCII)
     if match is None or int(match[3]) > 65535:
         raise InputError(f"{field_name} = {address!r:.80}: expected host:port, with a port up to 65535")
-    return match[1] or match[2], int(match[3])
+    host = match[1] or match[2]
+    if re.fullmatch(r"[0-9.]+|.*:.*", host):  # The resolver would read 10.0.1 as 10.0.0.1, and 010 as octal.
+        try:
+            ipaddress.ip_address(host)
+        except ValueError as error:
+            raise InputError(f"{field_name} = {address!r:.80}: {error}") from error
+    return host, int(match[3])
 
 
 def is_loopback_host(host: str) -> bool:

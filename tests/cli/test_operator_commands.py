@@ -98,6 +98,7 @@ def test_inventory_as_users_save_it_gives_the_same_files(run_command, text):
         ("bus,127", "../bus,127", "line 4: id = '../bus'"),
         (":7403", ":7401", "line 4: address '127.0.0.1:7401' is already on line 2"),
         (":7403", ":70000", "line 4: address = '127.0.0.1:70000'"),
+        ("127.0.0.1:7403", "127.0.0.010", "line 4: address = '127.0.0.010:7400'"),
         ("1500.5", "1.500", "line 2: uplink_kbps = '1.500' is ambiguous"),
         ("1500.5", "2", "node roof (line 2): uplink_kbps is 2"),
         ("pole+bus", "pole,bus", "line 2: more cells than headings"),

@@ -45,10 +45,10 @@ def test_no_interval_of_one_round_exceeds_the_budget_however_late_the_sends_are(
 
 def test_urgent_frames_go_first_and_frames_for_one_peer_share_a_datagram():
     outbox = Outbox(BUDGET_BYTES, ROUND_SECONDS, 1e6)
-    put(outbox, "sheaf", 100, Priority.SHEAF)
+    put(outbox, "bulk", 100, Priority.BULK)
     for peer_id in ("first", "second", "first"):
         put(outbox, peer_id, 100, Priority.CONTROL)
-    assert [address for _, address in outbox.take_datagrams(0, seal)] == ["first", "second", "sheaf"]
+    assert [address for _, address in outbox.take_datagrams(0, seal)] == ["first", "second", "bulk"]
 
 
 def test_blocked_frame_is_sent_at_the_timer_unless_it_has_expired():
@@ -72,3 +72,13 @@ def test_sends_are_paced_to_the_uplink():
         sent_count += len(outbox.take_datagrams(now, seal))
         now = outbox.timer
     assert sent_count == 11
+
+
+def test_projection_shares_another_datagram_or_leaves_just_before_its_expiry():
+    outbox = Outbox(BUDGET_BYTES, ROUND_SECONDS, 1e6)
+    put(outbox, "a", 400, Priority.SHEAF, expiry=8)
+    put(outbox, "b", 400, Priority.SHEAF, expiry=8)
+    assert outbox.take_datagrams(0, seal) == []
+    put(outbox, "a", 50, Priority.CONTROL)
+    assert [(len(data) > 450, address) for data, address in outbox.take_datagrams(1, seal)] == [(True, "a")]
+    assert [address for _, address in outbox.take_datagrams(outbox.timer, seal)] == ["b"]

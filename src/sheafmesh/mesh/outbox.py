@@ -14,6 +14,10 @@ _MAX_LINK_BYTES = wire.IP_UDP_HEADER_BYTES + wire.MAX_DATAGRAM_BYTES
 _MAX_BACKLOG_ROUNDS = 0.003
 # Bulk traffic is spread over the round, so that it cannot take the bytes that the next entries need in one burst.
 _BULK_BUDGET_SHARE = 0.75
+# A projection shares the next datagram to its peer, and takes one of its own only this shortly before it expires.
+_SHEAF_LEAD_ROUNDS = 0.1
+# Projections are withheld for this long after bulk traffic, which has a better use for the bytes.
+_SHEAF_HOLD_ROUNDS = 0.2
 _COALESCE_SEARCH_LENGTH = 24
 _PRIORITIES = tuple(Priority)
 
@@ -48,6 +52,7 @@ class Outbox:
         self._uplink_seconds_per_byte = 8 / (1000 * uplink_kbps)
         self._bulk_seconds_per_byte = round_seconds / (_BULK_BUDGET_SHARE * budget_bytes)
         self._max_backlog_seconds = _MAX_BACKLOG_ROUNDS * round_seconds
+        self._round_seconds = round_seconds
         self._uplink_ready_at = -inf
         self._bulk_ready_at = -inf
         self.timer = inf
@@ -89,25 +94,32 @@ class Outbox:
         return datagrams
 
     def _get_ready_time(self, priority: Priority) -> float:
-        byte_count = DATAGRAM_OVERHEAD_BYTES + self._queues[priority][0].byte_count
-        paced_at = max(self._uplink_ready_at, self._bulk_ready_at if priority is Priority.BULK else -inf)
-        return max(paced_at, self.window.get_release_time(priority, byte_count))
+        item = self._queues[priority][0]
+        ready_at = max(
+            self._uplink_ready_at, self.window.get_release_time(priority, DATAGRAM_OVERHEAD_BYTES + item.byte_count)
+        )
+        if priority is Priority.SHEAF:
+            return max(ready_at, self._get_sheaf_hold_end(), item.expiry - _SHEAF_LEAD_ROUNDS * self._round_seconds)
+        return max(ready_at, self._bulk_ready_at) if priority is Priority.BULK else ready_at
+
+    def _get_sheaf_hold_end(self) -> float:
+        return self._bulk_ready_at + _SHEAF_HOLD_ROUNDS * self._round_seconds
 
     def _take_frames(self, priority: Priority, now: float) -> tuple[str, list[wire.Frame], bool]:
-        """Remove the first item, and the later ones for the same peer that fit in its datagram."""
+        """Remove the first item, and the later ones and the projections for the same peer that fit in its datagram."""
         first = self._remove(priority, 0)
-        frames = list(first.frames)
-        limit_bytes = min(_MAX_LINK_BYTES, self.window.get_free_bytes(priority))
-        free_bytes = limit_bytes - DATAGRAM_OVERHEAD_BYTES - first.byte_count
-        queue, index = self._queues[priority], 0
-        while index < min(len(queue), _COALESCE_SEARCH_LENGTH):
-            item = queue[index]
-            is_compatible = item.peer_id == first.peer_id and item.expiry > now and not item.has_introduction
-            if is_compatible and item.byte_count <= free_bytes:
-                frames += self._remove(priority, index).frames
-                free_bytes -= item.byte_count
-            else:
-                index += 1
+        frames, byte_count = list(first.frames), DATAGRAM_OVERHEAD_BYTES + first.byte_count
+        for source in (priority, Priority.SHEAF) if now >= self._get_sheaf_hold_end() else (priority,):
+            limit_bytes = min(_MAX_LINK_BYTES, self.window.get_free_bytes(source))
+            queue, index = self._queues[source], 0
+            while index < min(len(queue), _COALESCE_SEARCH_LENGTH):
+                item = queue[index]
+                is_compatible = item.peer_id == first.peer_id and item.expiry > now and not item.has_introduction
+                if is_compatible and byte_count + item.byte_count <= limit_bytes:
+                    frames += self._remove(source, index).frames
+                    byte_count += item.byte_count
+                else:
+                    index += 1
         return first.peer_id, frames, first.has_introduction
 
     def _remove(self, priority: Priority, index: int) -> Item:

@@ -14,6 +14,7 @@ from sheafmesh.sheaf.coupling import validate_message
 
 SHEAF_STREAM = "sheaf"
 _ROUND_BYTES = 4
+_PROJECTION_LIFETIME_ROUNDS = 0.8
 
 
 class Exchange:
@@ -69,7 +70,7 @@ class Exchange:
 
     def send_projections(self, round_number: int, projections: Mapping[str, bytes]) -> None:
         """Queue the projections of a committed round. They are state, so a lost one is never resent."""
-        expiry_time = self._clock.get_time(self.now) + 1
+        expiry_time = self._clock.get_time(self.now) + _PROJECTION_LIFETIME_ROUNDS
         live_peers = self.get_live_peers()
         for peer_id, payload in projections.items():
             if peer_id in live_peers:

@@ -15,6 +15,8 @@ from sheafmesh.sync.log.store import ObjectStore
 # A snapshot is taken on request once the factors after the last one amount to this share of its size.
 SNAPSHOT_REQUEST_SHARE = 0.5
 _SNAPSHOT_REQUEST_ROUNDS = 4.0
+# So few entries arrive sooner than a requested snapshot, however small that is.
+_ALWAYS_REPLAYED_COUNT = 8
 
 
 class CatchUp:
@@ -98,7 +100,10 @@ class CatchUp:
         missing_count = oldest.index - 1 - fork_index
         if self._drift_index is not None or fork_index < self.chain.base.index or missing_count <= 0:
             return False
-        return missing_count * max(len(oldest.data), oldest.fields.next_factor_bytes) <= self._store.snapshot_bytes
+        return (
+            missing_count <= _ALWAYS_REPLAYED_COUNT
+            or missing_count * max(len(oldest.data), oldest.fields.next_factor_bytes) <= self._store.snapshot_bytes
+        )
 
     def _finish(self, chain: Chain) -> None:
         self.chain = chain

@@ -10,7 +10,8 @@ from sheafmesh.sync.log.messages import AnyMessage, encode_messages
 _ROUND_TRIP_SMOOTHING = 0.1
 _MIN_TIMEOUT_ROUNDS = 0.012
 _MAX_TIMEOUT_ROUNDS = 0.3
-_SHORTAGE_HISTORY_ROUNDS = 4
+_BACKOFF_FACTOR = 1.7
+_SHORTAGE_HISTORY_ROUNDS = 5
 
 
 class Channel:
@@ -41,5 +42,5 @@ class Channel:
 
     def compute_timeout(self, attempt: int) -> float:
         """Return how long to wait for an answer to request number `attempt`, in rounds."""
-        timeout = max(_MIN_TIMEOUT_ROUNDS, 2 * self._round_trip) * 1.3 ** min(attempt, 16)
+        timeout = max(_MIN_TIMEOUT_ROUNDS, 2 * self._round_trip) * _BACKOFF_FACTOR ** min(attempt, 16)
         return min(timeout, _MAX_TIMEOUT_ROUNDS)

@@ -114,10 +114,10 @@ class LogEngine:
         return {key: value for holder in self._holders.values() for key, value in holder.take_records().items()}
 
     def get_status(self) -> dict[str, EncoderStatus]:
-        return {sensor: holder.get_status() for sensor, holder in self._holders.items()}
+        return {sensor: holder.get_status(self._time) for sensor, holder in self._holders.items()}
 
     def _advance(self, time: float) -> None:
         if not 0 <= time - self._time <= _MAX_CALL_GAP_ROUNDS and max(time, self._time) > 1:
             for holder in self._holders.values():
-                holder.restart_timeout(time + 1)
+                holder.restart_timeout(time)
         self._time = time

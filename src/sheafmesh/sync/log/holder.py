@@ -12,17 +12,20 @@ from math import inf
 
 from sheafmesh.model.state import EncoderUpdate
 from sheafmesh.sync.engine import EncoderStatus, SyncContext
-from sheafmesh.sync.log import sequencer
 from sheafmesh.sync.log.catchup import CatchUp
 from sheafmesh.sync.log.chain import Chain, Replay, replay_chain
 from sheafmesh.sync.log.channel import Channel
+from sheafmesh.sync.log.election import PARTITION_TIMEOUT_ROUNDS, Election
 from sheafmesh.sync.log.entry import FRACTION_UNITS, GENESIS
 from sheafmesh.sync.log.messages import Kind, ObjectKey, Survey
 from sheafmesh.sync.log.relay import Relay
+from sheafmesh.sync.log.sequencer import EntryBuilder
 from sheafmesh.sync.log.sums import Part
 from sheafmesh.sync.log.wave import Wave
 from sheafmesh.sync.outer import weigh_update
 
+# A round of silence after boot, and the handshake that follows it.
+_LISTEN_ROUNDS = 1.3
 _CATCH_UP_INTERVAL_ROUNDS = 0.5
 _CATCH_UP_LIFETIME_ROUNDS = 1.5
 # An entry that arrives later than this in a round is trained on in the next.
@@ -43,9 +46,9 @@ class Holder(Relay):
         self._sensor = sensor
         self._node_id = context.config.id
         self._initial_weights = context.initial_weights[sensor]
-        self._placement = sequencer.Placement(len(context.config.peers))
-        self._builder = sequencer.EntryBuilder(
-            self._node_id, self._store, self._placement, fleet.budget_bytes / len(fleet.encoders)
+        self._election = Election(self._node_id, len(context.config.peers), channel, self._generator)
+        self._builder = EntryBuilder(
+            self._node_id, self._store, self._election, fleet.budget_bytes / len(fleet.encoders)
         )
         self._stored_chain = Chain.decode(sensor, context.records)
         self._catch_up = CatchUp(self._stored_chain, self._store)
@@ -54,25 +57,22 @@ class Holder(Relay):
         self._fetched_key: ObjectKey | None = None
         self._stalled_head_count = 0
         self._catch_up_time = inf
-        self._append_time = inf
         self._appended_hash = b""
         self._flood.wave = Wave(self._stored_chain.tip, time, is_flooded=False)
-        self.restart_timeout(time + 1)
+        self.restart_timeout(time)
 
     def restart_timeout(self, time: float) -> None:
         """Listen for a live branch before appending to this node's own."""
-        self._append_time = max(
-            0.0, time + sequencer.BOOT_TIMEOUT_ROUNDS + self._placement.draw_jitter(self._generator) - 1
-        )
-        self.timer = min(self.timer, self._append_time)
+        self._election.schedule_after(time + _LISTEN_ROUNDS)
+        self.timer = min(self.timer, self._election.append_time)
 
     def run_due_work(self, time: float) -> None:
         if time >= self._catch_up_time:
             self._follow_head(time)
-        if self._is_at_head() and time >= self._append_time:
+        if self._is_at_head() and time >= self._election.append_time:
             self._append_entry(time)
         super().run_due_work(time)
-        self.timer = min(self.timer, self._catch_up_time, self._append_time if self._is_at_head() else inf)
+        self.timer = min(self.timer, self._catch_up_time, self._election.append_time if self._is_at_head() else inf)
 
     def get_training_window(self, round_number: int) -> tuple[bool, float]:
         """Return whether this round's entry is here or of no use, and when its contribution is due, if it is."""
@@ -108,13 +108,14 @@ class Holder(Relay):
         self._stored_chain = self._replay.chain if self._replay else stored_chain
         return self._stored_chain.encode_changes(self._sensor, stored_chain)
 
-    def get_status(self) -> EncoderStatus:
+    def get_status(self, time: float) -> EncoderStatus:
         """Describe the weights that were last trained from."""
         wave = self._flood.wave
         served = (self._replay.chain if self._replay else self._stored_chain).tip
+        is_head_recent = wave.is_flooded and time - wave.arrival_time <= _MAX_SYNC_LAG + 1
         is_on_chain = self._is_at_head() and served.hash in self._catch_up.chain.offsets
         return EncoderStatus(
-            is_in_sync=wave.is_flooded and is_on_chain and wave.head.index - served.index <= _MAX_SYNC_LAG,
+            is_in_sync=is_head_recent and is_on_chain and wave.head.index - served.index <= _MAX_SYNC_LAG,
             sequencer=wave.head.fields.sequencer if wave.is_flooded else None,
             term=wave.head.fields.term,
             entry_index=served.index,
@@ -139,20 +140,20 @@ class Holder(Relay):
         wave = self._flood.wave
         survey = super()._create_survey(time)
         holder_share = min(1.0, (survey.holder_count + 1) / (1 + wave.head.fields.mean_contributor_count))
-        self._placement.update(len(self._channel.port.get_live_peers()), wave, holder_share)
+        self._election.update_score(wave, holder_share)
         is_candidate = self._is_at_head() and not self._is_collecting()
         own_survey = Survey(
             holder_count=1,
             lagging_count=int(time - self._catch_up.behind_since > _LAGGING_ROUNDS),
             arrival_sum=round(wave.arrival_delay * FRACTION_UNITS),
             needs_snapshot=self._catch_up.needs_snapshot,
-            best_holder=(self._placement.get_score(), self._node_id) if is_candidate else None,
+            best_holder=(self._election.get_score(), self._node_id) if is_candidate else None,
         )
         return survey.merge(own_survey)
 
     def _abandon_head(self, time: float) -> None:
         self._set_wave(Wave(self._catch_up.chain.tip, time, is_flooded=False), time)
-        self.restart_timeout(time)
+        self._election.schedule_after(time)
 
     def _handle_new_head(self, time: float) -> None:
         # A stall is counted in heads, not in time, so that a link outage is not taken for one.
@@ -161,9 +162,7 @@ class Holder(Relay):
             self._stalled_head_count + 1 if download and time - download.progress_time > 0.9 else 0
         )
         self._follow_head(time)
-        wave = self._flood.wave
-        jitter = self._placement.draw_jitter(self._generator)
-        self._append_time = sequencer.compute_append_time(wave, self._node_id, self._is_sequencer(), jitter)
+        self._election.schedule_for_wave(self._flood.wave, self._is_sequencer())
 
     def _handle_new_object(self, time: float) -> None:
         if not self._is_at_head():
@@ -185,14 +184,15 @@ class Holder(Relay):
     def _append_entry(self, time: float) -> None:
         wave = self._flood.wave
         is_new_term = not self._is_sequencer()
-        if is_new_term:
-            self._channel.port.count_event("handovers" if self._is_collecting() else "elections")
+        if not self._is_collecting():
+            self._election.last_election_time = time
+            self._channel.port.count_event("elections")
+        elif is_new_term:
+            self._channel.port.count_event("handovers")
         survey = self._create_survey(time)
         # After a partition many holders can time out together. Their entries are empty, so the losers cost little.
         is_usable = self._accumulator.discard_unusable(wave.head, time) and wave.is_flooded
-        has_factor = is_usable and (
-            self._is_collecting() or time - wave.arrival_time < sequencer.PARTITION_TIMEOUT_ROUNDS
-        )
+        has_factor = is_usable and (self._is_collecting() or time - wave.arrival_time < PARTITION_TIMEOUT_ROUNDS)
         total = self._accumulator.take_total(wave.head) if has_factor else None
         is_replayed = self._replay is not None and self._replay.chain.tip.hash == wave.head.hash
         digest = self._replay.replica.digest if self._replay and is_replayed else None

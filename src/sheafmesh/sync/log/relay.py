@@ -16,8 +16,8 @@ from sheafmesh.sync.log.transfer import Transfers
 from sheafmesh.sync.log.wave import HEAD_EXPIRY_ROUNDS, Flood, Wave
 from sheafmesh.sync.outer import decode_snapshot
 
-# Of the last four rounds, how many with a shortage of budget slow a relay's subtree, and how many overload it.
-_CONGESTED_ROUND_COUNT = 2
+# Of the last five rounds, how many with a shortage of budget slow a relay's subtree, and how many overload it.
+_CONGESTED_ROUND_COUNT = 3
 _OVERLOADED_ROUND_COUNT = 4
 
 

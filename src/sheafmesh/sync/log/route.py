@@ -23,8 +23,8 @@ _MAX_MIRROR_FACTOR = 1.3
 _UPSTREAM_ATTEMPT_COUNT = 2
 # A sum with a smaller share of the contributors is not worth the bytes of a detour.
 _MIN_DETOUR_SHARE = 0.01
-_RETRY_BACKOFF_STEPS = 6
-_MAX_RETRY_COUNT = 6
+_RETRY_BACKOFF_STEPS = 4
+_MAX_RETRY_COUNT = 4
 
 
 def compute_deadline(wave: Wave) -> float:

@@ -19,7 +19,7 @@ from sheafmesh.sync.log.messages import Announcement, Kind, Request
 from sheafmesh.sync.log.transfer import Transfers
 
 # Longer than any election timeout, so that a branch is given up only if no holder that has it can be reached.
-HEAD_EXPIRY_ROUNDS = 9
+HEAD_EXPIRY_ROUNDS = 7
 _FAN_OUT = 2
 _RESERVE_SHARE = 0.12
 _OVERDUE_TIMEOUTS = 2.5

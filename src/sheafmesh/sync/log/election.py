@@ -1,0 +1,83 @@
+"""When a holder becomes the sequencer, and how suitable it is for the role.
+
+An election has no votes. A holder whose head has not been extended for a timeout appends an entry in a new term,
+and the branch order settles the rest. Timeouts are short just below the sequencer, where a missing entry means that
+it failed, and long elsewhere, where it usually means that a link is flapping.
+"""
+
+import random
+from math import floor, inf, log
+
+from sheafmesh.sync.log.channel import Channel
+from sheafmesh.sync.log.wave import Wave
+
+PARTITION_TIMEOUT_ROUNDS = 5.0
+# A term is this many entries old before its sequencer hands the role over.
+MIN_TERM_LENGTH = 3
+_BACKUP_TIMEOUT_ROUNDS = 3.0
+_FAILOVER_TIMEOUT_ROUNDS = 1.1
+_FAILOVER_JITTER_SHARE = 0.35
+_FAILOVER_REQUEST_TIMEOUTS = 5
+# After an election, a holder uses the long timeout for this long, so that a slow mesh does not fork every round.
+_BACKOFF_ROUNDS = 6.0
+
+# A holder's score as a sequencer is in tenths of a link.
+_MAX_LINK_SCORE = 70
+_HOP_SCORE = 4
+_SMOOTHING = 0.3
+
+
+class Election:
+    """One holder's candidacy. `append_time` is when it appends an entry to its head, unless another arrives first."""
+
+    def __init__(self, node_id: str, peer_count: int, channel: Channel, generator: random.Random) -> None:
+        self.append_time = inf
+        self.last_election_time = -inf
+        self._node_id = node_id
+        self._channel = channel
+        self._generator = generator
+        self._link_count = float(peer_count)
+        self._saved_hops = 0.0
+
+    def schedule_after(self, time: float) -> None:
+        """Append shortly after `time`, but not before the fleet's epoch."""
+        self.append_time = max(0.0, time + self._draw_jitter())
+
+    def schedule_for_wave(self, wave: Wave, is_sequencer: bool) -> None:
+        """Restart the timeout for a new head."""
+        successor = wave.head.fields.successor
+        round_start = floor(wave.arrival_time + 0.25)
+        if self._node_id == successor or (is_sequencer and successor is None):
+            self.append_time = round_start + 1
+            return
+        # A single link fails more often than the sequencer does.
+        is_eager = len(self._channel.port.get_live_peers()) > 1
+        is_eager &= wave.arrival_time - self.last_election_time > _BACKOFF_ROUNDS
+        if is_eager and wave.holder_depth <= 1 and wave.depth <= 2 and successor is None:
+            timeout = _FAILOVER_TIMEOUT_ROUNDS + _FAILOVER_REQUEST_TIMEOUTS * self._channel.compute_timeout(0)
+            self.append_time = (
+                max(wave.arrival_time, round_start) + timeout + _FAILOVER_JITTER_SHARE * self._draw_jitter()
+            )
+        else:
+            is_backup = is_eager and wave.holder_depth <= 2
+            self.schedule_after(wave.arrival_time + (_BACKUP_TIMEOUT_ROUNDS if is_backup else PARTITION_TIMEOUT_ROUNDS))
+
+    def update_score(self, wave: Wave, holder_share: float) -> None:
+        """Take one round's observation. `holder_share` of all holders are in this node's subtree."""
+        if wave.head.index - wave.head.fields.term_start_index < MIN_TERM_LENGTH:
+            self._saved_hops = -wave.depth / 2
+        self._link_count += _SMOOTHING * (len(self._channel.port.get_live_peers()) - self._link_count)
+        self._saved_hops += _SMOOTHING * (wave.depth * (2 * holder_share - 1) - self._saved_hops)
+
+    def get_link_score(self) -> int:
+        """Rate this holder by its live links."""
+        return min(_MAX_LINK_SCORE, round(10 * self._link_count))
+
+    def get_score(self) -> int:
+        """Rate this holder by its live links and by the hops that the average contribution would save."""
+        return self.get_link_score() + round(_HOP_SCORE * self._saved_hops)
+
+    def _draw_jitter(self) -> float:
+        """Return a delay from 0 to 1 that is short for few holders, of any number, and only for well-linked ones."""
+        random_part = max(0.0, 1 + log(1 - self._generator.random()) / 6)
+        return (random_part + 1 - self.get_link_score() / _MAX_LINK_SCORE) / 2

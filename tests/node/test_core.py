@@ -1,0 +1,55 @@
+import msgspec
+import pytest
+
+from sheafmesh.node.checkpoint import restore_model
+from sheafmesh.node.core import Node
+from sheafmesh.testbed.simulator.simulation import create_simulation
+
+
+def create_pair(engine="log"):
+    return create_simulation(
+        [f"encoder.sync={engine}"], group=[{"name": "n", "node_count": 2, "sensor_sets": ["radar"]}]
+    )
+
+
+def create_node(simulation, config):
+    return Node(
+        config, simulation.deployment.get_identity(0), simulation.hosts[0].store.load_checkpoint(), bytes(8), 0.0, 0.0
+    )
+
+
+@pytest.mark.parametrize("engine", ["log", "gossip", "none"])
+def test_checkpoint_restores_the_served_model(engine):
+    simulation = create_pair(engine)
+    simulation.run_until(7.99)
+    host = simulation.hosts[0]
+    checkpoint, served = host.store.load_checkpoint(), host.node.served
+    restored = restore_model(host.config, checkpoint)
+    assert checkpoint.round == served.round == 7
+    for actual, expected in ((restored.encoders, served.model.encoders), (restored.private, served.model.private)):
+        assert {name: array.tobytes() for name, array in actual.items()} == {
+            name: array.tobytes() for name, array in expected.items()
+        }
+
+
+def test_checkpoint_of_another_model_is_refused():
+    simulation = create_pair()
+    simulation.run_until(2)
+    config = simulation.hosts[0].config
+    other_fleet = msgspec.structs.replace(config.fleet, seed=config.fleet.seed + 1)
+    with pytest.raises(ValueError, match="holds a checkpoint with model digest"):
+        create_node(simulation, msgspec.structs.replace(config, fleet=other_fleet))
+
+
+def test_small_budget_is_refused_with_a_minimum_that_is_accepted():
+    simulation = create_pair()
+    host = simulation.hosts[0]
+
+    def create_with_budget(budget_bytes):
+        fleet = msgspec.structs.replace(host.config.fleet, budget_bytes=budget_bytes)
+        return create_node(simulation, msgspec.structs.replace(host.config, fleet=fleet))
+
+    with pytest.raises(ValueError, match=r"budget_bytes is 1000, .* needs at least \d+") as error:
+        create_with_budget(1000)
+    minimum_bytes = int(str(error.value).split("at least ")[1].split()[0])
+    assert create_with_budget(minimum_bytes).get_status(0.0).budget_bytes == minimum_bytes

@@ -1,0 +1,36 @@
+from sheafmesh.testbed.simulator.simulation import create_simulation
+
+
+def create_line(sensor_sets, topology="line", **keys):
+    """Return a lossless simulation in which node i holds `sensor_sets[i]`."""
+    group = {"name": "n", "node_count": len(sensor_sets), "sensor_sets": sensor_sets, "packet_loss": 0}
+    group |= {"sample_count_range": [30, 30]}
+    return create_simulation(["encoder.sync=log"], group=[group], topologies={"main-area": topology}, **keys)
+
+
+def get_encoder_statuses(simulation, sensor="camera"):
+    statuses = {index: host.get_status() for index, host in simulation.hosts.items()}
+    return {
+        index: status.encoders[sensor] for index, status in statuses.items() if status and sensor in status.encoders
+    }
+
+
+def count_events(simulation, name):
+    return sum(status.counters.get(name, 0) for host in simulation.hosts.values() if (status := host.get_status()))
+
+
+def run_round(simulation, round_number):
+    """Run until just before the next round's entry."""
+    simulation.run_until(round_number + 0.99)
+
+
+def is_agreed(simulation, sensor="camera"):
+    statuses = get_encoder_statuses(simulation, sensor)
+    if not all(status.is_in_sync and simulation.hosts[index].node.served for index, status in statuses.items()):
+        return False
+    weights = {simulation.hosts[index].node.served.model.encoders[sensor].tobytes() for index in statuses}
+    return len(weights) == len({status.sequencer for status in statuses.values()}) == 1
+
+
+def cut_link(simulation, first, second):
+    simulation.blocked_links |= {(first, second), (second, first)}

@@ -1,0 +1,112 @@
+import dataclasses
+
+import pytest
+
+from sheafmesh.sync.log import chain, sequencer
+from sheafmesh.sync.outer import Replica
+from tests.sync.log.support import count_events, create_line, cut_link, get_encoder_statuses, is_agreed, run_round
+
+
+@pytest.fixture
+def contributor_counts(monkeypatch):
+    """The number of contributions in each entry that a sequencer builds."""
+    counts, build_entry = [], sequencer.EntryBuilder.build_entry
+
+    def record_entry(builder, head, digest, is_new_term, total, survey, time):
+        counts.append(total.contributor_count if total else 0)
+        return build_entry(builder, head, digest, is_new_term, total, survey, time)
+
+    monkeypatch.setattr(sequencer.EntryBuilder, "build_entry", record_entry)
+    return counts
+
+
+def test_every_holder_counts_once_in_each_entry(contributor_counts):
+    simulation = create_line(["camera"] * 6)
+    run_round(simulation, 12)
+    assert contributor_counts[-4:] == [6] * 4
+    assert is_agreed(simulation)
+
+
+def test_holders_agree_across_nodes_without_the_sensor():
+    simulation = create_line(["camera", *["radar"] * 12, "camera"])
+    run_round(simulation, 10)
+    assert is_agreed(simulation)
+    assert get_encoder_statuses(simulation)[0].entry_index >= 8
+
+
+def test_neighbour_replaces_a_dead_sequencer_within_two_rounds():
+    simulation = create_line(["camera"] * 5, "geometric")
+    run_round(simulation, 8)
+    before = get_encoder_statuses(simulation)[0]
+    next(host for host in simulation.hosts.values() if host.id == before.sequencer).kill_process()
+    run_round(simulation, 10)
+    assert is_agreed(simulation)
+    for status in get_encoder_statuses(simulation).values():
+        assert status.sequencer != before.sequencer
+        assert status.entry_index == before.entry_index + 2
+
+
+@pytest.mark.parametrize("partition_rounds", [8, 70])
+@pytest.mark.parametrize(("cut_index", "rich_index"), [(1, 6), (4, 0)])
+def test_richer_side_keeps_its_branch_after_a_heal(partition_rounds, cut_index, rich_index):
+    simulation = create_line(["camera"] * 7)
+    run_round(simulation, 6)
+    cut_link(simulation, cut_index, cut_index + 1)
+    run_round(simulation, 6 + partition_rounds + 8)
+    assert len({status.sequencer for status in get_encoder_statuses(simulation).values()}) == 2
+    switch_count = simulation.hosts[rich_index].get_status().counters.get("branch_switches", 0)
+    simulation.blocked_links.clear()
+    run_round(simulation, 6 + partition_rounds + 16)
+    assert is_agreed(simulation)
+    assert simulation.hosts[rich_index].get_status().counters.get("branch_switches", 0) == switch_count
+
+
+def test_short_outage_far_from_the_sequencer_causes_no_election():
+    simulation = create_line(["camera"] * 9)
+    run_round(simulation, 10)
+    end_index = max((0, 8), key=lambda index: get_encoder_statuses(simulation)[index].depth)
+    election_count = count_events(simulation, "elections")
+    cut_link(simulation, end_index, 1 if end_index == 0 else 7)
+    run_round(simulation, 13)
+    assert not get_encoder_statuses(simulation)[end_index].is_in_sync
+    simulation.blocked_links.clear()
+    run_round(simulation, 16)
+    assert count_events(simulation, "elections") == election_count
+    assert is_agreed(simulation)
+
+
+def test_wiped_node_fetches_a_snapshot_through_relays_and_says_that_it_is_behind():
+    simulation = create_line(
+        ["camera", "camera", "camera", "radar", "radar", "radar", "camera"], parameter_count=24_000
+    )
+    run_round(simulation, 25)
+    simulation.hosts[6].replace_disk()
+    simulation.hosts[6].start_process()
+    run_round(simulation, 26)
+    assert not simulation.hosts[6].node.served.is_in_sync
+    run_round(simulation, 34)
+    assert is_agreed(simulation)
+
+
+def test_replica_that_drifts_is_detected_and_repaired(monkeypatch):
+    simulation = create_line(["camera"] * 4)
+    run_round(simulation, 8)
+    apply_entry, calls = chain.apply_entry, []
+
+    def corrupt_third_result(*arguments) -> Replica:
+        calls.append(apply_entry(*arguments))
+        return dataclasses.replace(calls[-1], weights=calls[-1].weights + 0.01) if len(calls) == 3 else calls[-1]
+
+    monkeypatch.setattr(chain, "apply_entry", corrupt_third_result)
+    run_round(simulation, 24)
+    assert count_events(simulation, "replica_drifts") > 0
+    assert is_agreed(simulation)
+
+
+def test_hub_that_cannot_serve_every_leaf_makes_entries_shrink():
+    simulation = create_line(["camera+lidar+radar+position"] * 9, "star", parameter_count=24_000)
+    run_round(simulation, 40)
+    for sensor in ("camera", "lidar", "radar", "position"):
+        statuses = get_encoder_statuses(simulation, sensor).values()
+        assert min(status.entry_index for status in statuses) >= max(status.entry_index for status in statuses) - 3
+        assert len({status.sequencer for status in statuses}) == 1

@@ -7,8 +7,8 @@ from sheafmesh.model.backpropagation import run_forward_pass, run_module
 from sheafmesh.model.encoders import get_encoder
 from sheafmesh.model.fusion import fuse_embeddings, stack_embeddings
 from sheafmesh.model.gradients import compute_gradients, compute_pooled_gradients
-from sheafmesh.model.heads import RIDGE, scale_features, solve_ridge
-from sheafmesh.model.objective import ALIGNMENT_WEIGHT, compute_loss, drop_modalities
+from sheafmesh.model.heads import scale_features, solve_ridge
+from sheafmesh.model.objective import ALIGNMENT_WEIGHT, TRAINING_RIDGE, compute_loss, drop_modalities
 from sheafmesh.model.trainer import create_initial_fusion
 from sheafmesh.testbed.scenes import INPUT_SHAPES
 from tests.model.support import build_config, create_encoders, render_samples
@@ -22,7 +22,8 @@ def compute_reference_loss(outputs, is_present, is_kept, fusion, labels):
     for task, targets in labels.items():
         rows = torch.from_numpy(np.isfinite(targets).all(axis=1)) & is_present.any(dim=0)
         targets = torch.from_numpy(targets)[rows]
-        loss = loss + (solve_ridge(scale_features(task, features[rows]), targets, RIDGE)[1] - targets).square().sum()
+        _, held_out_outputs = solve_ridge(scale_features(task, features[rows]), targets, TRAINING_RIDGE)
+        loss = loss + (held_out_outputs - targets).square().sum()
     return loss
 
 

@@ -36,10 +36,12 @@ from sheafmesh.sync.quantization import decode_blocks, encode_blocks
 MAX_CONTRIBUTION_WEIGHT = 32
 
 # At a rate of 1: the singular value of each side of a rank-1 step, and the decay in a fleet of `_REFERENCE_WEIGHT`.
-_STEP_SIZE = 0.16
+_STEP_SIZE = 0.2
 _WEIGHT_DECAY = 0.04
 _REFERENCE_WEIGHT = 400
 _WEIGHT_DECAY_EXPONENT = 0.35
+# Below this many factor values per parameter, entries are too small to restore what the full decay would remove.
+_FULL_DECAY_VALUE_SHARE = 0.09
 _WEIGHT_DECAY_UNIT = 2.0**-11
 _SINGULAR_VALUE_EXPONENT = 0.3
 # A vector (gains, or running statistics) moves by this share of its mean delta, and has no decay.
@@ -118,6 +120,7 @@ def build_entry_factor(
             sides = part if subspace is None else _remove_core(part[0], part[1], subspace)
             pieces += [_flatten_spectrum(side, rate * _STEP_SIZE) for side in sides]
     decay = rate * _WEIGHT_DECAY * (_REFERENCE_WEIGHT / mean_weight) ** _WEIGHT_DECAY_EXPONENT
+    decay *= math.sqrt(min(1.0, basis.shape.value_count / codec.parameter_count / _FULL_DECAY_VALUE_SHARE))
     return codec.encode_sum(join_arrays(pieces), basis, tag=min(round(decay / _WEIGHT_DECAY_UNIT), 255))
 
 

@@ -1,0 +1,77 @@
+# Carrying the fleet's average over the mesh
+
+**Problem.** Every holder's update must reach a sequencer and the result every holder, within one round, through nodes
+that lack the sensor, on links that are each down 5 to 25% of the time, in 32,000 bytes per node.
+
+All figures are simulated with `benchmarks/log_protocol.py`: the production protocol at 0.1M parameters, with random
+updates in place of training and projections that use the sheaf's whole share. *Counted* is the share of holders whose
+contribution reaches an entry, per round; its roofline is 1. Seeds 0 and 1.
+
+## The tree comes from the flood
+
+We did not build a routing protocol. A table that is refreshed by one hello per round is wrong too often: at 10% outage
+with 20 s means, a link fails in a given round with probability 5% per direction, so most 20-hop paths are broken at any
+time. Instead each entry is flooded by announce, request and data, and its path is that round's tree (the echo
+algorithm). Both directions of every tree link were used seconds ago, the tree has no cycle because it follows time, and
+a parent knows its children. The price is control traffic: 4.3 kB per node and round on `district`, 8 kB at the busiest.
+
+## What each change gained
+
+| step | `district`, counted | `city-1000`, counted |
+| --- | --- | --- |
+| first version: fan-out 2, a third child served on its second request, entries up to 2,080 bytes | 0.11 to 0.23 | |
+| serve by the budget that is really free, delay further children, label a sum with its entry's round | 0.51 to 0.96 | |
+| cap factors at 1,000 bytes (at 1,360: 0.42 to 0.75; at 2,080: 0.38 to 0.83) | 0.61 to 0.85 | 0.08 to 0.33 |
+| one late sum per round, reroute to any neighbour, hand the role to well-linked holders | 0.75 to 1.00 | 0.14 to 0.52 |
+| up to three further sums, chosen by size; sums may use more of the window than entries | | 0.45 to 0.88 |
+| depth-first rerouting with rejections, surveys counted once | | 0.52 to 1.14, mean 0.78 |
+| drop small old parts at their source | 0.82 to 0.98 | 0.74 to 0.99, mean 0.90 |
+
+Ranges are over rows of 2 to 10 rounds after start-up. Rows that list several changes were measured together only.
+
+## Wrong guesses
+
+- **Entries of 1,800 bytes would fit.** The arithmetic (12 messages, 21.6 kB) ignores that the window slides. A relay's
+  burst comes at a slightly different phase each round, so last round's burst is often still in the window. The first
+  version then queued every retry of a blocked chunk, and one sequencer asked for 11 times its budget. A larger cap did
+  not even give larger entries: with a cap of 1,320 the size control settled at 800 to 1,070 bytes, with 5 to 7 elections
+  per 10 rounds against 0 to 2. One datagram per entry is the operating point. In the lockstep model 1,400 bytes would
+  reach the target in 37 rounds against 48, so the sliding window and the control traffic are the bottleneck now.
+- **One sum per round is enough.** A single failed link near the root delayed a whole subtree by a round, and it met
+  the same odds again in the next. Entry weights on one sensor went 145, 51, 54, 37, 8, 98, 63, 1.
+- **Any neighbour will do for a reroute.** The neighbour's parent was usually the sender. A sum of 305 contributions
+  went round a three-node circle until its turns ran out. A node without a route now rejects offers.
+- **A sum is as old as its oldest part, and that is harmless.** One straggler made a sum of hundreds stale a round
+  later. Choosing the cutoff by expected weight did not help, because old parts grow as they merge; fixed minimum shares
+  by age did (expired share 0.18 to 0.12).
+- **One sum per wall-clock round.** A node that was late once sent at the start of the next round, and so stayed one
+  round late for good.
+- **Move the sequencer to the first holder with 55% of the weight below it.** That is often luck, and it chose buses.
+  The score is now smoothed and counts live links.
+
+## Departures from the first design
+
+- **No durable append before the announcement.** Entries are named by hash and a restarted sequencer starts a new term,
+  so a lost entry cannot be contradicted. This saves a second transaction per round.
+- **Branches are ordered by cumulative weight, term and hash**, not by the count at a common round. The order increases
+  along each chain, so a node's choice cannot cycle, and a dead branch is overtaken without a special case. Its weak
+  point is two exactly equal branches more than a round of flooding apart; random losses end such a tie.
+- **Replicas are bit-identical**, not equal to rounding error. Otherwise snapshot rounding would put two CPUs on
+  different grid points, and chunks from two neighbours would not fit together.
+
+## Catch-up
+
+| version | rounds until 98% of holders are in sync, `three-hosts` (90 nodes, 15-round partition) |
+| --- | --- |
+| rotate among neighbours that are in sync or upstream | 14; on real processes a snapshot sometimes never arrived |
+| the same, with entries shrinking for any lagging holder | 15 to 16 |
+| follow the flood's tree, keep partial snapshots, fetch the chunks that were asked for | 14, and 95% at round 10 against 77% |
+
+The first version livelocked: each rotation let a relay's download expire, and the next relay started again from chunk
+0. A second bug kept a failed live download in place of a catch-up for the same entry, which made holders ask for a
+snapshot every ten rounds.
+
+Across one bridge after 25 rounds (92 nodes), a heal takes 14 rounds without outages, two of them lost to a restart of
+the bridge node, and 17 to 21 when the bridge is down a fifth of the time. The bridge then sends 15 kB of catch-up per
+round, so the four snapshots (75 kB) need 5 rounds; it sent about 130 kB, because one sensor walked 15 entries before
+it chose a snapshot and another fetched two. A better estimate of the fork point is the next thing to try.

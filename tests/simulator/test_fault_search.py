@@ -42,9 +42,9 @@ def test_replica_that_differs_in_one_bit_is_found(monkeypatch):
 
     def apply_entry_inexactly(*arguments):
         replica = apply_entry(*arguments)
-        weights = replica.weights.copy()
+        weights = replica.served_weights.copy()
         weights.view("<u4")[0] ^= next(call_counter) % 2
-        return dataclasses.replace(replica, weights=weights)
+        return dataclasses.replace(replica, served_weights=weights)
 
     monkeypatch.setattr(chain, "apply_entry", apply_entry_inexactly)
     assert "replica" in list_failure_kinds()

@@ -14,12 +14,20 @@ def find_limit(run: Run, finding: Finding) -> str | None:
         return "lost_disk_and_wrong_clock"
     if finding.kind == "availability" and _is_before_epoch(run, boots, finding.round):
         return "empty_disk_and_clock_before_epoch"
+    if finding.kind == "availability" and is_fleet_before_epoch(run):
+        return "fleet_before_epoch"
     if finding.kind == "stale" and finding not in run.observations.findings and _has_late_clock(run, finding.round):
         # This check compares the node's rounds with the testbed's, which a fleet with late wall clocks can trail.
         return "mesh_time_behind"
     # The bound of a heal assumes usable links from then on, but a schedule injects faults that the checker cannot see.
     # `LogInvariants.check_convergence` judges the bound from the end of all faults. Gossip has no such bound.
     return "faults_within_bound" if finding.kind == "reconvergence" else None
+
+
+def is_fleet_before_epoch(run: Run) -> bool:
+    """Return whether two nodes with empty disks could corroborate a time that stays before the epoch all run."""
+    boots = (boot for boot in run.observations.disks if boot.checkpoint_round is None)
+    return len({boot.node for boot in boots if _get_clock_error_rounds(run, boot) < -run.scenario.round_count}) >= 2
 
 
 def _is_history_lost(run: Run, boot: DiskState) -> bool:

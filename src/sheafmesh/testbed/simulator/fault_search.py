@@ -13,7 +13,7 @@ from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
 from sheafmesh.testbed.checkers import find_violations
 from sheafmesh.testbed.checkers.run import Run
 from sheafmesh.testbed.deployment import Deployment
-from sheafmesh.testbed.simulator.fault_limits import find_limit
+from sheafmesh.testbed.simulator.fault_limits import find_limit, is_fleet_before_epoch
 from sheafmesh.testbed.simulator.fault_schedule import FAULT_ROUNDS, draw_scenario, get_stable_time, inject_faults
 from sheafmesh.testbed.simulator.host import CrashPoint, Host
 from sheafmesh.testbed.simulator.log_invariants import LogInvariants
@@ -90,12 +90,13 @@ def run_seed(seed: int, engine: str) -> SeedResult:
             return result
         finally:
             recording.finish_record(list(simulation.hosts.values()))
-        if engine == "log":
+        run = Run([output_directory])
+        if engine == "log" and not is_fleet_before_epoch(run):
             fleet, diameter_hops = deployment.fleet, deployment.scenario.node_count - 1
             bound_rounds = compute_reconvergence_bound_rounds(fleet, get_layouts(fleet), diameter_hops)
             invariants.check_convergence(get_stable_time(deployment.scenario), bound_rounds)
         result.failures += invariants.failures
-        _judge_run(Run([output_directory]), result)
+        _judge_run(run, result)
     return result
 
 

@@ -33,7 +33,7 @@ def test_link_covers_best_beam_of_under_40_percent_of_scenes(side, yaw, codebook
     assert 0.2 < np.isin(node.compute_powers(TEST_ANGLES).argmax(axis=1), list(revealed_beams)).mean() < 0.4
 
 
-def test_sector_never_moves_inward_even_across_restart():
+def test_sector_does_not_move_inward_even_across_restart():
     node, secret = SheafNode(yaw=0.1), find_secret(1)
     initial_beams = find_revealed_beams(node, secret)
     node.sheaf = Sheaf(node.config, node.sheaf.encode_state())
@@ -48,6 +48,13 @@ def test_sector_moves_outward_when_traffic_enters_it():
     node.yaw = 0.05
     node.set_samples(np.linspace(-0.7, 0.7, 200))
     assert min(find_revealed_beams(node, secret)) == initial_edge + 4
+
+
+def test_sector_is_placed_again_after_labels_quadruple():
+    node, secret = SheafNode(angles=np.linspace(0.4, 0.7, 10)), find_secret(1)
+    initial_beams = find_revealed_beams(node, secret)
+    node.set_samples(np.linspace(-0.7, 0.7, 40))
+    assert find_revealed_beams(node, secret) == find_revealed_beams(SheafNode(40), secret) != initial_beams
 
 
 def test_neighbor_cannot_change_sending_map():

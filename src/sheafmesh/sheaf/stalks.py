@@ -2,7 +2,8 @@
 
 Invariants that keep a head private (docs/sheaf.md):
 
-- A beam head is projected onto one outer sector per link. The sector's inner edge only ever moves outward.
+- A beam head is projected onto one outer sector per link. The sector's inner edge moves only outward, until the
+  label count has grown by `PLACEMENT_GROWTH` and it is placed again.
 - A blockage head is projected onto one fixed contrast between its horizons.
 - The map that is fitted to a neighbour's projection is used for the pull only, never for sending.
 """
@@ -26,12 +27,14 @@ from sheafmesh.storage.types import FloatArray
 
 # Lengths along the beam axis are fractions of the beam count.
 SECTOR_WIDTH = 10 / 32
-SECTOR_MARGIN = 3.5 / 32  # From the mean best beam to a sector's inner edge. It trades gain for privacy.
+SECTOR_MARGIN = 3 / 32  # From the mean best beam to a sector's inner edge. It trades gain for privacy.
+MARGIN_STANDARD_ERRORS = 2  # Of the mean best beam, added to the margin.
 SHIFT_SCALE = 0.4 / 32  # A shift this far from the sender's sector position costs 1 in the log prior.
 REVERSED_ORDER_LOG_PRIOR = -5.0
 COVARIANCE_JITTER = 0.02
 MIN_SECTOR_LABELS = 8  # With fewer labels the beam order and the mean best beam are too uncertain to place a sector.
 REORDERING_GROWTH = 1.2
+PLACEMENT_GROWTH = 4
 
 
 class CoupledHead(NamedTuple):
@@ -105,15 +108,16 @@ class BlockageStalk(MatrixStalk):
 
 
 class BeamAxis(Struct, kw_only=True):
-    """What a node has learned about its beams. It is durable, since `inner_edges` must never move inward.
+    """What a node has learned about its beams. It is durable, so that a restart does not reveal another sector.
 
-    `order` lists the beam indices by angle, as estimated from `label_count` labels. `inner_edges` maps a side to the
-    position in `order` at which its sector starts.
+    `order` lists the beam indices by angle. `inner_edges` maps a side to the position in `order` at which its sector
+    starts. The label counts are those at which each was last estimated from scratch.
     """
 
     order: list[int]
-    label_count: int = 0
+    order_label_count: int = 0
     inner_edges: dict[int, int] = {}
+    edge_label_count: int = 0
 
 
 class BeamStalk(MatrixStalk):
@@ -127,7 +131,7 @@ class BeamStalk(MatrixStalk):
         self._row_count = row_count
         self._positions = np.argsort(self._axis.order)
         if is_frozen:
-            self._move_edges(centre=(self._beam_count - 1) / 2)
+            self._move_edges(centre=(self._beam_count - 1) / 2, standard_error=0)
 
     def couple_head(self, fit: HeadFit, projections: Mapping[int, Projection]) -> CoupledHead:
         if not self._is_frozen and len(fit.targets) >= MIN_SECTOR_LABELS:
@@ -150,17 +154,21 @@ class BeamStalk(MatrixStalk):
 
     def _learn_axis(self, powers: FloatArray) -> None:
         axis = self._axis
-        if len(powers) >= REORDERING_GROWTH * axis.label_count:
+        if len(powers) >= REORDERING_GROWTH * axis.order_label_count:
             order = estimate_beam_order(powers.astype(np.float64), np.array(axis.order))
             self._positions = np.argsort(order)
             rotation = round(np.median(self._positions[axis.order] - np.arange(len(order))))
             axis.inner_edges = {side: edge + rotation for side, edge in axis.inner_edges.items()}
-            axis.order, axis.label_count = order.tolist(), len(powers)
-        self._move_edges(centre=float(self._positions[powers.argmax(axis=1)].mean()))
+            axis.order, axis.order_label_count = order.tolist(), len(powers)
+        if len(powers) >= PLACEMENT_GROWTH * axis.edge_label_count:
+            axis.inner_edges, axis.edge_label_count = {}, len(powers)
+        best_positions = self._positions[powers.argmax(axis=1)]
+        self._move_edges(float(best_positions.mean()), float(best_positions.std() / np.sqrt(len(powers))))
 
-    def _move_edges(self, centre: float) -> None:
+    def _move_edges(self, centre: float, standard_error: float) -> None:
+        margin = SECTOR_MARGIN * self._beam_count + MARGIN_STANDARD_ERRORS * standard_error
         for side in (-1, 1):
-            edge = round(centre + side * SECTOR_MARGIN * self._beam_count)
+            edge = round(centre + side * margin)
             self._axis.inner_edges[side] = side * max(side * edge, side * self._axis.inner_edges.get(side, edge))
 
     def _list_candidate_maps(self, link_seed: int, projection: Projection) -> tuple[Matrix, Matrix]:

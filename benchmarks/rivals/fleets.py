@@ -7,8 +7,6 @@ losses, outages or restarts; routes are known at once; and a round's local updat
 from collections.abc import Collection, Hashable, Mapping, Sequence
 from typing import NamedTuple
 
-import numpy as np
-
 from benchmarks.rivals.actor import Actor
 from benchmarks.rivals.links import Paths, allocate_bytes, find_paths
 from benchmarks.rivals.mixers import Mixer
@@ -17,7 +15,7 @@ from sheafmesh.model.state import EncoderUpdate, ModelState
 from sheafmesh.node.checkpoint import get_layouts
 from sheafmesh.node.learner import JobInput, Learner
 from sheafmesh.storage.types import FloatArray
-from sheafmesh.sync.gossip.replica import Replica, scale_update
+from sheafmesh.sync.gossip.replica import Replica, count_reliable_labels
 from sheafmesh.testbed.city import CityNode
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.seeding import derive_bytes
@@ -26,9 +24,13 @@ from sheafmesh.testbed.simulator.simulation import Simulation
 # Payload bytes per node, as a share of the budget. The engines have about as much, but pay for headers from it.
 PAYLOAD_BUDGET_SHARE = 0.75
 
+# The weights to serve, and those to train from.
+WeightPair = tuple[FloatArray, FloatArray]
+
 
 class NodeInput(NamedTuple):
     encoders: dict[str, FloatArray]
+    training_encoders: dict[str, FloatArray]
     neighbors: list[int]
     projections: Mapping[str, bytes]
 
@@ -68,12 +70,12 @@ class NodeShard:
 
     def train_nodes(self, round_number: int, inputs: Mapping[int, NodeInput]) -> dict[int, NodeOutput]:
         samples, node_ids, outputs = self.deployment.samples, self.deployment.node_ids, {}
-        for index, (encoders, neighbors, projections) in inputs.items():
+        for index, (encoders, training_encoders, neighbors, projections) in inputs.items():
             has_samples = samples.get_sample_range(index, round_number)
             batches = [samples.render_round_samples(index, round_number)] if has_samples else []
             secrets = {node_ids[other]: derive_bytes(0, "link", *sorted((index, other))) for other in neighbors}
             result = self.learners[index].run_round(
-                JobInput(round_number, encoders.copy, batches, secrets, projections)
+                JobInput(round_number, encoders.copy, batches, secrets, projections, training_encoders.copy)
             )
             outputs[index] = NodeOutput(result.training.model.private, result.training.updates, result.projections)
         return outputs
@@ -84,22 +86,23 @@ class SensorGossip:
 
     def __init__(self, mixer: Mixer, initial_weights: FloatArray, holders: Collection[int]) -> None:
         self.mixer = mixer
-        self.replicas = dict.fromkeys(
-            holders, Replica(mixer.layout, initial_weights, initial_weights, 0 * initial_weights)
-        )
+        self.replicas = dict.fromkeys(holders, Replica.create(mixer.layout, initial_weights, initial_weights))
 
     def set_links(self, paths: Paths, message_bytes: dict[Hashable, float]) -> None:
         self.mixer.set_links(paths, message_bytes)
 
-    def mix_updates(self, round_number: int, updates: Mapping[int, EncoderUpdate | None]) -> dict[int, FloatArray]:
+    def mix_updates(self, round_number: int, updates: Mapping[int, EncoderUpdate | None]) -> dict[int, WeightPair]:
         replicas, movements = self.replicas, {}
         for index, update in updates.items():
-            movements[index] = scale_update(update) if update else np.zeros_like(replicas[index].weights)
-            self.mixer.label_counts[index] = update.label_count if update else 0
+            movements[index] = replicas[index].compute_local_movement(update, round_number)
+            self.mixer.label_counts[index] = count_reliable_labels(update)
         vectors = {index: each.weights - each.initial_weights + movements[index] for index, each in replicas.items()}
         self.mixer.add_flows(vectors, movements, round_number)
-        self.replicas = {index: each.apply_movement(movements[index]) for index, each in replicas.items()}
-        return {index: each.weights for index, each in self.replicas.items()}
+        self.replicas = {
+            index: each.apply_movement(movements[index], round_number, updates[index] is not None)
+            for index, each in replicas.items()
+        }
+        return {index: (each.served_weights, each.weights) for index, each in self.replicas.items()}
 
 
 class LockstepFleet:
@@ -116,12 +119,12 @@ class LockstepFleet:
         nodes, is_forked = deployment.city.nodes, shard_count > 1
         self.shard_indices = [range(start, len(nodes), shard_count) for start in range(shard_count)]
         self.shards = [Actor(NodeShard(deployment, indices), is_forked) for indices in self.shard_indices]
-        self.weights: dict[str, dict[int, FloatArray]] = {}
+        self.weights: dict[str, dict[int, WeightPair]] = {}
         self.gossips: dict[str, Actor] = {}
         for sensor, layout in get_layouts(deployment.fleet).items():
             holders = [node.index for node in nodes if sensor in node.sensors]
             weights = frozen_weights[sensor] if frozen_weights else create_initial_weights(deployment.fleet, sensor)
-            self.weights[sensor] = dict.fromkeys(holders, weights)
+            self.weights[sensor] = dict.fromkeys(holders, (weights, weights))
             if not frozen_weights:
                 self.gossips[sensor] = Actor(SensorGossip(mixer_type(layout), weights, holders), is_forked)
         self.neighbors: dict[int, list[int]] = {}
@@ -165,8 +168,10 @@ class LockstepFleet:
     def build_input(self, node: CityNode) -> NodeInput:
         neighbors = self.neighbors[node.index]
         sent = {self.deployment.node_ids[other]: self.outputs[other].projections.get(node.id) for other in neighbors}
-        encoders = {sensor: self.weights[sensor][node.index] for sensor in node.sensors}
-        return NodeInput(encoders, neighbors, {peer_id: payload for peer_id, payload in sent.items() if payload})
+        served, training = ({name: self.weights[name][node.index][side] for name in node.sensors} for side in (0, 1))
+        return NodeInput(
+            served, training, neighbors, {peer_id: payload for peer_id, payload in sent.items() if payload}
+        )
 
     def mix_updates(self) -> None:
         futures = {}

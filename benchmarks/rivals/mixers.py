@@ -7,7 +7,7 @@ constants are tuned separately for each. Vectors are displacements from the init
 import bisect
 import math
 from collections import defaultdict
-from collections.abc import Hashable, Mapping
+from collections.abc import Hashable, Mapping, Sequence
 
 import numpy as np
 
@@ -22,8 +22,12 @@ from sheafmesh.sync.quantization import decode_blocks, encode_blocks, encode_blo
 CHOCO_COMPRESSOR = "low-rank"
 CHOCO_BITS_PER_VALUE = 4.0
 WHOLE_BITS_PER_WEIGHT = 4.0
+# What an end subtracts from its peer's outdated copy. The copy that it "sent" preserves the mean, as published, but
+# needs small weights to be stable; its "current" weights are stable at any weight.
+OWN_COPY = "current"
 
 Vectors = Mapping[int, FloatArray]
+Differences = tuple[FloatArray, FloatArray]
 
 
 class Mixer:
@@ -45,20 +49,27 @@ class Mixer:
 
     def add_flows(self, vectors: Vectors, movements: Vectors, round_number: int) -> None:
         """Add one round's mixing of `vectors` to `movements`."""
-        inboxes: dict[int, list[tuple[int, int, FloatArray]]] = defaultdict(list)
-        for first, second in self.links:
-            difference = self.exchange_messages(first, second, vectors, round_number)
-            if difference is not None:
-                inboxes[first].append((self.label_counts[second], 1, difference))
-                inboxes[second].append((self.label_counts[first], -1, difference))
+        inboxes: dict[int, list[tuple[int, FloatArray | None]]] = defaultdict(list)
+        for link in self.links:
+            differences = self.exchange_messages(*link, vectors, round_number)
+            if differences or OWN_COPY == "sent":
+                for end, other, difference in zip(link, link[::-1], differences or (None, None), strict=True):
+                    inboxes[end].append((self.label_counts[other], difference))
         for index, inbox in inboxes.items():
-            weights = compute_mixing_weights(self.label_counts[index], [label_count for label_count, _, _ in inbox])
-            for weight, (_, sign, difference) in zip(weights, inbox, strict=True):
-                movements[index][:] += sign * weight * difference
+            weights = compute_mixing_weights(self.label_counts[index], [label_count for label_count, _ in inbox])
+            for weight, (_, difference) in zip(weights, inbox, strict=True):
+                if difference is not None:
+                    movements[index][:] += weight * difference
 
-    def exchange_messages(self, first: int, second: int, vectors: Vectors, round_number: int) -> FloatArray | None:
-        """Return the ends' estimate of `vectors[second] - vectors[first]`, if they have a new one."""
+    def exchange_messages(self, first: int, second: int, vectors: Vectors, round_number: int) -> Differences | None:
+        """Return each end's estimate of the other's vector minus its own, if they have new ones."""
         return None
+
+
+def subtract_copies(sent: Sequence[FloatArray], current: Sequence[FloatArray]) -> Differences:
+    """Return each end's difference to the copy that the other sent."""
+    own = sent if OWN_COPY == "sent" else current
+    return sent[1] - own[0], sent[0] - own[1]
 
 
 class PowerMixer(Mixer):
@@ -68,7 +79,7 @@ class PowerMixer(Mixer):
         super().__init__(layout)
         self.bytes_by_rank = power.list_mean_factor_bytes(layout)
 
-    def exchange_messages(self, first: int, second: int, vectors: Vectors, round_number: int) -> FloatArray:
+    def exchange_messages(self, first: int, second: int, vectors: Vectors, round_number: int) -> Differences:
         layout, link = self.layout, (first, second)
         rank = max(1, bisect.bisect(self.bytes_by_rank, self.message_bytes[link]))
         basis = self.states.get(link) or power.create_random_basis(layout, first + second, round_number)
@@ -80,7 +91,7 @@ class PowerMixer(Mixer):
         self.states[link] = power.derive_next_basis(basis.id, differences, messages)
         estimate = np.zeros_like(vectors[first])
         power.add_expansion(estimate, layout, basis.id, rows, differences)
-        return estimate
+        return estimate, -estimate
 
 
 class ChocoMixer(Mixer):
@@ -103,8 +114,8 @@ class ChocoMixer(Mixer):
                 public += compress(index, error, size)
         super().add_flows(vectors, movements, round_number)
 
-    def exchange_messages(self, first: int, second: int, vectors: Vectors, round_number: int) -> FloatArray:
-        return self.public[second] - self.public[first]
+    def exchange_messages(self, first: int, second: int, vectors: Vectors, round_number: int) -> Differences:
+        return subtract_copies((self.public[first], self.public[second]), (vectors[first], vectors[second]))
 
     def keep_largest_values(self, index: int, error: FloatArray, size: float) -> FloatArray:
         """Charge each value 3 bits and the entropy of its index, and add no quantisation error."""
@@ -137,18 +148,18 @@ class WholeMixer(Mixer):
         self.snapshots: dict[int, tuple[FloatArray, int]] = {}
         super().add_flows(vectors, movements, round_number)
 
-    def exchange_messages(self, first: int, second: int, vectors: Vectors, round_number: int) -> FloatArray | None:
+    def exchange_messages(self, first: int, second: int, vectors: Vectors, round_number: int) -> Differences | None:
         link = (first, second)
-        difference, remaining_bytes = self.states.get(link, (None, 0.0))
-        if difference is None:
-            (ours, our_bytes), (theirs, their_bytes) = (self.take_snapshot(end, vectors) for end in link)
-            difference, remaining_bytes = theirs - ours, remaining_bytes + (our_bytes + their_bytes) / 2
+        copies, remaining_bytes = self.states.get(link, (None, 0.0))
+        if copies is None:
+            copies, sizes = zip(*(self.take_snapshot(end, vectors) for end in link), strict=True)
+            remaining_bytes += sum(sizes) / 2
         remaining_bytes -= self.message_bytes[link]
         if remaining_bytes > 0:
-            self.states[link] = difference, remaining_bytes
+            self.states[link] = copies, remaining_bytes
             return None
         self.states[link] = None, max(remaining_bytes, -self.message_bytes[link])
-        return difference
+        return subtract_copies(copies, (vectors[first], vectors[second]))
 
     def take_snapshot(self, index: int, vectors: Vectors) -> tuple[FloatArray, int]:
         if index not in self.snapshots:

@@ -1,6 +1,7 @@
 """One run of one method, and a pool that caches the results of many."""
 
 import hashlib
+import logging
 import multiprocessing
 from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
@@ -77,9 +78,14 @@ def run_trial(trial: Trial, shard_count: int) -> Result:
         fleet = LockstepFleet(deployment, Mixer, shard_count, pretrain_encoders(deployment))
     else:
         fleet = LockstepFleet(deployment, MIXERS[trial.method], shard_count)
-    node_weights, scores = Schedule(deployment).scored_weights, {}
+    node_weights, scores = Schedule(deployment).scored_weights, dict.fromkeys(trial.rounds, 0.0)
     for round_number in trial.rounds:
-        models, points = fleet.run_until(round_number), []
+        try:
+            models, points = fleet.run_until(round_number), []
+        except ValueError:
+            # The quantiser refuses weights that have diverged.
+            logging.exception("%s failed before round %d and scores 0 from there", trial, round_number)
+            break
         for index in node_weights:
             config = deployment.build_node_config(index)
             samples = render_test_samples(config, deployment.samples.get_site(index, round_number), trial.seed)

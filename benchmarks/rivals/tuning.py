@@ -7,21 +7,33 @@ from benchmarks.rivals.trial import Constants, Trial, get_constant, run_trials
 TUNING_ROUNDS = (50, 100, 150)
 
 # The values that differ from those in the source.
-TUNED_CONSTANTS: dict[str, Constants] = {"gossip": {}, "power": {}, "choco": {}, "whole": {}}
+TUNED_CONSTANTS: dict[str, Constants] = {
+    "gossip": {},
+    "power": {"MAX_TOTAL_MIXING_WEIGHT": 1.2},
+    "choco": {"LEARNING_RATE": 4, "MAX_TOTAL_MIXING_WEIGHT": 0.6, "CHOCO_BITS_PER_VALUE": 2.5},
+    "whole": {"LEARNING_RATE": 4, "MAX_TOTAL_MIXING_WEIGHT": 0.6, "OWN_COPY": "sent", "WHOLE_BITS_PER_WEIGHT": 3},
+}
 
 _SHARED_SPACE = {
     "LEARNING_RATE": (0.25, 0.5, 1, 2, 4, 8, 16, 32),
     "MOMENTUM": (0, 0.5, 0.8, 0.9, 0.95),
-    "WEIGHT_DECAY": (0, 0.005, 0.01, 0.02, 0.04),
+    "WEIGHT_DECAY": (0, 0.01, 0.02, 0.04),
+    "SCHEDULE_EXPONENT": (0, 0.7, 1.4, 2.1),
+    "MIN_AVERAGING_RATE": (0.05, 0.15, 0.4, 1),
     "STEP_LABEL_EXPONENT": (0, 0.25, 0.5, 0.75, 1),
     "MIXING_LABEL_EXPONENT": (0, 0.5, 1, 2),
-    "MAX_TOTAL_MIXING_WEIGHT": (0.1, 0.2, 0.35, 0.6, 0.9, 1.2, 1.6),
+    "MAX_TOTAL_MIXING_WEIGHT": (0.05, 0.1, 0.2, 0.35, 0.6, 0.9, 1.2, 1.6),
 }
 SEARCH_SPACES = {
-    "gossip": _SHARED_SPACE | {"BITS_PER_VALUE": (2.5, 3, 4, 5, 6)},
-    "power": _SHARED_SPACE | {"BITS_PER_VALUE": (2.5, 3, 4, 5, 6)},
-    "choco": _SHARED_SPACE | {"CHOCO_COMPRESSOR": ("top-k", "low-rank"), "CHOCO_BITS_PER_VALUE": (2.5, 3, 4, 5)},
-    "whole": _SHARED_SPACE | {"WHOLE_BITS_PER_WEIGHT": (2, 3, 4, 5, 6, 8)},
+    "gossip": _SHARED_SPACE | {"BITS_PER_VALUE": (2, 2.5, 3, 4, 5, 6)},
+    "power": _SHARED_SPACE | {"BITS_PER_VALUE": (2, 2.5, 3, 4, 5, 6)},
+    "choco": _SHARED_SPACE
+    | {
+        "OWN_COPY": ("sent", "current"),
+        "CHOCO_COMPRESSOR": ("top-k", "low-rank"),
+        "CHOCO_BITS_PER_VALUE": (2.5, 3, 4, 5),
+    },
+    "whole": _SHARED_SPACE | {"OWN_COPY": ("sent", "current"), "WHOLE_BITS_PER_WEIGHT": (2, 3, 4, 5, 6, 8)},
 }
 
 

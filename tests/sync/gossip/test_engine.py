@@ -141,6 +141,22 @@ def test_local_update_reaches_the_other_holder():
     assert mesh.get_weights()[1].mean() > 0.5 * mesh.get_weights()[0].mean() > 0
 
 
+def test_holder_with_few_reliable_labels_moves_toward_the_other():
+    mesh = create_line()
+    before, delta = mesh.get_weights(), np.zeros(mesh.parameter_count, np.float32)
+    mesh.run_rounds(30, {"a": {"camera": EncoderUpdate(delta, 500)}, "d": {"camera": EncoderUpdate(delta, 500, 0.02)}})
+    correlations = np.corrcoef(mesh.get_weights()[1], before)[0, 1:]
+    assert correlations[0] > 0.9 > 0.2 > correlations[1]
+
+
+@pytest.mark.parametrize("label_counts", [(100, 100), (5, 500)])
+def test_mixing_on_a_bipartite_mesh_does_not_oscillate(label_counts):
+    mesh = FakeMesh(nx.Graph((left, right) for left in "abc" for right in "xyz"), "abcxyz", layout=((8, 8),))
+    delta, spread = np.zeros(mesh.parameter_count, np.float32), mesh.get_spread()
+    mesh.run_rounds(60, {node: {"camera": EncoderUpdate(delta, label_counts[node in "xyz"])} for node in mesh.holders})
+    assert mesh.get_spread() < 0.5 * spread
+
+
 @pytest.mark.parametrize("budget_bytes", [8_000, 32_000])
 def test_busiest_relay_uses_most_of_its_share_and_stays_within_the_budget(budget_bytes):
     mesh = FakeMesh(nx.star_graph("xabcdefgh"), "abcdefgh", layout=LARGE_LAYOUT, budget_bytes=budget_bytes)

@@ -83,12 +83,12 @@ class GossipEngine:
 
         def compute_weights() -> Mapping[str, FloatArray]:
             self._steps = {sensor: compute_step() for sensor, compute_step in functions.items()}
-            return {sensor: step.replica.weights for sensor, step in self._steps.items()}
+            return {sensor: step.replica.served_weights for sensor, step in self._steps.items()}
 
         return compute_weights
 
     def get_training_weights(self) -> Mapping[str, FloatArray]:
-        return {}
+        return {sensor: step.replica.weights for sensor, step in self._steps.items()}
 
     def finish_training(self, updates: Mapping[str, EncoderUpdate], time: float) -> None:
         steps, self._steps = self._steps, {}
@@ -96,7 +96,9 @@ class GossipEngine:
             self._holders[sensor].finish_step(step, updates.get(sensor))
 
     def take_records(self) -> dict[str, bytes | None]:
-        return {sensor: holder.replica.weights.astype("<f4").tobytes() for sensor, holder in self._holders.items()}
+        return {
+            sensor: holder.replica.served_weights.astype("<f4").tobytes() for sensor, holder in self._holders.items()
+        }
 
     def get_status(self) -> dict[str, EncoderStatus]:
         """Report an encoder as in sync while it has a recent exchange. That does not imply that its copies agree."""

@@ -9,8 +9,6 @@ import math
 from collections.abc import Callable
 from typing import NamedTuple
 
-import numpy as np
-
 from sheafmesh.model.state import EncoderUpdate
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.engine import SyncContext
@@ -24,7 +22,7 @@ from sheafmesh.sync.gossip.messages import (
     RetransmissionRequest,
     Routed,
 )
-from sheafmesh.sync.gossip.replica import Replica
+from sheafmesh.sync.gossip.replica import Replica, count_reliable_labels
 from sheafmesh.sync.gossip.router import DATAGRAM_OVERHEAD_BYTES, Router
 
 _TYPICAL_FRAGMENT_OVERHEAD_BYTES = DATAGRAM_OVERHEAD_BYTES + 30
@@ -47,9 +45,7 @@ class Holder:
     """`links` has an element for each route of the sensor's overlay, so it is bounded by `MAX_LINK_COUNT`."""
 
     def __init__(self, context: SyncContext, sensor: str, weights: FloatArray, router: Router) -> None:
-        self.replica = Replica(
-            context.layouts[sensor], context.initial_weights[sensor], weights, np.zeros_like(weights)
-        )
+        self.replica = Replica.create(context.layouts[sensor], context.initial_weights[sensor], weights)
         self.links: dict[int, VirtualLink] = {}
         self.last_exchange_round = -math.inf
         self._sensor, self._sensor_index = sensor, sorted(context.layouts).index(sensor)
@@ -75,8 +71,11 @@ class Holder:
         }
 
         def compute_step() -> Step:
-            stepped = replica.apply_movement(replica.compute_movement(update, exchanges))
-            projections = stepped.build_projections(list(requests.values()), update.label_count if update else 0)
+            label_count = count_reliable_labels(update)
+            movement = replica.compute_local_movement(update, round_number)
+            replica.add_mixing(movement, label_count, exchanges)
+            stepped = replica.apply_movement(movement, round_number, update is not None)
+            projections = stepped.build_projections(list(requests.values()), label_count)
             return Step(round_number, stepped, dict(zip(requests, projections, strict=True)))
 
         return compute_step

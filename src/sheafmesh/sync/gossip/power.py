@@ -16,7 +16,7 @@ from sheafmesh.sync.gossip.messages import MAX_RANK
 from sheafmesh.sync.lowrank import join_arrays, orthonormalize_rows, split_matrices
 from sheafmesh.sync.quantization import compute_overhead_bytes, decode_blocks, encode_blocks_within
 
-BITS_PER_VALUE = 4.0
+BITS_PER_VALUE = 3.0
 
 Factors = Sequence[FloatArray]
 

@@ -3,11 +3,11 @@
 With the local delta `d` and the links' low-rank differences `D_j`, both computed from the previous weights:
 
     m = a * d + sum_j w_j D_j
+    x = (1 - decay) * (x + m + MOMENTUM * v)
     v = v + VELOCITY_RATE * (m + MOMENTUM * v - v)
-    x = (1 - WEIGHT_DECAY) * x + m + MOMENTUM * v
 
-`v` follows the movement after mixing (quasi-global momentum; Lin et al., 2021). The constants are tuned in
-journal/gossip.md.
+`v` follows the movement after mixing (quasi-global momentum; Lin et al., 2021). Training starts from `x`; its moving
+average is served and stored. The constants are tuned in journal/gossip.md.
 """
 
 from collections.abc import Sequence
@@ -20,17 +20,29 @@ from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.gossip import power
 from sheafmesh.sync.gossip.link import CompletedExchange, DecodedProjection, SentProjection
 from sheafmesh.sync.gossip.messages import FRAGMENT_BYTES, Projection, encode_message
+from sheafmesh.sync.lowrank import split_matrices
 
 LEARNING_RATE = 2.0
 # Nodes with fewer labels take shorter steps, since their gradients mostly memorise.
 FULL_STEP_LABEL_COUNT = 512
-STEP_LABEL_EXPONENT = 0.5
-WEIGHT_DECAY = 0.0
-MOMENTUM = 0.8
+STEP_LABEL_EXPONENT = 0.75
+# Vectors include running statistics, which diverge at a long step.
+VECTOR_LEARNING_RATE = 0.2
+CONSTANT_STEP_ROUNDS = 50
+SCHEDULE_EXPONENT = 0.7
+WEIGHT_DECAY = 0.01
+MOMENTUM = 0.9
 VELOCITY_RATE = 0.1
-# Links' bases overlap, so a total near 2 diverges.
+# Above 1, a bipartite mesh of like holders oscillates and diverges.
 MAX_TOTAL_MIXING_WEIGHT = 0.9
 MIXING_LABEL_EXPONENT = 1.0
+UNAVERAGED_ROUNDS = 5
+MIN_AVERAGING_RATE = 0.15
+
+
+def count_reliable_labels(update: EncoderUpdate | None) -> int:
+    """Return the label count that weights a holder's step and its pull. Random labels count for little."""
+    return round(update.reliability * update.label_count) if update else 0
 
 
 def compute_mixing_weights(own_label_count: int, peer_label_counts: Sequence[int]) -> FloatArray:
@@ -40,10 +52,9 @@ def compute_mixing_weights(own_label_count: int, peer_label_counts: Sequence[int
     return weights / max(1.0, float(weights.sum()) / MAX_TOTAL_MIXING_WEIGHT)
 
 
-def scale_update(update: EncoderUpdate) -> FloatArray:
-    """Return `a * d`."""
-    label_share = min(1.0, update.label_count / FULL_STEP_LABEL_COUNT)
-    return np.float32(LEARNING_RATE * label_share**STEP_LABEL_EXPONENT) * update.delta
+def compute_schedule_factor(round_number: int) -> float:
+    """Return the factor on the learning rate and the weight decay. Its floor lets a fleet follow drift."""
+    return float(max((CONSTANT_STEP_ROUNDS / max(round_number, CONSTANT_STEP_ROUNDS)) ** SCHEDULE_EXPONENT, 0.1))
 
 
 @dataclass(frozen=True)
@@ -54,22 +65,41 @@ class Replica:
     initial_weights: FloatArray
     weights: FloatArray
     velocity: FloatArray
+    served_weights: FloatArray
 
-    def compute_movement(self, update: EncoderUpdate | None, exchanges: Sequence[CompletedExchange]) -> FloatArray:
-        """Return `m`."""
-        movement = np.zeros_like(self.weights) if update is None else scale_update(update)
-        label_count = update.label_count if update else 0
+    @staticmethod
+    def create(layout: EncoderLayout, initial_weights: FloatArray, weights: FloatArray) -> "Replica":
+        """Return a replica at rest at `weights`."""
+        return Replica(layout, initial_weights, weights, np.zeros_like(weights), weights)
+
+    def compute_local_movement(self, update: EncoderUpdate | None, round_number: int) -> FloatArray:
+        """Return `a * d`."""
+        if update is None:
+            return np.zeros_like(self.weights)
+        label_share = min(1.0, count_reliable_labels(update) / FULL_STEP_LABEL_COUNT)
+        rate = LEARNING_RATE * compute_schedule_factor(round_number) * label_share**STEP_LABEL_EXPONENT
+        movement = update.delta.copy()
+        for matrix in split_matrices(movement, self.layout):
+            matrix *= rate if min(matrix.shape) > 1 else VECTOR_LEARNING_RATE
+        return movement
+
+    def add_mixing(self, movement: FloatArray, label_count: int, exchanges: Sequence[CompletedExchange]) -> None:
+        """Add `sum_j w_j D_j` to `movement`, in place."""
         weights = compute_mixing_weights(label_count, [exchange.peer.label_count for exchange in exchanges])
         for weight, (own, _, rows, differences) in zip(weights, exchanges, strict=True):
             power.add_expansion(movement, self.layout, own.basis_id, rows, [weight * d for d in differences])
-        return movement
 
-    def apply_movement(self, movement: FloatArray) -> "Replica":
-        """Return the replica after a round whose `m` is `movement`."""
+    def apply_movement(self, movement: FloatArray, round_number: int, has_update: bool) -> "Replica":
+        """Return the replica after a round whose `m` is `movement`. Weights that are not trained do not decay."""
         movement = movement + np.float32(MOMENTUM) * self.velocity
         velocity = self.velocity + np.float32(VELOCITY_RATE) * (movement - self.velocity)
-        weights = np.float32(1 - WEIGHT_DECAY) * self.weights + movement
-        return Replica(self.layout, self.initial_weights, weights, velocity)
+        weights = self.weights + movement
+        for matrix in split_matrices(weights, self.layout):
+            if has_update and min(matrix.shape) > 1:
+                matrix *= 1 - WEIGHT_DECAY * compute_schedule_factor(round_number)
+        averaging_rate = max(UNAVERAGED_ROUNDS / max(round_number, UNAVERAGED_ROUNDS), MIN_AVERAGING_RATE)
+        served_weights = self.served_weights + averaging_rate * np.subtract(weights, self.served_weights)
+        return Replica(self.layout, self.initial_weights, weights, velocity, served_weights)
 
     def build_projections(
         self, requests: Sequence[tuple[power.LinkBasis, int]], label_count: int

@@ -89,3 +89,10 @@ The first runs of the `log` engine passed eight checkers and failed `reconvergen
 healed, 40 of 92 nodes were out of sync and disagreement was 0.59. The bridge node had the snapshot and was sending
 17 kB of it a round. The relays behind it dropped their partial downloads whenever a requester tried another source,
 and began again at the first chunk. Gossip, before it was tuned, failed the same checker with four nodes.
+
+With partial downloads kept, the same scenario (seed 101) healed in 30 rounds, which the checker still failed against a
+bound of 24.
+
+Two errors were the checker's own. A `join` seemed to heal in 0 rounds, because the new nodes had no copy to probe yet;
+agreement now counts from two rounds after such a heal. And a disk restored from an old copy was blamed on an earlier
+wipe whose bound had not passed; it is now a heal with a bound of its own.

@@ -15,7 +15,7 @@ machine with other work (load average up to 180), and each is a single seed. In 
 ## What it is good for
 
 The gossip in this commit is not tuned. Larger steps, momentum and weighting by label count raised it to 78.6 on
-`district` at round 150 (seed 0, simulated) twenty minutes later, and the trainer changed after that. We considered
+`district` at round 150 (seed 0, simulated) soon after, and the trainer changed after that. We considered
 moving the tag, and kept it, because its figures were measured on exactly this commit and every later one already
 contains the log engine. So a ratio against the tag flatters later versions. Claims against gossip use the tuned rivals
 of `journal/rivals.md`, which run on the current trainer.

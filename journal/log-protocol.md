@@ -75,3 +75,11 @@ Across one bridge after 25 rounds (92 nodes), a heal takes 14 rounds without out
 the bridge node, and 17 to 21 when the bridge is down a fifth of the time. The bridge then sends 15 kB of catch-up per
 round, so the four snapshots (75 kB) need 5 rounds; it sent about 130 kB, because one sensor walked 15 entries before
 it chose a snapshot and another fetched two. A better estimate of the fork point is the next thing to try.
+
+## Beyond one round of depth
+
+On a strip of 12 areas (240 nodes, 70 ms per hop, so the flood needs about a round to cross it) only 0.34 to 0.46 of the
+contributions are counted. A sum that meets the next entry on its way up waits for that node's next turn, and arrives
+three rounds old or expires. We left it so: in the lockstep model a late contribution is worth about as little as a lost
+one (`journal/outer-optimizer.md`), so bytes spent on it buy nothing. The consequence is that holders more than about
+half a round of flooding from the sequencer follow the encoder but seldom shape it.

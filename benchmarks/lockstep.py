@@ -24,6 +24,7 @@ from sheafmesh.model.encoders import create_initial_weights, get_encoder_layout
 from sheafmesh.model.state import ModelState
 from sheafmesh.model.trainer import Trainer
 from sheafmesh.sync import outer
+from sheafmesh.sync.feedback import ErrorFeedback
 from sheafmesh.sync.lowrank import Factor, FactorCodec
 from sheafmesh.testbed import scoring
 from sheafmesh.testbed.deployment import Deployment
@@ -54,6 +55,7 @@ class EncoderLog:
         self.basis = self.codec.derive_basis(b"", 0, self.entry_bytes)
         self.rng = np.random.default_rng([options.seed, len(sensor)])
         holders = [node.index for node in deployment.city.nodes if sensor in node.sensors]
+        self.feedback = {index: ErrorFeedback(self.codec) for index in holders}
         candidates = self.rng.permutation(holders)[:16].tolist()
         self.root = min(candidates, key=lambda index: nx.eccentricity(graph, index))
         self.parents = dict(nx.bfs_predecessors(graph, self.root))
@@ -124,8 +126,9 @@ class Fleet:
             self.training_seconds += time.process_time() - start_seconds
             self.models[index] = result.model
             for sensor, update in result.updates.items():
-                delta, weight = outer.weigh_update(update)
                 log = self.logs[sensor]
+                log.feedback[index].compute_residual()
+                delta, weight = outer.weigh_update(log.feedback[index].add_residual(update, log.basis))
                 contributions[sensor][index] = PartialSum(log.codec.project(delta, log.basis), weight)
         for sensor, log in self.logs.items():
             log.append_entry(contributions[sensor])

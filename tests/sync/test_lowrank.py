@@ -1,6 +1,10 @@
+from itertools import pairwise
+
 import numpy as np
 import pytest
 
+from sheafmesh.model.state import EncoderUpdate
+from sheafmesh.sync.feedback import RESIDUAL_DECAY, ErrorFeedback
 from sheafmesh.sync.lowrank import LATE_DISCOUNT, MAX_DELTA_RMS, FactorCodec, get_tag, split_matrices
 
 LAYOUT = ((40, 129), (1, 40), (40, 41), (3, 4))
@@ -73,6 +77,33 @@ def test_reprojection_equals_projecting_the_captured_delta_with_a_discount(sourc
             matrix -= outside_rows - outside_rows @ subspace.right.T @ subspace.right
     actual = CODEC.reproject(CODEC.project(draw_delta(), source), source, target)
     assert compute_relative_error(actual, LATE_DISCOUNT**2 * CODEC.project(captured, target)) < 5e-3
+
+
+def test_the_residual_is_what_the_factor_does_not_capture():
+    delta, basis = draw_delta(), CODEC.derive_basis(b"", 0, 700)
+    residual = CODEC.compute_residual(delta, basis)
+    assert np.linalg.norm(CODEC.project(residual, basis)) < 1e-3 * np.linalg.norm(delta)
+    assert abs(residual @ (delta - residual)) < 1e-3 * (delta @ delta)
+    assert np.linalg.norm(residual) > 0.7 * np.linalg.norm(delta)
+
+
+def test_error_feedback_adds_each_residual_once_with_a_decay():
+    feedback, basis = ErrorFeedback(CODEC), CODEC.derive_basis(b"", 0, 700)
+    first, second = (EncoderUpdate(draw_delta(seed), 50, 0.5) for seed in range(2))
+    assert np.array_equal(feedback.add_residual(first, basis).delta, first.delta)
+    for _ in range(2):
+        feedback.compute_residual()
+    update = feedback.add_residual(second, basis)
+    expected = second.delta + RESIDUAL_DECAY * CODEC.compute_residual(first.delta, basis)
+    assert compute_relative_error(update.delta, expected) < 1e-6
+    assert (update.label_count, update.reliability) == (50, 0.5)
+
+
+def test_a_larger_target_never_gives_a_smaller_factor():
+    shapes = {shape.level: shape for size in range(0, 4000, 7) if (shape := CODEC.derive_basis(b"", 0, size).shape)}
+    assert len(shapes) > 20
+    assert list(shapes) == sorted(shapes)
+    assert all(a.value_count < b.value_count for a, b in pairwise(shapes.values()))
 
 
 def test_the_largest_contributions_survive_100_hops():

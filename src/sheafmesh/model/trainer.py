@@ -15,13 +15,14 @@ from sheafmesh.model.samples import SampleBuffer, draw_rows
 from sheafmesh.model.state import EncoderUpdate, ModelState, TrainingResult
 from sheafmesh.storage.types import FloatArray, SampleBatch
 
-# A round's steps and rows are as many as this number of forward-pass multiplications covers, within limits.
-ROUND_MULTIPLICATION_COUNT = 400_000_000
-MIN_STEP_COUNT = 4
-MAX_STEP_COUNT = 10
+# A step uses as many rows as one forward pass of this many multiplications covers, within limits.
+STEP_MULTIPLICATION_COUNT = 40_000_000
 MIN_STEP_ROWS = 128
 MAX_STEP_ROWS = 512
+LOCAL_STEP_COUNT = 10
 STEP_NORM = 0.6
+# The share of the steps' total movement that an update proposes. It keeps a delta's norm near 1.3.
+DELTA_SCALE = 0.63
 FUSION_LEARNING_RATE = 0.05
 FUSION_DECAY = 0.004
 # An update has full weight if the heads explain this share of the labels' variance on held-out rows.
@@ -75,8 +76,9 @@ class Trainer:
     ) -> tuple[dict[str, FloatArray], FloatArray]:
         """Take gradient steps of norm `STEP_NORM` per encoder, and return the deltas and the new `fusion`."""
         weights = dict(encoders)
-        step_count, row_count = _plan_steps(sum(values.size for values in encoders.values()), len(samples))
-        for _ in range(step_count):
+        parameter_count = sum(values.size for values in encoders.values())
+        row_count = min(max(STEP_MULTIPLICATION_COUNT // parameter_count, MIN_STEP_ROWS), MAX_STEP_ROWS)
+        for _ in range(LOCAL_STEP_COUNT):
             gradients = compute_gradients(self._config, weights, fusion, draw_rows(samples, row_count, self._rng))
             for sensor, gradient in gradients.encoders.items():
                 norm = float(np.linalg.norm(gradient))
@@ -84,17 +86,8 @@ class Trainer:
                     weights[sensor] = gradients.weights[sensor] - (STEP_NORM / norm) * gradient
             if np.isfinite(gradients.fusion).all():
                 fusion = (1 - FUSION_DECAY) * fusion - FUSION_LEARNING_RATE * gradients.fusion
-        # A delta's norm grows with about the root of the step count, which must not change a node's influence.
-        scale = np.float32((MIN_STEP_COUNT / step_count) ** 0.5)
         trained = [sensor for sensor in encoders if weights[sensor] is not encoders[sensor]]
-        return {sensor: scale * (weights[sensor] - encoders[sensor]) for sensor in trained}, fusion
-
-
-def _plan_steps(parameter_count: int, sample_count: int) -> tuple[int, int]:
-    """Return the number of steps in a round and of rows in a step."""
-    round_row_count = ROUND_MULTIPLICATION_COUNT // parameter_count
-    row_count = min(max(round_row_count // MIN_STEP_COUNT, MIN_STEP_ROWS), MAX_STEP_ROWS, sample_count)
-    return min(max(round_row_count // row_count, MIN_STEP_COUNT), MAX_STEP_COUNT), row_count
+        return {sensor: DELTA_SCALE * (weights[sensor] - encoders[sensor]) for sensor in trained}, fusion
 
 
 def create_initial_fusion(config: NodeConfig) -> FloatArray:

@@ -8,6 +8,7 @@ al., 2019), which keep every entry the same size. A matrix that is smaller than 
 
 import functools
 import math
+from bisect import bisect_right
 from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -29,8 +30,10 @@ Factor = FloatArray
 # Bound on the root mean square of a delta of weight 1.
 MAX_DELTA_RMS = 0.02
 LATE_DISCOUNT = 0.25
-_BITS_PER_VALUE = 2.8
-_MINIMUM_BITS_PER_VALUE = 2.5
+# Rank is worth more than precision when a factor has few values per parameter, so the bits rise with that share.
+_MIN_BITS_PER_VALUE = 1.9
+_MAX_BITS_PER_VALUE = 2.8
+_BITS_PER_VALUE_SHARE = 10.0
 _MAX_RANK = 128
 # A matrix's rank is proportional to (rows + columns) to the power of minus this: cheap ranks are bought first.
 _RANK_COST_EXPONENT = 0.6
@@ -52,17 +55,16 @@ class Subspace(NamedTuple):
 
 @dataclass(frozen=True)
 class FactorShape:
-    """The ranks at one `level` (0 for a whole matrix), and the quantiser's blocks: a row of `A` or `B`, or a matrix."""
+    """The ranks at one `level` (0 for a whole matrix), and the quantiser's blocks: a row of `A` or `B`, or a matrix.
+
+    `required_bytes` is the least target size for which this shape is chosen.
+    """
 
     level: int
     ranks: tuple[int, ...]
     block_sizes: NDArray[np.int64]
     value_count: int
-
-    def compute_bytes(self, bits_per_value: float) -> int:
-        """Return the encoded size at `bits_per_value`."""
-        overhead_bytes = _HEADER_BYTES + compute_overhead_bytes(len(self.block_sizes))
-        return overhead_bytes + math.ceil(self.value_count * bits_per_value / 8)
+    required_bytes: int
 
 
 @dataclass(frozen=True, eq=False)
@@ -82,16 +84,12 @@ class FactorCodec:
         self.layout = layout
         self.parameter_count = sum(rows * columns for rows, columns in layout)
         self._shapes = _list_factor_shapes(layout)
-        self.minimum_bytes = self._shapes[0].compute_bytes(_MINIMUM_BITS_PER_VALUE)
+        self.minimum_bytes = self._shapes[0].required_bytes
 
     def derive_basis(self, encoded_factor: bytes, index: int, target_bytes: int) -> Basis:
         """Return the basis that follows entry `index`, whose factor is `encoded_factor` (empty if it has none)."""
         max_bytes = max(target_bytes, self.minimum_bytes)
-        shape = self._shapes[0]
-        for candidate in self._shapes[1:]:
-            if candidate.compute_bytes(_BITS_PER_VALUE) > max_bytes:
-                break
-            shape = candidate
+        shape = self._shapes[bisect_right(self._shapes, max_bytes, key=lambda shape: shape.required_bytes) - 1]
         parts: list[tuple[FloatArray, ...]] = [()] * len(self.layout)
         if encoded_factor:
             parts = self.split_factor(*self._decode(encoded_factor))
@@ -125,14 +123,22 @@ class FactorCodec:
             if source is None:
                 pieces += part if target is None else (target.right @ part[0].T, target.left @ part[0])
                 continue
-            # D = A^T Q + P^T (B - B Q^T Q) = left^T right
-            left = np.concatenate([part[0], source.left])
-            right = np.concatenate([source.right, part[1] - part[1] @ source.right.T @ source.right])
+            left, right = _factorize_captured_part(part[0], part[1], source)
             if target is None:
                 pieces.append(left.T @ right)
             else:
                 pieces += [target.right @ right.T @ left, target.left @ left.T @ right]
         return join_arrays(pieces) * np.float32(LATE_DISCOUNT ** abs(target_basis.index - source_basis.index))
+
+    def compute_residual(self, delta: FloatArray, basis: Basis) -> FloatArray:
+        """Return the part of the flat `delta` that is orthogonal to all that its factor on `basis` captures."""
+        residual = np.zeros_like(delta)
+        matrices = split_matrices(delta, self.layout), split_matrices(residual, self.layout)
+        for matrix, output, subspace in zip(*matrices, basis.subspaces, strict=True):
+            if subspace is not None:
+                left, right = _factorize_captured_part(subspace.right @ matrix.T, subspace.left @ matrix, subspace)
+                np.subtract(matrix, left.T @ right, out=output)
+        return residual
 
     def encode_sum(self, factor: Factor, basis: Basis, tag: int = 0) -> bytes:
         """Return `factor` and the byte `tag` in at most `basis.max_bytes`. The quantisation error has zero mean."""
@@ -191,6 +197,14 @@ def join_arrays(arrays: list[FloatArray]) -> FloatArray:
     return np.concatenate([array.ravel() for array in arrays], dtype=np.float32)
 
 
+def _factorize_captured_part(
+    left_factor: FloatArray, right_factor: FloatArray, subspace: Subspace
+) -> tuple[FloatArray, FloatArray]:
+    """Return `L` and `R` with `L^T R = A^T Q + P^T (B - B Q^T Q)`, the smallest matrix that has the factor `(A, B)`."""
+    remainder = right_factor - right_factor @ subspace.right.T @ subspace.right
+    return np.concatenate([left_factor, subspace.left]), np.concatenate([subspace.right, remainder])
+
+
 @functools.lru_cache(maxsize=32)
 def _list_factor_shapes(layout: EncoderLayout) -> tuple[FactorShape, ...]:
     """Return at most 256 shapes of increasing size, from rank 1 to `_MAX_RANK`, indexed by level."""
@@ -206,10 +220,18 @@ def _list_factor_shapes(layout: EncoderLayout) -> tuple[FactorShape, ...]:
             is_whole = rank * (rows + columns) >= rows * columns
             ranks.append(0 if is_whole else rank)
             sizes += [rows * columns] if is_whole else [rows] * rank + [columns] * rank
-        if not shapes or tuple(ranks) != shapes[-1].ranks:
-            shapes.append(FactorShape(len(shapes), tuple(ranks), np.array(sizes, np.int64), sum(sizes)))
+        required_bytes = _compute_required_bytes(sizes, layout)
+        # A matrix that becomes whole has fewer blocks, so a shape can be cheaper than its predecessors.
+        shapes = [shape for shape in shapes if shape.required_bytes < required_bytes]
+        shapes.append(FactorShape(len(shapes), tuple(ranks), np.array(sizes, np.int64), sum(sizes), required_bytes))
         scale *= _LEVEL_GROWTH
     return tuple(shapes)
+
+
+def _compute_required_bytes(block_sizes: list[int], layout: EncoderLayout) -> int:
+    value_share = sum(block_sizes) / sum(rows * columns for rows, columns in layout)
+    bits_per_value = min(_MIN_BITS_PER_VALUE + _BITS_PER_VALUE_SHARE * value_share, _MAX_BITS_PER_VALUE)
+    return _HEADER_BYTES + compute_overhead_bytes(len(block_sizes)) + math.ceil(sum(block_sizes) * bits_per_value / 8)
 
 
 def orthonormalize_rows(vectors: FloatArray | None, rank: int, size: int, seed: str) -> FloatArray:

@@ -7,11 +7,11 @@ Invariants:
 """
 
 from collections.abc import Callable, Mapping
-from functools import partial
 from math import inf
 
 from sheafmesh.model.state import EncoderUpdate
 from sheafmesh.sync.engine import EncoderStatus, SyncContext
+from sheafmesh.sync.feedback import ErrorFeedback
 from sheafmesh.sync.log.catchup import CatchUp
 from sheafmesh.sync.log.chain import Chain, Replay, replay_chain
 from sheafmesh.sync.log.channel import Channel
@@ -53,6 +53,7 @@ class Holder(Relay):
         self._stored_chain = Chain.decode(sensor, context.records)
         self._catch_up = CatchUp(self._stored_chain, self._store)
         self._replay: Replay | None = None
+        self._feedback = ErrorFeedback(self._store.codec)
         self._contributed_hash = self._stored_chain.tip.hash
         self._fetched_key: ObjectKey | None = None
         self._stalled_head_count = 0
@@ -84,7 +85,13 @@ class Holder(Relay):
 
     def start_replay(self) -> Callable[[], Replay]:
         """Return the function that computes the weights of the present chain."""
-        return partial(replay_chain, self._catch_up.chain, self._replay, self._store.codec, self._initial_weights)
+        chain, previous = self._catch_up.chain, self._replay
+
+        def compute_replay() -> Replay:
+            self._feedback.compute_residual()
+            return replay_chain(chain, previous, self._store.codec, self._initial_weights)
+
+        return compute_replay
 
     def finish_training(self, replay: Replay, update: EncoderUpdate | None, time: float) -> None:
         """Take the replay that the round trained from, and contribute its update."""
@@ -99,7 +106,7 @@ class Holder(Relay):
         if base.hash != self._contributed_hash and base.hash in self._catch_up.chain.offsets and self._is_at_head():
             self._contributed_hash = base.hash
             if update is not None:
-                delta, weight = weigh_update(update)
+                delta, weight = weigh_update(self._feedback.add_residual(update, self._store.get_basis(base)))
                 self._accumulator.add(Part(base, delta, None, weight, 1, base.fields.round))
 
     def take_records(self) -> Mapping[str, bytes | None]:

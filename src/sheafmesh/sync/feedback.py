@@ -1,0 +1,37 @@
+"""Error feedback: the part of a holder's delta that its factor could not carry is added to its next deltas.
+
+Directions that persist over rounds thus grow until the power iteration finds them. The residual is not durable, since
+losing it costs no more than losing a contribution. journal/factor-codec.md has the measurements.
+"""
+
+from dataclasses import replace
+
+import numpy as np
+
+from sheafmesh.model.state import EncoderUpdate
+from sheafmesh.storage.types import FloatArray
+from sheafmesh.sync.lowrank import Basis, FactorCodec
+
+RESIDUAL_DECAY = 0.7
+
+
+class ErrorFeedback:
+    """One encoder's residual. The methods alternate and never run at the same time."""
+
+    def __init__(self, codec: FactorCodec) -> None:
+        self._codec = codec
+        self._contribution: tuple[FloatArray, Basis] | None = None
+        self._residual: FloatArray | None = None
+
+    def compute_residual(self) -> None:
+        """Compute what the last contribution left out. This is the costly part, for the worker thread."""
+        if self._contribution is not None:
+            self._residual = self._codec.compute_residual(*self._contribution)
+            self._residual *= np.float32(RESIDUAL_DECAY)
+            self._contribution = None
+
+    def add_residual(self, update: EncoderUpdate, basis: Basis) -> EncoderUpdate:
+        """Return the update to contribute on `basis`."""
+        delta = update.delta if self._residual is None else update.delta + self._residual
+        self._contribution, self._residual = (delta, basis), None
+        return replace(update, delta=delta)

@@ -10,8 +10,19 @@ TUNING_ROUNDS = (50, 100, 150)
 TUNED_CONSTANTS: dict[str, Constants] = {
     "gossip": {},
     "power": {"MAX_TOTAL_MIXING_WEIGHT": 1.2},
-    "choco": {"LEARNING_RATE": 4, "MAX_TOTAL_MIXING_WEIGHT": 0.6, "CHOCO_BITS_PER_VALUE": 2.5},
-    "whole": {"LEARNING_RATE": 4, "MAX_TOTAL_MIXING_WEIGHT": 0.6, "OWN_COPY": "sent", "WHOLE_BITS_PER_WEIGHT": 3},
+    "choco": {
+        "LEARNING_RATE": 4,
+        "MIXING_LABEL_EXPONENT": 1,
+        "MAX_TOTAL_MIXING_WEIGHT": 0.6,
+        "CHOCO_BITS_PER_VALUE": 2.5,
+    },
+    "whole": {
+        "LEARNING_RATE": 4,
+        "MIXING_LABEL_EXPONENT": 1,
+        "MAX_TOTAL_MIXING_WEIGHT": 0.6,
+        "OWN_COPY": "sent",
+        "WHOLE_BITS_PER_WEIGHT": 3,
+    },
 }
 
 _SHARED_SPACE = {

@@ -35,7 +35,7 @@ MOMENTUM = 0.9
 VELOCITY_RATE = 0.1
 # Above 1, a bipartite mesh of like holders oscillates and diverges.
 MAX_TOTAL_MIXING_WEIGHT = 0.9
-MIXING_LABEL_EXPONENT = 1.0
+MIXING_LABEL_EXPONENT = 0.5
 UNAVERAGED_ROUNDS = 5
 MIN_AVERAGING_RATE = 0.15
 

@@ -4,8 +4,10 @@ import os
 
 os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
 
+import contextlib
 import itertools
 import multiprocessing
+import sqlite3
 import sys
 
 import psutil
@@ -20,9 +22,11 @@ MAX_GROWTH_RATIO = 1.05
 
 
 def count_used_bytes(image: bytes) -> int:
-    """Return an SQLite file's size without its free pages: the file itself only records the high-water mark."""
-    page_bytes, free_page_count = int.from_bytes(image[16:18]), int.from_bytes(image[36:40])
-    return len(image) - page_bytes * free_page_count
+    """Return a database's size after VACUUM, which removes free pages and fragmentation."""
+    with contextlib.closing(sqlite3.connect(":memory:")) as connection:
+        connection.deserialize(image)
+        connection.execute("VACUUM")
+        return len(connection.serialize())
 
 
 def measure_periods(engine: str, has_dead_neighbor: bool) -> dict[str, list[int]]:

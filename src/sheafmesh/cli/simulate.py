@@ -17,7 +17,7 @@ def run_simulate_command(
         list[str] | None, typer.Option("--set", metavar="KEY=VALUE", help="A node setting; repeatable.")
     ] = None,
     worker_count: Annotated[
-        int | None, typer.Option("--workers", min=1, help="Processes to use. Results do not depend on it.")
+        int | None, typer.Option("--workers", min=1, help="Processes to use. The run does not depend on it.")
     ] = None,
 ) -> None:
     """Run a scenario on a virtual clock, deterministically for its seed, and report on it."""

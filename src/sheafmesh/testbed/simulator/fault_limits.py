@@ -7,8 +7,11 @@ from sheafmesh.testbed.checkers.run import STARTUP_ROUNDS, Run
 from sheafmesh.testbed.record.format import DiskState, Finding
 
 
-def find_limit(run: Run, finding: Finding) -> str | None:
-    """Return the name of the limit that explains `finding`, or None if it is a bug."""
+def find_limit(run: Run, finding: Finding, trailing_rounds: set[tuple[int, int]]) -> str | None:
+    """Return the name of the limit that explains `finding`, or None if it is a bug.
+
+    `trailing_rounds` holds each (node, round) whose applied updates were committed over a round later in testbed time.
+    """
     boots = [disk for disk in run.observations.disks if disk.node == finding.node and disk.time < finding.round + 1]
     if finding.kind == "rollback" and any(_is_history_lost(run, boot) for boot in boots):
         return "lost_disk_and_wrong_clock"
@@ -16,8 +19,8 @@ def find_limit(run: Run, finding: Finding) -> str | None:
         return "empty_disk_and_clock_before_epoch"
     if finding.kind == "availability" and is_fleet_before_epoch(run):
         return "fleet_before_epoch"
-    if finding.kind == "stale" and finding not in run.observations.findings and _has_late_clock(run, finding.round):
-        # This check compares the node's rounds with the testbed's, which a fleet with late wall clocks can trail.
+    is_delivery_check = finding.kind == "stale" and finding not in run.observations.findings
+    if is_delivery_check and (finding.node, finding.round) in trailing_rounds:
         return "mesh_time_behind"
     # The bound of a heal assumes usable links from then on, but a schedule injects faults that the checker cannot see.
     # `LogInvariants.check_convergence` judges the bound from the end of all faults. Gossip has no such bound.
@@ -43,11 +46,6 @@ def _is_before_epoch(run: Run, boots: list[DiskState], round_number: int) -> boo
     if boot is None or boot.checkpoint_round is not None:
         return False
     return round_number + _get_clock_error_rounds(run, boot) < STARTUP_ROUNDS <= round_number
-
-
-def _has_late_clock(run: Run, round_number: int) -> bool:
-    steps = (event for event in run.scenario.events if event.kind == "clock_step" and (event.factor or 0) < 0)
-    return any(event.start_time <= round_number + run.scenario.max_stale_rounds for event in steps)
 
 
 def _get_clock_error_rounds(run: Run, boot: DiskState) -> float:

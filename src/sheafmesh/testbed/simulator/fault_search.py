@@ -9,6 +9,7 @@ from pathlib import Path
 import numpy as np
 
 from sheafmesh.node.checkpoint import get_layouts, restore_model
+from sheafmesh.storage.types import Commit
 from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
 from sheafmesh.testbed.checkers import find_violations
 from sheafmesh.testbed.checkers.run import Run
@@ -49,6 +50,7 @@ class _FaultObserver(RecordingObserver):
     def __init__(self, deployment: Deployment, output_directory: Path, result: SeedResult) -> None:
         super().__init__(deployment, output_directory)
         self._result = result
+        self.trailing_rounds: set[tuple[int, int]] = set()
         schedule = self._models.schedule
         schedule.scored_weights = {}
         fault_rounds = [number for number in schedule.scored_rounds if number <= FAULT_ROUNDS]
@@ -59,6 +61,11 @@ class _FaultObserver(RecordingObserver):
 
     def observe_crash(self, point: CrashPoint) -> None:
         self._result.coverage[f"crash.{point}"] += 1
+
+    def observe_commit(self, host: Host, time: float, commit: Commit) -> None:
+        super().observe_commit(host, time, commit)
+        applied_rounds = {update.applied_round for update in commit.applied_updates}
+        self.trailing_rounds.update((host.index, number) for number in applied_rounds if number + 2 <= time)
 
     def observe_served_round(self, host: Host, time: float) -> None:
         self._result.coverage["served_rounds"] += 1
@@ -96,7 +103,7 @@ def run_seed(seed: int, engine: str) -> SeedResult:
             bound_rounds = compute_reconvergence_bound_rounds(fleet, get_layouts(fleet), diameter_hops)
             invariants.check_convergence(get_stable_time(deployment.scenario), bound_rounds)
         result.failures += invariants.failures
-        _judge_run(run, result)
+        _judge_run(run, recording.trailing_rounds, result)
     return result
 
 
@@ -112,11 +119,11 @@ def _is_served_durable(host: Host) -> bool:
     return expected.keys() == actual.keys() and all(np.array_equal(expected[key], actual[key]) for key in expected)
 
 
-def _judge_run(run: Run, result: SeedResult) -> None:
+def _judge_run(run: Run, trailing_rounds: set[tuple[int, int]], result: SeedResult) -> None:
     result.coverage.update({name: int(total) for name, total in run.observations.totals.items()})
     for findings in find_violations(run).values():
         for finding in findings:
-            if limit := find_limit(run, finding):
+            if limit := find_limit(run, finding, trailing_rounds):
                 result.coverage[f"limit.{limit}"] = 1
             else:
                 subject = run.deployment.node_ids[finding.node]

@@ -37,7 +37,7 @@ def run_simulation(
     worker_count: int = 1,
     report_round: Callable[[int], None] = lambda round_number: None,
 ) -> None:
-    """Simulate the whole scenario. The record's content does not depend on `worker_count`."""
+    """Simulate the whole scenario. What the nodes do does not depend on `worker_count`."""
 
     @contextlib.contextmanager
     def open_shard(node_indices: Sequence[int]) -> Iterator[Simulation]:

@@ -16,7 +16,7 @@ from sheafmesh.testbed.cluster.options import ClusterOptions
 from sheafmesh.testbed.scenario import Scenario
 
 TESTBED_MEMORY_BYTES = 500 * 2**20
-NODE_MEMORY_BYTES = 28 * 2**20
+NODE_MEMORY_BYTES = 20 * 2**20
 PARAMETER_MEMORY_BYTES = 40
 ROUND_CPU_SECONDS = 0.04
 PARAMETER_CPU_SECONDS = 1e-7

@@ -18,7 +18,7 @@ from sheafmesh.testbed.cluster.shard import Shard
 
 LOG_FILENAME = "node.log"
 # The nodes of a machine all work early in the round. The emulator and the load generator must not queue behind them.
-NODE_NICENESS = 5
+NODE_NICENESS = 10
 # Node index and wall clock offset in seconds.
 _REQUEST = struct.Struct("<id")
 # Node index, whether the process has exited, and its exit code or else its process id.

@@ -64,6 +64,8 @@ def run_shard(scenario: Scenario, options: ClusterOptions, console: Console) -> 
     Raise `InputError` if it cannot start, and `WorkerError` if a process of the testbed fails.
     """
     raise_descriptor_limit()
+    # This also covers the process pool that trains the references, during the run and in the report after it.
+    os.register_at_fork(after_in_child=set_parent_death_signal)
     deployment = Deployment(scenario, options.overrides, options.speed)
     with ExitStack() as resources:
         resources.callback(signal.signal, signal.SIGTERM, signal.signal(signal.SIGTERM, signal.default_int_handler))
@@ -199,7 +201,6 @@ def _start_slice(workers: WorkerPool, shard: Shard, nodes: Slice, gateway: socke
 def _cache_references(deployment: Deployment) -> None:
     """Train the report's references on idle cores. The report trains those that are not done when the run ends."""
     os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
-    os.register_at_fork(after_in_child=set_parent_death_signal)
     train_references(deployment)
 
 

@@ -19,7 +19,7 @@ from sheafmesh.testbed.record.models import ModelObserver
 from sheafmesh.testbed.record.recorder import Recorder
 
 MAX_PENDING_ROUNDS = 8
-EVALUATION_NICENESS = 14
+EVALUATION_NICENESS = 19
 LATE_SNAPSHOT_ROUNDS = 0.5
 # A node is not required to serve in the first round after it starts.
 START_GRACE_ROUNDS = 1.0

@@ -116,6 +116,10 @@ def _list_notes(run: Run, references: References) -> list[str]:
     notes = []
     if run.record.interrupted_parts:
         notes.append(f"{len(run.record.interrupted_parts)} recorders were interrupted; each lost up to one round")
+    if count := round(run.observations.totals.get("emulator_overflowed_datagrams", 0)):
+        notes.append(f"the emulator's socket buffers overflowed: {count} datagrams were lost and not charged")
+    if count := round(run.observations.totals.get("late_snapshots", 0)):
+        notes.append(f"the machine was overloaded: {count} sets of checkpoints were read over half a round late")
     if any(weight != 1 for weight in run.schedule.scored_weights.values()):
         notes.append(f"scores come from a stratified sample of {len(run.schedule.scored_weights)} nodes")
     if late_count := round(run.observations.totals.get("late_snapshots", 0)):

@@ -241,6 +241,19 @@ def measure_phase(name, node, inputs, rate_hz, options, pool, action=None):
     print(f"| {' | '.join(map(str, cells))} |", flush=True)
 
 
+def measure_fault_phases(node, neighbour, inputs, options, pool):
+    """Print the rows of the crash and catch-up phases, and return a sentence with the restart times."""
+    for name, is_wiped in (("neighbour's crash", False), ("serving a wiped neighbour's catch-up", True)):
+        action = functools.partial(neighbour.restart, is_wiped=is_wiped)
+        measure_phase(name, node, inputs, options.rate_hz, options, pool, action)
+    node.restart(is_wiped=False)
+    restart_seconds = node.wait_until_ready()
+    node.restart(is_wiped=True)
+    wipe_seconds = node.wait_until_ready()
+    measure_phase("own catch-up after a wipe", node, inputs, options.rate_hz, options, pool)
+    return f"From process start to serving: {restart_seconds:.1f} s after SIGKILL, {wipe_seconds:.1f} s if wiped."
+
+
 def parse_options():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--parameter-count", type=int, default=100_000)
@@ -269,19 +282,10 @@ def main():
         print("| phase | offered/s | answered/s | p50 ms | p99 ms | p99.9 ms | max ms ", end="")
         print("| client's p99 send delay, ms | errors | wrong answers | trained rounds |\n" + "| --- " * 11 + "|")
         measure_phase("training and checkpoints", node, inputs, options.rate_hz, options, pool)
+        summary = "" if options.no_faults else measure_fault_phases(node, neighbour, inputs, options, pool)
         for rate_hz in options.saturation_rates:
             measure_phase("saturation", node, inputs, rate_hz, options, pool)
-        if options.no_faults:
-            return
-        for name, is_wiped in (("neighbour's crash", False), ("serving a wiped neighbour's catch-up", True)):
-            action = functools.partial(neighbour.restart, is_wiped=is_wiped)
-            measure_phase(name, node, inputs, options.rate_hz, options, pool, action)
-        node.restart(is_wiped=False)
-        restart_seconds = node.wait_until_ready()
-        node.restart(is_wiped=True)
-        wipe_seconds = node.wait_until_ready()
-        measure_phase("own catch-up after a wipe", node, inputs, options.rate_hz, options, pool)
-        print(f"\nFrom process start to serving: {restart_seconds:.1f} s after SIGKILL, {wipe_seconds:.1f} s if wiped.")
+        print(f"\n{summary}")
 
 
 if __name__ == "__main__":

@@ -125,6 +125,15 @@ def test_applying_an_entry_leaves_its_input_unchanged_and_an_empty_entry_changes
     assert apply_entry(second, CODEC, b"", CODEC.derive_basis(b"", 1, TARGET_BYTES), 2) is second
 
 
+@pytest.mark.parametrize("position", [0, -1, "vector"])
+def test_an_entry_with_a_huge_step_is_refused(position):
+    basis = CODEC.derive_basis(b"", 0, TARGET_BYTES)
+    factor = np.zeros(basis.shape.value_count, np.float32)
+    factor[basis.shape.ranks[0] * sum(LAYOUT[0]) if position == "vector" else position] = 100
+    with pytest.raises(ValueError, match="has norm"):
+        apply_entry(Replica.create(draw_weights(0)), CODEC, CODEC.encode_sum(factor, basis), basis, 1)
+
+
 def test_the_expansion_of_a_factor_has_no_rounding_before_its_last_step():
     basis = CODEC.derive_basis(b"", 0, TARGET_BYTES)
     left_factor, right_factor = CODEC.split_factor(CODEC.project(draw_weights(0), basis), basis.shape)[0]

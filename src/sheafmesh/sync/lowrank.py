@@ -35,7 +35,7 @@ _MIN_BITS_PER_VALUE = 1.9
 _MAX_BITS_PER_VALUE = 2.8
 _BITS_PER_VALUE_SHARE = 10.0
 _MAX_RANK = 128
-# A matrix's rank is proportional to (rows + columns) to the power of minus this: cheap ranks are bought first.
+# A matrix's rank is proportional to cost^-exponent, where the cost of one rank is rows + columns values.
 _RANK_COST_EXPONENT = 0.6
 _LEVEL_GROWTH = 1.03
 # An encoded factor starts with its shape's level and a tag.
@@ -55,9 +55,9 @@ class Subspace(NamedTuple):
 
 @dataclass(frozen=True)
 class FactorShape:
-    """The ranks at one `level` (0 for a whole matrix), and the quantiser's blocks: a row of `A` or `B`, or a matrix.
+    """The ranks of one `level`, and the quantiser's blocks: a row of `A` or `B`, or a whole matrix.
 
-    `required_bytes` is the least target size for which this shape is chosen.
+    A whole matrix has rank 0. `required_bytes` is the least target size for which this shape is chosen.
     """
 
     level: int
@@ -83,6 +83,7 @@ class FactorCodec:
     def __init__(self, layout: EncoderLayout) -> None:
         self.layout = layout
         self.parameter_count = sum(rows * columns for rows, columns in layout)
+        self.max_sum_norm = _NORM_TOLERANCE * MAX_DELTA_RMS * math.sqrt(self.parameter_count)  # Per unit of weight.
         self._shapes = _list_factor_shapes(layout)
         self.minimum_bytes = self._shapes[0].required_bytes
 
@@ -149,7 +150,7 @@ class FactorCodec:
         """Invert `encode_sum`. Raise `ValueError` unless contributions of total `weight` can sum to the result."""
         factor = self.decode_factor(data, basis)
         norm = float(np.linalg.norm(factor))
-        max_norm = weight * _NORM_TOLERANCE * MAX_DELTA_RMS * math.sqrt(self.parameter_count)
+        max_norm = weight * self.max_sum_norm
         if norm > max_norm:
             raise ValueError(f"factor norm {norm:.3g} exceeds {max_norm:.3g}, the limit for weight={weight}")
         return factor

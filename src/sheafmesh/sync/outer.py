@@ -46,6 +46,8 @@ _WEIGHT_DECAY_UNIT = 2.0**-11
 _SINGULAR_VALUE_EXPONENT = 0.3
 # A vector (gains, or running statistics) moves by this share of its mean delta, and has no decay.
 _VECTOR_STEP_SIZE = 0.2
+# One side of a matrix's step has a norm of at most 0.8 before it is quantised.
+_MAX_STEP_NORM = 4.0
 
 _FULL_RATE_ENTRY_COUNT = 8
 _RATE_EXPONENT = 0.7
@@ -125,10 +127,14 @@ def build_entry_factor(
 
 
 def apply_entry(replica: Replica, codec: FactorCodec, encoded_factor: bytes, basis: Basis, index: int) -> Replica:
-    """Return the state after entry `index`, whose factor is on `basis`. An entry without a factor changes nothing."""
+    """Return the state after entry `index`, whose factor is on `basis`. An entry without a factor changes nothing.
+
+    Raise `ValueError` for a factor that is malformed, or far larger than `build_entry_factor` can produce.
+    """
     if not encoded_factor:
         return replica
     parts = codec.split_factor(codec.decode_factor(encoded_factor, basis), basis.shape)
+    _validate_step(parts, codec)
     step, weights = np.empty_like(replica.weights), replica.weights.copy()
     for matrix, part, subspace in zip(split_matrices(step, codec.layout), parts, basis.subspaces, strict=True):
         matrix[:] = part[0] if subspace is None else _expand_exactly(part[0], part[1], subspace)
@@ -154,6 +160,13 @@ def encode_snapshot(replica: Replica, layout: EncoderLayout) -> bytes:
 def decode_snapshot(data: bytes, layout: EncoderLayout) -> Replica:
     """Return the state from which every holder continues. Malformed `data` raises `ValueError`."""
     return Replica.create(decode_blocks(data, [rows * columns for rows, columns in layout]))
+
+
+def _validate_step(parts: list[tuple[FloatArray, ...]], codec: FactorCodec) -> None:
+    for shape, part in zip(codec.layout, parts, strict=True):
+        max_norm = _MAX_STEP_NORM if min(shape) > 1 else codec.max_sum_norm
+        if (norm := max(float(np.linalg.norm(side)) for side in part)) > max_norm:
+            raise ValueError(f"the step of the matrix of shape {shape} has norm {norm:.3g}, above {max_norm:.3g}")
 
 
 def _remove_core(left_factor: FloatArray, right_factor: FloatArray, subspace: Subspace) -> tuple[FloatArray, ...]:

@@ -1,0 +1,65 @@
+"""Record a history of a fleet under faults and load, and check it against audit/promises.md."""
+
+import argparse
+import signal
+import sys
+from pathlib import Path
+
+from audit.checks import run_checks
+from audit.history import load_history
+
+EXAMPLE_COUNT = 5
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python -m audit", description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+    run = commands.add_parser("run", help="deploy a fleet, apply faults, record a history and check it")
+    run.add_argument("--round-seconds", type=float, default=1.25, help="raise it on a slow or busy machine")
+    attach = commands.add_parser("attach", help="record a history against a running cluster and check it")
+    attach.add_argument("cluster_directory", type=Path, help="the cluster's --output")
+    attach.add_argument("--last-round", type=int, required=True, help="at least 3 below the scenario's round_count")
+    for command in (run, attach):
+        command.add_argument("--output", type=Path, required=True, help="the directory for the history")
+        command.add_argument("--seed", type=int, default=0)
+    check = commands.add_parser("check", help="check the recorded histories of one fleet")
+    check.add_argument("directories", type=Path, nargs="+")
+    arguments = parser.parse_args()
+    if arguments.command == "run" and arguments.output.exists():
+        parser.error(f"--output {arguments.output} already exists")
+    return arguments
+
+
+def report_history(directories: list[Path]) -> int:
+    """Print each check's verdict, and return the exit status."""
+    history = load_history(directories)
+    if not history.get_records("fleet"):
+        print(f"No history in {', '.join(map(str, directories))}", file=sys.stderr)
+        return 2
+    results = run_checks(history)
+    for name, result in results.items():
+        verdict = "FAILED" if result.violations else "passed" if result.observation_count else "NOT OBSERVED"
+        print(f"{name:22} {verdict:12} {len(result.violations)} violations in {result.observation_count} observations")
+        for message in result.violations[:EXAMPLE_COUNT] + result.notes:
+            print(f"    {message}")
+    return 0 if all(result.observation_count and not result.violations for result in results.values()) else 1
+
+
+def run_command() -> int:
+    arguments = parse_arguments()
+    if arguments.command == "check":
+        return report_history(arguments.directories)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Unwind, so that no node outlives the audit.
+    if arguments.command == "run":
+        from audit.schedule import run_schedule  # Imports PyTorch, which the other commands do not need.
+
+        run_schedule(arguments.output.resolve(), arguments.seed, arguments.round_seconds)
+    else:
+        from audit.attach import attach_to_cluster
+
+        attach_to_cluster(arguments.cluster_directory, arguments.output, arguments.seed, arguments.last_round)
+    return report_history([arguments.output])
+
+
+if __name__ == "__main__":
+    sys.exit(run_command())

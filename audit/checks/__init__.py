@@ -1,0 +1,42 @@
+"""The checks of audit/promises.md. Each is a pure function of a history."""
+
+from collections.abc import Callable
+
+from audit.checks import answers, availability, durability, network, refusals
+from audit.checks.result import Result
+from audit.history import History
+
+Check = Callable[[History], Result]
+
+CLIENT_CHECKS: dict[str, Check] = {
+    "rollback": durability.check_rollback,
+    "resumed_round": durability.check_resumed_round,
+    "lost_sample": durability.check_lost_sample,
+    "sample_count": durability.check_sample_count,
+    "availability": availability.check_availability,
+    "progress": availability.check_progress,
+    "answer_format": answers.check_answer_format,
+    "answer_consistency": answers.check_answer_consistency,
+    "reconvergence": network.check_reconvergence,
+}
+# These need the proxies, the labels or the processes of `python -m audit run`.
+FLEET_CHECKS: dict[str, Check] = {
+    "peer_list": durability.check_peer_list,
+    "exit_status": availability.check_exit_status,
+    "answer_accuracy": answers.check_answer_accuracy,
+    "catch_up_first": answers.check_catch_up_first,
+    "export": answers.check_export,
+    "disagreement": network.check_disagreement,
+    "budget": network.check_budget,
+    "boot_silence": network.check_boot_silence,
+    "datagram_size": network.check_datagram_size,
+    "privacy": network.check_privacy,
+    "bad_datagram": refusals.check_bad_datagram,
+    "bad_request": refusals.check_bad_request,
+    "bad_start": refusals.check_bad_start,
+}
+
+
+def run_checks(history: History) -> dict[str, Result]:
+    checks = CLIENT_CHECKS | FLEET_CHECKS if history.fleet["mode"] == "run" else CLIENT_CHECKS
+    return {name: check(history) for name, check in checks.items()}

@@ -1,0 +1,113 @@
+"""A running node answers, trains and commits, whatever happens to its links and to other nodes."""
+
+import itertools
+import math
+import signal
+from collections.abc import Iterator
+
+from audit.checks.result import Result
+from audit.history import History, Record
+
+Interval = tuple[float, float]
+EXEMPT_ROUNDS = 1.0  # After a start or a pause, by docs/guarantees.md.
+STALL_ROUNDS = 2.5  # By docs/guarantees.md.
+START_TIMEOUT_SECONDS = 60.0
+
+
+def get_service_intervals(history: History, node_id: str) -> Iterator[Interval]:
+    """Yield the intervals in which the node must answer.
+
+    A start counts from the first reply, which excludes the interpreter's start-up. A wiped node has no labels, and
+    gets STALL_ROUNDS from its first acknowledged batch. A new history file means that the recorder was interrupted.
+    """
+    round_seconds = history.fleet["round_seconds"]
+    events = history.get_events(node_id, "start", "resume", "stop", "pause", "wipe", "detach")
+    interruption_times = [record["time"] for record in history.get_records("node", node_id)]
+    for index, event in enumerate(events):
+        if event["action"] not in ("start", "resume"):
+            continue
+        boundaries = [other["time"] for other in events[index + 1 :]] + interruption_times
+        end_time = min((boundary for boundary in boundaries if boundary > event["time"]), default=math.inf)
+        start_time = event["time"]
+        if event["action"] == "start":
+            start_time = max(_get_first_reply_time(history, "status", event), history.fleet["epoch_unix_seconds"])
+        if index > 0 and events[index - 1]["action"] == "wipe":
+            yield _get_first_reply_time(history, "ingest", event) + STALL_ROUNDS * round_seconds, end_time
+        else:
+            yield start_time + EXEMPT_ROUNDS * round_seconds, end_time
+
+
+def _get_first_reply_time(history: History, kind: str, start: Record) -> float:
+    end_times = (reply["end_time"] for reply in history.get_replies(kind, start["node"]))
+    return min([start["time"] + START_TIMEOUT_SECONDS, *(end for end in end_times if end > start["time"])])
+
+
+def _overlaps_full_disk(history: History, node_id: str, start_time: float, end_time: float) -> bool:
+    fills, frees = history.get_events(node_id, "fill_disk"), history.get_events(node_id, "free_disk")
+    return any(fill["time"] < end_time and start_time < free["time"] for fill, free in zip(fills, frees, strict=True))
+
+
+def select_operations(operations: list[Record], interval: Interval) -> list[Record]:
+    return [record for record in operations if interval[0] <= record["time"] and record["end_time"] <= interval[1]]
+
+
+def check_availability(history: History) -> Result:
+    """Every request succeeds. On a full disk, an ingest gets 503 or 507 instead."""
+    result = Result()
+    for node_id, kind in itertools.product(history.nodes, ("predict", "status", "ingest")):
+        for interval in get_service_intervals(history, node_id):
+            for record in select_operations(history.get_records(kind, node_id), interval):
+                is_refused_by_disk = (
+                    kind == "ingest"
+                    and record["status"] in (503, 507)
+                    and _overlaps_full_disk(history, node_id, record["time"], record["end_time"])
+                )
+                result.add_observation(
+                    record["status"] == 200 or is_refused_by_disk,
+                    f"{history.format_location(record)}: {kind} got {record['status']} {record['reply'].get('error')}",
+                )
+    return result
+
+
+def check_progress(history: History) -> Result:
+    """Neither the durable round nor `trained_rounds` stays constant for STALL_ROUNDS, except on a full disk."""
+    result, round_seconds = Result(), history.fleet["round_seconds"]
+    getters = {
+        "round": lambda record: record["reply"]["round"],
+        "trained_rounds": lambda record: record["reply"]["counters"].get("trained_rounds"),
+    }
+    for node_id, (name, get_value) in itertools.product(history.nodes, getters.items()):
+        for interval in get_service_intervals(history, node_id):
+            replies = select_operations(history.get_replies("status", node_id), interval)
+            for value, group in itertools.groupby(replies, get_value):
+                records = [
+                    record
+                    for record in group
+                    if not _overlaps_full_disk(history, node_id, record["time"], record["end_time"])
+                ]
+                for first, last in _split_at_full_disk(history, node_id, records):
+                    stalled_rounds = (last["time"] - first["end_time"]) / round_seconds
+                    result.add_observation(
+                        stalled_rounds <= STALL_ROUNDS,
+                        f"{history.format_location(first)}: {name} stayed {value} for {stalled_rounds:.1f} rounds",
+                    )
+    return result
+
+
+def _split_at_full_disk(history: History, node_id: str, records: list[Record]) -> Iterator[tuple[Record, Record]]:
+    """Yield the first and the last record of each run of `records` that no full disk interrupts."""
+    fills = history.get_events(node_id, "fill_disk")
+    for _, group in itertools.groupby(records, lambda record: sum(fill["time"] < record["time"] for fill in fills)):
+        run = list(group)
+        yield run[0], run[-1]
+
+
+def check_exit_status(history: History) -> Result:
+    """A node exits only on a signal, and with status 0 on SIGTERM."""
+    result, expected_statuses = Result(), {"SIGTERM": 0, "SIGKILL": -signal.SIGKILL}
+    for record in history.get_records("exit"):
+        result.add_observation(
+            record["exit_status"] == expected_statuses.get(record["signal"]),
+            f"{history.format_location(record)}: exit status {record['exit_status']} after signal {record['signal']}",
+        )
+    return result

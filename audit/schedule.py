@@ -78,7 +78,9 @@ class Schedule:
         probes.inject_datagrams(fleet, link, "altered", altered)
         deadline = self._block_links("heal") + self._bound_seconds
         fleet.recorder.write_record("heal", name="partition", deadline=deadline)
-        probes.inject_bad_datagrams(fleet, generator.choice(fleet.links), generator)
+        # This sender has restarted, so its oldest datagrams are from an earlier process.
+        replayed_link = generator.choice([link for link in fleet.links if link[0] == self._restored_id])
+        probes.inject_bad_datagrams(fleet, replayed_link, generator)
         probes.send_bad_requests(fleet.recorder, fleet.targets["west-roof"])
         probes.start_second_process(fleet, self._busiest_id)
         time.sleep(max(0, deadline - time.time()))

@@ -1,0 +1,221 @@
+"""Each audit check passes on a valid history, and fails on a copy with one planted violation."""
+
+import base64
+import json
+import random
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from audit.checks import CLIENT_CHECKS, FLEET_CHECKS, run_checks
+from audit.history import History, load_history
+from audit.samples import QUERY_ROW_COUNT, extract_needles
+
+REPOSITORY_ROOT = Path(__file__).parents[2]
+READING = np.array([[0.1, 0.2, 0.3, 0.4]], np.float32)
+ROWS = list(range(QUERY_ROW_COUNT))
+DOWN_ROUNDS = {"a": [10, 11], "b": [20, 21]}
+
+
+def create_record(kind, time, **fields):
+    return {"kind": kind, "time": time, **fields}
+
+
+def create_operation(kind, node_id, time, reply, status=200, **fields):
+    return create_record(kind, time, node=node_id, end_time=time + 0.01, status=status, reply=reply, **fields)
+
+
+def create_ingest(node_id, time, batch_index, added_count, sample_count, is_final=False):
+    reply = {"added_count": added_count, "duplicate_count": 2 - added_count, "sample_count": sample_count}
+    return create_operation("ingest", node_id, time, reply, batch=batch_index, row_count=2, is_final=is_final)
+
+
+def create_round_records(node_id, round_number):
+    encoders = {"radar": {"is_in_sync": True, "entry_hash": f"hash-{round_number}"}}
+    status = {"round": round_number, "counters": {"trained_rounds": round_number}, "encoders": encoders}
+    prediction = {
+        "round": round_number,
+        "encoders_in_sync": True,
+        "shape": [QUERY_ROW_COUNT, 32],
+        "range": [0.0, 1.0],
+        "picks": ROWS,
+        "signatures": [float(round_number + row_index) for row_index in ROWS],
+    }
+    payload = base64.b64encode(random.Random(round_number).randbytes(1000)).decode()
+    request = {"task": "beam", "sensors": ["radar"], "rows": ROWS}
+    return [
+        create_operation("status", node_id, round_number + 0.2, status),
+        create_operation("predict", node_id, round_number + 0.3, dict(prediction), **request),
+        create_operation("predict", node_id, round_number + 0.4, dict(prediction), **request),
+        create_record("datagram", round_number + 0.5, node=node_id, size=1000, payload=payload),
+    ]
+
+
+def create_node_records(node_id):
+    stop_time, start_time = DOWN_ROUNDS[node_id]
+    is_wiped = node_id == "b"
+    signatures = {"beam": [28.0 + row_index for row_index in ROWS]}
+    embeddings = {"radar": np.eye(3).tolist()}
+    records = [
+        create_record("node", -2, node=node_id, sensors=["radar"], tasks=["beam"], beam_count=32, beam_labels=ROWS),
+        create_record("offline_ingest", -1.5, node=node_id, batch=0, row_count=2),
+        create_record("secret", -1.5, node=node_id, name="batch 0", needles=extract_needles(READING)),
+        create_record("event", -1, node=node_id, action="start"),
+        create_ingest(node_id, 5, 1, added_count=2, sample_count=4),
+        create_record("event", stop_time, node=node_id, action="stop"),
+        create_record("exit", stop_time, node=node_id, signal="SIGTERM", exit_status=0),
+        create_operation("status", node_id, stop_time + 0.5, {"error": "connection refused"}, status=None),
+        create_record("event", start_time, node=node_id, action="start"),
+        create_record("resume", start_time + 0.1, node=node_id, round=None if is_wiped else stop_time - 1),
+        create_ingest(node_id, start_time + 0.2, 0, 2 if is_wiped else 0, 2 if is_wiped else 4),
+        create_ingest(node_id, start_time + 0.3, 1, 2 if is_wiped else 0, 4),
+        create_record(
+            "export", 28.5, node=node_id, name="last", round=28, signatures=signatures, embeddings=embeddings
+        ),
+        create_ingest(node_id, 30, 0, added_count=0, sample_count=4, is_final=True),
+        create_ingest(node_id, 30.1, 1, added_count=0, sample_count=4, is_final=True),
+    ]
+    if is_wiped:
+        records.append(create_record("event", stop_time + 0.5, node=node_id, action="wipe", backup_time=-2))
+    running_rounds = [number for number in range(30) if number not in DOWN_ROUNDS[node_id]]
+    return records + [record for number in running_rounds for record in create_round_records(node_id, number)]
+
+
+@pytest.fixture
+def records():
+    """A valid history of 30 rounds of 1 s, in which node a restarts and node b is wiped."""
+    fleet = {"epoch_unix_seconds": 0, "round_seconds": 1, "budget_bytes": 2100, "disagreement_threshold": 0.05}
+    expectation = {"name": "case", "expected_text": "cause"}
+    return [
+        create_record("fleet", -2, mode="run", **fleet),
+        *create_node_records("a"),
+        *create_node_records("b"),
+        create_record("heal", 24, name="wipe", deadline=26),
+        create_operation("peers", "a", 12, {"peers": []}, put_status=200, expected={"peers": []}),
+        create_record("injection", 3, node="a", name="replay", datagram_count=2, before={"x": 1}, after={"x": 3}),
+        create_operation("bad_request", "a", 3, {"error": "cause"}, status=400, expected_status=400, **expectation),
+        create_record("bad_start", 3, node="a", exit_status=2, output="cause", **expectation),
+    ]
+
+
+def select_records(records, kind, node_id, start_time, end_time):
+    selected = [
+        record
+        for record in records
+        if record["kind"] == kind and record.get("node") == node_id and start_time <= record["time"] <= end_time
+    ]
+    assert selected
+    return selected
+
+
+def encode_payload(content):
+    return base64.b64encode(content).decode()
+
+
+# (check, record kind, node, time range, fields to replace in the record, fields to replace in its reply)
+VIOLATIONS = [
+    ("rollback", "status", "a", (12, 13), {}, {"round": 8}),
+    ("rollback", "predict", "b", (22, 22.35), {}, {"round": 3}),
+    ("rollback", "status", "a", (29, 30), {}, {"round": 500}),
+    ("resumed_round", "resume", "a", (11, 12), {"round": 8}, {}),
+    ("resumed_round", "resume", "a", (11, 12), {"round": None}, {}),
+    ("lost_sample", "ingest", "a", (11, 11.25), {}, {"added_count": 2, "duplicate_count": 0}),
+    ("lost_sample", "ingest", "b", (30, 31), {}, {"added_count": 1, "duplicate_count": 1}),
+    ("lost_sample", "ingest", "a", (30, 31), {"status": None}, {}),
+    ("sample_count", "ingest", "a", (5, 5), {}, {"added_count": 1, "duplicate_count": 1}),
+    ("sample_count", "ingest", "a", (30, 31), {}, {"sample_count": 3}),
+    ("sample_count", "ingest", "a", (30, 31), {}, {"sample_count": 5}),
+    ("availability", "predict", "a", (14, 15), {"status": 503}, {}),
+    ("availability", "status", "b", (25, 26), {"status": None}, {}),
+    ("availability", "ingest", "a", (5, 5), {"status": 507}, {}),
+    ("progress", "status", "a", (4, 8), {}, {"round": 4}),
+    ("progress", "status", "a", (4, 8), {}, {"counters": {"trained_rounds": 4}}),
+    ("answer_format", "predict", "a", (4, 5), {}, {"range": [float("nan"), float("nan")]}),
+    ("answer_format", "predict", "a", (4, 5), {}, {"shape": [1, 32]}),
+    ("answer_format", "predict", "a", (4, 5), {"task": "blockage"}, {"shape": [32, 8], "range": [0, 1.5]}),
+    ("answer_consistency", "predict", "a", (4, 4.35), {"rows": ROWS[::-1]}, {}),
+    ("reconvergence", "status", "a", (24, 26), {}, {"encoders": {"radar": {"is_in_sync": True, "entry_hash": "x"}}}),
+    ("peer_list", "peers", "a", (12, 12), {}, {"peers": ["b"]}),
+    ("exit_status", "exit", "a", (10, 10), {"exit_status": 1}, {}),
+    ("exit_status", "exit", "a", (10, 10), {"signal": None}, {}),
+    ("answer_accuracy", "predict", "a", (12, 13), {}, {"picks": ROWS[::-1]}),
+    ("catch_up_first", "predict", "b", (22, 23), {}, {"encoders_in_sync": False}),
+    ("export", "export", "a", (28, 29), {"round": 27}, {}),
+    ("disagreement", "export", "a", (28, 29), {"embeddings": {"radar": (np.eye(3) + 0.1).tolist()}}, {}),
+    ("budget", "datagram", "a", (4, 5), {"size": 2073}, {}),
+    ("budget", "datagram", "a", (4, 5), {"time": 5.2, "size": 1100}, {}),
+    ("boot_silence", "datagram", "a", (12, 13), {"time": 11.5}, {}),
+    ("datagram_size", "datagram", "a", (4, 5), {"size": 1201}, {}),
+    ("privacy", "datagram", "a", (4, 5), {"payload": encode_payload(b"odd" + READING.tobytes())}, {}),
+    ("privacy", "datagram", "b", (4, 5), {"payload": encode_payload(READING.astype(np.float16).tobytes())}, {}),
+    ("privacy", "datagram", "a", (0, 30), {"payload": encode_payload(b"plain text" * 100)}, {}),
+    ("bad_datagram", "injection", "a", (3, 3), {"after": {"x": 2}}, {}),
+    ("bad_datagram", "injection", "a", (3, 3), {"datagram_count": 0}, {}),
+    ("bad_request", "bad_request", "a", (3, 3), {"status": 500}, {}),
+    ("bad_request", "bad_request", "a", (3, 3), {}, {"error": "failed"}),
+    ("bad_start", "bad_start", "a", (3, 3), {"exit_status": None}, {}),
+    ("bad_start", "bad_start", "a", (3, 3), {"output": "Traceback"}, {}),
+]
+
+
+def test_valid_history_passes_every_check(records):
+    for name, result in run_checks(History(records)).items():
+        assert result.observation_count > 0, name
+        assert result.violations == [], name
+
+
+def test_every_check_has_a_planted_violation_and_a_promise():
+    check_names = {*CLIENT_CHECKS, *FLEET_CHECKS}
+    assert {violation[0] for violation in VIOLATIONS} == check_names
+    promises = (REPOSITORY_ROOT / "audit/promises.md").read_text()
+    assert [name for name in check_names if f"`{name}`" not in promises] == []
+
+
+@pytest.mark.parametrize(("check_name", "kind", "node_id", "time_range", "fields", "reply_fields"), VIOLATIONS)
+def test_planted_violation_is_found(records, check_name, kind, node_id, time_range, fields, reply_fields):
+    for record in select_records(records, kind, node_id, *time_range):
+        record.update(fields)
+        record.get("reply", {}).update(reply_fields)
+    assert (CLIENT_CHECKS | FLEET_CHECKS)[check_name](History(records)).violations
+
+
+def test_restore_excuses_only_the_samples_after_the_backup(records):
+    select_records(records, "event", "b", 20.5, 20.5)[0].update(action="restore", backup_time=3.0)
+    violations = CLIENT_CHECKS["lost_sample"](History(records)).violations
+    assert len(violations) == 1
+    assert "batch 0" in violations[0]
+
+
+def test_full_disk_excuses_a_stall_but_no_failed_prediction(records):
+    records += [create_record("event", 4, node="a", action="fill_disk")]
+    records += [create_record("event", 8, node="a", action="free_disk")]
+    for record in select_records(records, "status", "a", 4, 8):
+        record["reply"]["round"] = 3
+    select_records(records, "ingest", "a", 5, 5)[0]["status"] = 507
+    select_records(records, "predict", "a", 5, 6)[0]["status"] = 503
+    assert CLIENT_CHECKS["progress"](History(records)).violations == []
+    assert len(CLIENT_CHECKS["availability"](History(records)).violations) == 1
+
+
+@pytest.mark.parametrize(("omitted_kind", "expected_status"), [(None, 0), ("injection", 1), ("fleet", 2)])
+def test_check_without_observations_fails_the_command(records, tmp_path, omitted_kind, expected_status):
+    lines = [json.dumps(record) + "\n" for record in records if record["kind"] != omitted_kind]
+    (tmp_path / "history-0.jsonl").write_text("".join(lines))
+    arguments = [sys.executable, "-m", "audit", "check", tmp_path]
+    result = subprocess.run(arguments, cwd=REPOSITORY_ROOT, capture_output=True, text=True)
+    assert result.returncode == expected_status
+
+
+def test_audit_imports_nothing_from_the_product():
+    sources = [path.read_text() for path in (REPOSITORY_ROOT / "audit").rglob("*.py")]
+    assert sources
+    assert not any(re.search(r"^\s*(from|import) sheafmesh", source, re.MULTILINE) for source in sources)
+
+
+def test_torn_last_line_is_dropped(tmp_path):
+    (tmp_path / "history-0.jsonl").write_text('{"kind": "fleet", "time": 1}\n{"kind": "fl')
+    assert len(load_history([tmp_path]).get_records("fleet")) == 1

@@ -18,7 +18,7 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--round-seconds", type=float, default=1.25, help="raise it on a slow or busy machine")
     attach = commands.add_parser("attach", help="record a history against a running cluster and check it")
     attach.add_argument("cluster_directory", type=Path, help="the cluster's --output")
-    attach.add_argument("--last-round", type=int, required=True, help="at least 3 below the scenario's round_count")
+    attach.add_argument("--last-round", type=int, required=True, help="at least 30 s before the cluster's end")
     for command in (run, attach):
         command.add_argument("--output", type=Path, required=True, help="the directory for the history")
         command.add_argument("--seed", type=int, default=0)

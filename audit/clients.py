@@ -161,7 +161,7 @@ class Workload:
         for target_index, target in enumerate(targets):
             load_factor = (target_index + 1) ** -1.5
             self._start_client(self._poll_status, target)
-            self._start_client(self._ingest_samples, target, 0.2 + 3 * load_factor)
+            self._start_client(self._ingest_samples, target, (0.5 + 4 * load_factor) / round_seconds)
             for client_index in range(3 if target_index == 0 else 1):
                 self._start_client(self._predict_randomly, target, 0.5 + 15 * load_factor, client_index)
 

@@ -136,7 +136,8 @@ class Schedule:
         fleet.start_nodes(self._damaged_id)
 
     def _export_all_nodes(self, name: str) -> None:
-        """Copy all disks at one instant, and export the copies in the background."""
+        """Copy all disks as the round ends, when reports measure disagreement, and export them in the background."""
+        time.sleep((self._fleet.definition["epoch_unix_seconds"] - time.time()) % self._fleet.round_seconds)
         self._fleet.pause_nodes(*NODE_IDS)
         copy_time = time.time()
         time.sleep(0.1)  # SIGSTOP is asynchronous.

@@ -1,7 +1,9 @@
 """Bad datagrams, requests and data directories are refused, with the documented message."""
 
+import re
+
 from audit.checks.result import Result
-from audit.history import History
+from audit.history import History, Record
 
 
 def check_bad_datagram(history: History) -> Result:
@@ -29,12 +31,31 @@ def check_bad_request(history: History) -> Result:
     return result
 
 
+def _has_started_without_loss(history: History, start: Record) -> bool:
+    """Return whether the start-up log line has the last reported round and the last acknowledged sample count."""
+    match = re.search(r"started: durable round (\d+), (\d+) samples", start["output"])
+
+    def get_highest_value(name: str, *kinds: str) -> int:
+        replies = (reply for kind in kinds for reply in history.get_replies(kind, start["node"]))
+        return max(reply["reply"][name] or 0 for reply in replies if reply["time"] < start["time"])
+
+    return (
+        match is not None
+        and int(match[1]) >= get_highest_value("round", "status", "predict")
+        and int(match[2]) >= get_highest_value("sample_count", "ingest")
+    )
+
+
 def check_bad_start(history: History) -> Result:
-    """A node on a damaged or locked data directory exits before it answers, and names the cause."""
+    """A node on a damaged or locked data directory exits before it answers, and names the cause.
+
+    Removing the write-ahead log is no damage if SQLite had just copied all of it into the database.
+    """
     result = Result()
     for record in history.get_records("bad_start"):
+        is_refused = record["exit_status"] in (1, 2) and record["expected_text"] in record["output"]
         result.add_observation(
-            record["exit_status"] in (1, 2) and record["expected_text"] in record["output"],
+            is_refused or (record["name"] == "remove_log" and _has_started_without_loss(history, record)),
             f"{record['node']}, {record['name']}: exit status {record['exit_status']}, output {record['output']!r}",
         )
     return result

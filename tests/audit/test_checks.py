@@ -190,6 +190,16 @@ def test_restore_excuses_only_the_samples_after_the_backup(records):
     assert "batch 0" in violations[0]
 
 
+@pytest.mark.parametrize(
+    ("name", "round_number", "sample_count", "violation_count"),
+    [("remove_log", 9, 4, 0), ("remove_log", 8, 4, 1), ("remove_log", 9, 3, 1), ("flip_bit", 9, 4, 1)],
+)
+def test_start_without_the_log_must_lose_nothing(records, name, round_number, sample_count, violation_count):
+    output = f"started: durable round {round_number}, {sample_count} samples"
+    select_records(records, "bad_start", "a", 3, 3)[0].update(time=10.5, name=name, exit_status=None, output=output)
+    assert len(FLEET_CHECKS["bad_start"](History(records)).violations) == violation_count
+
+
 def test_full_disk_excuses_a_stall_but_no_failed_prediction(records):
     records += [create_record("event", 4, node="a", action="fill_disk")]
     records += [create_record("event", 8, node="a", action="free_disk")]

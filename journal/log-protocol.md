@@ -76,6 +76,11 @@ the bridge node, and 17 to 21 when the bridge is down a fifth of the time. The b
 round, so the four snapshots (75 kB) need 5 rounds; it sent about 130 kB, because one sensor walked 15 entries before
 it chose a snapshot and another fetched two. A better estimate of the fork point is the next thing to try.
 
+On a 30-hop line with holders only at its ends, a heal takes 7 rounds without outages. With 2% outage per direction the
+line is whole 30% of the time, and the request for a snapshot took 8 to 12 rounds to cross it. Forwarding the request at
+once made that *worse* (never, in two seeds of three), which exposed the cause: a parent ignored the survey in a child's
+second empty offer. With that fixed the request takes 2 to 7 rounds and the heal 8 to 24.
+
 ## Beyond one round of depth
 
 On a strip of 12 areas (240 nodes, 70 ms per hop, so the flood needs about a round to cross it) only 0.34 to 0.46 of the

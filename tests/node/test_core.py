@@ -53,3 +53,28 @@ def test_small_budget_is_refused_with_a_minimum_that_is_accepted():
         create_with_budget(1000)
     minimum_bytes = int(str(error.value).split("at least ")[1].split()[0])
     assert create_with_budget(minimum_bytes).get_status(0.0).budget_bytes == minimum_bytes
+
+
+def test_restart_within_a_round_serves_the_same_model_under_the_same_version():
+    simulation = create_pair()
+    simulation.run_until(7.8)
+    host = simulation.hosts[0]
+    before = host.node.served
+    host.kill_process()
+    host.start_process()
+    simulation.run_until(7.99)
+    assert host.node.served.round == before.round == 7
+    assert host.node.served.model.private["beam"].tobytes() == before.model.private["beam"].tobytes()
+    simulation.run_until(8.99)
+    assert host.node.served.round == 8
+
+
+def test_first_job_that_ends_in_the_next_round_commits_that_round_once():
+    simulation = create_pair()
+    simulation.run_until(5)
+    host = simulation.hosts[0]
+    host.kill_process()
+    simulation.run_until(6.99)
+    host.start_process()
+    simulation.run_until(7.99)
+    assert (host.get_status().round, host.get_status().counters["commits"]) == (7, 1)

@@ -96,12 +96,14 @@ class Node:
         self._result: JobResult
         self._commit: Commit
         self._committed_result: JobResult | None = None
-        # The stored model is never served before a commit of this incarnation: the disk may be an old copy.
         self.served: ServedModel | None = None
+        # The disk may be an old copy, so the stored model is served only if no later round can exist yet.
+        if checkpoint and checkpoint.round == floor(wall_time) and (model := records.restore_model(config, checkpoint)):
+            self.served, self._trained_round = ServedModel(checkpoint.round, model, is_in_sync=False), checkpoint.round
 
     def add_samples(self, batch: SampleBatch) -> None:
         """Use durable samples from the next round on. A node's first samples are trained on at once."""
-        if not self._sample_count:
+        if not self._sample_count and self.served is None:
             self._trained_round = None
         self._new_samples.append(batch)
         self._sample_count += len(batch)
@@ -189,6 +191,8 @@ class Node:
         current_round = max(0, floor(self._advance(now)))
         # A first round may have waited for the clock. It is committed under the round in which it is reported.
         round_number = current_round if self._committed_result is None else min(self._result.round, current_round)
+        if self._trained_round is not None:
+            self._trained_round = max(self._trained_round, round_number)
         for key, value in self._engine.take_records().items():
             self._uncommitted_records[records.ENGINE_RECORD_PREFIX + key] = value
         self._uncommitted_records |= self._result.records

@@ -27,7 +27,7 @@ class CatchUp:
         self.needs_snapshot = False
         self._store = store
         self.behind_since = inf
-        self._snapshot_target: Entry | None = None
+        self.snapshot_target: Entry | None = None
         self._drift_index: int | None = None
         for entry in chain.entries:
             store.add_entry(entry)
@@ -54,14 +54,14 @@ class CatchUp:
                 self._finish(Chain(tuple(path[path.index(base) :: -1]), snapshot))
                 return None
         self.needs_snapshot = False
-        target = self._snapshot_target
+        target = self.snapshot_target
         if target is not None and target in snapshots and stalled_key != (Kind.SNAPSHOT, target.hash):
             return Kind.SNAPSHOT, target.hash
         is_stalled = stalled_key == (Kind.ENTRY, path[-1].fields.parent)
         if self._is_replay_cheaper(path[-1]) and not is_stalled:
             return Kind.ENTRY, path[-1].fields.parent
         if snapshots:
-            self._snapshot_target = snapshots[0]
+            self.snapshot_target = snapshots[0]
             return Kind.SNAPSHOT, snapshots[0].hash
         is_snapshot_old = head.fields.logged_bytes >= SNAPSHOT_REQUEST_SHARE * self._store.snapshot_bytes
         self.needs_snapshot = is_snapshot_old or self._drift_index is not None or is_stalled
@@ -109,4 +109,4 @@ class CatchUp:
         self.chain = chain
         self.needs_snapshot = False
         self.behind_since = inf
-        self._snapshot_target = self._drift_index = None
+        self.snapshot_target = self._drift_index = None

@@ -28,6 +28,7 @@ from sheafmesh.sync.log.transfer import Transfers
 from sheafmesh.sync.log.wave import Wave
 
 _SUM_FETCH_ROUNDS = 0.8
+_ACKNOWLEDGED_NAME_COUNT = 16
 # A further sum is sent if its share of the contributors times the free share of the budget is at least this.
 _MIN_FURTHER_SUM_VALUE = 0.003
 
@@ -65,16 +66,21 @@ class Echo:
         self._survey = Survey()
         self._incoming: dict[bytes, tuple[str, Offer]] = {}
         self._sent_offerings: deque[_Offering] = deque(maxlen=MAX_TURN_COUNT)
+        self._acknowledged_names: deque[bytes] = deque(maxlen=_ACKNOWLEDGED_NAME_COUNT)
         self._last_sum_rounds = [-1] * MAX_TURN_COUNT
+        self._offering: _Offering | None = None
         self.start_wave(wave)
 
     def start_wave(self, wave: Wave) -> None:
-        """Begin to collect for a new head."""
+        """Begin to collect for a new head. A request for a snapshot that found no route is made again."""
+        if self._offering is not None and self._offering.offer.survey.needs_snapshot and not wave.head.is_snapshot:
+            self._survey = self._survey.merge(Survey(needs_snapshot=True))
         self.deadline = compute_deadline(wave) if wave.upstream else inf
         self._wave = wave
         self._route = Route(wave, self._channel)
         self._finished_peers: set[str] = set()
-        self._offering: _Offering | None = None
+        self._offering = None
+        self._has_requested_snapshot = False
         self._turn = 0
 
     def take_survey(self) -> Survey:
@@ -97,16 +103,16 @@ class Echo:
         if time >= offering.retry_time:
             peer_id, timeout, is_repeated = self._route.choose_next_hop(offering.offer.contributor_count)
             offering.retry_time = time + timeout
-            if peer_id is not None:
-                offer = msgspec.structs.replace(offering.offer, is_repeated=is_repeated)
-                self._channel.send(peer_id, offer, Priority.CONTROL, offering.retry_time)
+            offer = msgspec.structs.replace(offering.offer, is_repeated=is_repeated)
+            self._channel.send(peer_id, offer, Priority.CONTROL, offering.retry_time)
         return offering.retry_time
 
     def receive_offer(self, peer_id: str, offer: Offer, is_root: bool, time: float) -> None:
         """Request a neighbour's sum, or reject it if this node cannot pass it on and the sender has other routes."""
         key = (Kind.SUM, offer.sum_name)
         if not offer.contributor_count:
-            if peer_id not in self._finished_peers:
+            if offer.sum_name not in self._acknowledged_names:
+                self._acknowledged_names.append(offer.sum_name)
                 self._finish_child(peer_id, offer)
             acknowledgement = Request(self._modality, key, None, 0, 0, 0, False, 0, 0)
             self._channel.send(peer_id, acknowledgement, Priority.CONTROL, time + _SUM_FETCH_ROUNDS)
@@ -166,7 +172,10 @@ class Echo:
             is_complete = not is_contribution_pending and wave.served_peers <= self._finished_peers
             # Children ask for the entry within a few timeouts of its announcement.
             return min(self.deadline, wave.arrival_time + 2 * self._channel.compute_timeout(0) if is_complete else inf)
-        return -inf if self._is_worth_sending(self._accumulator.get_contributor_count()) else inf
+        has_new_request = (
+            self._survey.needs_snapshot and not self._has_requested_snapshot and self._turn < MAX_TURN_COUNT
+        )
+        return -inf if has_new_request or self._is_worth_sending(self._accumulator.get_contributor_count()) else inf
 
     def _create_offering(self, create_survey: Callable[[float], Survey], time: float) -> _Offering | None:
         head, turn = self._wave.head, self._turn
@@ -176,6 +185,7 @@ class Echo:
             return None
         self._accumulator.discard_unusable(head, time)
         survey = self.take_survey() if turn else create_survey(time)
+        self._has_requested_snapshot |= survey.needs_snapshot
         name, contributor_count = self._generator.randbytes(HASH_BYTES), self._accumulator.get_contributor_count()
         offer = Offer(self._modality, name, sum_round, turn, head.hash, contributor_count, False, survey)
         return _Offering(offer, head, time)
@@ -188,5 +198,5 @@ class Echo:
 
     def _finish_child(self, peer_id: str, offer: Offer) -> None:
         self._survey = self._survey.merge(offer.survey)
-        if offer.basis_hash == self._wave.head.hash or not offer.contributor_count:
+        if offer.basis_hash == self._wave.head.hash:
             self._finished_peers.add(peer_id)

@@ -27,7 +27,7 @@ from sheafmesh.sync.outer import weigh_update
 # A round of silence after boot, and the handshake that follows it.
 _LISTEN_ROUNDS = 1.3
 _CATCH_UP_INTERVAL_ROUNDS = 0.5
-_CATCH_UP_LIFETIME_ROUNDS = 1.5
+_CATCH_UP_LIFETIME_ROUNDS = 3.0
 # An entry that arrives later than this in a round is trained on in the next.
 _LATE_ARRIVAL_PHASE = 0.7
 # The served weights count as in sync while they are at most this many entries behind the head.
@@ -181,9 +181,13 @@ class Holder(Relay):
         self._fetched_key = self._catch_up.follow(self._flood.wave.head, stalled_key, time)
         if self._fetched_key != old_key:
             self._stalled_head_count = 0
-        if self._fetched_key is not None:
-            sources = self._flood.list_catch_up_sources
-            self._transfers.fetch(self._fetched_key, sources, True, time + _CATCH_UP_LIFETIME_ROUNDS, time)
+        keys = [self._fetched_key] if self._fetched_key else []
+        target = self._catch_up.snapshot_target
+        if target is not None and self._store.get_snapshot(target.hash) is None:
+            # A snapshot keeps coming while the walk fills a gap in the entries after it.
+            keys.append((Kind.SNAPSHOT, target.hash))
+        for key in keys:
+            self._transfers.fetch(key, self._flood.list_catch_up_sources, True, time + _CATCH_UP_LIFETIME_ROUNDS, time)
         self._catch_up_time = inf if self._is_at_head() else time + _CATCH_UP_INTERVAL_ROUNDS
         if old_tip is not GENESIS and old_tip.hash not in self._catch_up.chain.offsets:
             self._channel.port.count_event("branch_switches")

@@ -6,7 +6,6 @@ offers, so the search is depth-first and never circles.
 """
 
 from collections import Counter
-from math import inf
 
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import FRACTION_UNITS
@@ -24,7 +23,6 @@ _UPSTREAM_ATTEMPT_COUNT = 2
 # A sum with a smaller share of the contributors is not worth the bytes of a detour.
 _MIN_DETOUR_SHARE = 0.01
 _RETRY_BACKOFF_STEPS = 4
-_MAX_RETRY_COUNT = 4
 
 
 def compute_deadline(wave: Wave) -> float:
@@ -67,7 +65,7 @@ class Route:
         """Note that a neighbour answered."""
         del self._attempt_counts[peer_id]
 
-    def choose_next_hop(self, contributor_count: int) -> tuple[str | None, float, bool]:
+    def choose_next_hop(self, contributor_count: int) -> tuple[str, float, bool]:
         """Return the neighbour for the next offer, its timeout, and whether that neighbour must accept it."""
         peer_id = self._find_upstream()
         if peer_id is None and contributor_count > _MIN_DETOUR_SHARE * self._wave.head.fields.mean_contributor_count:
@@ -78,14 +76,8 @@ class Route:
             return peer_id, self._channel.compute_timeout(0), False
         # An outage may end, and one hop upstream is progress even if the sum then waits for the next round.
         self._retry_count += 1
-        if self._retry_count > _MAX_RETRY_COUNT:
-            return None, inf, False
-        upstream = self._wave.upstream
-        return (
-            upstream[(self._retry_count - 1) % len(upstream)],
-            self._channel.compute_timeout(_RETRY_BACKOFF_STEPS),
-            True,
-        )
+        peer_id = self._wave.upstream[(self._retry_count - 1) % len(self._wave.upstream)]
+        return peer_id, self._channel.compute_timeout(_RETRY_BACKOFF_STEPS + self._retry_count - 1), True
 
     def _find_upstream(self) -> str | None:
         return next((peer for peer in self._wave.upstream if self._is_untried(peer, _UPSTREAM_ATTEMPT_COUNT)), None)

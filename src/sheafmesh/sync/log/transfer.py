@@ -23,7 +23,7 @@ _MAX_SUSPENDED_COUNT = 2
 _CATCH_UP_TIMEOUT_ROUNDS = 0.4
 # A catch-up request covers about this share of a round's budget.
 _CATCH_UP_WINDOW_SHARE = 0.14
-_MAX_LIFETIME_ROUNDS = 2.0
+_MAX_LIFETIME_ROUNDS = 3.0
 _MAX_DOWNLOAD_COUNT = 64
 # Two compressors can encode one snapshot differently. A download that stalls for this long accepts another encoding.
 _ENCODING_TIMEOUT_ROUNDS = 3.0

@@ -17,6 +17,7 @@ from audit.proxy import LOOPBACK_HOST, Link
 from audit.samples import INITIAL_BATCH_INDEX, encode_archive
 
 UNSENT_BATCH_INDEX = -1
+INTRODUCTION_FLAG = 1  # In the second byte of a datagram.
 DAMAGE_KINDS = ("flip_bit", "truncate", "remove_database", "remove_log")
 
 
@@ -59,8 +60,11 @@ def send_bad_requests(recorder: Recorder, target: Target) -> None:
         )
 
 
-def inject_datagrams(fleet: Fleet, link: Link, name: str, datagrams: list[bytes]) -> None:
-    """Deliver `datagrams` on `link`, and record the receiver's refusal counters before and after."""
+def inject_datagrams(fleet: Fleet, link: Link, name: str, datagrams: list[bytes], hello_count: int = 0) -> None:
+    """Deliver `datagrams` on `link`, and record the receiver's refusal counters before and after.
+
+    `hello_count` of them are replayed hellos, which a node need not count.
+    """
     target = fleet.targets[link[1]]
     before = send_request(target, "GET", "/v1/status")["reply"].get("refusals", {})
     for data in datagrams:
@@ -69,7 +73,7 @@ def inject_datagrams(fleet: Fleet, link: Link, name: str, datagrams: list[bytes]
     time.sleep(fleet.round_seconds / 2)
     after = send_request(target, "GET", "/v1/status")["reply"].get("refusals", {})
     fleet.recorder.write_record(
-        "injection", node=link[1], name=name, datagram_count=len(datagrams), before=before, after=after
+        "injection", node=link[1], name=name, datagram_count=len(datagrams) - hello_count, before=before, after=after
     )
 
 
@@ -78,7 +82,8 @@ def inject_bad_datagrams(fleet: Fleet, link: Link, generator: random.Random) -> 
     recent = delivered[-40:]
     reflected = fleet.proxy.get_captured_datagrams(link[::-1], is_delivered=True, after=0, before=time.time())
     inject_datagrams(fleet, link, "recent replay", recent)
-    inject_datagrams(fleet, link, "old replay", delivered[:40])
+    oldest = delivered[:40]
+    inject_datagrams(fleet, link, "old replay", oldest, sum(data[1] & INTRODUCTION_FLAG for data in oldest))
     inject_datagrams(fleet, link, "reflected", reflected[-40:])
     inject_datagrams(fleet, link, "truncated", [data[: generator.randrange(1, len(data))] for data in recent])
     inject_datagrams(fleet, link, "garbage", [generator.randbytes(generator.randint(1, 2000)) for _ in recent])

@@ -24,7 +24,7 @@ FLEET_CHECKS: dict[str, Check] = {
     "peer_list": durability.check_peer_list,
     "exit_status": availability.check_exit_status,
     "answer_accuracy": answers.check_answer_accuracy,
-    "catch_up_first": answers.check_catch_up_first,
+    "catch_up_flag": answers.check_catch_up_flag,
     "export": answers.check_export,
     "disagreement": network.check_disagreement,
     "budget": network.check_budget,

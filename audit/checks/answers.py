@@ -4,6 +4,7 @@ import math
 
 import numpy as np
 
+from audit.checks.availability import select_operations
 from audit.checks.result import Result
 from audit.history import History
 from audit.samples import BLOCKAGE_HORIZON_COUNT, QUERY_ROW_COUNT
@@ -61,20 +62,37 @@ def check_answer_accuracy(history: History) -> Result:
     return result
 
 
-def check_catch_up_first(history: History) -> Result:
-    """A connected node that starts on an old or empty disk catches up before it answers."""
+def check_catch_up_flag(history: History) -> Result:
+    """A connected node on an old or empty disk sequences nothing and flags its answers, until it has caught up.
+
+    It is behind while a log's index is below the last one that it reported before it lost its disk.
+    """
     result = Result()
     for node_id in history.nodes:
+        statuses = history.get_replies("status", node_id)
         for event in history.get_events(node_id, "wipe", "restore"):
-            replies = [reply for reply in history.get_replies("predict", node_id) if reply["time"] > event["time"]]
-            synced_replies = (reply for reply in replies if reply["reply"]["encoders_in_sync"])
-            sync_time = next((reply["time"] for reply in synced_replies), math.inf)
-            early_rounds = [reply["reply"]["round"] for reply in replies if reply["time"] < sync_time]
-            result.add_observation(
-                not early_rounds,
-                f"{history.format_location(event)}: after the {event['action']}, {len(early_rounds)} answers from "
-                f"rounds {sorted(set(early_rounds))} had encoders_in_sync false",
-            )
+            last_encoders = [status for status in statuses if status["time"] < event["time"]][-1]["reply"]["encoders"]
+            behind_time = event["time"]
+            for status in (status for status in statuses if status["time"] > event["time"]):
+                behind_encoders = [
+                    encoder
+                    for sensor, encoder in status["reply"]["encoders"].items()
+                    if encoder["entry_index"] < last_encoders[sensor]["entry_index"]
+                ]
+                if not behind_encoders:
+                    break
+                behind_time = status["time"]
+                is_sequencing = any(
+                    encoder["is_in_sync"] and encoder["sequencer"] == node_id for encoder in behind_encoders
+                )
+                result.add_observation(not is_sequencing, f"{history.format_location(status)}: sequences an old log")
+            answers = select_operations(history.get_replies("predict", node_id), (event["time"], behind_time))
+            for answer in answers:
+                result.add_observation(
+                    not answer["reply"]["encoders_in_sync"],
+                    f"{history.format_location(answer)}: encoders_in_sync is true after the {event['action']}",
+                )
+            result.notes.append(f"{node_id} gave {len(answers)} early answers after the {event['action']}")
     return result
 
 

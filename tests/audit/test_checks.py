@@ -18,6 +18,7 @@ from audit.samples import QUERY_ROW_COUNT, extract_needles
 REPOSITORY_ROOT = Path(__file__).parents[2]
 READING = np.array([[0.1, 0.2, 0.3, 0.4]], np.float32)
 ROWS = list(range(QUERY_ROW_COUNT))
+EMPTY_LOG_SEQUENCER = {"is_in_sync": True, "entry_index": 1, "sequencer": "b"}
 DOWN_ROUNDS = {"a": [10, 11], "b": [20, 21]}
 
 
@@ -35,11 +36,13 @@ def create_ingest(node_id, time, batch_index, added_count, sample_count, is_fina
 
 
 def create_round_records(node_id, round_number):
-    encoders = {"radar": {"is_in_sync": True, "entry_hash": f"hash-{round_number}"}}
+    is_in_sync = (node_id, round_number) not in [("b", 22), ("b", 23)]
+    encoder = {"is_in_sync": is_in_sync, "entry_hash": f"hash-{round_number}", "sequencer": "a"}
+    encoders = {"radar": {**encoder, "entry_index": round_number if is_in_sync else 0}}
     status = {"round": round_number, "counters": {"trained_rounds": round_number}, "encoders": encoders}
     prediction = {
         "round": round_number,
-        "encoders_in_sync": True,
+        "encoders_in_sync": is_in_sync,
         "shape": [QUERY_ROW_COUNT, 32],
         "range": [0.0, 1.0],
         "picks": ROWS,
@@ -143,7 +146,8 @@ VIOLATIONS = [
     ("exit_status", "exit", "a", (10, 10), {"exit_status": 1}, {}),
     ("exit_status", "exit", "a", (10, 10), {"signal": None}, {}),
     ("answer_accuracy", "predict", "a", (12, 13), {}, {"picks": ROWS[::-1]}),
-    ("catch_up_first", "predict", "b", (22, 23), {}, {"encoders_in_sync": False}),
+    ("catch_up_flag", "predict", "b", (22, 23), {}, {"encoders_in_sync": True}),
+    ("catch_up_flag", "status", "b", (22, 23), {}, {"encoders": {"radar": EMPTY_LOG_SEQUENCER}}),
     ("export", "export", "a", (28, 29), {"round": 27}, {}),
     ("disagreement", "export", "a", (28, 29), {"embeddings": {"radar": (np.eye(3) + 0.1).tolist()}}, {}),
     ("budget", "datagram", "a", (4, 5), {"size": 2073}, {}),

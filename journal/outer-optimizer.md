@@ -1,0 +1,122 @@
+# Local steps and the outer optimizer
+
+## Problem
+
+The fleet gets one low-rank step per round and must close 90% of the gap to a central trainer in as few rounds as
+possible. It then trains for ever, through partitions, with some nodes' labels random, and holders that lag by a few
+entries must still agree with the rest to 0.05. The first version, a plain mean with Nesterov momentum, scored 71.7 at
+round 60 on a draft of the model, where a well-scaled orthonormalised step scored 74.0.
+
+## Decision
+
+- A holder takes 10 gradient steps of fixed norm. Its delta is weighted by the root of its label count, up to 32, times
+  a reliability that comes from its heads' held-out error.
+- The sequencer gives each side of each matrix's step a fixed size and nearly equal singular values.
+- The rate is 1 for 8 entries, falls as `index^-0.7` to 0.1, and is scaled by the entry's share of the usual weight.
+- Replicas apply momentum of 0.9 and a weight decay that the entry names, and serve a moving average.
+- A snapshot holds only the weights, at 5 bits each. Momentum and the average restart from it.
+
+## Result
+
+`sheafmesh simulate`, 0.1M parameters, 32,000 bytes per round, seed 0, sheaf on, before error feedback was added:
+
+| scenario | rounds to target | gap closed at round 150 | worst group from round 100 |
+| --- | --- | --- | --- |
+| `district`, with 4 local steps and no averaging, and an earlier protocol and sheaf | 55 | 96% | 93% |
+| `district` | 20 | 105% | 99% |
+| `islands` | 20 | 103% | 99% |
+
+The share exceeds 100% because the central reference has no sheaf. All other figures here are mean points from the
+lockstep model, without the sheaf, under the conditions in `factor-codec.md`.
+
+## Removing one thing from the final design
+
+`district`, seeds 0 and 1: `python benchmarks/lockstep.py scenarios/district.toml --seed N --constant ...`.
+
+| | round 10 | 20 | 30 | 40 |
+| --- | --- | --- | --- | --- |
+| **final** | **75.9** | **79.9** | **81.7** | **82.6** |
+| one local step | 69.2 | 75.4 | 78.2 | 79.8 |
+| no momentum, three times the step | 75.8 | 79.5 | 81.2 | 82.2 |
+| no weight decay | 75.4 | 79.5 | 81.3 | 82.3 |
+| singular values not flattened, only scaled | 75.9 | 79.7 | 81.6 | 82.5 |
+| no schedule | 76.1 | 80.3 | 82.0 | 82.8 |
+
+Local steps matter most. Flattening gained 1.5 points with one local step and is within noise with ten, which flatten the
+spectrum themselves. The schedule costs a little accuracy and stays for agreement: without it one entry moved the served
+outputs by 0.048 at round 40, against 0.025.
+
+## Local steps
+
+We first guessed that more steps would not pay, because on the draft model 4 steps gained 0.5 points over 1. On the
+calibrated model, at round 40:
+
+| change | points |
+| --- | --- |
+| 4 / 8 / 16 steps | 80.8 / 81.5 / 81.9 |
+| 16 steps on the four data-rich nodes only | 81.1 |
+| 8 steps of at most 128 / 256 / 512 rows | 80.9 / 81.1 / 81.5 |
+| 8 steps, training ridge 0.3 in place of 0.1 | 82.2 |
+| 8 steps, alignment weight 0.05 / 0.2 / 0.6 | 81.9 / 81.5 / 80.9 |
+| 8 steps with local momentum | 81.5 |
+| 4 / 8 steps preconditioned by each layer's input covariance, at 1.7 times the CPU | 81.1 / 81.6 |
+| 8 steps, weights capped at 16 | 81.4 |
+
+Six steps of negligible length scored 79.2 where six real ones scored 80.9, so the gain is from curvature and not from
+averaging out dropout. Splitting a rich node's rows into sets of 128, to resemble a poor node, lost 0.2. We took an
+alignment weight of 0.1, not 0.05, because the sheaf relies on aligned sensors. The ridge and the alignment are in the
+objective that the central reference also uses, and raised it by 0.6.
+
+Ten steps under autograd would have cost 50 ms. Most of that was operator dispatch, so the objective's gradient and the
+built-in MLP's are now derived by hand in NumPy. A round of 4 steps fell from 22 ms to 6, and 10 steps take 11 to 15 ms on
+average; a node with four sensors and thousands of labels takes several times that. At 5M the mean is 0.4 s.
+
+## The served average
+
+The figures are one entry's change to the outputs of the camera and position encoders, over their spread.
+
+| fleet | trained weights | served average | points gained |
+| --- | --- | --- | --- |
+| `district`, round 40 | 0.07 to 0.10 | 0.025 to 0.035 | 0.6 at round 10, none at 40 |
+| 12 nodes, round 150 | 0.07 to 0.11 | 0.012 to 0.017 | 0.3 to 0.6 |
+
+Higher momentum with a smaller step reached only 0.05 to 0.06, which is the threshold itself.
+
+## Snapshots
+
+| `district`, round 50 | points |
+| --- | --- |
+| none | 81.5 |
+| every 25 entries, at 5.5 bits / 4.4 bits | 81.6 / 81.4 |
+| every 5 entries | 80.8 |
+| every 25 / every 5, with three steps of momentum folded into the weights | 80.8 / 76.8 |
+
+Folding in the momentum was the plan, and it overshoots. Dropping it is free. The served weights jump to the trained ones
+at a snapshot, which moves their outputs once by roughly 0.1.
+
+## Fleet size, partitions and long runs
+
+- Weight decay grows as the fleet's weight falls. On 12 nodes, 2.7 times the decay gained 1.2 points at round 80, and more
+  than that lost again. At 5M parameters an entry is too small to restore what decay removes: doubling the decay and the
+  length of the schedule cost 1.5 points at round 150. So it also falls with the values per parameter.
+- Ten nodes cut off from `district` at round 40 scored 82.4 then and 82.0 after 60 rounds. With the step scaled by only
+  the root of their weight they lost 0.6 to 1.2.
+- Two halves that trained apart for rounds 0 to 60, and then took the radar encoder from one and the rest from the other,
+  fell from 80.0 to 79.0 and were at 80.7 five rounds later. A split from round 30 to 60 lost 1.1 and had recovered all but 0.2.
+- With no new samples, `district` scored 81.1, 81.9 and 82.2 at rounds 100, 200 and 400. Twelve nodes scored 75.4, 76.0,
+  76.2 and 74.7 at rounds 150, 500, 1,000 and 2,000.
+- A node alone scores 41.8 with 20 labels and 63.3 with 60 at round 150. The `local` reference, which picks its checkpoint
+  on fresh labels, scores 44.8 and 66.4. With 200 or 1,500 labels the node is 1 point above it. A third of the step size
+  recovers 0.4 and 1.7; we kept the size that suits fleets.
+
+## Random labels
+
+With random labels on 6 nodes of `district`, one of them data-rich, the rest scored 82.5 at round 40, and 81.9 with
+reliability off. The clean fleet, whose mean also covers those six, scored 82.6. Reliability costs a clean fleet nothing:
+81.0 against 80.8.
+
+## 5M parameters
+
+`large-model` at 4,900 bytes has ranks of 3 to 5. From 85.5 at round 70, 2-bit factors gained 0.5, error feedback 0.7 and 8
+local steps in place of 4 gained 0.9. Together, with 10 steps, they score 84.9, 86.9 and 87.8 at rounds 20, 40 and 70.
+Three times the bytes gained 1.7. A larger step, a longer schedule and shrinking the initial weights gained nothing.

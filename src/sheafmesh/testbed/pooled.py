@@ -18,14 +18,17 @@ from sheafmesh.model.samples import draw_rows
 from sheafmesh.model.state import ModelState
 from sheafmesh.storage.types import FloatArray, SampleBatch
 
-NODES_PER_STEP = 16
+# Gradient noise regularises a small fleet, so a step takes only as many nodes as give this many steps per epoch.
+MIN_STEPS_PER_EPOCH = 50
+MIN_NODES_PER_STEP = 2
+MAX_NODES_PER_STEP = 16
 ROWS_PER_NODE = 64
 ROWS_PER_LONE_NODE = 256
 EPOCH_COUNT = 40
-MIN_STEP_COUNT = 60
+MIN_STEP_COUNT = 80
 MAX_STEP_COUNT = 8_000
 CHECKPOINT_COUNT = 5
-LEARNING_RATE = 0.01  # For an encoder of REFERENCE_SIZE parameters. It falls with the cube root of the size.
+LEARNING_RATE = 0.007  # For an encoder of REFERENCE_SIZE parameters. It falls with the cube root of the size.
 REFERENCE_SIZE = 25_000
 MOMENTUM_DECAY = 0.9
 SQUARE_DECAY = 0.99
@@ -93,11 +96,12 @@ def train_pooled(
         return
     is_lone = len(configs) == 1
     max_rows, min_rate_factor = (ROWS_PER_LONE_NODE, 0.0) if is_lone else (ROWS_PER_NODE, MIN_RATE_FACTOR)
-    nodes_per_step = min(NODES_PER_STEP, int(np.count_nonzero(row_counts)))
     # A node with more rows than one draw holds is drawn more often, so that every row is used about equally often.
     frequencies = np.maximum(row_counts / max_rows, 1) * (row_counts > 0)
+    node_count = np.clip(frequencies.sum() // MIN_STEPS_PER_EPOCH, MIN_NODES_PER_STEP, MAX_NODES_PER_STEP)
+    nodes_per_step = 1 if is_lone else int(node_count)
     steps_per_epoch = frequencies.sum() / nodes_per_step
-    step_count = int(np.clip(EPOCH_COUNT * steps_per_epoch, MIN_STEP_COUNT * nodes_per_step**0.5, MAX_STEP_COUNT))
+    step_count = int(np.clip(EPOCH_COUNT * steps_per_epoch, MIN_STEP_COUNT, MAX_STEP_COUNT))
     decay_per_step = 1 / (decay_epochs * steps_per_epoch)
     optimizers = {sensor: _AdamW(create_initial_weights(fleet, sensor), decay_per_step) for sensor in sensors}
     weights = {sensor: optimizer.weights for sensor, optimizer in optimizers.items()}

@@ -23,7 +23,8 @@ from sheafmesh.storage.errors import StorageError
 
 logger = logging.getLogger(__name__)
 
-# The longest that a prediction waits each time it needs the GIL from the training thread. See journal/serving.md.
+# Bounds each wait of a prediction for pure Python code on the training thread. The default encoders at 0.1M parameters
+# gain nothing from it (journal/serving.md).
 GIL_SWITCH_INTERVAL_SECONDS = 0.0002
 HTTP_SHUTDOWN_TIMEOUT_SECONDS = 2.0
 

@@ -42,8 +42,8 @@ lockstep model, without the sheaf, under the conditions in `factor-codec.md`.
 | singular values not flattened, only scaled | 75.9 | 79.7 | 81.6 | 82.5 |
 | no schedule | 76.1 | 80.3 | 82.0 | 82.8 |
 
-Local steps matter most. Flattening gained 1.5 points with one local step and is within noise with ten, which flatten the
-spectrum themselves. The schedule costs a little accuracy and stays for agreement: without it one entry moved the served
+Local steps matter most. Flattening fully and not by half gained 1.4 points with one local step, on the draft model;
+with ten steps it is within noise. The schedule costs a little accuracy and stays for agreement: without it one entry moved the served
 outputs by 0.048 at round 40, against 0.025.
 
 ## Local steps
@@ -80,6 +80,9 @@ The figures are one entry's change to the outputs of the camera and position enc
 | `district`, round 40 | 0.07 to 0.10 | 0.025 to 0.035 | 0.6 at round 10, none at 40 |
 | 12 nodes, round 150 | 0.07 to 0.11 | 0.012 to 0.017 | 0.3 to 0.6 |
 
+The second row averaged over about 25 entries. The final design averages over 7, and its worst encoder moves by 0.028 in
+rounds 40 to 60 of `district`; on 12 nodes by 0.04 then, and by 0.025 to 0.03 after round 100.
+
 Higher momentum with a smaller step reached only 0.05 to 0.06, which is the threshold itself.
 
 ## Snapshots
@@ -92,12 +95,13 @@ Higher momentum with a smaller step reached only 0.05 to 0.06, which is the thre
 | every 25 / every 5, with three steps of momentum folded into the weights | 80.8 / 76.8 |
 
 Folding in the momentum was the plan, and it overshoots. Dropping it is free. The served weights jump to the trained ones
-at a snapshot, which moves their outputs once by roughly 0.1.
+at a snapshot, which moves their outputs once by 0.16 to 0.26.
 
 ## Fleet size, partitions and long runs
 
-- Weight decay grows as the fleet's weight falls. On 12 nodes, 2.7 times the decay gained 1.2 points at round 80, and more
-  than that lost again. At 5M parameters an entry is too small to restore what decay removes: doubling the decay and the
+- Weight decay grows as the fleet's weight falls. On 12 nodes, tripling it gained 0.8 points at round 80, and going from
+  2.8 to 4.7 times `district`'s lost 0.9 to 1.6.
+  At 5M parameters an entry is too small to restore what decay removes: doubling the decay and the
   length of the schedule cost 1.5 points at round 150. So it also falls with the values per parameter.
 - Ten nodes cut off from `district` at round 40 scored 82.4 then and 82.0 after 60 rounds. With the step scaled by only
   the root of their weight they lost 0.6 to 1.2.
@@ -111,8 +115,8 @@ at a snapshot, which moves their outputs once by roughly 0.1.
 
 ## Random labels
 
-With random labels on 6 nodes of `district`, one of them data-rich, the rest scored 82.5 at round 40, and 81.9 with
-reliability off. The clean fleet, whose mean also covers those six, scored 82.6. Reliability costs a clean fleet nothing:
+With random labels on 5 nodes of `district`, one of them data-rich, the rest scored 82.5 at round 40, and 81.9 with
+reliability off. The clean fleet, whose mean also covers those five, scored 82.6. Reliability costs a clean fleet nothing:
 81.0 against 80.8.
 
 ## 5M parameters

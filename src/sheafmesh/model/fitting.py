@@ -6,6 +6,7 @@ import numpy as np
 import torch
 
 from sheafmesh.config import NodeConfig
+from sheafmesh.model.drift import count_current_rows
 from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.heads import HeadFit, fit_head, scale_features
 from sheafmesh.model.predictor import Predictor, find_finite_rows
@@ -35,11 +36,11 @@ def fit_heads(
     used_rows = np.unique(np.concatenate(list(task_rows.values())))
     inputs = samples.inputs if len(used_rows) == len(samples) else select_rows(samples, used_rows).inputs
     features = Predictor(config).compute_features(ModelState(encoders, {FUSION_KEY: fusion}), inputs)
-    return {
-        task: fit_head(
-            task,
-            scale_features(task, features[torch.from_numpy(used_rows.searchsorted(rows))]),
-            torch.from_numpy(samples.labels[task][rows]),
-        )
-        for task, rows in task_rows.items()
-    }
+    fits = {}
+    for task, rows in task_rows.items():
+        task_features = scale_features(task, features[torch.from_numpy(used_rows.searchsorted(rows))])
+        targets = torch.from_numpy(samples.labels[task][rows])
+        # Old blockage labels stay useful after a change, and dropping them costs a point (journal/drift.md).
+        row_count = count_current_rows(task_features, targets) if task == "beam" else len(rows)
+        fits[task] = fit_head(task, task_features[-row_count:], targets[-row_count:])
+    return fits

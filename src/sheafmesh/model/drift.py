@@ -1,0 +1,55 @@
+"""Detects that a site has changed, from its beam labels in order of arrival. It keeps no state.
+
+For windows of the newest m rows, it compares their squared leave-one-out errors under a head fitted on all rows and
+under one fitted on the window alone. Without a change, more rows can only help. The statistic is
+
+    z(m) = independence * (error_all - error_window) / (sqrt(m) * label variance)
+
+Consecutive rows of one drive predict each other, which favours any window. So independence is (1 - r) / (1 + r), the
+effective share of rows for the features' lag-1 autocorrelation r.
+"""
+
+import math
+
+from torch import Tensor
+
+from sheafmesh.model.heads import RIDGE, solve_ridge
+
+MIN_ROW_COUNT = 10  # With fewer rows, the statistic is too noisy.
+MIN_WINDOW_ROWS = 3
+WINDOW_GROWTH = 1.4
+CHANGE_THRESHOLD = 0.3  # Unchanged sites stay below this z (journal/drift.md).
+
+
+def count_current_rows(features: Tensor, targets: Tensor) -> int:
+    """Return how many of the newest rows describe the site as it is now: all of them, unless it has changed."""
+    label_variance = _compute_variance(targets)
+    if len(features) < MIN_ROW_COUNT or label_variance == 0:
+        return len(features)
+    scale = _compute_independence(features) / label_variance
+    errors = _compute_held_out_errors(features, targets)
+    best_statistic, row_count, window_rows = CHANGE_THRESHOLD, len(features), MIN_WINDOW_ROWS
+    while window_rows < len(features):
+        window, window_scale = slice(-window_rows, None), scale / math.sqrt(window_rows)
+        error = float(errors[window].sum())
+        if window_scale * error > best_statistic:  # Otherwise not even a perfect fit would be significant.
+            error -= float(_compute_held_out_errors(features[window], targets[window]).sum())
+            if window_scale * error > best_statistic:
+                best_statistic, row_count = window_scale * error, window_rows
+        window_rows = math.ceil(window_rows * WINDOW_GROWTH)
+    return row_count
+
+
+def _compute_variance(values: Tensor) -> float:
+    return float((values - values.mean(dim=0)).square().sum()) / len(values)
+
+
+def _compute_independence(features: Tensor) -> float:
+    """Estimate 1 - r as the von Neumann ratio: independent neighbours differ by twice the variance."""
+    mean_squared_step = float(features.diff(dim=0).square().sum()) / (len(features) - 1)
+    ratio = min(mean_squared_step / max(2 * _compute_variance(features), 1e-12), 1.0)
+    return ratio / (2 - ratio)
+
+
+def _compute_held_out_errors(features: Tensor, targets: Tensor) -> Tensor:
+    return (solve_ridge(features, targets, RIDGE)[1] - targets).square().sum(dim=1)

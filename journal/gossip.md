@@ -35,7 +35,7 @@ no better than training alone at round 60.
 | and momentum 0.8 | 59.3 | 68.0 (50) |
 | and a step proportional to the root of the label count | 59.8 | 70.0 (50) |
 
-**Each change by itself**, at round 150, from `python -m benchmarks.rivals tune gossip`'s passes.
+**Each change by itself**, at round 150, in two passes of the search in `benchmarks/rivals/tuning.py`.
 
 | change | seed 0, from 79.0 | seed 1, from 80.7 | kept |
 | --- | --- | --- | --- |
@@ -62,10 +62,30 @@ memorising their rows into the shared weights.
 - **More bits lose.** Each end quantises its own displacement rather than the difference, which suggested 6 bits. That
   cost 2.1 points against 4; rank is worth more than precision.
 - **Weight decay shrank the encoder of a holder without samples.** It now applies only in rounds with a local update.
+- **Long runs diverged**, which no 150-round run showed. With 1,500 parameters on four nodes the encoder's norm was 10,
+  19, 70 and 1,230 at rounds 100, 200, 400 and 800. It stayed at 14 with 7-bit factors and at 4 without momentum, so the
+  cause was quantisation noise, which is proportional to the weights, amplified by momentum, and no longer offset once
+  the schedule has cut the weight decay. Fading momentum to 0.5 only slowed it (405 at round 2,400). Factors now widen
+  from 3 to 7 bits between rounds 150 and 250; the norm is then 12 to 22 at round 2,400, at 1,500 and 15,000 parameters.
+
+## Reconvergence
+
+`sheafmesh simulate SCENARIO --set encoder.sync=gossip`, 0.1M parameters. The threshold is 0.05. The checker fails each
+run that has a heal, as expected; every other violation count is 0.
+
+| scenario | seeds | disagreement at the bound | at the last round |
+| --- | --- | --- | --- |
+| `heal-single-bridge`, 92 nodes | 101, 102, 103 | 1.36, 1.07, 1.15 | 1.13, 0.96, 1.01 |
+| `heal-line`, 31 nodes | 101 | 2.98 | 2.65 |
+| `district`, no partition | 101, 102, 103 | | 0.75, 0.61, 0.89 |
+| `city-1000`, no partition | 101, 102, 103 | | 1.58, 1.24, 1.97 |
+
+The miss is not specific to heals: local steps separate the copies as fast as mixing joins them. The constants were tuned
+for score, not for agreement.
 
 ## Limits
 
-- Copies never agree, so the engine does not keep the reconvergence promise. See the table below.
+- Copies never agree, so the engine does not keep the reconvergence promise.
 - `is_in_sync` means only that an exchange was applied in the last `max_stale_rounds` rounds.
 - Every commit stores the whole encoders: about 300 kB of disk writes per round at 0.1M parameters.
 - A restart resumes from the served average with no momentum, which loses a few rounds of that node's progress.

@@ -85,7 +85,7 @@ class PowerMixer(Mixer):
         basis = self.states.get(link) or power.create_random_basis(layout, first + second, round_number)
         rows = power.build_basis_rows(basis, layout, rank)
         projections = (power.project_weights(vectors[end], layout, basis.id, rows) for end in link)
-        messages = [power.encode_factors(factors, layout, basis.id, rank) for factors in projections]
+        messages = [power.encode_factors(factors, layout, basis.id, rank, round_number) for factors in projections]
         ours, theirs = (power.decode_factors(message, layout, basis.id, rank) for message in messages)
         differences = [their - our for our, their in zip(ours, theirs, strict=True)]
         self.states[link] = power.derive_next_basis(basis.id, differences, messages)

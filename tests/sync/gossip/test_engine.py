@@ -30,7 +30,7 @@ def create_line(holders="ad", **arguments):
 
 def encode_projection(mesh, value, **fields):
     factors = [np.full(shape, value, np.float32) for shape in ((1, 24), (1, 24), (1, 12))]
-    body = encode_message(Projection(0, 1, 0, power.encode_factors(factors, LAYOUT, 0, 1)))
+    body = encode_message(Projection(0, 1, 0, power.encode_factors(factors, LAYOUT, 0, 1, 0)))
     fragment = Fragment(0, compute_address("d"), compute_address("a"), 0, mesh.round, 1000, 0, 1, body)
     return encode_message(replace(fragment, **fields))
 
@@ -155,6 +155,17 @@ def test_mixing_on_a_bipartite_mesh_does_not_oscillate(label_counts):
     delta, spread = np.zeros(mesh.parameter_count, np.float32), mesh.get_spread()
     mesh.run_rounds(60, {node: {"camera": EncoderUpdate(delta, label_counts[node in "xyz"])} for node in mesh.holders})
     assert mesh.get_spread() < 0.5 * spread
+
+
+def test_quantization_noise_does_not_grow_the_weights_in_a_long_run():
+    mesh = FakeMesh(nx.path_graph("abcd"), "abcd", layout=((12, 12),))
+    rng, delta = np.random.default_rng(3), np.zeros(mesh.parameter_count, np.float32)
+    mesh.round, norm = 2_000, np.linalg.norm(mesh.get_weights())
+    for holder in mesh.holders:
+        mesh.boot_node(holder, mesh.engines[holder].take_records())
+    for _ in range(400):
+        mesh.run_rounds(1, {node: {"camera": EncoderUpdate(delta, rng.integers(100))} for node in mesh.holders})
+    assert np.linalg.norm(mesh.get_weights()) < norm
 
 
 @pytest.mark.parametrize("budget_bytes", [8_000, 32_000])

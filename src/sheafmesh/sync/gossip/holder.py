@@ -26,6 +26,8 @@ from sheafmesh.sync.gossip.replica import Replica, count_reliable_labels
 from sheafmesh.sync.gossip.router import DATAGRAM_OVERHEAD_BYTES, Router
 
 _TYPICAL_FRAGMENT_OVERHEAD_BYTES = DATAGRAM_OVERHEAD_BYTES + 30
+# One side can take twice the mean size.
+_MAX_MEAN_PROJECTION_BYTES = (MAX_FRAGMENT_COUNT - 1) * FRAGMENT_BYTES // 2
 
 
 class Step(NamedTuple):
@@ -51,11 +53,12 @@ class Holder:
         self._sensor, self._sensor_index = sensor, sorted(context.layouts).index(sensor)
         self._port, self._router = context.port, router
         self._update: EncoderUpdate | None = None
-        # One side can take twice the mean size.
-        max_bytes = (MAX_FRAGMENT_COUNT - 1) * FRAGMENT_BYTES / 2
-        sizes = [size for size in power.list_mean_factor_bytes(self.replica.layout) if size <= max_bytes]
-        if not sizes:
-            raise ValueError(f"encoder {sensor!r} needs over {max_bytes:.0f} bytes at rank 1 in encoder.sync=gossip")
+        sizes = power.list_mean_factor_bytes(self.replica.layout)
+        if (size := sizes[0] * power.MAX_BITS_PER_VALUE / power.BITS_PER_VALUE) > _MAX_MEAN_PROJECTION_BYTES:
+            raise ValueError(
+                f"encoder {sensor!r} needs {size:.0f} bytes per link at rank 1, "
+                f"but the limit of encoder.sync=gossip is {_MAX_MEAN_PROJECTION_BYTES}"
+            )
         self._wire_bytes_by_rank = [compute_wire_bytes(size) for size in sizes]
 
     def start_step(self, round_number: int) -> Callable[[], Step]:
@@ -75,7 +78,7 @@ class Holder:
             movement = replica.compute_local_movement(update, round_number)
             replica.add_mixing(movement, label_count, exchanges)
             stepped = replica.apply_movement(movement, round_number, update is not None)
-            projections = stepped.build_projections(list(requests.values()), label_count)
+            projections = stepped.build_projections(list(requests.values()), label_count, round_number)
             return Step(round_number, stepped, dict(zip(requests, projections, strict=True)))
 
         return compute_step
@@ -148,7 +151,8 @@ class Holder:
 
     def _choose_rank(self, link: VirtualLink, round_number: int) -> int:
         """Return the rank that fits the allowance, or 0 in the rounds that a link below rank 1 skips."""
-        allowance_bytes = max(1, min(link.path_allowance_bytes, self._router.allowance_bytes))
+        limit_bytes = min(link.path_allowance_bytes, self._router.allowance_bytes, _MAX_MEAN_PROJECTION_BYTES)
+        allowance_bytes = max(1, limit_bytes) * power.BITS_PER_VALUE / power.compute_bits_per_value(round_number)
         if rank := bisect.bisect(self._wire_bytes_by_rank, allowance_bytes):
             return rank
         # With powers of two, ends that compute different periods still have rounds in common.

@@ -17,6 +17,9 @@ from sheafmesh.sync.lowrank import join_arrays, orthonormalize_rows, split_matri
 from sheafmesh.sync.quantization import compute_overhead_bytes, decode_blocks, encode_blocks_within
 
 BITS_PER_VALUE = 3.0
+MAX_BITS_PER_VALUE = 7.0
+_COARSE_ROUND_COUNT = 150
+_ROUNDS_PER_BIT = 25
 
 Factors = Sequence[FloatArray]
 
@@ -59,21 +62,34 @@ def add_expansion(weights: FloatArray, layout: EncoderLayout, basis_id: int, row
         matrix += factor.T @ basis[: len(factor)]
 
 
-def compute_factor_bytes(layout: EncoderLayout, basis_id: int, rank: int) -> int:
+def compute_bits_per_value(round_number: int) -> float:
+    """Return the width of a round's factors: rank matters more at first, and precision later.
+
+    Quantisation noise is proportional to the weights, and momentum amplifies it. At `BITS_PER_VALUE` it would outgrow
+    the scheduled weight decay, and the weights would grow exponentially.
+    """
+    return min(BITS_PER_VALUE + max(0, round_number - _COARSE_ROUND_COUNT) / _ROUNDS_PER_BIT, MAX_BITS_PER_VALUE)
+
+
+def compute_factor_bytes(layout: EncoderLayout, basis_id: int, rank: int, bits_per_value: float) -> int:
     """Return the most bytes that `encode_factors` returns."""
     sizes = _list_block_sizes(layout, basis_id, rank)
-    return compute_overhead_bytes(len(sizes)) + math.ceil(sum(sizes) * BITS_PER_VALUE / 8)
+    return compute_overhead_bytes(len(sizes)) + math.ceil(sum(sizes) * bits_per_value / 8)
 
 
 def list_mean_factor_bytes(layout: EncoderLayout) -> list[float]:
-    """Return the mean size over both sides, for each rank from 1 to `MAX_RANK`."""
-    return [sum(compute_factor_bytes(layout, side, rank) for side in (0, 1)) / 2 for rank in range(1, MAX_RANK + 1)]
+    """Return the mean size over both sides at `BITS_PER_VALUE`, for each rank from 1 to `MAX_RANK`."""
+    return [
+        sum(compute_factor_bytes(layout, side, rank, BITS_PER_VALUE) for side in (0, 1)) / 2
+        for rank in range(1, MAX_RANK + 1)
+    ]
 
 
-def encode_factors(factors: Factors, layout: EncoderLayout, basis_id: int, rank: int) -> bytes:
-    """Quantise `factors` to about `BITS_PER_VALUE`, with one step for each row."""
+def encode_factors(factors: Factors, layout: EncoderLayout, basis_id: int, rank: int, round_number: int) -> bytes:
+    """Quantise `factors` with one step for each row."""
     sizes = _list_block_sizes(layout, basis_id, rank)
-    return encode_blocks_within(join_arrays(list(factors)), sizes, compute_factor_bytes(layout, basis_id, rank))
+    max_bytes = compute_factor_bytes(layout, basis_id, rank, compute_bits_per_value(round_number))
+    return encode_blocks_within(join_arrays(list(factors)), sizes, max_bytes)
 
 
 def decode_factors(data: bytes, layout: EncoderLayout, basis_id: int, rank: int) -> list[FloatArray]:

@@ -102,7 +102,7 @@ class Replica:
         return Replica(self.layout, self.initial_weights, weights, velocity, served_weights)
 
     def build_projections(
-        self, requests: Sequence[tuple[power.LinkBasis, int]], label_count: int
+        self, requests: Sequence[tuple[power.LinkBasis, int]], label_count: int, round_number: int
     ) -> list[SentProjection]:
         """Return the projection for each `(basis, rank)` of `requests`."""
         displacement = self.weights - self.initial_weights
@@ -110,7 +110,7 @@ class Replica:
         for basis, rank in requests:
             rows = power.build_basis_rows(basis, self.layout, rank)
             factors = power.project_weights(displacement, self.layout, basis.id, rows)
-            data = power.encode_factors(factors, self.layout, basis.id, rank)
+            data = power.encode_factors(factors, self.layout, basis.id, rank, round_number)
             projection = Projection(basis.id, rank, label_count, data)
             decoded = DecodedProjection(projection, power.decode_factors(data, self.layout, basis.id, rank))
             body = encode_message(projection)

@@ -1,0 +1,60 @@
+"""The fleet definition and the node configuration."""
+
+from sheafmesh.config.loading import apply_overrides, load_fleet_definition, load_node_config
+from sheafmesh.config.schema import (
+    BLOCKAGE_HORIZONS_SECONDS,
+    EncoderDefinition,
+    EncoderSettings,
+    FleetDefinition,
+    Name,
+    NodeConfig,
+    Peer,
+    PositiveFloat,
+    PositiveInt,
+    Section,
+    Settings,
+    SheafSettings,
+    StorageSettings,
+    Task,
+)
+from sheafmesh.config.tables import InputError, convert_table, format_toml, read_toml
+from sheafmesh.config.validation import (
+    MAX_PEER_COUNT,
+    check_unique,
+    is_loopback_host,
+    parse_address,
+    validate_fleet,
+    validate_node_config,
+    validate_peers,
+)
+
+__all__ = [
+    "BLOCKAGE_HORIZONS_SECONDS",
+    "MAX_PEER_COUNT",
+    "EncoderDefinition",
+    "EncoderSettings",
+    "FleetDefinition",
+    "InputError",
+    "Name",
+    "NodeConfig",
+    "Peer",
+    "PositiveFloat",
+    "PositiveInt",
+    "Section",
+    "Settings",
+    "SheafSettings",
+    "StorageSettings",
+    "Task",
+    "apply_overrides",
+    "check_unique",
+    "convert_table",
+    "format_toml",
+    "is_loopback_host",
+    "load_fleet_definition",
+    "load_node_config",
+    "parse_address",
+    "read_toml",
+    "validate_fleet",
+    "validate_node_config",
+    "validate_peers",
+]

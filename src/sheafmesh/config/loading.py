@@ -1,0 +1,71 @@
+"""Loads validated configurations from files, and applies `--set` overrides."""
+
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any
+
+import msgspec
+from msgspec.structs import replace
+
+from sheafmesh.config.schema import EncoderDefinition, FleetDefinition, NodeConfig, Settings
+from sheafmesh.config.tables import InputError, convert_table, read_toml
+from sheafmesh.config.validation import validate_fleet, validate_node_config
+
+
+def load_fleet_definition(path: Path) -> FleetDefinition:
+    """Read and validate a `fleet.toml`."""
+    return _convert_fleet(read_toml(path), path)
+
+
+def load_node_config(path: Path | str) -> NodeConfig:
+    """Read and validate a `node.toml`, whose `fleet` is a table or a file's path. Paths are relative to the file."""
+    path = Path(path)
+    directory = path.absolute().parent
+    table = read_toml(path)
+    if isinstance(table.get("fleet"), str):
+        table["fleet"] = load_fleet_definition(directory / table["fleet"])
+    elif "fleet" in table:
+        table["fleet"] = _convert_fleet(table["fleet"], path)
+    config = convert_table(table, NodeConfig, path)
+    try:
+        validate_node_config(config)
+    except InputError as error:
+        raise InputError(f"{path}: {error}") from error
+    return replace(
+        config,
+        data_directory=str(directory / config.data_directory),
+        identity_file=str(directory / config.identity_file),
+        token_file=None if config.token_file is None else str(directory / config.token_file),
+    )
+
+
+def apply_overrides(settings: Settings, overrides: Iterable[str]) -> Settings:
+    """Return `settings` with each `section.key=value` applied."""
+    for override in overrides:
+        table = msgspec.to_builtins(settings)
+        known_keys = [f"{section}.{name}" for section, values in table.items() for name in values]
+        key, separator, value = (part.strip() for part in override.partition("="))
+        if not separator or key not in known_keys:
+            raise InputError(f"--set {override!r}: expected KEY=VALUE with a KEY among {', '.join(known_keys)}")
+        section, name = key.split(".")
+        table[section][name] = value
+        settings = convert_table(table, Settings, "--set", strict=False)
+    return settings
+
+
+def _convert_fleet(table: Any, path: Path) -> FleetDefinition:
+    """Convert and validate a fleet table of the file `path`, against which its relative paths resolve."""
+    if isinstance(table, dict) and isinstance(table.get("encoders"), dict):
+        for sensor, encoder in table["encoders"].items():  # msgspec's errors omit the keys of a dictionary.
+            convert_table(encoder, EncoderDefinition, f"{path}: encoders.{sensor}")
+    fleet = convert_table(table, FleetDefinition, path)
+    try:
+        validate_fleet(fleet)
+    except InputError as error:
+        raise InputError(f"{path}: {error}") from error
+    encoders = {
+        sensor: replace(encoder, pretrained_weights=str(path.absolute().parent / encoder.pretrained_weights))
+        for sensor, encoder in fleet.encoders.items()
+        if encoder.pretrained_weights is not None
+    }
+    return replace(fleet, encoders=fleet.encoders | encoders)

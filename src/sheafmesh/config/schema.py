@@ -1,0 +1,98 @@
+"""The tables of `fleet.toml` and `node.toml`, with their types and defaults."""
+
+from typing import Annotated, Any, Literal
+
+from msgspec import Meta, Struct, field
+
+Task = Literal["beam", "blockage"]
+BLOCKAGE_HORIZONS_SECONDS = (0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8)
+
+PositiveInt = Annotated[int, Meta(gt=0)]
+PositiveFloat = Annotated[float, Meta(gt=0)]
+Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,47}\Z")]
+
+
+class Section(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """An immutable configuration table that refuses unknown keys."""
+
+
+class EncoderDefinition(Section, frozen=True, kw_only=True):
+    """One sensor's encoder: `factory(input_shape, embedding_size, **arguments)` returns an `nn.Module`."""
+
+    input_shape: tuple[PositiveInt, ...]
+    factory: str = "sheafmesh.model.encoders:build_mlp_encoder"
+    arguments: dict[str, Any] = {}
+    pretrained_weights: str | None = None
+
+
+class FleetDefinition(Section, frozen=True, kw_only=True):
+    """What all nodes of a fleet have in common."""
+
+    format_version: Literal[1] = 1
+    name: Name
+    authority_key: str
+    revoked_keys: tuple[str, ...] = ()
+    epoch_unix_seconds: float
+    round_seconds: PositiveFloat = 10.0
+    budget_bytes: PositiveInt = 32_000
+    max_stale_rounds: PositiveInt = 4
+    disagreement_threshold: PositiveFloat = 0.05
+    seed: Annotated[int, Meta(ge=0)] = 0
+    embedding_size: PositiveInt = 48
+    encoders: dict[Name, EncoderDefinition]
+
+
+class EncoderSettings(Section, frozen=True, kw_only=True):
+    """Encoder agreement."""
+
+    sync: Literal["log", "gossip", "none"] = "log"
+
+
+class SheafSettings(Section, frozen=True, kw_only=True):
+    """Coupling of heads."""
+
+    # "frozen" (maps never learned) and "gradient" (the published update) are baselines: they gain less, and "frozen"
+    # keeps a head private only if its beams are numbered by angle. See journal/sheaf-formulation.md.
+    mode: Literal["procrustes", "frozen", "gradient", "off"] = "procrustes"
+
+
+class StorageSettings(Section, frozen=True, kw_only=True):
+    """The limit on stored samples."""
+
+    sample_limit_bytes: PositiveInt = 256 * 2**20
+    # "evict_oldest" lets a node ingest forever. It is off because it deletes acknowledged samples (each response
+    # counts them); turn it on where samples stream in and old ones lose their value. See journal/storage.md.
+    sample_overflow: Literal["refuse", "evict_oldest"] = "refuse"
+
+
+class Settings(Section, frozen=True, kw_only=True):
+    """The values that `--set KEY=VALUE` overrides."""
+
+    encoder: EncoderSettings = field(default_factory=EncoderSettings)
+    sheaf: SheafSettings = field(default_factory=SheafSettings)
+    storage: StorageSettings = field(default_factory=StorageSettings)
+
+
+class Peer(Section, frozen=True, kw_only=True):
+    """A neighbour and its UDP address, as `host:port`."""
+
+    id: Name
+    address: str
+
+
+class NodeConfig(Section, frozen=True, kw_only=True):
+    """One node."""
+
+    id: Name
+    fleet: FleetDefinition
+    sensors: tuple[Name, ...]
+    tasks: tuple[Task, ...]
+    beam_count: PositiveInt = 32
+    uplink_kbps: PositiveFloat = 500.0
+    peers: tuple[Peer, ...] = ()
+    listen_address: str = "127.0.0.1:7400"
+    http_address: str = "127.0.0.1:8000"
+    data_directory: str = "data"
+    identity_file: str = "identity.key"
+    token_file: str | None = None
+    settings: Settings = field(default_factory=Settings)

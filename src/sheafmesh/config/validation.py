@@ -1,0 +1,91 @@
+"""The checks on a configuration that its field types cannot express."""
+
+import ipaddress
+import math
+import re
+from collections import Counter
+from collections.abc import Iterable, Sequence
+
+from sheafmesh.config.schema import FleetDefinition, NodeConfig, Peer
+from sheafmesh.config.tables import InputError
+
+MAX_PEER_COUNT = 64
+MAX_EPOCH_UNIX_SECONDS = 1e11
+
+
+def parse_address(address: str, field_name: str = "address") -> tuple[str, int]:
+    """Split `host:port` or `[IPv6]:port`."""
+    match = re.fullmatch(r"(?:\[([0-9A-Fa-f:.]+(?:%\w+)?)\]|([\w.-]{1,253})):([0-9]{1,5})", address, re.ASCII)
+    if match is None or int(match[3]) > 65535:
+        raise InputError(f"{field_name} = {address!r:.80}: expected host:port, with a port up to 65535")
+    host = match[1] or match[2]
+    if re.fullmatch(r"[0-9.]+|.*:.*", host):  # The resolver would read 10.0.1 as 10.0.0.1, and 010 as octal.
+        try:
+            ipaddress.ip_address(host)
+        except ValueError as error:
+            raise InputError(f"{field_name} = {address!r:.80}: {error}") from error
+    return host, int(match[3])
+
+
+def is_loopback_host(host: str) -> bool:
+    """Return whether `host` is `localhost` or a loopback IP address."""
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host.lower() == "localhost"
+
+
+def check_unique(field_name: str, values: Iterable[str]) -> None:
+    """Raise `InputError` for a value that occurs twice."""
+    for value, count in Counter(values).items():
+        if count > 1:
+            raise InputError(f"{field_name}: {value!r} occurs {count} times")
+
+
+def validate_peers(node_id: str, peers: Sequence[Peer]) -> None:
+    """Raise `InputError` unless `peers` is a usable peer list for node `node_id`."""
+    if len(peers) > MAX_PEER_COUNT:
+        raise InputError(f"peers: {len(peers)} entries exceed the limit of {MAX_PEER_COUNT}")
+    check_unique("peers", (peer.id for peer in peers))
+    for index, peer in enumerate(peers):
+        if peer.id == node_id:
+            raise InputError(f"peers[{index}].id = {peer.id!r}: a node cannot be its own peer")
+        if parse_address(peer.address, f"peers[{index}].address")[1] == 0:
+            raise InputError(f"peers[{index}].address = {peer.address!r}: the port must not be 0")
+
+
+def validate_node_config(config: NodeConfig) -> None:
+    """Raise `InputError` for what the field types do not exclude."""
+    for field_name, values in (("sensors", config.sensors), ("tasks", config.tasks)):
+        if not values:
+            raise InputError(f"{field_name} = []: at least one is required")
+        check_unique(field_name, values)
+    for sensor in config.sensors:
+        if sensor not in config.fleet.encoders:
+            raise InputError(f"sensors: {sensor!r} is not one of the fleet's: {', '.join(config.fleet.encoders)}")
+    if not math.isfinite(config.uplink_kbps):
+        raise InputError(f"uplink_kbps = {config.uplink_kbps}: expected a finite number")
+    validate_peers(config.id, config.peers)
+    parse_address(config.listen_address, "listen_address")
+    http_host, _ = parse_address(config.http_address, "http_address")
+    if config.token_file is None and not is_loopback_host(http_host):
+        raise InputError(f"http_address = {config.http_address!r} is not a loopback address, so token_file is required")
+
+
+def validate_fleet(fleet: FleetDefinition) -> None:
+    """Raise `InputError` for what the field types do not exclude."""
+    for field_name, key in (("authority_key", fleet.authority_key), *(("revoked_keys", k) for k in fleet.revoked_keys)):
+        if not re.fullmatch(r"[0-9a-f]{64}", key):
+            raise InputError(f"{field_name}: {key!r:.80} is not 64 lower-case hexadecimal digits")
+    for field_name in ("epoch_unix_seconds", "round_seconds", "disagreement_threshold"):
+        if not math.isfinite(getattr(fleet, field_name)):
+            raise InputError(f"{field_name} = {getattr(fleet, field_name)}: expected a finite number")
+    if fleet.epoch_unix_seconds > MAX_EPOCH_UNIX_SECONDS:
+        raise InputError(f"epoch_unix_seconds = {fleet.epoch_unix_seconds:.0f}: expected seconds, not milliseconds")
+    if not fleet.encoders:
+        raise InputError("encoders: at least one is required")
+    for sensor, encoder in fleet.encoders.items():
+        if sensor in ("id", "beam", "blockage"):
+            raise InputError(f"encoders: the sensor name {sensor!r} is reserved for sample ids and labels")
+        if not encoder.input_shape:
+            raise InputError(f"encoders.{sensor}.input_shape = []: at least one dimension is required")

@@ -1,5 +1,7 @@
-"""One BLAS thread per process: the matrices are small, and spinning threads starve parallel test workers."""
+"""One BLAS thread per process, because spinning threads starve parallel test workers."""
 
 import os
 
-os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
+from sheafmesh.threads import SINGLE_THREAD_ENVIRONMENT
+
+os.environ.update(SINGLE_THREAD_ENVIRONMENT)

@@ -1,16 +1,11 @@
-"""The `sheafmesh` command. Each subcommand is one module, which defers its heavy imports so that `--help` is fast.
-
-Exit status: 0 success, 1 a promise, an expectation or an operation failed, 2 bad usage or input.
-"""
-
-import sys
+"""The `sheafmesh` command. Each subcommand is one module, which defers its heavy imports so that `--help` is fast."""
 
 import typer
 
 from sheafmesh.cli import cluster, demo, enroll, export, ingest, init, node, report, simulate, status
+from sheafmesh.cli.exits import EXIT_BAD_INPUT, exit_with_error
 from sheafmesh.config import InputError
 
-EXIT_BAD_INPUT = 2
 _INPUT_ERRORS = (InputError, FileNotFoundError, FileExistsError, IsADirectoryError, NotADirectoryError, PermissionError)
 
 app = typer.Typer(add_completion=False, no_args_is_help=True, pretty_exceptions_enable=False, rich_markup_mode=None)
@@ -27,7 +22,7 @@ app.command("simulate")(simulate.run_simulate_command)
 app.command("init")(init.run_init_command)
 app.command("enroll")(enroll.run_enroll_command)
 app.command("node")(node.run_node_command)
-app.command("report")(report.report_run)
+app.command("report")(report.run_report_command)
 app.command("ingest")(ingest.run_ingest_command)
 app.command("status")(status.run_status_command)
 app.command("export")(export.run_export_command)
@@ -38,5 +33,4 @@ def main() -> None:
     try:
         app(prog_name="sheafmesh")
     except _INPUT_ERRORS as error:
-        print(f"error: {error}", file=sys.stderr)
-        sys.exit(EXIT_BAD_INPUT)
+        exit_with_error(error, EXIT_BAD_INPUT)

@@ -1,22 +1,27 @@
 """`sheafmesh cluster`."""
 
 import os
-import sys
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
+from sheafmesh.cli.exits import exit_with_error
+from sheafmesh.cli.parameters import (
+    OutputDirectoryOption,
+    OverridesOption,
+    ScenarioArgument,
+    SeedOption,
+)
 from sheafmesh.config import InputError
+from sheafmesh.threads import SINGLE_THREAD_ENVIRONMENT
 
 
 def run_cluster_command(
-    scenario_path: Annotated[Path, typer.Argument(metavar="SCENARIO", help="The scenario file.")],
-    output_directory: Annotated[Path, typer.Option("--output", metavar="DIR", help="Where to write the results.")],
-    seed: Annotated[int | None, typer.Option(help="Replaces the scenario's seed.")] = None,
-    overrides: Annotated[
-        list[str] | None, typer.Option("--set", metavar="KEY=VALUE", help="A node setting; repeatable.")
-    ] = None,
+    scenario_path: ScenarioArgument,
+    output_directory: OutputDirectoryOption,
+    seed: SeedOption = None,
+    overrides: OverridesOption = None,
     speed: Annotated[float, typer.Option(help="Divides the duration of a round, and keeps its bytes.")] = 1.0,
     hosts: Annotated[
         str | None, typer.Option(metavar="A,B,C", help="Every shard's host or host:port, the same on each machine.")
@@ -34,7 +39,7 @@ def run_cluster_command(
 ) -> None:
     """Run a scenario with one OS process per node, behind emulated links, and report on it."""
     # Thread pools and a CUDA context do not survive a fork.
-    os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1", MKL_NUM_THREADS="1", CUDA_VISIBLE_DEVICES="")
+    os.environ.update(SINGLE_THREAD_ENVIRONMENT, MKL_NUM_THREADS="1", CUDA_VISIBLE_DEVICES="")
     from sheafmesh.testbed.cluster.capacity import measure_machine, verify_capacity
     from sheafmesh.testbed.cluster.options import ClusterOptions, parse_hosts
     from sheafmesh.testbed.scenario import load_scenario
@@ -64,8 +69,7 @@ def run_cluster_command(
     try:
         run_shard(scenario, options, Console(stderr=True, markup=False, highlight=False))
     except WorkerError as error:
-        print(f"error: {error}", file=sys.stderr)
-        raise typer.Exit(1) from error
+        exit_with_error(error)
     if options.host_count == 1:
         finish_run([output_directory])
     print(f"Shard {options.host_index} is complete. Merge all shards' output directories with `sheafmesh report`.")

@@ -5,11 +5,14 @@ from typing import Annotated
 
 import typer
 
+from sheafmesh.cli.parameters import (
+    ConfigArgument,
+)
 from sheafmesh.config import InputError, load_node_config
 
 
 def run_export_command(
-    config_path: Annotated[Path, typer.Argument(metavar="CONFIG", help="The node's node.toml.")],
+    config_path: ConfigArgument,
     output_path: Annotated[Path, typer.Option("--output", "-o", help="The file to write.")] = Path("model.pt2"),
 ) -> None:
     """Write the model of the node's latest durable round for plain PyTorch. The node may keep running."""

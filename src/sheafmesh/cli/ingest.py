@@ -7,11 +7,15 @@ from typing import Annotated
 
 import typer
 
+from sheafmesh.cli.exits import exit_with_error
+from sheafmesh.cli.parameters import (
+    ConfigArgument,
+)
 from sheafmesh.config import InputError, load_node_config
 
 
 def run_ingest_command(
-    config_path: Annotated[Path, typer.Argument(metavar="CONFIG", help="The node's node.toml.")],
+    config_path: ConfigArgument,
     paths: Annotated[
         list[Path],
         typer.Argument(metavar="FILE...", help=".npz files, or .npy files, with arrays named by sensor and by task."),
@@ -44,8 +48,7 @@ def run_ingest_command(
                 counts = [store_samples(store, config, *samples) for samples in sample_sets]
             destination = config.data_directory
     except (NodeRequestError, StorageError) as error:
-        print(f"error: {error}", file=sys.stderr)
-        raise typer.Exit(1) from error
+        exit_with_error(error)
     totals = sum(counts, Counter[str]())
     print(f"Stored {totals['added_count']} samples in {destination}; {totals['duplicate_count']} were already there.")
     if totals["unusable_count"]:

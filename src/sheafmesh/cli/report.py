@@ -6,13 +6,17 @@ from typing import Annotated, NoReturn
 
 import typer
 
+from sheafmesh.cli.exits import EXIT_FAILURE, EXIT_SUCCESS
 
-def report_run(
+
+def run_report_command(
     directories: Annotated[list[Path], typer.Argument(metavar="DIR...", help="The output directory of each shard.")],
-    output: Annotated[Path | None, typer.Option(help="Where to write the report. Default: the first DIR.")] = None,
+    output_directory: Annotated[
+        Path | None, typer.Option("--output", metavar="DIR", help="Where to write the report. Default: the first DIR.")
+    ] = None,
 ) -> None:
     """Merge shards, check the promises, and write report.json and report.html."""
-    finish_run(directories, output)
+    finish_run(directories, output_directory)
 
 
 def finish_run(directories: Sequence[Path], output_directory: Path | None = None) -> NoReturn:
@@ -26,4 +30,4 @@ def finish_run(directories: Sequence[Path], output_directory: Path | None = None
     with Console(stderr=True).status("Checking the run and training the local and central references"):
         report = write_report(directories, output_directory)
     print_summary(report, output_directory)
-    raise typer.Exit(0 if report.passed else 1)
+    raise typer.Exit(EXIT_SUCCESS if report.passed else EXIT_FAILURE)

@@ -1,28 +1,31 @@
 """`sheafmesh simulate`."""
 
 import os
-from pathlib import Path
 from typing import Annotated
 
 import typer
 
+from sheafmesh.cli.parameters import (
+    OutputDirectoryOption,
+    OverridesOption,
+    ScenarioArgument,
+    SeedOption,
+)
 from sheafmesh.config import InputError
+from sheafmesh.threads import SINGLE_THREAD_ENVIRONMENT
 
 
 def run_simulate_command(
-    scenario_path: Annotated[Path, typer.Argument(metavar="SCENARIO", help="The scenario file.")],
-    output_directory: Annotated[Path, typer.Option("--output", metavar="DIR", help="Where to write the results.")],
-    seed: Annotated[int | None, typer.Option(help="Replaces the scenario's seed.")] = None,
-    overrides: Annotated[
-        list[str] | None, typer.Option("--set", metavar="KEY=VALUE", help="A node setting; repeatable.")
-    ] = None,
+    scenario_path: ScenarioArgument,
+    output_directory: OutputDirectoryOption,
+    seed: SeedOption = None,
+    overrides: OverridesOption = None,
     worker_count: Annotated[
         int | None, typer.Option("--workers", min=1, help="Processes to use. The run does not depend on it.")
     ] = None,
 ) -> None:
     """Run a scenario on a virtual clock, deterministically for its seed, and report on it."""
-    # A multi-threaded BLAS would oversubscribe the cores, and its sums would depend on the thread count.
-    os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
+    os.environ.update(SINGLE_THREAD_ENVIRONMENT)
     from rich.console import Console
     from rich.progress import MofNCompleteColumn, Progress
 

@@ -1,7 +1,6 @@
 """`sheafmesh status`."""
 
 import json
-import sys
 import time
 from contextlib import nullcontext
 from pathlib import Path
@@ -9,6 +8,7 @@ from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
+from sheafmesh.cli.exits import exit_with_error
 from sheafmesh.config import load_node_config
 
 if TYPE_CHECKING:
@@ -44,16 +44,16 @@ def run_status_command(
             if is_json:
                 print(json.dumps(status), flush=True)
             elif live is not None:
-                live.update(render_status(status), refresh=True)
+                live.update(_render_status(status), refresh=True)
             else:
-                console.print(render_status(status))
+                console.print(_render_status(status))
             if not is_watching:
                 return
             time.sleep(WATCH_INTERVAL_SECONDS)
 
 
 def _fetch_status(client: "NodeClient", is_watching: bool) -> Any:
-    """Return the status. A watch outlasts a restart of the node, and gets `{"error": message}` meanwhile."""
+    """Return the status. With `is_watching`, a failed request returns `{"error": message}` instead of exiting."""
     from sheafmesh.runtime.client import NodeRequestError
 
     try:
@@ -61,11 +61,10 @@ def _fetch_status(client: "NodeClient", is_watching: bool) -> Any:
     except NodeRequestError as error:
         if is_watching:
             return {"error": str(error)}
-        print(f"error: {error}", file=sys.stderr)
-        raise typer.Exit(1) from error
+        exit_with_error(error)
 
 
-def render_status(status: dict[str, Any]) -> "RenderableType":
+def _render_status(status: dict[str, Any]) -> "RenderableType":
     """Return the body of `GET /v1/status` as a summary and two tables."""
     from rich.console import Group
     from rich.table import Table

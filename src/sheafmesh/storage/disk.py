@@ -5,7 +5,6 @@ older state. So a separate file holds a watermark, the transaction count after t
 written after that transaction and never synced, so it is a lower bound: a database below it has lost data.
 """
 
-import fcntl
 import os
 import struct
 from collections.abc import Iterator
@@ -15,6 +14,7 @@ from pathlib import Path
 from sheafmesh.config import NodeConfig
 from sheafmesh.storage import schema
 from sheafmesh.storage.errors import CorruptStorageError, DirectoryLockedError, StorageError
+from sheafmesh.storage.files import lock_directory, sync_path
 from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.storage.reader import check_format, connect_database
 from sheafmesh.storage.store import Store
@@ -37,7 +37,7 @@ class DiskStore(Store):
         path = directory / schema.DATABASE_FILENAME
         with ExitStack() as cleanup:
             with schema.translate_errors(str(path)):
-                cleanup.callback(os.close, _lock_directory(directory))
+                cleanup.callback(os.close, _lock_data_directory(directory))
                 self._watermark_descriptor = os.open(directory / WATERMARK_FILENAME, os.O_RDWR | os.O_CREAT, 0o600)
                 cleanup.callback(os.close, self._watermark_descriptor)
                 watermark = self._read_watermark()
@@ -101,15 +101,12 @@ class DiskStore(Store):
             os.pwrite(self._watermark_descriptor, _WATERMARK.pack(count, -count), 0)
 
 
-def _lock_directory(directory: Path) -> int:
-    """Return the descriptor that holds the lock. The kernel releases it when the process ends."""
+def _lock_data_directory(directory: Path) -> int:
+    """Create `directory` and return the descriptor that locks it. The lock ends with the process."""
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    descriptor = os.open(directory, os.O_RDONLY)
-    try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except BlockingIOError:
-        os.close(descriptor)
-        raise DirectoryLockedError(f"data_directory {directory} is in use by another process") from None
+    descriptor = lock_directory(directory)
+    if descriptor is None:
+        raise DirectoryLockedError(f"data_directory {directory} is in use by another process")
     return descriptor
 
 
@@ -119,15 +116,7 @@ def _create_database(path: Path) -> None:
     temporary_path.touch(mode=0o600)
     with MemoryStore() as empty_store:
         temporary_path.write_bytes(empty_store.copy_image())
-    _sync_path(temporary_path)
+    sync_path(temporary_path)
     temporary_path.rename(path)
-    _sync_path(path.parent)
-    _sync_path(path.parent.parent)
-
-
-def _sync_path(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
+    sync_path(path.parent)
+    sync_path(path.parent.parent)

@@ -7,12 +7,12 @@ MAX_PAGE_COUNT = 2**30
 
 
 class MemoryStore(Store):
-    """An empty store, or the one that `copy_image` returned `image` for."""
+    """An empty store, or a copy of another if `image` is the result of its `copy_image`."""
 
     def __init__(self, image: bytes | None = None) -> None:
         super().__init__(connect_database(":memory:"), "in-memory database")
         if image is None:
-            self._create_tables(owner="")
+            self._create_tables()
         else:
             self._connection.deserialize(image)
 

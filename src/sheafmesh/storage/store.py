@@ -70,9 +70,9 @@ class Store(StoreReader):
         with self._begin_write() as manifest:
             manifest.peer_override = msgspec.msgpack.encode((configured_peers, peers))
 
-    def _create_tables(self, owner: str) -> None:
+    def _create_tables(self) -> None:
         self._connection.executescript(schema.CREATE_TABLES)
-        self._write_manifest(schema.Manifest(owner))
+        self._write_manifest(schema.Manifest(owner=""))
 
     def _write_manifest(self, manifest: schema.Manifest) -> None:
         value = msgspec.msgpack.encode(manifest)

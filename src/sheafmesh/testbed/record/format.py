@@ -1,7 +1,7 @@
 """The on-disk format: a JSON manifest for each shard, and one append-only part for each recording process.
 
-A part is a sequence of blocks. A block is its length, then a `Block` as zlib-compressed MessagePack. Each block is
-synced before the next is written, so a power loss can damage only the last one, which the reader drops.
+A part is a sequence of blocks. A block is its length, then a `Block` as zlib-compressed MessagePack. A cluster syncs
+each block before it writes the next, so a power loss can damage only the last one, which the reader drops.
 """
 
 import os
@@ -18,6 +18,7 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from sheafmesh.config import InputError
+from sheafmesh.storage.files import sync_path
 
 IntTable = NDArray[np.int64]
 ProcessEventKind = Literal["start", "exit", "unprovoked_exit", "pause", "resume"]
@@ -153,8 +154,8 @@ def write_manifest(output_directory: Path, manifest: Manifest) -> None:
         file.write(msgspec.json.format(msgspec.json.encode(manifest)))
         file.flush()
         os.fsync(file.fileno())
-    _sync_directory(directory)
-    _sync_directory(output_directory)
+    sync_path(directory)
+    sync_path(output_directory)
 
 
 def read_manifest(output_directory: Path) -> Manifest:
@@ -174,7 +175,7 @@ class PartWriter:
         descriptor, _ = tempfile.mkstemp(suffix=".part", prefix="", dir=directory)
         os.fchmod(descriptor, 0o644)
         self._file = os.fdopen(descriptor, "wb")
-        _sync_directory(directory)
+        sync_path(directory)
 
     def append_block(self, block: Block, is_synced: bool) -> None:
         """Write `block`, durably if `is_synced`, and close the part if it is the last."""
@@ -196,11 +197,3 @@ def read_blocks(path: Path) -> Iterator[Block]:
             except zlib.error:
                 return
             yield msgspec.msgpack.decode(data, type=Block)
-
-
-def _sync_directory(directory: Path) -> None:
-    descriptor = os.open(directory, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

@@ -5,6 +5,7 @@ import numpy as np
 
 from sheafmesh.node.status import NodeStatus
 from sheafmesh.sync.engine import EncoderStatus
+from sheafmesh.testbed.checkers import find_violations
 from sheafmesh.testbed.checkers.run import Run
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.record.format import Manifest, NodeScore, write_manifest
@@ -23,6 +24,11 @@ TWO_GROUPS = {
         {"name": "b", "node_count": 10, "areas": ["south"], "sensor_sets": ["radar"]},
     ],
 }
+
+
+def count_run_violations(run):
+    """Return the number of findings of each kind that has any."""
+    return {kind: len(findings) for kind, findings in find_violations(run).items() if findings}
 
 
 def create_event(kind, low, high, targets=("a",), **keys):

@@ -11,13 +11,12 @@ from sheafmesh.node.core import Node
 from sheafmesh.node.exchange import Exchange
 from sheafmesh.node.ledger import UpdateLedger
 from sheafmesh.storage.store import Store
-from sheafmesh.testbed.checkers import find_violations
 from sheafmesh.testbed.checkers.reconvergence import judge_heals
 from sheafmesh.testbed.checkers.run import Run
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.scenario import parse_scenario
 from sheafmesh.testbed.simulator.runner import run_simulation
-from tests.report.support import create_event
+from tests.report.support import count_run_violations, create_event
 
 GROUP = {"node_count": 2, "sensor_sets": ["lidar+position"], "sample_count_range": [30, 30]}
 SCENARIO = {
@@ -35,7 +34,7 @@ PARTITION = create_event("partition", 3, 8)
 def count_violations(tmp_path):
     def simulate(*events, **keys):
         run_simulation(Deployment(parse_scenario(SCENARIO | {"event": events} | keys)), "planted", tmp_path)
-        return {kind: len(findings) for kind, findings in find_violations(Run([tmp_path])).items() if findings}
+        return count_run_violations(Run([tmp_path]))
 
     return simulate
 

@@ -7,16 +7,15 @@ from hypothesis import strategies as st
 
 from sheafmesh.config import InputError
 from sheafmesh.storage.types import AppliedUpdate
-from sheafmesh.testbed.checkers import find_violations
 from sheafmesh.testbed.checkers.run import Run
 from sheafmesh.testbed.record.format import decode_table, encode_table, read_blocks
 from sheafmesh.testbed.record.recorder import Recorder
 from sheafmesh.testbed.report.build import build_report
-from tests.report.support import SyntheticRun, create_event, create_status
+from tests.report.support import SyntheticRun, count_run_violations, create_event, create_status
 
 
 def count_violations(synthetic):
-    return {kind: len(findings) for kind, findings in find_violations(synthetic.load_run()).items() if findings}
+    return count_run_violations(synthetic.load_run())
 
 
 @settings(derandomize=True, max_examples=50)

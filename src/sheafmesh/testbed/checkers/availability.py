@@ -27,7 +27,7 @@ def check_availability(run: Run) -> Iterable[Finding]:
 
 
 def _is_first_commit_blocked(run: Run, node: int, time: float) -> bool:
-    """A process that starts on a full disk has no round to report. Freed, it needs a round each to ingest and train."""
+    """A process that starts on a full disk reports 2 rounds after space is freed: one to ingest, one to train."""
     up_time = max([0.0, *(start for start, _ in run.up_intervals[node] if start <= time)])
     full_intervals = run.deployment.plan.full_disk_intervals.get(node, ())
     return any(start < up_time + STARTUP_ROUNDS and time < end + 2 * STARTUP_ROUNDS for start, end in full_intervals)

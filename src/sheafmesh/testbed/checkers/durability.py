@@ -46,7 +46,7 @@ def check_lost_samples(run: Run) -> Iterable[Finding]:
 
 
 def _list_kept_disks(run: Run) -> Iterator[tuple[DiskState, float]]:
-    """Yield each state of a disk that the testbed left alone, and the time since which it has."""
+    """Yield each state with `is_disk_kept`, and the time at which the testbed last replaced that node's disk."""
     replacement_times: dict[int, float] = {}
     for disk in run.observations.disks:
         if disk.is_disk_kept:

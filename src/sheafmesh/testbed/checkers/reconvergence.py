@@ -15,6 +15,8 @@ from sheafmesh.testbed.record.schedule import HEALING_KINDS, Heal
 # Nodes that start at a heal have no copy in the probes before this, so agreement until then says nothing of them.
 RESTART_ROUNDS = 2
 
+HealVerdict = Literal["passed", "failed", "not judged"]
+
 
 class HealOutcome(Struct, frozen=True, kw_only=True):
     """`heal_rounds` counts from the heal to the first probe with all encoders at or below the threshold."""
@@ -25,7 +27,7 @@ class HealOutcome(Struct, frozen=True, kw_only=True):
     bound_rounds: int | None
     heal_rounds: int | None
     disagreement_at_bound: float | None
-    verdict: Literal["passed", "failed", "not judged"]
+    verdict: HealVerdict
     reason: str
 
 
@@ -71,7 +73,7 @@ def _judge_heal(run: Run, heal: Heal, worst: dict[int, float]) -> HealOutcome:
     )
     # A shard that was down at the bound leaves a gap, so the first probe from then on counts.
     value = next((value for number, value in worst.items() if bound_round <= number <= next_cut_round), None)
-    verdict: Literal["passed", "failed", "not judged"] = "not judged"
+    verdict: HealVerdict = "not judged"
     if heal.bound_rounds is None:
         value, reason = None, "the links do not connect the whole fleet"
     elif value is not None:

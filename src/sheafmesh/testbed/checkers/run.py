@@ -1,4 +1,4 @@
-"""A finished run: its record, its scenario made concrete again, and what several checkers derive from them."""
+"""A finished run: its record, the deployment rebuilt from its scenario, and what several checkers derive from them."""
 
 import math
 from collections import defaultdict
@@ -16,7 +16,7 @@ from sheafmesh.testbed.record.schedule import Schedule
 from sheafmesh.testbed.scenario import parse_scenario
 
 STARTUP_ROUNDS = 1.0
-# A request that is due just before a kill dies with the process, and a supervisor sees an exit a little late.
+# A request that is due just before a kill fails with the process, and a supervisor sees an exit a little late.
 IN_FLIGHT_ROUNDS = 0.05
 
 

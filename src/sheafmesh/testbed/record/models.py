@@ -66,10 +66,8 @@ class ModelObserver:
     def _score_node(self, round_number: int, index: int, model: ModelState | None) -> None:
         metrics = {"points": 0.0}
         if model is not None:
-            config, site = (
-                self._deployment.build_node_config(index),
-                self._deployment.samples.get_site(index, round_number),
-            )
+            config = self._deployment.build_node_config(index)
+            site = self._deployment.samples.get_site(index, round_number)
             samples = render_test_samples(config, site, self._deployment.scenario.seed)
             metrics = list_metrics(score_model(config, model, samples))
         self._recorder.block.scores.append(NodeScore(round_number, index, metrics))

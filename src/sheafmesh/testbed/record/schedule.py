@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import networkx as nx
 
-from sheafmesh.model.encoders import get_encoder_layout
+from sheafmesh.node.checkpoint import get_layouts
 from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.scenario import Event
@@ -112,8 +112,7 @@ class Schedule:
         if diameter_hops is None:
             return Heal(event, None, None, first_unexcused_round)
         fleet = self._deployment.fleet
-        layouts = {sensor: get_encoder_layout(fleet, sensor) for sensor in fleet.encoders}
-        bound_rounds = math.ceil(compute_reconvergence_bound_rounds(fleet, layouts, diameter_hops))
+        bound_rounds = compute_reconvergence_bound_rounds(fleet, get_layouts(fleet), diameter_hops)
         return Heal(event, diameter_hops, bound_rounds, first_unexcused_round)
 
     def _estimate_diameter(self, time: float) -> int | None:

@@ -122,8 +122,6 @@ def _list_notes(run: Run, references: References) -> list[str]:
         notes.append(f"the machine was overloaded: {count} sets of checkpoints were read over half a round late")
     if any(weight != 1 for weight in run.schedule.scored_weights.values()):
         notes.append(f"scores come from a stratified sample of {len(run.schedule.scored_weights)} nodes")
-    if late_count := round(run.observations.totals.get("late_snapshots", 0)):
-        notes.append(f"{late_count} snapshots of served models were taken over half a round late")
     if len(references) > 1:
         notes.append(f"the references are exact at rounds {sorted(references)} and interpolated between them")
     return notes
@@ -146,7 +144,7 @@ def _describe_violation(kind: str, count: int, first: ViolationExample) -> str:
 
 
 def _measure_coverage(run: Run) -> dict[str, int]:
-    """Return how much each checker had to look at."""
+    """Return the size of each checker's input."""
     totals = run.observations.totals
 
     def count_node_rounds(name: str) -> int:

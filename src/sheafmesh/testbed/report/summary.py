@@ -36,12 +36,12 @@ def _build_score_table(report: Report) -> Table:
     table = Table("score", box=box.SIMPLE_HEAD)
     for heading in (*SYSTEMS, "gap closed"):
         table.add_column(heading, justify="right")
-    points = [_format(report.score[system], ".1f") for system in SYSTEMS]
-    table.add_row("fleet", *points, _format(report.gap_closed, ".0%"), style="bold")
+    points = [_format_number(report.score[system], ".1f") for system in SYSTEMS]
+    table.add_row("fleet", *points, _format_number(report.gap_closed, ".0%"), style="bold")
     if 1 < len(report.groups) <= MAX_LISTED_GROUP_COUNT:
         for name, group in report.groups.items():
-            points = [_format((group.score or {}).get(system), ".1f") for system in SYSTEMS]
-            table.add_row(name, *points, _format(group.gap_closed, ".0%"))
+            points = [_format_number((group.score or {}).get(system), ".1f") for system in SYSTEMS]
+            table.add_row(name, *points, _format_number(group.gap_closed, ".0%"))
     return table
 
 
@@ -49,8 +49,8 @@ def _list_figures(report: Report) -> list[tuple[str, str]]:
     violations = ", ".join(f"{kind} {count:,}" for kind, count in report.violations.items() if count)
     figures = [
         ("rounds to 90% of the gap", str(report.rounds_to_target or "not reached")),
-        ("worst decile's harm", _format(report.worst_decile_harm, ".1f") + " points"),
-        ("final disagreement", _format(report.curve[-1].disagreement, ".3f")),
+        ("worst decile's harm", _format_number(report.worst_decile_harm, ".1f") + " points"),
+        ("final disagreement", _format_number(report.curve[-1].disagreement, ".3f")),
         ("most bytes in a round", f"{report.max_round_bytes:,} of {report.budget_bytes:,}"),
     ]
     for heal in report.heals:
@@ -59,10 +59,13 @@ def _list_figures(report: Report) -> list[tuple[str, str]]:
     if report.p99_ms is not None:
         figures.append(("prediction latency", f"p99 {report.p99_ms:.1f} ms, p99.9 {report.p999_ms:.1f} ms"))
     if report.memory_mib_per_node is not None:
-        cpu, disk = _format(report.cpu_seconds_per_round, ".3f"), _format(report.disk_bytes_per_round, ",.0f")
+        cpu, disk = (
+            _format_number(report.cpu_seconds_per_round, ".3f"),
+            _format_number(report.disk_bytes_per_round, ",.0f"),
+        )
         figures.append(("per node", f"{report.memory_mib_per_node:.0f} MiB; a round: {cpu} CPU s, {disk} B written"))
     return [*figures, ("violations", violations or f"none of {len(report.violations)} kinds")]
 
 
-def _format(value: float | None, specification: str) -> str:
+def _format_number(value: float | None, specification: str) -> str:
     return "-" if value is None else format(value, specification)

@@ -11,7 +11,7 @@ def create_clock(wall_time, durable_round=None):
 
 def test_agreeing_wall_clocks_confirm_each_other():
     clock = create_clock(500.0)
-    clock.observe(500.2, is_peer_confirmed=False, is_current=False, now=0.0)
+    clock.observe_peer_time(500.2, is_peer_confirmed=False, is_current=False, now=0.0)
     assert clock.is_confirmed
     assert clock.get_time(10.0) == pytest.approx(501.2)
 
@@ -19,28 +19,28 @@ def test_agreeing_wall_clocks_confirm_each_other():
 @pytest.mark.parametrize("error_rounds", [HOUR_ROUNDS, -HOUR_ROUNDS, 3, -3])
 def test_wrong_wall_clock_adopts_a_confirmed_neighbour(error_rounds):
     clock = create_clock(500.0 + error_rounds)
-    clock.observe(500.0, is_peer_confirmed=True, is_current=True, now=0.0)
+    clock.observe_peer_time(500.0, is_peer_confirmed=True, is_current=True, now=0.0)
     assert (clock.is_confirmed, clock.get_time(0.0)) == (True, 500.0)
 
 
 def test_confirmed_clock_ignores_an_unconfirmed_one_and_never_goes_back():
     clock = create_clock(500.0)
-    clock.observe(500.0, is_peer_confirmed=True, is_current=True, now=0.0)
-    clock.observe(500.0 + HOUR_ROUNDS, is_peer_confirmed=False, is_current=True, now=0.0)
-    clock.observe(500.0 - HOUR_ROUNDS, is_peer_confirmed=True, is_current=True, now=0.0)
+    clock.observe_peer_time(500.0, is_peer_confirmed=True, is_current=True, now=0.0)
+    clock.observe_peer_time(500.0 + HOUR_ROUNDS, is_peer_confirmed=False, is_current=True, now=0.0)
+    clock.observe_peer_time(500.0 - HOUR_ROUNDS, is_peer_confirmed=True, is_current=True, now=0.0)
     assert clock.get_time(0.0) == 500.0
 
 
 def test_two_equally_wrong_clocks_do_not_outvote_a_confirmed_neighbour():
     clock = create_clock(510.0)
-    clock.observe(500.0, is_peer_confirmed=True, is_current=False, now=0.0)
-    clock.observe(510.0, is_peer_confirmed=False, is_current=True, now=0.0)
+    clock.observe_peer_time(500.0, is_peer_confirmed=True, is_current=False, now=0.0)
+    clock.observe_peer_time(510.0, is_peer_confirmed=False, is_current=True, now=0.0)
     assert not clock.is_confirmed
 
 
 def test_replayed_datagram_does_not_set_a_booting_clock_back():
     clock = create_clock(500.0)
-    clock.observe(488.0, is_peer_confirmed=True, is_current=False, now=0.0)
+    clock.observe_peer_time(488.0, is_peer_confirmed=True, is_current=False, now=0.0)
     assert (clock.is_confirmed, clock.get_time(0.0)) == (False, 500.0)
 
 

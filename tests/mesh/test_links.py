@@ -21,14 +21,14 @@ def create_pair():
 
 def get_refusal_reason(table, data):
     with pytest.raises(RefusalError) as refusal:
-        table.open(data, 0.0)
+        table.open_datagram(data, 0.0)
     return refusal.value.reason
 
 
 def test_frames_arrive_encrypted_and_once():
     first, second = create_pair()
     data = seal(first, FRAMES, time=7.25)
-    delivery = second.open(data, 0.0)
+    delivery = second.open_datagram(data, 0.0)
     assert (delivery.is_current, delivery.packet.frames, delivery.packet.time) == (True, FRAMES, 7.25)
     assert b"entry payload" not in data
     assert get_refusal_reason(second, data) == "duplicate"
@@ -36,7 +36,10 @@ def test_frames_arrive_encrypted_and_once():
 
 def test_largest_payload_fits_one_datagram():
     first, _ = create_pair()
-    assert len(seal(first, [(wire.Channel.SHEAF, bytes(4 + wire.MAX_PAYLOAD_BYTES))])) <= wire.MAX_DATAGRAM_BYTES
+    assert (
+        len(seal(first, [(wire.Channel.SHEAF, bytes(wire.SHEAF_ROUND_BYTES + wire.MAX_PAYLOAD_BYTES))]))
+        <= wire.MAX_DATAGRAM_BYTES
+    )
 
 
 def test_every_truncation_and_bit_flip_is_refused_and_harms_nothing():
@@ -46,7 +49,7 @@ def test_every_truncation_and_bit_flip_is_refused_and_harms_nothing():
         get_refusal_reason(second, data[:length])
     for bit in range(8 * len(data)):
         get_refusal_reason(second, (int.from_bytes(data) ^ 1 << bit).to_bytes(len(data)))
-    assert second.open(data, 0.0).packet.frames == FRAMES
+    assert second.open_datagram(data, 0.0).packet.frames == FRAMES
 
 
 @QUICK
@@ -88,8 +91,8 @@ def test_datagram_for_an_earlier_boot_is_not_current():
     delayed = seal(first, FRAMES)
     rebooted = create_table("b", "a", boot_number=2)
     connect(first, rebooted, time=1.0)
-    assert not rebooted.open(delayed, 0.0).is_current
-    assert rebooted.open(seal(first, FRAMES, time=1.0), 0.0).is_current
+    assert not rebooted.open_datagram(delayed, 0.0).is_current
+    assert rebooted.open_datagram(seal(first, FRAMES, time=1.0), 0.0).is_current
 
 
 def test_datagram_from_an_earlier_boot_does_not_displace_the_link():
@@ -98,7 +101,7 @@ def test_datagram_from_an_earlier_boot_does_not_displace_the_link():
     rebooted = create_table("a", "b", boot_number=2)
     connect(rebooted, second, time=1.0)
     assert get_refusal_reason(second, delayed) == "old_incarnation"
-    assert rebooted.open(seal(second, FRAMES, time=1.0), 0.0).is_current
+    assert rebooted.open_datagram(seal(second, FRAMES, time=1.0), 0.0).is_current
 
 
 @QUICK
@@ -107,7 +110,7 @@ def test_replay_window_admits_no_counter_twice_and_every_new_highest(counters):
     window, admitted = ReplayWindow(), []
     for counter in counters:
         is_highest = counter > max(admitted, default=-1)
-        if window.admit(counter):
+        if window.admit_counter(counter):
             admitted.append(counter)
         else:
             assert not is_highest

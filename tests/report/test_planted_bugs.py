@@ -67,7 +67,7 @@ def test_budget_fails_if_the_gate_charges_nothing(count_violations, wrap_method,
 
     wrap_method(Node, "finish_commit", send_much)
     assert "budget" not in count_violations(round_count=4)
-    monkeypatch.setattr(BudgetWindow, "charge", lambda window, byte_count: None)
+    monkeypatch.setattr(BudgetWindow, "charge_bytes", lambda window, byte_count: None)
     assert count_violations(round_count=4).keys() == {"budget"}
 
 
@@ -84,7 +84,7 @@ def test_duplicate_fails_if_a_projection_is_kept_and_there_is_no_high_water_mark
 
     wrap_method(Exchange, "take_projections", keep_projections)
     assert count_violations(PARTITION) == {}
-    wrap_method(UpdateLedger, "admit", admit_without_marks)
+    wrap_method(UpdateLedger, "admit_update", admit_without_marks)
     assert count_violations(PARTITION).keys() == {"duplicate"}
 
 
@@ -103,7 +103,7 @@ def test_order_fails_if_projections_are_reordered_and_there_is_no_high_water_mar
 
     wrap_method(Exchange, "send_projections", send_out_of_order)
     assert count_violations(max_stale_rounds=4) == {}
-    wrap_method(UpdateLedger, "admit", admit_without_marks)
+    wrap_method(UpdateLedger, "admit_update", admit_without_marks)
     assert count_violations(max_stale_rounds=4).keys() == {"order"}
 
 
@@ -221,7 +221,7 @@ def test_reconvergence_fails_if_a_link_that_was_down_never_carries_encoders_agai
     count_violations, wrap_method, tmp_path
 ):
     def drop_across_areas(send, transport, peer_id, frame, priority, expiry_time, now):
-        if transport.links._identity.node_id[0] == peer_id[0] or expiry_time < PARTITION["round_range"][1]:
+        if transport.link_table._identity.node_id[0] == peer_id[0] or expiry_time < PARTITION["round_range"][1]:
             send(transport, peer_id, frame, priority, expiry_time, now)
 
     assert count_violations(PARTITION, round_count=30) == {}

@@ -36,7 +36,7 @@ class BudgetWindow:
         self._unstamped_bytes = 0
         self.used_bytes = 0
 
-    def advance(self, now: float) -> None:
+    def advance_time(self, now: float) -> None:
         """Timestamp the charges made since the previous call, and release those that left the window."""
         if self._unstamped_bytes:
             self._charges.append((now + self._window_seconds, self._unstamped_bytes))
@@ -48,7 +48,7 @@ class BudgetWindow:
         """Return how much `priority` may send now."""
         return self._limits[priority] - self.used_bytes
 
-    def charge(self, byte_count: int) -> None:
+    def charge_bytes(self, byte_count: int) -> None:
         """Account for a datagram that is about to be sent."""
         self._unstamped_bytes += byte_count
         self.used_bytes += byte_count

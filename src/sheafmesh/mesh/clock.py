@@ -13,12 +13,12 @@ from math import inf
 
 # Two estimates that are this close corroborate each other.
 _AGREEMENT_ROUNDS = 1.0
-# A wall clock that is at most this far past the durable round is believed without waiting for a neighbour.
+# A wall clock that is at most this far past the durable round is trusted without waiting for a neighbour.
 _PLAUSIBLE_DOWNTIME_ROUNDS = 4.0
-# How long a node with another estimate listens for a neighbour before it reports that estimate.
+# How long a node with any other wall clock waits for a neighbour before it reports its own estimate.
 _LISTEN_ROUNDS = 0.7
 # How long two unconfirmed clocks that disagree wait for a third.
-_DISPUTE_ROUNDS = 3.0
+_CONFLICT_TIMEOUT_ROUNDS = 3.0
 # A neighbour's time that is further behind than this shows a wrong wall clock, not a delayed datagram.
 _MAX_REPLAY_AGE_ROUNDS = 64.0
 
@@ -43,26 +43,28 @@ class MeshClock:
         """Return a monotonic second at which the mesh time has reached `time`, despite rounding."""
         return self._boot_seconds + (time - self._boot_time + 1e-7) * self._round_seconds
 
-    def observe(self, peer_time: float, is_peer_confirmed: bool, is_current: bool, now: float) -> float:
+    def observe_peer_time(self, peer_time: float, is_peer_confirmed: bool, is_current: bool, now: float) -> float:
         """Take a neighbour's time, which may be a replayed one unless `is_current`. Return the step, in rounds."""
         lead = peer_time - self.get_time(now)
         if self.is_confirmed:
-            return self._step(max(lead, 0.0)) if is_peer_confirmed else 0.0
-        dispute_end = self._boot_seconds + _DISPUTE_ROUNDS * self._round_seconds
-        if abs(lead) < _AGREEMENT_ROUNDS and (is_peer_confirmed or not self._is_contradicted or now > dispute_end):
-            return self._confirm(max(lead, 0.0))
-        if is_current and (is_peer_confirmed or (lead > 0 and now > dispute_end)):
-            return self._confirm(lead)
+            return self._step_time(max(lead, 0.0)) if is_peer_confirmed else 0.0
+        conflict_deadline = self._boot_seconds + _CONFLICT_TIMEOUT_ROUNDS * self._round_seconds
+        if abs(lead) < _AGREEMENT_ROUNDS and (
+            is_peer_confirmed or not self._is_contradicted or now > conflict_deadline
+        ):
+            return self._confirm_time(max(lead, 0.0))
+        if is_current and (is_peer_confirmed or (lead > 0 and now > conflict_deadline)):
+            return self._confirm_time(lead)
         if not is_peer_confirmed:
             return 0.0
         self._is_contradicted = True
-        return 0.0 if -_MAX_REPLAY_AGE_ROUNDS < lead < 0 else self._step(lead)
+        return 0.0 if -_MAX_REPLAY_AGE_ROUNDS < lead < 0 else self._step_time(lead)
 
-    def _confirm(self, step: float) -> float:
+    def _confirm_time(self, step: float) -> float:
         self.is_confirmed = True
         self.reportable_at = -inf
-        return self._step(step)
+        return self._step_time(step)
 
-    def _step(self, step: float) -> float:
+    def _step_time(self, step: float) -> float:
         self._boot_time += step
         return step

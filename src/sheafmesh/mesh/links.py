@@ -33,7 +33,7 @@ class ReplayWindow:
     highest: int = 0
     bitmap: int = 0
 
-    def admit(self, counter: int) -> bool:
+    def admit_counter(self, counter: int) -> bool:
         """Record `counter`, and return whether it is new and inside the window."""
         if counter > self.highest:
             shift = min(counter - self.highest, _REPLAY_WINDOW_SIZE)
@@ -48,7 +48,7 @@ class ReplayWindow:
 
 @dataclass(slots=True)
 class Link:
-    """What this incarnation knows of one peer."""
+    """This incarnation's state for one peer."""
 
     peer: Peer
     introduction: wire.Introduction | None = None
@@ -107,7 +107,7 @@ class LinkTable:
         """Return whether the peer may lack this node's certificate."""
         return not link.is_established or now - link.heard_at > _REINTRODUCTION_ROUNDS * self._fleet.round_seconds
 
-    def seal(
+    def seal_datagram(
         self, link: Link, frames: Sequence[wire.Frame], time: float, is_clock_confirmed: bool, has_introduction: bool
     ) -> bytes:
         """Return a datagram for `link`: a bare introduction, without the frames, if the peer's key is unknown."""
@@ -119,7 +119,7 @@ class LinkTable:
         packet = wire.Packet(link.boot_id[: wire.BOOT_PREFIX_BYTES], time, frames)
         return wire.seal_datagram(header, packet, link.keys.send_key)
 
-    def open(self, data: bytes, now: float) -> Delivery:
+    def open_datagram(self, data: bytes, now: float) -> Delivery:
         """Authenticate a datagram and update its link, or raise `RefusalError`."""
         header = wire.parse_header(data)
         link = self._links_by_tag.get(header.sender_tag)
@@ -152,7 +152,7 @@ class LinkTable:
             window = link.replay_windows[header.boot_id] = ReplayWindow()
             if len(link.replay_windows) > _MAX_INCARNATION_COUNT:
                 del link.replay_windows[next(iter(link.replay_windows))]
-        if not window.admit(header.counter):
+        if not window.admit_counter(header.counter):
             raise RefusalError("duplicate", f"counter {header.counter} was seen before")
         is_current = packet.receiver_boot_prefix == self._boot_id[: wire.BOOT_PREFIX_BYTES]
         is_latest = header.counter == window.highest

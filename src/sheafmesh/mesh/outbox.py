@@ -1,4 +1,4 @@
-"""The one gate that all outgoing frames pass: priority queues, the byte budget and pacing."""
+"""Priority queues, the byte budget and pacing for all outgoing frames."""
 
 from collections import deque
 from collections.abc import Callable, Sequence
@@ -16,7 +16,7 @@ _MAX_BACKLOG_ROUNDS = 0.003
 _BULK_BUDGET_SHARE = 0.75
 # A projection shares the next datagram to its peer, and takes one of its own only this shortly before it expires.
 _SHEAF_LEAD_ROUNDS = 0.1
-# Projections are withheld for this long after bulk traffic, which has a better use for the bytes.
+# Projections are withheld for this long after bulk traffic, to leave the budget to catch-up.
 _SHEAF_HOLD_ROUNDS = 0.2
 _COALESCE_SEARCH_LENGTH = 24
 _PRIORITIES = tuple(Priority)
@@ -57,7 +57,7 @@ class Outbox:
         self._bulk_ready_at = -inf
         self.timer = inf
 
-    def put(self, item: Item, priority: Priority) -> None:
+    def enqueue_item(self, item: Item, priority: Priority) -> None:
         """Queue `item`, or drop it if its queue is full."""
         if self._queued_bytes[priority] > self._max_queued_bytes:
             self.dropped_count += 1
@@ -67,12 +67,12 @@ class Outbox:
 
     def get_free_bytes(self, priority: Priority, now: float) -> int:
         """Return how much `priority` can send now, after all that is queued with at least that priority."""
-        self.window.advance(now)
+        self.window.advance_time(now)
         return self.window.get_free_bytes(priority) - sum(self._queued_bytes[: priority + 1])
 
-    def take_datagrams(self, now: float, seal: Sealer) -> list[tuple[bytes, str]]:
+    def take_datagrams(self, now: float, seal_frames: Sealer) -> list[tuple[bytes, str]]:
         """Seal and charge all that may be sent now, and set `timer` to when more may be."""
-        self.window.advance(now)
+        self.window.advance_time(now)
         self.timer = inf
         datagrams: list[tuple[bytes, str]] = []
         if not any(self._queues):
@@ -81,15 +81,15 @@ class Outbox:
             while queue:
                 if queue[0].expiry <= now:
                     self.dropped_count += 1
-                    self._remove(priority, 0)
+                    self._remove_item(priority, 0)
                     continue
                 ready_at = self._get_ready_time(priority)
                 if ready_at > now:
                     self.timer = min(self.timer, ready_at, queue[0].expiry)
                     break
-                datagram = seal(*self._take_frames(priority, now))
+                datagram = seal_frames(*self._take_frames(priority, now))
                 if datagram is not None:
-                    self._charge(priority, wire.IP_UDP_HEADER_BYTES + len(datagram[0]), now)
+                    self._charge_datagram(priority, wire.IP_UDP_HEADER_BYTES + len(datagram[0]), now)
                     datagrams.append(datagram)
         return datagrams
 
@@ -107,7 +107,7 @@ class Outbox:
 
     def _take_frames(self, priority: Priority, now: float) -> tuple[str, list[wire.Frame], bool]:
         """Remove the first item, and the later ones and the projections for the same peer that fit in its datagram."""
-        first = self._remove(priority, 0)
+        first = self._remove_item(priority, 0)
         frames, byte_count = list(first.frames), DATAGRAM_OVERHEAD_BYTES + first.byte_count
         for source in (priority, Priority.SHEAF) if now >= self._get_sheaf_hold_end() else (priority,):
             limit_bytes = min(_MAX_LINK_BYTES, self.window.get_free_bytes(source))
@@ -116,20 +116,20 @@ class Outbox:
                 item = queue[index]
                 is_compatible = item.peer_id == first.peer_id and item.expiry > now and not item.has_introduction
                 if is_compatible and byte_count + item.byte_count <= limit_bytes:
-                    frames += self._remove(source, index).frames
+                    frames += self._remove_item(source, index).frames
                     byte_count += item.byte_count
                 else:
                     index += 1
         return first.peer_id, frames, first.has_introduction
 
-    def _remove(self, priority: Priority, index: int) -> Item:
+    def _remove_item(self, priority: Priority, index: int) -> Item:
         item = self._queues[priority][index]
         del self._queues[priority][index]
         self._queued_bytes[priority] -= item.byte_count
         return item
 
-    def _charge(self, priority: Priority, byte_count: int, now: float) -> None:
-        self.window.charge(byte_count)
+    def _charge_datagram(self, priority: Priority, byte_count: int, now: float) -> None:
+        self.window.charge_bytes(byte_count)
         self.sent_bytes += byte_count
         backlog_start = max(self._uplink_ready_at, now - self._max_backlog_seconds)
         self._uplink_ready_at = backlog_start + byte_count * self._uplink_seconds_per_byte

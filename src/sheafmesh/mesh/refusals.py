@@ -24,7 +24,7 @@ class RefusalLog:
         self._node_id = node_id
         self.counts: Counter[str] = Counter()
 
-    def record(self, reason: str, detail: str) -> None:
+    def record_refusal(self, reason: str, detail: str) -> None:
         """Count one refusal."""
         self.counts[reason] += 1
         count = self.counts[reason]

@@ -1,4 +1,4 @@
-"""A node's attachment to the mesh: links, the clock and the outbox behind one send and receive interface."""
+"""Links, the clock and the outbox behind one send and receive interface."""
 
 from collections import Counter
 from collections.abc import Sequence
@@ -14,20 +14,20 @@ from sheafmesh.mesh.refusals import RefusalError
 
 # Hellos are sent in mid-round, when this round's entries have passed, so that their beacons repair what was lost.
 _HELLO_PHASE = 0.5
-_MAX_REPLIES_PER_ROUND = 3
+_MAX_EXTRA_HELLOS_PER_ROUND = 3
 
 
 class Transport:
-    """For one round after boot it sends nothing and delivers nothing, so a crash cannot double a round's budget."""
+    """Sends and delivers nothing for one round after boot, so that a restart cannot double a round's budget."""
 
-    def __init__(self, config: NodeConfig, links: LinkTable, clock: MeshClock, now: float) -> None:
+    def __init__(self, config: NodeConfig, link_table: LinkTable, clock: MeshClock, now: float) -> None:
         self._fleet = config.fleet
         self._clock = clock
         self._silent_until = now + config.fleet.round_seconds
-        self._reply_counts: Counter[str] = Counter()
-        self._greetings: dict[str, bool] = {}
+        self._extra_hello_counts: Counter[str] = Counter()
+        self._requested_hellos: dict[str, bool] = {}
         self._hello_at = self._silent_until
-        self.links = links
+        self.link_table = link_table
         self.outbox = Outbox(config.fleet.budget_bytes, config.fleet.round_seconds, config.uplink_kbps)
 
     def is_exchanging(self, now: float) -> bool:
@@ -36,35 +36,35 @@ class Transport:
 
     def get_live_peers(self, now: float) -> list[str]:
         """Return the ids of the peers whose links are up."""
-        return [peer_id for peer_id, link in self.links.links.items() if self.links.is_up(link, now)]
+        return [peer_id for peer_id, link in self.link_table.links.items() if self.link_table.is_up(link, now)]
 
     def get_timer(self) -> float:
         """Return the monotonic second at which `take_datagrams` next has work."""
         return min(self._hello_at, self.outbox.timer)
 
-    def greet(self, peer_id: str, now: float, has_introduction: bool = False) -> None:
-        """Send a hello ahead of the periodic one, a few times per round at most."""
-        if now >= self._silent_until and self._reply_counts[peer_id] < _MAX_REPLIES_PER_ROUND:
-            self._reply_counts[peer_id] += 1
-            self._greetings[peer_id] = has_introduction
+    def request_hello(self, peer_id: str, now: float, has_introduction: bool = False) -> None:
+        """Request a hello before the periodic one, at most `_MAX_EXTRA_HELLOS_PER_ROUND` times per peer and round."""
+        if now >= self._silent_until and self._extra_hello_counts[peer_id] < _MAX_EXTRA_HELLOS_PER_ROUND:
+            self._extra_hello_counts[peer_id] += 1
+            self._requested_hellos[peer_id] = has_introduction
 
     def send(self, peer_id: str, frame: wire.Frame, priority: Priority, expiry_time: float, now: float) -> None:
         """Queue a frame for one unreliable delivery before mesh time `expiry_time`."""
-        if len(frame[1]) > wire.MAX_PAYLOAD_BYTES + 4:
+        if len(frame[1]) > wire.MAX_PAYLOAD_BYTES + wire.SHEAF_ROUND_BYTES:
             raise ValueError(f"a payload of {len(frame[1])} bytes exceeds {wire.MAX_PAYLOAD_BYTES}")
-        link = self.links.links.get(peer_id)
+        link = self.link_table.links.get(peer_id)
         if link is not None and link.keys is not None and self.is_exchanging(now):
-            self.outbox.put(Item(peer_id, (frame,), self._clock.get_seconds(expiry_time)), priority)
+            self.outbox.enqueue_item(Item(peer_id, (frame,), self._clock.get_seconds(expiry_time)), priority)
 
     def receive(self, data: bytes, now: float) -> tuple[str, Sequence[wire.Frame]]:
         """Return a datagram's sender and the frames to deliver, or raise `RefusalError`."""
-        peer_id, packet, is_peer_confirmed, is_current, needs_reply = self.links.open(data, now)
+        peer_id, packet, is_peer_confirmed, is_current, needs_reply = self.link_table.open_datagram(data, now)
         if needs_reply:
-            self.greet(peer_id, now, has_introduction=not is_current)
+            self.request_hello(peer_id, now, has_introduction=not is_current)
         if packet is None:
             return peer_id, ()
         was_confirmed = self._clock.is_confirmed
-        self._clock.observe(packet.time, is_peer_confirmed, is_current, now)
+        self._clock.observe_peer_time(packet.time, is_peer_confirmed, is_current, now)
         if self._clock.is_confirmed and not was_confirmed:
             self._hello_at = max(now, self._silent_until)
         if not packet.frames or not self.is_exchanging(now):
@@ -78,36 +78,36 @@ class Transport:
 
     def has_hellos_due(self, now: float) -> bool:
         """Return whether `queue_hellos` must be called."""
-        return now >= self._hello_at or bool(self._greetings)
+        return now >= self._hello_at or bool(self._requested_hellos)
 
     def queue_hellos(self, beacon: bytes, now: float) -> None:
         """Queue the hellos that are due, with the encoder engine's `beacon`."""
         time = self._clock.get_time(now)
-        greetings, self._greetings = self._greetings, {}
+        hellos, self._requested_hellos = self._requested_hellos, {}
         if now >= self._hello_at:
             self._hello_at = self._clock.get_seconds(floor(time - _HELLO_PHASE + 0.25) + 1 + _HELLO_PHASE)
-            self._reply_counts.clear()
-            greetings = dict.fromkeys(self.links.links, False) | greetings
-        for peer_id, has_introduction in greetings.items():
-            link = self.links.links.get(peer_id)
+            self._extra_hello_counts.clear()
+            hellos = dict.fromkeys(self.link_table.links, False) | hellos
+        for peer_id, has_introduction in hellos.items():
+            link = self.link_table.links.get(peer_id)
             if link is not None:
                 has_beacon = beacon and link.is_established and self.is_exchanging(now)
                 frames = ((wire.Channel.SYNC, beacon),) if has_beacon else ()
-                item = Item(peer_id, frames, now + self._fleet.round_seconds)
-                is_introduced = has_introduction or self.links.needs_introduction(link, now)
-                item = item._replace(has_introduction=is_introduced)
+                needs_introduction = has_introduction or self.link_table.needs_introduction(link, now)
+                item = Item(peer_id, frames, now + self._fleet.round_seconds, needs_introduction)
                 if item.byte_count > wire.MAX_DATAGRAM_BYTES - wire.ENVELOPE_BYTES:
                     item = item._replace(frames=())
-                self.outbox.put(item, Priority.CONTROL)
+                self.outbox.enqueue_item(item, Priority.CONTROL)
 
     def take_datagrams(self, now: float) -> list[tuple[bytes, str]]:
         """Return the datagrams that the budget and the uplink allow now, with their addresses."""
 
-        def seal(peer_id: str, frames: Sequence[wire.Frame], has_introduction: bool) -> tuple[bytes, str] | None:
-            link = self.links.links.get(peer_id)
+        def seal_frames(peer_id: str, frames: Sequence[wire.Frame], has_introduction: bool) -> tuple[bytes, str] | None:
+            link = self.link_table.links.get(peer_id)
             if link is None or (link.keys is None and not has_introduction):
                 return None
             time = self._clock.get_time(now)
-            return self.links.seal(link, frames, time, self._clock.is_confirmed, has_introduction), link.peer.address
+            datagram = self.link_table.seal_datagram(link, frames, time, self._clock.is_confirmed, has_introduction)
+            return datagram, link.peer.address
 
-        return self.outbox.take_datagrams(now, seal)
+        return self.outbox.take_datagrams(now, seal_frames)

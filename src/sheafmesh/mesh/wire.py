@@ -28,23 +28,25 @@ MAX_PAYLOAD_BYTES = 1130
 IP_UDP_HEADER_BYTES = 28
 FRAME_HEADER_BYTES = 2
 BOOT_PREFIX_BYTES = 4
+SHEAF_ROUND_BYTES = 4
 
 _HEADER = struct.Struct("!BB4s8sI")
 _INTRODUCTION = struct.Struct("!32s64s8s")
 _NONCE = slice(6, _HEADER.size)
 _TIME_BYTES = 6
 _TIME_UNITS_PER_ROUND = 4096
-_TAG_BYTES = 16
+_AUTHENTICATION_TAG_BYTES = 16
+_FRAME_LENGTH_BITS = 12
 _HAS_INTRODUCTION = 1
 _IS_CLOCK_CONFIRMED = 2
 
-ENVELOPE_BYTES = _HEADER.size + BOOT_PREFIX_BYTES + _TIME_BYTES + _TAG_BYTES
+ENVELOPE_BYTES = _HEADER.size + BOOT_PREFIX_BYTES + _TIME_BYTES + _AUTHENTICATION_TAG_BYTES
 INTRODUCTION_BYTES = _INTRODUCTION.size
 BARE_INTRODUCTION_BYTES = _HEADER.size + INTRODUCTION_BYTES
 
 
 class Channel(IntEnum):
-    """The consumer of a frame. A sheaf payload starts with its round, as 4 big-endian bytes."""
+    """The consumer of a frame. A sheaf frame has its round, big-endian in `SHEAF_ROUND_BYTES`, before the payload."""
 
     SYNC = 1
     SHEAF = 2
@@ -96,7 +98,7 @@ def seal_datagram(header: Header, packet: Packet, key: bytes) -> bytes:
     prefix = encode_header(header)
     parts = [packet.receiver_boot_prefix, floor(packet.time * _TIME_UNITS_PER_ROUND).to_bytes(_TIME_BYTES, signed=True)]
     for channel, payload in packet.frames:
-        parts += ((channel << 12 | len(payload)).to_bytes(FRAME_HEADER_BYTES), payload)
+        parts += ((channel << _FRAME_LENGTH_BITS | len(payload)).to_bytes(FRAME_HEADER_BYTES), payload)
     return prefix + crypto_aead_chacha20poly1305_ietf_encrypt(b"".join(parts), prefix, prefix[_NONCE], key)
 
 
@@ -144,7 +146,7 @@ def _parse_frames(body: bytes, offset: int) -> list[Frame]:
     frames = []
     while offset < len(body):
         start = offset + FRAME_HEADER_BYTES
-        channel, length = divmod(int.from_bytes(body[offset:start]), 1 << 12)
+        channel, length = divmod(int.from_bytes(body[offset:start]), 1 << _FRAME_LENGTH_BITS)
         offset = start + length
         if offset > len(body) or channel not in (Channel.SYNC, Channel.SHEAF):
             raise RefusalError("malformed", f"invalid frame with channel {channel} and length {length}")

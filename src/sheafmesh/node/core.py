@@ -71,9 +71,9 @@ class Node:
         self._durable_round = checkpoint.round if checkpoint else None
         wall_time = (unix_time - fleet.epoch_unix_seconds) / fleet.round_seconds
         self._clock = MeshClock(fleet.round_seconds, wall_time, self._durable_round, now)
-        links = LinkTable(fleet, records.compute_fleet_digest(config), identity, boot_id)
-        links.set_peers(config.peers)
-        self._transport = Transport(config, links, self._clock, now)
+        link_table = LinkTable(fleet, records.compute_fleet_digest(config), identity, boot_id)
+        link_table.set_peers(config.peers)
+        self._transport = Transport(config, link_table, self._clock, now)
         self._refusals = RefusalLog(config.id)
         self._ledger = UpdateLedger(fleet.max_stale_rounds, stored.get(records.MARKS_RECORD))
         self._exchange = Exchange(self._transport, self._clock, self._ledger, self._refusals, now)
@@ -111,19 +111,19 @@ class Node:
     def set_peers(self, peers: Sequence[Peer], now: float) -> None:
         """Replace the neighbours. Raise `ValueError`, with nothing changed, if the list is unusable."""
         verify_budget(self._config, len(peers))
-        known_ids = set(self._transport.links.links)
-        self._transport.links.set_peers(peers)
+        known_ids = set(self._transport.link_table.links)
+        self._transport.link_table.set_peers(peers)
         for peer in peers:
             if peer.id not in known_ids:
-                self._transport.greet(peer.id, now)
+                self._transport.request_hello(peer.id, now)
 
     def receive_datagram(self, data: bytes, now: float) -> None:
         """Process a datagram from any source. One that is refused is counted and logged."""
-        time_before = self._advance(now)
+        time_before = self._advance_time(now)
         try:
             peer_id, frames = self._transport.receive(data, now)
         except RefusalError as error:
-            self._refusals.record(error.reason, str(error))
+            self._refusals.record_refusal(error.reason, str(error))
             peer_id, frames = "", ()
         time = self._clock.get_time(now)
         if time < time_before:
@@ -137,7 +137,7 @@ class Node:
                     self._engine.receive(peer_id, payload, time)
             except ValueError as error:
                 reason = error.reason if isinstance(error, RefusalError) else "invalid_payload"
-                self._refusals.record(reason, f"{channel.name.lower()} payload from peer {peer_id!r}: {error}")
+                self._refusals.record_refusal(reason, f"{channel.name.lower()} payload from peer {peer_id!r}: {error}")
 
     def get_timer(self) -> float:
         """Return the monotonic second at which the driver must call `handle_timer`."""
@@ -148,20 +148,20 @@ class Node:
 
     def handle_timer(self, now: float) -> None:
         """Run what is due."""
-        time = self._advance(now)
+        time = self._advance_time(now)
         if time >= self._engine.get_timer():
             self._engine.handle_timer(time)
 
     def datagrams_to_send(self, now: float) -> list[tuple[bytes, str]]:
         """Return datagrams and their addresses. After sending them, call again with a new `now`."""
         if self._transport.has_hellos_due(now):
-            self._advance(now)
+            self._advance_time(now)
             self._transport.queue_hellos(self._engine.get_beacon(), now)
         return self._transport.take_datagrams(now)
 
     def take_job(self, now: float) -> Callable[[], JobResult] | None:
         """Return the round's training if it is due. Run it off the event loop, then call `finish_job`."""
-        time = self._advance(now)
+        time = self._advance_time(now)
         if self._phase is not _Phase.IDLE or time < self._get_training_time():
             return None
         self._phase = _Phase.TRAINING
@@ -179,7 +179,7 @@ class Node:
 
     def finish_job(self, result: JobResult, now: float) -> None:
         """Take the result of the function from `take_job`."""
-        self._engine.finish_training(result.training.updates, self._advance(now))
+        self._engine.finish_training(result.training.updates, self._advance_time(now))
         self._exchange.count_event("trained_rounds")
         self._result = result
         self._phase = _Phase.TRAINED
@@ -188,7 +188,7 @@ class Node:
         """Return the round's transaction. Write it durably, then call `finish_commit` or `fail_commit`."""
         if self._phase is not _Phase.TRAINED or now < self._clock.reportable_at:
             return None
-        current_round = max(0, floor(self._advance(now)))
+        current_round = max(0, floor(self._advance_time(now)))
         # A first round may have waited for the clock. It is committed under the round in which it is reported.
         round_number = current_round if self._committed_result is None else min(self._result.round, current_round)
         if self._trained_round is not None:
@@ -205,7 +205,7 @@ class Node:
 
     def finish_commit(self, now: float) -> None:
         """Report the committed round, serve its model and send its projections."""
-        time = self._advance(now)
+        time = self._advance_time(now)
         result = self._result
         if self._committed_result is not None and floor(time) > result.round:
             self._exchange.count_event("late_rounds")
@@ -223,12 +223,12 @@ class Node:
         """Keep serving the last durable round; the next commit includes this one's changes."""
         _logger.error("node %s could not commit round %d: %s", self._config.id, self._commit.round, reason)
         self._exchange.count_event("failed_commits")
-        self._ledger.return_updates(self._commit.applied_updates)
+        self._ledger.requeue_updates(self._commit.applied_updates)
         self._phase = _Phase.IDLE
 
     def get_status(self, now: float) -> NodeStatus:
         """Return what the node reports about itself."""
-        result, table, outbox = self._committed_result, self._transport.links, self._transport.outbox
+        result, table, outbox = self._committed_result, self._transport.link_table, self._transport.outbox
         link_weights = result.link_weights if result else {}
         return NodeStatus(
             id=self._config.id,
@@ -259,7 +259,8 @@ class Node:
             },
         )
 
-    def _advance(self, now: float) -> float:
+    def _advance_time(self, now: float) -> float:
+        """Set the time at which the engine's calls to its port take effect, and return the mesh time."""
         self._exchange.now = now
         return self._clock.get_time(now)
 

@@ -8,12 +8,11 @@ from sheafmesh.mesh.budget import Priority
 from sheafmesh.mesh.clock import MeshClock
 from sheafmesh.mesh.refusals import RefusalError, RefusalLog
 from sheafmesh.mesh.transport import Transport
-from sheafmesh.mesh.wire import Channel
+from sheafmesh.mesh.wire import SHEAF_ROUND_BYTES, Channel
 from sheafmesh.node.ledger import UpdateLedger
 from sheafmesh.sheaf.coupling import validate_message
 
 SHEAF_STREAM = "sheaf"
-_ROUND_BYTES = 4
 _PROJECTION_LIFETIME_ROUNDS = 0.8
 
 
@@ -42,9 +41,9 @@ class Exchange:
 
     def admit_update(self, peer_id: str, stream: str, update_round: int) -> bool:
         try:
-            self._ledger.admit(peer_id, stream, update_round, floor(self._clock.get_time(self.now)))
+            self._ledger.admit_update(peer_id, stream, update_round, floor(self._clock.get_time(self.now)))
         except RefusalError as error:
-            self._refusals.record(error.reason, str(error))
+            self._refusals.record_refusal(error.reason, str(error))
             return False
         return True
 
@@ -53,7 +52,7 @@ class Exchange:
 
     def receive_projection(self, peer_id: str, frame_payload: bytes) -> None:
         """Keep a projection unless a later one is waiting. Raise `ValueError` if it is invalid."""
-        update_round, payload = int.from_bytes(frame_payload[:_ROUND_BYTES]), frame_payload[_ROUND_BYTES:]
+        update_round, payload = int.from_bytes(frame_payload[:SHEAF_ROUND_BYTES]), frame_payload[SHEAF_ROUND_BYTES:]
         validate_message(payload)
         if peer_id in self._projections and update_round <= self._projections[peer_id][0]:
             raise RefusalError("order", f"a projection at or after round {update_round} is waiting")
@@ -65,7 +64,7 @@ class Exchange:
         return {
             peer_id: payload
             for peer_id, (update_round, payload) in waiting.items()
-            if peer_id in self._transport.links.links and self.admit_update(peer_id, SHEAF_STREAM, update_round)
+            if peer_id in self._transport.link_table.links and self.admit_update(peer_id, SHEAF_STREAM, update_round)
         }
 
     def send_projections(self, round_number: int, projections: Mapping[str, bytes]) -> None:
@@ -74,10 +73,10 @@ class Exchange:
         live_peers = self.get_live_peers()
         for peer_id, payload in projections.items():
             if peer_id in live_peers:
-                frame = (Channel.SHEAF, round_number.to_bytes(_ROUND_BYTES) + payload)
+                frame = (Channel.SHEAF, round_number.to_bytes(SHEAF_ROUND_BYTES) + payload)
                 self._transport.send(peer_id, frame, Priority.SHEAF, expiry_time, self.now)
 
     def get_link_secrets(self) -> dict[str, bytes]:
         """Return the secret of each link whose peer has been introduced."""
-        links = self._transport.links.links
+        links = self._transport.link_table.links
         return {peer_id: link.keys.shared_secret for peer_id, link in links.items() if link.keys is not None}

@@ -15,19 +15,19 @@ SHEAF_BUDGET_SHARE = 0.14
 
 @dataclass(frozen=True)
 class JobInput:
-    """All that a round takes from the event loop."""
+    """What the event loop passes to a round. Call `get_encoders` before `get_training_encoders`."""
 
     round: int
     get_encoders: Callable[[], Mapping[str, FloatArray]]
     new_samples: Sequence[SampleBatch]
     link_secrets: Mapping[str, bytes]
     projections: Mapping[str, bytes]
-    get_training_encoders: Callable[[], Mapping[str, FloatArray]] = dict
+    get_training_encoders: Callable[[], Mapping[str, FloatArray]]
 
 
 @dataclass(frozen=True)
 class JobResult:
-    """All that a round returns to the event loop."""
+    """What a round returns to the event loop."""
 
     round: int
     training: TrainingResult

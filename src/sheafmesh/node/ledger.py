@@ -26,7 +26,7 @@ class UpdateLedger:
         self._marks = _MARKS_DECODER.decode(record) if record else {}
         self._uncommitted: deque[AppliedUpdate] = deque(maxlen=_MAX_UNCOMMITTED_UPDATES)
 
-    def admit(self, peer_id: str, stream: str, update_round: int, current_round: int) -> None:
+    def admit_update(self, peer_id: str, stream: str, update_round: int, current_round: int) -> None:
         """Record an update as applied, or raise `RefusalError`."""
         subject = f"the {stream} update of round {update_round} from peer {peer_id!r}"
         if not current_round - self._max_stale_rounds <= update_round <= current_round + 1:
@@ -43,8 +43,8 @@ class UpdateLedger:
         self._uncommitted.clear()
         return updates
 
-    def return_updates(self, updates: tuple[AppliedUpdate, ...]) -> None:
-        """Put back the updates of a commit that failed."""
+    def requeue_updates(self, updates: tuple[AppliedUpdate, ...]) -> None:
+        """Keep the updates of a failed commit for the next one."""
         self._uncommitted = deque((*updates, *self._uncommitted), _MAX_UNCOMMITTED_UPDATES)
 
     def encode_marks(self, current_round: int) -> bytes:

@@ -8,7 +8,7 @@ from sheafmesh.node.learner import SHEAF_BUDGET_SHARE
 from sheafmesh.sync.engines import ENGINES
 
 _HELLO_BYTES = 200
-# Headroom for more urgent traffic keeps the least urgent class below about this share of the budget.
+# The rest is headroom for control traffic and for the budget window's slack.
 _USABLE_BUDGET_SHARE = 0.9
 
 

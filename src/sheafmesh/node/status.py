@@ -27,7 +27,7 @@ class LinkStatus(Struct, frozen=True, kw_only=True):
 
 
 class NodeStatus(Struct, frozen=True, kw_only=True):
-    """The body of `GET /v1/status`. `round` is durable, and None before this incarnation's first commit."""
+    """The body of `GET /v1/status`. `round` is durable, and None until this incarnation commits or serves one."""
 
     id: str
     round: int | None

@@ -55,10 +55,10 @@ class EncoderStatus(Struct, frozen=True, kw_only=True):
 
 
 class SyncEngine(Protocol):
-    """A sans-I/O engine. Methods run on the event loop, also during training, and must not block.
+    """A sans-I/O engine. Methods run on the event loop unless stated, also during training, and must not block.
 
     A round is `start_training`, then the returned function and the trainer on the worker thread, then
-    `finish_training`, then a commit of `take_records`, after which the node serves the weights that it trained from.
+    `finish_training`, then a commit of `take_records`, after which the node serves that function's weights.
     """
 
     def __init__(self, context: SyncContext, time: float) -> None: ...
@@ -92,13 +92,13 @@ class SyncEngine(Protocol):
         """Return a function for the worker thread that gives the weights to serve after this round."""
 
     def get_training_weights(self) -> Mapping[str, FloatArray]:
-        """On the worker thread, after that function: the weights to train from, where they are not those to serve."""
+        """Return the weights to train from, where they differ from the served ones. Runs on the worker thread."""
 
     def finish_training(self, updates: Mapping[str, EncoderUpdate], time: float) -> None:
         """Take the round's local updates. A sensor without usable samples has none."""
 
     def take_records(self) -> dict[str, bytes | None]:
-        """Return the changed durable records, from which the engine's module restores the served weights."""
+        """Return the changed durable records, from which `restore_weights` computes the served weights."""
 
     def get_status(self) -> dict[str, EncoderStatus]:
         """Return the state of each encoder that the node holds."""

@@ -1,1 +1,5 @@
-"""`encoder.sync=log`: fleet-wide averaging of encoder updates through a hash-chained log."""
+"""`encoder.sync=log`: fleet-wide averaging of encoder updates through a hash-chained log.
+
+A round is one run of the echo algorithm per sensor: `wave` floods the new entry, and `echo` and `route` return the
+sums. `relay` and `holder` compose those with `transfer`, `catchup`, `election` and `sequencer`.
+"""

@@ -14,8 +14,8 @@ from sheafmesh.sync.log.store import ObjectStore
 
 # A snapshot is taken on request once the factors after the last one amount to this share of its size.
 SNAPSHOT_REQUEST_SHARE = 0.5
-_SNAPSHOT_REQUEST_ROUNDS = 4.0
-# So few entries arrive sooner than a requested snapshot, however small that is.
+_SNAPSHOT_TIMEOUT_ROUNDS = 4.0
+# Up to this many entries arrive sooner than a requested snapshot of any size.
 _ALWAYS_REPLAYED_COUNT = 8
 
 
@@ -34,24 +34,24 @@ class CatchUp:
         if chain.snapshot:
             store.add_snapshot(chain.base.hash, chain.snapshot)
 
-    def follow(self, head: Entry, stalled_key: ObjectKey | None, time: float) -> ObjectKey | None:
-        """Move the chain to `head` if all that this takes is cached; otherwise return the next object to fetch, if any.
+    def follow_head(self, head: Entry, stalled_key: ObjectKey | None, time: float) -> ObjectKey | None:
+        """Move the chain to `head` if the needed objects are cached; otherwise return the next object to fetch, if any.
 
-        `stalled_key` is an object that no neighbour seems to have.
+        `stalled_key` is an object whose download makes no progress.
         """
         if head.hash == self.chain.tip.hash:
-            self._finish(self.chain)
+            self._adopt_chain(self.chain)
             return None
         self.behind_since = min(self.behind_since, time)
-        path, is_connected = self._walk(head)
+        path, is_connected = self._list_cached_ancestors(head)
         if is_connected:
-            self._finish(self.chain.extend(path[::-1]))
+            self._adopt_chain(self.chain.extend(path[::-1]))
             return None
         snapshots = [entry for entry in path if entry.is_snapshot and entry.index >= (self._drift_index or 0)]
         for base in snapshots:
             snapshot = b"" if base is GENESIS else self._store.get_snapshot(base.hash)
             if snapshot is not None:
-                self._finish(Chain(tuple(path[path.index(base) :: -1]), snapshot))
+                self._adopt_chain(Chain(tuple(path[path.index(base) :: -1]), snapshot))
                 return None
         self.needs_snapshot = False
         target = self.snapshot_target
@@ -65,11 +65,11 @@ class CatchUp:
             return Kind.SNAPSHOT, snapshots[0].hash
         is_snapshot_old = head.fields.logged_bytes >= SNAPSHOT_REQUEST_SHARE * self._store.snapshot_bytes
         self.needs_snapshot = is_snapshot_old or self._drift_index is not None or is_stalled
-        is_waiting = is_snapshot_old and time - self.behind_since < _SNAPSHOT_REQUEST_ROUNDS
+        is_waiting = is_snapshot_old and time - self.behind_since < _SNAPSHOT_TIMEOUT_ROUNDS
         return None if is_waiting or self._drift_index is not None else (Kind.ENTRY, path[-1].fields.parent)
 
     def take_replay(self, replay: Replay) -> None:
-        """Adopt the snapshot that a replay computed, and its verdict on the entries."""
+        """Adopt the snapshot that `replay` computed, or truncate the chain before the entry that it rejected."""
         base = replay.chain.base
         if replay.rejected is not None and replay.rejected.hash in self.chain.offsets:
             self._store.remove_snapshot(base.hash)
@@ -78,7 +78,7 @@ class CatchUp:
             self._store.add_snapshot(base.hash, replay.chain.snapshot)
             self.chain = self.chain.rebase(base, replay.chain.snapshot)
 
-    def _walk(self, head: Entry) -> tuple[list[Entry], bool]:
+    def _list_cached_ancestors(self, head: Entry) -> tuple[list[Entry], bool]:
         """Return the cached ancestors of `head`, newest first, and whether the last one's parent is on the chain."""
         path = [head]
         while self._drift_index is not None or path[-1].fields.parent not in self.chain.offsets:
@@ -105,7 +105,7 @@ class CatchUp:
             or missing_count * max(len(oldest.data), oldest.fields.next_factor_bytes) <= self._store.snapshot_bytes
         )
 
-    def _finish(self, chain: Chain) -> None:
+    def _adopt_chain(self, chain: Chain) -> None:
         self.chain = chain
         self.needs_snapshot = False
         self.behind_since = inf

@@ -7,6 +7,7 @@ from sheafmesh.mesh.budget import Priority
 from sheafmesh.sync.engine import SyncPort
 from sheafmesh.sync.log.messages import AnyMessage, encode_messages
 
+_INITIAL_ROUND_TRIP_ROUNDS = 0.008
 _ROUND_TRIP_SMOOTHING = 0.1
 _MIN_TIMEOUT_ROUNDS = 0.012
 _MAX_TIMEOUT_ROUNDS = 0.3
@@ -20,7 +21,7 @@ class Channel:
     def __init__(self, port: SyncPort, budget_bytes: int) -> None:
         self.port = port
         self.budget_bytes = budget_bytes
-        self._round_trip = 0.008
+        self._round_trip = _INITIAL_ROUND_TRIP_ROUNDS
         self._shortage_rounds: deque[int] = deque(maxlen=_SHORTAGE_HISTORY_ROUNDS)
 
     def send(self, peer_id: str, message: AnyMessage, priority: Priority, expiry_time: float) -> None:

@@ -28,13 +28,16 @@ from sheafmesh.sync.log.transfer import Transfers
 from sheafmesh.sync.log.wave import Wave
 
 _SUM_FETCH_ROUNDS = 0.8
+_REJECTION_LIFETIME_ROUNDS = 0.1
 _ACKNOWLEDGED_NAME_COUNT = 16
 # A further sum is sent if its share of the contributors times the free share of the budget is at least this.
 _MIN_FURTHER_SUM_VALUE = 0.003
 
 
 @dataclass(slots=True)
-class _Offering:
+class _OutgoingSum:
+    """An offer and, once a neighbour has requested it, that neighbour and the encoded sum."""
+
     offer: Offer
     basis_entry: Entry
     retry_time: float
@@ -65,21 +68,21 @@ class Echo:
         self._generator = generator
         self._survey = Survey()
         self._incoming: dict[bytes, tuple[str, Offer]] = {}
-        self._sent_offerings: deque[_Offering] = deque(maxlen=MAX_TURN_COUNT)
+        self._sent_sums: deque[_OutgoingSum] = deque(maxlen=MAX_TURN_COUNT)
         self._acknowledged_names: deque[bytes] = deque(maxlen=_ACKNOWLEDGED_NAME_COUNT)
         self._last_sum_rounds = [-1] * MAX_TURN_COUNT
-        self._offering: _Offering | None = None
+        self._outgoing: _OutgoingSum | None = None
         self.start_wave(wave)
 
     def start_wave(self, wave: Wave) -> None:
         """Begin to collect for a new head. A request for a snapshot that found no route is made again."""
-        if self._offering is not None and self._offering.offer.survey.needs_snapshot and not wave.head.is_snapshot:
+        if self._outgoing is not None and self._outgoing.offer.survey.needs_snapshot and not wave.head.is_snapshot:
             self._survey = self._survey.merge(Survey(needs_snapshot=True))
         self.deadline = compute_deadline(wave) if wave.upstream else inf
         self._wave = wave
         self._route = Route(wave, self._channel)
         self._finished_peers: set[str] = set()
-        self._offering = None
+        self._outgoing = None
         self._has_requested_snapshot = False
         self._turn = 0
 
@@ -92,20 +95,20 @@ class Echo:
         self, is_contribution_pending: bool, create_survey: Callable[[float], Survey], time: float
     ) -> float:
         """Start or repeat an offer if that is due, and return when the next is."""
-        if self._offering is None:
+        if self._outgoing is None:
             start_time = self._get_start_time(is_contribution_pending)
             if time < start_time:
                 return start_time
-            self._offering = self._create_offering(create_survey, time)
-        offering = self._offering
-        if offering is None:
+            self._outgoing = self._create_outgoing_sum(create_survey, time)
+        outgoing = self._outgoing
+        if outgoing is None:
             return inf
-        if time >= offering.retry_time:
-            peer_id, timeout, is_repeated = self._route.choose_next_hop(offering.offer.contributor_count)
-            offering.retry_time = time + timeout
-            offer = msgspec.structs.replace(offering.offer, is_repeated=is_repeated)
-            self._channel.send(peer_id, offer, Priority.CONTROL, offering.retry_time)
-        return offering.retry_time
+        if time >= outgoing.retry_time:
+            peer_id, timeout, is_repeated = self._route.choose_next_hop(outgoing.offer.contributor_count)
+            outgoing.retry_time = time + timeout
+            offer = msgspec.structs.replace(outgoing.offer, is_repeated=is_repeated)
+            self._channel.send(peer_id, offer, Priority.CONTROL, outgoing.retry_time)
+        return outgoing.retry_time
 
     def receive_offer(self, peer_id: str, offer: Offer, is_root: bool, time: float) -> None:
         """Request a neighbour's sum, or reject it if this node cannot pass it on and the sender has other routes."""
@@ -114,45 +117,58 @@ class Echo:
             if offer.sum_name not in self._acknowledged_names:
                 self._acknowledged_names.append(offer.sum_name)
                 self._finish_child(peer_id, offer)
-            acknowledgement = Request(self._modality, key, None, 0, 0, 0, False, 0, 0)
+            acknowledgement = Request(
+                self._modality,
+                key,
+                checksum=None,
+                first_index=0,
+                mask=0,
+                attempt=0,
+                is_repeated=False,
+                timeout=0,
+                lifetime=0,
+            )
             self._channel.send(peer_id, acknowledgement, Priority.CONTROL, time + _SUM_FETCH_ROUNDS)
             return
         basis_entry = self._store.get_entry(offer.basis_hash)
         if basis_entry == self._wave.head:
             self._route.exclude_peer(peer_id)
-        is_open = self._turn == 0 or self._offering is not None or self._is_worth_sending(offer.contributor_count)
+        is_open = self._turn == 0 or self._outgoing is not None or self._is_worth_sending(offer.contributor_count)
         is_accepted = is_root or offer.is_repeated or (is_open and self._route.has_upstream())
         if basis_entry is None or not is_on_branch(basis_entry, self._wave.head) or not is_accepted:
-            self._channel.send(peer_id, Rejection(self._modality, offer.sum_name), Priority.CONTROL, time + 0.1)
+            self._channel.send(
+                peer_id, Rejection(self._modality, offer.sum_name), Priority.CONTROL, time + _REJECTION_LIFETIME_ROUNDS
+            )
             return
         downloads = self._transfers.downloads
         self._incoming = {name: value for name, value in self._incoming.items() if (Kind.SUM, name) in downloads}
-        if self._transfers.fetch(key, lambda: (peer_id,), False, time + _SUM_FETCH_ROUNDS, time) is not None:
+        download = self._transfers.start_download(key, lambda: (peer_id,), False, time + _SUM_FETCH_ROUNDS, time)
+        if download is not None:
             self._incoming[offer.sum_name] = (peer_id, offer)
 
     def receive_rejection(self, peer_id: str, rejection: Rejection, time: float) -> None:
         """Move on to the next neighbour without waiting for the timeout."""
-        offering = self._offering
-        if offering is not None and rejection.sum_name == offering.offer.sum_name and self._route.exclude_peer(peer_id):
-            offering.retry_time = time
+        outgoing = self._outgoing
+        if outgoing is not None and rejection.sum_name == outgoing.offer.sum_name and self._route.exclude_peer(peer_id):
+            outgoing.retry_time = time
 
     def receive_request(self, peer_id: str, request: Request, time: float) -> None:
         """Bind the offered sum to the first neighbour that asks for it, and serve only that one."""
-        offering = self._offering
-        if offering is not None and request.key[1] == offering.offer.sum_name:
+        outgoing = self._outgoing
+        if outgoing is not None and request.key[1] == outgoing.offer.sum_name:
             self._route.confirm_peer(peer_id)
-            if offering.offer.contributor_count and self._accumulator.discard_unusable(offering.basis_entry, time):
-                if self._channel.port.get_free_bytes(Priority.UPDATE) < offering.basis_entry.fields.next_factor_bytes:
+            if outgoing.offer.contributor_count and self._accumulator.discard_unusable(outgoing.basis_entry, time):
+                if self._channel.port.get_free_bytes(Priority.UPDATE) < outgoing.basis_entry.fields.next_factor_bytes:
                     self._channel.record_shortage(time)
-                    offering.retry_time = time + _SUM_FETCH_ROUNDS / 4
+                    outgoing.retry_time = time + _SUM_FETCH_ROUNDS / 4
                     return
-                offering.data = msgspec.msgpack.encode(self._accumulator.take_sum(offering.basis_entry))
-                self._sent_offerings.append(offering)
-            offering.receiver, self._offering = peer_id, None
-            self._last_sum_rounds[offering.offer.turn] = offering.offer.round
-        for offering in self._sent_offerings:
-            if (offering.receiver, offering.offer.sum_name) == (peer_id, request.key[1]):
-                self._transfers.serve(peer_id, request, offering.data, time)
+                outgoing.data = msgspec.msgpack.encode(self._accumulator.take_sum(outgoing.basis_entry))
+                self._sent_sums.append(outgoing)
+            outgoing.receiver, self._outgoing = peer_id, None
+            self._last_sum_rounds[outgoing.offer.turn] = outgoing.offer.round
+        for outgoing in self._sent_sums:
+            if (outgoing.receiver, outgoing.offer.sum_name) == (peer_id, request.key[1]):
+                self._transfers.serve_request(peer_id, request, outgoing.data, time)
 
     def receive_sum(self, name: bytes, data: bytes) -> None:
         """Add a neighbour's complete sum, or raise `ValueError`."""
@@ -177,7 +193,7 @@ class Echo:
         )
         return -inf if has_new_request or self._is_worth_sending(self._accumulator.get_contributor_count()) else inf
 
-    def _create_offering(self, create_survey: Callable[[float], Survey], time: float) -> _Offering | None:
+    def _create_outgoing_sum(self, create_survey: Callable[[float], Survey], time: float) -> _OutgoingSum | None:
         head, turn = self._wave.head, self._turn
         self._turn += 1
         sum_round = max(head.fields.round, floor(time) - 1, self._last_sum_rounds[turn] + 1)
@@ -188,7 +204,7 @@ class Echo:
         self._has_requested_snapshot |= survey.needs_snapshot
         name, contributor_count = self._generator.randbytes(HASH_BYTES), self._accumulator.get_contributor_count()
         offer = Offer(self._modality, name, sum_round, turn, head.hash, contributor_count, False, survey)
-        return _Offering(offer, head, time)
+        return _OutgoingSum(offer, head, time)
 
     def _is_worth_sending(self, contributor_count: int) -> bool:
         if not contributor_count or self._turn >= MAX_TURN_COUNT or self._route.is_exhausted:

@@ -1,7 +1,7 @@
 """When a holder becomes the sequencer, and how suitable it is for the role.
 
 An election has no votes. A holder whose head has not been extended for a timeout appends an entry in a new term,
-and the branch order settles the rest. Timeouts are short just below the sequencer, where a missing entry means that
+and `BranchOrder` decides any fork. Timeouts are short just below the sequencer, where a missing entry means that
 it failed, and long elsewhere, where it usually means that a link is flapping.
 """
 
@@ -51,15 +51,15 @@ class Election:
             self.append_time = round_start + 1
             return
         # A single link fails more often than the sequencer does.
-        is_eager = len(self._channel.port.get_live_peers()) > 1
-        is_eager &= wave.arrival_time - self.last_election_time > _BACKOFF_ROUNDS
-        if is_eager and wave.holder_depth <= 1 and wave.depth <= 2 and successor is None:
+        uses_short_timeout = len(self._channel.port.get_live_peers()) > 1
+        uses_short_timeout &= wave.arrival_time - self.last_election_time > _BACKOFF_ROUNDS
+        if uses_short_timeout and wave.holder_depth <= 1 and wave.depth <= 2 and successor is None:
             timeout = _FAILOVER_TIMEOUT_ROUNDS + _FAILOVER_REQUEST_TIMEOUTS * self._channel.compute_timeout(0)
             self.append_time = (
                 max(wave.arrival_time, round_start) + timeout + _FAILOVER_JITTER_SHARE * self._draw_jitter()
             )
         else:
-            is_backup = is_eager and wave.holder_depth <= 2
+            is_backup = uses_short_timeout and wave.holder_depth <= 2
             self.schedule_after(wave.arrival_time + (_BACKUP_TIMEOUT_ROUNDS if is_backup else PARTITION_TIMEOUT_ROUNDS))
 
     def update_score(self, wave: Wave, holder_share: float) -> None:
@@ -70,11 +70,11 @@ class Election:
         self._saved_hops += _SMOOTHING * (wave.depth * (2 * holder_share - 1) - self._saved_hops)
 
     def get_link_score(self) -> int:
-        """Rate this holder by its live links."""
+        """Return the score for this holder's live links."""
         return min(_MAX_LINK_SCORE, round(10 * self._link_count))
 
     def get_score(self) -> int:
-        """Rate this holder by its live links and by the hops that the average contribution would save."""
+        """Return the link score plus the score for the hops that the average contribution would save."""
         return self.get_link_score() + round(_HOP_SCORE * self._saved_hops)
 
     def _draw_jitter(self) -> float:

@@ -17,6 +17,7 @@ from sheafmesh.sync.log.store import create_codec
 _MESSAGES_PER_MODALITY = 3
 _MESSAGE_OVERHEAD_BYTES = 350
 _LATEST_TRAINING_PHASE = 0.7
+_INITIAL_TRAINING_ROUNDS = 0.03
 # A longer gap between calls means that the process was paused or that the clock stepped.
 _MAX_CALL_GAP_ROUNDS = 2.0
 
@@ -35,7 +36,7 @@ class LogEngine:
         self._replays: dict[str, Replay] = {}
         self._time = time
         self._training_start_time = time
-        self._training_rounds = 0.03
+        self._training_rounds = _INITIAL_TRAINING_ROUNDS
 
     @staticmethod
     def restore_weights(
@@ -63,7 +64,7 @@ class LogEngine:
         for message in messages:
             if message.modality >= len(self._modalities):
                 raise ValueError(f"modality is {message.modality}, but the fleet has {len(self._modalities)} encoders")
-        self._advance(time)
+        self._advance_time(time)
         for message in messages:
             relay = self._modalities[message.modality]
             relay.receive(peer_id, message, time)
@@ -73,7 +74,7 @@ class LogEngine:
         return min([relay.timer for relay in self._modalities])
 
     def handle_timer(self, time: float) -> None:
-        self._advance(time)
+        self._advance_time(time)
         for relay in self._modalities:
             if time >= relay.timer:
                 relay.run_due_work(time)
@@ -90,7 +91,7 @@ class LogEngine:
         return max(round_number, min(due_time - margin, round_number + min(_LATEST_TRAINING_PHASE, 0.95 - margin)))
 
     def start_training(self, time: float) -> Callable[[], Mapping[str, FloatArray]]:
-        self._advance(time)
+        self._advance_time(time)
         self._training_start_time = time
         replay_functions = {sensor: holder.start_replay() for sensor, holder in self._holders.items()}
 
@@ -104,7 +105,7 @@ class LogEngine:
         return {sensor: replay.replica.weights for sensor, replay in self._replays.items()}
 
     def finish_training(self, updates: Mapping[str, EncoderUpdate], time: float) -> None:
-        self._advance(time)
+        self._advance_time(time)
         self._training_rounds += 0.25 * (min(abs(time - self._training_start_time), 0.5) - self._training_rounds)
         for sensor, holder in self._holders.items():
             holder.finish_training(self._replays[sensor], updates.get(sensor), time)
@@ -116,7 +117,7 @@ class LogEngine:
     def get_status(self) -> dict[str, EncoderStatus]:
         return {sensor: holder.get_status(self._time) for sensor, holder in self._holders.items()}
 
-    def _advance(self, time: float) -> None:
+    def _advance_time(self, time: float) -> None:
         if not 0 <= time - self._time <= _MAX_CALL_GAP_ROUNDS and max(time, self._time) > 1:
             for holder in self._holders.values():
                 holder.restart_timeout(time)

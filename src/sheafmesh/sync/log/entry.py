@@ -7,11 +7,13 @@ from typing import Annotated, NamedTuple
 import msgspec
 
 HASH_BYTES = 8
+# A `Fraction` is a duration in units of 1 / FRACTION_UNITS round.
+FRACTION_UNITS = 1000
+MAX_FRACTION = 2**16 - 1
 
 Hash = Annotated[bytes, msgspec.Meta(min_length=HASH_BYTES, max_length=HASH_BYTES)]
 Count = Annotated[int, msgspec.Meta(ge=0, lt=2**62)]
-Fraction = Annotated[int, msgspec.Meta(ge=0, lt=2**16)]
-FRACTION_UNITS = 1000
+Fraction = Annotated[int, msgspec.Meta(ge=0, le=MAX_FRACTION)]
 
 
 class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):

@@ -25,7 +25,7 @@ from sheafmesh.sync.log.wave import Wave
 from sheafmesh.sync.outer import weigh_update
 
 # A round of silence after boot, and the handshake that follows it.
-_LISTEN_ROUNDS = 1.3
+_BOOT_TIMEOUT_ROUNDS = 1.3
 _CATCH_UP_INTERVAL_ROUNDS = 0.5
 _CATCH_UP_LIFETIME_ROUNDS = 3.0
 # An entry that arrives later than this in a round is trained on in the next.
@@ -34,6 +34,7 @@ _LATE_ARRIVAL_PHASE = 0.7
 _MAX_SYNC_LAG = 2
 # A holder that has been catching up for this long asks for smaller entries.
 _LAGGING_ROUNDS = 1.0
+_STALLED_DOWNLOAD_ROUNDS = 0.9
 _MAX_STALLED_HEAD_COUNT = 4
 
 
@@ -63,8 +64,8 @@ class Holder(Relay):
         self.restart_timeout(time)
 
     def restart_timeout(self, time: float) -> None:
-        """Listen for a live branch before appending to this node's own."""
-        self._election.schedule_after(time + _LISTEN_ROUNDS)
+        """Wait for a neighbour's head before appending to this node's own chain."""
+        self._election.schedule_after(time + _BOOT_TIMEOUT_ROUNDS)
         self.timer = min(self.timer, self._election.append_time)
 
     def run_due_work(self, time: float) -> None:
@@ -76,7 +77,7 @@ class Holder(Relay):
         self.timer = min(self.timer, self._catch_up_time, self._election.append_time if self._is_at_head() else inf)
 
     def get_training_window(self, round_number: int) -> tuple[bool, float]:
-        """Return whether this round's entry is here or of no use, and when its contribution is due, if it is."""
+        """Return whether this round's entry has arrived or cannot be used, and its contribution's deadline."""
         if not self._is_at_head():
             return True, inf
         is_recent = self._flood.wave.arrival_time >= round_number - 1 + _LATE_ARRIVAL_PHASE
@@ -102,7 +103,7 @@ class Holder(Relay):
             self._follow_head(time)
         base = replay.chain.tip
         if replay.chain.snapshot and base.hash in self._catch_up.chain.offsets:
-            self._transfers.complete((Kind.SNAPSHOT, replay.chain.base.hash), replay.chain.snapshot)
+            self._transfers.complete_download((Kind.SNAPSHOT, replay.chain.base.hash), replay.chain.snapshot)
         if base.hash != self._contributed_hash and base.hash in self._catch_up.chain.offsets and self._is_at_head():
             self._contributed_hash = base.hash
             if update is not None:
@@ -116,7 +117,7 @@ class Holder(Relay):
         return self._stored_chain.encode_changes(self._sensor, stored_chain)
 
     def get_status(self, time: float) -> EncoderStatus:
-        """Describe the weights that were last trained from."""
+        """Describe the chain that was last trained from."""
         wave = self._flood.wave
         served = (self._replay.chain if self._replay else self._stored_chain).tip
         is_head_recent = wave.is_flooded and time - wave.arrival_time <= _MAX_SYNC_LAG + 1
@@ -165,9 +166,8 @@ class Holder(Relay):
     def _handle_new_head(self, time: float) -> None:
         # A stall is counted in heads, not in time, so that a link outage is not taken for one.
         download = self._transfers.downloads.get(self._fetched_key) if self._fetched_key else None
-        self._stalled_head_count = (
-            self._stalled_head_count + 1 if download and time - download.progress_time > 0.9 else 0
-        )
+        is_stalled = download is not None and time - download.progress_time > _STALLED_DOWNLOAD_ROUNDS
+        self._stalled_head_count = self._stalled_head_count + 1 if is_stalled else 0
         self._follow_head(time)
         self._election.schedule_for_wave(self._flood.wave, self._is_sequencer())
 
@@ -178,16 +178,18 @@ class Holder(Relay):
     def _follow_head(self, time: float) -> None:
         old_tip, old_key = self._catch_up.chain.tip, self._fetched_key
         stalled_key = old_key if self._stalled_head_count >= _MAX_STALLED_HEAD_COUNT else None
-        self._fetched_key = self._catch_up.follow(self._flood.wave.head, stalled_key, time)
+        self._fetched_key = self._catch_up.follow_head(self._flood.wave.head, stalled_key, time)
         if self._fetched_key != old_key:
             self._stalled_head_count = 0
         keys = [self._fetched_key] if self._fetched_key else []
         target = self._catch_up.snapshot_target
         if target is not None and self._store.get_snapshot(target.hash) is None:
-            # A snapshot keeps coming while the walk fills a gap in the entries after it.
+            # A snapshot's download continues while the walk fills a gap in the entries after it.
             keys.append((Kind.SNAPSHOT, target.hash))
         for key in keys:
-            self._transfers.fetch(key, self._flood.list_catch_up_sources, True, time + _CATCH_UP_LIFETIME_ROUNDS, time)
+            self._transfers.start_download(
+                key, self._flood.list_catch_up_sources, True, time + _CATCH_UP_LIFETIME_ROUNDS, time
+            )
         self._catch_up_time = inf if self._is_at_head() else time + _CATCH_UP_INTERVAL_ROUNDS
         if old_tip is not GENESIS and old_tip.hash not in self._catch_up.chain.offsets:
             self._channel.port.count_event("branch_switches")
@@ -201,7 +203,7 @@ class Holder(Relay):
         elif is_new_term:
             self._channel.port.count_event("handovers")
         survey = self._create_survey(time)
-        # After a partition many holders can time out together. Their entries are empty, so the losers cost little.
+        # After a partition many holders can time out together. Their entries are empty, so forks cost little.
         is_usable = self._accumulator.discard_unusable(wave.head, time) and wave.is_flooded
         has_factor = is_usable and (self._is_collecting() or time - wave.arrival_time < PARTITION_TIMEOUT_ROUNDS)
         total = self._accumulator.take_total(wave.head) if has_factor else None

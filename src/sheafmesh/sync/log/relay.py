@@ -19,6 +19,8 @@ from sheafmesh.sync.outer import decode_snapshot
 # Of the last five rounds, how many with a shortage of budget slow a relay's subtree, and how many overload it.
 _CONGESTED_ROUND_COUNT = 3
 _OVERLOADED_ROUND_COUNT = 4
+# For its expiry, a head that arrives late counts as at most this old.
+_MAX_HEAD_AGE_AT_ARRIVAL_ROUNDS = 2
 
 
 class Relay:
@@ -67,9 +69,8 @@ class Relay:
     def run_due_work(self, time: float) -> None:
         """Run what is due, and set `timer`."""
         wave = self._flood.wave
-        expiry_time = (
-            max(wave.head.fields.round, wave.arrival_time - 2) + HEAD_EXPIRY_ROUNDS if wave.is_flooded else inf
-        )
+        head_time = max(wave.head.fields.round, wave.arrival_time - _MAX_HEAD_AGE_AT_ARRIVAL_ROUNDS)
+        expiry_time = head_time + HEAD_EXPIRY_ROUNDS if wave.is_flooded else inf
         if time >= expiry_time:
             self._abandon_head(time)
             expiry_time = inf
@@ -103,7 +104,7 @@ class Relay:
         self._transfers.reset_sources()
         self._handle_new_head(time)
         if wave.is_flooded:
-            self._flood.announce(time)
+            self._flood.announce_head(time)
 
     def _handle_new_head(self, time: float) -> None:
         """A relay only passes the head on."""
@@ -115,7 +116,7 @@ class Relay:
         if self._flood.receive_announcement(peer_id, announcement, time):
             entry = self._store.get_entry(announcement.hash)
             if entry is None:
-                self._flood.fetch(announcement.hash, time)
+                self._flood.fetch_entry(announcement.hash, time)
             else:
                 self._consider_head(entry, peer_id, time)
 
@@ -136,9 +137,9 @@ class Relay:
         data = self._store.get_snapshot(name) if kind is Kind.SNAPSHOT else entry_data
         if data is None:
             if request.lifetime:
-                self._transfers.relay(peer_id, request, self._flood.list_catch_up_sources, time)
+                self._transfers.relay_request(peer_id, request, self._flood.list_catch_up_sources, time)
         elif request.lifetime or self._flood.admit_request(peer_id, request, len(data), time):
-            self._transfers.serve(peer_id, request, data, time)
+            self._transfers.serve_request(peer_id, request, data, time)
 
     def _receive_chunk(self, peer_id: str, chunk: Chunk, time: float) -> None:
         data = self._transfers.receive_chunk(chunk, time)

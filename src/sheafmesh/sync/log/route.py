@@ -56,7 +56,7 @@ class Route:
         return self._find_upstream() is not None
 
     def exclude_peer(self, peer_id: str) -> bool:
-        """Note that a neighbour has no route, and return whether that is news."""
+        """Note that a neighbour has no route, and return whether it was not yet excluded."""
         is_new = peer_id not in self._excluded_peers
         self._excluded_peers.add(peer_id)
         return is_new

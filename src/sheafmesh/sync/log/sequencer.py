@@ -4,7 +4,7 @@ from math import ceil, floor
 
 from sheafmesh.sync.log.catchup import SNAPSHOT_REQUEST_SHARE
 from sheafmesh.sync.log.election import MIN_TERM_LENGTH, Election
-from sheafmesh.sync.log.entry import Entry, EntryFields
+from sheafmesh.sync.log.entry import MAX_FRACTION, Entry, EntryFields
 from sheafmesh.sync.log.messages import Survey
 from sheafmesh.sync.log.store import MAX_SNAPSHOT_INTERVAL, ObjectStore
 from sheafmesh.sync.log.sums import Part
@@ -15,6 +15,10 @@ _FACTOR_BUDGET_SHARE = 0.18
 _FACTOR_OVERHEAD_BYTES = 440
 _CATCH_UP_FACTOR_SHARE = 0.4
 _MAX_LAGGING_SHARE = 0.1
+# The change of the factor size from one entry to the next.
+_OVERLOAD_SHRINK_FACTOR = 0.85
+_CATCH_UP_SHRINK_FACTOR = 0.6
+_GROWTH_FACTOR = 1.13
 
 _MIN_SNAPSHOT_INTERVAL = 4
 # In the units of `Election.get_score`.
@@ -64,7 +68,7 @@ class EntryBuilder:
             snapshot_index=index if is_snapshot else parent.snapshot_index,
             logged_bytes=0 if is_snapshot else parent.logged_bytes + len(factor),
             next_factor_bytes=self._choose_factor_bytes(parent.next_factor_bytes, survey),
-            mean_arrival=min(mean_arrival, 2**16 - 1),
+            mean_arrival=min(mean_arrival, MAX_FRACTION),
             factor=factor,
         )
         return Entry.create(fields)
@@ -83,11 +87,13 @@ class EntryBuilder:
         max_bytes = self._max_factor_bytes
         factor_bytes = min(previous_bytes or max_bytes, max_bytes)
         if survey.is_overloaded:
-            factor_bytes *= 0.85
+            factor_bytes *= _OVERLOAD_SHRINK_FACTOR
         elif survey.lagging_count > _MAX_LAGGING_SHARE * survey.holder_count:
-            factor_bytes = max(0.6 * factor_bytes, min(factor_bytes, _CATCH_UP_FACTOR_SHARE * max_bytes))
+            factor_bytes = max(
+                _CATCH_UP_SHRINK_FACTOR * factor_bytes, min(factor_bytes, _CATCH_UP_FACTOR_SHARE * max_bytes)
+            )
         else:
-            factor_bytes = min(1.13 * factor_bytes, max_bytes)
+            factor_bytes = min(_GROWTH_FACTOR * factor_bytes, max_bytes)
         return max(self._store.codec.minimum_bytes, int(factor_bytes))
 
 

@@ -57,5 +57,5 @@ class ObjectStore:
             del self._snapshots[next(iter(self._snapshots))]
 
     def remove_snapshot(self, entry_hash: bytes) -> None:
-        """Forget a snapshot."""
+        """Remove a snapshot, if it is cached."""
         self._snapshots.pop(entry_hash, None)

@@ -1,6 +1,6 @@
 """The contributions that a node has collected and not yet passed on.
 
-Invariant: a contribution is in one place at a time. Taking the total empties the accumulator.
+Invariant: a contribution is in one accumulator or one sum at a time. Taking the total empties the accumulator.
 """
 
 from dataclasses import dataclass
@@ -86,7 +86,7 @@ class Accumulator:
             return parts[0]
         return Part(
             entry,
-            np.sum([self._convert(part, entry) for part in parts], axis=0),
+            np.sum([self._convert_part(part, entry) for part in parts], axis=0),
             b"",
             sum(part.weight for part in parts),
             sum(part.contributor_count for part in parts),
@@ -99,7 +99,7 @@ class Accumulator:
         factor = total.encoded or self._store.codec.encode_sum(total.values, self._store.get_basis(entry))
         return Sum(total.weight, total.contributor_count, total.oldest_round, factor)
 
-    def _convert(self, part: Part, entry: Entry) -> Factor:
+    def _convert_part(self, part: Part, entry: Entry) -> Factor:
         codec, basis = self._store.codec, self._store.get_basis(entry)
         if part.encoded is None:
             return codec.project(part.values, basis)

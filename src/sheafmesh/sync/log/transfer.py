@@ -25,6 +25,8 @@ _CATCH_UP_TIMEOUT_ROUNDS = 0.4
 _CATCH_UP_WINDOW_SHARE = 0.14
 _MAX_LIFETIME_ROUNDS = 3.0
 _MAX_DOWNLOAD_COUNT = 64
+# A chunk that is still queued after this share of the request's timeout is dropped.
+_SEND_TIMEOUT_SHARE = 0.9
 # Two compressors can encode one snapshot differently. A download that stalls for this long accepts another encoding.
 _ENCODING_TIMEOUT_ROUNDS = 3.0
 
@@ -66,7 +68,7 @@ class Transfers:
         self._suspended: dict[ObjectKey, Download] = {}
         self.downloads: dict[ObjectKey, Download] = {}
 
-    def fetch(
+    def start_download(
         self,
         key: ObjectKey,
         get_sources: Callable[[], Sequence[str]],
@@ -74,7 +76,7 @@ class Transfers:
         expiry_time: float,
         time: float,
     ) -> Download | None:
-        """Start or resume a download, or extend it and turn it into a catch-up. Return None if too many are running."""
+        """Start, resume or extend a download, which may become a catch-up. Return None if too many are running."""
         download = self.downloads.get(key)
         if download is None:
             if len(self.downloads) >= _MAX_DOWNLOAD_COUNT:
@@ -98,13 +100,13 @@ class Transfers:
         for download in list(self.downloads.values()):
             if time >= download.retry_time:
                 if time >= max(download.expiry_time, download.relay_expiry_time):
-                    self._suspend(download)
+                    self._suspend_download(download)
                     continue
                 self._send_request(download, time)
             timer = min(timer, download.retry_time)
         return timer
 
-    def serve(self, peer_id: str, request: Request, data: bytes, time: float) -> None:
+    def serve_request(self, peer_id: str, request: Request, data: bytes, time: float) -> None:
         """Answer `request` from the complete object `data`."""
         checksum, chunk_count = zlib.crc32(data), ceil(len(data) / CHUNK_BYTES)
         if request.checksum in (None, checksum):
@@ -112,26 +114,28 @@ class Transfers:
                 chunk_data = data[index * CHUNK_BYTES : (index + 1) * CHUNK_BYTES]
                 self._send_chunk(peer_id, request, time, checksum, index, chunk_count, chunk_data)
 
-    def relay(self, peer_id: str, request: Request, get_sources: Callable[[], Sequence[str]], time: float) -> None:
+    def relay_request(
+        self, peer_id: str, request: Request, get_sources: Callable[[], Sequence[str]], time: float
+    ) -> None:
         """Fetch an object for a neighbour, and answer its request from the chunks that are here or that arrive."""
         lifetime = min(request.lifetime / FRACTION_UNITS, _MAX_LIFETIME_ROUNDS)
-        download = self.fetch(request.key, get_sources, True, -inf, time)
+        download = self.start_download(request.key, get_sources, True, -inf, time)
         if download is not None:
             download.relay_expiry_time = max(download.relay_expiry_time, time + lifetime)
             download.waiting_requests[peer_id] = (request, time)
             indices = _list_indices(request, download.chunk_count)
-            self._forward(download, peer_id, indices)
+            self._forward_chunks(download, peer_id, indices)
             download.relay_index = next(
                 (index for index in indices if index not in download.chunks), download.relay_index
             )
             if download.request_time is None:
                 download.retry_time = time
 
-    def complete(self, key: ObjectKey, data: bytes) -> None:
+    def complete_download(self, key: ObjectKey, data: bytes) -> None:
         """End the download of an object that this node has computed itself, and answer the waiting requests."""
         download = self.downloads.pop(key, None)
         for peer_id, (request, request_time) in download.waiting_requests.items() if download else ():
-            self.serve(peer_id, request, data, request_time)
+            self.serve_request(peer_id, request, data, request_time)
 
     def receive_chunk(self, chunk: Chunk, time: float) -> bytes | None:
         """Store a chunk, and return its object if that is now complete."""
@@ -152,7 +156,7 @@ class Transfers:
         for peer_id, (request, _) in download.waiting_requests.items():
             offset = chunk.chunk_index - request.first_index
             if offset >= 0 and request.mask >> offset & 1:
-                self._forward(download, peer_id, (chunk.chunk_index,))
+                self._forward_chunks(download, peer_id, (chunk.chunk_index,))
         if chunk.attempt == download.attempt:
             self._record_progress(download, chunk.chunk_index, time)
         if len(download.chunks) < download.chunk_count:
@@ -172,7 +176,7 @@ class Transfers:
         if download.is_catch_up and chunk_index == min(download.last_requested_index, download.chunk_count - 1):
             download.retry_time = time
 
-    def _suspend(self, download: Download) -> None:
+    def _suspend_download(self, download: Download) -> None:
         """Keep a partial snapshot, since the routes change each round and may come back to this node."""
         del self.downloads[download.key]
         if download.key[0] is Kind.SNAPSHOT and download.chunks:
@@ -221,7 +225,7 @@ class Transfers:
         )
         self._channel.send(source, request, Priority.CONTROL, download.retry_time)
 
-    def _forward(self, download: Download, peer_id: str, indices: Iterable[int]) -> None:
+    def _forward_chunks(self, download: Download, peer_id: str, indices: Iterable[int]) -> None:
         request, request_time = download.waiting_requests[peer_id]
         if download.checksum is not None and request.checksum in (None, download.checksum):
             for index in indices:
@@ -237,7 +241,7 @@ class Transfers:
             peer_id,
             Chunk(self._modality, request.key, checksum, index, count, request.attempt, data),
             Priority.BULK if request.lifetime else live_priority,
-            request_time + 0.9 * request.timeout / FRACTION_UNITS,
+            request_time + _SEND_TIMEOUT_SHARE * request.timeout / FRACTION_UNITS,
         )
 
 

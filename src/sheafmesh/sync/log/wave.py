@@ -4,7 +4,7 @@ A node fetches the greatest head that its neighbours announce, and then announce
 the entry earlier are its *upstream*. That relation follows time, so it has no cycle, and it was verified on both
 directions of a link moments ago, so there is no routing table to repair.
 
-Invariant: the order of a node's head only increases, except that a head that nobody extends is given up.
+Invariant: the order of a node's head only increases, except that a head that no holder extends expires.
 """
 
 from collections.abc import Sequence
@@ -18,14 +18,18 @@ from sheafmesh.sync.log.entry import Entry
 from sheafmesh.sync.log.messages import Announcement, Kind, Request
 from sheafmesh.sync.log.transfer import Transfers
 
-# Longer than any election timeout, so that a branch is given up only if no holder that has it can be reached.
+# Longer than any election timeout, so that a head expires only if no holder that has it can be reached.
 HEAD_EXPIRY_ROUNDS = 7
 _FAN_OUT = 2
+# The share of the budget that must stay free for each neighbour served.
 _RESERVE_SHARE = 0.12
+# After this many request timeouts, a neighbour beyond the fan-out is served.
 _OVERDUE_TIMEOUTS = 2.5
+# An entry that the budget delays for this long counts as a shortage.
 _SHORTAGE_ROUNDS = 0.15
 _FETCH_ROUNDS = 1.5
-_MAX_PEER_COUNT = 256
+_ANNOUNCEMENT_LIFETIME_ROUNDS = 0.4
+_MAX_ANNOUNCEMENT_COUNT = 256
 
 
 @dataclass(slots=True)
@@ -58,20 +62,20 @@ class Flood:
         self._announcements: dict[str, Announcement] = {}
 
     def receive_announcement(self, peer_id: str, announcement: Announcement, time: float) -> bool:
-        """Remember a neighbour's head, and return whether it is alive and greater than this node's."""
+        """Remember a neighbour's head, and return whether it is unexpired and greater than this node's."""
         self._announcements.pop(peer_id, None)
         self._announcements[peer_id] = announcement
-        if len(self._announcements) > _MAX_PEER_COUNT:
+        if len(self._announcements) > _MAX_ANNOUNCEMENT_COUNT:
             del self._announcements[next(iter(self._announcements))]
         return announcement.order > self.wave.head.order and time - announcement.round < HEAD_EXPIRY_ROUNDS
 
-    def fetch(self, entry_hash: bytes, time: float) -> None:
+    def fetch_entry(self, entry_hash: bytes, time: float) -> None:
         """Download an announced entry."""
         key = (Kind.ENTRY, entry_hash)
         download = self._transfers.downloads.get(key)
         if download is not None and download.is_catch_up:
             return
-        download = self._transfers.fetch(
+        download = self._transfers.start_download(
             key, partial(self._list_sources, entry_hash), False, time + _FETCH_ROUNDS, time
         )
         if download is not None and not download.chunks:
@@ -100,11 +104,11 @@ class Flood:
             wave.holder_depth,
         )
 
-    def announce(self, time: float) -> None:
-        """Tell the neighbours that do not have the head yet."""
+    def announce_head(self, time: float) -> None:
+        """Announce the head to the neighbours that lack it."""
         announcement = self.create_announcement()
         for peer_id in self._list_uninformed_peers(announcement.hash):
-            self._channel.send(peer_id, announcement, Priority.CONTROL, time + 0.4)
+            self._channel.send(peer_id, announcement, Priority.CONTROL, time + _ANNOUNCEMENT_LIFETIME_ROUNDS)
 
     def admit_request(self, peer_id: str, request: Request, byte_count: int, time: float) -> bool:
         """Cap the fan-out, and keep part of the budget for sums.
@@ -119,9 +123,8 @@ class Flood:
             reserve_bytes = _RESERVE_SHARE * channel.budget_bytes * (len(wave.served_peers) + 1) if wave.upstream else 0
             has_reserve = free_bytes >= reserve_bytes
             is_within_cap = len(wave.served_peers) < _FAN_OUT and has_reserve
-            is_overdue = request.is_repeated and time >= max(
-                wave.served_time, wave.arrival_time
-            ) + _OVERDUE_TIMEOUTS * channel.compute_timeout(0)
+            overdue_time = max(wave.served_time, wave.arrival_time) + _OVERDUE_TIMEOUTS * channel.compute_timeout(0)
+            is_overdue = request.is_repeated and time >= overdue_time
             if not (is_within_cap or is_overdue):
                 return False
         if free_bytes < 0:
@@ -145,7 +148,7 @@ class Flood:
         return [peer_id for peer_id in self._channel.port.get_live_peers() if peer_id not in announcers]
 
     def _list_sources(self, entry_hash: bytes) -> list[str]:
-        """A relay whose neighbours all have the entry does not need it, and nobody needs one that has lost."""
+        """Return the announcers, or none if the entry is not above the head or a relay has no neighbour to serve."""
         announcers = self._list_announcers(entry_hash)
         if not announcers or self._announcements[announcers[0]].order <= self.wave.head.order:
             return []

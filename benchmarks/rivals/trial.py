@@ -96,6 +96,8 @@ def run_trial(trial: Trial, shard_count: int) -> Result:
 
 
 def _run_cached_trial(trial: Trial, output_directory: Path, shard_count: int) -> Result:
+    # The conversion turns integer constants into floats, so that equal trials have equal digests.
+    trial = msgspec.convert(msgspec.to_builtins(trial), Trial)
     digest = hashlib.sha256(msgspec.json.encode(trial, order="sorted")).hexdigest()[:12]
     path = output_directory / f"{trial.method}-{Path(trial.scenario).stem}-{trial.seed}-{digest}.json"
     if not path.exists():

@@ -26,6 +26,9 @@ round 60 on a draft of the model, where a well-scaled orthonormalised step score
 | `district` | 20 | 105% | 99% |
 | `islands` | 20 | 103% | 99% |
 
+On the final design, `large-model` (9 nodes, 5M parameters, 160,000 bytes, seed 0) stays above 85% of the gap from round
+70 and above 90% from round 230, and ends at 97% in round 300.
+
 The share exceeds 100% because the central reference has no sheaf. All other figures here are mean points from the
 lockstep model, without the sheaf, under the conditions in `factor-codec.md`.
 

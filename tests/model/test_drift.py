@@ -9,7 +9,7 @@ from sheafmesh.model.state import ModelState
 from sheafmesh.testbed import scenes
 from sheafmesh.testbed.samples import concatenate_batches
 from sheafmesh.testbed.scoring import score_model
-from tests.model.support import SITE, build_config, render_samples, train_model
+from tests.model.support import SITE, build_config, create_encoders, render_samples, train_model
 
 CONFIG = build_config(("position",), ("beam",))
 TURNED_SITE = replace(SITE, yaw_rad=SITE.yaw_rad + 0.2)
@@ -53,3 +53,13 @@ def test_rows_in_order_along_the_street_are_not_a_change(model):
     ordered = select_rows(samples, samples.inputs["position"][:, 0, 1].argsort())
 
     assert len(fit_beam_head(model, ordered).features) == 200
+
+
+def test_untrained_encoder_is_not_a_change():
+    config = build_config(("camera", "lidar"), ("beam",))
+    for seed in range(30):
+        samples = render_samples(config, 30, seed)
+
+        fit = fit_heads(config, create_encoders(config), np.zeros((2, 49), np.float32), samples)["beam"]
+
+        assert len(fit.features) == 30

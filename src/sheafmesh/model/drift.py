@@ -6,7 +6,8 @@ under one fitted on the window alone. Without a change, more rows can only help.
     z(m) = independence * (error_all - error_window) / (sqrt(m) * label variance)
 
 Consecutive rows of one drive predict each other, which favours any window. So independence is (1 - r) / (1 + r), the
-effective share of rows for the features' lag-1 autocorrelation r.
+effective share of rows for the features' lag-1 autocorrelation r. The old or the new rows must also be
+predictable, because on an untrained encoder a window often wins by chance.
 """
 
 import math
@@ -19,6 +20,7 @@ MIN_ROW_COUNT = 10  # With fewer rows, the statistic is too noisy.
 MIN_WINDOW_ROWS = 3
 WINDOW_GROWTH = 1.4
 CHANGE_THRESHOLD = 0.3  # Unchanged sites stay below this z (journal/drift.md).
+MAX_RELATIVE_ERROR = 0.6
 
 
 def count_current_rows(features: Tensor, targets: Tensor) -> int:
@@ -33,11 +35,19 @@ def count_current_rows(features: Tensor, targets: Tensor) -> int:
         window, window_scale = slice(-window_rows, None), scale / math.sqrt(window_rows)
         error = float(errors[window].sum())
         if window_scale * error > best_statistic:  # Otherwise not even a perfect fit would be significant.
-            error -= float(_compute_held_out_errors(features[window], targets[window]).sum())
-            if window_scale * error > best_statistic:
-                best_statistic, row_count = window_scale * error, window_rows
+            window_errors = _compute_held_out_errors(features[window], targets[window])
+            statistic = window_scale * (error - float(window_errors.sum()))
+            if statistic > best_statistic and (
+                _is_predictable(window_errors, targets[window])
+                or _is_predictable(errors[:-window_rows], targets[:-window_rows])
+            ):
+                best_statistic, row_count = statistic, window_rows
         window_rows = math.ceil(window_rows * WINDOW_GROWTH)
     return row_count
+
+
+def _is_predictable(errors: Tensor, targets: Tensor) -> bool:
+    return float(errors.mean()) < MAX_RELATIVE_ERROR * _compute_variance(targets)
 
 
 def _compute_variance(values: Tensor) -> float:

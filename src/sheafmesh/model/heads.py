@@ -77,7 +77,7 @@ def _smooth_horizons(targets: Tensor) -> Tensor:
     """Penalise second differences across the horizons, less so with more rows. It gains 2 points under 50 labels."""
     identity = torch.eye(targets.shape[1])
     differences = identity.diff(n=2, dim=0)
-    return targets @ torch.linalg.inv(identity + HORIZON_SMOOTHING_ROWS / len(targets) * differences.T @ differences)
+    return targets @ torch.inverse(identity + HORIZON_SMOOTHING_ROWS / len(targets) * differences.T @ differences)
 
 
 def convert_outputs(task: str, outputs: Tensor) -> Tensor:

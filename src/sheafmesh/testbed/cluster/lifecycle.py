@@ -124,7 +124,7 @@ class NodeLifecycle:
         if self._has_started:
             await self._agent.inspect_disk()
         config = shard.build_node_config(self._index, services.proxy_port)
-        shard.get_config_path(self._index).write_text(format_toml(config))
+        await asyncio.to_thread(disks.replace_file, shard.get_config_path(self._index), format_toml(config).encode())
         time = shard.get_time()
         clock_offset_seconds = shard.deployment.plan.get_clock_offset_seconds(self._index, time) / shard.options.speed
         self._process_id, exited = await services.forks.start_node(self._index, clock_offset_seconds)

@@ -10,9 +10,10 @@ from rich.live import Live
 from rich.progress_bar import ProgressBar
 from rich.text import Text
 
+from sheafmesh.testbed.cluster.disks import replace_file
+from sheafmesh.testbed.cluster.session import NODE_LIST_FILENAME
 from sheafmesh.testbed.cluster.shard import Shard
 
-NODE_LIST_FILENAME = "nodes.json"
 LINE_INTERVAL_ROUNDS = 5
 MAX_DRAWN_NODE_COUNT = 240
 BAR_WIDTH = 60
@@ -49,9 +50,8 @@ class NodeList:
             }
             for node, process_id in zip(nodes, process_ids, strict=True)
         ]
-        path = shard.options.output_directory / NODE_LIST_FILENAME
-        path.with_suffix(".new").write_bytes(msgspec.json.format(msgspec.json.encode(entries)))
-        path.with_suffix(".new").replace(path)
+        content = msgspec.json.format(msgspec.json.encode(entries))
+        replace_file(shard.options.output_directory / NODE_LIST_FILENAME, content)
 
 
 class ProgressDisplay:

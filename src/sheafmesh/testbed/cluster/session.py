@@ -17,9 +17,10 @@ from sheafmesh.testbed.record.format import RECORD_DIRECTORY_NAME
 from sheafmesh.testbed.scenario import Scenario
 
 SESSION_FILENAME = "session.json"
+NODE_LIST_FILENAME = "nodes.json"
 # Marks a nodes directory as the testbed's own, which a later run may erase.
 MARKER_FILENAME = ".sheafmesh-cluster"
-_STALE_FILENAMES = (SESSION_FILENAME, "nodes.json", "report.json", "report.html")
+_STALE_FILENAMES = (SESSION_FILENAME, "report.json", "report.html")
 
 
 class Session(Struct, frozen=True):
@@ -44,6 +45,8 @@ def claim_directories(options: ClusterOptions, locks: ExitStack) -> None:
         for directory in (options.output_directory, nodes_directory):
             directory.mkdir(parents=True, exist_ok=True)
             _lock_directory(directory, locks)
+        # Its process ids may belong to other programs by now.
+        (options.output_directory / NODE_LIST_FILENAME).unlink(missing_ok=True)
         if options.is_resumed:
             return
         marker = nodes_directory / MARKER_FILENAME

@@ -88,3 +88,12 @@ contributions are counted. A sum that meets the next entry on its way up waits f
 three rounds old or expires. We left it so: in the lockstep model a late contribution is worth about as little as a lost
 one (`journal/outer-optimizer.md`), so bytes spent on it buy nothing. The consequence is that holders more than about
 half a round of flooding from the sequencer follow the encoder but seldom shape it.
+
+## Slow machines
+
+A thousand processes on a busy machine needed 25 rounds to agree at all, with every node at its budget. There were two
+causes. Holders that boot well before the epoch all had their election time clamped to exactly 0, so all of them ran;
+the simulator boots 1.5 rounds early and never showed it. And a timeout that is too short yields no round-trip sample, so
+the estimate stayed low and retries filled the budget. An answer that arrives after its timeout now raises the
+estimate. On 120 nodes with 400 ms links, mean traffic in rounds 3 to 8 fell from 23 to 26 kB to 14 to 16 kB, and factors
+stayed at 980 bytes where they had shrunk to 500. The share counted did not improve: that mesh is a round deep.

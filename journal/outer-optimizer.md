@@ -14,7 +14,7 @@ round 60 on a draft of the model, where a well-scaled orthonormalised step score
 - The sequencer gives each side of each matrix's step a fixed size and nearly equal singular values.
 - The rate is 1 for 8 entries, falls as `index^-0.7` to 0.1, and is scaled by the entry's share of the usual weight.
 - Replicas apply momentum of 0.9 and a weight decay that the entry names, and serve a moving average.
-- A snapshot holds only the weights, at 5 bits each. Momentum and the average restart from it.
+- A snapshot holds only the served weights, at 5 bits each. Training restarts from them, without momentum.
 
 ## Result
 
@@ -97,8 +97,11 @@ Higher momentum with a smaller step reached only 0.05 to 0.06, which is the thre
 | every 5 entries | 80.8 |
 | every 25 / every 5, with three steps of momentum folded into the weights | 80.8 / 76.8 |
 
-Folding in the momentum was the plan, and it overshoots. Dropping it is free. The served weights jump to the trained ones
-at a snapshot, which moves their outputs once by 0.16 to 0.26.
+Folding in the momentum was the plan, and it overshoots. Dropping it is free.
+
+These snapshots held the trained weights, so the served outputs jumped by 0.16 to 0.26 at each. A snapshot now holds the
+served weights, and they jump by 0.05 to 0.07. That costs nothing at one snapshot in 16 or 64 entries, and 0.1 to 0.4
+points at one in 8.
 
 ## Fleet size, partitions and long runs
 

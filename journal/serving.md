@@ -76,3 +76,10 @@ of a lightly loaded node. Shrinking it only under sustained overload, as CoDel d
 - An early run reported every answer wrong: the model's source had changed between the node's start and the check.
 - On a shared machine the 5M forward pass took anything from 1.7 to 4.7 ms, and p99 meant nothing.
 - `nproc` honours `OMP_NUM_THREADS=1`, so a whole set of runs was pinned to one core and timed out.
+
+## The forward pass on a thread
+
+Tried at 5M: batches on a thread of their own, together with the trainer at nice 10. Alternately, three runs each, with
+10 s rounds and no faults, p99 went from 60.6, 22.8 and 28.5 ms to 18.4, 19.8 and 24.8, and the median rose by about
+1 ms. It still misses the target, and a niced trainer can be starved by other programs on the machine, so it was not
+kept. The two changes were not measured apart.

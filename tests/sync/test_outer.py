@@ -162,6 +162,12 @@ def test_a_replay_with_other_cpu_kernels_is_bit_identical():
     assert [*map(int, output.split())] == expected
 
 
+def test_a_snapshot_keeps_the_served_weights():
+    replica = Replica(draw_weights(0), draw_weights(1), served_weights=draw_weights(2))
+    restored = decode_snapshot(encode_snapshot(replica, LAYOUT), LAYOUT)
+    assert np.linalg.norm(restored.served_weights - draw_weights(2)) < 0.045 * np.linalg.norm(draw_weights(2))
+
+
 def test_a_snapshot_is_small_and_close():
     weights = draw_weights(0)
     data = encode_snapshot(Replica.create(weights), LAYOUT)

@@ -152,9 +152,9 @@ def apply_entry(replica: Replica, codec: FactorCodec, encoded_factor: bytes, bas
 
 
 def encode_snapshot(replica: Replica, layout: EncoderLayout) -> bytes:
-    """Return `replica.weights` at about 5 bits each, and vectors at the finest step. Momentum and average restart."""
+    """Return the served weights at about 5 bits each, and vectors at the finest step. Training restarts from them."""
     relative_steps = np.array([_SNAPSHOT_RELATIVE_STEP if min(shape) > 1 else 0.0 for shape in layout])
-    return encode_blocks(replica.weights, [rows * columns for rows, columns in layout], relative_steps)
+    return encode_blocks(replica.served_weights, [rows * columns for rows, columns in layout], relative_steps)
 
 
 def decode_snapshot(data: bytes, layout: EncoderLayout) -> Replica:

@@ -110,3 +110,24 @@ def test_hub_that_cannot_serve_every_leaf_makes_entries_shrink():
         statuses = get_encoder_statuses(simulation, sensor).values()
         assert min(status.entry_index for status in statuses) >= max(status.entry_index for status in statuses) - 3
         assert len({status.sequencer for status in statuses}) == 1
+
+
+def test_holders_that_boot_long_before_the_epoch_do_not_all_run_for_election():
+    simulation = create_line(["camera"] * 30, "geometric")
+    simulation.run_until(-1.4)
+    for host in simulation.hosts.values():
+        host.kill_process()
+        host.clock_offset_seconds = -40
+        host.start_process()
+    simulation.run_until(8.99)
+    assert count_events(simulation, "elections") <= 10
+    assert is_agreed(simulation)
+
+
+def test_node_whose_links_are_all_down_is_not_in_sync_on_its_own_branch():
+    simulation = create_line(["camera"] * 3)
+    run_round(simulation, 5)
+    cut_link(simulation, 0, 1)
+    run_round(simulation, 15)
+    status = get_encoder_statuses(simulation)[0]
+    assert (status.sequencer, status.is_in_sync) == (simulation.hosts[0].id, False)

@@ -1,7 +1,7 @@
 """The log engine's view of the links: sending, with the congestion and round-trip estimates that modalities share."""
 
 from collections import deque
-from math import floor
+from math import floor, inf
 
 from sheafmesh.mesh.budget import Priority
 from sheafmesh.sync.engine import SyncPort
@@ -36,6 +36,10 @@ class Channel:
     def count_shortage_rounds(self, time: float) -> int:
         """Return in how many of the last `_SHORTAGE_HISTORY_ROUNDS` rounds there was a shortage."""
         return sum(floor(time) - number < _SHORTAGE_HISTORY_ROUNDS for number in self._shortage_rounds)
+
+    def has_shortage_since(self, time: float) -> bool:
+        """Return whether there was a shortage in the round of `time` or later."""
+        return max(self._shortage_rounds, default=-inf) >= floor(time)
 
     def record_round_trip(self, rounds: float) -> None:
         """Take the time from a request to its first chunk."""

@@ -40,8 +40,8 @@ class Election:
         self._saved_hops = 0.0
 
     def schedule_after(self, time: float) -> None:
-        """Append shortly after `time`, but not before the fleet's epoch."""
-        self.append_time = max(0.0, time + self._draw_jitter())
+        """Append shortly after `time`, or after the fleet's epoch if that is later."""
+        self.append_time = max(0.0, time) + self._draw_jitter()
 
     def schedule_for_wave(self, wave: Wave, is_sequencer: bool) -> None:
         """Restart the timeout for a new head."""

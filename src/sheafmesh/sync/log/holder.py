@@ -45,6 +45,7 @@ class Holder(Relay):
         super().__init__(modality, sensor, context, channel, time)
         fleet = context.config.fleet
         self._sensor = sensor
+        self._has_peers = bool(context.config.peers)
         self._node_id = context.config.id
         self._initial_weights = context.initial_weights[sensor]
         self._election = Election(self._node_id, len(context.config.peers), channel, self._generator)
@@ -121,9 +122,13 @@ class Holder(Relay):
         wave = self._flood.wave
         served = (self._replay.chain if self._replay else self._stored_chain).tip
         is_head_recent = wave.is_flooded and time - wave.arrival_time <= _MAX_SYNC_LAG + 1
+        is_connected = not self._has_peers or bool(self._channel.port.get_live_peers())
         is_on_chain = self._is_at_head() and served.hash in self._catch_up.chain.offsets
         return EncoderStatus(
-            is_in_sync=is_head_recent and is_on_chain and wave.head.index - served.index <= _MAX_SYNC_LAG,
+            is_in_sync=is_connected
+            and is_head_recent
+            and is_on_chain
+            and wave.head.index - served.index <= _MAX_SYNC_LAG,
             sequencer=wave.head.fields.sequencer if wave.is_flooded else None,
             term=wave.head.fields.term,
             entry_index=served.index,
@@ -202,7 +207,7 @@ class Holder(Relay):
             self._channel.port.count_event("elections")
         elif is_new_term:
             self._channel.port.count_event("handovers")
-        survey = self._create_survey(time)
+        survey = self._create_survey(time).merge(Survey(is_overloaded=self._channel.has_shortage_since(time - 1)))
         # After a partition many holders can time out together. Their entries are empty, so forks cost little.
         is_usable = self._accumulator.discard_unusable(wave.head, time) and wave.is_flooded
         has_factor = is_usable and (self._is_collecting() or time - wave.arrival_time < PARTITION_TIMEOUT_ROUNDS)

@@ -159,6 +159,9 @@ class Transfers:
                 self._forward_chunks(download, peer_id, (chunk.chunk_index,))
         if chunk.attempt == download.attempt:
             self._record_progress(download, chunk.chunk_index, time)
+        elif not download.is_catch_up:
+            # The answer came after its timeout, so the estimate is too low.
+            self._channel.record_round_trip(inf)
         if len(download.chunks) < download.chunk_count:
             return None
         del self.downloads[chunk.key]

@@ -8,12 +8,13 @@ architecture allows, and quick enough to run for every scenario and seed.
 ## Method
 
 Both use one trainer, `testbed/pooled.py`, with the product's objective and head fit. Weight decay is set as a time
-constant in epochs, so one value serves 10 labels and a million. The step count is 40 epochs, within 60 and 8,000
-steps. A step of `central` takes 64 rows from each of 16 nodes and solves their heads as one batch.
+constant in epochs, so one value serves 10 labels and a million. The step count is 40 epochs, within 80 and 8,000
+steps. A step of `central` takes 64 rows from each of 2 to 16 nodes.
 
 ## Sensitivity
 
-Validation points, simulated, seed 0, 0.1M parameters unless stated. CPU time is for one core of a busy AMD EPYC.
+Validation points, simulated, seed 0, 0.1M parameters unless stated, for the first version (16 nodes a step).
+CPU time is for one core of a busy AMD EPYC.
 
 | `central` on | decay epochs | other change | points | CPU s |
 | --- | --- | --- | --- | --- |
@@ -51,6 +52,20 @@ also won with the sheaf off, so `central` was not at its best. The sweeps above 
 
 Averaging changed nothing on `district` (85.4) and `city-1000` (88.6), and cost `local` 0.4, so only `central` uses it.
 On `city-12000`, 9,000 steps scored 89.4 against 89.0 for 3,000, so the step limit rose from 3,000 to 8,000.
+
+After the mesh's trainer and the shared objective were retuned, the mesh was ahead again, at 81.9 against 81.2.
+
+| change to `central` | `demo` | `district` | `city-1000` |
+| --- | --- | --- | --- |
+| none | 81.2 | 85.9 | 89.0 |
+| 3 or 4 nodes a step, and more steps | 81.9 | 86.2 | 88.9 |
+| sharpness-aware steps of 3% or 10% of the weights' norm | 80.5, 78.5 | | |
+| fusion rate 0, or five times as high | 81.0, 81.1 | | |
+| **final**: at least 50 steps an epoch, rate 0.007 | 81.5 | 86.1 | |
+| mesh optimizer in lockstep, sheaf off | 81.9 | 86.0 | |
+
+Gradient noise was the missing regulariser. The lower rate also gave `local` 0.5 points on `demo`. On that scenario the
+mesh's optimizer is still 0.4 ahead, which is 2% of the gap; on `district` the two are level.
 
 ## Cache
 

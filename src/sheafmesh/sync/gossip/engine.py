@@ -23,8 +23,6 @@ _CLOSING_PHASE = 0.9
 class GossipEngine:
     """Gossips the encoders that the node holds, and relays for the others. The durable state is the weights alone."""
 
-    restore_weights = staticmethod(SoloEngine.restore_weights)
-
     def __init__(self, context: SyncContext, time: float) -> None:
         self._sensors = sorted(context.layouts)
         self._max_stale_rounds = context.config.fleet.max_stale_rounds
@@ -34,6 +32,12 @@ class GossipEngine:
         self._holders = {sensor: Holder(context, sensor, weights[sensor], self._router) for sensor in weights}
         self._steps: dict[str, Step] = {}
         self._time = time
+
+    @staticmethod
+    def restore_weights(
+        records: Mapping[str, bytes], layouts: Mapping[str, EncoderLayout], initial_weights: Mapping[str, FloatArray]
+    ) -> dict[str, FloatArray]:
+        return SoloEngine.restore_weights(records, layouts, initial_weights)
 
     @staticmethod
     def get_minimum_budget_bytes(layouts: Mapping[str, EncoderLayout]) -> int:

@@ -24,7 +24,6 @@ import torch
 
 from sheafmesh.config import EncoderDefinition, FleetDefinition, InputError, NodeConfig, Peer, Settings, apply_overrides
 from sheafmesh.mesh.identity import Authority, Identity
-from sheafmesh.model.samples import select_rows
 from sheafmesh.runtime.client import NodeClient, NodeRequestError, create_client
 from sheafmesh.runtime.daemon import run_node
 from sheafmesh.storage.types import SampleBatch
@@ -150,12 +149,12 @@ def measure_split(site: deepsense.DeepSenseSite, split: str, seed: int, options:
     rng = np.random.default_rng(seed)
     training_rows, validation_rows, test_rows = site.split_rows(split, rng)
     samples = site.build_samples(training_rows)
-    validation, test = select_rows(samples, validation_rows), select_rows(samples, test_rows)
+    validation, test = samples.select_rows(validation_rows), samples.select_rows(test_rows)
     sharpened = SampleBatch(samples.inputs, {"beam": samples.labels["beam"] ** LABEL_EXPONENT})
-    _, all_labels_score = run_fleet([select_rows(sharpened, training_rows)], test, seed, options)
+    _, all_labels_score = run_fleet([sharpened.select_rows(training_rows)], test, seed, options)
     rows = training_rows if options.assignment == "consecutive" else rng.permutation(training_rows)
     starts = range(0, max(len(rows) - LABELS_PER_NODE, 0) + 1, LABELS_PER_NODE)
-    batches = [select_rows(sharpened, rows[start : start + LABELS_PER_NODE]) for start in starts]
+    batches = [sharpened.select_rows(rows[start : start + LABELS_PER_NODE]) for start in starts]
     configs, mesh_score = run_fleet(batches, test, seed, options)
     alone_scores = [score_alone(*pair, validation, test, seed) for pair in zip(configs, batches, strict=True)]
     return [len(batches), all_labels_score, float(np.mean(alone_scores)), mesh_score]

@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 
 from sheafmesh.model.fitting import fit_heads
-from sheafmesh.model.samples import select_rows
 from sheafmesh.model.state import ModelState
 from sheafmesh.testbed import scenes
 from sheafmesh.testbed.samples import concatenate_batches
@@ -50,7 +49,7 @@ def test_unchanged_site_keeps_all_rows(model, row_count):
 def test_rows_in_order_along_the_street_are_not_a_change(model):
     samples = render_samples(CONFIG, 200, seed=1)
 
-    ordered = select_rows(samples, samples.inputs["position"][:, 0, 1].argsort())
+    ordered = samples.select_rows(samples.inputs["position"][:, 0, 1].argsort())
 
     assert len(fit_beam_head(model, ordered).features) == 200
 

@@ -129,7 +129,7 @@ def test_buffer_keeps_the_newest_rows(monkeypatch):
     buffer, samples = sample_buffer.SampleBuffer(config), render_samples(config, 16)
 
     for rows in (slice(12), slice(12, 16)):
-        buffer.add_samples(sample_buffer.select_rows(samples, rows))
+        buffer.add_samples(samples.select_rows(rows))
 
     np.testing.assert_array_equal(buffer.samples.inputs["camera"], samples.inputs["camera"][6:])
     np.testing.assert_array_equal(buffer.samples.labels["beam"], samples.labels["beam"][6:])

@@ -96,3 +96,7 @@ class NodeConfig(Section, frozen=True, kw_only=True):
     identity_file: str = "identity.key"
     token_file: str | None = None
     settings: Settings = field(default_factory=Settings)
+
+    def get_output_size(self, task: str) -> int:
+        """Return the number of values that `task` predicts per row."""
+        return self.beam_count if task == "beam" else len(BLOCKAGE_HORIZONS_SECONDS)

@@ -10,7 +10,6 @@ from sheafmesh.model.drift import count_current_rows
 from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.heads import HeadFit, fit_head, scale_features
 from sheafmesh.model.predictor import Predictor, find_finite_rows
-from sheafmesh.model.samples import select_rows
 from sheafmesh.model.state import ModelState
 from sheafmesh.storage.types import FloatArray, SampleBatch
 
@@ -34,7 +33,7 @@ def fit_heads(
     if not task_rows:
         return {}
     used_rows = np.unique(np.concatenate(list(task_rows.values())))
-    inputs = samples.inputs if len(used_rows) == len(samples) else select_rows(samples, used_rows).inputs
+    inputs = samples.inputs if len(used_rows) == len(samples) else samples.select_rows(used_rows).inputs
     features = Predictor(config).compute_features(ModelState(encoders, {FUSION_KEY: fusion}), inputs)
     fits = {}
     for task, rows in task_rows.items():

@@ -1,9 +1,8 @@
 """A node's training samples in memory."""
 
 import numpy as np
-from numpy.typing import NDArray
 
-from sheafmesh.config import BLOCKAGE_HORIZONS_SECONDS, NodeConfig
+from sheafmesh.config import NodeConfig
 from sheafmesh.model.predictor import find_finite_rows, find_usable_readings
 from sheafmesh.storage.types import FloatArray, SampleBatch
 
@@ -17,10 +16,9 @@ class SampleBuffer:
     """
 
     def __init__(self, config: NodeConfig) -> None:
-        output_counts = {"beam": config.beam_count, "blockage": len(BLOCKAGE_HORIZONS_SECONDS)}
         self.samples = SampleBatch(
             {name: np.empty((0, *config.fleet.encoders[name].input_shape), np.float32) for name in config.sensors},
-            {task: np.empty((0, output_counts[task]), np.float32) for task in config.tasks},
+            {task: np.empty((0, config.get_output_size(task)), np.float32) for task in config.tasks},
         )
 
     def add_samples(self, batch: SampleBatch) -> None:
@@ -30,7 +28,7 @@ class SampleBuffer:
         labels = {name: _fill_column(name, batch.labels.get(name), old.labels[name], row_count) for name in old.labels}
         has_reading = np.any([find_usable_readings(values) for values in inputs.values()], axis=0)
         has_label = np.any([find_finite_rows(values) for values in labels.values()], axis=0)
-        new = select_rows(SampleBatch(inputs, labels), np.flatnonzero(has_reading & has_label)[-MAX_BUFFERED_ROWS:])
+        new = SampleBatch(inputs, labels).select_rows(np.flatnonzero(has_reading & has_label)[-MAX_BUFFERED_ROWS:])
         start = max(len(old) + len(new) - MAX_BUFFERED_ROWS, 0)
         self.samples = SampleBatch(
             {name: np.concatenate([old.inputs[name][start:], new.inputs[name]]) for name in inputs},
@@ -38,19 +36,11 @@ class SampleBuffer:
         )
 
 
-def select_rows(samples: SampleBatch, rows: NDArray[np.intp] | slice) -> SampleBatch:
-    """Return the samples at the indices `rows`."""
-    return SampleBatch(
-        {name: values[rows] for name, values in samples.inputs.items()},
-        {name: values[rows] for name, values in samples.labels.items()},
-    )
-
-
 def draw_rows(samples: SampleBatch, max_row_count: int, rng: np.random.Generator) -> SampleBatch:
     """Return `samples`, or `max_row_count` of them drawn without replacement."""
     if len(samples) <= max_row_count:
         return samples
-    return select_rows(samples, rng.choice(len(samples), max_row_count, replace=False))
+    return samples.select_rows(rng.choice(len(samples), max_row_count, replace=False))
 
 
 def _fill_column(name: str, values: FloatArray | None, buffered: FloatArray, row_count: int) -> FloatArray:

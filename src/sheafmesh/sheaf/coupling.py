@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
-from sheafmesh.config import BLOCKAGE_HORIZONS_SECONDS, MAX_PEER_COUNT, NodeConfig, Task
+from sheafmesh.config import MAX_PEER_COUNT, NodeConfig, Task
 from sheafmesh.model.heads import HeadFit
 from sheafmesh.model.state import ModelState
 from sheafmesh.sheaf.gradient import VectorStalk
@@ -164,7 +164,7 @@ def _create_stalks(config: NodeConfig, axis: BeamAxis) -> dict[Task, Stalk]:
     mode, feature_count = config.settings.sheaf.mode, config.fleet.embedding_size + 1
     stalks: dict[Task, Stalk] = {}
     for task in config.tasks:
-        output_count = config.beam_count if task == "beam" else len(BLOCKAGE_HORIZONS_SECONDS)
+        output_count = config.get_output_size(task)
         row_count = count_rows(task, output_count, feature_count)
         if mode == "off" or row_count == 0:
             continue

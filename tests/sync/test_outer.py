@@ -11,12 +11,12 @@ from sheafmesh.sync.lowrank import MAX_DELTA_RMS, FactorCodec, split_matrices
 from sheafmesh.sync.outer import (
     MAX_CONTRIBUTION_WEIGHT,
     Replica,
-    _expand_exactly,
     apply_entry,
     build_entry_factor,
     compute_rate,
     decode_snapshot,
     encode_snapshot,
+    expand_exactly,
     weigh_update,
 )
 
@@ -143,7 +143,7 @@ def test_the_expansion_of_a_factor_has_no_rounding_before_its_last_step():
     expected = [
         sum(Fraction(float(a)) * Fraction(float(b)) for a, b in zip(left[:, 0], c, strict=True)) for c in right.T
     ]
-    assert np.array_equal(_expand_exactly(left_factor, right_factor, subspace)[0], np.float32([*map(float, expected)]))
+    assert np.array_equal(expand_exactly(left_factor, right_factor, subspace)[0], np.float32([*map(float, expected)]))
 
 
 def test_a_replay_with_other_cpu_kernels_is_bit_identical():

@@ -137,7 +137,7 @@ def apply_entry(replica: Replica, codec: FactorCodec, encoded_factor: bytes, bas
     _validate_step(parts, codec)
     step, weights = np.empty_like(replica.weights), replica.weights.copy()
     for matrix, part, subspace in zip(split_matrices(step, codec.layout), parts, basis.subspaces, strict=True):
-        matrix[:] = part[0] if subspace is None else _expand_exactly(part[0], part[1], subspace)
+        matrix[:] = part[0] if subspace is None else expand_exactly(part[0], part[1], subspace)
     for matrix in split_matrices(weights, codec.layout):
         if min(matrix.shape) > 1:
             matrix *= np.float32(1 - get_tag(encoded_factor) * _WEIGHT_DECAY_UNIT)
@@ -183,7 +183,7 @@ def _flatten_spectrum(matrix: FloatArray, step_size: float) -> FloatArray:
     return np.asarray(left * values @ right, np.float32)
 
 
-def _expand_exactly(left_factor: FloatArray, right_factor: FloatArray, subspace: Subspace) -> FloatArray:
+def expand_exactly(left_factor: FloatArray, right_factor: FloatArray, subspace: Subspace) -> FloatArray:
     """Return `A^T Q + P^T B`. Terms have 24 + 13 significant bits on one grid, so float64 sums 2^16 of them exactly."""
     peak = max(float(np.abs(left_factor).max()), float(np.abs(right_factor).max()))
     unit = math.ldexp(1.0, math.frexp(peak)[1] - _FIXED_POINT_BITS)

@@ -91,10 +91,6 @@ class SampleSource:
         batch = self._render_stream("requests", index, round_number, count)
         return dict(self._mask_dead_sensor(batch, index, round_number).inputs)
 
-    def render_probe_inputs(self, index: int, sensor: str, count: int, turn: int) -> FloatArray:
-        """Return readings of one of the node's sensors at its initial site. Each `turn` gives different ones."""
-        return self._render_stream(f"probes {turn}", index, 0, count).inputs[sensor]
-
     def _render_stream(self, stream: str, index: int, round_number: int, count: int) -> SampleBatch:
         node = self._city.nodes[index]
         rng = derive_rng(self._scenario.seed, stream, index, round_number)

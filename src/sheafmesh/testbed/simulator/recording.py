@@ -48,7 +48,7 @@ class RecordingObserver(Observer):
     def observe_error(self, error: Exception) -> None:
         self._error_count += 1
         if self._error_count <= MAX_LOGGED_ERROR_COUNT:
-            _logger.error("a simulated node died", exc_info=error)
+            _logger.error("a simulated node raised an exception", exc_info=error)
 
     def observe_disk(self, host: Host, time: float, is_disk_kept: bool) -> None:
         sample_numbers = map(int, host.store.load_sample_ids())
@@ -66,7 +66,7 @@ class RecordingObserver(Observer):
             if host.node is not None and not host.is_paused:
                 self._recorder.record_status(host.id, round_number, host.get_status(), round_number)
                 self._recorder.record_request(
-                    host.id, round_number, 0.0, self._predict(host, round_number), round_number
+                    host.id, round_number, 0.0, self._request_prediction(host, round_number), round_number
                 )
                 models.append((host.id, host.node.served.model if host.node.served else None))
         if self._models.get_due_nodes(round_number):
@@ -83,7 +83,7 @@ class RecordingObserver(Observer):
     def _is_captured(self, sender_id: str, time: float) -> bool:
         return self._models.is_captured(sender_id, time)
 
-    def _predict(self, host: Host, round_number: int) -> int | None:
+    def _request_prediction(self, host: Host, round_number: int) -> int | None:
         """Return the round that answered a request for each of the node's tasks, or None if one failed."""
         served = host.node.served if host.node else None
         if served is None:

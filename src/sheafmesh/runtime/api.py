@@ -162,7 +162,7 @@ class InferenceRoutes:
     def _get_tensor_shapes(self, task: str) -> tuple[dict[str, tuple[int, ...]], dict[str, tuple[int, ...]]]:
         """Return the shapes of one row of the inputs and of the output, by tensor name."""
         input_shapes = {sensor: self._config.fleet.encoders[sensor].input_shape for sensor in self._config.sensors}
-        return input_shapes, {tensors.OUTPUT_NAMES[task]: (tensors.get_output_size(self._config, task),)}
+        return input_shapes, {tensors.OUTPUT_NAMES[task]: (self._config.get_output_size(task),)}
 
 
 class ManagementRoutes:

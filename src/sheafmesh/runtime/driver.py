@@ -12,13 +12,13 @@ import os
 import time
 from collections.abc import Callable, Coroutine, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any, TypeVar
+from typing import TypeVar
 
 from sheafmesh.config import InputError, NodeConfig, Peer, validate_peers
 from sheafmesh.mesh.identity import Identity
 from sheafmesh.node.core import Node
+from sheafmesh.node.learner import JobResult
 from sheafmesh.node.limits import verify_budget
-from sheafmesh.runtime.tensors import get_output_size
 from sheafmesh.runtime.udp import DatagramSocket
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import CorruptStorageError, StorageError
@@ -113,7 +113,7 @@ class NodeDriver:
         try:
             return await self._loop.run_in_executor(self._storage_executor, function, *arguments)
         except CorruptStorageError as error:
-            self._fail(error)
+            self._stop_with_error(error)
             raise
 
     def _apply_peers(self, peers: tuple[Peer, ...]) -> None:
@@ -121,7 +121,7 @@ class NodeDriver:
         self.udp_socket.set_addresses(peer.address for peer in peers)
         self.node.set_peers(peers, time.monotonic())
 
-    def _fail(self, error: BaseException) -> None:
+    def _stop_with_error(self, error: BaseException) -> None:
         if self.stopped.done():
             logger.error("error during shutdown", exc_info=error)
         else:
@@ -131,13 +131,13 @@ class NodeDriver:
         try:
             function()
         except Exception as error:
-            self._fail(error)
+            self._stop_with_error(error)
 
     def _start_task(self, coroutine: Coroutine[None, None, None]) -> None:
         def finish_task(task: asyncio.Task[None]) -> None:
             self._tasks.remove(task)
             if not task.cancelled() and (error := task.exception()) is not None:
-                self._fail(error)
+                self._stop_with_error(error)
 
         task = self._loop.create_task(coroutine)
         self._tasks.add(task)
@@ -179,7 +179,7 @@ class NodeDriver:
             delay_seconds = deadline - time.monotonic() + TIMER_RESOLUTION_SECONDS
             self._timer = self._loop.call_later(max(delay_seconds, 0), self._call_or_fail, self._handle_timer)
 
-    async def _run_job(self, job: Callable[[], Any]) -> None:
+    async def _run_job(self, job: Callable[[], JobResult]) -> None:
         result = await self._loop.run_in_executor(self._training_executor, job)
         self.node.finish_job(result, time.monotonic())
         self._drain_node()
@@ -199,7 +199,7 @@ def _select_usable_samples(config: NodeConfig, samples: SampleBatch) -> SampleBa
     inputs = {sensor: array for sensor, array in samples.inputs.items() if sensor in config.sensors}
     labels: dict[str, FloatArray] = {task: array for task, array in samples.labels.items() if task in config.tasks}
     for name, array in (inputs | labels).items():
-        shape = config.fleet.encoders[name].input_shape if name in inputs else (get_output_size(config, name),)
+        shape = config.fleet.encoders[name].input_shape if name in inputs else (config.get_output_size(name),)
         if array.shape[1:] != shape:
             raise InputError(
                 f"{config.data_directory} holds {name} samples of shape {array.shape[1:]}, "

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sheafmesh.config import InputError, NodeConfig
-from sheafmesh.runtime.tensors import SizeLimitError, convert_to_float32, find_missing_rows, get_output_size
+from sheafmesh.runtime.tensors import SizeLimitError, convert_to_float32, find_missing_rows
 from sheafmesh.storage.store import SampleReceipt
 from sheafmesh.storage.types import FloatArray, SampleBatch
 
@@ -93,7 +93,7 @@ def validate_samples(config: NodeConfig, arrays: Mapping[str, NDArray[Any]]) -> 
     if "beam" in arrays:
         labels["beam"] = _convert_beam_labels(arrays["beam"], config.beam_count)
     if "blockage" in arrays:
-        flags = _convert_rows("blockage", arrays["blockage"], (get_output_size(config, "blockage"),))
+        flags = _convert_rows("blockage", arrays["blockage"], (config.get_output_size("blockage"),))
         _check_values("blockage", flags, ~np.isnan(flags) & (flags != 0) & (flags != 1), "0, 1 or NaN")
         labels["blockage"] = flags
     return sample_ids, SampleBatch(inputs, labels)

@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from sheafmesh.config import BLOCKAGE_HORIZONS_SECONDS, InputError, NodeConfig, check_unique, convert_table
+from sheafmesh.config import InputError, NodeConfig, check_unique, convert_table
 from sheafmesh.storage.types import FloatArray
 
 JSON_LENGTH_HEADER = "Inference-Header-Content-Length"
@@ -72,11 +72,6 @@ class InferenceRequest:
     row_count: int
     is_binary_output: bool
     class_count: int
-
-
-def get_output_size(config: NodeConfig, task: str) -> int:
-    """Return the number of values that `task` predicts per row."""
-    return config.beam_count if task == "beam" else len(BLOCKAGE_HORIZONS_SECONDS)
 
 
 def convert_to_float32(name: str, array: NDArray[Any]) -> FloatArray:

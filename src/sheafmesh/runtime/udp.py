@@ -85,9 +85,8 @@ class DatagramSocket:
 
     def _resolve_address(self, address: str, flags: int = 0) -> Any:
         host, port = parse_address(address)
-        return socket.getaddrinfo(host, port, self._socket.family, socket.SOCK_DGRAM, 0, flags | socket.AI_V4MAPPED)[0][
-            4
-        ]
+        results = socket.getaddrinfo(host, port, self._socket.family, socket.SOCK_DGRAM, 0, flags | socket.AI_V4MAPPED)
+        return results[0][-1]
 
     async def _refresh_destination(self, address: str) -> None:
         try:

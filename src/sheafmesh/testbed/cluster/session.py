@@ -1,6 +1,5 @@
 """A shard's directories, and the state that lets its launcher resume after the machine has lost power."""
 
-import fcntl
 import hashlib
 import os
 import shutil
@@ -12,6 +11,7 @@ from msgspec import Struct
 
 from sheafmesh.config import InputError
 from sheafmesh.runtime.keys import write_private_file
+from sheafmesh.storage.files import lock_directory
 from sheafmesh.testbed.cluster.options import ClusterOptions
 from sheafmesh.testbed.record.format import RECORD_DIRECTORY_NAME
 from sheafmesh.testbed.scenario import Scenario
@@ -44,7 +44,7 @@ def claim_directories(options: ClusterOptions, locks: ExitStack) -> None:
     try:
         for directory in (options.output_directory, nodes_directory):
             directory.mkdir(parents=True, exist_ok=True)
-            _lock_directory(directory, locks)
+            _hold_directory_lock(directory, locks)
         # Its process ids may belong to other programs by now.
         (options.output_directory / NODE_LIST_FILENAME).unlink(missing_ok=True)
         if options.is_resumed:
@@ -83,10 +83,8 @@ def find_last_observation_seconds(options: ClusterOptions) -> float:
     return max(path.stat().st_mtime for path in (options.output_directory / RECORD_DIRECTORY_NAME).iterdir())
 
 
-def _lock_directory(directory: Path, locks: ExitStack) -> None:
-    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+def _hold_directory_lock(directory: Path, locks: ExitStack) -> None:
+    descriptor = lock_directory(directory)
+    if descriptor is None:
+        raise InputError(f"{directory} is in use by a running cluster")
     locks.callback(os.close, descriptor)
-    try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except BlockingIOError:
-        raise InputError(f"{directory} is in use by a running cluster") from None

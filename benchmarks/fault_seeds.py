@@ -5,7 +5,9 @@ python benchmarks/fault_seeds.py --seed-count 10000 --engine log
 
 import os
 
-os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
+from sheafmesh.threads import SINGLE_THREAD_ENVIRONMENT
+
+os.environ.update(SINGLE_THREAD_ENVIRONMENT)
 
 import argparse
 import logging

@@ -12,6 +12,7 @@ from pathlib import Path
 
 from benchmarks.rivals.comparison import REPORT_SEEDS, print_comparison
 from benchmarks.rivals.tuning import SEARCH_SPACES, tune_method
+from sheafmesh.threads import SINGLE_THREAD_ENVIRONMENT
 
 
 def main() -> None:
@@ -27,7 +28,7 @@ def main() -> None:
         command.add_argument("--output", type=Path, required=True)
         command.add_argument("--processes", type=int, default=len(os.sched_getaffinity(0)))
     options = parser.parse_args()
-    os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
+    os.environ.update(SINGLE_THREAD_ENVIRONMENT)
     if options.command == "tune":
         tune_method(options.method, options.scenario, options.passes, options.output, options.processes)
     else:

@@ -2,7 +2,7 @@ import pytest
 from msgspec.structs import replace
 
 from sheafmesh.config import InputError, Settings, apply_overrides, format_toml, load_node_config, parse_address
-from tests.runtime.support import CONFIG
+from tests.support import CONFIG
 
 
 def test_configuration_survives_a_file_and_paths_become_relative_to_it(tmp_path):

@@ -10,7 +10,8 @@ from sheafmesh.cli import main
 from sheafmesh.config import load_node_config
 from sheafmesh.runtime.keys import load_identity
 from sheafmesh.storage.reader import open_reader
-from tests.runtime.support import NodeProcess, create_samples, find_free_address, wait_until
+from tests.runtime.support import NodeProcess, find_free_address, wait_until
+from tests.support import create_samples
 
 INVENTORY = """\
 id,address,sensors,tasks,neighbours,beam_count,uplink_kbps

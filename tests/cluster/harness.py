@@ -4,11 +4,12 @@ import json
 import os
 import subprocess
 import sys
-import time
 from contextlib import contextmanager
 
 import psutil
 import tomli_w
+
+from tests.support import poll_until
 
 TIMEOUT_SECONDS = 180
 
@@ -46,11 +47,7 @@ def start_cluster(scenario_path, output_directory, *arguments):
 
 def wait_until(get_value):
     """Return the first true result of `get_value`."""
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    while not (value := get_value()):
-        assert time.monotonic() < deadline, f"no true result within {TIMEOUT_SECONDS} s"
-        time.sleep(0.05)
-    return value
+    return poll_until(get_value, TIMEOUT_SECONDS)
 
 
 def read_nodes(output_directory):

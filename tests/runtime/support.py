@@ -1,40 +1,16 @@
-"""A small node configuration, its samples, and real node processes."""
+"""Real node processes."""
 
 import http.client
 import multiprocessing
 import socket
-import time
-from contextlib import closing, suppress
+from contextlib import closing
 
-import numpy as np
 from msgspec.structs import replace
 
-from sheafmesh.config import EncoderDefinition, FleetDefinition, NodeConfig
-from sheafmesh.mesh.identity import Authority
 from sheafmesh.runtime.client import NodeRequestError, create_client
-from sheafmesh.storage.types import SampleBatch
+from tests.support import AUTHORITY, CONFIG, poll_until
 
-AUTHORITY = Authority(bytes(32))
-BEAM_COUNT = 4
 TIMEOUT_SECONDS = 90
-CONFIG = NodeConfig(
-    id="node-a",
-    fleet=FleetDefinition(
-        name="test",
-        authority_key=AUTHORITY.public_key,
-        epoch_unix_seconds=time.time(),
-        round_seconds=0.25,
-        embedding_size=16,
-        encoders={
-            "radar": EncoderDefinition(input_shape=(2, 3), arguments={"hidden_sizes": [16]}),
-            "position": EncoderDefinition(input_shape=(2,), arguments={"hidden_sizes": [16]}),
-        },
-    ),
-    sensors=("radar", "position"),
-    tasks=("beam", "blockage"),
-    beam_count=BEAM_COUNT,
-    uplink_kbps=10_000,
-)
 
 
 def find_free_address():
@@ -48,26 +24,9 @@ def build_config(directory, **fields):
     return replace(CONFIG, **fields)
 
 
-def create_samples(row_count, seed=0):
-    """Return ids and samples whose best beam is the quadrant of the position."""
-    position = np.random.default_rng(seed).uniform(-1, 1, (row_count, 2)).astype(np.float32)
-    labels = {
-        "beam": np.eye(BEAM_COUNT, dtype=np.float32)[(position > 0) @ [1, 2]],
-        "blockage": np.repeat(position[:, :1] > 0, 8, axis=1).astype(np.float32),
-    }
-    inputs = {"radar": np.repeat(position[:, :, None], 3, axis=2), "position": position}
-    return [f"{seed}-{index}" for index in range(row_count)], SampleBatch(inputs, labels)
-
-
 def wait_until(get_value):
     """Return the first true value of `get_value`, for which a node that does not answer counts as false."""
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    while time.monotonic() < deadline:
-        with suppress(NodeRequestError):
-            if value := get_value():
-                return value
-        time.sleep(0.02)
-    raise TimeoutError(f"the condition was not met within {TIMEOUT_SECONDS} s")
+    return poll_until(get_value, TIMEOUT_SECONDS, (NodeRequestError,))
 
 
 class NodeProcess:

@@ -13,7 +13,8 @@ from sheafmesh.runtime.daemon import run_node
 from sheafmesh.runtime.keys import load_token, write_private_file
 from sheafmesh.storage.reader import open_reader
 from sheafmesh.storage.types import SampleBatch
-from tests.runtime.support import AUTHORITY, TIMEOUT_SECONDS, NodeProcess, build_config, create_samples, wait_until
+from tests.runtime.support import TIMEOUT_SECONDS, NodeProcess, build_config, wait_until
+from tests.support import AUTHORITY, create_samples
 
 
 def test_node_answers_only_for_tasks_that_have_labels(tmp_path):

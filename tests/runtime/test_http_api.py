@@ -13,7 +13,8 @@ from sheafmesh.runtime import batching
 from sheafmesh.runtime.client import encode_inference_request, encode_samples
 from sheafmesh.runtime.samples import MAX_BODY_BYTES
 from sheafmesh.runtime.tensors import InferenceRequest
-from tests.runtime.support import CONFIG, NodeProcess, build_config, create_samples, wait_until
+from tests.runtime.support import NodeProcess, build_config, wait_until
+from tests.support import CONFIG, create_samples
 
 INFER_PATH = "/v2/models/beam/infer"
 POSITIONS = np.array([[-0.8, -0.8], [0.8, -0.8], [-0.8, 0.8], [0.8, 0.8]], np.float32)

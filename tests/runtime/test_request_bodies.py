@@ -12,7 +12,7 @@ from sheafmesh.config import InputError
 from sheafmesh.runtime import tensors
 from sheafmesh.runtime.client import encode_inference_request
 from sheafmesh.runtime.samples import MAX_BODY_BYTES, decode_samples, encode_samples
-from tests.runtime.support import CONFIG, create_samples
+from tests.support import CONFIG, create_samples
 
 FUZZ_SETTINGS = settings(
     derandomize=True, deadline=None, database=None, max_examples=int(os.environ.get("FUZZ_EXAMPLE_COUNT", "200"))

@@ -11,7 +11,7 @@ from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import CorruptStorageError, DirectoryLockedError, StorageError
 from sheafmesh.storage.reader import open_reader
 from sheafmesh.storage.types import Commit
-from tests.runtime.support import CONFIG, create_samples
+from tests.support import CONFIG, create_samples
 
 FILE_SIZE_LIMIT_SCRIPT = """
 import resource, sys
@@ -19,7 +19,7 @@ from msgspec.structs import replace
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import CorruptStorageError, StorageError
 from sheafmesh.storage.types import Commit
-from tests.runtime.support import CONFIG
+from tests.support import CONFIG
 
 store = DiskStore(replace(CONFIG, data_directory=sys.argv[1]))
 store.write_commit(Commit(1, {"a": b"1"}, ()))

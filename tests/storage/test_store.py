@@ -6,7 +6,7 @@ from sheafmesh.storage import store as store_module
 from sheafmesh.storage.errors import SampleConflictError, StorageError, StorageFullError
 from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.storage.types import AppliedUpdate, Checkpoint, Commit, SampleBatch
-from tests.runtime.support import create_samples
+from tests.support import create_samples
 
 
 def test_commits_write_and_delete_records():

@@ -1,0 +1,93 @@
+# The simulator and the fault search
+
+## Problem
+
+Every tuning decision needs runs of the production node at 100 to 1,000 nodes, and every promise needs thousands of
+fault schedules with a seed that reproduces each. Real processes give neither: they are slow, and not repeatable.
+
+## One timeline, one link model
+
+`plan.py` resolves all events, restarts and bus moves to a list of idempotent actions before the run, and `links.py`
+keeps all of its state per sender. `simulate` and `cluster` share both, so they differ only in who executes.
+
+- Outages use a hashed counter per direction, not the sender's random stream. So they do not depend on traffic, and two
+  engines meet the same outages. A `random.Random` per direction would take 2.5 kB, or 180 MB at 12,000 nodes.
+- The spanning tree comes from the Delaunay triangulation and the shortest pairs from a k-d tree. The city and the plan
+  of `city-12000` build in 1 s.
+- A bus keeps its site when it moves. Otherwise each move would invalidate its labels, for the references too, and the
+  group's score would measure drift and not the mesh.
+
+## Parallel and still deterministic
+
+Events are ordered by (time, source, the source's own sequence number), so a node's inputs do not depend on the
+sharding. Workers advance in windows of the minimum link latency (20 ms, so up to 500 windows per round). Jitter is only
+ever added to the latency for that reason. Training is about half of the CPU time and would put one job in each window,
+so completion times are rounded to a grid of 0.03 round, where many jobs meet in one window.
+
+Not built: running a job whenever its worker is idle. A job that shares state with the event loop would then make
+results depend on the worker count.
+
+| `district`, 100 nodes, 0.1M parameters, simulated | 1 worker | 8 workers |
+| --- | --- | --- |
+| 10 rounds, gossip, first trainer, idle cores | 36 s | 7.6 s |
+| 30 rounds, log, tuned trainer, machine oversubscribed more than 10x | 130 s | 89 s |
+
+The goal was 100 rounds in well under a minute on 8 cores. At 4.3 core-seconds per round with the tuned trainer, 8 cores
+need at least 54 s, and about 90 s at the first row's efficiency, so it is missed.
+
+Each window waits for its slowest worker, so on a busy machine one worker per seed is better. Scores, traffic and
+process events are identical for any worker count. Disagreement differs in its fourth digit, because each shard stores
+float16 means.
+
+## Fault search
+
+Each seed enables a random subset of the fault kinds. The first version used only the smallest model and 44 rounds,
+which never reaches a periodic snapshot and needs few chunks per transfer; model size and run length now vary. A seed costs
+2.4 core-seconds on an idle core and 3.2 on a shared one, against a goal of 1 to 2. Scoring is skipped and the leak
+search covers one round; what remains is a flat profile, 44% of it the production trainer, which was kept.
+
+Double counting is checked on the wire and not by tracing inside the accumulator: a node earns credit for what it trains
+and is sent, and spends it on sums and entries. Credit expires after K + 4 rounds, so that lost sums cannot mask a later
+duplicate for long. Each added invariant has a planted bug in `tests/simulator/test_fault_search.py`.
+
+| finding | first seen after | outcome |
+| --- | --- | --- |
+| A node that booted with its wall clock ahead waited up to 3 rounds before it answered. | 10 seeds | Fixed: it takes a neighbour's time, and never waits. |
+| A node that restarted on a full disk never answered. | 10 seeds | First "fixed" by serving the stored model. That was a wrong guess: see the next row. |
+| An old copy of a disk that was also full then reported round 2 after 13. | 235 seeds | Reverted. A node cannot tell the two disks apart, and a wrong answer is worse than none. |
+| A holder learned of a head whose parent the sequencer then lost. Nobody could reach it, so the modality stalled for 14 rounds against a bound of 13. | 229 seeds | Fixed: an unreachable head expires sooner. |
+| A copy one entry behind had a disagreement of 0.15. | 10 seeds | The log now serves a moving average of the weights. |
+| A current datagram that was delayed by 6 rounds set an unconfirmed clock back by as much. | 1,554 seeds | A limit: the next fresh datagram corrects it. |
+| Two empty nodes whose clocks were both an hour before the epoch held their fleet there. | 1,501 seeds | A limit: by every clock that agrees, the fleet has not started. |
+| Gossip's weights grew without bound: norm 10, 70 and 1,230 at rounds 100, 400 and 800 (4 nodes, 1,500 parameters). | the memory run | Fixed in the gossip engine: momentum amplified its quantisation noise. |
+
+Two checks were wrong at first, and were replaced:
+
+- "Disagreement is under the threshold at the last round" failed about 4% of the seeds, because one lost datagram leaves a
+  holder one entry behind. The report's per-heal check also fired where other injected faults ran into the bound. Both
+  are replaced by: all holders of a stable component serve one entry hash of one sequencer, within the bound after the
+  last fault and again at the end. With bit-identical replicas that is a disagreement of 0, but at one entry and not at
+  one instant. The per-heal findings are still counted, as `faults_within_bound`.
+- The memory run also compares database sizes, and these rose by 5 to 11% after a warm-up of 2,000 rounds and then stayed
+  level. Fragmentation was a wrong guess: `VACUUM` changed little. By table, the records stay at 40 kB, and the last
+  1,024 commits' applied updates grow from 54 kB to 79 kB by round 2,100 and no further. The database's warm-up is now
+  3,000 rounds; that of memory is still 2,000.
+
+## Results
+
+All simulated, with 2 to 6 nodes and 1,500 to 24,000 parameters.
+
+| run | commit | result |
+| --- | --- | --- |
+| `fault_seeds.py --seed-count 3000`, log | f26c76c | 511,087 served rounds, 9,607 crashes at enumerated points, 12,250 branch switches. Three seeds failed, all on the two clock limits above, and pass with those counted. Other limits: `faults_within_bound` in 165 seeds, `empty_disk_and_clock_before_epoch` in 22, `lost_disk_and_wrong_clock` in 8, `mesh_time_behind` in 3. |
+| `fault_seeds.py --first-seed 800 --seed-count 400 --engine gossip` | 12bd619 | No failure. The per-heal reconvergence check fired in 226 seeds (57%, against 6% for the log). |
+
+`memory_growth.py` at 631f31d, 4 nodes and 1,500 parameters; the peak KiB of rounds 1,000 to 2,000 and of rounds 4,000
+to 5,000:
+
+| engine, neighbour | largest node's objects | database | whole process |
+| --- | --- | --- | --- |
+| log, live | 448, 444 | 200, 206 | 218,896, 219,196 |
+| log, dead | 447, 441 | 182, 192 | 218,248, 218,460 |
+| gossip, live | 92, 91 | 194, 196 | 217,572, 217,608 |
+| gossip, dead | 86, 82 | 166, 166 | 217,180, 217,212 |

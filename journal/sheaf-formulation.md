@@ -52,6 +52,10 @@ With random labels on a quarter of the nodes, the others still gain 5.4.
 gains 1.65 and the coupled one 6.15, so the sheaf's own share would be 4.5 rather than 5.7. At 0.01 the uncoupled head
 gains 2.3. The ridge stays at 0.1, which the encoder objective and the real-data runs were tuned with.
 
+The encoder objective was retuned after these measurements, which made uncoupled few-label heads better. On the final
+encoders the gain is 4.6 (3.9 on the reporting seeds); a ridge of 0.03 gives 1.1 uncoupled and 5.0 coupled. Retuning the
+weight, the shift prior, the covariance and the sector's size on them changed the gain by at most 0.2.
+
 ## Tried, with no gain
 
 - Weighting a link by the sender's label count: 5.26 against 5.22. The held-out error already shows it.

@@ -42,3 +42,17 @@ Labels. In this scenario a roadside node gets about five new labels in 100 round
 not determine a beam head: even the best window scores 46.5. The next thing to try is to keep the old rows and shift
 their labels along the beam axis by the offset that fits the new ones, which needs two or three labels. The encoders
 also still train on the old rows.
+
+## False alarms with beam indices
+
+The table's rule was calibrated on power vectors. The audit, whose labels are beam indices, then saw single rounds at an
+accuracy of 0.09 to 0.44 in a fleet at 1.00: three new rows that happened to share a label predicted each other
+perfectly, and the head was refitted on them alone, without its 440 other rows. False alarms on 1,500 unchanged
+histories of index labels, with 48 narrow features:
+
+| rule | 15 rows | 40 rows | 120 rows | a scene repeated 3 or 10 times |
+| --- | --- | --- | --- | --- |
+| as above | 45 | 131 | 10 | fires |
+| and the window's own autocorrelation, and at least sqrt(rows) / 2 new rows | 42 | 124 | 7 | no |
+| and the new rows must be predictable (not kept) | 24 | 45 | 4 | no |
+| **the second row, with a threshold of 1.5 for index labels** | **0** | **3** | **0** | **no** |

@@ -2,7 +2,9 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+import torch
 
+from sheafmesh.model.drift import count_current_rows
 from sheafmesh.model.fitting import fit_heads
 from sheafmesh.model.state import ModelState
 from sheafmesh.testbed import scenes
@@ -62,3 +64,25 @@ def test_untrained_encoder_is_not_a_change():
         fit = fit_heads(config, create_encoders(config), np.zeros((2, 49), np.float32), samples)["beam"]
 
         assert len(fit.features) == 30
+
+
+def create_index_labelled_rows(angles):
+    features = torch.exp(-(((angles[:, None] - torch.linspace(0, 1, 48)) / 0.03) ** 2))
+    return torch.nn.functional.normalize(features), torch.nn.functional.one_hot((32 * angles).long(), 32).float()
+
+
+@pytest.mark.parametrize("repeat_count", [3, 10, 40])
+def test_repeated_scene_with_index_labels_is_not_a_change(repeat_count):
+    angles = torch.cat([torch.rand(400, generator=torch.Generator().manual_seed(0)), torch.full((repeat_count,), 0.5)])
+    assert count_current_rows(*create_index_labelled_rows(angles)) == len(angles)
+
+
+def test_few_index_labels_of_an_unchanged_site_are_all_kept():
+    histories = torch.rand(200, 40, generator=torch.Generator().manual_seed(0))
+    assert {count_current_rows(*create_index_labelled_rows(angles)) for angles in histories} == {40}
+
+
+def test_many_new_index_labels_show_a_change():
+    features, targets = create_index_labelled_rows(torch.rand(500, generator=torch.Generator().manual_seed(0)))
+    targets[-100:] = targets[-100:].roll(5, dims=1)
+    assert 50 <= count_current_rows(features, targets) <= 130

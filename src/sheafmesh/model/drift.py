@@ -6,7 +6,8 @@ under one fitted on the window alone. Without a change, more rows can only help.
     z(m) = independence * (error_all - error_window) / (sqrt(m) * label variance)
 
 Consecutive rows of one drive predict each other, which favours any window. So independence is (1 - r) / (1 + r), the
-effective share of rows for the features' lag-1 autocorrelation r. The old or the new rows must also be
+effective share of rows for the features' lag-1 autocorrelation r, in all rows or in the window, whichever is lower: a
+few new rows of one scene, such as a parked vehicle's, are no evidence. The old or the new rows must also be
 predictable, because on an untrained encoder a window often wins by chance.
 """
 
@@ -20,6 +21,7 @@ MIN_ROW_COUNT = 10  # With fewer rows, the statistic is too noisy.
 MIN_WINDOW_ROWS = 3
 WINDOW_GROWTH = 1.4
 CHANGE_THRESHOLD = 0.3  # Unchanged sites stay below this z (journal/drift.md).
+INDEX_CHANGE_THRESHOLD = 1.5  # Errors on beam indices are far noisier than on power vectors.
 MAX_RELATIVE_ERROR = 0.6
 
 
@@ -28,11 +30,17 @@ def count_current_rows(features: Tensor, targets: Tensor) -> int:
     label_variance = _compute_variance(targets)
     if len(features) < MIN_ROW_COUNT or label_variance == 0:
         return len(features)
-    scale = _compute_independence(features) / label_variance
+    has_power_labels = bool((targets.count_nonzero(dim=1) > 1).all())
+    feature_variance = _compute_variance(features)
+    independence = _compute_independence(features, feature_variance)
     errors = _compute_held_out_errors(features, targets)
-    best_statistic, row_count, window_rows = CHANGE_THRESHOLD, len(features), MIN_WINDOW_ROWS
+    best_statistic, row_count = CHANGE_THRESHOLD if has_power_labels else INDEX_CHANGE_THRESHOLD, len(features)
+    # The more rows a false alarm would discard, the more new ones it takes.
+    window_rows = max(MIN_WINDOW_ROWS, round(math.sqrt(len(features)) / 2))
     while window_rows < len(features):
-        window, window_scale = slice(-window_rows, None), scale / math.sqrt(window_rows)
+        window = slice(-window_rows, None)
+        window_independence = min(independence, _compute_independence(features[window], feature_variance))
+        window_scale = window_independence / (label_variance * math.sqrt(window_rows))
         error = float(errors[window].sum())
         if window_scale * error > best_statistic:  # Otherwise not even a perfect fit would be significant.
             window_errors = _compute_held_out_errors(features[window], targets[window])
@@ -54,10 +62,10 @@ def _compute_variance(values: Tensor) -> float:
     return float((values - values.mean(dim=0)).square().sum()) / len(values)
 
 
-def _compute_independence(features: Tensor) -> float:
+def _compute_independence(features: Tensor, variance: float) -> float:
     """Estimate 1 - r as the von Neumann ratio: independent neighbours differ by twice the variance."""
     mean_squared_step = float(features.diff(dim=0).square().sum()) / (len(features) - 1)
-    ratio = min(mean_squared_step / max(2 * _compute_variance(features), 1e-12), 1.0)
+    ratio = min(mean_squared_step / max(2 * variance, 1e-12), 1.0)
     return ratio / (2 - ratio)
 
 

@@ -46,7 +46,7 @@ class Election:
     def schedule_for_wave(self, wave: Wave, is_sequencer: bool) -> None:
         """Restart the timeout for a new head."""
         successor = wave.head.fields.successor
-        round_start = floor(wave.arrival_time + 0.25)
+        round_start = max(0, floor(wave.arrival_time + 0.25))
         if self._node_id == successor or (is_sequencer and successor is None):
             self.append_time = round_start + 1
             return

@@ -6,6 +6,7 @@ Invariants:
 - It is the sequencer only for a term that this incarnation started, and only until it sees a greater head.
 """
 
+from collections import deque
 from collections.abc import Callable, Mapping
 from math import inf
 
@@ -36,6 +37,8 @@ _MAX_SYNC_LAG = 2
 _LAGGING_ROUNDS = 1.0
 _STALLED_DOWNLOAD_ROUNDS = 0.9
 _MAX_STALLED_HEAD_COUNT = 4
+# A holder can return to an entry after a detour on another branch.
+_CONTRIBUTED_HASH_COUNT = 16
 
 
 class Holder(Relay):
@@ -56,7 +59,7 @@ class Holder(Relay):
         self._catch_up = CatchUp(self._stored_chain, self._store)
         self._replay: Replay | None = None
         self._feedback = ErrorFeedback(self._store.codec)
-        self._contributed_hash = self._stored_chain.tip.hash
+        self._contributed_hashes = deque([self._stored_chain.tip.hash], _CONTRIBUTED_HASH_COUNT)
         self._fetched_key: ObjectKey | None = None
         self._stalled_head_count = 0
         self._catch_up_time = inf
@@ -105,8 +108,12 @@ class Holder(Relay):
         base = replay.chain.tip
         if replay.chain.snapshot and base.hash in self._catch_up.chain.offsets:
             self._transfers.complete_download((Kind.SNAPSHOT, replay.chain.base.hash), replay.chain.snapshot)
-        if base.hash != self._contributed_hash and base.hash in self._catch_up.chain.offsets and self._is_at_head():
-            self._contributed_hash = base.hash
+        if (
+            base.hash not in self._contributed_hashes
+            and base.hash in self._catch_up.chain.offsets
+            and self._is_at_head()
+        ):
+            self._contributed_hashes.append(base.hash)
             if update is not None:
                 delta, weight = weigh_update(self._feedback.add_residual(update, self._store.get_basis(base)))
                 self._accumulator.add(Part(base, delta, None, weight, 1, base.fields.round))
@@ -147,7 +154,7 @@ class Holder(Relay):
         return self._is_sequencer() or (successor == self._node_id and self._is_at_head())
 
     def _is_contribution_pending(self) -> bool:
-        return self._is_at_head() and self._contributed_hash != self._flood.wave.head.hash
+        return self._is_at_head() and self._flood.wave.head.hash not in self._contributed_hashes
 
     def _create_survey(self, time: float) -> Survey:
         wave = self._flood.wave

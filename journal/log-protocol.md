@@ -74,7 +74,11 @@ snapshot every ten rounds.
 Across one bridge after 25 rounds (92 nodes), a heal takes 14 rounds without outages, two of them lost to a restart of
 the bridge node, and 17 to 21 when the bridge is down a fifth of the time. The bridge then sends 15 kB of catch-up per
 round, so the four snapshots (75 kB) need 5 rounds; it sent about 130 kB, because one sensor walked 15 entries before
-it chose a snapshot and another fetched two. A better estimate of the fork point is the next thing to try.
+it chose a snapshot and another fetched two. We then tried a better estimate of the fork point, which looks for the
+winner's term in the holder's own chain. After a 40-round cut, over seeds 0 to 9, 97% of the holders were in sync after
+17, 12, 18, 16, 21, 15, 14, 17, 17 and 22 rounds, and with the estimate after the same but for one 13. It was not kept.
+The bridge is idle for the second half of a heal, so the next thing to try is to fetch from all neighbours that have a
+chunk, not only from upstream.
 
 On a 30-hop line with holders only at its ends, a heal takes 7 rounds without outages. With 2% outage per direction the
 line is whole 30% of the time, and the request for a snapshot took 8 to 12 rounds to cross it. Forwarding the request at
@@ -88,6 +92,10 @@ contributions are counted. A sum that meets the next entry on its way up waits f
 three rounds old or expires. We left it so: in the lockstep model a late contribution is worth about as little as a lost
 one (`journal/outer-optimizer.md`), so bytes spent on it buy nothing. The consequence is that holders more than about
 half a round of flooding from the sequencer follow the encoder but seldom shape it.
+
+At 12,000 nodes the late sums that did arrive were a majority, and did harm. They are now dropped when the flood is slow
+and 100 holders are on time. On the strip with real training (90 ms per hop, seed 0, thresholds lowered so that the rule
+applies), the score at round 30 was 89.5 with the rule and 88.7 without.
 
 ## Slow machines
 

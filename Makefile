@@ -1,4 +1,6 @@
 PYTHON ?= python3
+# pytest's own `auto` counts the machine's cores, not the ones that this process may use.
+TEST_WORKER_COUNT = $(shell $(PYTHON) -c 'import os; print(min(8, len(os.sched_getaffinity(0))))')
 
 .PHONY: demo test lint
 
@@ -6,7 +8,7 @@ demo: .venv/installed
 	.venv/bin/sheafmesh demo
 
 test: .venv/installed
-	.venv/bin/pytest --numprocesses auto --maxprocesses 8
+	.venv/bin/pytest --numprocesses $(TEST_WORKER_COUNT)
 
 lint: .venv/installed
 	.venv/bin/ruff check .

@@ -1,5 +1,7 @@
 """The `sheafmesh` command. Each subcommand is one module, which defers its heavy imports so that `--help` is fast."""
 
+import signal
+
 import typer
 
 from sheafmesh.cli import cluster, demo, enroll, export, ingest, init, node, report, simulate, status
@@ -30,6 +32,8 @@ app.command("export")(export.run_export_command)
 
 def main() -> None:
     """Run the command line, and report bad input or an unusable path as one line with exit status 2."""
+    # A shell starts a background job with SIGINT ignored, and Python would keep ignoring it.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
     try:
         app(prog_name="sheafmesh")
     except _INPUT_ERRORS as error:

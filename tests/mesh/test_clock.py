@@ -49,3 +49,8 @@ def test_clock_starts_no_earlier_than_the_durable_round_and_reports_within_a_rou
     assert clock.get_time(0.0) == 499
     assert 0 < clock.reportable_at < 10
     assert create_clock(500.0, durable_round=499).reportable_at < 0
+
+
+def test_empty_node_waits_for_an_epoch_that_is_near_and_takes_a_distant_one_for_a_wrong_clock():
+    assert create_clock(-30.0).get_time(0.0) == -30
+    assert create_clock(-HOUR_ROUNDS).get_time(0.0) == 0

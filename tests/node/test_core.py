@@ -3,12 +3,16 @@ import pytest
 
 from sheafmesh.node.checkpoint import restore_model
 from sheafmesh.node.core import Node
+from sheafmesh.sync.log import chain
+from sheafmesh.testbed.simulator.serving_invariants import ServingInvariants
 from sheafmesh.testbed.simulator.simulation import create_simulation
 
+HOUR_SECONDS = 3600
 
-def create_pair(engine="log"):
+
+def create_pair(engine="log", observer=None):
     return create_simulation(
-        [f"encoder.sync={engine}"], group=[{"name": "n", "node_count": 2, "sensor_sets": ["radar"]}]
+        [f"encoder.sync={engine}"], observer, group=[{"name": "n", "node_count": 2, "sensor_sets": ["radar"]}]
     )
 
 
@@ -55,8 +59,10 @@ def test_small_budget_is_refused_with_a_minimum_that_is_accepted():
     assert create_with_budget(minimum_bytes).get_status(0.0).budget_bytes == minimum_bytes
 
 
-def test_restart_within_a_round_serves_the_same_model_under_the_same_version():
-    simulation = create_pair()
+@pytest.mark.parametrize("engine", ["log", "gossip", "none"])
+def test_restart_within_a_round_serves_the_same_model_under_the_same_version(engine):
+    invariants = ServingInvariants()
+    simulation = create_pair(engine, invariants)
     simulation.run_until(7.8)
     host = simulation.hosts[0]
     before = host.node.served
@@ -67,6 +73,89 @@ def test_restart_within_a_round_serves_the_same_model_under_the_same_version():
     assert host.node.served.model.private["beam"].tobytes() == before.model.private["beam"].tobytes()
     simulation.run_until(8.99)
     assert host.node.served.round == 8
+    assert not invariants.failures
+
+
+def test_restart_within_a_round_applies_each_stored_entry_once(monkeypatch):
+    simulation = create_pair()
+    simulation.run_until(7.8)
+    applied_indices, apply_entry = [], chain.apply_entry
+
+    def record_entry(*arguments):
+        applied_indices.append(arguments[-1])
+        return apply_entry(*arguments)
+
+    monkeypatch.setattr(chain, "apply_entry", record_entry)
+    for host in simulation.hosts.values():
+        host.kill_process()
+    simulation.hosts[0].start_process()
+    simulation.run_until(8.99)
+    assert simulation.hosts[0].node.served.round == 8
+    assert len(applied_indices) == len(set(applied_indices)) > 3
+
+
+def test_rounds_that_a_fast_clock_reported_are_not_reused_and_mesh_time_catches_up():
+    invariants = ServingInvariants()
+    simulation = create_pair(observer=invariants)
+    simulation.run_until(5)
+    host = simulation.hosts[0]
+    host.kill_process()
+    host.clock_offset_seconds, simulation.blocked_links = 95, {(0, 1), (1, 0)}
+    host.start_process()
+    simulation.run_until(7)
+    assert host.node.served.round >= 15
+    simulation.blocked_links = set()
+    versions = []
+    for round_number in range(8, 36):
+        simulation.run_until(round_number + 0.99)
+        versions.append(host.node.served.round)
+    assert not invariants.failures
+    assert all(earlier < later for earlier, later in zip(versions, versions[2:], strict=False))
+    assert versions[-2:] == [34, 35]
+
+
+def test_isolated_empty_node_with_a_clock_long_before_the_epoch_answers_within_a_round():
+    simulation = create_pair()
+    simulation.run_until(5)
+    host = simulation.hosts[0]
+    host.replace_disk()
+    host.clock_offset_seconds, simulation.blocked_links = -HOUR_SECONDS, {(0, 1), (1, 0)}
+    host.start_process()
+    simulation.run_until(6)
+    assert (host.node.served.round, host.node.served.is_in_sync) == (0, False)
+    simulation.blocked_links = set()
+    simulation.run_until(12.99)
+    assert (host.node.served.round, host.node.served.is_in_sync) == (12, True)
+
+
+def test_model_that_a_full_disk_keeps_in_service_is_marked_as_out_of_sync():
+    simulation = create_pair()
+    simulation.run_until(8)
+    host = simulation.hosts[0]
+    assert host.node.served.is_in_sync
+    host.is_disk_full = True
+    simulation.run_until(11)
+    assert (host.node.served.round, host.node.served.is_in_sync) == (7, False)
+
+
+@pytest.mark.parametrize("is_wiped", [True, False], ids=["empty disk", "old disk"])
+def test_node_on_a_replaced_disk_answers_at_once_and_follows_the_log_before_it_claims_sync(is_wiped):
+    simulation = create_pair()
+    simulation.run_until(4)
+    images = {index: host.store.copy_image() for index, host in simulation.hosts.items()}
+    simulation.run_until(16)
+    hosts = simulation.hosts.values()
+    sequencer, host = sorted(hosts, key=lambda host: host.get_status().encoders["radar"].sequencer != host.id)
+    entry_index = sequencer.get_status().encoders["radar"].entry_index
+    host.replace_disk(None if is_wiped else images[host.index])
+    host.start_process()
+    simulation.run_until(17)
+    assert (host.node.served.round, host.node.served.is_in_sync) == (16, False)
+    while not host.node.served.is_in_sync:
+        assert simulation.time < 30
+        simulation.run_until(simulation.time + 0.1)
+    assert host.get_status().encoders["radar"].entry_index >= entry_index
+    assert "elections" not in host.get_status().counters
 
 
 def test_first_job_that_ends_in_the_next_round_commits_that_round_once():

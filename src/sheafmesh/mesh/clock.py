@@ -21,6 +21,8 @@ _LISTEN_ROUNDS = 0.7
 _CONFLICT_TIMEOUT_ROUNDS = 3.0
 # A neighbour's time that is further behind than this shows a wrong wall clock, not a delayed datagram.
 _MAX_REPLAY_AGE_ROUNDS = 64.0
+# A fleet may boot this long before its epoch, and then waits. An earlier wall clock is wrong, and is read as the epoch.
+MAX_EPOCH_WAIT_SECONDS = 900.0
 
 
 class MeshClock:
@@ -29,7 +31,8 @@ class MeshClock:
     def __init__(self, round_seconds: float, wall_time: float, durable_round: int | None, now: float) -> None:
         self._round_seconds = round_seconds
         self._boot_seconds = now
-        self._boot_time = wall_time if durable_round is None else max(wall_time, durable_round)
+        is_early_boot = durable_round is None and wall_time * round_seconds >= -MAX_EPOCH_WAIT_SECONDS
+        self._boot_time = wall_time if is_early_boot else max(wall_time, durable_round or 0)
         is_plausible = durable_round is not None and 0 <= wall_time - durable_round <= _PLAUSIBLE_DOWNTIME_ROUNDS
         self._is_contradicted = False
         self.is_confirmed = False

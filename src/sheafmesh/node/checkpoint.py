@@ -16,6 +16,7 @@ OWNER_RECORD = "owner"
 PRIVATE_RECORD = "private"
 SHEAF_RECORD = "sheaf"
 MARKS_RECORD = "marks"
+MESH_ROUND_RECORD = "mesh_round"
 ENGINE_RECORD_PREFIX = "encoder/"
 
 
@@ -72,6 +73,16 @@ def get_engine_records(records: Mapping[str, bytes]) -> dict[str, bytes]:
     """Return the encoder engine's records under its own keys."""
     prefix = ENGINE_RECORD_PREFIX
     return {key.removeprefix(prefix): value for key, value in records.items() if key.startswith(prefix)}
+
+
+def encode_mesh_round(mesh_round: int) -> bytes:
+    """Return the record of a commit's mesh round, which is below its number only after a wrong wall clock."""
+    return str(mesh_round).encode()
+
+
+def decode_mesh_round(records: Mapping[str, bytes]) -> int | None:
+    """Return the mesh round of the last commit, or None for an empty disk."""
+    return int(records[MESH_ROUND_RECORD]) if records else None
 
 
 def encode_private(private: Mapping[str, FloatArray]) -> bytes:

@@ -7,13 +7,14 @@ After each input the driver drains `datagrams_to_send`, `take_job` and `take_com
 
 Invariants:
 - A round is reported, its model served and its projections sent only after its commit has succeeded.
-- The committed round never decreases, whatever the clock does.
+- The committed round never decreases and names one model, whatever the clock does.
 - A commit holds a round's heads together with the encoders that they were fitted to and the high-water marks.
 - Nothing in a round waits for a peer.
 """
 
 import logging
 from collections.abc import Callable, Sequence
+from dataclasses import replace
 from enum import Enum, auto
 from functools import partial
 from math import floor
@@ -25,17 +26,22 @@ from sheafmesh.mesh.links import LinkTable
 from sheafmesh.mesh.refusals import RefusalError, RefusalLog
 from sheafmesh.mesh.transport import Transport
 from sheafmesh.mesh.wire import Channel
+from sheafmesh.model.state import ModelState
 from sheafmesh.node import checkpoint as records
 from sheafmesh.node.exchange import Exchange
 from sheafmesh.node.learner import JobInput, JobResult, Learner
 from sheafmesh.node.ledger import UpdateLedger
 from sheafmesh.node.limits import verify_budget
+from sheafmesh.node.rounds import RoundCounter
 from sheafmesh.node.status import LinkStatus, NodeStatus, ServedModel
 from sheafmesh.storage.types import Checkpoint, Commit, SampleBatch
 from sheafmesh.sync.engine import SyncContext
 from sheafmesh.sync.engines import ENGINES
 
 __all__ = ["JobResult", "Node"]
+
+# A served model that no commit has replaced for this long, as on a full disk, is no longer in sync.
+_IN_SYNC_LIFETIME_ROUNDS = 2.0
 
 _logger = logging.getLogger(__name__)
 
@@ -68,9 +74,10 @@ class Node:
         stored = checkpoint.records if checkpoint else {}
         seed = int.from_bytes(boot_id) >> 1
         self._config = config
-        self._durable_round = checkpoint.round if checkpoint else None
         wall_time = (unix_time - fleet.epoch_unix_seconds) / fleet.round_seconds
-        self._clock = MeshClock(fleet.round_seconds, wall_time, self._durable_round, now)
+        self._clock = MeshClock(fleet.round_seconds, wall_time, records.decode_mesh_round(stored), now)
+        private = records.decode_private(stored)
+        self._rounds = RoundCounter(self._clock, checkpoint.round if checkpoint else None, bool(private))
         link_table = LinkTable(fleet, records.compute_fleet_digest(config), identity, boot_id)
         link_table.set_peers(config.peers)
         self._transport = Transport(config, link_table, self._clock, now)
@@ -86,25 +93,27 @@ class Node:
             self._exchange,
         )
         self._engine = ENGINES[config.settings.encoder.sync](context, self._clock.get_time(now))
-        self._learner = Learner(config, stored, seed)
+        self._learner = Learner(config, private, stored.get(records.SHEAF_RECORD), seed)
 
         self._phase = _Phase.IDLE
-        self._trained_round: int | None = None
         self._new_samples: list[SampleBatch] = []
         self._sample_count = 0
         self._uncommitted_records: dict[str, bytes | None] = {records.OWNER_RECORD: records.encode_owner(config)}
         self._result: JobResult
         self._commit: Commit
         self._committed_result: JobResult | None = None
+        self._committed_at = now
         self.served: ServedModel | None = None
         # The disk may be an old copy, so the stored model is served only if no later round can exist yet.
-        if checkpoint and checkpoint.round == floor(wall_time) and (model := records.restore_model(config, checkpoint)):
-            self.served, self._trained_round = ServedModel(checkpoint.round, model, is_in_sync=False), checkpoint.round
+        if checkpoint and checkpoint.round == floor(wall_time) and private:
+            # An engine's first round gives its stored weights, and the engine keeps the replay for the next round.
+            model = ModelState(self._engine.start_training(wall_time)(), private)
+            self._engine.finish_training({}, wall_time)
+            self._rounds.skip_round(checkpoint.round)
+            self.served = ServedModel(checkpoint.round, model, is_in_sync=False)
 
     def add_samples(self, batch: SampleBatch) -> None:
         """Use durable samples from the next round on. A node's first samples are trained on at once."""
-        if not self._sample_count and self.served is None:
-            self._trained_round = None
         self._new_samples.append(batch)
         self._sample_count += len(batch)
 
@@ -127,7 +136,6 @@ class Node:
             peer_id, frames = "", ()
         time = self._clock.get_time(now)
         if time < time_before:
-            self._trained_round = None
             self._engine.handle_timer(time)
         for channel, payload in frames:
             try:
@@ -149,6 +157,8 @@ class Node:
     def handle_timer(self, now: float) -> None:
         """Run what is due."""
         time = self._advance_time(now)
+        if self.served and time - self._clock.get_time(self._committed_at) > _IN_SYNC_LIFETIME_ROUNDS:
+            self.served = replace(self.served, is_in_sync=False)
         if time >= self._engine.get_timer():
             self._engine.handle_timer(time)
 
@@ -165,10 +175,9 @@ class Node:
         if self._phase is not _Phase.IDLE or time < self._get_training_time():
             return None
         self._phase = _Phase.TRAINING
-        self._trained_round = floor(time)
         new_samples, self._new_samples = self._new_samples, []
         job = JobInput(
-            self._trained_round,
+            floor(time),
             self._engine.start_training(time),
             new_samples,
             self._exchange.get_link_secrets(),
@@ -190,16 +199,14 @@ class Node:
             return None
         current_round = max(0, floor(self._advance_time(now)))
         # A first round may have waited for the clock. It is committed under the round in which it is reported.
-        round_number = current_round if self._committed_result is None else min(self._result.round, current_round)
-        if self._trained_round is not None:
-            self._trained_round = max(self._trained_round, round_number)
+        mesh_round = current_round if self._committed_result is None else min(self._result.round, current_round)
         for key, value in self._engine.take_records().items():
             self._uncommitted_records[records.ENGINE_RECORD_PREFIX + key] = value
         self._uncommitted_records |= self._result.records
         self._uncommitted_records[records.MARKS_RECORD] = self._ledger.encode_marks(current_round)
-        self._commit = Commit(
-            max(round_number, self._durable_round or 0), dict(self._uncommitted_records), self._ledger.take_updates()
-        )
+        self._uncommitted_records[records.MESH_ROUND_RECORD] = records.encode_mesh_round(mesh_round)
+        round_number = self._rounds.claim_round(mesh_round)
+        self._commit = Commit(round_number, dict(self._uncommitted_records), self._ledger.take_updates())
         self._phase = _Phase.COMMITTING
         return self._commit
 
@@ -211,8 +218,8 @@ class Node:
             self._exchange.count_event("late_rounds")
         self._exchange.count_event("commits")
         self._phase = _Phase.IDLE
-        self._committed_result = result
-        self._durable_round = self._commit.round
+        self._committed_result, self._committed_at = result, now
+        self._rounds.record_commit(self._commit.round, bool(result.training.model.private))
         self._uncommitted_records.clear()
         if result.training.model.private:
             is_in_sync = all(status.is_in_sync for status in self._engine.get_status().values())
@@ -232,7 +239,7 @@ class Node:
         link_weights = result.link_weights if result else {}
         return NodeStatus(
             id=self._config.id,
-            round=self._durable_round if result or self.served else None,
+            round=self._rounds.durable_round if result or self.served else None,
             is_ready=self.served is not None,
             is_clock_confirmed=self._clock.is_confirmed,
             sensors=self._config.sensors,
@@ -266,7 +273,6 @@ class Node:
 
     def _get_training_time(self) -> float:
         """A first round starts at once, so that a restarted node answers soon; later ones when the engine is ready."""
-        if self._trained_round is None:
+        if self.served is None and (self._new_samples or self._rounds.is_first_round):
             return 0.0
-        current_round = floor(self._clock.get_time(self._exchange.now))
-        return self._engine.get_training_time(max(current_round, self._trained_round + 1))
+        return self._engine.get_training_time(self._rounds.get_next_round(self._exchange.now))

@@ -39,10 +39,12 @@ class JobResult:
 class Learner:
     """Owns the state that only the worker thread touches. At most one job runs at a time."""
 
-    def __init__(self, config: NodeConfig, records: Mapping[str, bytes], seed: int) -> None:
+    def __init__(
+        self, config: NodeConfig, private: Mapping[str, FloatArray], sheaf_state: bytes | None, seed: int
+    ) -> None:
         self._trainer = Trainer(config, seed)
-        self._sheaf = Sheaf(config, records.get(checkpoint.SHEAF_RECORD))
-        self._private: Mapping[str, FloatArray] = checkpoint.decode_private(records)
+        self._sheaf = Sheaf(config, sheaf_state)
+        self._private = private
         self._sheaf_budget_bytes = int(SHEAF_BUDGET_SHARE * config.fleet.budget_bytes)
 
     def run_round(self, job: JobInput) -> JobResult:

@@ -89,7 +89,10 @@ class SyncEngine(Protocol):
         """Return the mesh time, below `round_number + 0.9`, at which to start that round's training."""
 
     def start_training(self, time: float) -> Callable[[], Mapping[str, FloatArray]]:
-        """Return a function for the worker thread that gives the weights to serve after this round."""
+        """Return a function for the worker thread that gives the weights to serve after this round.
+
+        If it is the engine's first input, they equal the result of `restore_weights`.
+        """
 
     def get_training_weights(self) -> Mapping[str, FloatArray]:
         """Return the weights to train from, where they differ from the served ones. Runs on the worker thread."""

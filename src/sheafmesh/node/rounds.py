@@ -1,0 +1,45 @@
+"""The numbering of commits.
+
+Invariant: on one disk, a round number names at most one model, and the numbers never decrease.
+
+A commit takes the number of its mesh round, or, if that number is used, the next unused one. The numbers are ahead of
+mesh time only after a wrong wall clock. The node then works in every second mesh round, until mesh time has caught up.
+"""
+
+from math import floor, inf
+
+from sheafmesh.mesh.clock import MeshClock
+
+
+class RoundCounter:
+    """`durable_round` is the number of the disk's last commit. That number is used if the commit holds a model."""
+
+    def __init__(self, clock: MeshClock, durable_round: int | None, has_model: bool) -> None:
+        self._clock = clock
+        self._first_unused_round = (durable_round or 0) + has_model
+        # Monotonic seconds, which stay valid when the clock steps.
+        self._next_round_seconds = -inf
+        self.durable_round = durable_round
+
+    @property
+    def is_first_round(self) -> bool:
+        """Whether this incarnation has neither claimed nor skipped a round."""
+        return self._next_round_seconds == -inf
+
+    def skip_round(self, mesh_round: int) -> None:
+        """Train next in the round after `mesh_round`."""
+        self._next_round_seconds = self._clock.get_seconds(mesh_round + 1)
+
+    def claim_round(self, mesh_round: int) -> int:
+        """Return the number for the commit of `mesh_round`, and schedule the next round."""
+        round_number = max(mesh_round, self._first_unused_round)
+        self.skip_round(min(round_number, mesh_round + 1))
+        return round_number
+
+    def record_commit(self, round_number: int, has_model: bool) -> None:
+        """Note that the commit numbered `round_number` is durable."""
+        self.durable_round, self._first_unused_round = round_number, round_number + has_model
+
+    def get_next_round(self, now: float) -> int:
+        """Return the mesh round in which to train next."""
+        return floor(self._clock.get_time(max(now, self._next_round_seconds)))

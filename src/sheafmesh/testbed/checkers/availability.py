@@ -27,10 +27,22 @@ def check_availability(run: Run) -> Iterable[Finding]:
 
 
 def _is_first_commit_blocked(run: Run, node: int, time: float) -> bool:
-    """A process that starts on a full disk reports 2 rounds after space is freed: one to ingest, one to train."""
+    """A process that starts on a full disk reports 2 rounds after space is freed: one to ingest, one to train.
+
+    It cannot serve its stored model meanwhile, since the disk may be an old copy.
+    """
+    full_intervals = run.deployment.plan.full_disk_intervals.get(node)
+    if not full_intervals:
+        return False
+    starts = (event.time for event in run.observations.process_events if (event.node, event.kind) == (node, "start"))
+    boot_time = max((start for start in starts if start <= time), default=-math.inf)
+    nodes, slots, latency_bins, _ = run.tables["requests"].T
+    answer_times = slots[(nodes == node) & (latency_bins != FAILURE_BIN)] / SLOTS_PER_ROUND
+    has_answered = ((boot_time < answer_times) & (answer_times < time)).any()
     up_time = max([0.0, *(start for start, _ in run.up_intervals[node] if start <= time)])
-    full_intervals = run.deployment.plan.full_disk_intervals.get(node, ())
-    return any(start < up_time + STARTUP_ROUNDS and time < end + 2 * STARTUP_ROUNDS for start, end in full_intervals)
+    return not has_answered and any(
+        start < up_time + STARTUP_ROUNDS and time < end + 2 * STARTUP_ROUNDS for start, end in full_intervals
+    )
 
 
 def _is_unexcused(run: Run, stall: Stall) -> bool:

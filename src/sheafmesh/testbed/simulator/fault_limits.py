@@ -1,51 +1,65 @@
-"""The combinations of faults under which no node can keep a promise, or a checker cannot judge it.
+"""The findings that a schedule's faults force on any node that keeps answering, or that no promise covers.
 
-A fault search counts them and does not fail.
+A fault search counts them and does not fail. docs/guarantees.md gives the argument for each.
 """
 
+from collections.abc import Sequence
+
+from sheafmesh.mesh.clock import MAX_EPOCH_WAIT_SECONDS
+from sheafmesh.testbed.checkers.reconvergence import HealOutcome, judge_heals
 from sheafmesh.testbed.checkers.run import STARTUP_ROUNDS, Run
+from sheafmesh.testbed.plan import RESTART_DELAY_ROUNDS, Interval
 from sheafmesh.testbed.record.format import DiskState, Finding
+from sheafmesh.testbed.simulator.log_invariants import LogInvariants
 
 
-def find_limit(run: Run, finding: Finding, trailing_rounds: set[tuple[int, int]]) -> str | None:
-    """Return the name of the limit that explains `finding`, or None if it is a bug.
-
-    `trailing_rounds` holds each (node, round) whose applied updates were committed over a round later in testbed time.
-    """
-    boots = [disk for disk in run.observations.disks if disk.node == finding.node and disk.time < finding.round + 1]
-    if finding.kind == "rollback" and any(_is_history_lost(run, boot) for boot in boots):
+def find_limit(run: Run, finding: Finding, faults: Sequence[Interval], log: LogInvariants | None) -> str | None:
+    """Return the name of the limit that explains `finding`, or None if it is a bug. `log` is None for other engines."""
+    boots = [disk for disk in run.observations.disks if disk.node == finding.node and disk.time <= finding.round + 1]
+    if finding.kind == "rollback" and _is_history_lost(run, boots, finding):
         return "lost_disk_and_wrong_clock"
-    if finding.kind == "availability" and _is_before_epoch(run, boots, finding.round):
-        return "empty_disk_and_clock_before_epoch"
-    if finding.kind == "availability" and is_fleet_before_epoch(run):
-        return "fleet_before_epoch"
-    is_delivery_check = finding.kind == "stale" and finding not in run.observations.findings
-    if is_delivery_check and (finding.node, finding.round) in trailing_rounds:
-        return "mesh_time_behind"
-    # The bound of a heal assumes usable links from then on, but a schedule injects faults that the checker cannot see.
-    # `LogInvariants.check_convergence` judges the bound from the end of all faults. Gossip has no such bound.
-    return "faults_within_bound" if finding.kind == "reconvergence" else None
+    if finding.kind == "availability" and _is_waiting_for_epoch(run, boots, finding.round):
+        return "waiting_for_epoch"
+    if finding.kind != "reconvergence":
+        return None
+    if log is None:
+        return "engine_without_bound"
+    failed_heals = (heal for heal in judge_heals(run) if heal.verdict == "failed" and heal.round == finding.round)
+    return _find_heal_limit(max(failed_heals, key=lambda heal: heal.heal_rounds or 0), faults, log)
 
 
-def is_fleet_before_epoch(run: Run) -> bool:
-    """Return whether two nodes with empty disks could corroborate a time that stays before the epoch all run."""
-    boots = (boot for boot in run.observations.disks if boot.checkpoint_round is None)
-    return len({boot.node for boot in boots if _get_clock_error_rounds(run, boot) < -run.scenario.round_count}) >= 2
+def _find_heal_limit(heal: HealOutcome, faults: Sequence[Interval], log: LogInvariants) -> str | None:
+    """The end of a later fault starts a new bound, which `LogInvariants.check_convergence` judges."""
+    bound_round = heal.round + (heal.bound_rounds or 0)
+    # A restored disk's own restart ends less than a round after its heal.
+    if any(start < bound_round and end > heal.round + RESTART_DELAY_ROUNDS for start, end in faults):
+        return "fault_within_bound"
+    has_agreed = heal.heal_rounds is not None and heal.round + heal.heal_rounds <= bound_round
+    return "entry_in_flight" if has_agreed and log.is_entry_in_flight(bound_round) else None
 
 
-def _is_history_lost(run: Run, boot: DiskState) -> bool:
-    """A node that lost its disk has only clocks to bound what it reported: one was ahead then, or is behind now."""
-    rounds, nodes, _, maxima = run.tables["reported"].T
-    was_ahead = ((nodes == boot.node) & (rounds <= boot.time) & (maxima > rounds)).any()
-    return not boot.is_disk_kept and (was_ahead or _get_clock_error_rounds(run, boot) < 0)
+def _is_history_lost(run: Run, boots: list[DiskState], finding: Finding) -> bool:
+    """Return whether a node's reply is below only what it reported from a lost disk, and above any clock it has."""
+    boot = next((boot for boot in reversed(boots) if not boot.is_disk_kept), None)
+    if boot is None or not any(e.kind == "clock_step" and e.start_time <= boot.time for e in run.scenario.events):
+        return False
+    rounds, _, minima, maxima = run.tables["reported"][run.tables["reported"][:, 1] == boot.node].T
+    lost_round = maxima[rounds < boot.time].max(initial=-1)
+    kept_round = maxima[(boot.time <= rounds) & (rounds < finding.round)].max(initial=-1)
+    reply_round = minima[(rounds == finding.round) & (minima >= 0)].min(initial=lost_round)
+    error_rounds = min(0.0, *(_get_clock_error_rounds(run, later) for later in boots if later.time >= boot.time))
+    # A reply at the start of a round gives the round before.
+    return bool(max(kept_round, finding.round + error_rounds - 2) <= reply_round < lost_round)
 
 
-def _is_before_epoch(run: Run, boots: list[DiskState], round_number: int) -> bool:
-    """Return whether the node had no durable round, and a wall clock by which it had not yet trained for a round."""
-    boot = max((boot for boot in boots if boot.time <= round_number), key=lambda boot: boot.time, default=None)
+def _is_waiting_for_epoch(run: Run, boots: list[DiskState], round_number: int) -> bool:
+    """Return whether the node had no durable round, and a wall clock by which the fleet was about to start."""
+    boot = next((boot for boot in reversed(boots) if boot.time <= round_number), None)
     if boot is None or boot.checkpoint_round is not None:
         return False
-    return round_number + _get_clock_error_rounds(run, boot) < STARTUP_ROUNDS <= round_number
+    error_rounds = _get_clock_error_rounds(run, boot)
+    is_plausible = (boot.time + error_rounds) * run.scenario.round_seconds >= -MAX_EPOCH_WAIT_SECONDS
+    return is_plausible and round_number + error_rounds < STARTUP_ROUNDS <= round_number
 
 
 def _get_clock_error_rounds(run: Run, boot: DiskState) -> float:

@@ -5,12 +5,17 @@ Each seed enables its own random subset of the fault kinds (swarm testing), so t
 ones. Each node is a group of its own, so that an event can target any subset of the nodes.
 """
 
+import math
 import random
+from collections.abc import Sequence
 from functools import partial
+from itertools import pairwise
 from typing import Any, get_args
 
+from sheafmesh.testbed.checkers.run import Run
 from sheafmesh.testbed.city import City
 from sheafmesh.testbed.links import LinkModel
+from sheafmesh.testbed.plan import Interval
 from sheafmesh.testbed.scenario import SENSORS, EventKind, Scenario, parse_scenario
 from sheafmesh.testbed.seeding import derive_seed
 from sheafmesh.testbed.simulator.host import CrashPoint
@@ -64,16 +69,43 @@ def draw_scenario(seed: int) -> Scenario:
     )
 
 
-def inject_faults(simulation: Simulation) -> None:
-    """Add the faults that a scenario file cannot express: erratic links, and crashes at enumerated points."""
+def inject_faults(simulation: Simulation) -> list[Interval]:
+    """Add what a scenario file cannot express: enumerated crashes, and link faults, whose intervals it returns."""
     rng = random.Random(derive_seed(simulation.deployment.scenario.seed, "injected faults"))
     stable_time = get_stable_time(simulation.deployment.scenario)
-    simulation.links = _ErraticLinks(simulation.deployment.city, rng)
+    simulation.links = links = _ErraticLinks(simulation.deployment.city, rng)
     for _ in range(rng.choice((0, 1, 3, 8))):
         host, point = rng.choice(list(simulation.hosts.values())), rng.choice(list(CrashPoint))
         simulation.schedule_call(rng.uniform(0, stable_time - 2), host.index, partial(host.arm_crash, point))
     for host in simulation.hosts.values():
         simulation.schedule_call(stable_time - 1, host.index, partial(host.arm_crash, None))
+    return links.list_fault_intervals()
+
+
+def list_fault_intervals(run: Run) -> list[Interval]:
+    """Return when a node was down or paused, a disk was full, or a cut was in force that heals later.
+
+    The bound makes no allowance for the other events: replay, bad labels, bus moves, and a wrong clock after its boot.
+    """
+    intervals = [interval for full in run.deployment.plan.full_disk_intervals.values() for interval in full]
+    for up_intervals in run.up_intervals.values():
+        intervals += [(end, start) for (_, end), (start, _) in pairwise([(-math.inf, -math.inf), *up_intervals])]
+    for event in run.scenario.events:
+        if event.kind in _NETWORK_KINDS:
+            is_permanent = event.end_time > run.scenario.round_count
+            intervals.append((event.start_time, event.start_time if is_permanent else event.end_time))
+    return intervals
+
+
+def list_quiet_times(scenario: Scenario, faults: Sequence[Interval], bound_rounds: int) -> list[float]:
+    """Return the stable time, and the end of each fault that `bound_rounds` without a fault follow."""
+    end_times = {max(0.0, end) for _, end in faults} | {get_stable_time(scenario)}
+    return sorted(
+        time
+        for time in end_times
+        if time == get_stable_time(scenario)
+        or not any(start < time + bound_rounds and end > time for start, end in faults)
+    )
 
 
 class _ErraticLinks(LinkModel):
@@ -88,6 +120,11 @@ class _ErraticLinks(LinkModel):
         for _ in range(rng.choice((0, 2, 6)) if city.edges else 0):
             start_time = rng.uniform(-1, self._stable_time)
             self._outages.append((tuple(rng.sample(rng.choice(city.edges), 2)), start_time, rng.expovariate(1 / 5)))
+
+    def list_fault_intervals(self) -> list[Interval]:
+        """Return when datagrams are lost or delayed. Duplication is not a fault for the reconvergence bound."""
+        intervals = [(start, min(start + length, self._stable_time)) for _, start, length in self._outages]
+        return intervals + ([(-math.inf, self._stable_time)] if self._loss or self._delay else [])
 
     def transmit_datagram(self, sender: int, receiver: int, datagram_bytes: int, time: float) -> tuple[float, ...]:
         arrival_times, rng = super().transmit_datagram(sender, receiver, datagram_bytes, time), self._rng

@@ -1,30 +1,36 @@
-"""Runs one random fault schedule, and judges it by the report's checkers and by the log's invariants."""
+"""Runs one random fault schedule, and judges it by the report's checkers and by the invariants."""
 
 import tempfile
 import traceback
 from collections import Counter
 from dataclasses import dataclass, field
+from math import inf
 from pathlib import Path
 
-import numpy as np
-
-from sheafmesh.node.checkpoint import get_layouts, restore_model
-from sheafmesh.storage.types import Commit
+from sheafmesh.mesh.wire import open_captured_datagram
+from sheafmesh.node.checkpoint import get_layouts
 from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
 from sheafmesh.testbed.checkers import find_violations
 from sheafmesh.testbed.checkers.run import Run
 from sheafmesh.testbed.deployment import Deployment
-from sheafmesh.testbed.simulator.fault_limits import find_limit, is_fleet_before_epoch
-from sheafmesh.testbed.simulator.fault_schedule import FAULT_ROUNDS, draw_scenario, get_stable_time, inject_faults
-from sheafmesh.testbed.simulator.host import CrashPoint, Host
+from sheafmesh.testbed.plan import Interval
+from sheafmesh.testbed.simulator.fault_limits import find_limit
+from sheafmesh.testbed.simulator.fault_schedule import (
+    FAULT_ROUNDS,
+    draw_scenario,
+    inject_faults,
+    list_fault_intervals,
+    list_quiet_times,
+)
+from sheafmesh.testbed.simulator.host import CrashPoint
 from sheafmesh.testbed.simulator.log_invariants import LogInvariants
 from sheafmesh.testbed.simulator.observer import combine_observers
 from sheafmesh.testbed.simulator.recording import RecordingObserver
 from sheafmesh.testbed.simulator.runner import start_record
+from sheafmesh.testbed.simulator.serving_invariants import ServingInvariants
 from sheafmesh.testbed.simulator.simulation import Simulation
 from sheafmesh.testbed.simulator.timing import ErraticTiming
 
-RESTORE_CHECK_INTERVAL_COMMITS = 11
 MAX_PRINTED_FAILURE_COUNT = 4
 
 
@@ -50,7 +56,7 @@ class _FaultObserver(RecordingObserver):
     def __init__(self, deployment: Deployment, output_directory: Path, result: SeedResult) -> None:
         super().__init__(deployment, output_directory)
         self._result = result
-        self.trailing_rounds: set[tuple[int, int]] = set()
+        self._has_clock_steps = any(event.kind == "clock_step" for event in deployment.scenario.events)
         schedule = self._models.schedule
         schedule.scored_weights = {}
         fault_rounds = [number for number in schedule.scored_rounds if number <= FAULT_ROUNDS]
@@ -62,17 +68,14 @@ class _FaultObserver(RecordingObserver):
     def observe_crash(self, point: CrashPoint) -> None:
         self._result.coverage[f"crash.{point}"] += 1
 
-    def observe_commit(self, host: Host, time: float, commit: Commit) -> None:
-        super().observe_commit(host, time, commit)
-        applied_rounds = {update.applied_round for update in commit.applied_updates}
-        self.trailing_rounds.update((host.index, number) for number in applied_rounds if number + 2 <= time)
-
-    def observe_served_round(self, host: Host, time: float) -> None:
-        self._result.coverage["served_rounds"] += 1
-        if self._result.coverage["served_rounds"] % RESTORE_CHECK_INTERVAL_COMMITS == 0 and not _is_served_durable(
-            host
-        ):
-            self._result.failures.append(f"durability: at time {time:.2f}, {host.id} serves what its disk lacks")
+    def observe_datagram(self, sender: int, receiver: int, data: bytes, time: float, is_delivered: bool) -> None:
+        super().observe_datagram(sender, receiver, data, time, is_delivered)
+        # The applied updates of nodes that run behind the testbed are recorded in their rounds, so deliveries are too.
+        if is_delivered and self._has_clock_steps:
+            get_identity = self._deployment.get_identity
+            mesh_time = open_captured_datagram(data, get_identity(sender), get_identity(receiver)).time
+            if -inf < mesh_time < time - 1:
+                self._recorder.record_delivery(self._node_ids[sender], self._node_ids[receiver], mesh_time)
 
     def _is_captured(self, sender_id: str, time: float) -> bool:
         return self._captured_round <= time < self._captured_round + 1
@@ -86,45 +89,36 @@ def run_seed(seed: int, engine: str) -> SeedResult:
     with tempfile.TemporaryDirectory() as directory:
         output_directory = Path(directory)
         start_record(deployment, "fault-schedule", output_directory)
-        recording, invariants = _FaultObserver(deployment, output_directory, result), LogInvariants(deployment)
-        observer = combine_observers(recording, invariants) if engine == "log" else recording
+        recording, serving = _FaultObserver(deployment, output_directory, result), ServingInvariants()
+        log = LogInvariants(deployment) if engine == "log" else None
+        observer = combine_observers(recording, serving, *([log] if log else []))
         simulation = Simulation(deployment, observer, timing=ErraticTiming(deployment.scenario.parameter_count))
-        inject_faults(simulation)
+        link_faults = inject_faults(simulation)
         try:
             simulation.run_until(deployment.scenario.round_count)
         except Exception as error:
-            result.failures.insert(0, "exception: " + "".join(traceback.format_exception(error, limit=-4)))
+            result.failures.append("exception: " + "".join(traceback.format_exception(error, limit=-4)))
             return result
         finally:
             recording.finish_record(list(simulation.hosts.values()))
+        result.failures += serving.failures
+        result.coverage["served_rounds"] = serving.served_round_count
         run = Run([output_directory])
-        if engine == "log" and not is_fleet_before_epoch(run):
-            fleet, diameter_hops = deployment.fleet, deployment.scenario.node_count - 1
-            bound_rounds = compute_reconvergence_bound_rounds(fleet, get_layouts(fleet), diameter_hops)
-            invariants.check_convergence(get_stable_time(deployment.scenario), bound_rounds)
-        result.failures += invariants.failures
-        _judge_run(run, recording.trailing_rounds, result)
+        _judge_run(run, link_faults + list_fault_intervals(run), log, result)
     return result
 
 
-def _is_served_durable(host: Host) -> bool:
-    """Return whether the disk restores, bit for bit, the round and the model that the node serves."""
-    served, checkpoint = host.node.served if host.node else None, host.store.load_checkpoint()
-    if served is None:
-        return True
-    restored = restore_model(host.config, checkpoint) if checkpoint and checkpoint.round == served.round else None
-    if restored is None:
-        return False
-    expected, actual = ({**model.encoders, **model.private} for model in (served.model, restored))
-    return expected.keys() == actual.keys() and all(np.array_equal(expected[key], actual[key]) for key in expected)
-
-
-def _judge_run(run: Run, trailing_rounds: set[tuple[int, int]], result: SeedResult) -> None:
+def _judge_run(run: Run, faults: list[Interval], log: LogInvariants | None, result: SeedResult) -> None:
     result.coverage.update({name: int(total) for name, total in run.observations.totals.items()})
+    if log is not None:
+        fleet, diameter_hops = run.deployment.fleet, run.scenario.node_count - 1
+        bound_rounds = compute_reconvergence_bound_rounds(fleet, get_layouts(fleet), diameter_hops)
+        log.check_convergence(list_quiet_times(run.scenario, faults, bound_rounds), bound_rounds)
+        result.failures += log.failures
     for findings in find_violations(run).values():
         for finding in findings:
-            if limit := find_limit(run, finding, trailing_rounds):
+            if limit := find_limit(run, finding, faults, log):
                 result.coverage[f"limit.{limit}"] = 1
             else:
-                subject = run.deployment.node_ids[finding.node]
+                subject = run.deployment.node_ids[finding.node] if finding.node >= 0 else "the fleet:"
                 result.failures.append(f"{finding.kind}: in round {finding.round}, {subject} {finding.detail}")

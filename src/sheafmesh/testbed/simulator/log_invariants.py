@@ -4,12 +4,12 @@
 2. No contribution counts twice: a sum goes to one neighbour only, and the weight that a node passes on, in sums and
    in entries, is covered by what it recently trained and was sent.
 3. In each stable component, all holders of a modality serve one entry of one sequencer among them: within the
-   reconvergence bound after the last fault, and again at the end.
+   reconvergence bound after each fault that no other follows so soon, and again at the end.
 """
 
 import hashlib
 from collections import defaultdict, deque
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from itertools import product
 
@@ -31,6 +31,8 @@ from sheafmesh.testbed.simulator.observer import Observer
 CREDIT_SLACK_ROUNDS = 4
 # Links still lose datagrams, so holders skip single entries. One common entry in these last rounds suffices.
 FINAL_ROUND_COUNT = 6
+# An entry is new for this long. Later, its sequencer sends it only to a node that is catching up.
+NEW_ENTRY_ROUNDS = 2
 
 
 @dataclass
@@ -50,6 +52,7 @@ class LogInvariants(Observer):
         self._trained_entries: defaultdict[int, set[tuple[str, str | None]]] = defaultdict(set)
         self._credits: defaultdict[tuple[int, str], deque[_Credit]] = defaultdict(deque)
         self._chunks: defaultdict[tuple[int, Kind, bytes], dict[int, bytes]] = defaultdict(dict)
+        self._first_training_times: dict[str | None, float] = {}
         self._sum_receivers: dict[bytes, int] = {}
         self._served: defaultdict[str, list[tuple[float, str, EncoderStatus]]] = defaultdict(list)
 
@@ -73,6 +76,7 @@ class LogInvariants(Observer):
         assert status is not None
         for sensor, update in result.updates.items():
             entry = (sensor, status.encoders[sensor].entry_hash)
+            self._first_training_times.setdefault(entry[1], time)
             if entry not in self._trained_entries[host.index]:
                 self._trained_entries[host.index].add(entry)
                 self._credits[host.index, sensor].append(_Credit(time, weigh_update(update)[1]))
@@ -90,15 +94,18 @@ class LogInvariants(Observer):
                 self._credits[receiver, sensor].append(_Credit(time, weight))
             elif content is not None and kind is Kind.ENTRY:
                 fields = Entry.decode(content).fields
-                if fields.sequencer == sender_id and mesh_time < fields.round + 2:
+                # The sender's clock may have stepped back since it appended the entry, so the testbed's counts too.
+                age_rounds = max(mesh_time - fields.round, time - self._first_training_times.get(name.hex(), time))
+                if fields.sequencer == sender_id and age_rounds < NEW_ENTRY_ROUNDS:
                     self._spend_credit(sender, sensor, fields.weight, time)
 
-    def check_convergence(self, stable_time: float, bound_rounds: int) -> None:
-        """Check invariant 3 after the run, whose faults other than plain loss ended at `stable_time`."""
+    def check_convergence(self, quiet_times: Sequence[float], bound_rounds: int) -> None:
+        """Check invariant 3 after a run with no fault but plain loss for `bound_rounds` after each of `quiet_times`."""
         end_time = self._deployment.scenario.round_count
-        windows = ((stable_time, stable_time + bound_rounds), (end_time - FINAL_ROUND_COUNT, end_time))
+        windows = [*((time, time + bound_rounds) for time in quiet_times), (end_time - FINAL_ROUND_COUNT, end_time)]
         nodes = self._deployment.city.nodes
-        for component, sensor, window in product(list_components(self._deployment, end_time), self._sensors, windows):
+        cases = [(window, part) for window in windows for part in list_components(self._deployment, window[0])]
+        for (window, component), sensor in product(cases, self._sensors):
             holder_ids = {nodes[index].id for index in component if sensor in nodes[index].sensors}
             servers: defaultdict[tuple[str | None, str | None], set[str]] = defaultdict(set)
             for time, node_id, status in self._served[sensor]:
@@ -107,6 +114,16 @@ class LogInvariants(Observer):
             if holder_ids and holder_ids not in servers.values():
                 detail = f"the {sensor} holders {sorted(holder_ids)} shared no sequencer and entry since {window[0]}"
                 self._add_failure("convergence", window[1], detail)
+
+    def is_entry_in_flight(self, time: float) -> bool:
+        """Return whether, at `time`, each sensor's holders serve the last two entries of one term."""
+        for served in self._served.values():
+            statuses = {node_id: status for served_time, node_id, status in served if served_time <= time}.values()
+            indices = [status.entry_index or 0 for status in statuses]
+            terms = {(status.sequencer, status.term) for status in statuses}
+            if len(terms) > 1 or max(indices, default=0) - min(indices, default=0) > 1:
+                return False
+        return True
 
     def _list_chunks(self, sender: int, receiver: int, data: bytes) -> Iterator[tuple[float, Chunk]]:
         get_identity = self._deployment.get_identity

@@ -100,18 +100,18 @@ def test_rounds_that_a_fast_clock_reported_are_not_reused_and_mesh_time_catches_
     simulation.run_until(5)
     host = simulation.hosts[0]
     host.kill_process()
-    host.clock_offset_seconds, simulation.blocked_links = 95, {(0, 1), (1, 0)}
+    host.clock_offset_seconds, simulation.blocked_links = 35, {(0, 1), (1, 0)}
     host.start_process()
     simulation.run_until(7)
-    assert host.node.served.round >= 15
+    assert host.node.served.round >= 9
     simulation.blocked_links = set()
     versions = []
-    for round_number in range(8, 36):
+    for round_number in range(8, 44):
         simulation.run_until(round_number + 0.99)
         versions.append(host.node.served.round)
     assert not invariants.failures
     assert all(earlier < later for earlier, later in zip(versions, versions[2:], strict=False))
-    assert versions[-2:] == [34, 35]
+    assert versions[-2:] == [42, 43]
 
 
 def test_isolated_empty_node_with_a_clock_long_before_the_epoch_answers_within_a_round():

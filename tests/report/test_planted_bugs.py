@@ -196,7 +196,7 @@ def test_availability_fails_if_a_node_dies_on_its_own(count_violations, wrap_met
 def test_availability_fails_if_training_waits_for_a_peer(count_violations, wrap_method):
     def wait_for_peers(take_job, node, now):
         if node.served and len(node._exchange.get_live_peers()) < len(node._config.peers):
-            node._rounds.skip_round(int(node._clock.get_time(now)))
+            node._rounds.resume_after(int(node._clock.get_time(now)))
             return None
         return take_job(node, now)
 

@@ -109,7 +109,7 @@ class Node:
             # An engine's first round gives its stored weights, and the engine keeps the replay for the next round.
             model = ModelState(self._engine.start_training(wall_time)(), private)
             self._engine.finish_training({}, wall_time)
-            self._rounds.skip_round(checkpoint.round)
+            self._rounds.resume_after(checkpoint.round)
             self.served = ServedModel(checkpoint.round, model, is_in_sync=False)
 
     def add_samples(self, batch: SampleBatch) -> None:

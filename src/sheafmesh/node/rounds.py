@@ -3,12 +3,15 @@
 Invariant: on one disk, a round number names at most one model, and the numbers never decrease.
 
 A commit takes the number of its mesh round, or, if that number is used, the next unused one. The numbers are ahead of
-mesh time only after a wrong wall clock. The node then works in every second mesh round, until mesh time has caught up.
+mesh time only after a wrong wall clock. The node then skips a round now and then, until mesh time has caught up.
 """
 
 from math import floor, inf
 
 from sheafmesh.mesh.clock import MeshClock
+
+# A skipped round leaves the served encoders one entry behind, so all nodes skip the same few rounds.
+_SKIP_INTERVAL_ROUNDS = 8
 
 
 class RoundCounter:
@@ -23,17 +26,18 @@ class RoundCounter:
 
     @property
     def is_first_round(self) -> bool:
-        """Whether this incarnation has neither claimed nor skipped a round."""
+        """Whether this incarnation has not scheduled a round yet."""
         return self._next_round_seconds == -inf
 
-    def skip_round(self, mesh_round: int) -> None:
+    def resume_after(self, mesh_round: int) -> None:
         """Train next in the round after `mesh_round`."""
         self._next_round_seconds = self._clock.get_seconds(mesh_round + 1)
 
     def claim_round(self, mesh_round: int) -> int:
         """Return the number for the commit of `mesh_round`, and schedule the next round."""
         round_number = max(mesh_round, self._first_unused_round)
-        self.skip_round(min(round_number, mesh_round + 1))
+        is_skipping = round_number > mesh_round and mesh_round % _SKIP_INTERVAL_ROUNDS == 0
+        self.resume_after(mesh_round + is_skipping)
         return round_number
 
     def record_commit(self, round_number: int, has_model: bool) -> None:

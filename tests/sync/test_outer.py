@@ -177,3 +177,13 @@ def test_a_snapshot_is_small_and_close():
     assert np.linalg.norm(errors[VECTOR]) < 0.01 * np.linalg.norm(weights[VECTOR])
     with pytest.raises(ValueError, match="codes"):
         decode_snapshot(data[:-1], LAYOUT)
+
+
+def test_a_snapshot_spends_fewer_bits_per_element_on_a_large_matrix():
+    layout = ((100, 300), (50, 60))
+    weights = np.random.default_rng(0).normal(0, 0.1, 33_000).astype(np.float32)
+    data = encode_snapshot(Replica.create(weights), layout)
+    errors = decode_snapshot(data, layout).weights - weights
+    assert 8 * len(data) / len(weights) < 3.4
+    assert errors[:30_000].std() < 0.017
+    assert errors[30_000:].std() < 0.0045

@@ -1,5 +1,6 @@
 """The steps before a shard starts: capacity, directories, host assignment and the agreement on an epoch."""
 
+import os
 import re
 import socket
 import time
@@ -7,11 +8,12 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
+import psutil
 import pytest
 
 from sheafmesh.config import InputError
 from sheafmesh.testbed.city import City
-from sheafmesh.testbed.cluster import rendezvous, session
+from sheafmesh.testbed.cluster import capacity, rendezvous, session
 from sheafmesh.testbed.cluster.capacity import Machine, verify_capacity
 from sheafmesh.testbed.cluster.options import DEFAULT_HOST_PORT, ClusterOptions, parse_hosts
 from sheafmesh.testbed.cluster.shard import assign_hosts, reserve_port
@@ -38,6 +40,18 @@ def test_every_remedy_in_a_refusal_fits(tmp_path):
     verify_run(1000, hosts=tuple(("127.0.0.1", 7600 + index) for index in range(int(host_count))))
     with pytest.raises(InputError):
         verify_run(int(max_node_count) + 1)
+
+
+@pytest.mark.parametrize(
+    ("percentage", "load_average", "expected_core_count"), [(75, 40, 4), (100, 40, 2), (100, 0.5, 16), (0, 40, 16)]
+)
+def test_cores_that_stay_busy_are_not_counted(monkeypatch, tmp_path, percentage, load_average, expected_core_count):
+    monkeypatch.setattr(capacity, "CGROUP_ROOT", tmp_path)
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: set(range(16)))
+    monkeypatch.setattr(os, "getloadavg", lambda: (load_average, 0, 0))
+    monkeypatch.setattr(psutil, "cpu_percent", lambda *_, **__: [percentage] * 16 + [100] * 16)
+    machine = capacity.measure_machine()
+    assert (machine.core_count, machine.busy_core_count) == (expected_core_count, 16 - expected_core_count)
 
 
 def test_hosts_take_a_default_port_and_equal_shares():

@@ -21,26 +21,32 @@ PARAMETER_MEMORY_BYTES = 40
 ROUND_CPU_SECONDS = 0.04
 PARAMETER_CPU_SECONDS = 1e-7
 REQUEST_CPU_SECONDS = 0.0005
+LOAD_SAMPLE_SECONDS = 0.2
+# A run of up to this size gets its share from the scheduler on a busy machine too.
+MIN_AVAILABLE_CORE_COUNT = 2
 CGROUP_ROOT = Path("/sys/fs/cgroup")
 
 
 class Machine(NamedTuple):
-    """The resources that this process may use."""
+    """The resources that this process may use. `core_count` excludes `busy_core_count`, which other programs use."""
 
     core_count: float
     memory_bytes: int
+    busy_core_count: int = 0
 
 
 def measure_machine() -> Machine:
     """Return the usable cores and the available memory, within the limits of a cgroup v2 container."""
     if sys.platform != "linux":
         raise InputError(f"cluster needs Linux, but the platform is {sys.platform!r}; use `sheafmesh simulate`")
-    core_count, memory_bytes = float(len(os.sched_getaffinity(0))), psutil.virtual_memory().available
+    cores = os.sched_getaffinity(0)
+    busy_core_count = min(_count_busy_cores(cores), max(len(cores) - MIN_AVAILABLE_CORE_COUNT, 0))
+    core_count, memory_bytes = float(len(cores) - busy_core_count), psutil.virtual_memory().available
     if quota := _read_cgroup_limit("cpu.max"):
         core_count = min(core_count, quota[0] / quota[1])
     if limit := _read_cgroup_limit("memory.max"):
         memory_bytes = min(memory_bytes, limit[0])
-    return Machine(core_count, memory_bytes)
+    return Machine(core_count, memory_bytes, busy_core_count)
 
 
 def estimate_round_cpu_seconds(scenario: Scenario) -> float:
@@ -68,6 +74,8 @@ def verify_capacity(scenario: Scenario, options: ClusterOptions, machine: Machin
         remedies.append(f"all fit at --speed {max_speed:g} or less")
     if max_node_count > 0:
         remedies.append(f"--hosts needs {math.ceil(scenario.node_count / max_node_count)} such machines")
+    if machine.busy_core_count:
+        remedies.append(f"other programs keep {machine.busy_core_count} more cores busy")
     raise InputError(
         f"this machine is too small: {node_count:,} nodes with parameter_count = {scenario.parameter_count:,} at "
         f"--speed {options.speed:g} need {node_count * node_cores:.1f} cores and "
@@ -75,6 +83,13 @@ def verify_capacity(scenario: Scenario, options: ClusterOptions, machine: Machin
         f"and {machine.memory_bytes / 2**30:.1f} GiB available; {'; '.join(remedies)}; "
         "`sheafmesh simulate` runs the same scenario without real time"
     )
+
+
+def _count_busy_cores(cores: set[int]) -> int:
+    """Return how many of `cores` are in use both now and on average over the last minute."""
+    percentages = psutil.cpu_percent(LOAD_SAMPLE_SECONDS, percpu=True)
+    busy_percentage = sum(percentage for core, percentage in enumerate(percentages) if core in cores)
+    return int(min(busy_percentage / 100, os.getloadavg()[0]))
 
 
 def _read_cgroup_limit(name: str) -> list[int]:

@@ -4,13 +4,15 @@
     python benchmarks/prediction_latency.py --parameter-count 5000000 --saturation-rates 1000 2000 4000
 
 The measured node holds all four sensors and both tasks, trains on 2,000 samples and has two neighbours, each its own
-`sheafmesh node` process. A request is one row of all four sensors. An error counts as infinite latency. Every answer
-is compared with the model that the checkpoint of its `model_version` holds.
+`sheafmesh node` process. A request is one row of all four sensors. An error counts as infinite latency, except a
+429 in a saturation phase. The answers of up to 8 rounds of each phase are compared with the model that the
+checkpoint of their `model_version` holds.
+
+A wiped node fetches a snapshot only if the log is long, which takes `--first-phase-rounds 135`.
 """
 
 import argparse
 import asyncio
-import functools
 import gc
 import math
 import multiprocessing
@@ -46,6 +48,7 @@ SAMPLE_COUNT = 2000
 INPUT_COUNT = 512
 MAX_RATE_PER_CLIENT_HZ = 1500
 CONNECTIONS_PER_CLIENT = 500
+MAX_CHECKED_ROUNDS = 8
 
 
 class Outcome(NamedTuple):
@@ -185,27 +188,28 @@ def create_nodes(directory, options):
 
 
 def count_wrong_answers(config, checkpoints, inputs, outcomes):
-    """Return how many answers differ from the durable model of their round."""
+    """Return how many answers differ from the durable model of their round, and how many were checked."""
     from sheafmesh.model.predictor import Predictor
     from sheafmesh.node.checkpoint import restore_model
 
-    expected = {}
+    rounds = sorted({item.round for item in outcomes if item.status == 200})
+    expected = {round_number: [] for round_number in rounds[:: math.ceil(len(rounds) / MAX_CHECKED_ROUNDS) or 1]}
     for checkpoint in checkpoints:
-        values = Predictor(config).predict(restore_model(config, checkpoint), "beam", inputs)
-        expected.setdefault(checkpoint.round, []).append(values)
-    return sum(
-        not any(
-            np.allclose(item.values, values[item.input_index], atol=1e-3) for values in expected.get(item.round, ())
-        )
+        if checkpoint.round in expected:
+            model = restore_model(config, checkpoint)
+            expected[checkpoint.round].append(Predictor(config).predict(model, "beam", inputs))
+    are_wrong = [
+        not any(np.abs(item.values - values[item.input_index]).max() <= 1e-4 for values in expected[item.round])
         for item in outcomes
-        if item.status == 200
-    )
+        if item.round in expected
+    ]
+    return sum(are_wrong), len(are_wrong)
 
 
-def measure_phase(name, node, inputs, rate_hz, options, pool, action=None):
+def measure_phase(name, node, inputs, rate_hz, round_count, options, pool, action=None):
     """Print one table row. `action` runs one second into the phase."""
     client_count = math.ceil(rate_hz / MAX_RATE_PER_CLIENT_HZ)
-    duration_seconds = options.phase_rounds * options.round_seconds
+    duration_seconds = round_count * options.round_seconds
     start_time = time.monotonic() + 1.5
     arguments = (node.config.http_address, inputs, rate_hz / client_count, start_time, duration_seconds)
     futures = [pool.submit(run_client, *arguments, [options.seed, index]) for index in range(client_count)]
@@ -220,7 +224,11 @@ def measure_phase(name, node, inputs, rate_hz, options, pool, action=None):
             time.sleep(0.1)
     last_status = node.client.get_status()
     outcomes = [outcome for future in futures for outcome in future.result()]
-    latencies = [1000 * item.latency_seconds if item.status == 200 else math.inf for item in outcomes]
+    latencies = [
+        1000 * item.latency_seconds if item.status == 200 else math.inf
+        for item in outcomes
+        if item.status != 429 or rate_hz == options.rate_hz
+    ]
     refusal_latencies = [1000 * item.latency_seconds for item in outcomes if item.status in (429, 503)]
     errors = Counter(item.status for item in outcomes if item.status != 200)
     elapsed_seconds = max(item.due_time + item.latency_seconds for item in outcomes) - start_time
@@ -234,24 +242,43 @@ def measure_phase(name, node, inputs, rate_hz, options, pool, action=None):
         round((len(outcomes) - errors.total()) / elapsed_seconds),
         *(f"{value:.1f}" for value in np.quantile(latencies, [0.5, 0.99, 0.999, 1], method="higher")),
         f"{1000 * np.quantile([item.send_delay_seconds for item in outcomes], 0.99):.1f}",
-        f"{dict(errors)}, median {np.median(refusal_latencies):.0f} ms" if refusal_latencies else errors.total(),
-        count_wrong_answers(node.config, checkpoints.values(), inputs, outcomes),
+        f"{dict(errors)}, p50 and p99 {np.quantile(refusal_latencies, [0.5, 0.99]).round()} ms"
+        if refusal_latencies
+        else errors.total(),
+        "{} of {}".format(*count_wrong_answers(node.config, checkpoints.values(), inputs, outcomes)),
         f"{trained} ({late} late)",
     ]
     print(f"| {' | '.join(map(str, cells))} |", flush=True)
 
 
+def describe_catch_up(node):
+    status = node.client.get_status()
+    in_sync_count = sum(encoder["is_in_sync"] for encoder in status["encoders"].values())
+    snapshot_count = status["counters"].get("snapshot_downloads", 0)
+    return f"{node.config.id} fetched {snapshot_count} snapshots, and {in_sync_count} of its encoders are in sync."
+
+
 def measure_fault_phases(node, neighbour, inputs, options, pool):
-    """Print the rows of the crash and catch-up phases, and return a sentence with the restart times."""
-    for name, is_wiped in (("neighbour's crash", False), ("serving a wiped neighbour's catch-up", True)):
-        action = functools.partial(neighbour.restart, is_wiped=is_wiped)
-        measure_phase(name, node, inputs, options.rate_hz, options, pool, action)
+    """Print the rows of the crash and catch-up phases, and return the restart times and the catch-ups' results."""
+
+    def measure_fault_phase(name, round_count, action=None):
+        measure_phase(name, node, inputs, options.rate_hz, round_count, options, pool, action)
+
+    catch_up_rounds = options.catch_up_rounds or options.phase_rounds
+    measure_fault_phase("neighbour's crash", options.phase_rounds, lambda: neighbour.restart(is_wiped=False))
+    measure_fault_phase("a wiped neighbour's catch-up", catch_up_rounds, lambda: neighbour.restart(is_wiped=True))
+    neighbour.wait_until_ready()
+    sentences = [describe_catch_up(neighbour)]
     node.restart(is_wiped=False)
     restart_seconds = node.wait_until_ready()
     node.restart(is_wiped=True)
     wipe_seconds = node.wait_until_ready()
-    measure_phase("own catch-up after a wipe", node, inputs, options.rate_hz, options, pool)
-    return f"From process start to serving: {restart_seconds:.1f} s after SIGKILL, {wipe_seconds:.1f} s if wiped."
+    measure_fault_phase("own catch-up after a wipe", catch_up_rounds)
+    sentences += [
+        describe_catch_up(node),
+        f"From process start to serving: {restart_seconds:.1f} s after SIGKILL, {wipe_seconds:.1f} s if wiped.",
+    ]
+    return "\n".join(sentences)
 
 
 def parse_options():
@@ -261,6 +288,8 @@ def parse_options():
     parser.add_argument("--saturation-rates", type=int, nargs="*", default=[], help="further rates, one phase each")
     parser.add_argument("--round-seconds", type=float, default=10.0)
     parser.add_argument("--phase-rounds", type=int, default=3)
+    parser.add_argument("--first-phase-rounds", type=int, help="default: --phase-rounds")
+    parser.add_argument("--catch-up-rounds", type=int, help="default: --phase-rounds")
     parser.add_argument("--core-count", type=int, default=2, help="cores to which the measured node is pinned")
     parser.add_argument("--no-faults", action="store_true", help="skip the crash and catch-up phases")
     parser.add_argument("--seed", type=int, default=101)
@@ -281,10 +310,11 @@ def main():
         time.sleep(2 * options.round_seconds)  # Links come up one round after a start.
         print("| phase | offered/s | answered/s | p50 ms | p99 ms | p99.9 ms | max ms ", end="")
         print("| client's p99 send delay, ms | errors | wrong answers | trained rounds |\n" + "| --- " * 11 + "|")
-        measure_phase("training and checkpoints", node, inputs, options.rate_hz, options, pool)
+        round_count = options.first_phase_rounds or options.phase_rounds
+        measure_phase("training and checkpoints", node, inputs, options.rate_hz, round_count, options, pool)
         summary = "" if options.no_faults else measure_fault_phases(node, neighbour, inputs, options, pool)
         for rate_hz in options.saturation_rates:
-            measure_phase("saturation", node, inputs, rate_hz, options, pool)
+            measure_phase("saturation", node, inputs, rate_hz, options.phase_rounds, options, pool)
         print(f"\n{summary}")
 
 

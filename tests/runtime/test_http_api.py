@@ -9,7 +9,7 @@ import tritonclient.http as triton
 from prometheus_client.parser import text_string_to_metric_families
 from tritonclient.utils import InferenceServerException, np_to_triton_dtype
 
-from sheafmesh.runtime import batching
+from sheafmesh.runtime import admission, batching
 from sheafmesh.runtime.client import encode_inference_request, encode_samples
 from sheafmesh.runtime.samples import MAX_BODY_BYTES
 from sheafmesh.runtime.tensors import InferenceRequest
@@ -147,24 +147,26 @@ def test_metrics_count_requests(node):
 
 
 @pytest.mark.parametrize(
-    ("row_count", "limit"), [(1, batching.MAX_PENDING_REQUESTS), (64, batching.MAX_PENDING_LARGE_REQUESTS)]
+    ("row_count", "limit"), [(1, admission.MAX_PENDING_REQUESTS), (64, batching.MAX_PENDING_LARGE_REQUESTS)]
 )
 def test_requests_past_the_queue_limit_are_refused(node, row_count, limit):
     from sheafmesh.node.checkpoint import restore_model
-    from sheafmesh.node.status import ServedModel
     from sheafmesh.storage.reader import open_reader
 
     with open_reader(node.config.data_directory) as reader:
-        served = ServedModel(1, restore_model(node.config, reader.load_checkpoint()), True)
-    request = InferenceRequest(None, "beam", {"position": np.ones((row_count, 2), np.float32)}, row_count, True, 0)
-    batcher = batching.PredictionBatcher(CONFIG)
+        model = restore_model(node.config, reader.load_checkpoint())
+    request = InferenceRequest(None, "beam", {"position": np.ones((row_count, 2), np.float32)}, row_count, True, 0, 0)
 
-    async def predict():
+    async def predict(batcher):
+        result = asyncio.Future()
         batcher.check_capacity()
-        return await batcher.predict(served, request)
+        batcher.submit_request(model, request, result.set_result)
+        return await result
 
     async def send_bursts():
-        return [await asyncio.gather(*(predict() for _ in range(limit + 5)), return_exceptions=True) for _ in range(2)]
+        batcher = batching.PredictionBatcher(CONFIG)
+        bursts = ([predict(batcher) for _ in range(limit + 5)] for _ in range(2))
+        return [await asyncio.gather(*burst, return_exceptions=True) for burst in bursts]
 
     for results in asyncio.run(send_bursts()):
         assert [type(result) for result in results] == [np.ndarray] * limit + [batching.OverloadError] * 5

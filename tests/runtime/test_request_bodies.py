@@ -17,6 +17,7 @@ from tests.support import CONFIG, create_samples
 FUZZ_SETTINGS = settings(
     derandomize=True, deadline=None, database=None, max_examples=int(os.environ.get("FUZZ_EXAMPLE_COUNT", "200"))
 )
+DECODER = tensors.RequestDecoder(CONFIG)
 POSITION = {"name": "position", "shape": [1, 2], "datatype": "FP32", "data": [1, 2]}
 JSON_VALUES = st.recursive(
     st.none()
@@ -34,7 +35,7 @@ BYTE_EDITS = st.lists(st.tuples(st.integers(0, 2000), st.integers(0, 2), st.bina
 
 
 def decode_json_request(**header):
-    return tensors.decode_inference_request(CONFIG, "beam", json.dumps(header).encode(), None)
+    return DECODER.decode_request("beam", json.dumps(header).encode(), None)
 
 
 def encode_arrays(save=np.savez, **arrays):
@@ -88,11 +89,30 @@ def test_bad_tensor_is_named(changes, expected_message):
         decode_json_request(inputs=[{**POSITION, **changes}])
 
 
+def test_repeated_binary_header_is_parsed_once_and_its_values_are_checked_every_time(monkeypatch):
+    decoder = tensors.RequestDecoder(CONFIG)
+
+    def decode_inputs(inputs):
+        body, headers = encode_inference_request(inputs)
+        return decoder.decode_request("beam", body, headers[tensors.JSON_LENGTH_HEADER])
+
+    inputs = create_samples(2)[1].inputs
+    assert decode_inputs({name: values * np.nan for name, values in inputs.items()}).missing_row_count == 2
+    with monkeypatch.context() as patch:
+        patch.delattr(tensors, "parse_json")
+        request = decode_inputs(inputs)
+    np.testing.assert_equal(request.inputs, inputs)
+    assert request.missing_row_count == 0
+    assert decode_inputs({name: values * np.nan for name, values in inputs.items()}).missing_row_count == 2
+    with pytest.raises(InputError, match="position: row 0: inf"):
+        decode_inputs({**inputs, "position": np.full((2, 2), np.inf)})
+
+
 @pytest.mark.parametrize("depth", [100, 500, 100_000])
 def test_deep_nesting_is_refused(depth):
     body = json.dumps({"inputs": [POSITION]}).replace("[1, 2]}", "[" * depth + "]" * depth + "}")
     with pytest.raises(InputError):
-        tensors.decode_inference_request(CONFIG, "beam", body.encode(), None)
+        DECODER.decode_request("beam", body.encode(), None)
 
 
 @FUZZ_SETTINGS
@@ -111,7 +131,7 @@ def test_any_binary_body_is_a_valid_request_or_an_input_error(edits, json_length
     body, headers = encode_inference_request(create_samples(5)[1].inputs)
     json_length = json_length or headers[tensors.JSON_LENGTH_HEADER]
     with suppress(InputError):
-        check_request(tensors.decode_inference_request(CONFIG, "beam", apply_edits(body, edits), json_length))
+        check_request(DECODER.decode_request("beam", apply_edits(body, edits), json_length))
 
 
 @FUZZ_SETTINGS

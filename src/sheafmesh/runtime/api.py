@@ -2,18 +2,27 @@
 
 import asyncio
 import time
+from collections.abc import Mapping
 from importlib.metadata import version
 from typing import Any
 
 from aiohttp import web
 
 from sheafmesh.config import Peer, Section, convert_table
-from sheafmesh.node.status import ServedModel
+from sheafmesh.node.status import NodeStatus, ServedModel
 from sheafmesh.runtime import tensors
-from sheafmesh.runtime.batching import OverloadError, PredictionBatcher
+from sheafmesh.runtime.batching import OverloadError
 from sheafmesh.runtime.driver import NodeDriver
 from sheafmesh.runtime.metrics import CONTENT_TYPE, NodeMetrics
-from sheafmesh.runtime.middleware import RequestGuard, build_json_response, read_body
+from sheafmesh.runtime.middleware import (
+    RESPONSE_ENCODINGS,
+    Reply,
+    RequestGuard,
+    build_json_response,
+    convert_reply,
+    read_body,
+)
+from sheafmesh.runtime.predictions import PredictionService
 from sheafmesh.runtime.samples import MAX_BODY_BYTES, decode_samples, summarize_receipt
 
 MAX_PENDING_WRITES = 64
@@ -26,14 +35,11 @@ class PeerList(Section, frozen=True, kw_only=True):
     peers: tuple[Peer, ...]
 
 
-def build_application(driver: NodeDriver, token: str | None) -> web.Application:
+def build_application(driver: NodeDriver, service: PredictionService, guard: RequestGuard) -> web.Application:
     """Return the node's HTTP application. A route's name, up to a dot, is its label in the metrics."""
-    metrics = NodeMetrics(driver)
-    inference = InferenceRoutes(driver)
-    management = ManagementRoutes(driver, metrics)
-    application = web.Application(
-        client_max_size=MAX_BODY_BYTES, middlewares=[RequestGuard(token, metrics).build_middleware()]
-    )
+    inference = InferenceRoutes(driver, service)
+    management = ManagementRoutes(driver, guard.metrics)
+    application = web.Application(client_max_size=MAX_BODY_BYTES, middlewares=[guard.build_middleware()])
     for suffix, path in (("latest", "/v2/models/{task}"), ("versioned", "/v2/models/{task}/versions/{version}")):
         application.add_routes(
             [
@@ -59,24 +65,31 @@ def build_application(driver: NodeDriver, token: str | None) -> web.Application:
     return application
 
 
+def _build_closing_response(body: Any, status: int = 200) -> web.Response:
+    """Close the connection too, so that the predictions which follow a health or metadata request avoid aiohttp."""
+    response = build_json_response(body, status)
+    response.force_close()
+    return response
+
+
 class InferenceRoutes:
     """The Open Inference Protocol. A model is a task, and its only version is the durable round."""
 
-    def __init__(self, driver: NodeDriver) -> None:
+    def __init__(self, driver: NodeDriver, service: PredictionService) -> None:
         self._node = driver.node
         self._config = driver.config
-        self._batcher = PredictionBatcher(driver.config)
+        self._service = service
 
     async def get_liveness(self, request: web.Request) -> web.Response:
-        return build_json_response({"live": True})
+        return _build_closing_response({"live": True})
 
     async def get_readiness(self, request: web.Request) -> web.Response:
         is_ready = self._node.served is not None
-        return build_json_response({"ready": is_ready}, 200 if is_ready else 503)
+        return _build_closing_response({"ready": is_ready}, 200 if is_ready else 503)
 
     async def get_server_metadata(self, request: web.Request) -> web.Response:
         extensions = ["binary_tensor_data", "classification", "model_configuration"]
-        return build_json_response({"name": "sheafmesh", "version": PACKAGE_VERSION, "extensions": extensions})
+        return _build_closing_response({"name": "sheafmesh", "version": PACKAGE_VERSION, "extensions": extensions})
 
     async def list_models(self, request: web.Request) -> web.Response:
         served = self._node.served
@@ -86,12 +99,12 @@ class InferenceRoutes:
             else {"name": task, "state": "UNAVAILABLE"}
             for task in self._config.tasks
         ]
-        return build_json_response(models)
+        return _build_closing_response(models)
 
     async def get_model_readiness(self, request: web.Request) -> web.Response:
         task = self._get_task(request)
-        self._get_served_model(task)
-        return build_json_response({"name": task, "ready": True})
+        self._service.get_served_model(task)
+        return _build_closing_response({"name": task, "ready": True})
 
     async def get_model_metadata(self, request: web.Request) -> web.Response:
         task = self._get_task(request)
@@ -99,8 +112,8 @@ class InferenceRoutes:
             [{"name": name, "datatype": "FP32", "shape": [-1, *shape]} for name, shape in shapes.items()]
             for shapes in self._get_tensor_shapes(task)
         )
-        versions = [] if self._node.served is None else [str(self._node.served.round)]
-        return build_json_response(
+        versions = [] if (served := self._node.served) is None else [str(served.round)]
+        return _build_closing_response(
             {"name": task, "versions": versions, "platform": "sheafmesh", "inputs": inputs, "outputs": outputs}
         )
 
@@ -119,24 +132,18 @@ class InferenceRoutes:
         configuration["output"] = [
             {"name": name, "data_type": "TYPE_FP32", "dims": shape} for name, shape in output_shapes.items()
         ]
-        return build_json_response(configuration)
+        return _build_closing_response(configuration)
 
     async def run_inference(self, request: web.Request) -> web.Response:
         body = await read_body(request)
-        self._batcher.check_capacity()
         task = self._get_task(request)
         json_length = request.headers.get(tensors.JSON_LENGTH_HEADER)
-        inference = tensors.decode_inference_request(self._config, task, body, json_length)
-        served = self._get_served_model(task)
-        values = await self._batcher.predict(served, inference)
-        parameters = {
-            "encoders_in_sync": served.is_in_sync,
-            "prior_row_count": int(tensors.find_missing_rows(inference.inputs).sum()),
-        }
-        body, headers = tensors.encode_inference_response(inference, values, served.round, parameters)
-        response = web.Response(body=body, headers=headers)
-        # Most HTTP clients accept several encodings by default. Compress only for one that asks for exactly one.
-        if request.headers.get("Accept-Encoding") in ("gzip", "deflate"):
+        results: asyncio.Queue[Reply | BaseException] = asyncio.Queue(1)
+        self._service.submit_request(task, body, json_length, results.put_nowait, self._get_version(request, task))
+        if not isinstance(result := await results.get(), Reply):
+            raise result
+        response = convert_reply(result)
+        if request.headers.get("Accept-Encoding") in RESPONSE_ENCODINGS:
             response.enable_compression()
         return response
 
@@ -145,18 +152,19 @@ class InferenceRoutes:
         task = request.match_info["task"]
         if task not in self._config.tasks:
             raise web.HTTPNotFound(text=f"unknown model {task!a:.80}; this node has {', '.join(self._config.tasks)}")
-        requested_version = request.match_info.get("version")
-        if requested_version is not None and requested_version != str(self._get_served_model(task).round):
-            raise web.HTTPNotFound(
-                text=f"model {task} has only version {self._get_served_model(task).round}, the durable round, "
-                f"not {requested_version!a:.80}; omit the version to get the latest"
-            )
+        self._get_version(request, task)
         return task
 
-    def _get_served_model(self, task: str) -> ServedModel:
-        served = self._node.served
-        if served is None or task not in served.model.private:
-            raise web.HTTPServiceUnavailable(text=f"model {task} is not ready: no round with its labels is durable yet")
+    def _get_version(self, request: web.Request, task: str) -> ServedModel | None:
+        """Return the model of the version in the path, or None if the path has no version."""
+        if (requested_version := request.match_info.get("version")) is None:
+            return None
+        served = self._service.get_served_model(task)
+        if requested_version != str(served.round):
+            raise web.HTTPNotFound(
+                text=f"model {task} has only version {served.round}, the durable round, "
+                f"not {requested_version!a:.80}; omit the version to get the latest"
+            )
         return served
 
     def _get_tensor_shapes(self, task: str) -> tuple[dict[str, tuple[int, ...]], dict[str, tuple[int, ...]]]:
@@ -166,7 +174,7 @@ class InferenceRoutes:
 
 
 class ManagementRoutes:
-    """Status, metrics, samples and peers."""
+    """Status, metrics, samples and peers. What touches the node runs on the node's event loop."""
 
     def __init__(self, driver: NodeDriver, metrics: NodeMetrics) -> None:
         self._driver = driver
@@ -174,10 +182,11 @@ class ManagementRoutes:
         self._write_slots = asyncio.Semaphore(MAX_PENDING_WRITES)
 
     async def get_status(self, request: web.Request) -> web.Response:
-        return build_json_response(self._driver.node.get_status(time.monotonic()))
+        return build_json_response(await self._driver.run_on_node_loop(self._read_status()))
 
     async def get_metrics(self, request: web.Request) -> web.Response:
-        return web.Response(body=self._metrics.render_metrics(), headers={"Content-Type": CONTENT_TYPE})
+        status = await self._driver.run_on_node_loop(self._read_status())
+        return web.Response(body=self._metrics.render_metrics(status), headers={"Content-Type": CONTENT_TYPE})
 
     async def get_peers(self, request: web.Request) -> web.Response:
         return build_json_response(PeerList(peers=self._driver.peers))
@@ -185,15 +194,20 @@ class ManagementRoutes:
     async def set_peers(self, request: web.Request) -> web.Response:
         peer_list = convert_table(tensors.parse_json(await read_body(request)), PeerList, "request")
         async with self._get_write_slot():
-            await self._driver.set_peers(peer_list.peers)
+            await self._driver.run_on_node_loop(self._driver.set_peers(peer_list.peers))
         return build_json_response(peer_list)
 
     async def add_samples(self, request: web.Request) -> web.Response:
         body = await read_body(request)
         async with self._get_write_slot():
-            sample_ids, batch = await self._driver.run_on_storage_thread(decode_samples, self._driver.config, body)
-            receipt = await self._driver.add_samples(sample_ids, batch)
-        return build_json_response(summarize_receipt(batch, receipt))
+            return build_json_response(await self._driver.run_on_node_loop(self._store_samples(body)))
+
+    async def _read_status(self) -> NodeStatus:
+        return self._driver.node.get_status(time.monotonic())
+
+    async def _store_samples(self, body: bytes) -> Mapping[str, int]:
+        sample_ids, batch = await self._driver.run_on_storage_thread(decode_samples, self._driver.config, body)
+        return summarize_receipt(batch, await self._driver.add_samples(sample_ids, batch))
 
     def _get_write_slot(self) -> asyncio.Semaphore:
         if self._write_slots.locked():

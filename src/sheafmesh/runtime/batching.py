@@ -1,27 +1,31 @@
 """Prediction requests that arrive in one event loop iteration share one forward pass.
 
-A forward pass of a few rows is bound by reading the weights and by call overhead, so its cost is nearly independent
-of the row count. No request waits for a batch to fill: batches form only while the loop is busy.
+A forward pass of a few rows is bound by reading the weights and by call overhead, so its cost grows slowly with the row
+count. No request waits for a batch to fill: batches form only while the loop is busy.
 """
 
 import asyncio
-from collections import defaultdict
+import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.model.predictor import Predictor
-from sheafmesh.model.serving import PreparedModel
-from sheafmesh.node.status import ServedModel
+from sheafmesh.model.serving import ServingPredictor
+from sheafmesh.model.state import ModelState
+from sheafmesh.runtime.admission import AdmissionLimit
 from sheafmesh.runtime.tensors import InferenceRequest
 from sheafmesh.storage.types import FloatArray
 
-MAX_PENDING_REQUESTS = 256
 MAX_PENDING_LARGE_REQUESTS = 16
-# A request with more rows runs on its own thread, so that it does not delay small requests and datagrams.
+# A request with more rows runs on its own thread, so that it does not delay small requests.
 MAX_INLINE_ROWS = 16
+
+ResultCallback = Callable[[FloatArray | BaseException], None]
 
 
 class OverloadError(Exception):
@@ -29,71 +33,72 @@ class OverloadError(Exception):
 
 
 class _PendingRequest(NamedTuple):
-    served: ServedModel
+    model: ModelState
     request: InferenceRequest
-    future: asyncio.Future[FloatArray]
+    callback: ResultCallback
 
 
 class PredictionBatcher:
-    """Runs predictions for the event loop."""
+    """Runs predictions for the running event loop."""
 
     def __init__(self, config: NodeConfig) -> None:
-        self._config = config
+        self._loop = asyncio.get_running_loop()
         self._predictor = Predictor(config)
-        self._prepared: PreparedModel | None = None
+        self._serving_predictor = ServingPredictor(config)
+        self._admission = AdmissionLimit(time.monotonic(), time.thread_time())
         self._pending: list[_PendingRequest] = []
         self._large_request_count = 0
         self._executor = ThreadPoolExecutor(1, "prediction")
 
     def check_capacity(self) -> None:
         """Raise `OverloadError` if the next batch is full. Call it before spending time on parsing."""
-        if len(self._pending) >= MAX_PENDING_REQUESTS:
-            raise OverloadError(f"{MAX_PENDING_REQUESTS} prediction requests are already waiting")
+        if len(self._pending) >= self._admission.get_limit(time.monotonic()):
+            raise OverloadError(f"{len(self._pending)} prediction requests are already waiting")
 
-    async def predict(self, served: ServedModel, request: InferenceRequest) -> FloatArray:
-        """Return the (row_count, outputs) values of `served` for `request`."""
-        loop = asyncio.get_running_loop()
+    def submit_request(self, model: ModelState, request: InferenceRequest, callback: ResultCallback) -> None:
+        """Call `callback` later with the (row_count, outputs) values, or with the error of the forward pass."""
         if request.row_count > MAX_INLINE_ROWS:
-            return await self._predict_on_thread(served, request)
+            self._submit_to_thread(model, request, callback)
+            return
         if not self._pending:
-            loop.call_soon(self._run_pending_requests)
-        self._pending.append(_PendingRequest(served, request, loop.create_future()))
-        return await self._pending[-1].future
+            self._loop.call_soon(self._run_pending_requests)
+        self._pending.append(_PendingRequest(model, request, callback))
 
-    async def _predict_on_thread(self, served: ServedModel, request: InferenceRequest) -> FloatArray:
+    def _submit_to_thread(self, model: ModelState, request: InferenceRequest, callback: ResultCallback) -> None:
         if self._large_request_count >= MAX_PENDING_LARGE_REQUESTS:
             raise OverloadError(f"{MAX_PENDING_LARGE_REQUESTS} requests above {MAX_INLINE_ROWS} rows are waiting")
         self._large_request_count += 1
-        try:
-            return await asyncio.get_running_loop().run_in_executor(
-                self._executor, self._predictor.predict, served.model, request.task, request.inputs
-            )
-        finally:
-            self._large_request_count -= 1
+        future = self._loop.run_in_executor(
+            self._executor, self._predictor.predict, model, request.task, request.inputs
+        )
+        future.add_done_callback(partial(self._finish_large_request, callback))
+
+    def _finish_large_request(self, callback: ResultCallback, future: asyncio.Future[FloatArray]) -> None:
+        self._large_request_count -= 1
+        callback(future.exception() or future.result())
 
     def _run_pending_requests(self) -> None:
-        groups: dict[object, list[_PendingRequest]] = defaultdict(list)
-        for pending in self._pending:
-            if not pending.future.cancelled():
-                groups[id(pending.served), pending.request.task, frozenset(pending.request.inputs)].append(pending)
-        self._pending = []
+        batch, self._pending = self._pending, []
+        groups: dict[object, list[_PendingRequest]] = {}
+        for pending in batch:
+            groups.setdefault((id(pending.model), pending.request.task, *pending.request.inputs), []).append(pending)
         for group in groups.values():
-            try:
-                self._run_group(group)
-            except Exception as error:  # An encoder is the user's code; its failure belongs to these requests.
-                for pending in group:
-                    pending.future.set_exception(error)
+            self._run_group(group)
+        self._admission.record_batch(len(batch), time.monotonic(), time.thread_time())
 
     def _run_group(self, group: list[_PendingRequest]) -> None:
         """Answer requests that have the same model, task and sensors."""
-        served, request, _ = group[0]
+        model, request, _ = group[0]
         inputs = request.inputs
         if len(group) > 1:
             inputs = {sensor: np.concatenate([item.request.inputs[sensor] for item in group]) for sensor in inputs}
-        if self._prepared is None or self._prepared.model is not served.model:
-            self._prepared = PreparedModel(self._config, served.model)
-        values = self._prepared.predict(request.task, inputs)
+        try:
+            values = self._serving_predictor.predict(model, request.task, inputs)
+        except Exception as error:  # An encoder is the user's code; its failure belongs to these requests.
+            for pending in group:
+                pending.callback(error)
+            return
         offset = 0
         for pending in group:
-            pending.future.set_result(values[offset : offset + pending.request.row_count])
+            pending.callback(values[offset : offset + pending.request.row_count])
             offset += pending.request.row_count

@@ -3,20 +3,19 @@
 import asyncio
 import gc
 import logging
+import os
 import signal
 import sys
 from contextlib import AsyncExitStack, closing
 
 import torch
 import uvloop
-from aiohttp import web
 
 from sheafmesh.config import InputError, NodeConfig, validate_node_config
 from sheafmesh.mesh.identity import Identity
-from sheafmesh.runtime.api import build_application
 from sheafmesh.runtime.driver import NodeDriver
 from sheafmesh.runtime.keys import load_identity, load_node_token
-from sheafmesh.runtime.listener import HttpListener
+from sheafmesh.runtime.server import serve_http
 from sheafmesh.runtime.udp import DatagramSocket
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import StorageError
@@ -26,7 +25,8 @@ logger = logging.getLogger(__name__)
 # Bounds each wait of a prediction for pure Python code on the training thread. The default encoders at 0.1M parameters
 # gain nothing from it (journal/serving.md).
 GIL_SWITCH_INTERVAL_SECONDS = 0.0002
-HTTP_SHUTDOWN_TIMEOUT_SECONDS = 2.0
+# For all threads but the HTTP thread: when cores are short, they get a third of its share.
+BACKGROUND_NICENESS = 5
 
 
 def run_node(config: NodeConfig, identity: Identity | None = None) -> None:
@@ -52,13 +52,8 @@ async def _serve_node(config: NodeConfig, identity: Identity, token: str | None)
         driver = resources.enter_context(closing(NodeDriver(config, identity, store, udp_socket)))
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, driver.request_stop)
-        runner = web.AppRunner(
-            build_application(driver, token), access_log=None, shutdown_timeout=HTTP_SHUTDOWN_TIMEOUT_SECONDS
-        )
-        await runner.setup()
-        resources.push_async_callback(runner.cleanup)
-        assert runner.server is not None
-        resources.enter_context(closing(HttpListener(config.http_address, runner.server)))
+        await resources.enter_async_context(serve_http(driver, token))
+        os.nice(BACKGROUND_NICENESS)  # Linux applies it to this thread and to those that it starts later.
         # A full collection that traverses PyTorch's import-time objects would stop the event loop for about 100 ms.
         gc.freeze()
         logger.info(

@@ -1,6 +1,6 @@
 """Connects the sans-I/O node to a socket, a clock, a training thread and a storage thread.
 
-Invariants: the node is called only on the event loop, and its outputs are drained after every call. The store is
+Invariants: the node is called only on the event loop, and its outputs are drained before the loop waits. The store is
 used only on the storage thread. The node learns of samples, peers and commits only after they are durable. An
 unexpected exception ends the process, which restarts from its last commit, instead of running on in an unknown state.
 """
@@ -108,6 +108,10 @@ class NodeDriver:
         self._call_or_fail(lambda: self._apply_peers(peers))
         self._call_or_fail(self._drain_node)
 
+    async def run_on_node_loop(self, coroutine: Coroutine[None, None, ResultT]) -> ResultT:
+        """Run `coroutine` on the driver's event loop. This is the only method that another loop may call."""
+        return await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(coroutine, self._loop))
+
     async def run_on_storage_thread(self, function: Callable[..., ResultT], *arguments: object) -> ResultT:
         """Call `function` off the event loop, in order with the writes. Corruption stops the node."""
         try:
@@ -146,7 +150,7 @@ class NodeDriver:
     def _receive_datagrams(self) -> None:
         for data in self.udp_socket.read_datagrams():
             self.node.receive_datagram(data, time.monotonic())
-            self._drain_node()
+        self._drain_node()
 
     def _handle_timer(self) -> None:
         self._timer_deadline = math.inf

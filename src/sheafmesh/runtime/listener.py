@@ -9,13 +9,12 @@ import resource
 import socket
 from contextlib import suppress
 
-from aiohttp import web
-
 from sheafmesh.config import InputError, parse_address
+from sheafmesh.runtime.connection import PredictionEndpoint
 
 BACKLOG = 1024
 MAX_CONNECTIONS = 4096
-# Descriptors that connections leave for the database, the UDP socket and the event loop.
+# Descriptors that connections leave for the database, the UDP socket and the event loops.
 RESERVED_DESCRIPTOR_COUNT = 64
 _REFUSAL_BODY = b'{"error":"too many open connections"}'
 _REFUSAL = (
@@ -24,31 +23,38 @@ _REFUSAL = (
 )
 
 
-class HttpListener:
-    """Hands the connections to `http_address` to `server`, and answers 503 above the connection limit."""
+def open_listening_socket(http_address: str) -> socket.socket:
+    """Return a non-blocking socket whose connections have TCP keep-alive, or raise `InputError`."""
+    host, port = parse_address(http_address)
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    try:
+        listening_socket = socket.create_server((host, port), family=family, backlog=BACKLOG)
+    except (OSError, TypeError) as error:
+        raise InputError(f"http_address = {http_address!r}: {error}") from error
+    listening_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    listening_socket.setblocking(False)
+    return listening_socket
 
-    def __init__(self, http_address: str, server: web.Server) -> None:
-        host, port = parse_address(http_address)
-        family = socket.AF_INET6 if ":" in host else socket.AF_INET
-        try:
-            self._socket = socket.create_server((host, port), family=family, backlog=BACKLOG)
-        except (OSError, TypeError) as error:
-            raise InputError(f"http_address = {http_address!r}: {error}") from error
-        self._socket.setblocking(False)
-        self._server = server
+
+class HttpListener:
+    """Hands the connections to `endpoint`, and answers 503 above the connection limit."""
+
+    def __init__(self, listening_socket: socket.socket, endpoint: PredictionEndpoint) -> None:
+        self._socket = listening_socket
+        self._endpoint = endpoint
         self._opening_tasks: set[asyncio.Task[None]] = set()
         self._loop = asyncio.get_running_loop()
         self._loop.add_reader(self._socket, self._accept_connections)
 
     def close(self) -> None:
-        """Stop accepting. Open connections belong to the server."""
+        """Stop accepting. Open connections belong to the endpoint."""
         self._loop.remove_reader(self._socket)
         self._socket.close()
 
     def _accept_connections(self) -> None:
         descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
         connection_limit = min(MAX_CONNECTIONS, descriptor_limit - RESERVED_DESCRIPTOR_COUNT)
-        open_count = len(self._server.connections)
+        open_count = self._endpoint.count_connections()
         for _ in range(BACKLOG):
             try:
                 connection, _address = self._socket.accept()
@@ -65,6 +71,6 @@ class HttpListener:
 
     async def _open_connection(self, connection: socket.socket) -> None:
         try:
-            await self._loop.connect_accepted_socket(self._server, connection)
+            await self._loop.connect_accepted_socket(self._endpoint.create_protocol, connection)
         except OSError:
             connection.close()

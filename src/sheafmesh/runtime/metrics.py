@@ -1,6 +1,5 @@
 """Prometheus metrics. Values other than the HTTP statistics are read from the node at each scrape."""
 
-import time
 from collections.abc import Iterator, Mapping
 
 from prometheus_client import (
@@ -41,22 +40,26 @@ class NodeMetrics(Collector):
         # increase() misses the first event of a series that did not exist before it.
         for route, status in (("infer", 429), ("infer", 500), ("infer", 503), ("samples", 503), ("samples", 507)):
             self._requests.labels(route, status)
+        self._answers = self._requests.labels("infer", 200)
         ProcessCollector(registry=self._registry)
         self._registry.register(self)
 
     def record_request(self, route: str, status: int, duration_seconds: float) -> None:
         """Count one answered request."""
-        self._requests.labels(route, status).inc()
         if route == "infer" and status == 200:
+            self._answers.inc()
             self._latency.observe(duration_seconds)
+        else:
+            self._requests.labels(route, status).inc()
 
-    def render_metrics(self) -> bytes:
-        """Return the body of `GET /metrics`."""
+    def render_metrics(self, status: NodeStatus) -> bytes:
+        """Return the body of `GET /metrics` for a node with this `status`."""
+        self._status = status
         return generate_latest(self._registry)
 
     def collect(self) -> Iterator[Metric]:
         """Yield the node's current values; prometheus_client calls this."""
-        status = self._driver.node.get_status(time.monotonic())
+        status = self._status
         yield _build_family(GaugeMetricFamily, "node_info", "The node's id.", "node", {status.id: 1})
         for name, description, value in self._list_gauges(status):
             if value is not None:
@@ -70,10 +73,11 @@ class NodeMetrics(Collector):
             ("encoder_entry_index", "Last applied log entry.", "sensor", {s: e.entry_index for s, e in encoders}),
         ):
             yield _build_family(GaugeMetricFamily, name, description, label, values)
+        unsent_counts = dict(self._driver.udp_socket.dropped_counts)
         for name, description, label, counts in (
             ("refusals", "Refused datagrams and updates.", "reason", status.refusals),
             ("events", "The counters of the node's status.", "event", {"failed_commits": 0} | status.counters),
-            ("unsent_datagrams", "Datagrams that failed to leave.", "reason", self._driver.udp_socket.dropped_counts),
+            ("unsent_datagrams", "Datagrams that failed to leave.", "reason", unsent_counts),
         ):
             yield _build_family(CounterMetricFamily, name, description, label, counts)
         evicted_count = self._driver.manifest.evicted_sample_count

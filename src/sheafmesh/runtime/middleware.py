@@ -5,7 +5,7 @@ import hmac
 import logging
 import time
 from collections.abc import Mapping
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 from aiohttp import web
@@ -27,6 +27,8 @@ BODY_TIMEOUT_SECONDS = 30.0
 SMALL_BODY_BYTES = 256 * 2**10
 MAX_LARGE_BODIES = 8
 LOG_INTERVAL_SECONDS = 10.0
+# Most HTTP clients accept several encodings by default. A response is compressed only if exactly one is accepted.
+RESPONSE_ENCODINGS = ("gzip", "deflate")
 
 # The first matching type decides.
 _ERROR_STATUSES: Mapping[type[Exception], int] = {
@@ -37,6 +39,19 @@ _ERROR_STATUSES: Mapping[type[Exception], int] = {
     StorageFullError: 507,
     StorageError: 503,
 }
+
+
+class Reply(NamedTuple):
+    """A response. `headers` lacks Content-Length, and holds nothing that the client wrote."""
+
+    status: int
+    body: bytes
+    headers: Mapping[str, str]
+
+
+def convert_reply(reply: Reply) -> web.Response:
+    """Return `reply` as aiohttp's response."""
+    return web.Response(status=reply.status, body=reply.body, headers=reply.headers)
 
 
 def build_json_response(body: Any, status: int = 200) -> web.Response:
@@ -61,7 +76,7 @@ class RequestGuard:
 
     def __init__(self, token: str | None, metrics: NodeMetrics) -> None:
         self._token = None if token is None else token.encode()
-        self._metrics = metrics
+        self.metrics = metrics
         self._large_body_count = 0
         self._next_log_times: dict[tuple[str, int], float] = {}
 
@@ -78,17 +93,21 @@ class RequestGuard:
                     self._check_token(request)
                 response = await self._call_handler(request, handler)
             except Exception as error:
-                response = self._build_error_response(route, error)
-            self._metrics.record_request(route, response.status, time.perf_counter() - start_time)
+                response = convert_reply(self.build_error_reply(route, error))
+            self.metrics.record_request(route, response.status, time.perf_counter() - start_time)
             return response
 
         return guard_request
 
-    def _check_token(self, request: web.Request) -> None:
+    def is_authorized(self, authorization: str) -> bool:
+        """Return whether this value of the Authorization header gives access to all routes."""
         if self._token is None:
-            return
-        scheme, _, token = request.headers.get("Authorization", "").partition(" ")
-        if scheme.lower() != "bearer" or not hmac.compare_digest(token.encode(errors="replace"), self._token):
+            return True
+        scheme, _, token = authorization.partition(" ")
+        return scheme.lower() == "bearer" and hmac.compare_digest(token.encode(errors="replace"), self._token)
+
+    def _check_token(self, request: web.Request) -> None:
+        if not self.is_authorized(request.headers.get("Authorization", "")):
             raise web.HTTPUnauthorized(
                 text="expected the header 'Authorization: Bearer TOKEN' with the content of this node's token_file",
                 headers={"WWW-Authenticate": "Bearer"},
@@ -111,20 +130,20 @@ class RequestGuard:
         finally:
             self._large_body_count -= 1
 
-    def _build_error_response(self, route: str, error: Exception) -> web.Response:
-        headers = {}
+    def build_error_reply(self, route: str, error: BaseException) -> Reply:
+        """Return the response to a request that failed with `error`, and log it at a limited rate."""
+        headers = {"Content-Type": "application/json"}
         if isinstance(error, web.HTTPException):
             status, message = error.status, error.text or error.reason
-            headers = {name: error.headers[name] for name in ("Allow", "WWW-Authenticate") if name in error.headers}
+            headers |= {name: error.headers[name] for name in ("Allow", "WWW-Authenticate") if name in error.headers}
         else:
             status = next((status for kind, status in _ERROR_STATUSES.items() if isinstance(error, kind)), 500)
             message = "internal error; see the node's log" if status == 500 else str(error)
         message = message.encode(errors="backslashreplace").decode()
         if time.monotonic() >= self._next_log_times.get((route, status), 0):
             self._next_log_times[route, status] = time.monotonic() + LOG_INTERVAL_SECONDS
-            logger.warning("%s request refused with %d: %.300r", route, status, message, exc_info=status == 500)
+            cause = error if status == 500 else None
+            logger.warning("%s request refused with %d: %.300r", route, status, message, exc_info=cause)
         if status in (429, 503):
             headers["Retry-After"] = "1"
-        response = build_json_response({"error": message}, status)
-        response.headers.update(headers)
-        return response
+        return Reply(status, msgspec.json.encode({"error": message}), headers)

@@ -4,8 +4,7 @@ import json
 import math
 import struct
 from collections.abc import Mapping
-from dataclasses import dataclass
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, Literal, NamedTuple
 
 import msgspec
 import numpy as np
@@ -17,6 +16,8 @@ from sheafmesh.storage.types import FloatArray
 JSON_LENGTH_HEADER = "Inference-Header-Content-Length"
 MAX_JSON_BYTES = 2**20
 MAX_BATCH_ROWS = 4096
+MAX_CACHED_HEADERS = 64
+MAX_CACHED_HEADER_BYTES = 2048
 OUTPUT_NAMES = {"beam": "scores", "blockage": "probabilities"}
 NUMPY_TYPES = {
     "BOOL": "u1",
@@ -62,8 +63,7 @@ class _RequestHeader(msgspec.Struct):
     parameters: _Parameters = _Parameters()
 
 
-@dataclass(frozen=True)
-class InferenceRequest:
+class InferenceRequest(NamedTuple):
     """A validated request. `inputs[sensor]` is (row_count, *input_shape), with no infinite value."""
 
     id: str | None
@@ -72,6 +72,14 @@ class InferenceRequest:
     row_count: int
     is_binary_output: bool
     class_count: int
+    missing_row_count: int
+
+
+class _BinaryLayout(NamedTuple):
+    """A valid JSON header whose tensors are all binary FP32: its request without inputs, and their value ranges."""
+
+    request: InferenceRequest
+    tensors: list[tuple[str, slice, list[int]]]
 
 
 def convert_to_float32(name: str, array: NDArray[Any]) -> FloatArray:
@@ -103,28 +111,67 @@ def parse_json(data: bytes) -> Any:
         raise InputError(f"the body is not valid JSON: {error}") from error
 
 
-def decode_inference_request(config: NodeConfig, task: str, body: bytes, json_length: str | None) -> InferenceRequest:
-    """Parse a request body, whose `JSON_LENGTH_HEADER` is `json_length`, or raise `InputError`."""
+class RequestDecoder:
+    """Decodes request bodies. A client repeats its JSON header in every binary request, so that is validated once."""
+
+    def __init__(self, config: NodeConfig) -> None:
+        self._config = config
+        self._layouts: dict[tuple[str, bytes, int], _BinaryLayout] = {}
+
+    def decode_request(self, task: str, body: bytes, json_length: str | None) -> InferenceRequest:
+        """Parse a request body, whose `JSON_LENGTH_HEADER` is `json_length`, or raise `InputError`."""
+        offset = _parse_json_length(body, json_length)
+        json_data = body[:offset]
+        key = (task, json_data, len(body))
+        if (layout := self._layouts.get(key)) is not None:
+            values = np.frombuffer(body[offset:], "<f4")  # The copy aligns the values.
+            if math.isfinite(np.vdot(values, values)):
+                inputs = {sensor: values[indices].reshape(shape) for sensor, indices, shape in layout.tensors}
+                return layout.request._replace(inputs=inputs)
+        header = convert_table(parse_json(json_data), _RequestHeader, "request")
+        request = _decode_request(self._config, task, header, memoryview(body)[offset:])
+        is_binary = all(tensor.data is None and tensor.datatype == "FP32" for tensor in header.inputs)
+        if is_binary and offset <= MAX_CACHED_HEADER_BYTES:
+            if len(self._layouts) >= MAX_CACHED_HEADERS:
+                self._layouts.clear()
+            self._layouts[key] = _build_layout(request, header)
+        return request
+
+
+def _build_layout(request: InferenceRequest, header: _RequestHeader) -> _BinaryLayout:
+    tensors, start = [], 0
+    for tensor in header.inputs:
+        end = start + math.prod(tensor.shape)
+        tensors.append((tensor.name, slice(start, end), tensor.shape))
+        start = end
+    return _BinaryLayout(request._replace(inputs={}, missing_row_count=0), tensors)
+
+
+def _parse_json_length(body: bytes, json_length: str | None) -> int:
     offset = len(body) if json_length is None else convert_table(json_length, int, JSON_LENGTH_HEADER, strict=False)
     if not 0 <= offset <= len(body):
         raise InputError(f"{JSON_LENGTH_HEADER} = {offset}: the body has {len(body)} bytes")
-    header = convert_table(parse_json(body[:offset]), _RequestHeader, "request")
+    return offset
+
+
+def _decode_request(config: NodeConfig, task: str, header: _RequestHeader, binary_data: memoryview) -> InferenceRequest:
     check_unique("inputs", (tensor.name for tensor in header.inputs))
-    inputs = {}
+    inputs, offset = {}, 0
     for tensor in header.inputs:
         _check_tensor(config, tensor, header.inputs[0])
         size_bytes = tensor.parameters.binary_data_size or 0
-        inputs[tensor.name] = _decode_tensor(tensor, memoryview(body)[offset : offset + size_bytes])
+        inputs[tensor.name] = _decode_tensor(tensor, binary_data[offset : offset + size_bytes])
         offset += size_bytes
-    if offset != len(body):
-        raise InputError(f"the body has {len(body) - offset} bytes after its last tensor")
+    if offset != len(binary_data):
+        raise InputError(f"the body has {len(binary_data) - offset} bytes after its last tensor")
     output = header.outputs[0] if header.outputs else _RequestedOutput(OUTPUT_NAMES[task])
     if output.name != OUTPUT_NAMES[task]:
         raise InputError(f"outputs[0].name = {output.name!r:.80}: the output of model {task} is {OUTPUT_NAMES[task]!r}")
     is_binary = output.parameters.binary_data
     is_binary = header.parameters.binary_data_output if is_binary is None else is_binary
-    row_count = header.inputs[0].shape[0]
-    return InferenceRequest(header.id, task, inputs, row_count, is_binary, output.parameters.classification)
+    row_count, class_count = header.inputs[0].shape[0], output.parameters.classification
+    missing_row_count = int(find_missing_rows(inputs).sum())
+    return InferenceRequest(header.id, task, inputs, row_count, is_binary, class_count, missing_row_count)
 
 
 def _check_tensor(config: NodeConfig, tensor: _InputTensor, first_tensor: _InputTensor) -> None:

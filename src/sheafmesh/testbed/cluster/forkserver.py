@@ -17,8 +17,6 @@ from sheafmesh.testbed.cluster.processes import fork_process
 from sheafmesh.testbed.cluster.shard import Shard
 
 LOG_FILENAME = "node.log"
-# The nodes of a machine all work early in the round. The emulator and the load generator must not queue behind them.
-NODE_NICENESS = 10
 # Node index and wall clock offset in seconds.
 _REQUEST = struct.Struct("<id")
 # Node index, whether the process has exited, and its exit code or else its process id.
@@ -27,7 +25,6 @@ _EVENT = struct.Struct("<i?i")
 
 def run_fork_server(shard: Shard, channel: socket.socket) -> None:
     """Start a node for each request on `channel` and report its start and its exit, until `channel` closes."""
-    os.nice(NODE_NICENESS)
     wakeup_reader, wakeup_writer = os.pipe2(os.O_NONBLOCK)
     signal.signal(signal.SIGCHLD, lambda *_: None)
     signal.set_wakeup_fd(wakeup_writer)

@@ -1,0 +1,169 @@
+"""A connection for as long as it carries only plain prediction requests.
+
+aiohttp spends two tasks, a dozen objects and four event loop iterations on a request, which is more than a forward pass
+at 0.1M parameters and most of the cost of a refusal (journal/serving.md). This protocol answers the one form of request
+that is frequent: HTTP/1.1, keep-alive, an authorised `POST /v2/models/TASK/infer` with a small, uncompressed body of
+stated length. At the start of any other request it hands the connection and the unread bytes to aiohttp, permanently.
+So it never rejects a request's framing, and no byte is consumed by both parsers.
+"""
+
+import asyncio
+import re
+import time
+from collections.abc import Collection
+from functools import lru_cache
+from http.client import responses
+from typing import NamedTuple, cast
+
+from aiohttp import web
+
+from sheafmesh.runtime.middleware import RESPONSE_ENCODINGS, SMALL_BODY_BYTES, Reply, RequestGuard
+from sheafmesh.runtime.predictions import PredictionService
+from sheafmesh.runtime.tensors import JSON_LENGTH_HEADER
+
+MAX_HEAD_BYTES = 4096
+MAX_CACHED_HEADS = 64
+# After these waits for the first byte and for the rest of a request, aiohttp's timeouts apply.
+FIRST_REQUEST_TIMEOUT_SECONDS = 60.0
+PARTIAL_REQUEST_TIMEOUT_SECONDS = 1.0
+
+_HEAD_END = b"\r\n\r\n"
+_HEAD_PATTERN = re.compile(rb"POST /v2/models/(\w+)/infer HTTP/1\.1((?:\r\n[\w-]+:[ -~]*)+)")
+_UNSUPPORTED_HEADERS = frozenset({"transfer-encoding", "content-encoding", "expect", "upgrade"})
+
+
+class _Head(NamedTuple):
+    task: str
+    body_bytes: int
+    json_length: str | None
+
+
+class PredictionEndpoint:
+    """What the connections of one listener share. `fallback` creates aiohttp's protocol."""
+
+    def __init__(
+        self, tasks: Collection[str], service: PredictionService, guard: RequestGuard, fallback: web.Server
+    ) -> None:
+        self._tasks = tasks
+        self.service = service
+        self.guard = guard
+        self.fallback = fallback
+        self.transports: set[asyncio.Transport] = set()
+        self.parse_head = lru_cache(MAX_CACHED_HEADS)(self._parse_head)
+
+    def create_protocol(self) -> asyncio.Protocol:
+        """Return the protocol of a new connection."""
+        return _PredictionConnection(self)
+
+    def count_connections(self) -> int:
+        """Return the number of open connections, including those handed to aiohttp."""
+        return len(self.transports) + len(self.fallback.connections)
+
+    def close(self) -> None:
+        """Close the connections that aiohttp does not own."""
+        for transport in list(self.transports):
+            transport.close()
+
+    def _parse_head(self, data: bytes) -> _Head | None:
+        """Return the meaning of a request line and its headers, or None if they are for aiohttp."""
+        if (match := _HEAD_PATTERN.fullmatch(data)) is None:
+            return None
+        task, fields = match[1].decode(), [line.partition(":") for line in match[2].decode().split("\r\n")[1:]]
+        headers = {name.lower(): value.strip() for name, _, value in fields}
+        length = headers.get("content-length", "")
+        is_plain = (
+            task in self._tasks
+            and len(headers) == len(fields)
+            and _UNSUPPORTED_HEADERS.isdisjoint(headers)
+            and headers.get("connection", "keep-alive").lower() == "keep-alive"
+            and headers.get("accept-encoding") not in RESPONSE_ENCODINGS
+            and length.isdigit()
+            and int(length) <= SMALL_BODY_BYTES
+            and self.guard.is_authorized(headers.get("authorization", ""))
+        )
+        return _Head(task, int(length), headers.get(JSON_LENGTH_HEADER.lower())) if is_plain else None
+
+
+class _PredictionConnection(asyncio.Protocol):
+    """At most one request is in progress, and `_buffer` starts at the first byte of the next."""
+
+    def __init__(self, endpoint: PredictionEndpoint) -> None:
+        self._endpoint = endpoint
+        self._loop = asyncio.get_running_loop()
+        self._buffer = b""
+        self._start_time: float | None = None
+        self._timer: asyncio.TimerHandle | None = None
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._endpoint.transports.add(self._transport)
+        self._timer = self._loop.call_later(FIRST_REQUEST_TIMEOUT_SECONDS, self._hand_over)
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self._release_transport()
+
+    def data_received(self, data: bytes) -> None:
+        if not self._buffer:
+            self._cancel_timer()
+        self._buffer += data
+        if self._start_time is None:
+            self._start_request()
+        else:
+            self._transport.pause_reading()
+
+    def _start_request(self) -> None:
+        endpoint, buffer = self._endpoint, self._buffer
+        head_bytes = buffer.find(_HEAD_END, 0, MAX_HEAD_BYTES)
+        if head_bytes < 0 and len(buffer) < MAX_HEAD_BYTES:
+            self._wait_for_data()
+            return
+        head = endpoint.parse_head(buffer[:head_bytes]) if head_bytes >= 0 else None
+        body_offset = head_bytes + len(_HEAD_END)
+        # aiohttp also takes over from a client that pipelines its requests or does not read its responses.
+        if head is None or len(buffer) > body_offset + head.body_bytes or self._transport.get_write_buffer_size():
+            self._hand_over()
+        elif len(buffer) < body_offset + head.body_bytes:
+            self._wait_for_data()
+        else:
+            self._cancel_timer()
+            self._buffer, self._start_time = b"", time.perf_counter()
+            try:
+                endpoint.service.submit_request(head.task, buffer[body_offset:], head.json_length, self._send_reply)
+            except Exception as error:
+                self._send_reply(error)
+
+    def _send_reply(self, result: Reply | BaseException) -> None:
+        guard = self._endpoint.guard
+        status, body, headers = result if isinstance(result, Reply) else guard.build_error_reply("infer", result)
+        assert self._start_time is not None
+        guard.metrics.record_request("infer", status, time.perf_counter() - self._start_time)
+        self._start_time = None
+        if self._transport.is_closing():
+            return
+        fields = "".join([f"{name}: {value}\r\n" for name, value in headers.items()])
+        head = f"HTTP/1.1 {status} {responses[status]}\r\n{fields}Content-Length: {len(body)}\r\n\r\n"
+        self._transport.write(head.encode() + body)
+        if self._buffer:
+            self._transport.resume_reading()
+            self._hand_over()
+
+    def _wait_for_data(self) -> None:
+        if self._timer is None:
+            self._timer = self._loop.call_later(PARTIAL_REQUEST_TIMEOUT_SECONDS, self._hand_over)
+
+    def _cancel_timer(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+            self._timer = None
+
+    def _release_transport(self) -> None:
+        self._cancel_timer()
+        self._endpoint.transports.discard(self._transport)
+
+    def _hand_over(self) -> None:
+        self._release_transport()
+        if not self._transport.is_closing():
+            protocol = self._endpoint.fallback()
+            self._transport.set_protocol(protocol)
+            protocol.connection_made(self._transport)
+            protocol.data_received(self._buffer)

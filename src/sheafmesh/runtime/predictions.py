@@ -1,0 +1,55 @@
+"""A prediction from its request body to its response body, whichever way the request came in."""
+
+from collections.abc import Callable
+from functools import partial
+
+from aiohttp import web
+
+from sheafmesh.node.status import ServedModel
+from sheafmesh.runtime import tensors
+from sheafmesh.runtime.batching import PredictionBatcher
+from sheafmesh.runtime.driver import NodeDriver
+from sheafmesh.runtime.middleware import Reply
+from sheafmesh.storage.types import FloatArray
+
+ReplyCallback = Callable[[Reply | BaseException], None]
+
+
+class PredictionService:
+    """Belongs to the HTTP thread. Of the node it reads only `served`, which is immutable and replaced atomically."""
+
+    def __init__(self, driver: NodeDriver) -> None:
+        self._node = driver.node
+        self._decoder = tensors.RequestDecoder(driver.config)
+        self._batcher = PredictionBatcher(driver.config)
+
+    def get_served_model(self, task: str) -> ServedModel:
+        """Return the durable model, or raise a 503 error if it has no head for `task`."""
+        served = self._node.served
+        if served is None or task not in served.model.private:
+            raise web.HTTPServiceUnavailable(text=f"model {task} is not ready: no round with its labels is durable yet")
+        return served
+
+    def submit_request(
+        self,
+        task: str,
+        body: bytes,
+        json_length: str | None,
+        callback: ReplyCallback,
+        served: ServedModel | None = None,
+    ) -> None:
+        """Raise the reason for a refusal, or call `callback` later. `served` defaults to the latest model."""
+        self._batcher.check_capacity()
+        request = self._decoder.decode_request(task, body, json_length)
+        served = served or self.get_served_model(task)
+        self._batcher.submit_request(served.model, request, partial(_encode_reply, served, request, callback))
+
+
+def _encode_reply(
+    served: ServedModel, request: tensors.InferenceRequest, callback: ReplyCallback, values: FloatArray | BaseException
+) -> None:
+    if isinstance(values, BaseException):
+        callback(values)
+        return
+    parameters = {"encoders_in_sync": served.is_in_sync, "prior_row_count": request.missing_row_count}
+    callback(Reply(200, *tensors.encode_inference_response(request, values, served.round, parameters)))

@@ -1,0 +1,53 @@
+"""The HTTP thread. It has its own event loop, so no request waits for the node's work on an entry or a snapshot."""
+
+import asyncio
+import socket
+from collections.abc import AsyncIterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import asynccontextmanager, closing
+
+import uvloop
+from aiohttp import web
+
+from sheafmesh.runtime.api import build_application
+from sheafmesh.runtime.connection import PredictionEndpoint
+from sheafmesh.runtime.driver import NodeDriver
+from sheafmesh.runtime.listener import HttpListener, open_listening_socket
+from sheafmesh.runtime.metrics import NodeMetrics
+from sheafmesh.runtime.middleware import RequestGuard
+from sheafmesh.runtime.predictions import PredictionService
+
+SHUTDOWN_TIMEOUT_SECONDS = 2.0
+
+
+@asynccontextmanager
+async def serve_http(driver: NodeDriver, token: str | None) -> AsyncIterator[None]:
+    """Serve the node's API on a new thread for the duration of the context. If that thread fails, the node stops."""
+    stop_request: Future[None] = Future()
+    with open_listening_socket(driver.config.http_address) as listening_socket, ThreadPoolExecutor(1, "http") as thread:
+        server = asyncio.get_running_loop().run_in_executor(
+            thread, uvloop.run, _run_server(driver, token, listening_socket, stop_request)
+        )
+        server.add_done_callback(lambda _: driver.request_stop())
+        try:
+            yield
+        finally:
+            stop_request.set_result(None)
+            await server
+
+
+async def _run_server(
+    driver: NodeDriver, token: str | None, listening_socket: socket.socket, stop_request: Future[None]
+) -> None:
+    guard, service = RequestGuard(token, NodeMetrics(driver)), PredictionService(driver)
+    runner = web.AppRunner(
+        build_application(driver, service, guard), access_log=None, shutdown_timeout=SHUTDOWN_TIMEOUT_SECONDS
+    )
+    await runner.setup()
+    assert runner.server is not None
+    try:
+        endpoint = PredictionEndpoint(driver.config.tasks, service, guard, runner.server)
+        with closing(endpoint), closing(HttpListener(listening_socket, endpoint)):
+            await asyncio.wrap_future(stop_request)
+    finally:
+        await runner.cleanup()

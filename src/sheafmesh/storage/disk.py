@@ -3,6 +3,9 @@
 SQLite treats a missing, truncated or damaged write-ahead log as an interrupted transaction, and silently opens an
 older state. So a separate file holds a watermark, the transaction count after the last durable transaction. It is
 written after that transaction and never synced, so it is a lower bound: a database below it has lost data.
+
+A node answers only after its first commit. So a reserve file holds disk space, which a start releases for opening the
+database and for that commit, and the node starts on a full disk too.
 """
 
 import os
@@ -18,8 +21,11 @@ from sheafmesh.storage.files import lock_directory, sync_path
 from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.storage.reader import check_format, connect_database
 from sheafmesh.storage.store import Store
+from sheafmesh.storage.types import Commit
 
 WATERMARK_FILENAME = "node.watermark"
+RESERVE_FILENAME = "node.reserve"
+RESERVE_BYTES = 2**19
 WAL_CHECKPOINT_PAGES = 512
 WAL_SIZE_LIMIT_BYTES = 2 * 2**20
 # The count and its negation: a torn write fails the comparison and is ignored.
@@ -35,9 +41,12 @@ class DiskStore(Store):
     def __init__(self, config: NodeConfig) -> None:
         directory = Path(config.data_directory).resolve()
         path = directory / schema.DATABASE_FILENAME
+        self._has_committed = False
         with ExitStack() as cleanup:
             with schema.translate_errors(str(path)):
                 cleanup.callback(os.close, _lock_data_directory(directory))
+                self._reserve_path = directory / RESERVE_FILENAME
+                self._reserve_path.unlink(missing_ok=True)
                 self._watermark_descriptor = os.open(directory / WATERMARK_FILENAME, os.O_RDWR | os.O_CREAT, 0o600)
                 cleanup.callback(os.close, self._watermark_descriptor)
                 watermark = self._read_watermark()
@@ -49,14 +58,28 @@ class DiskStore(Store):
                 if not has_log and path.stat().st_size % schema.PAGE_BYTES:
                     raise CorruptStorageError("the file ends inside a page")
                 super().__init__(connect_database(f"{path.as_uri()}?mode=rw"), str(path))
+                cleanup.callback(self._allocate_reserve)
                 cleanup.callback(self._connection.close)
                 self._configure_database()
             self._check_manifest(f"{config.id} of fleet {config.fleet.authority_key}", watermark or 0)
             self._cleanup = cleanup.pop_all()
 
+    def write_commit(self, commit: Commit) -> None:
+        """Store a round. After the first one, take the reserve again if the disk has room."""
+        super().write_commit(commit)
+        if not self._has_committed:
+            self._has_committed = True
+            self._allocate_reserve()
+
     def close(self) -> None:
         """Close the database and release the directory."""
         self._cleanup.close()
+
+    def _allocate_reserve(self) -> None:
+        with suppress(OSError):
+            self._reserve_path.touch(mode=0o600)
+            with self._reserve_path.open("r+b") as reserve:
+                os.posix_fallocate(reserve.fileno(), 0, RESERVE_BYTES)
 
     def _configure_database(self) -> None:
         check_format(self._connection, self._location)

@@ -2,15 +2,24 @@
 
 import dataclasses
 import itertools
+import math
 
 import pytest
 
+from sheafmesh.node import core
 from sheafmesh.node.core import Node
+from sheafmesh.node.rounds import RoundCounter
 from sheafmesh.sync.log import chain
 from sheafmesh.sync.log.relay import Relay
 from sheafmesh.sync.log.sums import Accumulator
+from sheafmesh.testbed.scenario import parse_scenario
+from sheafmesh.testbed.simulator import fault_search
 from sheafmesh.testbed.simulator.fault_schedule import draw_scenario
 from sheafmesh.testbed.simulator.fault_search import run_seed
+from sheafmesh.testbed.sizing import MIN_PARAMETER_COUNT
+
+# The last three once failed: skipped rounds, a clock that steps back at a sequencer, and a clock before the epoch.
+LOG_SEEDS = (0, 1, 2, 3, 173, 4043, 6449)
 
 
 def is_single_modality_pair(scenario):
@@ -24,7 +33,27 @@ def list_failure_kinds():
     return {failure.partition(":")[0] for failure in run_seed(seed, "log").failures}
 
 
-@pytest.mark.parametrize(("engine", "seed"), [*itertools.product(["log"], range(6)), ("gossip", 6), ("gossip", 7)])
+def create_event(kind, first_round, last_round, **keys):
+    return {"kind": kind, "round_range": [first_round, last_round], "targets": ["a"], **keys}
+
+
+@pytest.fixture
+def run_events(monkeypatch):
+    """Return a function that lists the failures and limits of two nodes under the given events alone."""
+
+    def run(*events):
+        groups = [{"name": name, "node_count": 1, "sensor_sets": ["radar"], "packet_loss": 0} for name in "ab"]
+        keys = {"round_count": 44, "parameter_count": MIN_PARAMETER_COUNT, "group": groups, "event": list(events)}
+        monkeypatch.setattr(fault_search, "draw_scenario", lambda seed: parse_scenario(keys))
+        monkeypatch.setattr(fault_search, "inject_faults", lambda simulation: [])
+        result = run_seed(0, "log")
+        limits = {name for name in result.coverage if name.startswith("limit.")}
+        return limits | {failure.partition(":")[0] for failure in result.failures}
+
+    return run
+
+
+@pytest.mark.parametrize(("engine", "seed"), [*itertools.product(["log"], LOG_SEEDS), ("gossip", 6), ("gossip", 7)])
 def test_fault_schedule_breaks_no_promise(engine, seed):
     result = run_seed(seed, engine)
     assert not result.failures, result.format_failures()
@@ -65,3 +94,48 @@ def test_commit_that_omits_the_encoders_is_found(monkeypatch):
 
     monkeypatch.setattr(Node, "take_commit", take_partial_commit)
     assert "durability" in list_failure_kinds()
+
+
+def test_second_model_under_one_round_number_is_found(run_events, monkeypatch):
+    events = (create_event("partition", 3, 8), create_event("clock_step", 5, 5, factor=3600))
+    assert run_events(*events) == set()
+    record_commit = RoundCounter.record_commit
+    monkeypatch.setattr(RoundCounter, "record_commit", lambda counter, number, _: record_commit(counter, number, False))
+    assert run_events(*events) == {"version"}
+
+
+def test_old_model_that_is_marked_as_in_sync_is_found(run_events, monkeypatch):
+    monkeypatch.setattr(core, "_IN_SYNC_LIFETIME_ROUNDS", math.inf)
+    assert run_events(create_event("full_disk", 8, 14)) == {"sync_flag"}
+
+
+def test_slow_heal_before_a_later_fault_is_found(run_events, monkeypatch):
+    receive = Relay.receive
+
+    def receive_from_round_19(relay, peer_id, message, time):
+        if time >= 19:
+            receive(relay, peer_id, message, time)
+
+    monkeypatch.setattr(Relay, "receive", receive_from_round_19)
+    assert run_events(create_event("partition", 0, 2), create_event("pause", 21, 22)) == {
+        "convergence",
+        "reconvergence",
+    }
+
+
+def test_rollback_is_a_limit_only_below_what_the_lost_disk_reported(run_events, monkeypatch):
+    events = (
+        create_event("partition", 3, 8),
+        create_event("clock_step", 5, 5, factor=3600),
+        create_event("wipe", 10, 11),
+    )
+    assert run_events(*events) == {"limit.lost_disk_and_wrong_clock"}
+    finish_commit = Node.finish_commit
+
+    def serve_round_20_as_18(node, now):
+        finish_commit(node, now)
+        if node.served.round == 20 and node._config.id == "a-0":
+            node.served = dataclasses.replace(node.served, round=18)
+
+    monkeypatch.setattr(Node, "finish_commit", serve_round_20_as_18)
+    assert "rollback" in run_events(*events)

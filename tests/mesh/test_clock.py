@@ -54,3 +54,16 @@ def test_clock_starts_no_earlier_than_the_durable_round_and_reports_within_a_rou
 def test_empty_node_waits_for_an_epoch_that_is_near_and_takes_a_distant_one_for_a_wrong_clock():
     assert create_clock(-30.0).get_time(0.0) == -30
     assert create_clock(-HOUR_ROUNDS).get_time(0.0) == 0
+
+
+@pytest.mark.parametrize(
+    ("wrong_clock", "durable_round"),
+    [((500.0 + HOUR_ROUNDS, 499), 499), ((-HOUR_ROUNDS, None), 499), ((500.0 + HOUR_ROUNDS, None), None)],
+    ids=["fast", "slow on an empty disk", "fast on an empty disk"],
+)
+def test_one_wrong_clock_does_not_spread_to_its_only_neighbour(wrong_clock, durable_round):
+    clocks = [create_clock(500.0, durable_round), create_clock(*wrong_clock)]
+    for now in range(10, 80, 10):
+        for receiver, sender in (clocks, clocks[::-1]):
+            receiver.observe_peer_time(sender.get_time(now), sender.is_confirmed, is_current=True, now=now)
+    assert [(clock.is_confirmed, clock.get_time(80.0)) for clock in clocks] == [(True, pytest.approx(508.0))] * 2

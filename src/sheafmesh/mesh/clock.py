@@ -7,6 +7,8 @@ Invariants:
 - A confirmed clock never goes backward. It follows any confirmed neighbour that is ahead; a received time is never
   later than its sender's clock, so the fleet cannot run ahead of its fastest member.
 - An unconfirmed time never moves a confirmed clock, so a wrong wall clock does not spread.
+- Of two unconfirmed clocks that disagree, the earlier wins, since a confirmed clock can still be corrected forward.
+  The later wins only if its node has a durable round after the earlier time.
 """
 
 from math import inf
@@ -19,6 +21,8 @@ _PLAUSIBLE_DOWNTIME_ROUNDS = 4.0
 _LISTEN_ROUNDS = 0.7
 # How long two unconfirmed clocks that disagree wait for a third.
 _CONFLICT_TIMEOUT_ROUNDS = 3.0
+# How long the earlier of them waits for the later to give way.
+_YIELD_TIMEOUT_ROUNDS = 4.0
 # A neighbour's time that is further behind than this shows a wrong wall clock, not a delayed datagram.
 _MAX_REPLAY_AGE_ROUNDS = 64.0
 # A fleet may boot this long before its epoch, and then waits. An earlier wall clock is wrong, and is read as the epoch.
@@ -31,9 +35,11 @@ class MeshClock:
     def __init__(self, round_seconds: float, wall_time: float, durable_round: int | None, now: float) -> None:
         self._round_seconds = round_seconds
         self._boot_seconds = now
+        self._earliest_time = durable_round or 0
         is_early_boot = durable_round is None and wall_time * round_seconds >= -MAX_EPOCH_WAIT_SECONDS
-        self._boot_time = wall_time if is_early_boot else max(wall_time, durable_round or 0)
+        self._boot_time = wall_time if is_early_boot else max(wall_time, self._earliest_time)
         is_plausible = durable_round is not None and 0 <= wall_time - durable_round <= _PLAUSIBLE_DOWNTIME_ROUNDS
+        self._yield_at = inf
         self._is_contradicted = False
         self.is_confirmed = False
         self.reportable_at = -inf if is_plausible else now + _LISTEN_ROUNDS * round_seconds
@@ -56,7 +62,10 @@ class MeshClock:
             is_peer_confirmed or not self._is_contradicted or now > conflict_deadline
         ):
             return self._confirm_time(max(lead, 0.0))
-        if is_current and (is_peer_confirmed or (lead > 0 and now > conflict_deadline)):
+        if is_current and lead > 0:
+            self._yield_at = min(self._yield_at, now + _YIELD_TIMEOUT_ROUNDS * self._round_seconds)
+        is_yielding = now > self._yield_at if lead > 0 else now > conflict_deadline and peer_time >= self._earliest_time
+        if is_current and (is_peer_confirmed or is_yielding):
             return self._confirm_time(lead)
         if not is_peer_confirmed:
             return 0.0

@@ -56,6 +56,9 @@ BOOT_SECONDS = 1.5
 BOOT_NODE_CPU_SECONDS = 0.15
 BOOT_SAMPLE_CPU_SECONDS = 0.0003
 SLICE_BOOT_CORE_COUNT = 3
+# Even at idle priority, training on every core takes caches and sibling hardware threads from the nodes.
+REFERENCE_CORE_SHARE = 1 / 8
+MIN_REFERENCE_CORE_COUNT = 2
 
 
 def run_shard(scenario: Scenario, options: ClusterOptions, console: Console) -> None:
@@ -199,7 +202,9 @@ def _start_slice(workers: WorkerPool, shard: Shard, nodes: Slice, gateway: socke
 
 
 def _cache_references(deployment: Deployment) -> None:
-    """Train the report's references on idle cores. The report trains those that are not done when the run ends."""
+    """Train the report's references on a few cores. The report trains those that are not done when the run ends."""
+    cores = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, cores[-max(int(REFERENCE_CORE_SHARE * len(cores)), MIN_REFERENCE_CORE_COUNT) :])
     os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
     train_references(deployment)
 

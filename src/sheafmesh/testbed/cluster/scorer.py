@@ -19,7 +19,8 @@ from sheafmesh.testbed.record.models import ModelObserver
 from sheafmesh.testbed.record.recorder import Recorder
 
 MAX_PENDING_ROUNDS = 8
-EVALUATION_NICENESS = 19
+# At 19, evaluations on a busy machine outlast the run by minutes.
+EVALUATION_NICENESS = 5
 LATE_SNAPSHOT_ROUNDS = 0.5
 # A node is not required to serve in the first round after it starts.
 START_GRACE_ROUNDS = 1.0

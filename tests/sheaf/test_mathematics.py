@@ -3,13 +3,13 @@ from dataclasses import replace
 import numpy as np
 import pytest
 import torch
+from sheafmesh.sheaf.ordering import estimate_beam_order
 
 from sheafmesh.model.heads import fit_head
 from sheafmesh.sheaf import maps
 from sheafmesh.sheaf.evidence import LabelEvidence
 from sheafmesh.sheaf.gradient import VectorStalk
 from sheafmesh.sheaf.messages import count_rows
-from sheafmesh.sheaf.ordering import estimate_beam_order
 from sheafmesh.sheaf.solver import Constraint, CoupledProblem, compute_coupling_terms
 from sheafmesh.sheaf.stalks import SECTOR_WIDTH
 from tests.sheaf.support import SheafNode, compute_features, compute_powers

@@ -17,11 +17,11 @@ from msgspec import Struct
 from scipy.linalg import toeplitz
 
 from sheafmesh.model.heads import HeadFit
+from sheafmesh.model.ordering import estimate_beam_order
 from sheafmesh.sheaf import maps
 from sheafmesh.sheaf.evidence import LabelEvidence
 from sheafmesh.sheaf.maps import Matrix
 from sheafmesh.sheaf.messages import Projection
-from sheafmesh.sheaf.ordering import estimate_beam_order
 from sheafmesh.sheaf.solver import Constraint, CoupledProblem
 from sheafmesh.storage.types import FloatArray
 

@@ -7,8 +7,7 @@ the label matrix. It is defined up to reversal, and the tour is cut opposite the
 import numpy as np
 from numpy.typing import NDArray
 
-from sheafmesh.sheaf.maps import Matrix
-
+Matrix = NDArray[np.float64]
 Order = NDArray[np.intp]
 
 # The vendor's numbering is kept if consecutive beams are on average closer than this share of the mean distance.

@@ -3,9 +3,9 @@ from dataclasses import replace
 import numpy as np
 import pytest
 import torch
-from sheafmesh.sheaf.ordering import estimate_beam_order
 
 from sheafmesh.model.heads import fit_head
+from sheafmesh.model.ordering import estimate_beam_order
 from sheafmesh.sheaf import maps
 from sheafmesh.sheaf.evidence import LabelEvidence
 from sheafmesh.sheaf.gradient import VectorStalk

@@ -18,8 +18,8 @@ from sheafmesh.testbed.simulator.fault_schedule import draw_scenario
 from sheafmesh.testbed.simulator.fault_search import run_seed
 from sheafmesh.testbed.sizing import MIN_PARAMETER_COUNT
 
-# The last three once failed: skipped rounds, a clock that steps back at a sequencer, and a clock before the epoch.
-LOG_SEEDS = (0, 1, 2, 3, 173, 4043, 6449)
+# The last four once failed: skipped rounds, a clock that steps back at a sequencer, and clocks before the epoch.
+LOG_SEEDS = (0, 1, 2, 3, 173, 4043, 6449, 6712)
 
 
 def is_single_modality_pair(scenario):

@@ -4,6 +4,7 @@
 
 Each row covers `--interval` rounds. Per holder and round: `sent` contributions were made, `counted` reached an entry
 (the roofline is 1), `expired` were dropped as stale or off the branch, and `lost` were bound to a link that failed.
+`led` is the share of holders that follow the sequencer with the most followers.
 """
 
 import argparse
@@ -64,7 +65,8 @@ class Totals(Observer):
     def observe_round(self, round_number, hosts):
         for status in filter(None, (host.get_status() for host in hosts)):
             self.counts["nodes"] += 1
-            for encoder in status.encoders.values():
+            for sensor, encoder in status.encoders.items():
+                self.counts[f"followers/{round_number}/{sensor}/{encoder.sequencer}"] += 1
                 self.counts.update(holders=1, depth=encoder.depth, in_sync=encoder.is_in_sync)
         with (self._directory / str(os.getpid())).open("a") as file:
             print(json.dumps([round_number, self.counts]), file=file)
@@ -117,9 +119,17 @@ def print_rows(directory, interval):
     for end_round, row in sorted(rows.items())[1:]:
         row["lost"] = row["bound"] - row["received"]
         weight = max(1, row["counted"])
+        largest = Counter()
+        for name, count in row.items():
+            if name.startswith("followers/"):
+                largest[name.rpartition("/")[0]] = max(count, largest[name.rpartition("/")[0]])
+        row["led"] = largest.total()
         print(
             f"round {end_round:3}",
-            *(f"{name} {row[name] / row['holders']:.2f}" for name in ("sent", "counted", "expired", "lost", "in_sync")),
+            *(
+                f"{name} {row[name] / row['holders']:.2f}"
+                for name in ("sent", "counted", "expired", "lost", "in_sync", "led")
+            ),
             f"depth {row['depth'] / row['holders']:4.1f} arrival {row['arrival'] / weight / 1000:.2f}",
             f"factor {row['factor'] / weight:4.0f} bytes {row['bytes'] / row['nodes']:5.0f}",
             *(f"{name} {row[name]}" for name in ("entries", "snapshots", "elections", "handovers", "branch_switches")),

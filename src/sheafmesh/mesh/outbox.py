@@ -1,7 +1,7 @@
 """Priority queues, the byte budget and pacing for all outgoing frames."""
 
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from math import inf
 from typing import NamedTuple
 
@@ -29,6 +29,7 @@ class Item(NamedTuple):
     frames: Sequence[wire.Frame]
     expiry: float
     has_introduction: bool = False
+    tag: Hashable = None
 
     @property
     def byte_count(self) -> int:
@@ -64,6 +65,14 @@ class Outbox:
             return
         self._queues[priority].append(item)
         self._queued_bytes[priority] += item.byte_count
+
+    def cancel_items(self, priority: Priority, peer_id: str, tag: Hashable) -> None:
+        """Remove a peer's queued items that have this `tag`."""
+        queue = self._queues[priority]
+        for index in reversed(
+            [index for index, item in enumerate(queue) if (item.peer_id, item.tag) == (peer_id, tag)]
+        ):
+            self._remove_item(priority, index)
 
     def get_free_bytes(self, priority: Priority, now: float) -> int:
         """Return how much `priority` can send now, after all that is queued with at least that priority."""

@@ -1,7 +1,7 @@
 """Links, the clock and the outbox behind one send and receive interface."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Hashable, Sequence
 from math import floor
 
 from sheafmesh.config import NodeConfig
@@ -48,13 +48,15 @@ class Transport:
             self._extra_hello_counts[peer_id] += 1
             self._requested_hellos[peer_id] = has_introduction
 
-    def send(self, peer_id: str, frame: wire.Frame, priority: Priority, expiry_time: float, now: float) -> None:
+    def send(
+        self, peer_id: str, frame: wire.Frame, priority: Priority, expiry_time: float, now: float, tag: Hashable = None
+    ) -> None:
         """Queue a frame for one unreliable delivery before mesh time `expiry_time`."""
         if len(frame[1]) > wire.MAX_PAYLOAD_BYTES + wire.SHEAF_ROUND_BYTES:
             raise ValueError(f"a payload of {len(frame[1])} bytes exceeds {wire.MAX_PAYLOAD_BYTES}")
         link = self.link_table.links.get(peer_id)
         if link is not None and link.keys is not None and self.is_exchanging(now):
-            self.outbox.enqueue_item(Item(peer_id, (frame,), self._clock.get_seconds(expiry_time)), priority)
+            self.outbox.enqueue_item(Item(peer_id, (frame,), self._clock.get_seconds(expiry_time), tag=tag), priority)
 
     def receive(self, data: bytes, now: float) -> tuple[str, Sequence[wire.Frame]]:
         """Return a datagram's sender and the frames to deliver, or raise `RefusalError`."""

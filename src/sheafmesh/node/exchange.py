@@ -1,7 +1,7 @@
 """Routes frames between the transport and its two consumers, the encoder engine and the sheaf."""
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Hashable, Mapping
 from math import floor
 
 from sheafmesh.mesh.budget import Priority
@@ -30,11 +30,17 @@ class Exchange:
         self.counters: Counter[str] = Counter()
         self.now = now
 
+    def has_peers(self) -> bool:
+        return bool(self._transport.link_table.links)
+
     def get_live_peers(self) -> list[str]:
         return self._transport.get_live_peers(self.now)
 
-    def send(self, peer_id: str, payload: bytes, priority: Priority, expiry_time: float) -> None:
-        self._transport.send(peer_id, (Channel.SYNC, payload), priority, expiry_time, self.now)
+    def send(self, peer_id: str, payload: bytes, priority: Priority, expiry_time: float, tag: Hashable = None) -> None:
+        self._transport.send(peer_id, (Channel.SYNC, payload), priority, expiry_time, self.now, tag)
+
+    def cancel_payloads(self, peer_id: str, tag: Hashable) -> None:
+        self._transport.outbox.cancel_items(Priority.BULK, peer_id, tag)
 
     def get_free_bytes(self, priority: Priority) -> int:
         return self._transport.outbox.get_free_bytes(priority, self.now)

@@ -1,6 +1,6 @@
 """The interface between a node and its encoder agreement engine."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Hashable, Mapping
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -15,11 +15,17 @@ from sheafmesh.storage.types import FloatArray
 class SyncPort(Protocol):
     """The node's services to an engine. Times are mesh times: fractional rounds since the fleet epoch."""
 
+    def has_peers(self) -> bool:
+        """Return whether any peer is configured, live or not."""
+
     def get_live_peers(self) -> list[str]:
         """Return the peers that were heard in the last few rounds and that know this incarnation."""
 
-    def send(self, peer_id: str, payload: bytes, priority: Priority, expiry_time: float) -> None:
+    def send(self, peer_id: str, payload: bytes, priority: Priority, expiry_time: float, tag: Hashable = None) -> None:
         """Queue at most `MAX_PAYLOAD_BYTES` for one unreliable delivery; drop it if still queued at `expiry_time`."""
+
+    def cancel_payloads(self, peer_id: str, tag: Hashable) -> None:
+        """Drop the bulk payloads with this `tag` that are still queued for a peer."""
 
     def get_free_bytes(self, priority: Priority) -> int:
         """Return how much of the budget `priority` can use now, after what is already queued ahead of it."""

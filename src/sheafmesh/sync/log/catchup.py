@@ -1,10 +1,12 @@
 """Brings a holder's chain to the head that the node follows.
 
-The holder walks from the head toward its own chain by parent hashes, fetching what is not cached. It stops at a
+The holder walks from the head toward its own chain by parent hashes, fetching what is not cached, and meanwhile
+fetches the oldest missing entries by position. It stops at a
 snapshot entry and fetches the snapshot instead when that takes fewer bytes, or when the walk cannot succeed. If the
 latest snapshot is far behind the head, it first asks the sequencer for a new one.
 """
 
+from itertools import islice
 from math import inf
 
 from sheafmesh.sync.log.chain import Chain, Replay
@@ -17,6 +19,7 @@ SNAPSHOT_REQUEST_SHARE = 0.5
 _SNAPSHOT_TIMEOUT_ROUNDS = 4.0
 # Up to this many entries arrive sooner than a requested snapshot of any size.
 _ALWAYS_REPLAYED_COUNT = 8
+_PREFETCHED_ENTRY_COUNT = 5
 
 
 class CatchUp:
@@ -34,39 +37,32 @@ class CatchUp:
         if chain.snapshot:
             store.add_snapshot(chain.base.hash, chain.snapshot)
 
-    def follow_head(self, head: Entry, stalled_key: ObjectKey | None, time: float) -> ObjectKey | None:
-        """Move the chain to `head` if the needed objects are cached; otherwise return the next object to fetch, if any.
+    def follow_head(self, head: Entry, stalled_key: ObjectKey | None, time: float) -> list[ObjectKey]:
+        """Move the chain toward `head` over the cached objects, and return the objects to fetch next.
 
-        `stalled_key` is an object whose download makes no progress.
+        The first of them is the one that the walk waits for. `stalled_key` is one whose download makes no progress.
         """
         if head.hash == self.chain.tip.hash:
             self._adopt_chain(self.chain)
-            return None
+            return []
         self.behind_since = min(self.behind_since, time)
         path, is_connected = self._list_cached_ancestors(head)
         if is_connected:
             self._adopt_chain(self.chain.extend(path[::-1]))
-            return None
+            return []
         snapshots = [entry for entry in path if entry.is_snapshot and entry.index >= (self._drift_index or 0)]
         for base in snapshots:
             snapshot = b"" if base is GENESIS else self._store.get_snapshot(base.hash)
             if snapshot is not None:
                 self._adopt_chain(Chain(tuple(path[path.index(base) :: -1]), snapshot))
-                return None
-        self.needs_snapshot = False
+                return []
+        self._advance_within_term(head)
+        keys = self._choose_objects(path, snapshots, stalled_key, time)
         target = self.snapshot_target
-        if target is not None and target in snapshots and stalled_key != (Kind.SNAPSHOT, target.hash):
-            return Kind.SNAPSHOT, target.hash
-        is_stalled = stalled_key == (Kind.ENTRY, path[-1].fields.parent)
-        if self._is_replay_cheaper(path[-1]) and not is_stalled:
-            return Kind.ENTRY, path[-1].fields.parent
-        if snapshots:
-            self.snapshot_target = snapshots[0]
-            return Kind.SNAPSHOT, snapshots[0].hash
-        is_snapshot_old = head.fields.logged_bytes >= SNAPSHOT_REQUEST_SHARE * self._store.snapshot_bytes
-        self.needs_snapshot = is_snapshot_old or self._drift_index is not None or is_stalled
-        is_waiting = is_snapshot_old and time - self.behind_since < _SNAPSHOT_TIMEOUT_ROUNDS
-        return None if is_waiting or self._drift_index is not None else (Kind.ENTRY, path[-1].fields.parent)
+        if target is not None and self._store.get_snapshot(target.hash) is None:
+            # A snapshot's download continues while the walk fills a gap in the entries after it.
+            keys.append((Kind.SNAPSHOT, target.hash))
+        return keys
 
     def take_replay(self, replay: Replay) -> None:
         """Adopt the snapshot that `replay` computed, or truncate the chain before the entry that it rejected."""
@@ -78,6 +74,42 @@ class CatchUp:
             self._store.add_snapshot(base.hash, replay.chain.snapshot)
             self.chain = self.chain.rebase(base, replay.chain.snapshot)
 
+    def _choose_objects(
+        self, path: list[Entry], snapshots: list[Entry], stalled_key: ObjectKey | None, time: float
+    ) -> list[ObjectKey]:
+        """Decide between replay and a snapshot, for the cached `path` from the head and the `snapshots` on it."""
+        head, oldest, target = path[0], path[-1], self.snapshot_target
+        self.needs_snapshot = False
+        if target is not None and target in snapshots and stalled_key != (Kind.SNAPSHOT, target.hash):
+            return [(Kind.SNAPSHOT, target.hash)]
+        is_stalled = stalled_key == (Kind.ENTRY, oldest.fields.parent)
+        fork_index = self._estimate_fork_index(oldest)
+        if self._is_replay_cheaper(oldest, fork_index) and not is_stalled:
+            return self._list_missing_entries(oldest, fork_index + 1)
+        if snapshots:
+            self.snapshot_target = snapshots[0]
+            return [(Kind.SNAPSHOT, snapshots[0].hash)]
+        is_snapshot_old = head.fields.logged_bytes >= SNAPSHOT_REQUEST_SHARE * self._store.snapshot_bytes
+        self.needs_snapshot = is_snapshot_old or self._drift_index is not None or is_stalled
+        is_waiting = is_snapshot_old and time - self.behind_since < _SNAPSHOT_TIMEOUT_ROUNDS
+        if is_waiting or self._drift_index is not None:
+            return []
+        return self._list_missing_entries(oldest, oldest.index if is_snapshot_old else head.fields.snapshot_index)
+
+    def _list_missing_entries(self, oldest: Entry, first_index: int) -> list[ObjectKey]:
+        """Return the parent of `oldest`, and by position the first uncached entries of its term from `first_index`."""
+        indices = range(max(first_index, oldest.fields.term_start_index), oldest.index - 1)
+        names = (name for name in map(oldest.compute_position_name, indices) if self._store.get_entry(name) is None)
+        return [(Kind.ENTRY, name) for name in (oldest.fields.parent, *islice(names, _PREFETCHED_ENTRY_COUNT))]
+
+    def _advance_within_term(self, head: Entry) -> None:
+        """Append cached entries up to the oldest gap, since behind a flapping link a newer gap is often open."""
+        while self._drift_index is None and self.chain.tip.index < head.index:
+            entry = self._store.get_entry(head.compute_position_name(self.chain.tip.index + 1))
+            if entry is None or entry.fields.parent != self.chain.tip.hash:
+                return
+            self.chain = self.chain.extend([entry])
+
     def _list_cached_ancestors(self, head: Entry) -> tuple[list[Entry], bool]:
         """Return the cached ancestors of `head`, newest first, and whether the last one's parent is on the chain."""
         path = [head]
@@ -88,15 +120,19 @@ class CatchUp:
             path.append(parent)
         return path, True
 
-    def _is_replay_cheaper(self, oldest: Entry) -> bool:
-        """Estimate the fork point from the terms, and compare the entries from there to `oldest` with a snapshot."""
+    def _estimate_fork_index(self, oldest: Entry) -> int:
+        """Estimate from the terms the last entry that the chain shares with the branch of `oldest`."""
         tip = self.chain.tip
         fork_index = tip.index
         if not tip.is_in_term_of(oldest) and tip is not GENESIS:
             fork_index = min(tip.index, max(tip.fields.term_start_index, oldest.fields.term_start_index) - 1)
         if fork_index >= oldest.index - 1:
             # The walk has reached the estimate without meeting the chain, so the fork precedes this node's own term.
-            fork_index = tip.fields.term_start_index - 1
+            return tip.fields.term_start_index - 1
+        return fork_index
+
+    def _is_replay_cheaper(self, oldest: Entry, fork_index: int) -> bool:
+        """Compare the entries between `fork_index` and `oldest` with a snapshot."""
         missing_count = oldest.index - 1 - fork_index
         if self._drift_index is not None or fork_index < self.chain.base.index or missing_count <= 0:
             return False

@@ -1,6 +1,7 @@
 """The log engine's view of the links: sending, with the congestion and round-trip estimates that modalities share."""
 
 from collections import deque
+from collections.abc import Hashable
 from math import floor, inf
 
 from sheafmesh.mesh.budget import Priority
@@ -24,9 +25,11 @@ class Channel:
         self._round_trip = _INITIAL_ROUND_TRIP_ROUNDS
         self._shortage_rounds: deque[int] = deque(maxlen=_SHORTAGE_HISTORY_ROUNDS)
 
-    def send(self, peer_id: str, message: AnyMessage, priority: Priority, expiry_time: float) -> None:
+    def send(
+        self, peer_id: str, message: AnyMessage, priority: Priority, expiry_time: float, tag: Hashable = None
+    ) -> None:
         """Queue `message` for one unreliable delivery."""
-        self.port.send(peer_id, encode_messages((message,)), priority, expiry_time)
+        self.port.send(peer_id, encode_messages((message,)), priority, expiry_time, tag)
 
     def record_shortage(self, time: float) -> None:
         """Note that the budget delayed an entry or a sum that no other node could send."""

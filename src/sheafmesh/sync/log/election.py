@@ -9,9 +9,9 @@ import random
 from math import floor, inf, log
 
 from sheafmesh.sync.log.channel import Channel
+from sheafmesh.sync.log.timeout import PartitionTimeout
 from sheafmesh.sync.log.wave import Wave
 
-PARTITION_TIMEOUT_ROUNDS = 5.0
 # A term is this many entries old before its sequencer hands the role over.
 MIN_TERM_LENGTH = 3
 _BACKUP_TIMEOUT_ROUNDS = 3.0
@@ -20,6 +20,8 @@ _FAILOVER_JITTER_SHARE = 0.35
 _FAILOVER_REQUEST_TIMEOUTS = 5
 # After an election, a holder uses the long timeout for this long, so that a slow mesh does not fork every round.
 _BACKOFF_ROUNDS = 6.0
+# A holder whose partition timeout has grown to this is behind a flapping link, and uses no shorter one.
+_FLAPPING_TIMEOUT_ROUNDS = 8.0
 
 # A holder's score as a sequencer is in tenths of a link.
 _MAX_LINK_SCORE = 70
@@ -28,10 +30,14 @@ _SMOOTHING = 0.3
 
 
 class Election:
-    """One holder's candidacy. `append_time` is when it appends an entry to its head, unless another arrives first."""
+    """One holder's candidacy."""
 
-    def __init__(self, node_id: str, peer_count: int, channel: Channel, generator: random.Random) -> None:
-        self.append_time = inf
+    def __init__(
+        self, node_id: str, peer_count: int, channel: Channel, timeout: PartitionTimeout, generator: random.Random
+    ) -> None:
+        self._append_time = inf
+        self._awaits_partition_timeout = False
+        self._timeout = timeout
         self.last_election_time = -inf
         self._node_id = node_id
         self._channel = channel
@@ -39,28 +45,37 @@ class Election:
         self._link_count = float(peer_count)
         self._saved_hops = 0.0
 
+    @property
+    def append_time(self) -> float:
+        """When this holder appends an entry to its head, unless another arrives first."""
+        return self._append_time + (self._timeout.rounds if self._awaits_partition_timeout else 0.0)
+
     def schedule_after(self, time: float) -> None:
         """Append shortly after `time`, or after the fleet's epoch if that is later."""
-        self.append_time = max(0.0, time) + self._draw_jitter()
+        self._append_time, self._awaits_partition_timeout = max(0.0, time) + self._draw_jitter(), False
 
     def schedule_for_wave(self, wave: Wave, is_sequencer: bool) -> None:
         """Restart the timeout for a new head."""
         successor = wave.head.fields.successor
         round_start = max(0, floor(wave.arrival_time + 0.25))
+        self._awaits_partition_timeout = False
         if self._node_id == successor or (is_sequencer and successor is None):
-            self.append_time = round_start + 1
+            self._append_time = round_start + 1
             return
         # A single link fails more often than the sequencer does.
         uses_short_timeout = len(self._channel.port.get_live_peers()) > 1
         uses_short_timeout &= wave.arrival_time - self.last_election_time > _BACKOFF_ROUNDS
+        uses_short_timeout &= self._timeout.rounds < _FLAPPING_TIMEOUT_ROUNDS
         if uses_short_timeout and wave.holder_depth <= 1 and wave.depth <= 2 and successor is None:
             timeout = _FAILOVER_TIMEOUT_ROUNDS + _FAILOVER_REQUEST_TIMEOUTS * self._channel.compute_timeout(0)
-            self.append_time = (
+            self._append_time = (
                 max(wave.arrival_time, round_start) + timeout + _FAILOVER_JITTER_SHARE * self._draw_jitter()
             )
+        elif uses_short_timeout and wave.holder_depth <= 2:
+            self.schedule_after(wave.arrival_time + _BACKUP_TIMEOUT_ROUNDS)
         else:
-            is_backup = uses_short_timeout and wave.holder_depth <= 2
-            self.schedule_after(wave.arrival_time + (_BACKUP_TIMEOUT_ROUNDS if is_backup else PARTITION_TIMEOUT_ROUNDS))
+            self.schedule_after(wave.arrival_time)
+            self._awaits_partition_timeout = True
 
     def update_score(self, wave: Wave, holder_share: float) -> None:
         """Take one round's observation. `holder_share` of all holders are in this node's subtree."""

@@ -8,7 +8,7 @@ from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.engine import EncoderStatus, SyncContext
 from sheafmesh.sync.log.chain import Chain, Replay, replay_chain
 from sheafmesh.sync.log.channel import Channel
-from sheafmesh.sync.log.holder import Holder
+from sheafmesh.sync.log.holder import LATEST_TRAINING_PHASE, Holder
 from sheafmesh.sync.log.messages import decode_messages, encode_messages
 from sheafmesh.sync.log.relay import Relay
 from sheafmesh.sync.log.store import create_codec
@@ -16,7 +16,6 @@ from sheafmesh.sync.log.store import create_codec
 # A relay sends an entry twice and a sum once per modality, each with its request or offer and their headers.
 _MESSAGES_PER_MODALITY = 3
 _MESSAGE_OVERHEAD_BYTES = 350
-_LATEST_TRAINING_PHASE = 0.7
 _INITIAL_TRAINING_ROUNDS = 0.03
 # A longer gap between calls means that the process was paused or that the clock stepped.
 _MAX_CALL_GAP_ROUNDS = 2.0
@@ -88,7 +87,7 @@ class LogEngine:
         if is_all_ready:
             return round_number
         margin = 1.5 * self._training_rounds + 0.01
-        return max(round_number, min(due_time - margin, round_number + min(_LATEST_TRAINING_PHASE, 0.95 - margin)))
+        return max(round_number, min(due_time - margin, round_number + min(LATEST_TRAINING_PHASE, 0.95 - margin)))
 
     def start_training(self, time: float) -> Callable[[], Mapping[str, FloatArray]]:
         self._advance_time(time)

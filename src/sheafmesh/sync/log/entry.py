@@ -80,6 +80,18 @@ class Entry:
     def order(self) -> BranchOrder:
         return BranchOrder(self.fields.cumulative_weight, self.fields.term, self.hash)
 
+    def compute_position_name(self, index: int) -> bytes:
+        """Return a second name for the entry at `index` in this entry's term, which does not need that entry's hash.
+
+        A sequencer whose disk was restored can repeat a term, so an entry found by position is only a candidate.
+        """
+        return _compute_hash(msgspec.msgpack.encode((self.fields.term, self.fields.sequencer, index)))
+
+    @property
+    def names(self) -> tuple[bytes, bytes]:
+        """The hash and the position name."""
+        return self.hash, self.compute_position_name(self.index)
+
     def is_in_term_of(self, other: "Entry") -> bool:
         """Return whether one sequencer appended both entries without interruption."""
         return (self.fields.term, self.fields.sequencer) == (other.fields.term, other.fields.sequencer)

@@ -16,12 +16,13 @@ from sheafmesh.sync.feedback import ErrorFeedback
 from sheafmesh.sync.log.catchup import CatchUp
 from sheafmesh.sync.log.chain import Chain, Replay, replay_chain
 from sheafmesh.sync.log.channel import Channel
-from sheafmesh.sync.log.election import PARTITION_TIMEOUT_ROUNDS, Election
+from sheafmesh.sync.log.election import Election
 from sheafmesh.sync.log.entry import FRACTION_UNITS, GENESIS
 from sheafmesh.sync.log.messages import Kind, ObjectKey, Survey
 from sheafmesh.sync.log.relay import Relay
 from sheafmesh.sync.log.sequencer import EntryBuilder
 from sheafmesh.sync.log.sums import Part
+from sheafmesh.sync.log.timeout import MIN_PARTITION_TIMEOUT_ROUNDS
 from sheafmesh.sync.log.wave import Wave
 from sheafmesh.sync.outer import weigh_update
 
@@ -30,7 +31,7 @@ _BOOT_TIMEOUT_ROUNDS = 1.3
 _CATCH_UP_INTERVAL_ROUNDS = 0.5
 _CATCH_UP_LIFETIME_ROUNDS = 3.0
 # An entry that arrives later than this in a round is trained on in the next.
-_LATE_ARRIVAL_PHASE = 0.7
+LATEST_TRAINING_PHASE = 0.7
 # The served weights count as in sync while they are at most this many entries behind the head.
 _MAX_SYNC_LAG = 2
 # A holder that has been catching up for this long asks for smaller entries.
@@ -48,10 +49,11 @@ class Holder(Relay):
         super().__init__(modality, sensor, context, channel, time)
         fleet = context.config.fleet
         self._sensor = sensor
-        self._has_peers = bool(context.config.peers)
         self._node_id = context.config.id
         self._initial_weights = context.initial_weights[sensor]
-        self._election = Election(self._node_id, len(context.config.peers), channel, self._generator)
+        self._election = Election(
+            self._node_id, len(context.config.peers), channel, self._flood.timeout, self._generator
+        )
         self._builder = EntryBuilder(
             self._node_id, self._store, self._election, fleet.budget_bytes / len(fleet.encoders)
         )
@@ -60,7 +62,7 @@ class Holder(Relay):
         self._replay: Replay | None = None
         self._feedback = ErrorFeedback(self._store.codec)
         self._contributed_hashes = deque([self._stored_chain.tip.hash], _CONTRIBUTED_HASH_COUNT)
-        self._fetched_key: ObjectKey | None = None
+        self._fetched_keys: list[ObjectKey] = []
         self._stalled_head_count = 0
         self._catch_up_time = inf
         self._appended_hash = b""
@@ -84,7 +86,7 @@ class Holder(Relay):
         """Return whether this round's entry has arrived or cannot be used, and its contribution's deadline."""
         if not self._is_at_head():
             return True, inf
-        is_recent = self._flood.wave.arrival_time >= round_number - 1 + _LATE_ARRIVAL_PHASE
+        is_recent = self._flood.wave.arrival_time >= round_number - 1 + LATEST_TRAINING_PHASE
         is_ready = is_recent and self._is_contribution_pending()
         return is_ready, self._echo.deadline if is_ready else inf
 
@@ -129,7 +131,7 @@ class Holder(Relay):
         wave = self._flood.wave
         served = (self._replay.chain if self._replay else self._stored_chain).tip
         is_head_recent = wave.is_flooded and time - wave.arrival_time <= _MAX_SYNC_LAG + 1
-        is_connected = not self._has_peers or bool(self._channel.port.get_live_peers())
+        is_connected = not self._channel.port.has_peers() or bool(self._channel.port.get_live_peers())
         is_on_chain = self._is_at_head() and served.hash in self._catch_up.chain.offsets
         return EncoderStatus(
             is_in_sync=is_connected
@@ -177,7 +179,7 @@ class Holder(Relay):
 
     def _handle_new_head(self, time: float) -> None:
         # A stall is counted in heads, not in time, so that a link outage is not taken for one.
-        download = self._transfers.downloads.get(self._fetched_key) if self._fetched_key else None
+        download = self._transfers.downloads.get(self._fetched_keys[0]) if self._fetched_keys else None
         is_stalled = download is not None and time - download.progress_time > _STALLED_DOWNLOAD_ROUNDS
         self._stalled_head_count = self._stalled_head_count + 1 if is_stalled else 0
         self._follow_head(time)
@@ -188,17 +190,15 @@ class Holder(Relay):
             self._follow_head(time)
 
     def _follow_head(self, time: float) -> None:
-        old_tip, old_key = self._catch_up.chain.tip, self._fetched_key
-        stalled_key = old_key if self._stalled_head_count >= _MAX_STALLED_HEAD_COUNT else None
-        self._fetched_key = self._catch_up.follow_head(self._flood.wave.head, stalled_key, time)
-        if self._fetched_key != old_key:
+        old_tip, old_keys = self._catch_up.chain.tip, self._fetched_keys
+        stalled_key = old_keys[0] if old_keys and self._stalled_head_count >= _MAX_STALLED_HEAD_COUNT else None
+        self._fetched_keys = self._catch_up.follow_head(self._flood.wave.head, stalled_key, time)
+        if self._fetched_keys[:1] != old_keys[:1]:
             self._stalled_head_count = 0
-        keys = [self._fetched_key] if self._fetched_key else []
-        target = self._catch_up.snapshot_target
-        if target is not None and self._store.get_snapshot(target.hash) is None:
-            # A snapshot's download continues while the walk fills a gap in the entries after it.
-            keys.append((Kind.SNAPSHOT, target.hash))
-        for key in keys:
+        for key in old_keys:
+            if key not in self._fetched_keys:
+                self._transfers.stop_download(key, time)
+        for key in self._fetched_keys:
             self._transfers.start_download(
                 key, self._flood.list_catch_up_sources, True, time + _CATCH_UP_LIFETIME_ROUNDS, time
             )
@@ -217,7 +217,7 @@ class Holder(Relay):
         survey = self._create_survey(time).merge(Survey(is_overloaded=self._channel.has_shortage_since(time - 1)))
         # After a partition many holders can time out together. Their entries are empty, so forks cost little.
         is_usable = self._accumulator.discard_unusable(wave.head, time) and wave.is_flooded
-        has_factor = is_usable and (self._is_collecting() or time - wave.arrival_time < PARTITION_TIMEOUT_ROUNDS)
+        has_factor = is_usable and (self._is_collecting() or time - wave.arrival_time < MIN_PARTITION_TIMEOUT_ROUNDS)
         total = self._accumulator.take_total(wave.head) if has_factor else None
         is_replayed = self._replay is not None and self._replay.chain.tip.hash == wave.head.hash
         digest = self._replay.replica.digest if self._replay and is_replayed else None

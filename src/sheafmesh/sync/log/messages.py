@@ -8,12 +8,13 @@ import msgspec
 from sheafmesh.sync.log.entry import BranchOrder, Count, Fraction, Hash
 
 CHUNK_BYTES = 1095
+MASK_BITS = 32
 # How many sums a node may send for one entry.
 MAX_TURN_COUNT = 4
 
 
 class Kind(IntEnum):
-    """What a transferred object is. Entries and snapshots are named by entry hash, a sum by its offer."""
+    """What a transferred object is. An entry has `Entry.names`, a snapshot its entry's hash, a sum its offer's name."""
 
     ENTRY = 0
     SNAPSHOT = 1
@@ -53,7 +54,7 @@ class Request(Message, tag=1, frozen=True):
     key: ObjectKey
     checksum: Count | None
     first_index: Count
-    mask: Annotated[int, msgspec.Meta(ge=0, lt=2**32)]
+    mask: Annotated[int, msgspec.Meta(ge=0, lt=2**MASK_BITS)]
     attempt: Count
     is_repeated: bool
     timeout: Fraction
@@ -69,6 +70,20 @@ class Chunk(Message, tag=2, frozen=True):
     chunk_count: Count
     attempt: Count
     data: bytes
+
+
+class Advertisement(Message, tag=5, frozen=True):
+    """The sender has an object's chunks from `first_index` to `last_index`, and spare budget to send them."""
+
+    key: ObjectKey
+    first_index: Count
+    last_index: Count
+
+
+class Cancellation(Message, tag=6, frozen=True):
+    """Withdraws the sender's catch-up request for an object."""
+
+    key: ObjectKey
 
 
 class Survey(msgspec.Struct, array_like=True, frozen=True):
@@ -120,7 +135,7 @@ class Sum(msgspec.Struct, array_like=True, frozen=True):
     factor: bytes
 
 
-AnyMessage = Announcement | Request | Chunk | Offer | Rejection
+AnyMessage = Announcement | Request | Chunk | Advertisement | Cancellation | Offer | Rejection
 
 encode_messages = msgspec.msgpack.Encoder().encode
 decode_messages = msgspec.msgpack.Decoder(list[AnyMessage]).decode

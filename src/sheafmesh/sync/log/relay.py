@@ -9,18 +9,27 @@ from sheafmesh.sync.engine import SyncContext
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.echo import Echo
 from sheafmesh.sync.log.entry import GENESIS, Entry
-from sheafmesh.sync.log.messages import Announcement, AnyMessage, Chunk, Kind, Offer, Rejection, Request, Survey
+from sheafmesh.sync.log.messages import (
+    Advertisement,
+    Announcement,
+    AnyMessage,
+    Cancellation,
+    Chunk,
+    Kind,
+    Offer,
+    Rejection,
+    Request,
+    Survey,
+)
 from sheafmesh.sync.log.store import ObjectStore, create_codec
 from sheafmesh.sync.log.sums import Accumulator
 from sheafmesh.sync.log.transfer import Transfers
-from sheafmesh.sync.log.wave import HEAD_EXPIRY_ROUNDS, Flood, Wave
+from sheafmesh.sync.log.wave import Flood, Wave
 from sheafmesh.sync.outer import decode_snapshot
 
 # Of the last five rounds, how many with a shortage of budget slow a relay's subtree, and how many overload it.
 _CONGESTED_ROUND_COUNT = 3
 _OVERLOADED_ROUND_COUNT = 4
-# For its expiry, a head that arrives late counts as at most this old.
-_MAX_HEAD_AGE_AT_ARRIVAL_ROUNDS = 2
 
 
 class Relay:
@@ -61,6 +70,10 @@ class Relay:
                 self._receive_request(peer_id, message, time)
             case Chunk():
                 self._receive_chunk(peer_id, message, time)
+            case Advertisement():
+                self._transfers.receive_advertisement(peer_id, message, time)
+            case Cancellation():
+                self._transfers.cancel_request(peer_id, message.key, time)
             case Offer():
                 self._echo.receive_offer(peer_id, message, self._is_collecting(), time)
             case Rejection():
@@ -68,9 +81,7 @@ class Relay:
 
     def run_due_work(self, time: float) -> None:
         """Run what is due, and set `timer`."""
-        wave = self._flood.wave
-        head_time = max(wave.head.fields.round, wave.arrival_time - _MAX_HEAD_AGE_AT_ARRIVAL_ROUNDS)
-        expiry_time = head_time + HEAD_EXPIRY_ROUNDS if wave.is_flooded else inf
+        expiry_time = self._flood.get_expiry_time()
         if time >= expiry_time:
             self._abandon_head(time)
             expiry_time = inf
@@ -125,6 +136,7 @@ class Relay:
         if wave is None:
             self._handle_new_object(time)
         else:
+            self._flood.timeout.record_arrival(entry, time)
             self._set_wave(wave, time)
 
     def _receive_request(self, peer_id: str, request: Request, time: float) -> None:
@@ -142,7 +154,7 @@ class Relay:
             self._transfers.serve_request(peer_id, request, data, time)
 
     def _receive_chunk(self, peer_id: str, chunk: Chunk, time: float) -> None:
-        data = self._transfers.receive_chunk(chunk, time)
+        data = self._transfers.receive_chunk(peer_id, chunk, time)
         if data is None:
             return
         kind, name = chunk.key
@@ -151,10 +163,11 @@ class Relay:
         elif kind is Kind.SNAPSHOT:
             decode_snapshot(data, self._store.codec.layout)  # Refuses a malformed snapshot before it is cached.
             self._store.add_snapshot(name, data)
+            self._channel.port.count_event("snapshot_downloads")
             self._handle_new_object(time)
         else:
             entry = Entry.decode(data)
-            if entry.hash != name:
+            if name not in entry.names:
                 raise ValueError(f"the entry requested as {name.hex()} has hash {entry.hash.hex()}")
             self._store.get_basis(entry)  # Refuses a malformed or huge factor before it is cached.
             self._store.add_entry(entry)

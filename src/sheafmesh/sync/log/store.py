@@ -32,14 +32,14 @@ class ObjectStore:
         self._entries: dict[bytes, Entry] = {}
         self._snapshots: dict[bytes, bytes] = {}
 
-    def get_entry(self, entry_hash: bytes) -> Entry | None:
-        """Return the entry with this hash, if it is cached."""
-        return GENESIS if entry_hash == GENESIS.hash else self._entries.get(entry_hash)
+    def get_entry(self, name: bytes) -> Entry | None:
+        """Return the entry with this hash or position name, if it is cached."""
+        return GENESIS if name == GENESIS.hash else self._entries.get(name)
 
     def add_entry(self, entry: Entry) -> None:
         """Cache `entry`."""
-        self._entries[entry.hash] = entry
-        if len(self._entries) > _ENTRY_CAPACITY:
+        self._entries |= dict.fromkeys(entry.names, entry)
+        while len(self._entries) > len(entry.names) * _ENTRY_CAPACITY:
             del self._entries[next(iter(self._entries))]
 
     def get_snapshot(self, entry_hash: bytes) -> bytes | None:

@@ -1,60 +1,43 @@
 """Receiver-driven transfer of entries, snapshots and sums, in chunks.
 
-The receiver asks one source at a time for the chunks that it lacks, and asks the next source after a timeout. A
-source drops chunks that it could not send within that timeout, so retries never pile up in its queues. There are no
-acknowledgements. A catch-up request for chunks that the source is still fetching stands until its timeout and is
-answered as they arrive, which pipelines an object across many hops.
+The receiver asks one source at a time for the chunks that it lacks, and asks the next source after a timeout. There
+are no acknowledgements. A catch-up request for chunks that the source is still fetching stands until its timeout and
+is answered as they arrive, which pipelines an object across many hops.
+
+Catch-up starts along the flood's tree, whose inner nodes soon reach their budgets. So a node with spare budget
+advertises the chunks that it receives, and a neighbour that still waits for them moves its request there.
 """
 
-import zlib
 from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass, field
-from itertools import islice
 from math import ceil, inf
 
 from sheafmesh.mesh.budget import Priority
 from sheafmesh.sync.log.channel import Channel
+from sheafmesh.sync.log.download import Download
 from sheafmesh.sync.log.entry import FRACTION_UNITS
-from sheafmesh.sync.log.messages import CHUNK_BYTES, Chunk, Kind, ObjectKey, Request
+from sheafmesh.sync.log.messages import (
+    CHUNK_BYTES,
+    MASK_BITS,
+    Advertisement,
+    Cancellation,
+    Chunk,
+    Kind,
+    ObjectKey,
+    Request,
+)
+from sheafmesh.sync.log.upload import Upload
 
-_MASK_BITS = 32
-_UNKNOWN_CHUNK_COUNT = 1 << 30
+
 _MAX_SUSPENDED_COUNT = 2
+_MAX_DOWNLOAD_COUNT = 64
 _CATCH_UP_TIMEOUT_ROUNDS = 0.4
 # A catch-up request covers about this share of a round's budget.
 _CATCH_UP_WINDOW_SHARE = 0.14
 _MAX_LIFETIME_ROUNDS = 3.0
-_MAX_DOWNLOAD_COUNT = 64
-# A chunk that is still queued after this share of the request's timeout is dropped.
-_SEND_TIMEOUT_SHARE = 0.9
-# Two compressors can encode one snapshot differently. A download that stalls for this long accepts another encoding.
-_ENCODING_TIMEOUT_ROUNDS = 3.0
-
-
-@dataclass(slots=True)
-class Download:
-    """An object being fetched for this node until `expiry_time`, and for neighbours until `relay_expiry_time`.
-
-    `get_sources` lists the peers to ask, best first. `relay_index` is the first chunk that a neighbour last asked for.
-    """
-
-    key: ObjectKey
-    get_sources: Callable[[], Sequence[str]]
-    is_catch_up: bool
-    progress_time: float
-    expiry_time: float = -inf
-    relay_expiry_time: float = -inf
-    relay_index: int = 0
-    retry_time: float = -inf
-    checksum: int | None = None
-    chunk_count: int = _UNKNOWN_CHUNK_COUNT
-    chunks: dict[int, bytes] = field(default_factory=dict)
-    attempt: int = 0
-    failure_counts: dict[str, int] = field(default_factory=dict)
-    source: str | None = None
-    request_time: float | None = None
-    last_requested_index: int = -1
-    waiting_requests: dict[str, tuple[Request, float]] = field(default_factory=dict)
+# A node advertises an object's chunks while this share of its budget is free, at most once per interval.
+_ADVERTISEMENT_FREE_SHARE = 0.15
+_ADVERTISEMENT_INTERVAL_ROUNDS = 0.1
+_SWITCH_INTERVAL_ROUNDS = 0.1
 
 
 class Transfers:
@@ -64,7 +47,7 @@ class Transfers:
         self._modality = modality
         self._channel = channel
         self._max_chunk_count = ceil(max_object_bytes / CHUNK_BYTES)
-        self._catch_up_window = min(_MASK_BITS, ceil(_CATCH_UP_WINDOW_SHARE * channel.budget_bytes / CHUNK_BYTES))
+        self._catch_up_window = min(MASK_BITS, ceil(_CATCH_UP_WINDOW_SHARE * channel.budget_bytes / CHUNK_BYTES))
         self._suspended: dict[ObjectKey, Download] = {}
         self.downloads: dict[ObjectKey, Download] = {}
 
@@ -88,6 +71,11 @@ class Transfers:
         download.expiry_time = max(download.expiry_time, expiry_time)
         return download
 
+    def stop_download(self, key: ObjectKey, time: float) -> None:
+        """Let a download end at its next timeout, unless a neighbour needs it."""
+        if key in self.downloads:
+            self.downloads[key].expiry_time = time
+
     def reset_sources(self) -> None:
         """Let catch-up downloads start again from their best source, after the routes have changed."""
         for download in self.downloads.values():
@@ -99,126 +87,133 @@ class Transfers:
         timer = inf
         for download in list(self.downloads.values()):
             if time >= download.retry_time:
-                if time >= max(download.expiry_time, download.relay_expiry_time):
-                    self._suspend_download(download)
+                if time >= download.get_end_time():
+                    self._suspend_download(download, time)
                     continue
-                self._send_request(download, time)
+                self._send_request(download, self._choose_source(download), time)
             timer = min(timer, download.retry_time)
         return timer
 
     def serve_request(self, peer_id: str, request: Request, data: bytes, time: float) -> None:
         """Answer `request` from the complete object `data`."""
-        checksum, chunk_count = zlib.crc32(data), ceil(len(data) / CHUNK_BYTES)
-        if request.checksum in (None, checksum):
-            for index in _list_indices(request, chunk_count):
-                chunk_data = data[index * CHUNK_BYTES : (index + 1) * CHUNK_BYTES]
-                self._send_chunk(peer_id, request, time, checksum, index, chunk_count, chunk_data)
+        if request.lifetime:
+            self._channel.port.cancel_payloads(peer_id, request.key)
+        Upload(peer_id, request, time).send_object(self._channel, data)
 
     def relay_request(
         self, peer_id: str, request: Request, get_sources: Callable[[], Sequence[str]], time: float
     ) -> None:
         """Fetch an object for a neighbour, and answer its request from the chunks that are here or that arrive."""
-        lifetime = min(request.lifetime / FRACTION_UNITS, _MAX_LIFETIME_ROUNDS)
         download = self.start_download(request.key, get_sources, True, -inf, time)
         if download is not None:
-            download.relay_expiry_time = max(download.relay_expiry_time, time + lifetime)
-            download.waiting_requests[peer_id] = (request, time)
-            indices = _list_indices(request, download.chunk_count)
-            self._forward_chunks(download, peer_id, indices)
-            download.relay_index = next(
-                (index for index in indices if index not in download.chunks), download.relay_index
-            )
-            if download.request_time is None:
+            self._channel.port.cancel_payloads(peer_id, request.key)
+            download.uploads[peer_id] = upload = Upload(peer_id, request, time)
+            self._forward_chunks(download, upload, download.chunks)
+            if download.is_idle:
                 download.retry_time = time
+
+    def cancel_request(self, peer_id: str, key: ObjectKey, time: float) -> None:
+        """Drop a neighbour's catch-up request, and the download if it served no other."""
+        self._channel.port.cancel_payloads(peer_id, key)
+        download = self.downloads.get(key)
+        if download is not None and download.uploads.pop(peer_id, None) and time >= download.get_end_time():
+            self._suspend_download(download, time)
+
+    def receive_advertisement(self, peer_id: str, advertisement: Advertisement, time: float) -> None:
+        """Move a catch-up download to a neighbour that has its next chunk and the budget to send it."""
+        download = self.downloads.get(advertisement.key)
+        if download is None or not download.is_catch_up or download.source == peer_id:
+            return
+        missing = download.list_missing_indices(1, time)
+        is_useful = bool(missing) and advertisement.first_index <= missing[0] <= advertisement.last_index
+        if is_useful and time >= download.switch_time + _SWITCH_INTERVAL_ROUNDS:
+            download.switch_time = time
+            self._send_request(download, peer_id, time)
 
     def complete_download(self, key: ObjectKey, data: bytes) -> None:
         """End the download of an object that this node has computed itself, and answer the waiting requests."""
         download = self.downloads.pop(key, None)
-        for peer_id, (request, request_time) in download.waiting_requests.items() if download else ():
-            self.serve_request(peer_id, request, data, request_time)
+        for upload in download.uploads.values() if download else ():
+            upload.send_object(self._channel, data)
 
-    def receive_chunk(self, chunk: Chunk, time: float) -> bytes | None:
+    def receive_chunk(self, peer_id: str, chunk: Chunk, time: float) -> bytes | None:
         """Store a chunk, and return its object if that is now complete."""
         if not chunk.chunk_index < chunk.chunk_count <= self._max_chunk_count:
             raise ValueError(
                 f"chunk {chunk.chunk_index} of {chunk.chunk_count} is outside {self._max_chunk_count} chunks"
             )
         download = self.downloads.get(chunk.key)
-        if download is not None and (download.checksum, download.chunk_count) != (chunk.checksum, chunk.chunk_count):
-            if download.chunks and time - download.progress_time < _ENCODING_TIMEOUT_ROUNDS:
-                return None
-            download.checksum, download.chunk_count, download.chunks = chunk.checksum, chunk.chunk_count, {}
-        if download is None or chunk.chunk_index in download.chunks:
+        if download is None or not download.add_chunk(chunk, time):
             self._channel.port.count_event("redundant_chunks")
             return None
-        download.chunks[chunk.chunk_index] = chunk.data
-        download.progress_time = time
-        for peer_id, (request, _) in download.waiting_requests.items():
-            offset = chunk.chunk_index - request.first_index
-            if offset >= 0 and request.mask >> offset & 1:
-                self._forward_chunks(download, peer_id, (chunk.chunk_index,))
+        for upload in download.uploads.values():
+            self._forward_chunks(download, upload, {chunk.chunk_index: chunk.data})
+        if download.is_catch_up:
+            self._advertise_chunks(download, chunk.chunk_index, peer_id, time)
         if chunk.attempt == download.attempt:
-            self._record_progress(download, chunk.chunk_index, time)
+            self._record_progress(download, time)
         elif not download.is_catch_up:
             # The answer came after its timeout, so the estimate is too low.
             self._channel.record_round_trip(inf)
         if len(download.chunks) < download.chunk_count:
             return None
         del self.downloads[chunk.key]
-        data = b"".join(download.chunks[index] for index in range(download.chunk_count))
-        if zlib.crc32(data) != download.checksum:
-            raise ValueError(f"the chunks of a {chunk.key[0].name.lower()} do not match checksum {download.checksum}")
-        return data
+        return download.join_chunks()
 
-    def _record_progress(self, download: Download, chunk_index: int, time: float) -> None:
+    def _record_progress(self, download: Download, time: float) -> None:
         if not download.is_catch_up:
             if download.request_time is not None:
                 self._channel.record_round_trip(time - download.request_time)
             download.retry_time = max(download.retry_time, time + self._channel.compute_timeout(0) / 2)
         download.request_time = None
-        if download.is_catch_up and chunk_index == min(download.last_requested_index, download.chunk_count - 1):
+        if download.is_catch_up and download.is_idle:
             download.retry_time = time
 
-    def _suspend_download(self, download: Download) -> None:
-        """Keep a partial snapshot, since the routes change each round and may come back to this node."""
+    def _suspend_download(self, download: Download, time: float) -> None:
+        """Keep a partial snapshot, since the routes change and may come back to this node."""
         del self.downloads[download.key]
+        self._set_source(download, None, time)
         if download.key[0] is Kind.SNAPSHOT and download.chunks:
-            download.waiting_requests.clear()
+            download.uploads.clear()
+            download.retry_time = time
             self._suspended[download.key] = download
             if len(self._suspended) > _MAX_SUSPENDED_COUNT:
                 del self._suspended[next(iter(self._suspended))]
 
-    def _list_missing_indices(self, download: Download, time: float) -> list[int]:
-        """For neighbours alone, only the chunks from the one that they wait for to a window ahead are fetched."""
-        window = self._catch_up_window if download.is_catch_up else _MASK_BITS
-        indices = range(download.chunk_count)
-        if time >= download.expiry_time:
-            indices = indices[download.relay_index : download.relay_index + 2 * window]
-        missing = list(islice((index for index in indices if index not in download.chunks), window))
-        return [index for index in missing if index < missing[0] + _MASK_BITS]
-
-    def _send_request(self, download: Download, time: float) -> None:
-        failure_counts = download.failure_counts
-        if download.source is not None and download.request_time is not None:
-            failure_counts[download.source] = failure_counts.get(download.source, 0) + 1
-        # A silent source of a catch-up is usually still fetching, so it gets a second attempt.
-        attempts_per_source = 1 + download.is_catch_up
-        source = min(
-            download.get_sources(), key=lambda peer: failure_counts.get(peer, 0) // attempts_per_source, default=None
+    def _choose_source(self, download: Download) -> str | None:
+        """A catch-up stays with a source that answers, and gives a silent one, usually still fetching, two attempts."""
+        if download.source is not None:
+            if download.request_time is not None:
+                download.failure_counts[download.source] += 1
+            elif download.is_catch_up:
+                return download.source
+        attempt_count = 1 + download.is_catch_up
+        return min(
+            download.get_sources(), key=lambda peer: download.failure_counts[peer] // attempt_count, default=None
         )
-        failure_count = failure_counts.get(source or "", 0)
-        timeout = _CATCH_UP_TIMEOUT_ROUNDS if download.is_catch_up else self._channel.compute_timeout(failure_count)
-        download.source, download.retry_time, download.request_time = source, time + timeout, None
-        missing = self._list_missing_indices(download, time)
+
+    def _set_source(self, download: Download, source: str | None, time: float) -> None:
+        if download.is_catch_up and download.source not in (None, source):
+            cancellation = Cancellation(self._modality, download.key)
+            self._channel.send(download.source, cancellation, Priority.CONTROL, time + _CATCH_UP_TIMEOUT_ROUNDS)
+        download.source = source
+
+    def _send_request(self, download: Download, source: str | None, time: float) -> None:
+        self._set_source(download, source, time)
+        failure_count = download.failure_counts[source or ""]
+        is_live = source is not None and not download.is_catch_up
+        timeout = self._channel.compute_timeout(failure_count) if is_live else _CATCH_UP_TIMEOUT_ROUNDS
+        download.retry_time, download.request_time, download.last_requested_index = time + timeout, None, -1
+        missing = download.list_missing_indices(self._catch_up_window if download.is_catch_up else MASK_BITS, time)
         if source is None or not missing:
             return
         download.attempt += 1
         download.request_time, download.last_requested_index = time, missing[-1]
-        lifetime = max(download.expiry_time, download.relay_expiry_time) - time
+        lifetime = min(download.get_end_time() - time, _MAX_LIFETIME_ROUNDS)
         request = Request(
             self._modality,
             download.key,
-            download.checksum if time - download.progress_time < _ENCODING_TIMEOUT_ROUNDS else None,
+            download.get_required_checksum(time),
             missing[0],
             sum(1 << index - missing[0] for index in missing),
             download.attempt,
@@ -228,26 +223,27 @@ class Transfers:
         )
         self._channel.send(source, request, Priority.CONTROL, download.retry_time)
 
-    def _forward_chunks(self, download: Download, peer_id: str, indices: Iterable[int]) -> None:
-        request, request_time = download.waiting_requests[peer_id]
-        if download.checksum is not None and request.checksum in (None, download.checksum):
-            for index in indices:
-                if index in download.chunks:
-                    arguments = (download.checksum, index, download.chunk_count, download.chunks[index])
-                    self._send_chunk(peer_id, request, request_time, *arguments)
+    def _forward_chunks(self, download: Download, upload: Upload, chunks: dict[int, bytes]) -> None:
+        if download.checksum is not None:
+            requested = (
+                (index, chunks[index]) for index in upload.list_indices(download.chunk_count) if index in chunks
+            )
+            upload.send_chunks(self._channel, download.checksum, download.chunk_count, requested)
 
-    def _send_chunk(
-        self, peer_id: str, request: Request, request_time: float, checksum: int, index: int, count: int, data: bytes
-    ) -> None:
-        live_priority = Priority.UPDATE if request.key[0] is Kind.SUM else Priority.ENTRY
-        self._channel.send(
-            peer_id,
-            Chunk(self._modality, request.key, checksum, index, count, request.attempt, data),
-            Priority.BULK if request.lifetime else live_priority,
-            request_time + _SEND_TIMEOUT_SHARE * request.timeout / FRACTION_UNITS,
+    def _advertise_chunks(self, download: Download, index: int, sender_id: str, time: float) -> None:
+        port = self._channel.port
+        is_due = (
+            time >= download.advertisement_time + _ADVERTISEMENT_INTERVAL_ROUNDS
+            or len(download.chunks) == download.chunk_count
         )
-
-
-def _list_indices(request: Request, chunk_count: int) -> list[int]:
-    offsets = range(min(request.mask.bit_length(), chunk_count - request.first_index))
-    return [request.first_index + offset for offset in offsets if request.mask >> offset & 1]
+        if not is_due or port.get_free_bytes(Priority.BULK) < _ADVERTISEMENT_FREE_SHARE * self._channel.budget_bytes:
+            return
+        served = [upload.peer_id for upload in download.uploads.values() if time < upload.deadline]
+        download.advertisement_time = time
+        first_index = index
+        while first_index - 1 in download.chunks:
+            first_index -= 1
+        advertisement = Advertisement(self._modality, download.key, first_index, index)
+        for peer_id in port.get_live_peers():
+            if peer_id != sender_id and peer_id not in served:
+                self._channel.send(peer_id, advertisement, Priority.CONTROL, time + _ADVERTISEMENT_INTERVAL_ROUNDS)

@@ -16,10 +16,13 @@ from sheafmesh.mesh.budget import Priority
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import Entry
 from sheafmesh.sync.log.messages import Announcement, Kind, Request
+from sheafmesh.sync.log.timeout import MIN_PARTITION_TIMEOUT_ROUNDS, PartitionTimeout
 from sheafmesh.sync.log.transfer import Transfers
 
-# Longer than any election timeout, so that a head expires only if no holder that has it can be reached.
-HEAD_EXPIRY_ROUNDS = 7
+# A head outlives the election timeout by this much, so it expires only if no holder that has it can be reached.
+_EXPIRY_MARGIN_ROUNDS = 2
+# For its expiry, a head that arrives late counts as at most this old.
+_MAX_HEAD_AGE_AT_ARRIVAL_ROUNDS = 2
 _FAN_OUT = 2
 # The share of the budget that must stay free for each neighbour served.
 _RESERVE_SHARE = 0.12
@@ -55,6 +58,7 @@ class Flood:
 
     def __init__(self, modality: int, is_holder: bool, channel: Channel, transfers: Transfers, wave: Wave) -> None:
         self.wave = wave
+        self.timeout = PartitionTimeout()
         self._modality = modality
         self._is_holder = is_holder
         self._channel = channel
@@ -67,7 +71,18 @@ class Flood:
         self._announcements[peer_id] = announcement
         if len(self._announcements) > _MAX_ANNOUNCEMENT_COUNT:
             del self._announcements[next(iter(self._announcements))]
-        return announcement.order > self.wave.head.order and time - announcement.round < HEAD_EXPIRY_ROUNDS
+        if announcement.order > self.wave.head.order:
+            return abs(time - announcement.round) < self.timeout.rounds + _EXPIRY_MARGIN_ROUNDS
+        if time > announcement.round > self.wave.head.fields.round + MIN_PARTITION_TIMEOUT_ROUNDS:
+            # A lesser branch is growing next to this node, so waiting for an outage to end delays their agreement.
+            self.timeout.reset()
+        return False
+
+    def get_expiry_time(self) -> float:
+        """Return when the head is given up, unless it is extended first."""
+        wave = self.wave
+        head_time = wave.arrival_time - min(wave.arrival_delay, _MAX_HEAD_AGE_AT_ARRIVAL_ROUNDS)
+        return head_time + self.timeout.rounds + _EXPIRY_MARGIN_ROUNDS if wave.is_flooded else inf
 
     def fetch_entry(self, entry_hash: bytes, time: float) -> None:
         """Download an announced entry."""

@@ -1,0 +1,36 @@
+"""How long a node waits for the next entry before it concludes that it is partitioned.
+
+The timeout follows the gaps that the node has seen between two entries of one term. Such a gap was an outage that
+ended, so a node behind a flapping link learns to wait for it instead of forking.
+"""
+
+from sheafmesh.sync.log.entry import Entry
+
+MIN_PARTITION_TIMEOUT_ROUNDS = 5.0
+MAX_PARTITION_TIMEOUT_ROUNDS = 20.0
+_GAP_MULTIPLE = 3.0
+# What the timeout loses with each entry that arrives.
+_DECAY_ROUNDS = 0.05
+_TERM_COUNT = 4
+
+
+class PartitionTimeout:
+    """`rounds` is the present timeout."""
+
+    def __init__(self) -> None:
+        self.rounds = MIN_PARTITION_TIMEOUT_ROUNDS
+        self._arrival_times: dict[tuple[int, str], float] = {}
+
+    def record_arrival(self, head: Entry, time: float) -> None:
+        """Take a new head. A gap beyond the longest timeout was a partition, which says nothing about flapping."""
+        term = (head.fields.term, head.fields.sequencer)
+        gap = time - self._arrival_times.pop(term, time)
+        self._arrival_times[term] = time
+        if len(self._arrival_times) > _TERM_COUNT:
+            del self._arrival_times[next(iter(self._arrival_times))]
+        needed = min(_GAP_MULTIPLE * gap, MAX_PARTITION_TIMEOUT_ROUNDS) if gap <= MAX_PARTITION_TIMEOUT_ROUNDS else 0.0
+        self.rounds = max(MIN_PARTITION_TIMEOUT_ROUNDS, self.rounds - _DECAY_ROUNDS, needed)
+
+    def reset(self) -> None:
+        """Return to the shortest timeout."""
+        self.rounds = MIN_PARTITION_TIMEOUT_ROUNDS

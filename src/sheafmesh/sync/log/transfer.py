@@ -8,7 +8,7 @@ Catch-up starts along the flood's tree, whose inner nodes soon reach their budge
 advertises the chunks that it receives, and a neighbour that still waits for them moves its request there.
 """
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from math import ceil, inf
 
 from sheafmesh.mesh.budget import Priority
@@ -26,7 +26,6 @@ from sheafmesh.sync.log.messages import (
     Request,
 )
 from sheafmesh.sync.log.upload import Upload
-
 
 _MAX_SUSPENDED_COUNT = 2
 _MAX_DOWNLOAD_COUNT = 64
@@ -116,7 +115,7 @@ class Transfers:
         """Drop a neighbour's catch-up request, and the download if it served no other."""
         self._channel.port.cancel_payloads(peer_id, key)
         download = self.downloads.get(key)
-        if download is not None and download.uploads.pop(peer_id, None) and time >= download.get_end_time():
+        if download is not None and download.uploads.pop(peer_id, None) is not None and time >= download.get_end_time():
             self._suspend_download(download, time)
 
     def receive_advertisement(self, peer_id: str, advertisement: Advertisement, time: float) -> None:

@@ -12,7 +12,8 @@ _DETECTION_ROUNDS = 2.0
 _ELECTION_ROUNDS = 6.0
 # The request for a snapshot goes up, the snapshot entry comes down, and the caught-up weights are committed.
 _SNAPSHOT_REQUEST_ROUNDS = 4.0
-_SNAPSHOT_BYTES_PER_PARAMETER = 0.7
+# The smallest models take the most.
+_MAX_SNAPSHOT_BYTES_PER_PARAMETER = 0.7
 # What live entries at their catch-up size, sums, hellos and projections leave of the budget.
 _SPARE_BUDGET_SHARE = 0.4
 _FAN_OUT = 2
@@ -21,16 +22,12 @@ _HOP_SECONDS = 0.15
 _TRAVERSAL_COUNT = 3
 
 
-def estimate_snapshot_bytes(parameter_count: int) -> int:
-    """Return the approximate size of an encoder's snapshot."""
-    return round(_SNAPSHOT_BYTES_PER_PARAMETER * parameter_count)
-
-
 def compute_reconvergence_bound_rounds(
     fleet: FleetDefinition, layouts: Mapping[str, EncoderLayout], diameter_hops: int
 ) -> int:
     """Return detection + election + catch-up bytes / spare budget + depth x hop latency, for links that stay usable."""
     parameter_count = sum(rows * columns for layout in layouts.values() for rows, columns in layout)
-    transfer_rounds = _FAN_OUT * estimate_snapshot_bytes(parameter_count) / (_SPARE_BUDGET_SHARE * fleet.budget_bytes)
+    snapshot_bytes = _MAX_SNAPSHOT_BYTES_PER_PARAMETER * parameter_count
+    transfer_rounds = _FAN_OUT * snapshot_bytes / (_SPARE_BUDGET_SHARE * fleet.budget_bytes)
     path_rounds = _TRAVERSAL_COUNT * diameter_hops * _HOP_SECONDS / fleet.round_seconds
     return ceil(_DETECTION_ROUNDS + _ELECTION_ROUNDS + _SNAPSHOT_REQUEST_ROUNDS + transfer_rounds + path_rounds)

@@ -2,7 +2,6 @@
 
 from functools import cache, lru_cache, partial
 
-from sheafmesh.sync.bound import estimate_snapshot_bytes
 from sheafmesh.sync.log.entry import GENESIS, Entry
 from sheafmesh.sync.lowrank import Basis, FactorCodec
 
@@ -11,6 +10,7 @@ MAX_SNAPSHOT_INTERVAL = 64
 _ENTRY_CAPACITY = 2 * MAX_SNAPSHOT_INTERVAL
 _SNAPSHOT_CAPACITY = 3
 _BASIS_CAPACITY = 24
+_SNAPSHOT_BYTES_PER_PARAMETER = 0.5
 
 
 create_codec = cache(FactorCodec)
@@ -27,7 +27,7 @@ class ObjectStore:
 
     def __init__(self, codec: FactorCodec) -> None:
         self.codec = codec
-        self.snapshot_bytes = estimate_snapshot_bytes(codec.parameter_count)
+        self.snapshot_bytes = round(_SNAPSHOT_BYTES_PER_PARAMETER * codec.parameter_count)
         self.get_basis = partial(derive_basis, codec)
         self._entries: dict[bytes, Entry] = {}
         self._snapshots: dict[bytes, bytes] = {}

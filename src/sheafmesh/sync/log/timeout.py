@@ -7,10 +7,13 @@ ended, so a node behind a flapping link learns to wait for it instead of forking
 from sheafmesh.sync.log.entry import Entry
 
 MIN_PARTITION_TIMEOUT_ROUNDS = 5.0
-MAX_PARTITION_TIMEOUT_ROUNDS = 20.0
+# With its jitter, this is below the smallest reconvergence bound.
+_MAX_PARTITION_TIMEOUT_ROUNDS = 11.0
+# A longer gap was a partition, which says nothing about flapping.
+_MAX_GAP_ROUNDS = 20.0
 _GAP_MULTIPLE = 3.0
 # What the timeout loses with each entry that arrives.
-_DECAY_ROUNDS = 0.05
+_DECAY_ROUNDS = 0.03
 _TERM_COUNT = 4
 
 
@@ -22,13 +25,13 @@ class PartitionTimeout:
         self._arrival_times: dict[tuple[int, str], float] = {}
 
     def record_arrival(self, head: Entry, time: float) -> None:
-        """Take a new head. A gap beyond the longest timeout was a partition, which says nothing about flapping."""
+        """Take a new head from a neighbour."""
         term = (head.fields.term, head.fields.sequencer)
         gap = time - self._arrival_times.pop(term, time)
         self._arrival_times[term] = time
         if len(self._arrival_times) > _TERM_COUNT:
             del self._arrival_times[next(iter(self._arrival_times))]
-        needed = min(_GAP_MULTIPLE * gap, MAX_PARTITION_TIMEOUT_ROUNDS) if gap <= MAX_PARTITION_TIMEOUT_ROUNDS else 0.0
+        needed = min(_GAP_MULTIPLE * gap, _MAX_PARTITION_TIMEOUT_ROUNDS) if gap <= _MAX_GAP_ROUNDS else 0.0
         self.rounds = max(MIN_PARTITION_TIMEOUT_ROUNDS, self.rounds - _DECAY_ROUNDS, needed)
 
     def reset(self) -> None:

@@ -73,6 +73,38 @@ Two checks were wrong at first, and were replaced:
   1,024 commits' applied updates grow from 54 kB to 79 kB by round 2,100 and no further. The database's warm-up is now
   3,000 rounds; that of memory is still 2,000.
 
+## Narrowing the limits
+
+The search excused too much: every per-heal reconvergence finding, every later rollback of a node that had once lost a
+disk under a wrong clock, and all convergence in a fleet that agreed on a time before the epoch. Each limit now needs
+its cause in the schedule.
+
+| before | now |
+| --- | --- |
+| `faults_within_bound`, any reconvergence finding | Excused only if a recorded fault overlaps the bound, or if the copies had agreed and are one entry of one term apart. Convergence is judged after every fault that a quiet bound follows, not only after the last. |
+| `lost_disk_and_wrong_clock` | Only a reply below the lost disk's rounds, and not below the new disk's or the node's clocks. |
+| `empty_disk_and_clock_before_epoch` | Only within the 15 minutes that a node waits. |
+| `fleet_before_epoch` | Deleted: the node was fixed. |
+| `mesh_time_behind` | Deleted. It was the checker's error: applied updates were in the nodes' rounds and deliveries in the testbed's. A delivery is now also recorded under its own time stamp, if that is over a round behind. |
+| 503 on a full disk | Excused after a resume too, by accident. Now only for a process that has not answered yet. |
+
+The narrower limits exposed two real failures at once. In seed 8328 a hub served its leaves so late that they stayed
+one to three entries behind, with no fault for 16 rounds. In seed 10150 one lost datagram caused a failover, and a fork
+of one entry at the probe.
+
+Seed 4043 was the checker's error. The sequencer's clock stepped back by 3.5 rounds, and it then served entries 9 to 17
+to a node that was catching up. By the sender's clock six of them were new, so they spent credit that had expired; the
+trace shows one training for each. An entry is now new only if, in testbed time too, nobody trained from it two rounds ago.
+
+## The memory benchmark
+
+With the longer warm-up it still failed: the database's peaks per 1,000 rounds were 162, 192, 196, 184 and 206 KiB. "No
+further growth after round 2,100" had been a wrong guess, and so was a leak. Over 20,000 rounds the busiest node's table
+of applied updates always has 1,024 rows, and wanders between 65 and 97 KiB as the sequencer role moves; its records
+stay at 34 to 38 KiB and its objects at 445 to 454 KiB. A trend test cannot judge that table. It is now held to its limit,
+one update per link, stream and retained commit, and the rest of the database has the original warm-up of 2,000 rounds.
+The whole process, with four nodes and the simulator, grew by 0.57 MB in those 20,000 rounds, and by 32 kB in the last 5,000.
+
 ## Results
 
 All simulated, with 2 to 6 nodes and 1,500 to 24,000 parameters.

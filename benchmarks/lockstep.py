@@ -25,7 +25,7 @@ from sheafmesh.model.state import ModelState
 from sheafmesh.model.trainer import Trainer
 from sheafmesh.sync import outer
 from sheafmesh.sync.feedback import ErrorFeedback
-from sheafmesh.sync.lowrank import Factor, FactorCodec
+from sheafmesh.sync.lowrank import Factor, FactorCodec, needs_fine_encoding
 from sheafmesh.testbed import scoring
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.scenario import load_scenario
@@ -37,11 +37,13 @@ UNCOMPRESSED_BYTES = 10**9
 class PartialSum:
     factor: Factor
     weight: int
+    contributor_count: int = 1
 
     def add(self, other: "PartialSum | None") -> "PartialSum":
         if other is None:
             return self
-        return PartialSum(self.factor + other.factor, self.weight + other.weight)
+        contributor_count = self.contributor_count + other.contributor_count
+        return PartialSum(self.factor + other.factor, self.weight + other.weight, contributor_count)
 
 
 class EncoderLog:
@@ -90,7 +92,8 @@ class EncoderLog:
                 continue
             partial = sums[index]
             if index in changed and self.options.entry_bytes:
-                encoded = self.codec.encode_sum(partial.factor, self.basis)
+                is_fine = needs_fine_encoding(partial.contributor_count, len(self.feedback))
+                encoded = self.codec.encode_sum(partial.factor, self.basis, is_fine)
                 partial.factor = self.codec.decode_sum(encoded, self.basis, partial.weight)
             if parent in sums:
                 changed.add(parent)

@@ -5,7 +5,14 @@ import pytest
 
 from sheafmesh.model.state import EncoderUpdate
 from sheafmesh.sync.feedback import RESIDUAL_DECAY, ErrorFeedback
-from sheafmesh.sync.lowrank import LATE_DISCOUNT, MAX_DELTA_RMS, FactorCodec, get_tag, split_matrices
+from sheafmesh.sync.lowrank import (
+    LATE_DISCOUNT,
+    MAX_DELTA_RMS,
+    FactorCodec,
+    get_tag,
+    needs_fine_encoding,
+    split_matrices,
+)
 
 LAYOUT = ((40, 129), (1, 40), (40, 41), (3, 4))
 CODEC = FactorCodec(LAYOUT)
@@ -38,7 +45,7 @@ def test_an_encoded_factor_fills_but_never_exceeds_its_target(target_bytes):
 
 
 def test_ranks_grow_with_the_target_and_small_matrices_are_whole():
-    small, large = (CODEC.derive_basis(b"", 0, target_bytes).shape.ranks for target_bytes in (400, 1020))
+    small, large = (CODEC.derive_basis(b"", 0, target_bytes).shape.ranks for target_bytes in (300, 700))
     assert 0 < small[0] < large[0] < large[2]
     assert large[1] == large[3] == 0
 
@@ -111,8 +118,27 @@ def test_the_largest_contributions_survive_100_hops():
     contribution = CODEC.project(draw_delta(), basis)
     total = np.zeros_like(contribution)
     for weight in range(1, 101):
-        total = CODEC.decode_sum(CODEC.encode_sum(total + contribution, basis), basis, weight)
+        data = CODEC.encode_sum(total + contribution, basis, needs_fine_encoding(weight, 1000))
+        total = CODEC.decode_sum(data, basis, weight)
     assert total @ contribution / (contribution @ contribution) == pytest.approx(100, rel=0.15)
+    assert compute_relative_error(total, 100 * contribution) < 1
+
+
+def test_a_fine_sum_takes_more_bytes_and_has_under_half_the_error():
+    basis = CODEC.derive_basis(b"", 0, 1020)
+    factor = CODEC.project(draw_delta(), basis)
+    coarse, fine = (CODEC.encode_sum(factor, basis, is_fine) for is_fine in (False, True))
+    coarse_error, fine_error = (compute_relative_error(CODEC.decode_sum(x, basis, 1), factor) for x in (coarse, fine))
+    assert basis.max_bytes < len(fine) <= basis.fine_sum_bytes
+    assert fine_error < 0.5 * coarse_error
+
+
+def test_adding_sums_on_one_basis_needs_no_decomposition(monkeypatch):
+    first_basis = CODEC.derive_basis(b"", 0, 700)
+    data = CODEC.encode_sum(CODEC.project(draw_delta(), first_basis), first_basis)
+    monkeypatch.delattr(np.linalg, "qr")
+    basis = CODEC.derive_basis(data, 1, 700)
+    assert len(CODEC.encode_sum(2 * CODEC.decode_sum(data, basis, 1), basis)) <= 700
 
 
 def test_a_sum_too_large_for_its_weight_is_refused():
@@ -125,7 +151,7 @@ def test_a_sum_too_large_for_its_weight_is_refused():
 
 def test_a_factor_of_another_shape_is_refused():
     basis = CODEC.derive_basis(b"", 0, 700)
-    data = CODEC.encode_sum(CODEC.project(draw_delta(), basis), basis, tag=7)
+    data = CODEC.encode_step(CODEC.project(draw_delta(), basis), basis, tag=7)
     assert get_tag(data) == 7
     with pytest.raises(ValueError, match="level"):
         CODEC.decode_sum(data, CODEC.derive_basis(b"", 0, 400), 1)

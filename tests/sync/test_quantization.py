@@ -34,6 +34,22 @@ def test_error_is_within_half_a_bit_of_the_gaussian_rate_distortion_bound(bits_p
     assert -0.5 * np.log2(mean_square_error) > bits_per_value - 0.6
 
 
+@pytest.mark.parametrize(("is_dithered", "max_error"), [(True, 0.32), (False, 0.25)])
+def test_error_at_one_and_a_half_bits_is_below_that_of_a_code_for_single_values(is_dithered, max_error):
+    values, block_sizes = draw_values(8001), [500] * 15 + [501]
+    data = encode_blocks_within(values, block_sizes, 1550, is_dithered)
+    assert len(data) <= 1550
+    assert np.mean((decode_blocks(data, block_sizes) - values) ** 2) < max_error
+
+
+@pytest.mark.parametrize("count", [1, 2, 3, 9])
+@pytest.mark.parametrize("relative_step", [0.01, 3])
+def test_any_count_of_single_or_paired_codes_decodes_within_a_step(count, relative_step):
+    values = draw_values(count)
+    errors = decode_blocks(encode_blocks(values, [count], relative_step), [count]) - values
+    assert np.abs(errors).max() <= 0.61 * max(relative_step * np.abs(values).mean(), np.abs(values).max() / 126)
+
+
 def test_a_term_far_below_the_step_survives_requantisation():
     total = decode_blocks(encode_blocks(draw_values(100_000), [100_000], 0.3), [100_000])
     term = 0.02 * draw_values(100_000, seed=1)

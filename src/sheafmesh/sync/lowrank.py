@@ -9,7 +9,7 @@ al., 2019), which keep every entry the same size. A matrix that is smaller than 
 import functools
 import math
 from bisect import bisect_right
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -30,10 +30,12 @@ Factor = FloatArray
 # Bound on the root mean square of a delta of weight 1.
 MAX_DELTA_RMS = 0.02
 LATE_DISCOUNT = 0.25
-# Rank is worth more than precision when a factor has few values per parameter, so the bits rise with that share.
-_MIN_BITS_PER_VALUE = 1.9
-_MAX_BITS_PER_VALUE = 2.8
-_BITS_PER_VALUE_SHARE = 10.0
+# Rank is worth more than precision, down to the rate at which the sums' quantisation noise takes over.
+_BITS_PER_VALUE = 2.0
+# Most of that noise comes from the few sums of many contributors, so these are fine: they get more bytes than an entry.
+_FINE_SUM_BYTES_RATIO = 1.8
+_FINE_SUM_CONTRIBUTOR_COUNT = 16
+_FINE_SUM_CONTRIBUTOR_SHARE = 0.12
 _MAX_RANK = 128
 # A matrix's rank is proportional to cost^-exponent, where the cost of one rank is rows + columns values.
 _RANK_COST_EXPONENT = 0.6
@@ -55,7 +57,7 @@ class Subspace(NamedTuple):
 
 @dataclass(frozen=True)
 class FactorShape:
-    """The ranks of one `level`, and the quantiser's blocks: a row of `A` or `B`, or a whole matrix.
+    """The ranks of one `level`, and the quantiser's blocks: `A`, `B`, or a whole matrix.
 
     A whole matrix has rank 0. `required_bytes` is the least target size for which this shape is chosen.
     """
@@ -69,12 +71,32 @@ class FactorShape:
 
 @dataclass(frozen=True, eq=False)
 class Basis:
-    """What entry `index` determines. Encoded factors on it take at most `max_bytes`; a whole matrix has no subspace."""
+    """What entry `index` determines from its factor's `parts`. The next entry's factor takes at most `max_bytes`."""
 
     index: int
     max_bytes: int
     shape: FactorShape
-    subspaces: tuple[Subspace | None, ...]
+    layout: EncoderLayout
+    parts: Sequence[tuple[FloatArray, ...]]
+
+    @property
+    def fine_sum_bytes(self) -> int:
+        """The limit for a sum that is encoded with `is_fine`."""
+        return int(_FINE_SUM_BYTES_RATIO * self.max_bytes)
+
+    @functools.cached_property
+    def subspaces(self) -> tuple[Subspace | None, ...]:
+        """The subspace of each matrix, or None if it is whole. A relay needs them only for a late sum."""
+        subspaces: list[Subspace | None] = []
+        for matrix_index, (sizes, rank, part) in enumerate(zip(self.layout, self.shape.ranks, self.parts, strict=True)):
+            sides = (
+                orthonormalize_rows(
+                    part[side] if len(part) == 2 else None, rank, size, f"{self.index}/{matrix_index}/{side}"
+                )
+                for side, size in enumerate(sizes)
+            )
+            subspaces.append(Subspace(*sides) if rank else None)
+        return tuple(subspaces)
 
 
 class FactorCodec:
@@ -94,16 +116,7 @@ class FactorCodec:
         parts: list[tuple[FloatArray, ...]] = [()] * len(self.layout)
         if encoded_factor:
             parts = self.split_factor(*self._decode(encoded_factor))
-        subspaces: list[Subspace | None] = []
-        for matrix_index, (sizes, rank, part) in enumerate(zip(self.layout, shape.ranks, parts, strict=True)):
-            sides = (
-                orthonormalize_rows(
-                    part[side] if len(part) == 2 else None, rank, size, f"{index}/{matrix_index}/{side}"
-                )
-                for side, size in enumerate(sizes)
-            )
-            subspaces.append(Subspace(*sides) if rank else None)
-        return Basis(index, max_bytes, shape, tuple(subspaces))
+        return Basis(index, max_bytes, shape, self.layout, parts)
 
     def project(self, delta: FloatArray, basis: Basis) -> Factor:
         """Return the factor of the flat `delta`."""
@@ -141,9 +154,16 @@ class FactorCodec:
                 np.subtract(matrix, left.T @ right, out=output)
         return residual
 
-    def encode_sum(self, factor: Factor, basis: Basis, tag: int = 0) -> bytes:
-        """Return `factor` and the byte `tag` in at most `basis.max_bytes`. The quantisation error has zero mean."""
-        codes = encode_blocks_within(factor, basis.shape.block_sizes, basis.max_bytes - _HEADER_BYTES)
+    def encode_sum(self, factor: Factor, basis: Basis, is_fine: bool = False) -> bytes:
+        """Return `factor` in at most `basis.max_bytes` or `basis.fine_sum_bytes`. The error has zero mean."""
+        max_bytes = basis.fine_sum_bytes if is_fine else basis.max_bytes
+        codes = encode_blocks_within(factor, basis.shape.block_sizes, max_bytes - _HEADER_BYTES)
+        return bytes([basis.shape.level, 0]) + codes
+
+    def encode_step(self, factor: Factor, basis: Basis, tag: int) -> bytes:
+        """Return an entry's `factor` and the byte `tag` in at most `basis.max_bytes`, without dither."""
+        max_bytes = basis.max_bytes - _HEADER_BYTES
+        codes = encode_blocks_within(factor, basis.shape.block_sizes, max_bytes, is_dithered=False)
         return bytes([basis.shape.level, tag]) + codes
 
     def decode_sum(self, data: bytes, basis: Basis, weight: int) -> Factor:
@@ -156,7 +176,7 @@ class FactorCodec:
         return factor
 
     def decode_factor(self, data: bytes, basis: Basis) -> Factor:
-        """Invert `encode_sum`, with no limit on the norm."""
+        """Invert `encode_sum` or `encode_step`, with no limit on the norm."""
         factor, shape = self._decode(data)
         if shape.level != basis.shape.level:
             raise ValueError(f"factor has rank level {shape.level}, but its basis has level {basis.shape.level}")
@@ -180,8 +200,13 @@ class FactorCodec:
         return decode_blocks(data[_HEADER_BYTES:], shape.block_sizes), shape
 
 
+def needs_fine_encoding(contributor_count: int, fleet_contributor_count: int) -> bool:
+    """Return whether a sum's quantisation noise would matter in the fleet's total, or compound along a deep path."""
+    return contributor_count >= min(_FINE_SUM_CONTRIBUTOR_COUNT, _FINE_SUM_CONTRIBUTOR_SHARE * fleet_contributor_count)
+
+
 def get_tag(encoded_factor: bytes) -> int:
-    """Return the `tag` of a valid result of `FactorCodec.encode_sum`."""
+    """Return the `tag` of a valid result of `FactorCodec.encode_step`."""
     return encoded_factor[1]
 
 
@@ -215,24 +240,21 @@ def _list_factor_shapes(layout: EncoderLayout) -> tuple[FactorShape, ...]:
     shapes: list[FactorShape] = []
     scale = 1.0
     while scale <= _MAX_RANK:
-        ranks, sizes = [], []
+        ranks: list[int] = []
+        sizes: list[int] = []
         for (rows, columns), share in zip(layout, shares, strict=True):
             rank = max(1, round(scale * share))
             is_whole = rank * (rows + columns) >= rows * columns
             ranks.append(0 if is_whole else rank)
-            sizes += [rows * columns] if is_whole else [rows] * rank + [columns] * rank
-        required_bytes = _compute_required_bytes(sizes, layout)
+            sizes += [rows * columns] if is_whole else [rank * rows, rank * columns]
+        required_bytes = (
+            _HEADER_BYTES + compute_overhead_bytes(len(sizes)) + math.ceil(sum(sizes) * _BITS_PER_VALUE / 8)
+        )
         # A matrix that becomes whole has fewer blocks, so a shape can be cheaper than its predecessors.
         shapes = [shape for shape in shapes if shape.required_bytes < required_bytes]
         shapes.append(FactorShape(len(shapes), tuple(ranks), np.array(sizes, np.int64), sum(sizes), required_bytes))
         scale *= _LEVEL_GROWTH
     return tuple(shapes)
-
-
-def _compute_required_bytes(block_sizes: list[int], layout: EncoderLayout) -> int:
-    value_share = sum(block_sizes) / sum(rows * columns for rows, columns in layout)
-    bits_per_value = min(_MIN_BITS_PER_VALUE + _BITS_PER_VALUE_SHARE * value_share, _MAX_BITS_PER_VALUE)
-    return _HEADER_BYTES + compute_overhead_bytes(len(block_sizes)) + math.ceil(sum(block_sizes) * bits_per_value / 8)
 
 
 def orthonormalize_rows(vectors: FloatArray | None, rank: int, size: int, seed: str) -> FloatArray:

@@ -13,6 +13,7 @@ need not be reproducible, since its result is in the entry. journal/outer-optimi
 """
 
 import math
+import statistics
 import zlib
 from dataclasses import dataclass
 from functools import cached_property
@@ -36,25 +37,31 @@ from sheafmesh.sync.quantization import decode_blocks, encode_blocks
 MAX_CONTRIBUTION_WEIGHT = 32
 
 # At a rate of 1: the singular value of each side of a rank-1 step, and the decay in a fleet of `_REFERENCE_WEIGHT`.
-_STEP_SIZE = 0.2
+_STEP_SIZE = 0.48
 _WEIGHT_DECAY = 0.04
 _REFERENCE_WEIGHT = 400
 _WEIGHT_DECAY_EXPONENT = 0.35
+# A larger fleet's mean is less noisy, so its step is larger, up to this multiple of `_REFERENCE_WEIGHT`.
+_STEP_WEIGHT_EXPONENT = 0.12
+_MAX_STEP_WEIGHT_RATIO = 8.0
 # Below this many factor values per parameter, entries are too small to restore what the full decay would remove.
 _FULL_DECAY_VALUE_SHARE = 0.09
 _WEIGHT_DECAY_UNIT = 2.0**-11
 _SINGULAR_VALUE_EXPONENT = 0.3
+# A matrix's step grows with its size over the geometric mean of the encoder's matrices, within a factor of the maximum.
+_SIZE_EXPONENT = 0.33
+_MAX_SIZE_FACTOR = 1.5
 # A vector (gains, or running statistics) moves by this share of its mean delta, and has no decay.
-_VECTOR_STEP_SIZE = 0.2
-# One side of a matrix's step has a norm of at most 0.8 before it is quantised.
-_MAX_STEP_NORM = 4.0
+_VECTOR_STEP_SIZE = 0.5
+# One side of a matrix's step has a norm of at most 5 before it is quantised.
+_MAX_STEP_NORM = 12.0
 
 _FULL_RATE_ENTRY_COUNT = 8
 _RATE_EXPONENT = 0.7
 _MIN_SCHEDULED_RATE = 0.1
 _MAX_WEIGHT_RATIO = 4.0
 
-_MOMENTUM = 0.9
+_MOMENTUM = 0.7
 _UNAVERAGED_ENTRY_COUNT = 5
 _MIN_AVERAGING_RATE = 0.15
 # A snapshot's relative step is the minimum for a matrix of up to `_SNAPSHOT_FINE_SIZE` elements, and then grows.
@@ -117,17 +124,21 @@ def build_entry_factor(
     """
     mean_weight = (previous_weight + weight) / index
     rate = compute_rate(weight, mean_weight, index)
+    step_size = (
+        rate * _STEP_SIZE * min(mean_weight / _REFERENCE_WEIGHT, _MAX_STEP_WEIGHT_RATIO) ** _STEP_WEIGHT_EXPONENT
+    )
     pieces = []
     parts = codec.split_factor(factor_sum / np.float32(weight), basis.shape)
-    for shape, part, subspace in zip(codec.layout, parts, basis.subspaces, strict=True):
+    size_factors = _compute_size_factors(codec.layout)
+    for shape, size_factor, part, subspace in zip(codec.layout, size_factors, parts, basis.subspaces, strict=True):
         if min(shape) == 1:
             pieces.append(part[0] * np.float32(_VECTOR_STEP_SIZE * min(1.0, weight / mean_weight)))
         else:
             sides = part if subspace is None else _remove_core(part[0], part[1], subspace)
-            pieces += [_flatten_spectrum(side, rate * _STEP_SIZE) for side in sides]
+            pieces += [_flatten_spectrum(side, size_factor * step_size) for side in sides]
     decay = rate * _WEIGHT_DECAY * (_REFERENCE_WEIGHT / mean_weight) ** _WEIGHT_DECAY_EXPONENT
     decay *= math.sqrt(min(1.0, basis.shape.value_count / codec.parameter_count / _FULL_DECAY_VALUE_SHARE))
-    return codec.encode_sum(join_arrays(pieces), basis, tag=min(round(decay / _WEIGHT_DECAY_UNIT), 255))
+    return codec.encode_step(join_arrays(pieces), basis, tag=min(round(decay / _WEIGHT_DECAY_UNIT), 255))
 
 
 def apply_entry(replica: Replica, codec: FactorCodec, encoded_factor: bytes, basis: Basis, index: int) -> Replica:
@@ -180,6 +191,12 @@ def _validate_step(parts: list[tuple[FloatArray, ...]], codec: FactorCodec) -> N
         max_norm = _MAX_STEP_NORM if min(shape) > 1 else codec.max_sum_norm
         if (norm := max(float(np.linalg.norm(side)) for side in part)) > max_norm:
             raise ValueError(f"the step of the matrix of shape {shape} has norm {norm:.3g}, above {max_norm:.3g}")
+
+
+def _compute_size_factors(layout: EncoderLayout) -> list[float]:
+    mean_size = statistics.geometric_mean([rows * columns for rows, columns in layout if min(rows, columns) > 1] or [1])
+    factors = ((rows * columns / mean_size) ** _SIZE_EXPONENT for rows, columns in layout)
+    return [min(max(factor, 1 / _MAX_SIZE_FACTOR), _MAX_SIZE_FACTOR) for factor in factors]
 
 
 def _remove_core(left_factor: FloatArray, right_factor: FloatArray, subspace: Subspace) -> tuple[FloatArray, ...]:

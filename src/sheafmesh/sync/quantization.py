@@ -3,8 +3,10 @@
 A flat vector is split into consecutive blocks, each with its own step. Value `x` has the code `c = round(x / step + d)`
 and decodes to `(c - d) * step`, where the dither `d` is uniform in (-1/2, 1/2) and known to both ends. The error has
 mean 0 and variance `step^2 / 12` whatever `x` is, so a small term added to a quantised sum survives requantisation.
+Values that are never quantised again can do without dither, which saves up to 0.15 bits each.
 
-Encoding: one dither seed byte, one step index byte per block, then a raw deflate stream of the int8 codes.
+Encoding: one dither seed byte (0 for none), one step index byte per block, then a raw deflate stream of the int8 codes.
+At low rates each byte holds two 4-bit codes, since a Huffman code of single values then wastes 0.1 bits or more.
 Quantising and decoding use only elementwise IEEE operations and integer sums, so they agree on every CPU.
 """
 
@@ -22,8 +24,13 @@ BlockSizes = Sequence[int] | NDArray[np.int64]
 
 MAX_MAGNITUDE = 2.0**24
 _MAX_CODE = 126
+_MAX_PAIRED_CODE = 7
+# With fewer zeros, which is above 2.3 bits per value, the larger Huffman table of pairs costs more than it saves.
+_MIN_PAIRED_ZERO_SHARE = 0.33
 _HUFFMAN_TABLE_BYTES = 24
 _DITHER_PERIOD = 8191
+# sqrt(12) standard deviations in mean magnitudes, less the half notch of `_STEPS` by which a step is rounded up.
+_STEP_SEARCH_START = 4.0
 # Index 0 marks a block of zeros. The other steps are a quarter of an octave apart, from 2^-44 to 2^20.
 _STEPS = np.array([math.ldexp((16, 19, 23, 27)[index % 4], index // 4 - 48) for index in range(256)], np.float32)
 _STEPS[0] = 0
@@ -36,6 +43,8 @@ def generate_uniform_noise(seed: str, count: int) -> FloatArray:
 
 
 _DITHER = np.tile(generate_uniform_noise("dither", _DITHER_PERIOD), 2)
+# Row `b` holds the two codes of the byte `b`.
+_CODE_PAIRS = (np.stack(np.divmod(np.arange(256), 16), axis=1) - _MAX_PAIRED_CODE).astype(np.float32)
 
 
 def compute_overhead_bytes(block_count: int) -> int:
@@ -48,14 +57,18 @@ def encode_blocks(values: FloatArray, block_sizes: BlockSizes, relative_step: fl
 
     Gaussian values take about `2.4 - log2(relative_step)` bits each, and any values between 1 and 8.
     """
-    return _Quantizer(values, block_sizes).encode(relative_step)
+    return _Quantizer(values, block_sizes, is_dithered=True).encode(relative_step)
 
 
-def encode_blocks_within(values: FloatArray, block_sizes: BlockSizes, max_bytes: int) -> bytes:
+def encode_blocks_within(
+    values: FloatArray, block_sizes: BlockSizes, max_bytes: int, is_dithered: bool = True
+) -> bytes:
     """Encode flat `values` in at most `max_bytes`, with nearly the finest uniform relative step that fits."""
-    quantizer = _Quantizer(values, block_sizes)
+    quantizer = _Quantizer(values, block_sizes, is_dithered)
     bits_per_value = 8 * (max_bytes - compute_overhead_bytes(len(block_sizes))) / len(values)
-    relative_step = 2.0 ** (2.25 - min(bits_per_value, 9.0))
+    # Gaussian codes have the entropy log2(1.42 (12 variance / step^2 + 1 + is_dithered)) / 2.
+    level_count = math.sqrt(max(4.0 ** min(bits_per_value, 9.0) / 1.42 - 1 - is_dithered, 0.5))
+    relative_step = _STEP_SEARCH_START / level_count
     for attempt in range(1, 13):
         data = quantizer.encode(relative_step)
         if len(data) <= max_bytes:
@@ -75,9 +88,14 @@ def decode_blocks(data: bytes, block_sizes: BlockSizes) -> FloatArray:
         codes = decompressor.decompress(data[header_bytes:], value_count + 1)
     except zlib.error as error:
         raise ValueError(f"quantised codes are not a deflate stream: {error}") from error
-    if len(codes) != value_count or not decompressor.eof or decompressor.unused_data:
+    if len(codes) not in (value_count, (value_count + 1) // 2) or not decompressor.eof or decompressor.unused_data:
         raise ValueError(f"quantised data does not hold exactly {value_count} codes")
-    values = np.frombuffer(codes, np.int8) - _get_dither(data[0], value_count)
+    if len(codes) == value_count:
+        values = np.frombuffer(codes, np.int8).astype(np.float32)
+    else:
+        values = _CODE_PAIRS.take(np.frombuffer(codes, np.uint8), axis=0).ravel()[:value_count]
+    if data[0]:
+        values -= _get_dither(data[0], value_count)
     values *= np.repeat(_STEPS[np.frombuffer(data, np.uint8, len(sizes), 1)], sizes)
     if (peak := float(np.abs(values).max())) > 4 * MAX_MAGNITUDE:
         raise ValueError(f"quantised magnitude {peak:.3g} exceeds {4 * MAX_MAGNITUDE:.3g}")
@@ -89,10 +107,20 @@ def _get_dither(seed: int, count: int) -> FloatArray:
     return period[:count] if count <= _DITHER_PERIOD else np.resize(period, count)
 
 
+def _pack_codes(codes: NDArray[np.int8]) -> bytes:
+    zero_share = 1 - np.count_nonzero(codes) / len(codes)
+    if len(codes) == 1 or zero_share < _MIN_PAIRED_ZERO_SHARE or np.abs(codes).max() > _MAX_PAIRED_CODE:
+        return codes.tobytes()
+    nibbles = (codes + _MAX_PAIRED_CODE).view(np.uint8)
+    pairs = nibbles[::2] << 4
+    pairs[: len(codes) // 2] |= nibbles[1::2]
+    return pairs.tobytes()
+
+
 class _Quantizer:
     """A validated vector with its block statistics, which can be encoded at several steps."""
 
-    def __init__(self, values: FloatArray, block_sizes: BlockSizes) -> None:
+    def __init__(self, values: FloatArray, block_sizes: BlockSizes, is_dithered: bool) -> None:
         self._values = np.ascontiguousarray(values, np.float32)
         self._sizes = np.asarray(block_sizes, np.int64)
         if len(self._sizes) == 0 or self._sizes.min() < 1 or self._values.shape != (self._sizes.sum(),):
@@ -106,13 +134,14 @@ class _Quantizer:
         fixed_point = (magnitudes / np.repeat(units, self._sizes)).astype(np.int64)
         self._means = np.add.reduceat(fixed_point, starts) / self._sizes * units
         self._minimum_steps = peaks.astype(np.float64) / _MAX_CODE
-        self._seed = zlib.crc32(self._values.data) & 0xFF
+        self._seed = 1 + zlib.crc32(self._values.data) % 255 if is_dithered else 0
 
     def encode(self, relative_step: float | NDArray[np.float64]) -> bytes:
         step_indices = np.searchsorted(_STEPS, np.maximum(self._means * relative_step, self._minimum_steps))
         step_indices = np.minimum(step_indices, 255).astype(np.uint8)
         scaled = self._values / np.repeat(_STEPS[np.maximum(step_indices, 1)], self._sizes)
-        scaled += _get_dither(self._seed, len(scaled))
+        if self._seed:
+            scaled += _get_dither(self._seed, len(scaled))
         compressor = zlib.compressobj(wbits=-9, memLevel=8, strategy=zlib.Z_HUFFMAN_ONLY)
-        codes = compressor.compress(np.rint(scaled).astype(np.int8).data) + compressor.flush()
+        codes = compressor.compress(_pack_codes(np.rint(scaled).astype(np.int8))) + compressor.flush()
         return b"".join([bytes([self._seed]), step_indices.tobytes(), codes])

@@ -56,8 +56,8 @@ def test_invalid_sum_is_refused_and_reaches_no_model(monkeypatch, caplog, corrup
     accumulator = bad_holder._accumulator
     take_sum = accumulator.take_sum
 
-    def take_corrupt_sum(entry):
-        body, store = take_sum(entry), bad_holder._store
+    def take_corrupt_sum(entry, free_bytes):
+        body, store = take_sum(entry, free_bytes), bad_holder._store
         if corruption == "nan":
             return msgspec.structs.replace(body, factor=body.factor[:2] + b"\xff" * (len(body.factor) - 2))
         basis = store.get_basis(entry)

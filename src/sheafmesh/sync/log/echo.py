@@ -158,11 +158,12 @@ class Echo:
         if outgoing is not None and request.key[1] == outgoing.offer.sum_name:
             self._route.confirm_peer(peer_id)
             if outgoing.offer.contributor_count and self._accumulator.discard_unusable(outgoing.basis_entry, time):
-                if self._channel.port.get_free_bytes(Priority.UPDATE) < outgoing.basis_entry.fields.next_factor_bytes:
+                free_bytes = self._channel.port.get_free_bytes(Priority.UPDATE)
+                if free_bytes < outgoing.basis_entry.fields.next_factor_bytes:
                     self._channel.record_shortage(time)
                     outgoing.retry_time = time + _SUM_FETCH_ROUNDS / 4
                     return
-                outgoing.data = msgspec.msgpack.encode(self._accumulator.take_sum(outgoing.basis_entry))
+                outgoing.data = msgspec.msgpack.encode(self._accumulator.take_sum(outgoing.basis_entry, free_bytes))
                 self._sent_sums.append(outgoing)
             outgoing.receiver, self._outgoing = peer_id, None
             self._last_sum_rounds[outgoing.offer.turn] = outgoing.offer.round

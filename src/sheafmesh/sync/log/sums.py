@@ -12,9 +12,11 @@ from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.log.entry import FRACTION_UNITS, Entry
 from sheafmesh.sync.log.messages import Sum
 from sheafmesh.sync.log.store import ObjectStore
-from sheafmesh.sync.lowrank import Factor
+from sheafmesh.sync.lowrank import Factor, needs_fine_encoding
 
 _MAX_PART_COUNT = 32
+# A sum is encoded finely only if the free budget holds this many such sums.
+_FINE_SUM_HEADROOM = 3
 # The share of the fleet's contributors that a part needs, by how many rounds it is older than the head.
 _MIN_SHARES_BY_AGE = (0.0, 0.0, 0.03, 0.15)
 # Where the flood is this slow, most parts are late, and a late majority does harm. They are dropped as long as this
@@ -100,10 +102,12 @@ class Accumulator:
             min(part.oldest_round for part in parts),
         )
 
-    def take_sum(self, entry: Entry) -> Sum:
+    def take_sum(self, entry: Entry, free_bytes: int) -> Sum:
         """Remove all parts and return the object for the parent. A single part is not quantised again."""
-        total = self.take_total(entry)
-        factor = total.encoded or self._store.codec.encode_sum(total.values, self._store.get_basis(entry))
+        total, basis = self.take_total(entry), self._store.get_basis(entry)
+        is_large = needs_fine_encoding(total.contributor_count, entry.fields.mean_contributor_count)
+        is_fine = is_large and free_bytes >= _FINE_SUM_HEADROOM * basis.fine_sum_bytes
+        factor = total.encoded or self._store.codec.encode_sum(total.values, basis, is_fine)
         return Sum(total.weight, total.contributor_count, total.oldest_round, factor)
 
     def _convert_part(self, part: Part, entry: Entry) -> Factor:

@@ -37,6 +37,7 @@ from tritonclient.utils import InferenceServerException
 from sheafmesh.config import FleetDefinition, NodeConfig, Peer, Settings, apply_overrides, format_toml
 from sheafmesh.mesh.identity import Authority
 from sheafmesh.runtime.client import NodeRequestError, create_client
+from sheafmesh.runtime.descriptors import reserve_descriptors
 from sheafmesh.runtime.keys import write_private_file
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.reader import open_reader
@@ -98,6 +99,7 @@ async def send_requests(address, inputs, rate_hz, start_time, duration_seconds, 
 
 def run_client(*arguments):
     gc.disable()  # A collection in the client would be charged to the node.
+    reserve_descriptors(2 * CONNECTIONS_PER_CLIENT)
     return uvloop.run(send_requests(*arguments))
 
 

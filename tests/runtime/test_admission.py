@@ -1,3 +1,5 @@
+import pytest
+
 from sheafmesh.runtime.admission import MAX_PENDING_REQUESTS, TARGET_ITERATION_SECONDS, AdmissionLimit
 
 REQUEST_CPU_SECONDS = 0.0005
@@ -10,19 +12,20 @@ class EventLoopModel:
         self.now = self.cpu_time = 0.0
         self.admission = AdmissionLimit(self.now, self.cpu_time)
 
-    def run_iteration(self, request_count, idle_seconds=0.0):
+    def run_iteration(self, request_count, idle_seconds=0.0, refusal_seconds=0.0):
         """Return the number of admitted requests."""
         self.now += idle_seconds
         admitted_count = min(request_count, self.admission.get_limit(self.now))
-        self.now += admitted_count * REQUEST_CPU_SECONDS
-        self.cpu_time += admitted_count * REQUEST_CPU_SECONDS
-        self.admission.record_batch(admitted_count, self.now, self.cpu_time)
+        self.now += admitted_count * REQUEST_CPU_SECONDS + refusal_seconds
+        self.cpu_time += admitted_count * REQUEST_CPU_SECONDS + refusal_seconds
+        self.admission.record_batch(admitted_count, self.now, self.cpu_time, refusal_seconds)
         return admitted_count
 
 
-def test_sustained_overload_shortens_iterations_to_the_target():
+@pytest.mark.parametrize("refusal_seconds", [0.0, 0.1])
+def test_sustained_overload_limits_the_admitted_work_to_the_target(refusal_seconds):
     loop = EventLoopModel()
-    admitted_counts = [loop.run_iteration(1000) for _ in range(100)]
+    admitted_counts = [loop.run_iteration(1000, refusal_seconds=refusal_seconds) for _ in range(100)]
     assert admitted_counts[0] == MAX_PENDING_REQUESTS
     assert all(0.9 <= count * REQUEST_CPU_SECONDS / TARGET_ITERATION_SECONDS <= 1.1 for count in admitted_counts[3:])
 

@@ -1,6 +1,9 @@
+import os
+import re
 import resource
 import socket
 import threading
+from collections import Counter
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -9,8 +12,9 @@ import pytest
 
 from sheafmesh.config import InputError, Peer, parse_address
 from sheafmesh.runtime.client import NodeRequestError
-from sheafmesh.runtime.daemon import run_node
+from sheafmesh.runtime.daemon import BACKGROUND_NICENESS, run_node
 from sheafmesh.runtime.keys import load_token, write_private_file
+from sheafmesh.runtime.listener import MAX_CONNECTIONS
 from sheafmesh.storage.reader import open_reader
 from sheafmesh.storage.types import SampleBatch
 from tests.runtime.support import TIMEOUT_SECONDS, NodeProcess, build_config, wait_until
@@ -118,6 +122,19 @@ def test_connections_past_the_descriptor_limit_get_503_and_training_goes_on(tmp_
                 commit_count = reader.load_manifest().commit_count
                 wait_until(lambda: reader.load_manifest().commit_count > commit_count)
         wait_until(node.client.get_status)
+
+
+@pytest.mark.skipif(not psutil.LINUX, reason="the table's size and the niceness of a thread are Linux's")
+def test_http_thread_waits_neither_for_the_descriptor_table_nor_for_the_other_threads(tmp_path):
+    with NodeProcess(build_config(tmp_path)) as node:
+        node.client.add_samples(*create_samples(20))
+        node.wait_until_ready()
+        table_size = re.search(r"FDSize:\s*(\d+)", Path(f"/proc/{node.process.pid}/status").read_text())[1]
+        assert int(table_size) >= min(MAX_CONNECTIONS, resource.getrlimit(resource.RLIMIT_NOFILE)[0])
+        threads = psutil.Process(node.process.pid).threads()
+        niceness_counts = Counter(os.getpriority(os.PRIO_PROCESS, thread.id) for thread in threads)
+        assert niceness_counts[min(os.nice(0) + BACKGROUND_NICENESS, 19)] >= 3
+        assert niceness_counts[os.nice(0)] >= 1
 
 
 def test_token_guards_all_but_the_health_routes(tmp_path):

@@ -3,6 +3,8 @@
 A request waits in the kernel for at most one iteration of the event loop, which reads all requests and then runs their
 batch. So bounding an iteration's duration bounds the latency of answers and of refusals alike. As in CoDel (Nichols and
 Jacobson, 2012), the bound applies only to a standing queue: the burst that follows a pause is admitted whole.
+
+The time spent on refusals does not count. If it did, each refusal would lower the limit and so cause further ones.
 """
 
 MAX_PENDING_REQUESTS = 256
@@ -29,10 +31,12 @@ class AdmissionLimit:
             self._limit = MAX_PENDING_REQUESTS
         return int(self._limit)
 
-    def record_batch(self, request_count: int, now: float, cpu_time: float) -> None:
+    def record_batch(self, request_count: int, now: float, cpu_time: float, refusal_seconds: float) -> None:
         """Adapt the limit to the iteration that has just ended with a batch of `request_count` requests."""
         cpu_seconds = cpu_time - self._batch_cpu_time
-        if cpu_seconds > max(TARGET_ITERATION_SECONDS, _BUSY_SHARE * (now - self._batch_time)):
+        is_busy = cpu_seconds > _BUSY_SHARE * (now - self._batch_time)
+        cpu_seconds -= refusal_seconds
+        if is_busy and cpu_seconds > TARGET_ITERATION_SECONDS:
             self._overload_seconds += cpu_seconds
             if self._overload_seconds > OVERLOAD_INTERVAL_SECONDS:
                 self._limit = max(request_count * TARGET_ITERATION_SECONDS / cpu_seconds, MIN_PENDING_REQUESTS)

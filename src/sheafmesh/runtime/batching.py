@@ -47,12 +47,14 @@ class PredictionBatcher:
         self._serving_predictor = ServingPredictor(config)
         self._admission = AdmissionLimit(time.monotonic(), time.thread_time())
         self._pending: list[_PendingRequest] = []
+        self._first_refusal_cpu_time: float | None = None
         self._large_request_count = 0
         self._executor = ThreadPoolExecutor(1, "prediction")
 
     def check_capacity(self) -> None:
         """Raise `OverloadError` if the next batch is full. Call it before spending time on parsing."""
         if len(self._pending) >= self._admission.get_limit(time.monotonic()):
+            self._first_refusal_cpu_time = self._first_refusal_cpu_time or time.thread_time()
             raise OverloadError(f"{len(self._pending)} prediction requests are already waiting")
 
     def submit_request(self, model: ModelState, request: InferenceRequest, callback: ResultCallback) -> None:
@@ -78,13 +80,14 @@ class PredictionBatcher:
         callback(future.exception() or future.result())
 
     def _run_pending_requests(self) -> None:
-        batch, self._pending = self._pending, []
+        refusal_seconds = time.thread_time() - self._first_refusal_cpu_time if self._first_refusal_cpu_time else 0.0
+        batch, self._pending, self._first_refusal_cpu_time = self._pending, [], None
         groups: dict[object, list[_PendingRequest]] = {}
         for pending in batch:
             groups.setdefault((id(pending.model), pending.request.task, *pending.request.inputs), []).append(pending)
         for group in groups.values():
             self._run_group(group)
-        self._admission.record_batch(len(batch), time.monotonic(), time.thread_time())
+        self._admission.record_batch(len(batch), time.monotonic(), time.thread_time(), refusal_seconds)
 
     def _run_group(self, group: list[_PendingRequest]) -> None:
         """Answer requests that have the same model, task and sensors."""

@@ -13,8 +13,10 @@ import uvloop
 
 from sheafmesh.config import InputError, NodeConfig, validate_node_config
 from sheafmesh.mesh.identity import Identity
+from sheafmesh.runtime.descriptors import reserve_descriptors
 from sheafmesh.runtime.driver import NodeDriver
 from sheafmesh.runtime.keys import load_identity, load_node_token
+from sheafmesh.runtime.listener import MAX_CONNECTIONS
 from sheafmesh.runtime.server import serve_http
 from sheafmesh.runtime.udp import DatagramSocket
 from sheafmesh.storage.disk import DiskStore
@@ -37,6 +39,7 @@ def run_node(config: NodeConfig, identity: Identity | None = None) -> None:
     """
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(name)s: %(message)s")
     validate_node_config(config)
+    reserve_descriptors(MAX_CONNECTIONS)
     torch.set_num_threads(1)
     sys.setswitchinterval(GIL_SWITCH_INTERVAL_SECONDS)
     try:

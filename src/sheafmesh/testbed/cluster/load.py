@@ -9,6 +9,7 @@ import aiohttp
 import numpy as np
 
 from sheafmesh.runtime.client import decode_inference_response, encode_inference_request
+from sheafmesh.runtime.descriptors import reserve_descriptors
 from sheafmesh.testbed.cluster.recording import BackgroundRecorder
 from sheafmesh.testbed.cluster.shard import Shard, Slice
 from sheafmesh.testbed.record.recorder import Recorder
@@ -31,6 +32,7 @@ class LoadGenerator:
     """Requests are encoded before the run, once for each interval between changes of the nodes' inputs."""
 
     def __init__(self, shard: Shard, nodes: Slice) -> None:
+        reserve_descriptors(MAX_CONNECTIONS_PER_NODE * (len(nodes.node_indices) + 1))
         self._shard = shard
         self._scenario = scenario = shard.deployment.scenario
         self._recorder = BackgroundRecorder(shard)

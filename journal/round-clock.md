@@ -39,6 +39,7 @@ node that is one ahead push the fleet's time forward at each restart.
 | An empty node with a clock an hour before the epoch never started (seed 6449; 84 of 10,002 seeds were excused for it, or for the milder case below). | A clock more than 15 minutes early is read as the epoch. The wait cannot go altogether, because `cluster` boots its nodes up to minutes before round 0. 41 seeds with a clock 25 s early remain. |
 | By reading: of two unconfirmed clocks in conflict the later won. One fast clock and one restarted neighbour, cut off together for three rounds, moved the whole fleet forward for good. | The earlier wins. That was impossible while a node whose time stepped back had to repeat its round number. |
 | By reading: on a full disk, the last model kept `encoders_in_sync: true` for ever. | The mark expires two rounds after its commit. |
+| With every clock right, a node that was paused before its clock was confirmed read 8-round-old datagrams from its socket, took their time and passed it on (seed 1217, `none`; the limit `mesh_time_behind` had hidden this). | A step back that a delay could explain needs a second datagram with the same lag, 0.4 round later. |
 | The new schedule trained a negative round after a step back to before the epoch (seeds 6712, 7991, 9697). | Fixed. |
 
 ## Rollbacks after a lost disk

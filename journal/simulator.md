@@ -85,7 +85,7 @@ its cause in the schedule.
 | `lost_disk_and_wrong_clock` | Only a reply below the lost disk's rounds, and not below the new disk's or the node's clocks. |
 | `empty_disk_and_clock_before_epoch` | Only within the 15 minutes that a node waits. |
 | `fleet_before_epoch` | Deleted: the node was fixed. |
-| `mesh_time_behind` | Deleted. It was the checker's error: applied updates were in the nodes' rounds and deliveries in the testbed's. A delivery is now also recorded under its own time stamp, if that is over a round behind. |
+| `mesh_time_behind` | Deleted. It hid a real error (round-clock.md) behind one of the checker's: applied updates were in the nodes' rounds and deliveries in the testbed's. A delivery is now also recorded under its own time stamp, if that is over a round behind. |
 | 503 on a full disk | Excused after a resume too, by accident. Now only for a process that has not answered yet. |
 
 The narrower limits exposed two real failures at once. In seed 8328 a hub served its leaves so late that they stayed

@@ -67,3 +67,17 @@ def test_one_wrong_clock_does_not_spread_to_its_only_neighbour(wrong_clock, dura
         for receiver, sender in (clocks, clocks[::-1]):
             receiver.observe_peer_time(sender.get_time(now), sender.is_confirmed, is_current=True, now=now)
     assert [(clock.is_confirmed, clock.get_time(80.0)) for clock in clocks] == [(True, pytest.approx(508.0))] * 2
+
+
+def test_backlog_after_a_pause_does_not_set_the_clock_back():
+    clock = create_clock(500.0)
+    for peer_time in (502.5, 502.5, 503.5, 504.5):
+        clock.observe_peer_time(peer_time, is_peer_confirmed=True, is_current=True, now=120.0)
+    assert (clock.is_confirmed, clock.get_time(120.0)) == (False, 512.0)
+
+
+def test_time_that_a_delay_could_explain_is_adopted_when_it_is_repeated():
+    clock = create_clock(503.0)
+    for peer_time, now in ((512.0, 120.0), (513.0, 130.0)):
+        clock.observe_peer_time(peer_time, is_peer_confirmed=True, is_current=True, now=now)
+    assert (clock.is_confirmed, clock.get_time(130.0)) == (True, 513.0)

@@ -53,7 +53,9 @@ def run_events(monkeypatch):
     return run
 
 
-@pytest.mark.parametrize(("engine", "seed"), [*itertools.product(["log"], LOG_SEEDS), ("gossip", 6), ("gossip", 7)])
+@pytest.mark.parametrize(
+    ("engine", "seed"), [*itertools.product(["log"], LOG_SEEDS), ("gossip", 6), ("gossip", 7), ("none", 1217)]
+)
 def test_fault_schedule_breaks_no_promise(engine, seed):
     result = run_seed(seed, engine)
     assert not result.failures, result.format_failures()

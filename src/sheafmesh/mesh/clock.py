@@ -25,6 +25,8 @@ _CONFLICT_TIMEOUT_ROUNDS = 3.0
 _YIELD_TIMEOUT_ROUNDS = 4.0
 # A neighbour's time that is further behind than this shows a wrong wall clock, not a delayed datagram.
 _MAX_REPLAY_AGE_ROUNDS = 64.0
+# A time that a delay could explain counts when it is repeated this much later. A pause's backlog arrives all at once.
+_REPETITION_ROUNDS = 0.4
 # A fleet may boot this long before its epoch, and then waits. An earlier wall clock is wrong, and is read as the epoch.
 MAX_EPOCH_WAIT_SECONDS = 900.0
 
@@ -40,6 +42,7 @@ class MeshClock:
         self._boot_time = wall_time if is_early_boot else max(wall_time, self._earliest_time)
         is_plausible = durable_round is not None and 0 <= wall_time - durable_round <= _PLAUSIBLE_DOWNTIME_ROUNDS
         self._yield_at = inf
+        self._first_lag = (-inf, now)
         self._is_contradicted = False
         self.is_confirmed = False
         self.reportable_at = -inf if is_plausible else now + _LISTEN_ROUNDS * round_seconds
@@ -62,6 +65,8 @@ class MeshClock:
             is_peer_confirmed or not self._is_contradicted or now > conflict_deadline
         ):
             return self._confirm_time(max(lead, 0.0))
+        if self._is_possible_delay(-lead, now):
+            return 0.0
         if is_current and lead > 0:
             self._yield_at = min(self._yield_at, now + _YIELD_TIMEOUT_ROUNDS * self._round_seconds)
         is_yielding = now > self._yield_at if lead > 0 else now > conflict_deadline and peer_time >= self._earliest_time
@@ -71,6 +76,14 @@ class MeshClock:
             return 0.0
         self._is_contradicted = True
         return 0.0 if -_MAX_REPLAY_AGE_ROUNDS < lead < 0 else self._step_time(lead)
+
+    def _is_possible_delay(self, lag: float, now: float) -> bool:
+        """Return whether a time `lag` rounds behind may have been sent since boot, and has not been repeated."""
+        if not _AGREEMENT_ROUNDS <= lag <= (now - self._boot_seconds) / self._round_seconds:
+            return False
+        if abs(lag - self._first_lag[0]) > _REPETITION_ROUNDS:
+            self._first_lag = (lag, now)
+        return now - self._first_lag[1] < _REPETITION_ROUNDS * self._round_seconds
 
     def _confirm_time(self, step: float) -> float:
         self.is_confirmed = True

@@ -143,7 +143,7 @@ def _record_messages(
 ) -> None:
     for peer_id, payload in messages.items():
         for task, projection in decode_message(payload).items():
-            if not projection.is_relayed:
+            if projection.relay_count == 0:
                 sending_map = sheaf.stalks[task].get_sending_map(derive_link_seed(secrets[peer_id]))
                 link_history = history.setdefault((index, task), {}).setdefault(int(peer_id), [])
                 link_history.append(SentProjection(stage_index, sending_map, projection.values))

@@ -7,7 +7,7 @@ import torch
 from sheafmesh.model.heads import fit_head
 from sheafmesh.model.state import ModelState
 from sheafmesh.sheaf.coupling import DATAGRAM_OVERHEAD_BYTES, MAX_LINK_COUNT, Sheaf
-from sheafmesh.sheaf.messages import MAX_MAGNITUDE, Projection, decode_message, encode_message
+from sheafmesh.sheaf.messages import MAX_NORM, Projection, decode_message, encode_message
 from tests.sheaf.support import BUDGET_BYTES, SheafNode, couple_star, create_config, find_secret
 
 COUPLED_MODES = ["procrustes", "frozen", "gradient"]
@@ -33,6 +33,33 @@ def test_node_with_one_partial_drive_learns_scenes_that_it_has_no_labels_for():
     assert receiver.compute_error_ratio() < 0.6
 
 
+def create_drive_node(drive_count, yaw):
+    """Return a node with 50 consecutive samples per drive."""
+    node = SheafNode(yaw=yaw)
+    node.set_samples(np.tile(np.linspace(-0.7, 0.7, 50), drive_count), is_shuffled=False)
+    return node
+
+
+def test_neighbors_outweigh_one_drive_but_not_many():
+    weights = []
+    for drive_count in (1, 8):
+        receiver = create_drive_node(drive_count, 0)
+        sender = SheafNode()
+        sender.fits["beam"] = replace(sender.fits["beam"], head=0.5 * sender.fits["beam"].head)
+        couple_star(receiver, [sender])
+        weights.append(receiver.sheaf.get_link_weights()["peer-0"])
+    assert weights[0] > 5 > 1 > weights[1]
+
+
+@pytest.mark.parametrize("shift_beams", [1, 2, 4])
+def test_misalignment_is_followed_from_one_drive(shift_beams):
+    aligned, shifted = create_drive_node(1, 0), create_drive_node(1, shift_beams * 2 / 32)
+    for receiver in (aligned, shifted):
+        couple_star(receiver, [SheafNode(), SheafNode()])
+    assert min(shifted.sheaf.get_link_weights().values()) > 5
+    assert shifted.compute_error() < 1.5 * aligned.compute_error()
+
+
 def test_frozen_maps_do_not_follow_misalignment():
     ratios = {}
     for mode in ("procrustes", "frozen"):
@@ -53,7 +80,8 @@ def test_neighbor_with_random_labels_gets_negligible_weight_and_does_no_harm(lab
 
 @pytest.mark.parametrize("is_shuffled", [True, False])
 def test_largest_valid_projection_has_no_influence(is_shuffled):
-    values = MAX_MAGNITUDE * np.random.default_rng(0).uniform(-1, 1, (6, 25))
+    values = np.random.default_rng(0).uniform(-1, 1, (12, 25))
+    values *= MAX_NORM / np.linalg.norm(values)
     receiver = SheafNode()
     receiver.set_samples(SPARSE_ANGLES, is_shuffled=is_shuffled)
     receiver.run_round(1, {"peer": b"secret"}, {"peer": encode_message([Projection("beam", 32, 1000, values)])})
@@ -119,25 +147,29 @@ def test_non_finite_fit_is_returned_unchanged():
     assert receiver.heads["beam"] is receiver.fits["beam"].head
 
 
-def test_blockage_node_relays_beam_sector_for_one_hop_and_not_to_its_source():
+@pytest.mark.parametrize(
+    "relay_options", [{"tasks": ("blockage",)}, {"label_count": 20}], ids=["blockage", "few labels"]
+)
+def test_node_that_sends_no_beam_head_relays_sector_twice_and_not_to_its_source(relay_options):
     secrets = {"source": find_secret(1, 0), "same-side": find_secret(1, 1), "other-side": find_secret(-1)}
     payload = SheafNode().run_round(0, {"relay": secrets["source"]})["relay"]
-    messages = SheafNode(tasks=("blockage",)).run_round(1, secrets, {"source": payload})
+    messages = SheafNode(**relay_options).run_round(1, secrets, {"source": payload})
     assert [peer_id for peer_id, message in messages.items() if "beam" in decode_message(message)] == ["same-side"]
 
     receiver = SheafNode(angles=SPARSE_ANGLES)
     receiver.run_round(2, {"relay": secrets["same-side"]}, {"relay": messages["same-side"]})
     assert receiver.compute_error_ratio() < 0.8
 
-    second_messages = SheafNode(tasks=("blockage",)).run_round(2, secrets, {"source": messages["same-side"]})
-    assert "beam" not in decode_message(second_messages["same-side"])
+    for round_number, is_relayed in ((2, True), (3, False)):
+        messages = SheafNode(tasks=("blockage",)).run_round(round_number, secrets, {"source": messages["same-side"]})
+        assert ("beam" in decode_message(messages["same-side"])) == is_relayed
 
 
 def test_small_budget_rotates_over_all_links():
     node, secrets, served_peers = SheafNode(), {f"peer-{index}": bytes([index]) for index in range(9)}, []
     for round_number in range(3):
-        messages = node.run_round(round_number, secrets, budget_bytes=800)
-        assert sum(len(payload) + DATAGRAM_OVERHEAD_BYTES for payload in messages.values()) <= 800
+        messages = node.run_round(round_number, secrets, budget_bytes=1000)
+        assert sum(len(payload) + DATAGRAM_OVERHEAD_BYTES for payload in messages.values()) <= 1000
         served_peers += messages
     assert sorted(served_peers) == sorted(secrets)
 
@@ -168,4 +200,4 @@ def test_state_stays_bounded_while_links_change(links_per_round, max_link_count)
         secrets = {f"{round_number}-{index}": bytes([round_number, index]) for index in range(links_per_round)}
         node.run_round(round_number, secrets, dict.fromkeys(secrets, payload))
     assert len(node.sheaf.get_link_weights()) == max_link_count
-    assert len(node.sheaf.encode_state()) < 300 * max_link_count
+    assert len(node.sheaf.encode_state()) < 350 * max_link_count

@@ -7,9 +7,8 @@ import torch
 from sheafmesh.model.heads import fit_head
 from sheafmesh.model.ordering import estimate_beam_order
 from sheafmesh.sheaf import maps
-from sheafmesh.sheaf.evidence import LabelEvidence
+from sheafmesh.sheaf.evidence import LabelEvidence, _compute_block_residuals
 from sheafmesh.sheaf.gradient import VectorStalk
-from sheafmesh.sheaf.messages import count_rows
 from sheafmesh.sheaf.solver import Constraint, CoupledProblem, compute_coupling_terms
 from sheafmesh.sheaf.stalks import SECTOR_WIDTH
 from tests.sheaf.support import SheafNode, compute_features, compute_powers
@@ -27,7 +26,7 @@ def build_graph():
     for edge in EDGES:
         weights[edge] = weights[edge[::-1]] = rng.uniform(0.1, 2)
         for node, other in (edge, edge[::-1]):
-            edge_maps[node, other] = rng.choice(maps.build_shifted_sector_maps(ROW_COUNT, 10, BEAM_COUNTS[node], 1))
+            edge_maps[node, other] = rng.choice(maps.build_shifted_sector_maps(ROW_COUNT, BEAM_COUNTS[node], 1))
     return heads, edge_maps, weights
 
 
@@ -102,11 +101,19 @@ def test_held_out_error_equals_refitting_without_each_row():
     assert CoupledProblem(fit, constraints, covariance).compute_held_out_error(0.7) == pytest.approx(expected)
 
 
+def test_block_residuals_equal_refitting_without_each_half():
+    fit = create_problem()[0]
+    expected = []
+    for block, rest in ((slice(6), slice(6, None)), (slice(6, None), slice(6))):
+        head = fit_head("beam", torch.tensor(fit.features[rest]), torch.tensor(fit.targets[rest])).head
+        expected.append(fit.targets[block] - fit.features[block] @ head.T)
+    np.testing.assert_allclose(_compute_block_residuals(fit), np.concatenate(expected), atol=1e-4)
+
+
 @pytest.mark.parametrize("beam_count", [5, 8, 15, 32, 64, 256])
 def test_every_candidate_map_has_orthonormal_rows(beam_count):
-    row_count = count_rows("beam", beam_count, FEATURE_COUNT)
-    assert 0 < row_count <= beam_count / 4
-    candidates = maps.build_shifted_sector_maps(row_count, round(SECTOR_WIDTH * beam_count), beam_count, -1)
+    row_count = round(SECTOR_WIDTH * beam_count)
+    candidates = maps.build_shifted_sector_maps(row_count, beam_count, -1)
     assert np.abs(candidates @ candidates.mT - np.eye(row_count)).max() < 1e-12
 
 
@@ -121,8 +128,9 @@ def test_planted_rotation_is_recovered(shift_beams, link_seed):
     evidence = LabelEvidence(receiver.fits["beam"])
     fitted_map = receiver.sheaf.stalks["beam"].fit_constraint(evidence, link_seed, projection).restriction_map
     angles = np.linspace(-0.7, 0.7, 50)
-    expected = sender.compute_powers(angles) @ sending_map.T
-    np.testing.assert_allclose(receiver.compute_powers(angles) @ fitted_map.T, expected, atol=0.01)
+    # The remaining rows resolve the sector's edges, which no half-beam shift reproduces.
+    expected = sender.compute_powers(angles) @ sending_map[:ROW_COUNT].T
+    np.testing.assert_allclose(receiver.compute_powers(angles) @ fitted_map[:ROW_COUNT].T, expected, atol=0.01)
 
 
 @pytest.mark.parametrize("seed", range(4))

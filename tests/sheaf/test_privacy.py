@@ -1,5 +1,7 @@
 """The invariants that limit what a link reveals. `benchmarks/sheaf_ablation.py` scores actual reconstructions."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -29,8 +31,8 @@ def find_revealed_beams(node, secret):
 def test_link_covers_best_beam_of_under_40_percent_of_scenes(side, yaw, codebook):
     node = SheafNode(yaw=yaw, codebook=codebook)
     revealed_beams = find_revealed_beams(node, find_secret(side))
-    assert len(revealed_beams) == 10
-    assert 0.2 < np.isin(node.compute_powers(TEST_ANGLES).argmax(axis=1), list(revealed_beams)).mean() < 0.4
+    assert len(revealed_beams) == 12
+    assert 0.15 < np.isin(node.compute_powers(TEST_ANGLES).argmax(axis=1), list(revealed_beams)).mean() < 0.4
 
 
 def test_sector_does_not_move_inward_even_across_restart():
@@ -44,21 +46,21 @@ def test_sector_does_not_move_inward_even_across_restart():
 
 def test_sector_moves_outward_when_traffic_enters_it():
     node, secret = SheafNode(yaw=-0.2), find_secret(1)
-    initial_edge = min(find_revealed_beams(node, secret))
+    initial_beams = find_revealed_beams(node, secret)
     node.yaw = 0.05
     node.set_samples(np.linspace(-0.7, 0.7, 200))
-    assert min(find_revealed_beams(node, secret)) == initial_edge + 4
+    assert find_revealed_beams(node, secret) == {(beam + 4) % 32 for beam in initial_beams}
 
 
 def test_sector_is_placed_again_after_labels_quadruple():
-    node, secret = SheafNode(angles=np.linspace(0.4, 0.7, 10)), find_secret(1)
+    node, secret = SheafNode(angles=np.linspace(0.4, 0.7, 40)), find_secret(1)
     initial_beams = find_revealed_beams(node, secret)
-    node.set_samples(np.linspace(-0.7, 0.7, 40))
-    assert find_revealed_beams(node, secret) == find_revealed_beams(SheafNode(40), secret) != initial_beams
+    node.set_samples(np.linspace(-0.7, 0.7, 160))
+    assert find_revealed_beams(node, secret) == find_revealed_beams(SheafNode(160), secret) != initial_beams
 
 
 def test_neighbor_cannot_change_sending_map():
-    node = SheafNode(20)
+    node = SheafNode(50)
     expected_beams = find_revealed_beams(node, find_secret(1))
     secrets = couple_star(node, [SheafNode(yaw=-0.25)])
     assert find_revealed_beams(node, secrets["peer-0"]) == expected_beams
@@ -67,3 +69,17 @@ def test_neighbor_cannot_change_sending_map():
 def test_beam_head_with_too_few_labels_is_not_sent():
     assert SheafNode(MIN_SECTOR_LABELS - 1).run_round(0, {"peer": b"secret"}) == {}
     assert SheafNode(MIN_SECTOR_LABELS).run_round(0, {"peer": b"secret"})
+
+
+def test_beam_head_is_not_sent_after_its_labels_fall_below_the_minimum():
+    node = SheafNode(MIN_SECTOR_LABELS)
+    assert node.run_round(0, {"peer": b"secret"})
+    node.set_samples(np.linspace(-0.7, 0.7, MIN_SECTOR_LABELS - 1))
+    assert node.run_round(1, {"peer": b"secret"}) == {}
+
+
+def test_margin_grows_with_the_width_of_the_main_lobe():
+    wide, narrow = SheafNode(), SheafNode()
+    narrow.fits["beam"] = replace(narrow.fits["beam"], targets=narrow.fits["beam"].targets ** 8)
+    secret = find_secret(1)
+    assert find_revealed_beams(wide, secret) == {(beam + 3) % 32 for beam in find_revealed_beams(narrow, secret)}

@@ -16,7 +16,14 @@ from sheafmesh.config import MAX_PEER_COUNT, NodeConfig, Task
 from sheafmesh.model.heads import HeadFit
 from sheafmesh.model.state import ModelState
 from sheafmesh.sheaf.gradient import VectorStalk
-from sheafmesh.sheaf.messages import Projection, count_rows, decode_message, encode_message, is_encodable
+from sheafmesh.sheaf.messages import (
+    MAX_RELAY_COUNT,
+    Projection,
+    compute_max_rank,
+    decode_message,
+    encode_message,
+    is_encodable,
+)
 from sheafmesh.sheaf.stalks import BeamAxis, BeamStalk, BlockageStalk, Stalk, get_sector_side
 from sheafmesh.storage.types import FloatArray
 
@@ -110,7 +117,7 @@ class Sheaf:
         return messages
 
     def encode_state(self) -> bytes:
-        """Serialise the beam axis and the links, about 400 bytes for each."""
+        """Serialise the beam axis and the links, about 450 bytes for each."""
         return msgspec.msgpack.encode(self._state)
 
     def get_link_weights(self) -> dict[str, float]:
@@ -132,14 +139,14 @@ class Sheaf:
                 projection = stalk.project_head(
                     model.private[task].astype(np.float64), link_seed, self._label_counts[task]
                 )
-                if projection and is_encodable(projection.values):
+                if projection and is_encodable(projection):
                     projections[task] = projection
         return projections
 
     def _select_relayed_projection(self, destination_id: str) -> Projection | None:
-        """Return the first-hand beam projection with the most labels among the other links on the same sector.
+        """Return the nearest beam projection, with the most labels, among the other links on the same sector.
 
-        This gives the link between a beam head and a node without one a useful space.
+        This gives a useful space to the links of a node that has no beam head, or too few labels to send it.
         """
         if self._mode == "gradient":
             return None
@@ -147,9 +154,11 @@ class Sheaf:
         candidates = [
             projection
             for peer_id, projection in self._get_projections("beam").items()
-            if peer_id != destination_id and sides[peer_id] == sides[destination_id] and not projection.is_relayed
+            if peer_id != destination_id and sides[peer_id] == sides[destination_id]
+            if projection.relay_count < MAX_RELAY_COUNT and is_encodable(projection)
         ]
-        return replace(max(candidates, key=lambda item: item.label_count), is_relayed=True) if candidates else None
+        best = min(candidates, key=lambda item: (item.relay_count, -item.label_count), default=None)
+        return replace(best, relay_count=best.relay_count + 1) if best else None
 
 
 def _restore_state(data: bytes | None, beam_count: int) -> _State:
@@ -160,18 +169,18 @@ def _restore_state(data: bytes | None, beam_count: int) -> _State:
 
 
 def _create_stalks(config: NodeConfig, axis: BeamAxis) -> dict[Task, Stalk]:
-    """Return a stalk for each of the node's tasks whose projection has at least one row."""
+    """Return a stalk for each of the node's tasks whose projection fits in a message."""
     mode, feature_count = config.settings.sheaf.mode, config.fleet.embedding_size + 1
     stalks: dict[Task, Stalk] = {}
     for task in config.tasks:
         output_count = config.get_output_size(task)
-        row_count = count_rows(task, output_count, feature_count)
-        if mode == "off" or row_count == 0:
+        rank = compute_max_rank(task, output_count, (output_count, feature_count))
+        if mode == "off" or rank == 0:
             continue
         if mode == "gradient":
-            stalks[task] = VectorStalk(task, row_count)
+            stalks[task] = VectorStalk(task, rank)
         elif task == "beam":
-            stalks[task] = BeamStalk(axis, row_count, is_frozen=mode == "frozen")
+            stalks[task] = BeamStalk(axis, is_frozen=mode == "frozen")
         else:
             stalks[task] = BlockageStalk(output_count)
     return stalks

@@ -7,7 +7,15 @@ from sheafmesh.sheaf.maps import Matrix
 from sheafmesh.sheaf.solver import MAX_HELD_OUT_ROWS, Constraint
 
 MAP_EVIDENCE_PER_ROW = 0.5
-MAX_WEIGHT = 0.7
+MIN_MAP_INDEPENDENCE = 0.35  # Even the rows of one smooth drive locate a shift.
+MAP_ERROR_FLOOR = (
+    0.1  # As a share of the labels' variance. It keeps one drive's position error from passing as a shift.
+)
+MAX_INDEPENDENT_WEIGHT = 0.7
+# One drive's labels share its position error and cover part of the road, so a good neighbour outweighs them.
+MAX_CORRELATED_WEIGHT = 14.0
+CORRELATED_WEIGHT_EXPONENT = 4
+BLOCK_ERROR_FLOOR = 0.1  # As a share of the error in all outputs. Smaller errors in a link's space decide nothing.
 MIN_ERROR = 1e-12
 
 
@@ -22,6 +30,8 @@ class LabelEvidence:
         self._target_gram = self.targets.T @ self.targets
         self._centred_gram = centred.T @ centred
         self._residual_gram = residuals.T @ residuals
+        block_residuals = _compute_block_residuals(fit)
+        self._block_residual_gram = block_residuals.T @ block_residuals
         self.independence = _estimate_independence(centred)
 
     def fit_constraint(self, candidates: Matrix, log_priors: Matrix, projection: Matrix) -> Constraint:
@@ -33,21 +43,48 @@ class LabelEvidence:
         terms = (candidates.reshape(-1, candidates.shape[-1]) @ self._target_gram).reshape(candidates.shape)
         terms -= 2 * predictions.T @ self.targets
         errors = (np.einsum("mro,mro->m", terms, candidates) + np.square(predictions).sum()).clip(min=MIN_ERROR)
-        index = np.argmax(log_priors - MAP_EVIDENCE_PER_ROW * self.independence * len(self.targets) * np.log(errors))
-        return Constraint(candidates[index], projection, self._compute_weight(candidates[index], float(errors[index])))
+        row_count = max(self.independence, MIN_MAP_INDEPENDENCE) * len(self.targets)
+        floor = MAP_ERROR_FLOOR * (1 - self.independence) * self._centred_gram.trace()
+        index = np.argmax(log_priors - MAP_EVIDENCE_PER_ROW * row_count * np.log(errors + floor))
+        restriction_map, error = candidates[index], float(errors[index])
+        weight = self._compute_independent_weight(restriction_map, error)
+        return Constraint(restriction_map, projection, weight + self._compute_correlated_weight(restriction_map, error))
 
-    def _compute_weight(self, restriction_map: Matrix, neighbor_error: float) -> float:
-        """Return a link's weight, from the neighbour's squared error on the labels in the link's space.
+    def _compute_independent_weight(self, restriction_map: Matrix, neighbor_error: float) -> float:
+        """Return the weight that independent rows give a link, from the neighbour's squared error in the link's space.
 
-        With independent rows, it is 0 if the neighbour predicts no better than the labels' mean, and small if the
-        node's leave-one-out outputs are better. With correlated rows, it is 0 only if the error exceeds the variance of
-        all outputs together.
+        It is 0 if the neighbour predicts no better than the labels' mean, and small if the node's leave-one-out outputs
+        are better.
         """
         own_error = float(np.vdot(restriction_map @ self._residual_gram, restriction_map))
         link_variance = float(np.vdot(restriction_map @ self._centred_gram, restriction_map))
-        measured = (1 - neighbor_error / max(link_variance, neighbor_error)) * min(own_error / neighbor_error, 1.0) ** 2
-        assumed = 1 - neighbor_error / max(float(self._centred_gram.trace()), neighbor_error)
-        return MAX_WEIGHT * (self.independence * measured + (1 - self.independence) * assumed)
+        explained_share = 1 - neighbor_error / max(link_variance, neighbor_error)
+        return MAX_INDEPENDENT_WEIGHT * self.independence * explained_share * min(own_error / neighbor_error, 1.0) ** 2
+
+    def _compute_correlated_weight(self, restriction_map: Matrix, neighbor_error: float) -> float:
+        """Return the weight that correlated rows give a link. They may have no variance at all in the link's space.
+
+        It is 0 if the neighbour's error exceeds the variance of all outputs together, and small if the node's own head
+        predicts held-out blocks of rows better.
+        """
+        own_error = float(np.vdot(restriction_map @ self._block_residual_gram, restriction_map))
+        floor = BLOCK_ERROR_FLOOR * float(self._block_residual_gram.trace())
+        error_ratio = min((own_error + floor) / (neighbor_error + floor), 1.0)
+        explained_share = 1 - neighbor_error / max(float(self._centred_gram.trace()), neighbor_error)
+        confidence = ((1 - self.independence) * error_ratio) ** CORRELATED_WEIGHT_EXPONENT
+        return MAX_CORRELATED_WEIGHT * explained_share * confidence
+
+
+def _compute_block_residuals(fit: HeadFit) -> Matrix:
+    """Return the residuals of the newest `MAX_HELD_OUT_ROWS` rows, each half under the head fitted without it."""
+    features, head = fit.features.astype(np.float64), fit.head.T.astype(np.float64)
+    gram = features.T @ features + fit.ridge * np.eye(len(head))
+    features = features[-MAX_HELD_OUT_ROWS:]
+    residuals = fit.targets[-MAX_HELD_OUT_ROWS:] - features @ head
+    for block in (slice(len(features) // 2), slice(len(features) // 2, None)):
+        rows = features[block]
+        residuals[block] += rows @ np.linalg.solve(gram - rows.T @ rows, rows.T @ residuals[block])
+    return np.asarray(residuals)
 
 
 def _estimate_independence(centred_targets: Matrix) -> float:

@@ -1,4 +1,4 @@
-"""The sheaf's wire format: quantised projections of a node's heads, one for each task."""
+"""The sheaf's wire format: quantised low-rank projections of a node's heads, one for each task."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -11,11 +11,12 @@ from msgspec import Meta, Struct
 from sheafmesh.config import Task
 from sheafmesh.sheaf.maps import Matrix
 
-MAX_MAGNITUDE = 1e4
+MAX_NORM = 1e4
 MAX_OUTPUT_COUNT = 2**16
 MAX_LABEL_COUNT = 2**31
+MAX_RELAY_COUNT = 2
 QUANTIZATION_LEVELS = 127
-OUTPUTS_PER_ROW: dict[Task, int] = {"beam": 5, "blockage": 8}
+OUTPUTS_PER_RANK: dict[Task, int] = {"beam": 5, "blockage": 8}
 # Both tasks' codes and their headers fit in one datagram.
 MAX_CODE_COUNTS: dict[Task, int] = {"beam": 800, "blockage": 250}
 
@@ -25,7 +26,7 @@ class Projection:
     """The image `values` (rows, features) of a head with `output_count` outputs fitted on `label_count` labels.
 
     `sector_edge` is the position, along the head's beam axis, of the inner edge of the sector that `values` cover.
-    If `is_relayed`, the head is that of one of the sender's other neighbours.
+    `relay_count` is the number of relays since the head's owner, the sender included: 0 for the sender's own head.
     """
 
     task: Task
@@ -33,59 +34,70 @@ class Projection:
     label_count: int
     values: Matrix
     sector_edge: int = 0
-    is_relayed: bool = False
+    relay_count: int = 0
 
 
 class _EncodedProjection(Struct, array_like=True, frozen=True, forbid_unknown_fields=True):
-    """`codes` is the row-major int8 matrix whose value `QUANTIZATION_LEVELS` stands for `magnitude`."""
+    """`codes` is the row-major int8 matrix [U | V], (rank, row_count + features), of the values U^T V.
+
+    The code `QUANTIZATION_LEVELS` stands for `magnitude`.
+    """
 
     task: Task
     output_count: Annotated[int, Meta(gt=0, le=MAX_OUTPUT_COUNT)]
     label_count: Annotated[int, Meta(gt=0, le=MAX_LABEL_COUNT)]
     row_count: Annotated[int, Meta(gt=0)]
-    magnitude: Annotated[float, Meta(ge=0, le=MAX_MAGNITUDE)]
-    codes: Annotated[bytes, Meta(min_length=1)]
+    rank: Annotated[int, Meta(gt=0)]
+    magnitude: Annotated[float, Meta(ge=0, le=MAX_NORM**0.5)]
+    codes: bytes
     sector_edge: Annotated[int, Meta(ge=0, lt=MAX_OUTPUT_COUNT)]
-    is_relayed: bool
+    relay_count: Annotated[int, Meta(ge=0, le=MAX_RELAY_COUNT)]
 
     def __post_init__(self) -> None:
-        code_count = len(self.codes)
-        if code_count % self.row_count:
-            raise ValueError(f"row_count={self.row_count} does not divide the {code_count} codes")
-        max_row_count = count_rows(self.task, self.output_count, code_count // self.row_count)
-        if self.row_count > max_row_count:
-            raise ValueError(f"row_count={self.row_count} exceeds {max_row_count} for output_count={self.output_count}")
+        column_count, remainder = divmod(len(self.codes), self.rank)
+        if remainder or column_count <= self.row_count:
+            raise ValueError(f"{len(self.codes)} codes do not fit rank={self.rank} and row_count={self.row_count}")
+        if self.row_count > self.output_count:
+            raise ValueError(f"row_count={self.row_count} exceeds output_count={self.output_count}")
+        max_rank = compute_max_rank(self.task, self.output_count, (self.row_count, column_count - self.row_count))
+        if self.rank > max_rank:
+            raise ValueError(f"rank={self.rank} exceeds {max_rank} for output_count={self.output_count}")
 
 
 _DECODER = msgspec.msgpack.Decoder(Annotated[list[_EncodedProjection], Meta(min_length=1)])
 
 
-def count_rows(task: Task, output_count: int, feature_count: int) -> int:
-    """Return the dimension of a link's space: at most a quarter of the outputs, and 0 if no row fits in a message."""
-    return min(output_count // OUTPUTS_PER_ROW[task], MAX_CODE_COUNTS[task] // feature_count)
+def compute_max_rank(task: Task, output_count: int, shape: tuple[int, ...]) -> int:
+    """Return the rank at which values of `shape` are sent: under a quarter of the outputs, and 0 if nothing fits."""
+    return min(output_count // OUTPUTS_PER_RANK[task], MAX_CODE_COUNTS[task] // sum(shape), *shape)
 
 
-def is_encodable(values: Matrix) -> bool:
-    """Return whether all values are finite and within `MAX_MAGNITUDE`."""
-    return bool(np.abs(values).max() <= MAX_MAGNITUDE)
+def is_encodable(projection: Projection) -> bool:
+    """Return whether the projection fits in a message, and its values are finite with a norm under `MAX_NORM`."""
+    rank = compute_max_rank(projection.task, projection.output_count, projection.values.shape)
+    return rank > 0 and bool(np.linalg.norm(projection.values) < MAX_NORM)
 
 
 def encode_message(projections: Sequence[Projection]) -> bytes:
-    """Serialise projections whose values satisfy `is_encodable`."""
+    """Serialise the truncated singular value decompositions of projections that satisfy `is_encodable`."""
     encoded = []
     for projection in projections:
-        magnitude = float(np.abs(projection.values).max())
-        codes = np.rint(projection.values * (QUANTIZATION_LEVELS / (magnitude or 1.0))).astype(np.int8)
+        rank = compute_max_rank(projection.task, projection.output_count, projection.values.shape)
+        left, singular_values, right = np.linalg.svd(projection.values, full_matrices=False)
+        factors = (np.hstack([left.T, right]) * np.sqrt(singular_values)[:, None])[:rank]
+        magnitude = float(np.abs(factors).max())
+        codes = np.rint(factors * (QUANTIZATION_LEVELS / (magnitude or 1.0))).astype(np.int8)
         encoded.append(
             _EncodedProjection(
                 projection.task,
                 projection.output_count,
                 projection.label_count,
-                len(codes),
+                len(left),
+                rank,
                 magnitude,
                 codes.tobytes(),
                 projection.sector_edge,
-                projection.is_relayed,
+                projection.relay_count,
             )
         )
     return msgspec.msgpack.encode(encoded)
@@ -101,9 +113,10 @@ def decode_message(payload: bytes) -> dict[Task, Projection]:
     for item in encoded:
         if item.task in projections:
             raise ValueError(f"invalid sheaf message: task={item.task!r} occurs twice")
-        codes = np.frombuffer(item.codes, np.int8).reshape(item.row_count, -1)
-        values = codes.astype(np.float64) * (item.magnitude / QUANTIZATION_LEVELS)
+        codes = np.frombuffer(item.codes, np.int8).reshape(item.rank, -1)
+        factors = codes.astype(np.float64) * (item.magnitude / QUANTIZATION_LEVELS)
+        values = factors[:, : item.row_count].T @ factors[:, item.row_count :]
         projections[item.task] = Projection(
-            item.task, item.output_count, item.label_count, values, item.sector_edge, item.is_relayed
+            item.task, item.output_count, item.label_count, values, item.sector_edge, item.relay_count
         )
     return projections

@@ -16,6 +16,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
+from scipy.linalg import eigh
 
 from sheafmesh.model.heads import HeadFit
 from sheafmesh.sheaf.maps import Matrix
@@ -57,7 +58,8 @@ class CoupledProblem:
         factor = np.linalg.cholesky(covariance).astype(np.float64)
         laplacian_block, pull = compute_coupling_terms([_whiten_constraint(item, factor) for item in constraints])
         feature_eigenvalues, self._feature_basis = np.linalg.eigh(features.T @ features)
-        coupling_eigenvalues, eigenvectors = np.linalg.eigh(laplacian_block)
+        # A sum of projectors has clustered eigenvalues, on which the default driver can fail to converge.
+        coupling_eigenvalues, eigenvectors = eigh(laplacian_block, driver="ev")
         self._output_basis = factor @ eigenvectors
         dual_basis = np.linalg.inv(self._output_basis)
         self._data_precision = feature_eigenvalues.clip(min=0) + fit.ridge

@@ -26,13 +26,20 @@ from sheafmesh.sheaf.solver import Constraint, CoupledProblem
 from sheafmesh.storage.types import FloatArray
 
 # Lengths along the beam axis are fractions of the beam count.
-SECTOR_WIDTH = 10 / 32
-SECTOR_MARGIN = 3 / 32  # From the mean best beam to a sector's inner edge. It trades gain for privacy.
-MARGIN_STANDARD_ERRORS = 2  # Of the mean best beam, added to the margin.
+SECTOR_WIDTH = 12 / 32
+# The margin from the mean best beam to a sector's inner edge trades gain for privacy. It is the sum of some half-widths
+# of the labels' main lobe, whose flank reveals scenes outside the sector, and some standard errors of the mean.
+MARGIN_HALF_WIDTHS = 2.0
+MARGIN_STANDARD_ERRORS = 1.0
+MAIN_LOBE_POWER_RATIO = 0.3
+MIN_HALF_WIDTH = 1 / 32  # A head's outputs have a flank even if its labels are beam indices.
 SHIFT_SCALE = 0.4 / 32  # A shift this far from the sender's sector position costs 1 in the log prior.
 REVERSED_ORDER_LOG_PRIOR = -5.0
-COVARIANCE_JITTER = 0.02
-MIN_SECTOR_LABELS = 8  # With fewer labels the beam order and the mean best beam are too uncertain to place a sector.
+COVARIANCE_JITTER = 0.003
+FROZEN_MARGIN = 3 / 32
+MIN_ORDER_LABELS = 8
+# A head with fewer labels may score so low that one sector rebuilds it, and it has little to teach.
+MIN_SECTOR_LABELS = 40
 REORDERING_GROWTH = 1.2
 PLACEMENT_GROWTH = 4
 
@@ -94,7 +101,7 @@ class BlockageStalk(MatrixStalk):
     """
 
     def __init__(self, horizon_count: int) -> None:
-        self._map = maps.build_cosine_basis(horizon_count, horizon_count)[-1:]
+        self._map = maps.build_cosine_basis(horizon_count)[-1:]
 
     def get_sending_map(self, link_seed: int) -> Matrix:
         """Return the restriction map of the link's messages."""
@@ -123,36 +130,35 @@ class BeamAxis(Struct, kw_only=True):
 class BeamStalk(MatrixStalk):
     """Sector maps. Unless `is_frozen`, the beam order and the sectors' positions are learned from the labels."""
 
-    def __init__(self, axis: BeamAxis, row_count: int, is_frozen: bool) -> None:
+    def __init__(self, axis: BeamAxis, is_frozen: bool) -> None:
         self._beam_count = len(axis.order)
         self._is_frozen = is_frozen
         self._axis = BeamAxis(order=list(range(self._beam_count))) if is_frozen else axis
         self._width = round(SECTOR_WIDTH * self._beam_count)
-        self._row_count = row_count
         self._positions = np.argsort(self._axis.order)
         if is_frozen:
-            self._move_edges(centre=(self._beam_count - 1) / 2, standard_error=0)
+            self._move_edges(centre=(self._beam_count - 1) / 2, margin=FROZEN_MARGIN * self._beam_count)
 
     def couple_head(self, fit: HeadFit, projections: Mapping[int, Projection]) -> CoupledHead:
-        if not self._is_frozen and len(fit.targets) >= MIN_SECTOR_LABELS:
-            self._learn_axis(fit.targets)
+        if not self._is_frozen and len(fit.targets) >= MIN_ORDER_LABELS:
+            self._learn_order(fit.targets)
+            if len(fit.targets) >= MIN_SECTOR_LABELS:
+                self._place_sectors(fit.targets)
         return super().couple_head(fit, projections)
 
     def project_head(self, head: Matrix, link_seed: int, label_count: int) -> Projection | None:
         edge = self._axis.inner_edges.get(get_sector_side(link_seed))
-        if edge is None:
+        if edge is None or label_count < MIN_SECTOR_LABELS:
             return None
         return Projection("beam", len(head), label_count, self.get_sending_map(link_seed) @ head, edge % len(head))
 
     def get_sending_map(self, link_seed: int) -> Matrix:
         """Return the restriction map of the link's messages. The sectors must have been placed."""
         side = get_sector_side(link_seed)
-        sector_map = maps.build_sector_map(
-            self._row_count, self._width, self._beam_count, self._axis.inner_edges[side], side
-        )
+        sector_map = maps.build_sector_map(self._width, self._beam_count, self._axis.inner_edges[side], side)
         return sector_map[:, self._positions]
 
-    def _learn_axis(self, powers: FloatArray) -> None:
+    def _learn_order(self, powers: FloatArray) -> None:
         axis = self._axis
         if len(powers) >= REORDERING_GROWTH * axis.order_label_count:
             order = estimate_beam_order(powers.astype(np.float64), np.array(axis.order))
@@ -160,13 +166,17 @@ class BeamStalk(MatrixStalk):
             rotation = round(np.median(self._positions[axis.order] - np.arange(len(order))))
             axis.inner_edges = {side: edge + rotation for side, edge in axis.inner_edges.items()}
             axis.order, axis.order_label_count = order.tolist(), len(powers)
-        if len(powers) >= PLACEMENT_GROWTH * axis.edge_label_count:
-            axis.inner_edges, axis.edge_label_count = {}, len(powers)
-        best_positions = self._positions[powers.argmax(axis=1)]
-        self._move_edges(float(best_positions.mean()), float(best_positions.std() / np.sqrt(len(powers))))
 
-    def _move_edges(self, centre: float, standard_error: float) -> None:
-        margin = SECTOR_MARGIN * self._beam_count + MARGIN_STANDARD_ERRORS * standard_error
+    def _place_sectors(self, powers: FloatArray) -> None:
+        if len(powers) >= PLACEMENT_GROWTH * self._axis.edge_label_count:
+            self._axis.inner_edges, self._axis.edge_label_count = {}, len(powers)
+        best_positions = self._positions[powers.argmax(axis=1)]
+        lobe_width = np.count_nonzero(powers > MAIN_LOBE_POWER_RATIO * powers.max(axis=1, keepdims=True)) / len(powers)
+        margin = MARGIN_HALF_WIDTHS * max(lobe_width / 2, MIN_HALF_WIDTH * self._beam_count)
+        margin += MARGIN_STANDARD_ERRORS * best_positions.std() / np.sqrt(len(powers))
+        self._move_edges(float(best_positions.mean()), float(margin))
+
+    def _move_edges(self, centre: float, margin: float) -> None:
         for side in (-1, 1):
             edge = round(centre + side * margin)
             self._axis.inner_edges[side] = side * max(side * edge, side * self._axis.inner_edges.get(side, edge))
@@ -177,8 +187,7 @@ class BeamStalk(MatrixStalk):
             return np.array([self.get_sending_map(link_seed)]), np.zeros(1)
         side, edge = get_sector_side(link_seed), projection.sector_edge / projection.output_count
         candidates = [
-            maps.build_shifted_sector_maps(self._row_count, self._width, self._beam_count, direction)
-            for direction in (side, -side)
+            maps.build_shifted_sector_maps(self._width, self._beam_count, direction) for direction in (side, -side)
         ]
         mirrored_edge = 1 - 1 / self._beam_count - edge
         log_priors = [

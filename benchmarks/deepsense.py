@@ -45,15 +45,15 @@ NOMINAL_UPLINK_KBPS = 500.0
 START_TIMEOUT_SECONDS = 60.0
 
 
-def find_free_addresses(count: int) -> list[str]:
-    """Return distinct loopback addresses whose ports are free for TCP and UDP."""
+def find_free_addresses(host: str, count: int) -> list[str]:
+    """Return distinct addresses on `host` whose ports are free for TCP and UDP."""
     addresses = []
     with ExitStack() as sockets:
         while len(addresses) < count:
-            tcp_socket = sockets.enter_context(socket.create_server(("127.0.0.1", 0)))
+            tcp_socket = sockets.enter_context(socket.create_server((host, 0)))
             with suppress(OSError):
                 sockets.enter_context(socket.socket(type=socket.SOCK_DGRAM)).bind(tcp_socket.getsockname())
-                addresses.append(f"127.0.0.1:{tcp_socket.getsockname()[1]}")
+                addresses.append(f"{host}:{tcp_socket.getsockname()[1]}")
     return addresses
 
 
@@ -68,7 +68,8 @@ def build_configs(
         seed=seed,
         encoders={"position": EncoderDefinition(input_shape=deepsense.INPUT_SHAPE)},
     )
-    peers = [Peer(id=f"node-{index}", address=address) for index, address in enumerate(find_free_addresses(node_count))]
+    addresses = find_free_addresses(options.host, node_count)
+    peers = [Peer(id=f"node-{index}", address=address) for index, address in enumerate(addresses)]
     edges = build_area("geometric", node_count, MEAN_DEGREE, np.random.default_rng(seed))[1] if node_count > 1 else []
     return [
         NodeConfig(
@@ -174,6 +175,7 @@ def parse_options() -> argparse.Namespace:
     )
     parser.add_argument("--round-count", type=int, default=100)
     parser.add_argument("--round-seconds", type=float, default=0.5, help="bytes per round stay at 32,000")
+    parser.add_argument("--host", default="127.0.0.1", help="concurrent runs need different loopback addresses")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     return parser.parse_args()
 

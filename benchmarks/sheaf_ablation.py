@@ -18,7 +18,13 @@ import numpy as np
 import torch
 from msgspec.structs import replace
 from sheaf_study.fleet import Fleet, History, build_fleet, couple_fleet
-from sheaf_study.reconstruction import collect_templates, score_reconstruction
+from sheaf_study.reconstruction import (
+    collect_templates,
+    decode_projections,
+    match_distributions,
+    renumber_outputs,
+    score_reconstruction,
+)
 from sheaf_study.simulation import simulate_fleet
 
 from sheafmesh.config import NodeConfig
@@ -76,7 +82,10 @@ def measure_modes(seed: int, sites: str) -> dict[str, Rows]:
 
 
 def measure_privacy(fleet: Fleet, sites: str) -> Rows:
-    """Return (real, rebuilt) points for every link that was up at the end, and for all of each node's links."""
+    """Return (real, rebuilt) points for every link that was up at the end, and for all of each node's links.
+
+    As a control, the neighbour's own uncoupled head, in the sender's codebook, stands in for a rebuilt one.
+    """
     history: History = {}
     points, rows = couple_fleet(fleet, "procrustes", history=history), defaultdict(list)
     for (index, task), links in history.items():
@@ -84,7 +93,14 @@ def measure_privacy(fleet: Fleet, sites: str) -> Rows:
         views = [("one link", sent) for peer, sent in links.items() if peer in node.stages[-1].neighbors]
         all_sent = sorted((item for sent in links.values() for item in sent), key=lambda item: item.stage_index)
         for view, sent in [*views, ("all links", all_sent)]:
-            rows[sites, task, view].append((points[index][task], score_reconstruction(node, task, sent, templates)))
+            decoded = score_reconstruction(node, task, sent, templates, decode_projections)
+            matched = max(decoded, score_reconstruction(node, task, sent, templates, match_distributions))
+            rows[sites, task, view, "decoding"].append((points[index][task], decoded))
+            rows[sites, task, view, "distribution matching"].append((points[index][task], matched))
+        for peer in node.stages[-1].neighbors:
+            if fit := fleet[peer].stages[-1].fits.get(task):
+                head = renumber_outputs(fit.head.T, task, fleet[peer], node).T
+                rows[sites, task, "no message", "own head"].append((points[index][task], node.score_head(task, head)))
     return rows
 
 
@@ -190,7 +206,7 @@ def main() -> None:
     print_table("Points above sheaf.mode=off", ("sites", "mode", *GAIN_COLUMNS), tables["gains"], format_gains)
     columns = ("nodes", "without the other task", "gain with it", "through encoders", "through the sheaf")
     print_table("Across tasks", columns, tables["tasks"], format_tasks)
-    columns = ("sites", "head", "from", "real", "rebuilt", "mean margin", "least margin", "margin under 15")
+    columns = ("sites", "head", "from", "method", "real", "rebuilt", "mean margin", "least margin", "margin under 15")
     print_table("Rebuilt heads", columns, dict(sorted(tables["privacy"].items())), format_privacy)
     if not arguments.lockstep_only:
         gains, summaries = measure_simulated(arguments.seeds, arguments.workers)

@@ -21,7 +21,7 @@ from sheafmesh.mesh.budget import Priority
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import HASH_BYTES, Entry
 from sheafmesh.sync.log.messages import MAX_TURN_COUNT, Kind, Offer, Rejection, Request, Survey, decode_sum
-from sheafmesh.sync.log.route import Route, compute_deadline
+from sheafmesh.sync.log.route import Route, compute_deadline, is_beyond_horizon
 from sheafmesh.sync.log.store import ObjectStore
 from sheafmesh.sync.log.sums import Accumulator, is_on_branch
 from sheafmesh.sync.log.transfer import Transfers
@@ -135,6 +135,7 @@ class Echo:
             self._route.exclude_peer(peer_id)
         is_open = self._turn == 0 or self._outgoing is not None or self._is_worth_sending(offer.contributor_count)
         is_accepted = is_root or offer.is_repeated or (is_open and self._route.has_upstream())
+        is_accepted &= is_root or not is_beyond_horizon(self._wave)
         if basis_entry is None or not is_on_branch(basis_entry, self._wave.head) or not is_accepted:
             self._channel.send(
                 peer_id, Rejection(self._modality, offer.sum_name), Priority.CONTROL, time + _REJECTION_LIFETIME_ROUNDS

@@ -10,9 +10,10 @@ HASH_BYTES = 8
 # A `Fraction` is a duration in units of 1 / FRACTION_UNITS round.
 FRACTION_UNITS = 1000
 MAX_FRACTION = 2**16 - 1
+MAX_COUNT = 2**62 - 1
 
 Hash = Annotated[bytes, msgspec.Meta(min_length=HASH_BYTES, max_length=HASH_BYTES)]
-Count = Annotated[int, msgspec.Meta(ge=0, lt=2**62)]
+Count = Annotated[int, msgspec.Meta(ge=0, le=MAX_COUNT)]
 Fraction = Annotated[int, msgspec.Meta(ge=0, le=MAX_FRACTION)]
 
 
@@ -20,6 +21,7 @@ class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
     """The encoded content of an entry. The defaults are the genesis entry."""
 
     index: Count = 0
+    origin: Count = MAX_COUNT  # In the first entries of a log, when its first entry was appended; then 0.
     parent: Hash = bytes(HASH_BYTES)
     parent_digest: Count | None = None  # Of the parent's weights, if the sequencer had computed them.
     round: Count = 0
@@ -30,6 +32,7 @@ class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
     weight: Count = 0
     cumulative_weight: Count = 0
     mean_contributor_count: Count = 0  # Over recent entries.
+    mean_holder_count: Count = 0  # Over recent surveys.
     snapshot_index: Count = 0  # Of the latest snapshot entry, which may be this one.
     logged_bytes: Count = 0  # Of the factors after that snapshot entry.
     next_factor_bytes: Count = 0
@@ -38,8 +41,13 @@ class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
 
 
 class BranchOrder(NamedTuple):
-    """The total order of branch heads. It increases along every chain, and the greater head wins."""
+    """The total order of branch heads. It increases along every chain, and the greater head wins.
 
+    Among new logs the oldest wins. By weight alone, logs of similar size would each lead near their own sequencer,
+    which is a round ahead there.
+    """
+
+    negated_origin: int
     cumulative_weight: int
     term: int
     hash: bytes
@@ -78,7 +86,7 @@ class Entry:
 
     @property
     def order(self) -> BranchOrder:
-        return BranchOrder(self.fields.cumulative_weight, self.fields.term, self.hash)
+        return BranchOrder(-self.fields.origin, self.fields.cumulative_weight, self.fields.term, self.hash)
 
     def compute_position_name(self, index: int) -> bytes:
         """Return a second name for the entry at `index` in this entry's term, which does not need that entry's hash.

@@ -10,6 +10,8 @@ from collections import deque
 from collections.abc import Callable, Mapping
 from math import inf
 
+from msgspec.structs import replace
+
 from sheafmesh.model.state import EncoderUpdate
 from sheafmesh.sync.engine import EncoderStatus, SyncContext
 from sheafmesh.sync.feedback import ErrorFeedback
@@ -20,6 +22,7 @@ from sheafmesh.sync.log.election import Election
 from sheafmesh.sync.log.entry import FRACTION_UNITS, GENESIS
 from sheafmesh.sync.log.messages import Kind, ObjectKey, Survey
 from sheafmesh.sync.log.relay import Relay
+from sheafmesh.sync.log.route import is_beyond_horizon
 from sheafmesh.sync.log.sequencer import EntryBuilder
 from sheafmesh.sync.log.sums import Part
 from sheafmesh.sync.log.timeout import MIN_PARTITION_TIMEOUT_ROUNDS
@@ -55,7 +58,7 @@ class Holder(Relay):
             self._node_id, len(context.config.peers), channel, self._flood.timeout, self._generator
         )
         self._builder = EntryBuilder(
-            self._node_id, self._store, self._election, fleet.budget_bytes / len(fleet.encoders)
+            self._node_id, self._store, self._election, self._generator, fleet.budget_bytes / len(fleet.encoders)
         )
         self._stored_chain = Chain.decode(sensor, context.records)
         self._catch_up = CatchUp(self._stored_chain, self._store)
@@ -116,7 +119,7 @@ class Holder(Relay):
             and self._is_at_head()
         ):
             self._contributed_hashes.append(base.hash)
-            if update is not None:
+            if update is not None and not is_beyond_horizon(self._flood.wave):
                 delta, weight = weigh_update(self._feedback.add_residual(update, self._store.get_basis(base)))
                 self._accumulator.add(Part(base, delta, None, weight, 1, base.fields.round))
 
@@ -161,7 +164,7 @@ class Holder(Relay):
     def _create_survey(self, time: float) -> Survey:
         wave = self._flood.wave
         survey = super()._create_survey(time)
-        holder_share = min(1.0, (survey.holder_count + 1) / (1 + wave.head.fields.mean_contributor_count))
+        holder_share = min(1.0, (survey.holder_count + 1) / (1 + wave.head.fields.mean_holder_count))
         self._election.update_score(wave, holder_share)
         is_candidate = self._is_at_head() and not self._is_collecting()
         own_survey = Survey(
@@ -214,7 +217,9 @@ class Holder(Relay):
             self._channel.port.count_event("elections")
         elif is_new_term:
             self._channel.port.count_event("handovers")
-        survey = self._create_survey(time).merge(Survey(is_overloaded=self._channel.has_shortage_since(time - 1)))
+        survey = self._create_survey(time)
+        if self._channel.has_shortage_since(time - 1):
+            survey = replace(survey, overloaded_count=survey.holder_count)
         # After a partition many holders can time out together. Their entries are empty, so forks cost little.
         is_usable = self._accumulator.discard_unusable(wave.head, time) and wave.is_flooded
         has_factor = is_usable and (self._is_collecting() or time - wave.arrival_time < MIN_PARTITION_TIMEOUT_ROUNDS)

@@ -34,6 +34,7 @@ class Announcement(Message, tag=0, frozen=True):
     """The sender has this head entry. `holder_depth` counts the holders from the sequencer (0) down to the sender."""
 
     hash: Hash
+    origin: Count
     cumulative_weight: Count
     term: Count
     round: Count
@@ -42,7 +43,7 @@ class Announcement(Message, tag=0, frozen=True):
 
     @property
     def order(self) -> BranchOrder:
-        return BranchOrder(self.cumulative_weight, self.term, self.hash)
+        return BranchOrder(-self.origin, self.cumulative_weight, self.term, self.hash)
 
 
 class Request(Message, tag=1, frozen=True):
@@ -92,7 +93,7 @@ class Survey(msgspec.Struct, array_like=True, frozen=True):
     holder_count: Count = 0
     lagging_count: Count = 0
     arrival_sum: Count = 0
-    is_overloaded: bool = False
+    overloaded_count: Count = 0  # Of the holders below a relay that is persistently short of budget.
     needs_snapshot: bool = False
     best_holder: tuple[int, str] | None = None  # Its score as a sequencer, and its id.
 
@@ -102,7 +103,7 @@ class Survey(msgspec.Struct, array_like=True, frozen=True):
             self.holder_count + other.holder_count,
             self.lagging_count + other.lagging_count,
             self.arrival_sum + other.arrival_sum,
-            self.is_overloaded or other.is_overloaded,
+            self.overloaded_count + other.overloaded_count,
             self.needs_snapshot or other.needs_snapshot,
             max(filter(None, (self.best_holder, other.best_holder)), default=None),
         )

@@ -103,7 +103,9 @@ class Relay:
         return replace(
             survey,
             lagging_count=survey.holder_count if shortage_count >= _CONGESTED_ROUND_COUNT else survey.lagging_count,
-            is_overloaded=survey.is_overloaded or shortage_count >= _OVERLOADED_ROUND_COUNT,
+            overloaded_count=survey.holder_count
+            if shortage_count >= _OVERLOADED_ROUND_COUNT
+            else survey.overloaded_count,
         )
 
     def _abandon_head(self, time: float) -> None:

@@ -9,15 +9,18 @@ from collections import Counter
 
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import FRACTION_UNITS
+from sheafmesh.sync.log.sums import SUFFICIENT_CONTRIBUTOR_COUNT
 from sheafmesh.sync.log.wave import Wave
 
 _EARLIEST_DEADLINE_PHASE = 0.45
 _LATEST_DEADLINE_PHASE = 0.9
 _MIN_COLLECTION_ROUNDS = 0.08
 _MAX_COLLECTION_ROUNDS = 0.8
-# The upward pass is given between these multiples of the time that the flood took.
-_MIN_MIRROR_FACTOR = 0.8
-_MAX_MIRROR_FACTOR = 1.3
+# The upward pass is given this multiple of the time that the flood took.
+_MIRROR_FACTOR = 1.3
+BH = 0.4
+# A sum returns within the round only from where the flood arrives by this phase.
+_HORIZON_PHASE = 0.36
 # One unanswered offer is more likely a lost datagram than an outage.
 _UPSTREAM_ATTEMPT_COUNT = 2
 # A sum with a smaller share of the contributors is not worth the bytes of a detour.
@@ -25,14 +28,26 @@ _MIN_DETOUR_SHARE = 0.01
 _RETRY_BACKOFF_STEPS = 4
 
 
+def is_beyond_horizon(wave: Wave) -> bool:
+    """Return whether this node's sum would be late, in a fleet that has enough contributors without it.
+
+    A term's first entry starts in mid-round, so its arrival says nothing about the distance.
+    """
+    fields = wave.head.fields
+    is_distant = wave.arrival_delay > _HORIZON_PHASE and fields.index > fields.term_start_index
+    return is_distant and fields.mean_contributor_count >= SUFFICIENT_CONTRIBUTOR_COUNT
+
+
 def compute_deadline(wave: Wave) -> float:
     """Return when to stop waiting for children: as early as the deepest holders allow, since links keep failing."""
-    latest_arrival = 1.7 * wave.head.fields.mean_arrival / FRACTION_UNITS + 0.03
+    mean_arrival = wave.head.fields.mean_arrival / FRACTION_UNITS or _HORIZON_PHASE
+    latest_arrival = min(1.7 * mean_arrival + 0.03, _HORIZON_PHASE)
     first_deadline = max(_EARLIEST_DEADLINE_PHASE, latest_arrival + _MIN_COLLECTION_ROUNDS)
-    root_deadline = min(_LATEST_DEADLINE_PHASE, first_deadline + _MAX_MIRROR_FACTOR * latest_arrival)
-    mirror_factor = max(_MIN_MIRROR_FACTOR, (root_deadline - first_deadline) / latest_arrival)
-    deadline = root_deadline - mirror_factor * wave.arrival_delay
+    root_deadline = min(_LATEST_DEADLINE_PHASE, first_deadline + _MIRROR_FACTOR * latest_arrival)
+    deadline = root_deadline - (root_deadline - first_deadline) * wave.arrival_delay / latest_arrival
     earliest = wave.arrival_time + _MIN_COLLECTION_ROUNDS
+    if is_beyond_horizon(wave):
+        return earliest + BH
     return earliest + min((deadline - earliest) % 1, _MAX_COLLECTION_ROUNDS)
 
 

@@ -1,10 +1,11 @@
 """What the sequencer writes into the next entry: the step, the next factor size, snapshots and handovers."""
 
+import random
 from math import ceil, floor
 
 from sheafmesh.sync.log.catchup import SNAPSHOT_REQUEST_SHARE
 from sheafmesh.sync.log.election import MIN_TERM_LENGTH, Election
-from sheafmesh.sync.log.entry import MAX_FRACTION, Entry, EntryFields
+from sheafmesh.sync.log.entry import FRACTION_UNITS, GENESIS, MAX_FRACTION, Entry, EntryFields
 from sheafmesh.sync.log.messages import Survey
 from sheafmesh.sync.log.store import MAX_SNAPSHOT_INTERVAL, ObjectStore
 from sheafmesh.sync.log.sums import Part
@@ -15,11 +16,14 @@ _FACTOR_BUDGET_SHARE = 0.18
 _FACTOR_OVERHEAD_BYTES = 440
 _CATCH_UP_FACTOR_SHARE = 0.4
 _MAX_LAGGING_SHARE = 0.1
+_MAX_OVERLOADED_SHARE = 0.02
 # The change of the factor size from one entry to the next.
 _OVERLOAD_SHRINK_FACTOR = 0.85
 _CATCH_UP_SHRINK_FACTOR = 0.6
 _GROWTH_FACTOR = 1.13
 
+_NEW_LOG_ENTRY_COUNT = 6
+_ORIGIN_DRAW_COUNT = 1000
 _MIN_SNAPSHOT_INTERVAL = 4
 # In the units of `Election.get_score`.
 _MIN_HANDOVER_GAIN = 18
@@ -28,8 +32,16 @@ _MIN_HANDOVER_GAIN = 18
 class EntryBuilder:
     """Builds one modality's entries. `modality_budget_bytes` is the budget divided by the number of modalities."""
 
-    def __init__(self, node_id: str, store: ObjectStore, election: Election, modality_budget_bytes: float) -> None:
+    def __init__(
+        self,
+        node_id: str,
+        store: ObjectStore,
+        election: Election,
+        generator: random.Random,
+        modality_budget_bytes: float,
+    ) -> None:
         self._election = election
+        self._generator = generator
         self._node_id = node_id
         self._store = store
         self._max_factor_bytes = _FACTOR_BUDGET_SHARE * modality_budget_bytes - _FACTOR_OVERHEAD_BYTES
@@ -50,11 +62,14 @@ class EntryBuilder:
         is_term_established = index - term_start_index >= MIN_TERM_LENGTH
         is_snapshot = self._is_snapshot_due(parent, survey, is_new_term)
         mean_contributor_count = (2 * parent.mean_contributor_count + (total.contributor_count if total else 0)) / 3
-        mean_arrival = parent.mean_arrival
+        mean_arrival, mean_holder_count = parent.mean_arrival, parent.mean_holder_count
         if not is_new_term and survey.holder_count:
-            mean_arrival = (mean_arrival + survey.arrival_sum // survey.holder_count) // 2
+            mean_holder_count = max(survey.holder_count, (3 * mean_holder_count + survey.holder_count) // 4)
+            arrival = max(1, survey.arrival_sum // survey.holder_count)
+            mean_arrival = (mean_arrival + arrival) // 2 if mean_arrival else arrival
         fields = EntryFields(
             index=index,
+            origin=self._choose_origin(head, time),
             parent=head.hash,
             parent_digest=digest,
             round=floor(time),
@@ -64,6 +79,7 @@ class EntryBuilder:
             successor=_choose_successor(survey, self._election.get_link_score()) if is_term_established else None,
             weight=weight,
             mean_contributor_count=ceil(mean_contributor_count),
+            mean_holder_count=mean_holder_count,
             cumulative_weight=parent.cumulative_weight + weight + 1,
             snapshot_index=index if is_snapshot else parent.snapshot_index,
             logged_bytes=0 if is_snapshot else parent.logged_bytes + len(factor),
@@ -72,6 +88,12 @@ class EntryBuilder:
             factor=factor,
         )
         return Entry.create(fields)
+
+    def _choose_origin(self, head: Entry, time: float) -> int:
+        """The random part orders logs that start in the same thousandth of a round."""
+        if head is GENESIS:
+            return int(time * FRACTION_UNITS) * _ORIGIN_DRAW_COUNT + self._generator.randrange(1, _ORIGIN_DRAW_COUNT)
+        return head.fields.origin if head.index < _NEW_LOG_ENTRY_COUNT else 0
 
     def _is_snapshot_due(self, parent: EntryFields, survey: Survey, is_new_term: bool) -> bool:
         """A new term often loses to another, and a holder cannot revert past a snapshot, so it takes one late."""
@@ -86,7 +108,7 @@ class EntryBuilder:
         """Shrink entries quickly while relays are overloaded or many holders catch up, and grow them slowly."""
         max_bytes = self._max_factor_bytes
         factor_bytes = min(previous_bytes or max_bytes, max_bytes)
-        if survey.is_overloaded:
+        if survey.overloaded_count > _MAX_OVERLOADED_SHARE * survey.holder_count:
             factor_bytes *= _OVERLOAD_SHRINK_FACTOR
         elif survey.lagging_count > _MAX_LAGGING_SHARE * survey.holder_count:
             factor_bytes = max(

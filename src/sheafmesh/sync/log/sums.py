@@ -9,7 +9,7 @@ from math import floor
 import numpy as np
 
 from sheafmesh.storage.types import FloatArray
-from sheafmesh.sync.log.entry import FRACTION_UNITS, Entry
+from sheafmesh.sync.log.entry import Entry
 from sheafmesh.sync.log.messages import Sum
 from sheafmesh.sync.log.store import ObjectStore
 from sheafmesh.sync.lowrank import Factor, needs_fine_encoding
@@ -19,10 +19,8 @@ _MAX_PART_COUNT = 32
 _FINE_SUM_HEADROOM = 3
 # The share of the fleet's contributors that a part needs, by how many rounds it is older than the head.
 _MIN_SHARES_BY_AGE = (0.0, 0.0, 0.03, 0.15)
-# Where the flood is this slow, most parts are late, and a late majority does harm. They are dropped as long as this
-# many contributors remain.
-_DEEP_MESH_ARRIVAL_ROUNDS = 0.42
-_SUFFICIENT_CONTRIBUTOR_COUNT = 100
+# With this many contributors, more add little and late ones do harm.
+SUFFICIENT_CONTRIBUTOR_COUNT = 100
 
 
 @dataclass(frozen=True, slots=True)
@@ -68,8 +66,7 @@ class Accumulator:
         """
         oldest_round = floor(time) - self._max_stale_rounds
         fields = head.fields
-        is_deep = fields.mean_arrival > _DEEP_MESH_ARRIVAL_ROUNDS * FRACTION_UNITS
-        if is_deep and fields.mean_contributor_count >= _SUFFICIENT_CONTRIBUTOR_COUNT:
+        if fields.mean_contributor_count >= SUFFICIENT_CONTRIBUTOR_COUNT:
             oldest_round = max(oldest_round, fields.round)
 
         def is_usable(part: Part) -> bool:

@@ -112,6 +112,7 @@ class Flood:
         return Announcement(
             self._modality,
             wave.head.hash,
+            fields.origin,
             fields.cumulative_weight,
             fields.term,
             fields.round,

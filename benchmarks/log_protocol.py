@@ -107,7 +107,7 @@ def install_probes(stack, counts):
     wrap(Exchange, "count_event", lambda method, exchange, name: counts.update([name]))
     stack.enter_context(mock.patch("sheafmesh.node.core.Learner", RandomLearner))
     stack.enter_context(mock.patch("sheafmesh.node.exchange.validate_message", len))
-    stack.enter_context(mock.patch("sheafmesh.sync.log.holder.weigh_update", lambda update: (update.delta, 1)))
+    stack.enter_context(mock.patch("sheafmesh.sync.log.contributor.weigh_update", lambda update: (update.delta, 1)))
     stack.enter_context(mock.patch.object(Host, "_ingest_samples", lambda *_: None))
 
 

@@ -220,9 +220,9 @@ def test_availability_fails_if_a_head_holds_a_nan(count_violations, wrap_method)
 def test_reconvergence_fails_if_a_link_that_was_down_never_carries_encoders_again(
     count_violations, wrap_method, tmp_path
 ):
-    def drop_across_areas(send, transport, peer_id, frame, priority, expiry_time, now):
+    def drop_across_areas(send, transport, peer_id, frame, priority, expiry_time, now, tag=None):
         if transport.link_table._identity.node_id[0] == peer_id[0] or expiry_time < PARTITION["round_range"][1]:
-            send(transport, peer_id, frame, priority, expiry_time, now)
+            send(transport, peer_id, frame, priority, expiry_time, now, tag)
 
     assert count_violations(PARTITION, round_count=30) == {}
     assert [heal.verdict for heal in judge_heals(Run([tmp_path]))] == ["passed"]

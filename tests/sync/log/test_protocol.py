@@ -2,7 +2,8 @@ import dataclasses
 
 import pytest
 
-from sheafmesh.sync.log import chain, sequencer
+from sheafmesh.sync.log import chain, route, sequencer, sums
+from sheafmesh.sync.log.entry import GENESIS, Entry, EntryFields
 from sheafmesh.sync.outer import Replica
 from tests.sync.log.support import count_events, create_line, cut_link, get_encoder_statuses, is_agreed, run_round
 
@@ -131,3 +132,52 @@ def test_node_whose_links_are_all_down_is_not_in_sync_on_its_own_branch():
     run_round(simulation, 15)
     status = get_encoder_statuses(simulation)[0]
     assert (status.sequencer, status.is_in_sync) == (simulation.hosts[0].id, False)
+
+
+def test_node_behind_a_flapping_link_stops_forking():
+    simulation = create_line(["camera"] * 9)
+    run_round(simulation, 10)
+    end_index = max((0, 8), key=lambda index: get_encoder_statuses(simulation)[index].depth)
+    election_counts = [count_events(simulation, "elections")]
+    for start_round in (10, 22, 34):
+        cut_link(simulation, end_index, 1 if end_index == 0 else 7)
+        run_round(simulation, start_round + 8)
+        simulation.blocked_links.clear()
+        run_round(simulation, start_round + 12)
+        election_counts.append(count_events(simulation, "elections"))
+    assert election_counts[1:] == [election_counts[0] + 1] * 3
+    assert is_agreed(simulation)
+
+
+def test_updates_from_before_the_first_entry_count_in_the_second(contributor_counts):
+    simulation = create_line(["camera"] * 4)
+    run_round(simulation, 1)
+    assert contributor_counts[-1] == 4
+    assert get_encoder_statuses(simulation)[0].entry_index == 2
+
+
+def test_oldest_new_log_wins_and_an_established_one_wins_by_weight():
+    def get_order(origin, cumulative_weight):
+        return Entry.create(EntryFields(origin=origin, cumulative_weight=cumulative_weight)).order
+
+    assert GENESIS.order < get_order(900, 500) < get_order(100, 5) < get_order(0, 5) < get_order(0, 500)
+
+
+def test_distant_holders_stop_contributing_once_enough_are_on_time(monkeypatch, contributor_counts):
+    for module in (route, sums):
+        monkeypatch.setattr(module, "SUFFICIENT_CONTRIBUTOR_COUNT", 3)
+    simulation = create_line(["camera"] * 24, round_seconds=1.5)
+    run_round(simulation, 20)
+    depths = sorted(status.depth for status in get_encoder_statuses(simulation).values())
+    assert depths[-1] >= 11
+    assert all(3 <= count < 20 for count in contributor_counts[-5:])
+    assert len({status.sequencer for status in get_encoder_statuses(simulation).values()}) == 1
+
+
+def test_node_whose_peers_are_removed_is_in_sync_on_its_own():
+    simulation = create_line(["camera"] * 2)
+    run_round(simulation, 5)
+    cut_link(simulation, 0, 1)
+    simulation.hosts[0].node.set_peers([], simulation.time * simulation.deployment.scenario.round_seconds)
+    run_round(simulation, 15)
+    assert [status.is_in_sync for status in get_encoder_statuses(simulation).values()] == [True, False]

@@ -17,7 +17,9 @@ MIN_TERM_LENGTH = 3
 _BACKUP_TIMEOUT_ROUNDS = 3.0
 _FAILOVER_TIMEOUT_ROUNDS = 1.1
 _FAILOVER_JITTER_SHARE = 0.35
-_FAILOVER_REQUEST_TIMEOUTS = 5
+_FAILOVER_REQUEST_TIMEOUTS = 2
+_PROBE_COUNT = 3
+_PROBE_REQUEST_TIMEOUTS = 1.5
 # After an election, a holder uses the long timeout for this long, so that a slow mesh does not fork every round.
 _BACKOFF_ROUNDS = 6.0
 # A holder whose partition timeout has grown to this is behind a flapping link, and uses no shorter one.
@@ -27,6 +29,8 @@ _FLAPPING_TIMEOUT_ROUNDS = 8.0
 _MAX_LINK_SCORE = 70
 _HOP_SCORE = 4
 _SMOOTHING = 0.3
+# Moving the role to a holder with this share of all holders below it saves no hop. On a tree it would be a half.
+_NEUTRAL_SHARE = 0.3
 
 
 class Election:
@@ -37,6 +41,7 @@ class Election:
     ) -> None:
         self._append_time = inf
         self._awaits_partition_timeout = False
+        self._remaining_probe_count = 0
         self._timeout = timeout
         self.last_election_time = -inf
         self._node_id = node_id
@@ -58,10 +63,11 @@ class Election:
         """Restart the timeout for a new head."""
         successor = wave.head.fields.successor
         round_start = max(0, floor(wave.arrival_time + 0.25))
-        self._awaits_partition_timeout = False
+        self._awaits_partition_timeout, self._remaining_probe_count = False, 0
         if self._node_id == successor or (is_sequencer and successor is None):
             self._append_time = round_start + 1
             return
+        self._remaining_probe_count = _PROBE_COUNT if wave.upstream else 0
         # A single link fails more often than the sequencer does.
         uses_short_timeout = len(self._channel.port.get_live_peers()) > 1
         uses_short_timeout &= wave.arrival_time - self.last_election_time > _BACKOFF_ROUNDS
@@ -77,12 +83,23 @@ class Election:
             self.schedule_after(wave.arrival_time)
             self._awaits_partition_timeout = True
 
+    def postpone_for_probe(self, time: float) -> bool:
+        """Return whether to probe the upstream instead of appending now, and if so wait for its answer."""
+        if not self._remaining_probe_count:
+            return False
+        self._remaining_probe_count -= 1
+        self._append_time = time + _PROBE_REQUEST_TIMEOUTS * self._channel.compute_timeout(0)
+        self._awaits_partition_timeout = False
+        return True
+
     def update_score(self, wave: Wave, holder_share: float) -> None:
         """Take one round's observation. `holder_share` of all holders are in this node's subtree."""
         if wave.head.index - wave.head.fields.term_start_index < MIN_TERM_LENGTH:
             self._saved_hops = -wave.depth / 2
         self._link_count += _SMOOTHING * (len(self._channel.port.get_live_peers()) - self._link_count)
-        self._saved_hops += _SMOOTHING * (wave.depth * (2 * holder_share - 1) - self._saved_hops)
+        self._saved_hops += _SMOOTHING * (
+            wave.depth * (holder_share - _NEUTRAL_SHARE) / (1 - _NEUTRAL_SHARE) - self._saved_hops
+        )
 
     def get_link_score(self) -> int:
         """Return the score for this holder's live links."""

@@ -2,11 +2,9 @@
 
 Invariants:
 - A holder contributes and appends only while its chain is at the head, so an old or empty disk first catches up.
-- It contributes at most once per entry that it trained from.
 - It is the sequencer only for a term that this incarnation started, and only until it sees a greater head.
 """
 
-from collections import deque
 from collections.abc import Callable, Mapping
 from math import inf
 
@@ -14,20 +12,17 @@ from msgspec.structs import replace
 
 from sheafmesh.model.state import EncoderUpdate
 from sheafmesh.sync.engine import EncoderStatus, SyncContext
-from sheafmesh.sync.feedback import ErrorFeedback
 from sheafmesh.sync.log.catchup import CatchUp
 from sheafmesh.sync.log.chain import Chain, Replay, replay_chain
 from sheafmesh.sync.log.channel import Channel
+from sheafmesh.sync.log.contributor import Contributor
 from sheafmesh.sync.log.election import Election
 from sheafmesh.sync.log.entry import FRACTION_UNITS, GENESIS
 from sheafmesh.sync.log.messages import Kind, ObjectKey, Survey
 from sheafmesh.sync.log.relay import Relay
-from sheafmesh.sync.log.route import is_beyond_horizon
 from sheafmesh.sync.log.sequencer import EntryBuilder
-from sheafmesh.sync.log.sums import Part
 from sheafmesh.sync.log.timeout import MIN_PARTITION_TIMEOUT_ROUNDS
 from sheafmesh.sync.log.wave import Wave
-from sheafmesh.sync.outer import weigh_update
 
 # A round of silence after boot, and the handshake that follows it.
 _BOOT_TIMEOUT_ROUNDS = 1.3
@@ -41,8 +36,6 @@ _MAX_SYNC_LAG = 2
 _LAGGING_ROUNDS = 1.0
 _STALLED_DOWNLOAD_ROUNDS = 0.9
 _MAX_STALLED_HEAD_COUNT = 4
-# A holder can return to an entry after a detour on another branch.
-_CONTRIBUTED_HASH_COUNT = 16
 
 
 class Holder(Relay):
@@ -63,8 +56,7 @@ class Holder(Relay):
         self._stored_chain = Chain.decode(sensor, context.records)
         self._catch_up = CatchUp(self._stored_chain, self._store)
         self._replay: Replay | None = None
-        self._feedback = ErrorFeedback(self._store.codec)
-        self._contributed_hashes = deque([self._stored_chain.tip.hash], _CONTRIBUTED_HASH_COUNT)
+        self._contributor = Contributor(self._store, self._accumulator, self._stored_chain.tip)
         self._fetched_keys: list[ObjectKey] = []
         self._stalled_head_count = 0
         self._catch_up_time = inf
@@ -81,9 +73,18 @@ class Holder(Relay):
         if time >= self._catch_up_time:
             self._follow_head(time)
         if self._is_at_head() and time >= self._election.append_time:
-            self._append_entry(time)
+            if self._election.postpone_for_probe(time):
+                self._flood.probe_upstream(time)
+            else:
+                self._append_entry(time)
+        contribution_time = self._contributor.add_initial_update(self._flood.wave, self._echo.deadline, time)
         super().run_due_work(time)
-        self.timer = min(self.timer, self._catch_up_time, self._election.append_time if self._is_at_head() else inf)
+        self.timer = min(
+            self.timer,
+            contribution_time,
+            self._catch_up_time,
+            self._election.append_time if self._is_at_head() else inf,
+        )
 
     def get_training_window(self, round_number: int) -> tuple[bool, float]:
         """Return whether this round's entry has arrived or cannot be used, and its contribution's deadline."""
@@ -96,9 +97,10 @@ class Holder(Relay):
     def start_replay(self) -> Callable[[], Replay]:
         """Return the function that computes the weights of the present chain."""
         chain, previous = self._catch_up.chain, self._replay
+        self._contributor.discard_initial_update()
 
         def compute_replay() -> Replay:
-            self._feedback.compute_residual()
+            self._contributor.feedback.compute_residual()
             return replay_chain(chain, previous, self._store.codec, self._initial_weights)
 
         return compute_replay
@@ -113,15 +115,8 @@ class Holder(Relay):
         base = replay.chain.tip
         if replay.chain.snapshot and base.hash in self._catch_up.chain.offsets:
             self._transfers.complete_download((Kind.SNAPSHOT, replay.chain.base.hash), replay.chain.snapshot)
-        if (
-            base.hash not in self._contributed_hashes
-            and base.hash in self._catch_up.chain.offsets
-            and self._is_at_head()
-        ):
-            self._contributed_hashes.append(base.hash)
-            if update is not None and not is_beyond_horizon(self._flood.wave):
-                delta, weight = weigh_update(self._feedback.add_residual(update, self._store.get_basis(base)))
-                self._accumulator.add(Part(base, delta, None, weight, 1, base.fields.round))
+        if base.hash in self._catch_up.chain.offsets and self._is_at_head():
+            self._contributor.add_update(base, update, self._flood.wave)
 
     def take_records(self) -> Mapping[str, bytes | None]:
         """Return the record changes for the chain that was last trained from."""
@@ -159,7 +154,7 @@ class Holder(Relay):
         return self._is_sequencer() or (successor == self._node_id and self._is_at_head())
 
     def _is_contribution_pending(self) -> bool:
-        return self._is_at_head() and self._flood.wave.head.hash not in self._contributed_hashes
+        return self._is_at_head() and not self._contributor.has_contributed(self._flood.wave.head)
 
     def _create_survey(self, time: float) -> Survey:
         wave = self._flood.wave

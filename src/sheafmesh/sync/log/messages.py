@@ -46,6 +46,10 @@ class Announcement(Message, tag=0, frozen=True):
         return BranchOrder(-self.origin, self.cumulative_weight, self.term, self.hash)
 
 
+class Probe(Message, tag=7, frozen=True):
+    """The sender is about to run for election, and asks for an announcement in case one was lost."""
+
+
 class Request(Message, tag=1, frozen=True):
     """Asks for chunk `first_index + i` for each bit i of `mask`, within `timeout`.
 
@@ -136,7 +140,7 @@ class Sum(msgspec.Struct, array_like=True, frozen=True):
     factor: bytes
 
 
-AnyMessage = Announcement | Request | Chunk | Advertisement | Cancellation | Offer | Rejection
+AnyMessage = Announcement | Probe | Request | Chunk | Advertisement | Cancellation | Offer | Rejection
 
 encode_messages = msgspec.msgpack.Encoder().encode
 decode_messages = msgspec.msgpack.Decoder(list[AnyMessage]).decode

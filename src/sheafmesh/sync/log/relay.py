@@ -17,6 +17,7 @@ from sheafmesh.sync.log.messages import (
     Chunk,
     Kind,
     Offer,
+    Probe,
     Rejection,
     Request,
     Survey,
@@ -66,6 +67,8 @@ class Relay:
         match message:
             case Announcement():
                 self._receive_announcement(peer_id, message, time)
+            case Probe():
+                self._flood.answer_probe(peer_id, time)
             case Request():
                 self._receive_request(peer_id, message, time)
             case Chunk():

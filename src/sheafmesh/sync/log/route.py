@@ -15,10 +15,9 @@ from sheafmesh.sync.log.wave import Wave
 _EARLIEST_DEADLINE_PHASE = 0.45
 _LATEST_DEADLINE_PHASE = 0.9
 _MIN_COLLECTION_ROUNDS = 0.08
-_MAX_COLLECTION_ROUNDS = 0.8
+_MAX_COLLECTION_ROUNDS = 0.85
 # The upward pass is given this multiple of the time that the flood took.
 _MIRROR_FACTOR = 1.3
-BH = 0.4
 # A sum returns within the round only from where the flood arrives by this phase.
 _HORIZON_PHASE = 0.36
 # One unanswered offer is more likely a lost datagram than an outage.
@@ -46,8 +45,6 @@ def compute_deadline(wave: Wave) -> float:
     root_deadline = min(_LATEST_DEADLINE_PHASE, first_deadline + _MIRROR_FACTOR * latest_arrival)
     deadline = root_deadline - (root_deadline - first_deadline) * wave.arrival_delay / latest_arrival
     earliest = wave.arrival_time + _MIN_COLLECTION_ROUNDS
-    if is_beyond_horizon(wave):
-        return earliest + BH
     return earliest + min((deadline - earliest) % 1, _MAX_COLLECTION_ROUNDS)
 
 

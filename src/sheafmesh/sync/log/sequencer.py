@@ -64,7 +64,7 @@ class EntryBuilder:
         mean_contributor_count = (2 * parent.mean_contributor_count + (total.contributor_count if total else 0)) / 3
         mean_arrival, mean_holder_count = parent.mean_arrival, parent.mean_holder_count
         if not is_new_term and survey.holder_count:
-            mean_holder_count = max(survey.holder_count, (3 * mean_holder_count + survey.holder_count) // 4)
+            mean_holder_count = ceil((2 * mean_holder_count + survey.holder_count) / 3)
             arrival = max(1, survey.arrival_sum // survey.holder_count)
             mean_arrival = (mean_arrival + arrival) // 2 if mean_arrival else arrival
         fields = EntryFields(

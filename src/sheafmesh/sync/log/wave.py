@@ -15,7 +15,7 @@ from math import inf
 from sheafmesh.mesh.budget import Priority
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import Entry
-from sheafmesh.sync.log.messages import Announcement, Kind, Request
+from sheafmesh.sync.log.messages import Announcement, Kind, Probe, Request
 from sheafmesh.sync.log.timeout import MIN_PARTITION_TIMEOUT_ROUNDS, PartitionTimeout
 from sheafmesh.sync.log.transfer import Transfers
 
@@ -124,7 +124,17 @@ class Flood:
         """Announce the head to the neighbours that lack it."""
         announcement = self.create_announcement()
         for peer_id in self._list_uninformed_peers(announcement.hash):
-            self._channel.send(peer_id, announcement, Priority.CONTROL, time + _ANNOUNCEMENT_LIFETIME_ROUNDS)
+            self._send_announcement(peer_id, announcement, time)
+
+    def probe_upstream(self, time: float) -> None:
+        """Ask the upstream neighbours for their heads."""
+        for peer_id in self.wave.upstream:
+            self._channel.send(peer_id, Probe(self._modality), Priority.CONTROL, time + _ANNOUNCEMENT_LIFETIME_ROUNDS)
+
+    def answer_probe(self, peer_id: str, time: float) -> None:
+        """Announce the head to a neighbour that asked for it."""
+        if self.wave.is_flooded:
+            self._send_announcement(peer_id, self.create_announcement(), time)
 
     def admit_request(self, peer_id: str, request: Request, byte_count: int, time: float) -> bool:
         """Cap the fan-out, and keep part of the budget for sums.
@@ -155,6 +165,9 @@ class Flood:
     def list_catch_up_sources(self) -> Sequence[str]:
         """Catch-up follows the flood's tree, which has a small fan-out and ends at a holder that has every object."""
         return self.wave.upstream
+
+    def _send_announcement(self, peer_id: str, announcement: Announcement, time: float) -> None:
+        self._channel.send(peer_id, announcement, Priority.CONTROL, time + _ANNOUNCEMENT_LIFETIME_ROUNDS)
 
     def _list_announcers(self, entry_hash: bytes) -> list[str]:
         return [peer_id for peer_id, announcement in self._announcements.items() if announcement.hash == entry_hash]

@@ -1,0 +1,76 @@
+from collections import Counter
+
+from sheafmesh.sync.log import transfer
+from sheafmesh.sync.log.channel import Channel
+from sheafmesh.sync.log.entry import GENESIS, Entry, EntryFields
+from sheafmesh.sync.log.messages import CHUNK_BYTES, Advertisement, Cancellation, Chunk, Kind, Request, decode_messages
+from tests.sync.log.support import create_line, cut_link, get_encoder_statuses, is_agreed, run_round
+
+KEY = (Kind.SNAPSHOT, bytes(8))
+
+
+class RecordingPort:
+    def __init__(self, free_bytes):
+        self.free_bytes = free_bytes
+        self.sent = []
+
+    def get_live_peers(self):
+        return ["parent", "sibling"]
+
+    def get_free_bytes(self, priority):
+        return self.free_bytes
+
+    def send(self, peer_id, payload, *_):
+        self.sent += [(peer_id, message) for message in decode_messages(payload)]
+
+
+def start_download(free_bytes):
+    port = RecordingPort(free_bytes)
+    transfers = transfer.Transfers(0, Channel(port, 32_000), 100 * CHUNK_BYTES)
+    transfers.start_download(KEY, lambda: ["parent"], True, 3.0, 0.0)
+    transfers.send_requests(0.0)
+    transfers.receive_chunk("parent", Chunk(0, KEY, 7, 0, 20, 1, b"chunk"), 0.01)
+    return port, transfers
+
+
+def test_only_a_node_with_spare_budget_advertises_its_chunks():
+    assert start_download(20_000)[0].sent[1:] == [("sibling", Advertisement(0, KEY, 0, 0))]
+    assert start_download(1_000)[0].sent[1:] == []
+
+
+def test_download_moves_to_a_neighbour_that_advertises_its_next_chunk():
+    port, transfers = start_download(0)
+    port.sent.clear()
+    transfers.receive_advertisement("sibling", Advertisement(0, KEY, 0, 0), 0.02)
+    assert port.sent == []
+    transfers.receive_advertisement("sibling", Advertisement(0, KEY, 0, 4), 0.03)
+    cancellation, (source, request) = port.sent
+    assert cancellation == ("parent", Cancellation(0, KEY))
+    assert (source, type(request), request.first_index) == ("sibling", Request, 1)
+
+
+def test_position_name_is_shared_within_a_term_only():
+    first = Entry.create(EntryFields(index=4, term=2, sequencer="a"))
+    later = Entry.create(EntryFields(index=9, term=2, sequencer="a"))
+    other = Entry.create(EntryFields(index=9, term=2, sequencer="b"))
+    assert later.compute_position_name(4) in first.names
+    assert other.compute_position_name(4) not in (*first.names, *GENESIS.names)
+
+
+def test_missed_entries_are_requested_together(monkeypatch):
+    simulation = create_line(["camera"] * 9)
+    run_round(simulation, 10)
+    end_index = max((0, 8), key=lambda index: get_encoder_statuses(simulation)[index].depth)
+    cut_link(simulation, end_index, 1 if end_index == 0 else 7)
+    run_round(simulation, 13)
+    request_counts, send = Counter(), Channel.send
+
+    def count_request(channel, peer_id, message, *arguments):
+        request_counts[simulation.time] += isinstance(message, Request) and message.lifetime > 0
+        send(channel, peer_id, message, *arguments)
+
+    monkeypatch.setattr(Channel, "send", count_request)
+    simulation.blocked_links.clear()
+    run_round(simulation, 16)
+    assert max(request_counts.values()) >= 3
+    assert is_agreed(simulation)

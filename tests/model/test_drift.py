@@ -1,18 +1,24 @@
 from dataclasses import replace
+from unittest import mock
 
 import numpy as np
 import pytest
-import torch
 
-from sheafmesh.model.drift import count_current_rows
+from sheafmesh.model import drift
+from sheafmesh.model import samples as sample_buffer
+from sheafmesh.model.drift import DriftTracker, estimate_correction
 from sheafmesh.model.fitting import fit_heads
+from sheafmesh.model.residual import remove_residual_change
+from sheafmesh.model.rotation import align_beam_powers
 from sheafmesh.model.state import ModelState
+from sheafmesh.model.trainer import Trainer
+from sheafmesh.node.learner import JobInput, Learner
 from sheafmesh.testbed import scenes
 from sheafmesh.testbed.samples import concatenate_batches
 from sheafmesh.testbed.scoring import score_model
 from tests.model.support import SITE, build_config, create_encoders, render_samples, train_model
 
-CONFIG = build_config(("position",), ("beam",))
+CONFIG = build_config(("position",), ("beam", "blockage"))
 TURNED_SITE = replace(SITE, yaw_rad=SITE.yaw_rad + 0.2)
 
 
@@ -21,31 +27,85 @@ def model():
     return train_model(CONFIG, render_samples(CONFIG, 1000), 30)
 
 
-def fit_beam_head(model, samples):
-    return fit_heads(CONFIG, model.encoders, model.private["fusion"], samples)["beam"]
+def render_history(*segments, seed=1):
+    rng = np.random.default_rng(seed)
+    return concatenate_batches(
+        [scenes.render_samples(site, CONFIG.sensors, CONFIG.tasks, count, rng) for site, count in segments]
+    )
 
 
-def render_turned_samples(count, seed):
-    return scenes.render_samples(TURNED_SITE, CONFIG.sensors, CONFIG.tasks, count, np.random.default_rng(seed))
+def estimate_for_model(model, samples, reported_row=None):
+    return estimate_correction(CONFIG, model.encoders, model.private["fusion"], samples, reported_row)
 
 
-@pytest.mark.parametrize(("old_count", "new_count"), [(500, 40), (60, 60)])
-def test_head_follows_a_turned_antenna(model, old_count, new_count):
-    samples = concatenate_batches([render_samples(CONFIG, old_count, seed=1), render_turned_samples(new_count, 2)])
-
-    fit = fit_beam_head(model, samples)
-
-    assert 0.7 * new_count <= len(fit.features) <= 1.2 * new_count
-    refitted = ModelState(model.encoders, {**model.private, "beam": fit.head})
-    test_samples = render_turned_samples(1000, 3)
-    assert score_model(CONFIG, model, test_samples).beam < 15
-    assert score_model(CONFIG, refitted, test_samples).beam > 55
+def score_at_site(model, site):
+    return score_model(CONFIG, model, render_history((site, 1000), seed=0))
 
 
-@pytest.mark.parametrize("row_count", [1, 4, 10, 20, 100, 1000])
-def test_unchanged_site_keeps_all_rows(model, row_count):
+def score_heads(model, samples, site):
+    fits = fit_heads(CONFIG, model.encoders, model.private["fusion"], samples)
+    heads = {task: fit.head for task, fit in fits.items()}
+    return score_at_site(ModelState(model.encoders, {**model.private, **heads}), site)
+
+
+@pytest.mark.parametrize("is_permuted", [False, True])
+@pytest.mark.parametrize(("old_count", "new_count"), [(500, 6), (60, 40), (15, 15)])
+def test_head_follows_a_turned_antenna(model, old_count, new_count, is_permuted):
+    codebook = tuple(np.random.default_rng(0).permutation(32)) if is_permuted else SITE.codebook
+    old_site, new_site = replace(SITE, codebook=codebook), replace(TURNED_SITE, codebook=codebook)
+    samples = render_history((old_site, old_count), (new_site, new_count))
+    expected = score_heads(model, render_history((new_site, old_count + new_count)), new_site).beam
+
+    correction = estimate_for_model(model, samples)
+
+    assert correction.has_recent_rotation
+    assert score_heads(model, samples, new_site).beam < expected - 20
+    assert score_heads(model, correction.apply(samples), new_site).beam > expected - 10
+
+
+def test_head_follows_a_gradual_rotation(model):
+    sites = [replace(SITE, yaw_rad=SITE.yaw_rad + 0.015 * step) for step in range(21)]
+    samples = render_history((SITE, 100), *((site, 2) for site in sites), (sites[-1], 10))
+
+    assert score_heads(model, estimate_for_model(model, samples).apply(samples), sites[-1]).beam > 60
+
+
+def test_blockage_head_follows_a_moved_obstacle(model):
+    old_site, new_site = replace(SITE, obstacle_bearing=-0.5), replace(SITE, obstacle_bearing=0.5)
+    samples = render_history((old_site, 600), (new_site, 150))
+
+    corrected = estimate_for_model(model, samples).apply(samples)
+
+    assert score_heads(model, corrected, new_site).blockage > score_heads(model, samples, new_site).blockage + 5
+
+
+@pytest.mark.parametrize("row_count", [1, 8, 20, 100, 1000])
+def test_unchanged_site_keeps_its_score(model, row_count):
     for seed in range(1, 11):
-        assert len(fit_beam_head(model, render_samples(CONFIG, row_count, seed)).features) == row_count
+        samples = render_samples(CONFIG, row_count, seed)
+
+        correction = estimate_for_model(model, samples)
+
+        assert not correction.has_recent_rotation
+        if correction.labels:
+            expected = score_heads(model, samples, SITE).points
+            assert score_heads(model, correction.apply(samples), SITE).points > expected - 2
+
+
+def test_one_new_label_is_enough_only_after_a_report_that_followed_it(model):
+    samples = render_history((SITE, 100), (TURNED_SITE, 1))
+
+    scores = [
+        score_heads(model, estimate_for_model(model, samples, reported_row).apply(samples), TURNED_SITE).beam
+        for reported_row in (None, 50, 101)
+    ]
+
+    assert max(scores[:2]) < 15
+    assert scores[2] > 40
+
+
+def test_report_alone_moves_no_label(model):
+    assert not estimate_for_model(model, render_history((SITE, 100)), reported_row=100).labels
 
 
 def test_rows_in_order_along_the_street_are_not_a_change(model):
@@ -53,36 +113,100 @@ def test_rows_in_order_along_the_street_are_not_a_change(model):
 
     ordered = samples.select_rows(samples.inputs["position"][:, 0, 1].argsort())
 
-    assert len(fit_beam_head(model, ordered).features) == 200
+    assert not estimate_for_model(model, ordered).labels
 
 
-def test_untrained_encoder_is_not_a_change():
+def test_untrained_encoder_is_not_a_rotation():
     config = build_config(("camera", "lidar"), ("beam",))
     for seed in range(30):
         samples = render_samples(config, 30, seed)
 
-        fit = fit_heads(config, create_encoders(config), np.zeros((2, 49), np.float32), samples)["beam"]
+        correction = estimate_correction(config, create_encoders(config), np.zeros((2, 49), np.float32), samples)
 
-        assert len(fit.features) == 30
+        assert not correction.has_recent_rotation
 
 
 def create_index_labelled_rows(angles):
-    features = torch.exp(-(((angles[:, None] - torch.linspace(0, 1, 48)) / 0.03) ** 2))
-    return torch.nn.functional.normalize(features), torch.nn.functional.one_hot((32 * angles).long(), 32).float()
+    features = np.exp(-(((angles[:, None] - np.linspace(0, 1, 48)) / 0.03) ** 2))
+    features /= np.linalg.norm(features, axis=1, keepdims=True)
+    return features.astype(np.float32), np.eye(32, dtype=np.float32)[(32 * angles).astype(int)]
+
+
+def assert_labels_stay(features, targets):
+    assert align_beam_powers(features, targets, None).powers is targets
+    np.testing.assert_array_equal(remove_residual_change("beam", features, targets).argmax(1), targets.argmax(1))
 
 
 @pytest.mark.parametrize("repeat_count", [3, 10, 40])
 def test_repeated_scene_with_index_labels_is_not_a_change(repeat_count):
-    angles = torch.cat([torch.rand(400, generator=torch.Generator().manual_seed(0)), torch.full((repeat_count,), 0.5)])
-    assert count_current_rows(*create_index_labelled_rows(angles)) == len(angles)
+    angles = np.concatenate([np.random.default_rng(0).random(400), np.full(repeat_count, 0.5)])
+    features, targets = create_index_labelled_rows(angles)
+
+    assert align_beam_powers(features, targets, None).powers is targets
+    # The repeated scene is on the boundary of two beams, and may move that boundary.
+    is_distant = np.abs(angles - 0.5) > 1 / 32
+    corrected = remove_residual_change("beam", features, targets)
+    np.testing.assert_array_equal(corrected.argmax(axis=1)[is_distant], targets.argmax(axis=1)[is_distant])
 
 
-def test_few_index_labels_of_an_unchanged_site_are_all_kept():
-    histories = torch.rand(200, 40, generator=torch.Generator().manual_seed(0))
-    assert {count_current_rows(*create_index_labelled_rows(angles)) for angles in histories} == {40}
+def test_few_index_labels_of_an_unchanged_site_all_stay():
+    for angles in np.random.default_rng(0).random((200, 40)):
+        assert_labels_stay(*create_index_labelled_rows(angles))
 
 
-def test_many_new_index_labels_show_a_change():
-    features, targets = create_index_labelled_rows(torch.rand(500, generator=torch.Generator().manual_seed(0)))
-    targets[-100:] = targets[-100:].roll(5, dims=1)
-    assert 50 <= count_current_rows(features, targets) <= 130
+def test_index_labels_show_a_rotation():
+    features, targets = create_index_labelled_rows(np.random.default_rng(0).uniform(0.3, 0.6, 500))
+    expected = targets.argmax(axis=1) + 5
+    targets[-10:] = np.roll(targets[-10:], 5, axis=1)
+
+    aligned = align_beam_powers(features, targets, None).powers
+
+    assert np.mean(aligned.argmax(axis=1) == expected) > 0.9
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize("beam_count", [2, 3, 32, 256])
+@pytest.mark.parametrize("value", [0.0, 1.0])
+def test_constant_rows_stay(beam_count, value):
+    assert_labels_stay(np.full((20, 49), value / 7, np.float32), np.full((20, beam_count), value, np.float32))
+
+
+def test_correction_stays_on_its_rows_while_the_buffer_turns_over(model, monkeypatch):
+    monkeypatch.setattr(sample_buffer, "MAX_BUFFERED_ROWS", 100)
+    samples, trainer = render_history((SITE, 90), (TURNED_SITE, 16)), Trainer(CONFIG, 0)
+
+    with mock.patch.object(drift, "estimate_correction", wraps=estimate_correction) as estimate:
+        for rows in (slice(100), slice(100, 103), slice(103, 106)):
+            trainer.add_samples(samples.select_rows(rows))
+            result = trainer.train_round(model.encoders, model.private, None)
+
+            assert score_at_site(result.model, TURNED_SITE).beam > 60
+    assert estimate.call_count == 1
+
+
+def test_shares_decay_once_no_node_has_a_rotation():
+    tracker, share = DriftTracker(CONFIG), 1.0
+    for _ in range(10):
+        tracker.set_neighbor_share(share)
+        share = tracker.get_share()
+    assert share < drift.REPORTED_SHARE
+
+
+@pytest.mark.parametrize(("neighbor_site", "is_followed"), [(TURNED_SITE, True), (SITE, False)])
+def test_neighbor_with_a_rotation_corroborates_one_new_label(model, neighbor_site, is_followed):
+    batches = [render_history((SITE, 100), (TURNED_SITE, 1)), render_history((SITE, 100), (neighbor_site, 10), seed=2)]
+    learners = [Learner(CONFIG, model.private, None, seed=0) for _ in batches]
+    messages = [{}, {}]
+
+    for number in range(drift.MIN_ESTIMATE_INTERVAL_ROUNDS + 1):
+        results = [
+            learner.run_round(
+                JobInput(
+                    number, lambda: model.encoders, [batch] if number == 0 else [], {"peer": b"key"}, received, dict
+                )
+            )
+            for learner, batch, received in zip(learners, batches, reversed(messages), strict=True)
+        ]
+        messages = [result.projections for result in results]
+
+    assert (score_at_site(results[0].training.model, TURNED_SITE).beam > 40) == is_followed

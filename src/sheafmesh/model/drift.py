@@ -1,73 +1,111 @@
-"""Detects that a site has changed, from its beam labels in order of arrival. It keeps no state.
+"""Follows a site that changes, by correcting its older labels, in memory only, to what they would be now.
 
-For windows of the newest m rows, it compares their squared leave-one-out errors under a head fitted on all rows and
-under one fitted on the window alone. Without a change, more rows can only help. The statistic is
+`rotation.py` corrects a turned antenna from a few beam labels, and `residual.py` any other change from more labels.
+Heads and encoders both train on the result. One or two labels cannot tell a rotation from an outlier, so nodes also
+diffuse one number, the share of nearby nodes that are certain of a recent rotation:
 
-    z(m) = independence * (error_all - error_window) / (sqrt(m) * label variance)
+    share = OWN_SHARE_WEIGHT * (1 if certain else 0) + (1 - OWN_SHARE_WEIGHT) * mean of the neighbours' shares.
 
-Consecutive rows of one drive predict each other, which favours any window. So independence is (1 - r) / (1 + r), the
-effective share of rows for the features' lag-1 autocorrelation r, in all rows or in the window, whichever is lower: a
-few new rows of one scene, such as a parked vehicle's, are no evidence. The old or the new rows must also be
-predictable, because on an untrained encoder a window often wins by chance.
+A high share lowers the evidence that a node asks of its own labels. It never moves a label by itself.
 """
 
-import math
+from collections.abc import Mapping
+from typing import NamedTuple
 
-from torch import Tensor
+import numpy as np
 
-from sheafmesh.model.heads import RIDGE, solve_ridge
+from sheafmesh.config import NodeConfig
+from sheafmesh.model.fitting import compute_task_features
+from sheafmesh.model.residual import remove_residual_change
+from sheafmesh.model.rotation import align_beam_powers
+from sheafmesh.storage.types import FloatArray, SampleBatch
 
-MIN_ROW_COUNT = 10  # With fewer rows, the statistic is too noisy.
-MIN_WINDOW_ROWS = 3
-WINDOW_GROWTH = 1.4
-CHANGE_THRESHOLD = 0.3  # Unchanged sites stay below this z (journal/drift.md).
-INDEX_CHANGE_THRESHOLD = 1.5  # Errors on beam indices are far noisier than on power vectors.
-MAX_RELATIVE_ERROR = 0.6
-
-
-def count_current_rows(features: Tensor, targets: Tensor) -> int:
-    """Return how many of the newest rows describe the site as it is now: all of them, unless it has changed."""
-    label_variance = _compute_variance(targets)
-    if len(features) < MIN_ROW_COUNT or label_variance == 0:
-        return len(features)
-    has_power_labels = bool((targets.count_nonzero(dim=1) > 1).all())
-    feature_variance = _compute_variance(features)
-    independence = _compute_independence(features, feature_variance)
-    errors = _compute_held_out_errors(features, targets)
-    best_statistic, row_count = CHANGE_THRESHOLD if has_power_labels else INDEX_CHANGE_THRESHOLD, len(features)
-    # The more rows a false alarm would discard, the more new ones it takes.
-    window_rows = max(MIN_WINDOW_ROWS, round(math.sqrt(len(features)) / 2))
-    while window_rows < len(features):
-        window = slice(-window_rows, None)
-        window_independence = min(independence, _compute_independence(features[window], feature_variance))
-        window_scale = window_independence / (label_variance * math.sqrt(window_rows))
-        error = float(errors[window].sum())
-        if window_scale * error > best_statistic:  # Otherwise not even a perfect fit would be significant.
-            window_errors = _compute_held_out_errors(features[window], targets[window])
-            statistic = window_scale * (error - float(window_errors.sum()))
-            if statistic > best_statistic and (
-                _is_predictable(window_errors, targets[window])
-                or _is_predictable(errors[:-window_rows], targets[:-window_rows])
-            ):
-                best_statistic, row_count = statistic, window_rows
-        window_rows = math.ceil(window_rows * WINDOW_GROWTH)
-    return row_count
+MIN_ROW_COUNT = 8
+RECENT_ROW_COUNT = 64
+OWN_SHARE_WEIGHT = 0.3
+REPORTED_SHARE = 0.05
+# The correction is estimated again after this many rounds if there is new evidence, and otherwise for newer encoders.
+MIN_ESTIMATE_INTERVAL_ROUNDS = 4
+MAX_ESTIMATE_INTERVAL_ROUNDS = 25
 
 
-def _is_predictable(errors: Tensor, targets: Tensor) -> bool:
-    return float(errors.mean()) < MAX_RELATIVE_ERROR * _compute_variance(targets)
+class Correction(NamedTuple):
+    """New labels for the tasks that changed, in the samples' shapes, and whether a recent rotation is certain."""
+
+    labels: Mapping[str, FloatArray]
+    has_recent_rotation: bool
+
+    def apply(self, samples: SampleBatch, dropped_row_count: int = 0) -> SampleBatch:
+        """Return the corrected samples. Since the estimate, they may have gained rows and lost `dropped_row_count`."""
+        labels = dict(samples.labels)
+        for task, values in self.labels.items():
+            retained = values[dropped_row_count:]
+            labels[task] = np.concatenate([retained, labels[task][len(retained) :]])
+        return SampleBatch(samples.inputs, labels)
 
 
-def _compute_variance(values: Tensor) -> float:
-    return float((values - values.mean(dim=0)).square().sum()) / len(values)
+def estimate_correction(
+    config: NodeConfig,
+    encoders: Mapping[str, FloatArray],
+    fusion: FloatArray,
+    samples: SampleBatch,
+    reported_row: int | None = None,
+) -> Correction:
+    """Correct the labels of `samples`. `reported_row` is their count when nearby nodes reported a rotation, if any did.
+
+    A corrected task loses the labels that are too old for its head, since they are not corrected.
+    """
+    labels, has_recent_rotation = {}, False
+    for task, (rows, tensor) in compute_task_features(config, encoders, fusion, samples).items():
+        if len(rows) < MIN_ROW_COUNT:
+            continue
+        features = tensor.numpy()
+        targets = original_targets = samples.labels[task][rows]
+        if task == "beam":
+            reported_index = None if reported_row is None else int(rows.searchsorted(reported_row))
+            targets, change_point = align_beam_powers(features, targets, reported_index)
+            has_recent_rotation = change_point is not None and len(rows) - change_point <= RECENT_ROW_COUNT
+        targets = remove_residual_change(task, features, targets)
+        if targets is not original_targets:
+            labels[task] = np.full_like(samples.labels[task], np.nan)
+            labels[task][rows] = targets
+    return Correction(labels, has_recent_rotation)
 
 
-def _compute_independence(features: Tensor, variance: float) -> float:
-    """Estimate 1 - r as the von Neumann ratio: independent neighbours differ by twice the variance."""
-    mean_squared_step = float(features.diff(dim=0).square().sum()) / (len(features) - 1)
-    ratio = min(mean_squared_step / max(2 * variance, 1e-12), 1.0)
-    return ratio / (2 - ratio)
+class DriftTracker:
+    """Reuses a node's correction between estimates, and keeps the share. Nothing in it needs to be durable."""
 
+    def __init__(self, config: NodeConfig) -> None:
+        self._config = config
+        self._correction = Correction({}, has_recent_rotation=False)
+        self._neighbor_share = 0.0
+        self._is_reported = False
+        # Rows are numbered in order of arrival, including those that the buffer has dropped.
+        self._reported_row: int | None = None
+        self._estimated_rows = range(0)
+        self._estimated_reported_row: int | None = None
+        self._age_rounds = MAX_ESTIMATE_INTERVAL_ROUNDS
 
-def _compute_held_out_errors(features: Tensor, targets: Tensor) -> Tensor:
-    return (solve_ridge(features, targets, RIDGE)[1] - targets).square().sum(dim=1)
+    def get_share(self) -> float:
+        """Return the share to send to the neighbours."""
+        return OWN_SHARE_WEIGHT * self._correction.has_recent_rotation + (1 - OWN_SHARE_WEIGHT) * self._neighbor_share
+
+    def set_neighbor_share(self, share: float) -> None:
+        """Take the mean of the neighbours' shares."""
+        self._neighbor_share = share
+
+    def correct_samples(
+        self, encoders: Mapping[str, FloatArray], fusion: FloatArray, samples: SampleBatch, first_row: int
+    ) -> SampleBatch:
+        """Return this round's corrected `samples`, which start at the row number `first_row`."""
+        rows = range(first_row, first_row + len(samples))
+        was_reported, self._is_reported = self._is_reported, self._neighbor_share >= REPORTED_SHARE
+        if self._is_reported and not was_reported:
+            self._reported_row = rows.stop
+        self._age_rounds += 1
+        has_new_evidence = (rows, self._reported_row) != (self._estimated_rows, self._estimated_reported_row)
+        if self._age_rounds >= (MIN_ESTIMATE_INTERVAL_ROUNDS if has_new_evidence else MAX_ESTIMATE_INTERVAL_ROUNDS):
+            reported_row = None if self._reported_row is None else self._reported_row - first_row
+            self._correction = estimate_correction(self._config, encoders, fusion, samples, reported_row)
+            self._estimated_rows, self._estimated_reported_row, self._age_rounds = rows, self._reported_row, 0
+        return self._correction.apply(samples, first_row - self._estimated_rows.start)

@@ -4,9 +4,10 @@ from collections.abc import Mapping
 
 import numpy as np
 import torch
+from numpy.typing import NDArray
+from torch import Tensor
 
 from sheafmesh.config import NodeConfig
-from sheafmesh.model.drift import count_current_rows
 from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.heads import HeadFit, fit_head, scale_features
 from sheafmesh.model.predictor import Predictor, find_finite_rows
@@ -23,6 +24,16 @@ def fit_heads(
     config: NodeConfig, encoders: Mapping[str, FloatArray], fusion: FloatArray, samples: SampleBatch
 ) -> dict[str, HeadFit]:
     """Fit a head for each task that has labels, on that task's newest rows. A fit's rows stay in sample order."""
+    return {
+        task: fit_head(task, features, torch.from_numpy(samples.labels[task][rows]))
+        for task, (rows, features) in compute_task_features(config, encoders, fusion, samples).items()
+    }
+
+
+def compute_task_features(
+    config: NodeConfig, encoders: Mapping[str, FloatArray], fusion: FloatArray, samples: SampleBatch
+) -> dict[str, tuple[NDArray[np.intp], Tensor]]:
+    """Return, for each task that has labels, the ascending indices of its newest rows and their scaled features."""
     parameter_count = sum(encoders[sensor].size for sensor in config.sensors)
     max_row_count = min(max(FORWARD_MULTIPLICATION_COUNT // parameter_count, MIN_HEAD_ROWS), MAX_HEAD_ROWS)
     task_rows = {
@@ -35,11 +46,7 @@ def fit_heads(
     used_rows = np.unique(np.concatenate(list(task_rows.values())))
     inputs = samples.inputs if len(used_rows) == len(samples) else samples.select_rows(used_rows).inputs
     features = Predictor(config).compute_features(ModelState(encoders, {FUSION_KEY: fusion}), inputs)
-    fits = {}
-    for task, rows in task_rows.items():
-        task_features = scale_features(task, features[torch.from_numpy(used_rows.searchsorted(rows))])
-        targets = torch.from_numpy(samples.labels[task][rows])
-        # Old blockage labels stay useful after a change, and dropping them costs a point (journal/drift.md).
-        row_count = count_current_rows(task_features, targets) if task == "beam" else len(rows)
-        fits[task] = fit_head(task, task_features[-row_count:], targets[-row_count:])
-    return fits
+    return {
+        task: (rows, scale_features(task, features[torch.from_numpy(used_rows.searchsorted(rows))]))
+        for task, rows in task_rows.items()
+    }

@@ -12,10 +12,11 @@ MAX_BUFFERED_ROWS = 8_192
 class SampleBuffer:
     """The newest `MAX_BUFFERED_ROWS` usable samples, oldest first, with NaN rows for missing readings and labels.
 
-    `samples` is replaced and never written to, so one thread may add while another trains.
+    `samples` is replaced and never written to. `dropped_row_count` older samples came before it.
     """
 
     def __init__(self, config: NodeConfig) -> None:
+        self.dropped_row_count = 0
         self.samples = SampleBatch(
             {name: np.empty((0, *config.fleet.encoders[name].input_shape), np.float32) for name in config.sensors},
             {task: np.empty((0, config.get_output_size(task)), np.float32) for task in config.tasks},
@@ -30,6 +31,7 @@ class SampleBuffer:
         has_label = np.any([find_finite_rows(values) for values in labels.values()], axis=0)
         new = SampleBatch(inputs, labels).select_rows(np.flatnonzero(has_reading & has_label)[-MAX_BUFFERED_ROWS:])
         start = max(len(old) + len(new) - MAX_BUFFERED_ROWS, 0)
+        self.dropped_row_count += start
         self.samples = SampleBatch(
             {name: np.concatenate([old.inputs[name][start:], new.inputs[name]]) for name in inputs},
             {name: np.concatenate([old.labels[name][start:], new.labels[name]]) for name in labels},

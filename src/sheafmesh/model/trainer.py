@@ -6,6 +6,7 @@ import numpy as np
 import torch
 
 from sheafmesh.config import NodeConfig
+from sheafmesh.model.drift import DriftTracker
 from sheafmesh.model.fitting import fit_heads
 from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.gradients import compute_gradients
@@ -36,6 +37,7 @@ class Trainer:
     def __init__(self, config: NodeConfig, seed: int) -> None:
         self._config = config
         self._buffer = SampleBuffer(config)
+        self.drift = DriftTracker(config)
         self._rng = np.random.default_rng(seed)
 
     @property
@@ -44,7 +46,7 @@ class Trainer:
         return len(self._buffer.samples)
 
     def add_samples(self, batch: SampleBatch) -> None:
-        """Add samples for the following rounds. This is safe while another thread is in `train_round`."""
+        """Add samples for the following rounds."""
         self._buffer.add_samples(batch)
 
     def train_round(
@@ -63,6 +65,7 @@ class Trainer:
             return TrainingResult(ModelState(encoders, private), {}, None)
         torch.default_generator.manual_seed(int(self._rng.integers(2**63)))
         fusion = private.get(FUSION_KEY, create_initial_fusion(self._config))
+        samples = self.drift.correct_samples(encoders, fusion, samples, self._buffer.dropped_row_count)
         deltas, fusion = self._train_encoders({**encoders, **(training_encoders or {})}, fusion, samples)
         fits = fit_heads(self._config, encoders, fusion, samples)
         reliability = _compute_reliability(fits)

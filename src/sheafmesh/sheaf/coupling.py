@@ -63,6 +63,8 @@ class Sheaf:
         self._mode = config.settings.sheaf.mode
         self._state = _restore_state(state, config.beam_count)
         self.stalks = _create_stalks(config, self._state.axis)
+        self.rotation_share = 0.0
+        """What the next messages report (model/drift.py)."""
         self._round = 0
         self._peer_ids: list[str] = []
         self._projections: dict[str, dict[Task, Projection]] = {}
@@ -110,11 +112,18 @@ class Sheaf:
             projections = self._project_heads(model, links[peer_id].seed)
             if "beam" not in projections and (relayed := self._select_relayed_projection(peer_id)):
                 projections["beam"] = relayed
-            payload = encode_message(list(projections.values()))
+            payload = encode_message(
+                [replace(item, rotation_share=self.rotation_share) for item in projections.values()]
+            )
             if projections and len(payload) + DATAGRAM_OVERHEAD_BYTES <= budget_bytes:
                 budget_bytes -= len(payload) + DATAGRAM_OVERHEAD_BYTES
                 messages[peer_id], links[peer_id].sent_round = payload, self._round
         return messages
+
+    def compute_neighbor_rotation_share(self) -> float:
+        """Return the mean of the shares in the neighbours' unexpired messages, or 0 if there is none."""
+        shares = [max(item.rotation_share for item in message.values()) for message in self._projections.values()]
+        return sum(shares) / max(len(shares), 1)
 
     def encode_state(self) -> bytes:
         """Serialise the beam axis and the links, about 450 bytes for each."""

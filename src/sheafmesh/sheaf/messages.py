@@ -27,6 +27,7 @@ class Projection:
 
     `sector_edge` is the position, along the head's beam axis, of the inner edge of the sector that `values` cover.
     `relay_count` is the number of relays since the head's owner, the sender included: 0 for the sender's own head.
+    `rotation_share`, from 0 to 1, is always the sender's own (model/drift.py).
     """
 
     task: Task
@@ -35,6 +36,7 @@ class Projection:
     values: Matrix
     sector_edge: int = 0
     relay_count: int = 0
+    rotation_share: float = 0.0
 
 
 class _EncodedProjection(Struct, array_like=True, frozen=True, forbid_unknown_fields=True):
@@ -52,6 +54,7 @@ class _EncodedProjection(Struct, array_like=True, frozen=True, forbid_unknown_fi
     codes: bytes
     sector_edge: Annotated[int, Meta(ge=0, lt=MAX_OUTPUT_COUNT)]
     relay_count: Annotated[int, Meta(ge=0, le=MAX_RELAY_COUNT)]
+    rotation_code: Annotated[int, Meta(ge=0, le=QUANTIZATION_LEVELS)] = 0
 
     def __post_init__(self) -> None:
         column_count, remainder = divmod(len(self.codes), self.rank)
@@ -98,6 +101,7 @@ def encode_message(projections: Sequence[Projection]) -> bytes:
                 codes.tobytes(),
                 projection.sector_edge,
                 projection.relay_count,
+                int(projection.rotation_share * QUANTIZATION_LEVELS),
             )
         )
     return msgspec.msgpack.encode(encoded)
@@ -116,7 +120,8 @@ def decode_message(payload: bytes) -> dict[Task, Projection]:
         codes = np.frombuffer(item.codes, np.int8).reshape(item.rank, -1)
         factors = codes.astype(np.float64) * (item.magnitude / QUANTIZATION_LEVELS)
         values = factors[:, : item.row_count].T @ factors[:, item.row_count :]
+        rotation_share = item.rotation_code / QUANTIZATION_LEVELS
         projections[item.task] = Projection(
-            item.task, item.output_count, item.label_count, values, item.sector_edge, item.relay_count
+            item.task, item.output_count, item.label_count, values, item.sector_edge, item.relay_count, rotation_share
         )
     return projections

@@ -2,6 +2,8 @@
 
 `local` trains each scored node on its own samples; `central` trains shared encoders on all nodes' samples, with
 per-node heads. Each keeps the checkpoint that scores best on fresh validation samples, which no mesh node has.
+After a drift both correct their labels as a mesh node does: they train on the samples from before it, and then again on
+all samples, corrected. `central` sees the whole fleet, so it always has the neighbours' report, and `local` never.
 Results are cached under a digest of the samples, the sites and the code.
 """
 
@@ -12,6 +14,7 @@ import signal
 import tempfile
 from collections.abc import Sequence
 from dataclasses import dataclass
+from operator import itemgetter
 from pathlib import Path
 from typing import NamedTuple
 
@@ -20,6 +23,8 @@ import numpy as np
 import torch
 
 from sheafmesh.config import NodeConfig
+from sheafmesh.model.drift import estimate_correction
+from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.storage.types import SampleBatch
 from sheafmesh.testbed.pooled import PooledModel, train_pooled
 from sheafmesh.testbed.scenes import render_samples
@@ -36,12 +41,16 @@ _SOURCE_PATTERNS = ("model/*.py", *(f"testbed/{name}.py" for name in ("pooled", 
 
 @dataclass(frozen=True)
 class ReferenceNode:
-    """A node with the samples that have arrived so far and its current site. An unscored node only trains `central`."""
+    """A node with the samples that have arrived so far and its current site. An unscored node only trains `central`.
+
+    `pre_drift_row_count` is the number of samples that had arrived when the site began to change, if it has.
+    """
 
     config: NodeConfig
     samples: SampleBatch
     site: SiteParameters
     is_scored: bool = True
+    pre_drift_row_count: int | None = None
 
 
 class ReferenceScores(msgspec.Struct, frozen=True):
@@ -119,15 +128,29 @@ def _run_job(job: _Job) -> _JobResult:
     validated = create_rng(seed, "validation").permutation(list(scored))[:MAX_VALIDATION_NODES].tolist()
     validation_samples = {index: _render_validation_samples(nodes[index], seed) for index in validated}
 
-    def score_node(model: PooledModel, index: int, samples: SampleBatch) -> Scores:
+    def correct_samples(model: PooledModel, index: int) -> SampleBatch:
         node = nodes[index]
-        return score_model(node.config, model.fit_node_model(index, node.config, node.samples), samples)
+        if node.pre_drift_row_count is None:
+            return node.samples
+        fusion = model.fit_node_model(index, node.config, node.samples).private[FUSION_KEY]
+        reported_row = len(node.samples) if job.node_index is None else None
+        return estimate_correction(node.config, model.encoders, fusion, node.samples, reported_row).apply(node.samples)
+
+    def score_node(model: PooledModel, index: int, samples: SampleBatch) -> Scores:
+        config = nodes[index].config
+        return score_model(config, model.fit_node_model(index, config, correct_samples(model, index)), samples)
 
     def validate_model(model: PooledModel) -> float:
         return float(np.mean([score_node(model, *item).points for item in validation_samples.items()]))
 
-    models = train_pooled([node.config for node in nodes], [node.samples for node in nodes], job.decay_epochs, seed)
-    points, best_model = max(((validate_model(model), model) for model in models), key=lambda pair: pair[0])
+    def train_best_model(batches: Sequence[SampleBatch]) -> tuple[float, PooledModel]:
+        models = train_pooled([node.config for node in nodes], batches, job.decay_epochs, seed)
+        return max(((validate_model(model), model) for model in models), key=itemgetter(0))
+
+    points, best_model = train_best_model([node.samples.select_rows(slice(node.pre_drift_row_count)) for node in nodes])
+    if any(node.pre_drift_row_count not in (None, len(node.samples)) for node in nodes):
+        corrected_batches = [correct_samples(best_model, index) for index in range(len(nodes))]
+        points, best_model = max((points, best_model), train_best_model(corrected_batches), key=itemgetter(0))
     test_scores = {
         node.config.id: score_node(best_model, index, render_test_samples(node.config, node.site, seed))
         for index, node in scored.items()
@@ -149,6 +172,7 @@ def _compute_digest(nodes: Sequence[ReferenceNode], seed: int) -> str:
     for node in nodes:
         config = node.config
         digest.update(msgspec.json.encode((config.id, config.sensors, config.tasks, node.site, node.is_scored)))
+        digest.update(msgspec.json.encode(node.pre_drift_row_count))
         for name, values in sorted({**node.samples.inputs, **node.samples.labels}.items()):
             digest.update(name.encode() + values.tobytes())
     return digest.hexdigest()

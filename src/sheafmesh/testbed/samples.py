@@ -60,6 +60,11 @@ class SampleSource:
         counts = self._sample_counts[index]
         return int(counts[min(last_round, len(counts) - 1)]) if last_round >= 0 else 0
 
+    def get_pre_drift_sample_count(self, index: int, time: float) -> int | None:
+        """Return the number of samples from before the node's first drift, or None if none has begun by `time`."""
+        start_time = min((event.start_time for _, event in self._drifts.get(index, ())), default=time)
+        return self.get_sample_count(index, int(start_time)) if start_time < time else None
+
     def get_sample_range(self, index: int, round_number: int) -> range:
         """Return the numbers of the samples of one round."""
         return range(self.get_sample_count(index, round_number - 1), self.get_sample_count(index, round_number))

@@ -92,7 +92,9 @@ def list_reference_rounds(deployment: Deployment, schedule: Schedule) -> list[in
             rounds.add(
                 max((number for number in scored_rounds if number <= event.start_time), default=scored_rounds[0])
             )
-            rounds.add(min((number for number in scored_rounds if number >= event.end_time), default=scored_rounds[-1]))
+            # Recovery is concave, so interpolation would understate the references at the first unexcused round.
+            for time in (event.end_time, event.end_time + scenario.expect.recovery_rounds):
+                rounds.add(min((number for number in scored_rounds if number >= time), default=scored_rounds[-1]))
     if not schedule.scored_weights or not any(group.sample_rate_per_round for group in scenario.groups):
         return sorted(rounds)
 
@@ -123,6 +125,7 @@ def train_references(deployment: Deployment) -> References:
                 samples=samples.render_training_samples(node.index, round_number - 1),
                 site=samples.get_site(node.index, round_number),
                 is_scored=node.index in schedule.scored_weights,
+                pre_drift_row_count=samples.get_pre_drift_sample_count(node.index, round_number),
             )
             for node in deployment.city.nodes
             if node.index not in samples.bad_label_nodes

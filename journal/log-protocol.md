@@ -105,3 +105,5 @@ the simulator boots 1.5 rounds early and never showed it. And a timeout that is 
 the estimate stayed low and retries filled the budget. An answer that arrives after its timeout now raises the
 estimate. On 120 nodes with 400 ms links, mean traffic in rounds 3 to 8 fell from 23 to 26 kB to 14 to 16 kB, and factors
 stayed at 980 bytes where they had shrunk to 500. The share counted did not improve: that mesh is a round deep.
+
+Later work on heals and flapping is in [catch-up.md](catch-up.md), and on depth in [deep-meshes.md](deep-meshes.md).

@@ -1,0 +1,54 @@
+# Twelve thousand nodes: one branch, full entries, and a horizon
+
+**Problem.** On real processes 12,000 nodes took 60 rounds to the target, twice as long as 1,000. We had blamed the
+20 rounds spent settling on one branch. A simulation of `city-12000` with `benchmarks/log_protocol.py` (random updates,
+24,000 parameters, seed 0) showed three causes.
+
+| round | 2 | 4 | 6 | 8 | 10 | 12 | 14 | 16 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| share of holders that follow the leading sequencer | 0.78 | 0.62 | 0.55 | 0.99 | 0.86 | 0.99 | 1.00 | 0.98 |
+| share of contributions counted | 0.01 | 0.03 | 0.08 | 0.05 | 0.01 | 0.17 | 0.05 | 0.02 |
+| factor bytes | 980 | 983 | 980 | 772 | 528 | 479 | 424 | 369 |
+
+1. **New logs competed.** Heads were ordered by cumulative weight, and near its own sequencer each log is a round ahead
+   of the others. So each held its region while the borders moved back and forth.
+2. **Entries shrank to a third.** One overloaded relay among 12,000 was enough, and there always was one.
+3. **The trunk carried sums that could not arrive in time.** Over 90% expired after using the relays' bytes.
+
+## Changes
+
+- Among logs of at most 6 entries the oldest wins. That order does not change from round to round, so the winner's
+  first flood passes through every region.
+- Entries shrink only when more than 2% of the holders are behind overloaded relays.
+- Once 100 holders contribute, holders that get the entry after 0.36 round send no sum, and late sums are dropped. The
+  deadlines are laid out for that horizon, where they had been stretched over the whole mesh and given the upward pass
+  less time than the flood.
+- A new node's first update, trained before any entry exists, is contributed to the log's first entry. It was discarded
+  before, which cost one round at every size.
+- The share of holders below a candidate sequencer is taken against the number of holders. It had been taken against
+  the contributors, so in a deep mesh every distant node looked central.
+
+The first three were measured together, on a model of a fifth the size with the same depth in time (2,400 nodes, 70 ms
+links, 25 contributors in place of 100), seed 0, rounds 2 to 20.
+
+| | before | after |
+| --- | --- | --- |
+| first round with 98% on one branch | 19 | 2 |
+| branch switches after round 3 | 9,900 | 63 |
+| holders in sync | 0.52 to 0.92 | 0.98 to 1.00 from round 3 |
+| factor bytes | 750 to 990 | 960 to 990 |
+| share counted | 0.01 to 0.13 | 0.03 to 0.12 |
+| mean bytes per node and round | 17,400 | 12,500 |
+
+On `city-1000` the share counted in rounds 1 to 6 went from 0, 0.13, 0.26, 0, 0.32, 0.09 to 0.44, 0.74, 0.66, 0.51, 0.65,
+0.68. Later it is 0.63 against 0.88, since late contributions no longer count.
+
+## Wrong guesses
+
+- **Nodes beyond the horizon need no mirrored deadline.** With a fixed delay each parent finished before its children,
+  so surveys climbed one hop per round and the sequencer never moved.
+- **Half of the holders must be below a node before it is more central.** That holds on a tree. Six bridges split the
+  flood, and in 24 rounds four sequencers made one handover. With 30% they made six, and mean depth fell from 25 to 22.
+
+Pushing entries to last round's children without a request would nearly halve the flood's time per hop. The upward
+pass would keep its three trips, so the horizon would grow by only a quarter; it was estimated and not built.

@@ -110,6 +110,24 @@ def test_a_matrix_step_does_not_depend_on_the_size_of_the_contributions():
     assert np.linalg.norm(small) == pytest.approx(np.linalg.norm(large), rel=0.05)
 
 
+def test_a_step_grows_with_the_fleet_up_to_a_limit():
+    small, large, largest = (
+        np.linalg.norm(take_step(draw_weights(1), weight, 0, 1)[:5160]) for weight in (40, 3200, 10**5)
+    )
+    assert large / small == pytest.approx(80**0.12, rel=0.05)
+    assert largest == pytest.approx(large, rel=0.05)
+
+
+def test_a_larger_matrix_of_the_same_rank_takes_a_larger_step():
+    codec = FactorCodec(((60, 60), (10, 110)))
+    basis = codec.derive_basis(b"", 0, 400)
+    delta = np.random.default_rng(0).normal(0, 0.01, codec.parameter_count).astype(np.float32)
+    factor = codec.decode_factor(build_entry_factor(codec, codec.project(delta, basis), 1, 0, basis, 1), basis)
+    large, small = (np.linalg.norm(part[1]) for part in codec.split_factor(factor, basis.shape))
+    assert basis.shape.ranks[0] == basis.shape.ranks[1]
+    assert large / small == pytest.approx((3600 / 1100) ** 0.33, rel=0.1)
+
+
 def test_weight_decay_spares_vectors_and_is_stronger_in_a_small_fleet():
     weights = draw_weights(0)
     small, large = (take_step(0 * weights, weight, 0, 1, weights) / weights for weight in (20, 4000))

@@ -38,7 +38,7 @@ MAX_CONTRIBUTION_WEIGHT = 32
 
 # At a rate of 1: the singular value of each side of a rank-1 step, and the decay in a fleet of `_REFERENCE_WEIGHT`.
 _STEP_SIZE = 0.48
-_WEIGHT_DECAY = 0.04
+_WEIGHT_DECAY = 0.07
 _REFERENCE_WEIGHT = 400
 _WEIGHT_DECAY_EXPONENT = 0.35
 # A larger fleet's mean is less noisy, so its step is larger, up to this multiple of `_REFERENCE_WEIGHT`.
@@ -53,8 +53,8 @@ _SIZE_EXPONENT = 0.33
 _MAX_SIZE_FACTOR = 1.5
 # A vector (gains, or running statistics) moves by this share of its mean delta, and has no decay.
 _VECTOR_STEP_SIZE = 0.5
-# One side of a matrix's step has a norm of at most 5 before it is quantised.
-_MAX_STEP_NORM = 12.0
+# One side of a matrix's step has a norm of at most 5.2 before it is quantised.
+_MAX_STEP_NORM = 8.0
 
 _FULL_RATE_ENTRY_COUNT = 8
 _RATE_EXPONENT = 0.7
@@ -62,8 +62,8 @@ _MIN_SCHEDULED_RATE = 0.1
 _MAX_WEIGHT_RATIO = 4.0
 
 _MOMENTUM = 0.7
-_UNAVERAGED_ENTRY_COUNT = 5
-_MIN_AVERAGING_RATE = 0.15
+_UNAVERAGED_ENTRY_COUNT = 4
+_MIN_AVERAGING_RATE = 0.12
 # A snapshot's relative step is the minimum for a matrix of up to `_SNAPSHOT_FINE_SIZE` elements, and then grows.
 _MIN_SNAPSHOT_STEP = 0.15
 _MAX_SNAPSHOT_STEP = 0.6

@@ -8,7 +8,7 @@ import pytest
 from sheafmesh.model.state import ModelState
 from sheafmesh.sheaf.coupling import Sheaf
 from sheafmesh.sheaf.messages import decode_message
-from sheafmesh.sheaf.stalks import MIN_SECTOR_LABELS
+from sheafmesh.sheaf.stalks import MIN_SENDING_LABELS
 from tests.sheaf.support import BUDGET_BYTES, TEST_ANGLES, SheafNode, couple_star, find_secret
 
 
@@ -66,15 +66,16 @@ def test_neighbor_cannot_change_sending_map():
     assert find_revealed_beams(node, secrets["peer-0"]) == expected_beams
 
 
-def test_beam_head_with_too_few_labels_is_not_sent():
-    assert SheafNode(MIN_SECTOR_LABELS - 1).run_round(0, {"peer": b"secret"}) == {}
-    assert SheafNode(MIN_SECTOR_LABELS).run_round(0, {"peer": b"secret"})
+@pytest.mark.parametrize("task", ["beam", "blockage"])
+def test_head_with_too_few_labels_is_not_sent(task):
+    assert SheafNode(MIN_SENDING_LABELS - 1, tasks=(task,)).run_round(0, {"peer": b"secret"}) == {}
+    assert SheafNode(MIN_SENDING_LABELS, tasks=(task,)).run_round(0, {"peer": b"secret"})
 
 
 def test_beam_head_is_not_sent_after_its_labels_fall_below_the_minimum():
-    node = SheafNode(MIN_SECTOR_LABELS)
+    node = SheafNode(MIN_SENDING_LABELS)
     assert node.run_round(0, {"peer": b"secret"})
-    node.set_samples(np.linspace(-0.7, 0.7, MIN_SECTOR_LABELS - 1))
+    node.set_samples(np.linspace(-0.7, 0.7, MIN_SENDING_LABELS - 1))
     assert node.run_round(1, {"peer": b"secret"}) == {}
 
 
@@ -83,3 +84,9 @@ def test_margin_grows_with_the_width_of_the_main_lobe():
     narrow.fits["beam"] = replace(narrow.fits["beam"], targets=narrow.fits["beam"].targets ** 8)
     secret = find_secret(1)
     assert find_revealed_beams(wide, secret) == {(beam + 3) % 32 for beam in find_revealed_beams(narrow, secret)}
+
+
+def test_noise_floor_in_labels_does_not_wrap_sector_around_into_the_busy_beams():
+    node, secret = SheafNode(), find_secret(1)
+    node.fits["beam"] = replace(node.fits["beam"], targets=node.fits["beam"].targets + 1)
+    assert not find_revealed_beams(node, secret) & set(range(5, 21))

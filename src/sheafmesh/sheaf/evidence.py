@@ -20,29 +20,35 @@ MIN_ERROR = 1e-12
 
 
 class LabelEvidence:
-    """The second moments of a head fit's newest rows, computed once per round for all links."""
+    """The second moments of a head fit's newest rows, computed once per round for all links.
 
-    def __init__(self, fit: HeadFit) -> None:
+    `candidates` (maps, rows, outputs) are the restriction maps among which each link's is chosen.
+    """
+
+    def __init__(self, fit: HeadFit, candidates: Matrix) -> None:
         self._features = fit.features[-MAX_HELD_OUT_ROWS:].astype(np.float64)
         self.targets = fit.targets[-MAX_HELD_OUT_ROWS:].astype(np.float64)
         centred = self.targets - self.targets.mean(axis=0)
         residuals = self.targets - fit.held_out_outputs[-MAX_HELD_OUT_ROWS:]
-        self._target_gram = self.targets.T @ self.targets
+        self.candidates = candidates
+        rows = candidates.reshape(-1, candidates.shape[-1])
+        self._label_energies = np.vecdot(rows @ (self.targets.T @ self.targets), rows).reshape(candidates.shape[:2])
         self._centred_gram = centred.T @ centred
         self._residual_gram = residuals.T @ residuals
         block_residuals = _compute_block_residuals(fit)
         self._block_residual_gram = block_residuals.T @ block_residuals
         self.independence = _estimate_independence(centred)
 
-    def fit_constraint(self, candidates: Matrix, log_priors: Matrix, projection: Matrix) -> Constraint:
-        """Choose among the maps `candidates` (maps, rows, outputs) for a neighbour's `projection` Z, and weight it.
+    def fit_constraint(self, log_priors: Matrix, projection: Matrix) -> Constraint:
+        """Choose among the candidates' leading rows for a neighbour's `projection` Z, and weight it.
 
         This is the Procrustes problem min_R sum_n |R y_n - Z x_n|^2 over the candidates, with a prior.
         """
         predictions = self._features @ projection.T
-        terms = (candidates.reshape(-1, candidates.shape[-1]) @ self._target_gram).reshape(candidates.shape)
-        terms -= 2 * predictions.T @ self.targets
-        errors = (np.einsum("mro,mro->m", terms, candidates) + np.square(predictions).sum()).clip(min=MIN_ERROR)
+        candidates = self.candidates[:, : len(projection)]
+        products = candidates.reshape(len(candidates), -1) @ (predictions.T @ self.targets).ravel()
+        errors = self._label_energies[:, : len(projection)].sum(axis=1) - 2 * products + np.square(predictions).sum()
+        errors = errors.clip(min=MIN_ERROR)
         row_count = max(self.independence, MIN_MAP_INDEPENDENCE) * len(self.targets)
         floor = MAP_ERROR_FLOOR * (1 - self.independence) * self._centred_gram.trace()
         index = np.argmax(log_priors - MAP_EVIDENCE_PER_ROW * row_count * np.log(errors + floor))

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import lru_cache
 from typing import Annotated
 
 import msgspec
@@ -86,25 +87,32 @@ def encode_message(projections: Sequence[Projection]) -> bytes:
     encoded = []
     for projection in projections:
         rank = compute_max_rank(projection.task, projection.output_count, projection.values.shape)
-        left, singular_values, right = np.linalg.svd(projection.values, full_matrices=False)
-        factors = (np.hstack([left.T, right]) * np.sqrt(singular_values)[:, None])[:rank]
-        magnitude = float(np.abs(factors).max())
-        codes = np.rint(factors * (QUANTIZATION_LEVELS / (magnitude or 1.0))).astype(np.int8)
+        values = np.asarray(projection.values, np.float64)
+        magnitude, codes = _quantize_factors(values.tobytes(), len(values), rank)
         encoded.append(
             _EncodedProjection(
                 projection.task,
                 projection.output_count,
                 projection.label_count,
-                len(left),
+                len(values),
                 rank,
                 magnitude,
-                codes.tobytes(),
+                codes,
                 projection.sector_edge,
                 projection.relay_count,
                 int(projection.rotation_share * QUANTIZATION_LEVELS),
             )
         )
     return msgspec.msgpack.encode(encoded)
+
+
+@lru_cache(maxsize=8)
+def _quantize_factors(values: bytes, row_count: int, rank: int) -> tuple[float, bytes]:
+    """Return the magnitude and codes of a float64 matrix. The cache serves a round's links with equal projections."""
+    left, singular_values, right = np.linalg.svd(np.frombuffer(values).reshape(row_count, -1), full_matrices=False)
+    factors = (np.hstack([left.T, right]) * np.sqrt(singular_values)[:, None])[:rank]
+    magnitude = float(np.abs(factors).max())
+    return magnitude, np.rint(factors * (QUANTIZATION_LEVELS / (magnitude or 1.0))).astype(np.int8).tobytes()
 
 
 def decode_message(payload: bytes) -> dict[Task, Projection]:

@@ -2,6 +2,7 @@
 
 Invariants that keep a head private (docs/sheaf.md):
 
+- A head with fewer than `MIN_SENDING_LABELS` labels is not projected.
 - A beam head is projected onto one outer sector per link. The sector's inner edge moves only outward, until the
   label count has grown by `PLACEMENT_GROWTH` and it is placed again.
 - A blockage head is projected onto one fixed contrast between its horizons.
@@ -25,6 +26,8 @@ from sheafmesh.sheaf.messages import Projection
 from sheafmesh.sheaf.solver import Constraint, CoupledProblem
 from sheafmesh.storage.types import FloatArray
 
+# A head with fewer labels may score so low that a head rebuilt from one link is as good, and it has little to teach.
+MIN_SENDING_LABELS = 40
 # Lengths along the beam axis are fractions of the beam count.
 SECTOR_WIDTH = 12 / 32
 # The margin from the mean best beam to a sector's inner edge trades gain for privacy. It is the sum of some half-widths
@@ -33,13 +36,12 @@ MARGIN_HALF_WIDTHS = 2.0
 MARGIN_STANDARD_ERRORS = 1.0
 MAIN_LOBE_POWER_RATIO = 0.3
 MIN_HALF_WIDTH = 1 / 32  # A head's outputs have a flank even if its labels are beam indices.
+MAX_HALF_WIDTH = 3 / 32  # With more, a sector would wrap around into the other side's scenes.
 SHIFT_SCALE = 0.4 / 32  # A shift this far from the sender's sector position costs 1 in the log prior.
 REVERSED_ORDER_LOG_PRIOR = -5.0
 COVARIANCE_JITTER = 0.003
 FROZEN_MARGIN = 3 / 32
 MIN_ORDER_LABELS = 8
-# A head with fewer labels may score so low that one sector rebuilds it, and it has little to teach.
-MIN_SECTOR_LABELS = 40
 REORDERING_GROWTH = 1.2
 PLACEMENT_GROWTH = 4
 
@@ -70,8 +72,12 @@ class MatrixStalk(ABC):
     """A stalk whose restriction maps act on the head's outputs."""
 
     @abstractmethod
-    def _list_candidate_maps(self, link_seed: int, projection: Projection) -> tuple[Matrix, Matrix]:
-        """Return the maps (candidates, rows, outputs) among which the pull's is chosen, and their log priors."""
+    def list_candidate_maps(self) -> Matrix:
+        """Return the maps (candidates, rows, outputs) among which each link's pull is chosen."""
+
+    @abstractmethod
+    def _compute_log_priors(self, link_seed: int, projection: Projection) -> Matrix:
+        """Return the log prior of each candidate map for one link."""
 
     def _compute_covariance(self, targets: Matrix) -> Matrix:
         return np.eye(targets.shape[1])
@@ -79,7 +85,7 @@ class MatrixStalk(ABC):
     def couple_head(self, fit: HeadFit, projections: Mapping[int, Projection]) -> CoupledHead:
         if not projections:
             return CoupledHead(fit.head.astype(np.float64), {})
-        evidence = LabelEvidence(fit)
+        evidence = LabelEvidence(fit, self.list_candidate_maps())
         constraints = {seed: self.fit_constraint(evidence, seed, item) for seed, item in projections.items()}
         problem = CoupledProblem(fit, list(constraints.values()), self._compute_covariance(evidence.targets))
         strength = problem.select_strength(evidence.independence)
@@ -88,10 +94,9 @@ class MatrixStalk(ABC):
 
     def fit_constraint(self, evidence: LabelEvidence, link_seed: int, projection: Projection) -> Constraint:
         """Fit a link's map and weight from this one projection, whose head may have another number of outputs."""
-        candidates, log_priors = self._list_candidate_maps(link_seed, projection)
-        row_count = min(candidates.shape[1], len(projection.values))
-        values = projection.values[:row_count] * np.sqrt(candidates.shape[2] / projection.output_count)
-        return evidence.fit_constraint(candidates[:, :row_count], log_priors, values)
+        _, row_count, output_count = evidence.candidates.shape
+        values = projection.values[:row_count] * np.sqrt(output_count / projection.output_count)
+        return evidence.fit_constraint(self._compute_log_priors(link_seed, projection), values)
 
 
 class BlockageStalk(MatrixStalk):
@@ -107,11 +112,16 @@ class BlockageStalk(MatrixStalk):
         """Return the restriction map of the link's messages."""
         return self._map
 
-    def project_head(self, head: Matrix, link_seed: int, label_count: int) -> Projection:
+    def project_head(self, head: Matrix, link_seed: int, label_count: int) -> Projection | None:
+        if label_count < MIN_SENDING_LABELS:
+            return None
         return Projection("blockage", len(head), label_count, self.get_sending_map(link_seed) @ head)
 
-    def _list_candidate_maps(self, link_seed: int, projection: Projection) -> tuple[Matrix, Matrix]:
-        return self.get_sending_map(link_seed)[None], np.zeros(1)
+    def list_candidate_maps(self) -> Matrix:
+        return self._map[None]
+
+    def _compute_log_priors(self, link_seed: int, projection: Projection) -> Matrix:
+        return np.zeros(1)
 
 
 class BeamAxis(Struct, kw_only=True):
@@ -142,13 +152,13 @@ class BeamStalk(MatrixStalk):
     def couple_head(self, fit: HeadFit, projections: Mapping[int, Projection]) -> CoupledHead:
         if not self._is_frozen and len(fit.targets) >= MIN_ORDER_LABELS:
             self._learn_order(fit.targets)
-            if len(fit.targets) >= MIN_SECTOR_LABELS:
+            if len(fit.targets) >= MIN_SENDING_LABELS:
                 self._place_sectors(fit.targets)
         return super().couple_head(fit, projections)
 
     def project_head(self, head: Matrix, link_seed: int, label_count: int) -> Projection | None:
         edge = self._axis.inner_edges.get(get_sector_side(link_seed))
-        if edge is None or label_count < MIN_SECTOR_LABELS:
+        if edge is None or label_count < MIN_SENDING_LABELS:
             return None
         return Projection("beam", len(head), label_count, self.get_sending_map(link_seed) @ head, edge % len(head))
 
@@ -172,7 +182,8 @@ class BeamStalk(MatrixStalk):
             self._axis.inner_edges, self._axis.edge_label_count = {}, len(powers)
         best_positions = self._positions[powers.argmax(axis=1)]
         lobe_width = np.count_nonzero(powers > MAIN_LOBE_POWER_RATIO * powers.max(axis=1, keepdims=True)) / len(powers)
-        margin = MARGIN_HALF_WIDTHS * max(lobe_width / 2, MIN_HALF_WIDTH * self._beam_count)
+        half_width = min(max(lobe_width / 2, MIN_HALF_WIDTH * self._beam_count), MAX_HALF_WIDTH * self._beam_count)
+        margin = MARGIN_HALF_WIDTHS * half_width
         margin += MARGIN_STANDARD_ERRORS * best_positions.std() / np.sqrt(len(powers))
         self._move_edges(float(best_positions.mean()), float(margin))
 
@@ -181,20 +192,20 @@ class BeamStalk(MatrixStalk):
             edge = round(centre + side * margin)
             self._axis.inner_edges[side] = side * max(side * edge, side * self._axis.inner_edges.get(side, edge))
 
-    def _list_candidate_maps(self, link_seed: int, projection: Projection) -> tuple[Matrix, Matrix]:
-        """List every shift of the link's sector, and of its mirror image for a neighbour whose order is reversed."""
+    def list_candidate_maps(self) -> Matrix:
+        """List the sector of side -1 and then of side 1, each at every shift unless the maps are frozen."""
         if self._is_frozen:
-            return np.array([self.get_sending_map(link_seed)]), np.zeros(1)
+            return np.array([self.get_sending_map(link_seed) for link_seed in (0, 1)])
+        candidates = [maps.build_shifted_sector_maps(self._width, self._beam_count, side) for side in (-1, 1)]
+        return np.concatenate(candidates).take(self._positions, axis=2)
+
+    def _compute_log_priors(self, link_seed: int, projection: Projection) -> Matrix:
+        """Favour the link's side at the sender's position, or its mirror image if the sender's order is reversed."""
         side, edge = get_sector_side(link_seed), projection.sector_edge / projection.output_count
-        candidates = [
-            maps.build_shifted_sector_maps(self._width, self._beam_count, direction) for direction in (side, -side)
-        ]
-        mirrored_edge = 1 - 1 / self._beam_count - edge
-        log_priors = [
-            _compute_shift_log_priors(edge),
-            REVERSED_ORDER_LOG_PRIOR + _compute_shift_log_priors(mirrored_edge),
-        ]
-        return np.concatenate(candidates).take(self._positions, axis=2), np.concatenate(log_priors)
+        if self._is_frozen:
+            return np.array([-np.inf, 0])[::side]
+        mirrored = REVERSED_ORDER_LOG_PRIOR + _compute_shift_log_priors(1 - 1 / self._beam_count - edge)
+        return np.concatenate([mirrored, _compute_shift_log_priors(edge)][::side])
 
     def _compute_covariance(self, targets: Matrix) -> Matrix:
         """Return the stationary covariance along the beam axis that the labels' autocorrelation gives."""

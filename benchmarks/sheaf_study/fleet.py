@@ -142,7 +142,7 @@ def _record_messages(
     history: History, index: int, stage_index: int, sheaf: Sheaf, secrets: dict[str, bytes], messages: dict[str, bytes]
 ) -> None:
     for peer_id, payload in messages.items():
-        for task, projection in decode_message(payload).items():
+        for task, projection in decode_message(payload).projections.items():
             if projection.relay_count == 0:
                 sending_map = sheaf.stalks[task].get_sending_map(derive_link_seed(secrets[peer_id]))
                 link_history = history.setdefault((index, task), {}).setdefault(int(peer_id), [])

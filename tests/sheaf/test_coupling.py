@@ -132,11 +132,13 @@ def test_projection_with_other_feature_count_is_ignored(mode):
 @pytest.mark.parametrize("value", [np.nan, np.inf, 1e12])
 def test_unbounded_head_is_not_sent(mode, value):
     node = SheafNode(mode=mode)
-    assert node.run_round(0, {"peer": b"secret"})
+    assert decode_message(node.run_round(0, {"peer": b"secret"})["peer"]).projections
     head = node.heads["beam"].copy()
     head[:, 0] = value
     with np.errstate(invalid="ignore"):
-        assert node.sheaf.build_messages(ModelState({}, {"beam": head}), BUDGET_BYTES) == {}
+        assert not decode_message(
+            node.sheaf.build_messages(ModelState({}, {"beam": head}), BUDGET_BYTES)["peer"]
+        ).projections
 
 
 def test_non_finite_fit_is_returned_unchanged():
@@ -154,7 +156,9 @@ def test_node_that_sends_no_beam_head_relays_sector_twice_and_not_to_its_source(
     secrets = {"source": find_secret(1, 0), "same-side": find_secret(1, 1), "other-side": find_secret(-1)}
     payload = SheafNode().run_round(0, {"relay": secrets["source"]})["relay"]
     messages = SheafNode(**relay_options).run_round(1, secrets, {"source": payload})
-    assert [peer_id for peer_id, message in messages.items() if "beam" in decode_message(message)] == ["same-side"]
+    assert [peer_id for peer_id, message in messages.items() if "beam" in decode_message(message).projections] == [
+        "same-side"
+    ]
 
     receiver = SheafNode(angles=SPARSE_ANGLES)
     receiver.run_round(2, {"relay": secrets["same-side"]}, {"relay": messages["same-side"]})
@@ -162,7 +166,22 @@ def test_node_that_sends_no_beam_head_relays_sector_twice_and_not_to_its_source(
 
     for round_number, is_relayed in ((2, True), (3, False)):
         messages = SheafNode(tasks=("blockage",)).run_round(round_number, secrets, {"source": messages["same-side"]})
-        assert ("beam" in decode_message(messages["same-side"])) == is_relayed
+        assert ("beam" in decode_message(messages["same-side"]).projections) == is_relayed
+
+
+def test_message_without_projections_withdraws_the_previous_one():
+    receiver = SheafNode(angles=SPARSE_ANGLES)
+    secrets = couple_star(receiver, [SheafNode()])
+    assert receiver.compute_error_ratio() < 0.8
+    receiver.run_round(2, secrets, {"peer-0": SheafNode(10).run_round(1, secrets)["peer-0"]})
+    np.testing.assert_array_equal(receiver.heads["beam"], receiver.fits["beam"].head)
+
+
+def test_rotation_share_arrives_also_from_nodes_that_send_no_projection():
+    receiver, senders = SheafNode(), [SheafNode(10), SheafNode()]
+    senders[0].sheaf.rotation_share = 1.0
+    couple_star(receiver, senders)
+    assert receiver.sheaf.compute_neighbor_rotation_share() == 0.5
 
 
 def test_small_budget_rotates_over_all_links():
@@ -189,7 +208,7 @@ def test_projection_survives_restart_and_expires_after_max_stale_rounds():
 def test_state_of_other_beam_count_is_discarded():
     node = SheafNode(beam_count=64)
     node.sheaf = Sheaf(node.config, Sheaf(create_config(beam_count=32), None).encode_state())
-    assert decode_message(node.run_round(0, {"peer": b"secret"})["peer"])["beam"].output_count == 64
+    assert decode_message(node.run_round(0, {"peer": b"secret"})["peer"]).projections["beam"].output_count == 64
 
 
 @pytest.mark.parametrize(("links_per_round", "max_link_count"), [(3, 12), (64, MAX_LINK_COUNT)])

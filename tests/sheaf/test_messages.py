@@ -24,14 +24,16 @@ ROUND_HEADER_BYTES = 4
 
 
 def encode_fields(**changes):
-    return msgspec.msgpack.encode([list({**VALID_FIELDS, **changes}.values())])
+    return msgspec.msgpack.encode([[list({**VALID_FIELDS, **changes}.values())], 0])
 
 
 @pytest.mark.parametrize("rank", [1, 6, 12])
 def test_round_trip_gives_best_approximation_of_rank_6_within_quantization_error(rank):
     rng = np.random.default_rng(0)
     values = rng.standard_normal((12, rank)) @ rng.standard_normal((rank, 49))
-    decoded = decode_message(encode_message([Projection("beam", 32, 17, values, 20, relay_count=1)]))["beam"]
+    decoded = decode_message(encode_message([Projection("beam", 32, 17, values, 20, relay_count=1)])).projections[
+        "beam"
+    ]
     assert (decoded.output_count, decoded.label_count, decoded.sector_edge, decoded.relay_count) == (32, 17, 20, 1)
     left, singular_values, right = np.linalg.svd(values, full_matrices=False)
     expected = (left * singular_values)[:, :6] @ right[:6]
@@ -66,9 +68,15 @@ def test_invalid_field_is_refused(changes):
         validate_message(encode_fields(**changes))
 
 
+@pytest.mark.parametrize("rotation_code", [-1, 128])
+def test_invalid_rotation_share_is_refused(rotation_code):
+    with pytest.raises(ValueError, match="invalid sheaf message"):
+        validate_message(msgspec.msgpack.encode([[], rotation_code]))
+
+
 def test_repeated_task_is_refused():
     with pytest.raises(ValueError, match="task='beam' occurs twice"):
-        validate_message(msgspec.msgpack.encode([list(VALID_FIELDS.values())] * 2))
+        validate_message(msgspec.msgpack.encode([[list(VALID_FIELDS.values())] * 2, 0]))
 
 
 @pytest.mark.parametrize("feature_count", [9, 49, 129, 249, 700])
@@ -78,7 +86,7 @@ def test_largest_message_fits_in_one_datagram(feature_count):
         for task, output_count, row_count in (("beam", 256, 96), ("blockage", 8, 1))
     ]
     payload = encode_message([projection for projection in projections if is_encodable(projection)])
-    assert len(decode_message(payload)) == (1 if feature_count == 700 else 2)
+    assert len(decode_message(payload).projections) == (1 if feature_count == 700 else 2)
     assert len(payload) + ROUND_HEADER_BYTES <= MAX_PAYLOAD_BYTES
 
 

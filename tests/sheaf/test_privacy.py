@@ -20,7 +20,7 @@ def find_revealed_beams(node, secret):
         head = np.zeros_like(node.heads["beam"])
         head[beam] = 1
         payload = node.sheaf.build_messages(ModelState({}, {"beam": head}), BUDGET_BYTES)["peer"]
-        if decode_message(payload)["beam"].values.any():
+        if decode_message(payload).projections["beam"].values.any():
             beams.add(beam)
     return beams
 
@@ -67,16 +67,14 @@ def test_neighbor_cannot_change_sending_map():
 
 
 @pytest.mark.parametrize("task", ["beam", "blockage"])
-def test_head_with_too_few_labels_is_not_sent(task):
-    assert SheafNode(MIN_SENDING_LABELS - 1, tasks=(task,)).run_round(0, {"peer": b"secret"}) == {}
-    assert SheafNode(MIN_SENDING_LABELS, tasks=(task,)).run_round(0, {"peer": b"secret"})
-
-
-def test_beam_head_is_not_sent_after_its_labels_fall_below_the_minimum():
-    node = SheafNode(MIN_SENDING_LABELS)
-    assert node.run_round(0, {"peer": b"secret"})
-    node.set_samples(np.linspace(-0.7, 0.7, MIN_SENDING_LABELS - 1))
-    assert node.run_round(1, {"peer": b"secret"}) == {}
+def test_head_is_sent_only_while_it_has_enough_labels(task):
+    node = SheafNode(tasks=(task,))
+    for round_number, (surplus, expected_tasks) in enumerate([(-1, []), (0, [task]), (-1, [])]):
+        node.set_samples(np.linspace(-0.7, 0.7, MIN_SENDING_LABELS + surplus))
+        assert (
+            list(decode_message(node.run_round(round_number, {"peer": b"secret"})["peer"]).projections)
+            == expected_tasks
+        )
 
 
 def test_margin_grows_with_the_width_of_the_main_lobe():

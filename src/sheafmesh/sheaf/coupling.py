@@ -18,6 +18,7 @@ from sheafmesh.model.state import ModelState
 from sheafmesh.sheaf.gradient import VectorStalk
 from sheafmesh.sheaf.messages import (
     MAX_RELAY_COUNT,
+    Message,
     Projection,
     compute_max_rank,
     decode_message,
@@ -67,7 +68,7 @@ class Sheaf:
         """What the next messages report (model/drift.py)."""
         self._round = 0
         self._peer_ids: list[str] = []
-        self._projections: dict[str, dict[Task, Projection]] = {}
+        self._messages: dict[str, Message] = {}
         self._label_counts: dict[str, int] = {}
         self._weights: dict[int, float] = {}
 
@@ -88,7 +89,7 @@ class Sheaf:
                 link.payload = None
         retained = [(peer_id, link) for peer_id, link in links.items() if link.payload or peer_id in link_secrets]
         self._state.links = dict(retained[-MAX_LINK_COUNT:])
-        self._projections = {
+        self._messages = {
             peer_id: decode_message(link.payload) for peer_id, link in self._state.links.items() if link.payload
         }
 
@@ -106,23 +107,24 @@ class Sheaf:
         return heads
 
     def build_messages(self, model: ModelState, budget_bytes: int) -> dict[str, bytes]:
-        """Return payloads for as many links as fit in `budget_bytes`, the least recently served links first."""
+        """Return payloads for as many links as fit in `budget_bytes`, the least recently served links first.
+
+        A payload may hold no projection. It then withdraws the link's previous ones.
+        """
         messages, links = {}, self._state.links
         for peer_id in sorted(self._peer_ids, key=lambda peer_id: links[peer_id].sent_round):
             projections = self._project_heads(model, links[peer_id].seed)
             if "beam" not in projections and (relayed := self._select_relayed_projection(peer_id)):
                 projections["beam"] = relayed
-            payload = encode_message(
-                [replace(item, rotation_share=self.rotation_share) for item in projections.values()]
-            )
-            if projections and len(payload) + DATAGRAM_OVERHEAD_BYTES <= budget_bytes:
+            payload = encode_message(list(projections.values()), self.rotation_share)
+            if len(payload) + DATAGRAM_OVERHEAD_BYTES <= budget_bytes:
                 budget_bytes -= len(payload) + DATAGRAM_OVERHEAD_BYTES
                 messages[peer_id], links[peer_id].sent_round = payload, self._round
         return messages
 
     def compute_neighbor_rotation_share(self) -> float:
         """Return the mean of the shares in the neighbours' unexpired messages, or 0 if there is none."""
-        shares = [max(item.rotation_share for item in message.values()) for message in self._projections.values()]
+        shares = [message.rotation_share for message in self._messages.values()]
         return sum(shares) / max(len(shares), 1)
 
     def encode_state(self) -> bytes:
@@ -136,9 +138,9 @@ class Sheaf:
     def _get_projections(self, task: Task) -> dict[str, Projection]:
         """Return the unexpired projections for `task` that have this fleet's feature count, by peer."""
         return {
-            peer_id: message[task]
-            for peer_id, message in self._projections.items()
-            if task in message and message[task].values.shape[1] == self._config.fleet.embedding_size + 1
+            peer_id: item
+            for peer_id, message in self._messages.items()
+            if (item := message.projections.get(task)) and item.values.shape[1] == self._config.fleet.embedding_size + 1
         }
 
     def _project_heads(self, model: ModelState, link_seed: int) -> dict[Task, Projection]:

@@ -1,4 +1,4 @@
-"""The sheaf's wire format: quantised low-rank projections of a node's heads, one for each task."""
+"""The sheaf's wire format: quantised low-rank projections of a node's heads, at most one for each task."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -28,7 +28,6 @@ class Projection:
 
     `sector_edge` is the position, along the head's beam axis, of the inner edge of the sector that `values` cover.
     `relay_count` is the number of relays since the head's owner, the sender included: 0 for the sender's own head.
-    `rotation_share`, from 0 to 1, is always the sender's own (model/drift.py).
     """
 
     task: Task
@@ -37,7 +36,14 @@ class Projection:
     values: Matrix
     sector_edge: int = 0
     relay_count: int = 0
-    rotation_share: float = 0.0
+
+
+@dataclass(frozen=True)
+class Message:
+    """A link's projections by task, and the sender's own `rotation_share`, from 0 to 1 (model/drift.py)."""
+
+    projections: dict[Task, Projection]
+    rotation_share: float
 
 
 class _EncodedProjection(Struct, array_like=True, frozen=True, forbid_unknown_fields=True):
@@ -55,7 +61,6 @@ class _EncodedProjection(Struct, array_like=True, frozen=True, forbid_unknown_fi
     codes: bytes
     sector_edge: Annotated[int, Meta(ge=0, lt=MAX_OUTPUT_COUNT)]
     relay_count: Annotated[int, Meta(ge=0, le=MAX_RELAY_COUNT)]
-    rotation_code: Annotated[int, Meta(ge=0, le=QUANTIZATION_LEVELS)] = 0
 
     def __post_init__(self) -> None:
         column_count, remainder = divmod(len(self.codes), self.rank)
@@ -68,7 +73,7 @@ class _EncodedProjection(Struct, array_like=True, frozen=True, forbid_unknown_fi
             raise ValueError(f"rank={self.rank} exceeds {max_rank} for output_count={self.output_count}")
 
 
-_DECODER = msgspec.msgpack.Decoder(Annotated[list[_EncodedProjection], Meta(min_length=1)])
+_DECODER = msgspec.msgpack.Decoder(tuple[list[_EncodedProjection], Annotated[int, Meta(ge=0, le=QUANTIZATION_LEVELS)]])
 
 
 def compute_max_rank(task: Task, output_count: int, shape: tuple[int, ...]) -> int:
@@ -82,7 +87,7 @@ def is_encodable(projection: Projection) -> bool:
     return rank > 0 and bool(np.linalg.norm(projection.values) < MAX_NORM)
 
 
-def encode_message(projections: Sequence[Projection]) -> bytes:
+def encode_message(projections: Sequence[Projection], rotation_share: float = 0.0) -> bytes:
     """Serialise the truncated singular value decompositions of projections that satisfy `is_encodable`."""
     encoded = []
     for projection in projections:
@@ -100,10 +105,9 @@ def encode_message(projections: Sequence[Projection]) -> bytes:
                 codes,
                 projection.sector_edge,
                 projection.relay_count,
-                int(projection.rotation_share * QUANTIZATION_LEVELS),
             )
         )
-    return msgspec.msgpack.encode(encoded)
+    return msgspec.msgpack.encode((encoded, int(rotation_share * QUANTIZATION_LEVELS)))
 
 
 @lru_cache(maxsize=8)
@@ -115,10 +119,10 @@ def _quantize_factors(values: bytes, row_count: int, rank: int) -> tuple[float, 
     return magnitude, np.rint(factors * (QUANTIZATION_LEVELS / (magnitude or 1.0))).astype(np.int8).tobytes()
 
 
-def decode_message(payload: bytes) -> dict[Task, Projection]:
-    """Return a message's projections by task. Raise `ValueError` if it is malformed or a value is out of range."""
+def decode_message(payload: bytes) -> Message:
+    """Return the message in `payload`. Raise `ValueError` if it is malformed or a value is out of range."""
     try:
-        encoded: list[_EncodedProjection] = _DECODER.decode(payload)
+        encoded, rotation_code = _DECODER.decode(payload)
     except msgspec.DecodeError as error:
         raise ValueError(f"invalid sheaf message: {error}") from error
     projections: dict[Task, Projection] = {}
@@ -128,8 +132,7 @@ def decode_message(payload: bytes) -> dict[Task, Projection]:
         codes = np.frombuffer(item.codes, np.int8).reshape(item.rank, -1)
         factors = codes.astype(np.float64) * (item.magnitude / QUANTIZATION_LEVELS)
         values = factors[:, : item.row_count].T @ factors[:, item.row_count :]
-        rotation_share = item.rotation_code / QUANTIZATION_LEVELS
         projections[item.task] = Projection(
-            item.task, item.output_count, item.label_count, values, item.sector_edge, item.relay_count, rotation_share
+            item.task, item.output_count, item.label_count, values, item.sector_edge, item.relay_count
         )
-    return projections
+    return Message(projections, rotation_code / QUANTIZATION_LEVELS)

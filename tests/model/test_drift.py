@@ -6,6 +6,7 @@ import pytest
 
 from sheafmesh.model import drift
 from sheafmesh.model import samples as sample_buffer
+from sheafmesh.model.changepoints import list_change_points
 from sheafmesh.model.drift import DriftTracker, estimate_correction
 from sheafmesh.model.fitting import fit_heads
 from sheafmesh.model.residual import remove_residual_change
@@ -49,7 +50,7 @@ def score_heads(model, samples, site):
 
 
 @pytest.mark.parametrize("is_permuted", [False, True])
-@pytest.mark.parametrize(("old_count", "new_count"), [(500, 6), (60, 40), (15, 15)])
+@pytest.mark.parametrize(("old_count", "new_count"), [(500, 6), (60, 56), (15, 15)])
 def test_head_follows_a_turned_antenna(model, old_count, new_count, is_permuted):
     codebook = tuple(np.random.default_rng(0).permutation(32)) if is_permuted else SITE.codebook
     old_site, new_site = replace(SITE, codebook=codebook), replace(TURNED_SITE, codebook=codebook)
@@ -132,9 +133,16 @@ def create_index_labelled_rows(angles):
     return features.astype(np.float32), np.eye(32, dtype=np.float32)[(32 * angles).astype(int)]
 
 
+def align_labels(features, targets):
+    return align_beam_powers(features, targets, list_change_points(features, targets), None).powers
+
+
 def assert_labels_stay(features, targets):
-    assert align_beam_powers(features, targets, None).powers is targets
-    np.testing.assert_array_equal(remove_residual_change("beam", features, targets).argmax(1), targets.argmax(1))
+    assert align_labels(features, targets) is targets
+    np.testing.assert_array_equal(
+        remove_residual_change("beam", features, targets, list_change_points(features, targets)).argmax(1),
+        targets.argmax(1),
+    )
 
 
 @pytest.mark.parametrize("repeat_count", [3, 10, 40])
@@ -142,10 +150,10 @@ def test_repeated_scene_with_index_labels_is_not_a_change(repeat_count):
     angles = np.concatenate([np.random.default_rng(0).random(400), np.full(repeat_count, 0.5)])
     features, targets = create_index_labelled_rows(angles)
 
-    assert align_beam_powers(features, targets, None).powers is targets
+    assert align_labels(features, targets) is targets
     # The repeated scene is on the boundary of two beams, and may move that boundary.
     is_distant = np.abs(angles - 0.5) > 1 / 32
-    corrected = remove_residual_change("beam", features, targets)
+    corrected = remove_residual_change("beam", features, targets, list_change_points(features, targets))
     np.testing.assert_array_equal(corrected.argmax(axis=1)[is_distant], targets.argmax(axis=1)[is_distant])
 
 
@@ -159,7 +167,7 @@ def test_index_labels_show_a_rotation():
     expected = targets.argmax(axis=1) + 5
     targets[-10:] = np.roll(targets[-10:], 5, axis=1)
 
-    aligned = align_beam_powers(features, targets, None).powers
+    aligned = align_labels(features, targets)
 
     assert np.mean(aligned.argmax(axis=1) == expected) > 0.9
 

@@ -1,33 +1,63 @@
 """Candidate change points in a node's rows, which are in order of arrival."""
 
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+
 from sheafmesh.storage.types import FloatArray
 
 MIN_OLD_ROWS = 4
 SEGMENT_GROWTH = 1.3
 
 
-def list_change_points(row_count: int) -> list[int]:
-    """Return candidates for the index of the first row after a change, spaced geometrically from both ends."""
-    lengths = [1]
+class Segment(NamedTuple):
+    """Consecutive rows, the Gram matrix X^T X of their features, and the share of them that counts as evidence."""
+
+    rows: slice
+    gram: FloatArray
+    independence: float
+
+
+class ChangePoint(NamedTuple):
+    """The rows before and after a possible change."""
+
+    old: Segment
+    new: Segment
+
+
+def list_change_points(features: FloatArray, targets: FloatArray) -> list[ChangePoint]:
+    """Return the candidates for more than `MIN_OLD_ROWS` rows, ascending and spaced geometrically from both ends."""
+    row_count, lengths = len(features), [1]
     while (length := max(lengths[-1] + 1, round(lengths[-1] * SEGMENT_GROWTH))) <= row_count / 2:
         lengths.append(length)
-    return sorted(index for index in {*lengths, *(row_count - length for length in lengths)} if index >= MIN_OLD_ROWS)
+    indices = sorted(index for index in {*lengths, *(row_count - size for size in lengths)} if index >= MIN_OLD_ROWS)
+    grams = np.array([features[start:stop].T @ features[start:stop] for start, stop in pairwise([0, *indices, None])])
+    old_grams, new_grams = grams.cumsum(axis=0)[:-1], grams[::-1].cumsum(axis=0)[::-1][1:]
+    steps = _compute_steps(features)
+    max_ratio = min(float(steps.mean()), float(_compute_steps(targets).mean()), 1.0)
+    return [
+        ChangePoint(
+            Segment(slice(0, index), old_gram, _compute_independence(steps[: index - 1], max_ratio)),
+            Segment(slice(index, row_count), new_gram, _compute_independence(steps[index:], max_ratio)),
+        )
+        for index, old_gram, new_gram in zip(indices, old_grams, new_grams, strict=True)
+    ]
 
 
-def compute_independence(features: FloatArray, rows: slice) -> float:
-    """Return the effective share of `rows`, (1 - r) / (1 + r) for the features' lag-1 autocorrelation r.
+def _compute_steps(values: FloatArray) -> FloatArray:
+    """Return the squared differences of consecutive rows over twice the variance, which is 1 for independent rows."""
+    return np.asarray(np.square(np.diff(values, axis=0)).sum(axis=1) / max(2 * float(values.var(axis=0).sum()), 1e-12))
 
-    Consecutive rows of one drive, or of a parked vehicle, repeat one error and are little evidence. 1 - r is estimated
-    as the von Neumann ratio: independent neighbours differ by twice the variance. The lower value of `rows` and of all
-    rows counts. Errors, such as a position bias, outlast the features, so a share under a half is discounted again.
+
+def _compute_independence(steps: FloatArray, max_ratio: float) -> float:
+    """Return (1 - r) / (1 + r), the effective share of a segment's rows for the features' lag-1 autocorrelation r.
+
+    Consecutive rows of one drive, or of a parked vehicle, repeat one error and are little evidence. 1 - r is the von
+    Neumann ratio, the mean of `steps`, and at most `max_ratio`, that of all features or all labels. Errors such as a
+    position bias outlast the features, so a share under a half is discounted again.
     """
-    steps = features[1:] - features[:-1]
-    squared_steps = (steps * steps).sum(axis=1)
-    variance = max(float(features.var(axis=0).sum()), 1e-12)
-    ratio = min(float(squared_steps.mean()) / (2 * variance), 1.0)
-    start, stop, _ = rows.indices(len(features))
-    if stop - start > 1:
-        # The pseudo-count of 1 keeps two or three rows that are alike by chance from being discounted to nothing.
-        ratio = min(ratio, (1 + float(squared_steps[start : stop - 1].sum()) / variance) / (stop - start))
+    # The first row is independent, and the margin keeps a few rows that are alike by chance from being discounted.
+    ratio = min((1 + 2 * float(steps.sum())) / (len(steps) + 1), max_ratio)
     share = ratio / (2 - ratio)
     return share * min(2 * share, 1.0)

@@ -15,6 +15,7 @@ from typing import NamedTuple
 import numpy as np
 
 from sheafmesh.config import NodeConfig
+from sheafmesh.model.changepoints import list_change_points
 from sheafmesh.model.fitting import compute_task_features
 from sheafmesh.model.residual import remove_residual_change
 from sheafmesh.model.rotation import align_beam_powers
@@ -25,8 +26,8 @@ RECENT_ROW_COUNT = 64
 OWN_SHARE_WEIGHT = 0.3
 REPORTED_SHARE = 0.05
 # The correction is estimated again after this many rounds if there is new evidence, and otherwise for newer encoders.
-MIN_ESTIMATE_INTERVAL_ROUNDS = 4
-MAX_ESTIMATE_INTERVAL_ROUNDS = 25
+MIN_ESTIMATE_INTERVAL_ROUNDS = 8
+MAX_ESTIMATE_INTERVAL_ROUNDS = 32
 
 
 class Correction(NamedTuple):
@@ -53,22 +54,25 @@ def estimate_correction(
 ) -> Correction:
     """Correct the labels of `samples`. `reported_row` is their count when nearby nodes reported a rotation, if any did.
 
-    A corrected task loses the labels that are too old for its head, since they are not corrected.
+    Only the rows of a head are corrected. After a rotation the older beam labels are removed.
     """
     labels, has_recent_rotation = {}, False
     for task, (rows, tensor) in compute_task_features(config, encoders, fusion, samples).items():
         if len(rows) < MIN_ROW_COUNT:
             continue
         features = tensor.numpy()
-        targets = original_targets = samples.labels[task][rows]
+        targets = aligned = samples.labels[task][rows]
+        change_points = list_change_points(features, targets)
         if task == "beam":
             reported_index = None if reported_row is None else int(rows.searchsorted(reported_row))
-            targets, change_point = align_beam_powers(features, targets, reported_index)
+            aligned, change_point = align_beam_powers(features, targets, change_points, reported_index)
             has_recent_rotation = change_point is not None and len(rows) - change_point <= RECENT_ROW_COUNT
-        targets = remove_residual_change(task, features, targets)
-        if targets is not original_targets:
-            labels[task] = np.full_like(samples.labels[task], np.nan)
-            labels[task][rows] = targets
+        corrected = remove_residual_change(task, features, aligned, change_points)
+        if corrected is not targets:
+            labels[task] = samples.labels[task].copy()
+            labels[task][rows] = corrected
+            if aligned is not targets:
+                labels[task][: rows[0]] = np.nan
     return Correction(labels, has_recent_rotation)
 
 

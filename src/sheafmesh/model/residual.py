@@ -9,10 +9,12 @@ The ridge head of all rows, after X E[D] is subtracted from the old labels, is e
 over the change points and the hypothesis of no change, by their marginal likelihoods.
 """
 
+from collections.abc import Sequence
+
 import numpy as np
 from scipy.linalg import cho_factor, cho_solve
 
-from sheafmesh.model.changepoints import compute_independence, list_change_points
+from sheafmesh.model.changepoints import ChangePoint
 from sheafmesh.model.heads import RIDGE
 from sheafmesh.storage.types import FloatArray
 
@@ -21,31 +23,38 @@ CHANGE_VARIANCES = {"beam": 1.2, "blockage": 5.0}
 # Neighbouring beams and horizons have nearly the same errors.
 EFFECTIVE_OUTPUT_COUNTS = {"beam": 1.0, "blockage": 2.0}
 CHANGE_LOG_PRIOR = -3.0
+# The prior falls off below this many new rows, where a surprising label is more often noise.
+FULL_PRIOR_ROW_COUNT = 16
 MIN_PROBABILITY = 0.1
 
 
-def remove_residual_change(task: str, features: FloatArray, targets: FloatArray) -> FloatArray:
+def remove_residual_change(
+    task: str, features: FloatArray, targets: FloatArray, change_points: Sequence[ChangePoint]
+) -> FloatArray:
     """Return `targets` (rows, outputs) less the expected change, or the same array if no change is probable."""
-    inputs, identity = features.astype(np.float64), np.eye(features.shape[1])
-    inverse = np.linalg.inv(inputs.T @ inputs + RIDGE * identity)
-    residuals = targets - inputs @ (inverse @ (inputs.T @ targets))
+    identity, variance = np.eye(features.shape[1]), CHANGE_VARIANCES[task]
+    full_gram = change_points[0].old.gram + change_points[0].new.gram
+    inverse = np.linalg.inv(full_gram + RIDGE * identity)
+    residuals = targets - features @ (inverse @ (features.T @ targets)).astype(np.float32)
     energy = max(float(np.vdot(residuals, targets)), 1e-12)
-    gram, correlation, start = 0 * identity, np.zeros((len(identity), targets.shape[1])), 0
-    variance, changes, evidences = CHANGE_VARIANCES[task], [], []
-    for change_point in list_change_points(len(inputs)):
-        rows, start = slice(start, change_point), change_point
-        gram, correlation = gram + inputs[rows].T @ inputs[rows], correlation + inputs[rows].T @ residuals[rows]
+
+    def fit_change(rows: slice, gram: FloatArray) -> tuple[FloatArray, float]:
+        correlation = features[rows].T @ residuals[rows]
         factor = cho_factor(identity + variance * (gram - gram @ inverse @ gram), check_finite=False)
         change = variance * cho_solve(factor, correlation, check_finite=False)
-        gain = -len(inputs) * np.log(max(1 - np.vdot(change, correlation) / energy, 1e-12))
-        weight = EFFECTIVE_OUTPUT_COUNTS[task] / 2 * compute_independence(features, slice(change_point, None))
-        evidences.append(weight * (gain - 2 * np.log(factor[0].diagonal()).sum()))
-        changes.append((change_point, change))
-    log_odds = np.array(evidences) + CHANGE_LOG_PRIOR - np.log(len(evidences))
+        gain = -len(features) * np.log(max(1 - np.vdot(change, correlation) / energy, 1e-12))
+        return change, EFFECTIVE_OUTPUT_COUNTS[task] * (gain / 2 - np.log(factor[0].diagonal()).sum())
+
+    # D on all rows is no change, but a weaker ridge penalty, which many rows favour. A change must explain more.
+    null_evidence = max(fit_change(slice(None), full_gram)[1], 0.0)
+    changes, evidences = zip(*(fit_change(old.rows, old.gram) for old, _ in change_points), strict=True)
+    log_odds = (np.array(evidences) - null_evidence) * [new.independence for _, new in change_points]
+    new_row_counts = len(features) - np.array([old.rows.stop for old, _ in change_points])
+    log_odds += CHANGE_LOG_PRIOR + np.log(np.minimum(new_row_counts / FULL_PRIOR_ROW_COUNT, 1) ** 2 / len(changes))
     probabilities = np.exp(log_odds - np.logaddexp.reduce(log_odds, initial=0))
     if probabilities.sum() < MIN_PROBABILITY:
         return targets
     corrected = targets.copy()
-    for probability, (change_point, change) in zip(probabilities, changes, strict=True):
-        corrected[:change_point] -= probability * inputs[:change_point] @ change
+    for probability, change, (old, _) in zip(probabilities, changes, change_points, strict=True):
+        corrected[old.rows] -= features[old.rows] @ (probability * change).astype(np.float32)
     return corrected

@@ -13,12 +13,14 @@ otherwise look like a shift toward the reflection. Distances are fractions of th
 as it is for a DFT codebook. The constants are measured in journal/drift.md.
 """
 
+import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from sheafmesh.model.changepoints import compute_independence, list_change_points
+from sheafmesh.model.changepoints import ChangePoint
 from sheafmesh.model.heads import RIDGE
 from sheafmesh.model.ordering import estimate_beam_order
 from sheafmesh.storage.types import FloatArray
@@ -27,25 +29,25 @@ from sheafmesh.storage.types import FloatArray
 EVIDENCE_THRESHOLD = 6.5
 CORROBORATED_THRESHOLD = 1.7
 MAX_ROTATION_COUNT = 4  # A gradual rotation is followed as several steps.
-MIN_STEP_ROWS = 3
+MIN_ROWS_AFTER_STEP = 3
 SATURATION_POWER = 0.1  # Relative to the best beam.
 HARMONIC_COUNT = 7
 CORRELATION_SIZE = 64
-MAX_COMPARED_ROWS = 128
+MAX_COMPARED_ROWS = 64
 MAX_CALIBRATION_ROWS = 64
 DEGREES_OF_FREEDOM = 8
 CALIBRATION_QUANTILE = 0.85
-QUANTILE_IN_SCALES = 1.6
-OUTLIER_DENSITY = 0.003
-MIN_SCALE = 0.014
-MISMATCH_OFFSET = 1.0
+QUANTILE_IN_SCALES = 1.6  # That quantile of the absolute value of the t distribution.
+OUTLIER_DENSITY = 0.003  # Relative to the mode. It keeps one row from reaching EVIDENCE_THRESHOLD.
+MIN_SCALE = 0.014  # Encoders have trained on the calibration rows, which understate the error on new ones.
 MISMATCH_EXPONENT = 0.8
 SHIFT_SCALE = 0.1
 CURVATURE = 0.6  # Beams are spaced evenly in the sine of the angle, so the outer ones move less.
 WARP_SCALE = 0.1  # The prior deviation of a linear and a quadratic term in z, relative to the shift.
 REFINEMENT_COUNT = 3
+LOCATION_RADIUS = 0.5  # Relative to the shorter segment.
 
-_SHIFTS = np.linspace(-0.5, 0.5, 256, endpoint=False, dtype=np.float32)
+_SHIFTS = np.linspace(-0.5, 0.5, 128, endpoint=False, dtype=np.float32)
 _SHIFT_LOG_PRIORS = -np.abs(_SHIFTS) / SHIFT_SCALE - np.logaddexp.reduce(-np.abs(_SHIFTS) / SHIFT_SCALE)
 
 Spectra = NDArray[np.complex64]
@@ -70,7 +72,9 @@ class _Candidate(NamedTuple):
     row_weight: float
 
 
-def align_beam_powers(features: FloatArray, powers: FloatArray, reported_row: int | None) -> Alignment:
+def align_beam_powers(
+    features: FloatArray, powers: FloatArray, change_points: Sequence[ChangePoint], reported_row: int | None
+) -> Alignment:
     """Return `powers` (rows, beams) as the antenna would measure them now. Without a rotation it is the same array.
 
     If nearby nodes have found a rotation, `reported_row` is the number of rows that had arrived by then. A change
@@ -86,8 +90,7 @@ def align_beam_powers(features: FloatArray, powers: FloatArray, reported_row: in
     for _ in range(MAX_ROTATION_COUNT):
         shifted_spectra = _shift_spectra(spectra, shifts)
         candidates = [
-            _evaluate_change_point(features, shifted_spectra, peaks + shifts, change_point)
-            for change_point in list_change_points(len(powers))
+            _evaluate_change_point(features, shifted_spectra, peaks + shifts, point) for point in change_points
         ]
         if best := _select_candidate(candidates, EVIDENCE_THRESHOLD):
             certain_points.append(best.change_point)
@@ -96,9 +99,11 @@ def align_beam_powers(features: FloatArray, powers: FloatArray, reported_row: in
             best = _select_candidate(earlier, CORROBORATED_THRESHOLD)
         if best is None:
             break
-        shifts[: best.change_point] += _fit_shifts(best, (peaks + shifts)[: best.change_point])
+        step_shifts = _fit_shifts(best, peaks + shifts)
+        change_point = _locate_change_point(features, shifted_spectra, step_shifts, best.change_point)
+        shifts[:change_point] += step_shifts[:change_point]
         # A rotation may be gradual, so it corroborates further steps, unless too few rows have followed them.
-        reported_row = len(powers) - MIN_STEP_ROWS
+        reported_row = len(powers) - MIN_ROWS_AFTER_STEP
     if not shifts.any():
         return Alignment(powers, None)
     aligned_powers = np.fft.irfft(_shift_spectra(np.fft.rfft(ordered_powers).astype(np.complex64), shifts), len(order))
@@ -112,40 +117,56 @@ def _select_candidate(candidates: list[_Candidate], threshold: float) -> _Candid
     return None
 
 
-def _evaluate_change_point(features: FloatArray, spectra: Spectra, peaks: FloatArray, change_point: int) -> _Candidate:
-    old_rows, new_rows = slice(change_point), slice(change_point, None)
-    is_forward = 2 * change_point >= len(features)
-    fitted, compared = (old_rows, new_rows) if is_forward else (new_rows, old_rows)
-    compared_indices = np.arange(len(features))[compared]
-    rows = compared_indices[:: -(-len(compared_indices) // MAX_COMPARED_ROWS)]
-    displacements, scales = _measure_displacements(features[fitted], spectra[fitted], features[rows], spectra[rows])
+def _evaluate_change_point(features: FloatArray, spectra: Spectra, peaks: FloatArray, point: ChangePoint) -> _Candidate:
+    is_forward = 2 * point.old.rows.stop >= len(features)
+    fitted, compared = (point.old, point.new) if is_forward else (point.new, point.old)
+    row_count = compared.rows.stop - compared.rows.start
+    rows = slice(compared.rows.start, compared.rows.stop, math.ceil(row_count / MAX_COMPARED_ROWS))
+    displacements, scales = _measure_displacements(features, spectra, fitted.rows, fitted.gram, rows)
     positions = _convert_to_positions(peaks[rows] - displacements / 2)
     displacements = displacements if is_forward else -displacements
-    # The fitted segment's own error is common to all compared rows.
-    row_weight = len(compared_indices) / len(rows) * (1 - len(compared_indices) / len(features))
-    row_weight *= compute_independence(features, compared)
+    # The last factor is for the fitted segment's own error, which is common to all compared rows.
+    row_weight = compared.independence * row_count / len(displacements) * (1 - row_count / len(features))
     residuals = displacements[:, None] - (1 - CURVATURE * positions**2)[:, None] * _SHIFTS
-    densities = (1 + np.square(residuals / scales[:, None]) / DEGREES_OF_FREEDOM) ** (-(DEGREES_OF_FREEDOM + 1) / 2)
-    log_likelihoods = row_weight * np.log(densities + OUTLIER_DENSITY).sum(axis=0)
+    log_likelihoods = row_weight * _compute_log_densities(residuals / scales[:, None]).sum(axis=0)
     log_posteriors = log_likelihoods - log_likelihoods[len(_SHIFTS) // 2] + _SHIFT_LOG_PRIORS
     evidence, shift = float(np.logaddexp.reduce(log_posteriors)), float(_SHIFTS[log_posteriors.argmax()])
-    return _Candidate(change_point, evidence, shift, displacements, scales, positions, row_weight)
+    return _Candidate(point.old.rows.stop, evidence, shift, displacements, scales, positions, row_weight)
+
+
+def _locate_change_point(features: FloatArray, spectra: Spectra, shifts: FloatArray, estimate: int) -> int:
+    """Return the first row that does not need its entry of `shifts`, among the rows around the `estimate`."""
+    radius = math.ceil(LOCATION_RADIUS * min(estimate, len(features) - estimate))
+    rows = slice(estimate - radius, min(estimate + radius, len(features) - 1))
+    fitted_rows = np.r_[: rows.start, rows.stop : len(features)]
+    aligned = np.concatenate([_shift_spectra(spectra[: rows.start], shifts[: rows.start]), spectra[rows.start :]])
+    gram = features[fitted_rows].T @ features[fitted_rows]
+    displacements, scales = _measure_displacements(features, aligned, fitted_rows, gram, rows)
+    gains = _compute_log_densities((displacements + shifts[rows]) / scales)
+    gains -= _compute_log_densities(displacements / scales)
+    return int(rows.start + np.argmax(np.cumsum([0, *gains])))
+
+
+def _compute_log_densities(errors: NDArray[np.floating]) -> FloatArray:
+    densities = (1 + np.square(errors) / DEGREES_OF_FREEDOM) ** (-(DEGREES_OF_FREEDOM + 1) / 2)
+    return np.asarray(np.log(densities + OUTLIER_DENSITY))
 
 
 def _measure_displacements(
-    fitted_features: FloatArray, fitted_spectra: Spectra, features: FloatArray, spectra: Spectra
+    features: FloatArray, spectra: Spectra, fitted_rows: slice | NDArray[np.intp], gram: FloatArray, rows: slice
 ) -> tuple[FloatArray, FloatArray]:
-    """Return d and s of the rows (`features`, `spectra`), under a head for the fitted rows."""
-    targets = fitted_spectra.view(np.float32)
-    inverse = np.linalg.inv(fitted_features.T @ fitted_features + RIDGE * np.eye(features.shape[1], dtype=np.float32))
-    head = inverse @ (fitted_features.T @ targets)
-    inputs, targets = fitted_features[-MAX_CALIBRATION_ROWS:], targets[-MAX_CALIBRATION_ROWS:]
+    """Return d and s of `rows`, under a head for `fitted_rows`, whose Gram matrix is `gram`."""
+    inputs, targets = features[fitted_rows], spectra[fitted_rows].view(np.float32)
+    inverse = np.linalg.inv(gram + RIDGE * np.eye(features.shape[1], dtype=np.float32))
+    head = inverse @ (inputs.T @ targets)
+    inputs, targets = inputs[-MAX_CALIBRATION_ROWS:], targets[-MAX_CALIBRATION_ROWS:]
     held_out_outputs = targets - (targets - inputs @ head) / (1 - np.vecdot(inputs @ inverse, inputs))[:, None]
-    predictions = np.concatenate([held_out_outputs, features @ head]).view(np.complex64)
-    displacements, mismatches = _match_spectra(np.concatenate([targets.view(np.complex64), spectra]), predictions)
+    predictions = np.concatenate([held_out_outputs, features[rows] @ head]).view(np.complex64)
+    displacements, mismatches = _match_spectra(np.concatenate([targets.view(np.complex64), spectra[rows]]), predictions)
     count = len(inputs)
-    spreads = (mismatches + MISMATCH_OFFSET * np.median(mismatches[:count]) + 1e-9) ** MISMATCH_EXPONENT
-    factor = np.quantile(np.abs(displacements[:count]) / spreads[:count], CALIBRATION_QUANTILE) / QUANTILE_IN_SCALES
+    spreads = (mismatches + np.sort(mismatches[:count])[count // 2] + 1e-9) ** MISMATCH_EXPONENT
+    ratios = np.sort(np.abs(displacements[:count]) / spreads[:count])
+    factor = ratios[int(CALIBRATION_QUANTILE * (count - 1) + 0.5)] / QUANTILE_IN_SCALES
     return displacements[count:], np.hypot(factor * spreads[count:], MIN_SCALE)
 
 
@@ -158,9 +179,9 @@ def _match_spectra(spectra: Spectra, predictions: Spectra) -> tuple[FloatArray, 
     return displacements, np.vecdot(errors, errors)
 
 
-def _fit_shifts(candidate: _Candidate, old_peaks: FloatArray) -> FloatArray:
-    """Return each old row's shift. Reweighted least squares adds small linear and quadratic terms to the model."""
-    old_positions = _convert_to_positions(old_peaks + candidate.shift / 2)
+def _fit_shifts(candidate: _Candidate, peaks: FloatArray) -> FloatArray:
+    """Return the shift of each row, were it old. Reweighted least squares adds small linear and quadratic terms."""
+    old_positions = _convert_to_positions(peaks + candidate.shift / 2)
 
     def build_basis(positions: FloatArray) -> FloatArray:
         centred = positions - old_positions.mean()

@@ -17,7 +17,7 @@ new entry changed the tree and a new set of relays started again.
 | requests follow the tree of the latest entry | 17.3 | 22 | 2.49 MB |
 | stay with a source that answers; cancel replaced requests | 17.0 | 20 | 2.12 MB |
 | advertise chunks while 25% of the budget is free, but return to the tree for each request | 15.1 | 16 | 2.03 MB |
-| both (kept, with 15% free) | 14.5 | 16 | 1.93 MB |
+| both (kept, with the threshold at 15%) | 14.5 | 16 | 1.93 MB |
 | both, advertising while 10% is free | 14.5 | 18 | 1.87 MB |
 | both, but only nodes that serve nobody advertise | 15.5 | 20 | 1.99 MB |
 

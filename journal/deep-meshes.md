@@ -34,7 +34,7 @@ links, 25 contributors in place of 100), seed 0, rounds 2 to 20.
 | | before | after |
 | --- | --- | --- |
 | first round with 98% on one branch | 19 | 2 |
-| branch switches after round 3 | 9,900 | 63 |
+| branch switches after round 3 | 10,600 | 63 |
 | holders in sync | 0.52 to 0.92 | 0.98 to 1.00 from round 3 |
 | factor bytes | 750 to 990 | 960 to 990 |
 | share counted | 0.01 to 0.13 | 0.03 to 0.12 |
@@ -43,12 +43,28 @@ links, 25 contributors in place of 100), seed 0, rounds 2 to 20.
 On `city-1000` the share counted in rounds 1 to 6 went from 0, 0.13, 0.26, 0, 0.32, 0.09 to 0.44, 0.74, 0.66, 0.51, 0.65,
 0.68. Later it is 0.63 against 0.88, since late contributions no longer count.
 
+## Whose data counts
+
+Within the horizon are 600 to 1,500 of the 12,000 nodes. In the lockstep model on `city-12000`'s data (seed 0, no sheaf,
+200 scored nodes from all groups), the entries needed for 90% of the gap were:
+
+| contributors | entries |
+| --- | --- |
+| all 12,000, on time (the roofline) | 21 |
+| a fixed 1,400 in the centre | 27 |
+| a fixed 700 in the centre | 52 |
+| a fixed 700 in an outer area | over 50 |
+| 700 that move to a random place every 10 entries, which loses one entry each time | 29 |
+
+Adding late sums by reprojection gained nothing once 100 were on time. So the sequencer role now moves every 8 entries.
+Its successor is less than 0.7 round away, which costs one entry and not two.
+
 ## Wrong guesses
 
 - **Nodes beyond the horizon need no mirrored deadline.** With a fixed delay each parent finished before its children,
   so surveys climbed one hop per round and the sequencer never moved.
 - **Half of the holders must be below a node before it is more central.** That holds on a tree. Six bridges split the
-  flood, and in 24 rounds four sequencers made one handover. With 30% they made six, and mean depth fell from 25 to 22.
+  flood, and in 24 rounds four sequencers made one handover. With 30% they made five.
 
 Pushing entries to last round's children without a request would nearly halve the flood's time per hop. The upward
 pass would keep its three trips, so the horizon would grow by only a quarter; it was estimated and not built.

@@ -2,7 +2,7 @@ import dataclasses
 
 import pytest
 
-from sheafmesh.sync.log import chain, route, sequencer, sums
+from sheafmesh.sync.log import candidate, chain, route, sequencer, sums
 from sheafmesh.sync.log.entry import GENESIS, Entry, EntryFields
 from sheafmesh.sync.outer import Replica
 from tests.sync.log.support import count_events, create_line, cut_link, get_encoder_statuses, is_agreed, run_round
@@ -181,3 +181,15 @@ def test_node_whose_peers_are_removed_is_in_sync_on_its_own():
     simulation.hosts[0].node.set_peers([], simulation.time * simulation.deployment.scenario.round_seconds)
     run_round(simulation, 15)
     assert [status.is_in_sync for status in get_encoder_statuses(simulation).values()] == [True, False]
+
+
+def test_sequencer_role_moves_where_most_holders_are_beyond_the_horizon(monkeypatch):
+    for module in (candidate, route, sums):
+        monkeypatch.setattr(module, "SUFFICIENT_CONTRIBUTOR_COUNT", 3)
+    monkeypatch.setattr(candidate, "_ROTATION_SHARE", 0.9)
+    simulation = create_line(["camera"] * 24, round_seconds=1.5)
+    run_round(simulation, 15)
+    handover_count, election_count = (count_events(simulation, name) for name in ("handovers", "elections"))
+    run_round(simulation, 42)
+    assert count_events(simulation, "handovers") >= handover_count + 2
+    assert count_events(simulation, "elections") == election_count

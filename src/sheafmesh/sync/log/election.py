@@ -1,4 +1,4 @@
-"""When a holder becomes the sequencer, and how suitable it is for the role.
+"""When a holder becomes the sequencer.
 
 An election has no votes. A holder whose head has not been extended for a timeout appends an entry in a new term,
 and `BranchOrder` decides any fork. Timeouts are short just below the sequencer, where a missing entry means that
@@ -8,12 +8,11 @@ it failed, and long elsewhere, where it usually means that a link is flapping.
 import random
 from math import floor, inf, log
 
+from sheafmesh.sync.log.candidate import MAX_LINK_SCORE, Candidate
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.timeout import PartitionTimeout
 from sheafmesh.sync.log.wave import Wave
 
-# A term is this many entries old before its sequencer hands the role over.
-MIN_TERM_LENGTH = 3
 _BACKUP_TIMEOUT_ROUNDS = 3.0
 _FAILOVER_TIMEOUT_ROUNDS = 1.1
 _FAILOVER_JITTER_SHARE = 0.35
@@ -25,19 +24,12 @@ _BACKOFF_ROUNDS = 6.0
 # A holder whose partition timeout has grown to this is behind a flapping link, and uses no shorter one.
 _FLAPPING_TIMEOUT_ROUNDS = 8.0
 
-# A holder's score as a sequencer is in tenths of a link.
-_MAX_LINK_SCORE = 70
-_HOP_SCORE = 4
-_SMOOTHING = 0.3
-# Moving the role to a holder with this share of all holders below it saves no hop. On a tree it would be a half.
-_NEUTRAL_SHARE = 0.3
-
 
 class Election:
-    """One holder's candidacy."""
+    """One holder's timer for its next entry."""
 
     def __init__(
-        self, node_id: str, peer_count: int, channel: Channel, timeout: PartitionTimeout, generator: random.Random
+        self, node_id: str, candidate: Candidate, channel: Channel, timeout: PartitionTimeout, generator: random.Random
     ) -> None:
         self._append_time = inf
         self._awaits_partition_timeout = False
@@ -47,8 +39,7 @@ class Election:
         self._node_id = node_id
         self._channel = channel
         self._generator = generator
-        self._link_count = float(peer_count)
-        self._saved_hops = 0.0
+        self._candidate = candidate
 
     @property
     def append_time(self) -> float:
@@ -92,24 +83,7 @@ class Election:
         self._awaits_partition_timeout = False
         return True
 
-    def update_score(self, wave: Wave, holder_share: float) -> None:
-        """Take one round's observation. `holder_share` of all holders are in this node's subtree."""
-        if wave.head.index - wave.head.fields.term_start_index < MIN_TERM_LENGTH:
-            self._saved_hops = -wave.depth / 2
-        self._link_count += _SMOOTHING * (len(self._channel.port.get_live_peers()) - self._link_count)
-        self._saved_hops += _SMOOTHING * (
-            wave.depth * (holder_share - _NEUTRAL_SHARE) / (1 - _NEUTRAL_SHARE) - self._saved_hops
-        )
-
-    def get_link_score(self) -> int:
-        """Return the score for this holder's live links."""
-        return min(_MAX_LINK_SCORE, round(10 * self._link_count))
-
-    def get_score(self) -> int:
-        """Return the link score plus the score for the hops that the average contribution would save."""
-        return self.get_link_score() + round(_HOP_SCORE * self._saved_hops)
-
     def _draw_jitter(self) -> float:
         """Return a delay from 0 to 1 that is short for few holders, of any number, and only for well-linked ones."""
         random_part = max(0.0, 1 + log(1 - self._generator.random()) / 6)
-        return (random_part + 1 - self.get_link_score() / _MAX_LINK_SCORE) / 2
+        return (random_part + 1 - self._candidate.get_link_score() / MAX_LINK_SCORE) / 2

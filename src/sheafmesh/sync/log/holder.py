@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from sheafmesh.model.state import EncoderUpdate
 from sheafmesh.sync.engine import EncoderStatus, SyncContext
+from sheafmesh.sync.log.candidate import Candidate
 from sheafmesh.sync.log.catchup import CatchUp
 from sheafmesh.sync.log.chain import Chain, Replay, replay_chain
 from sheafmesh.sync.log.channel import Channel
@@ -47,11 +48,10 @@ class Holder(Relay):
         self._sensor = sensor
         self._node_id = context.config.id
         self._initial_weights = context.initial_weights[sensor]
-        self._election = Election(
-            self._node_id, len(context.config.peers), channel, self._flood.timeout, self._generator
-        )
+        self._candidate = Candidate(len(context.config.peers), channel, self._generator)
+        self._election = Election(self._node_id, self._candidate, channel, self._flood.timeout, self._generator)
         self._builder = EntryBuilder(
-            self._node_id, self._store, self._election, self._generator, fleet.budget_bytes / len(fleet.encoders)
+            self._node_id, self._store, self._candidate, self._generator, fleet.budget_bytes / len(fleet.encoders)
         )
         self._stored_chain = Chain.decode(sensor, context.records)
         self._catch_up = CatchUp(self._stored_chain, self._store)
@@ -160,14 +160,14 @@ class Holder(Relay):
         wave = self._flood.wave
         survey = super()._create_survey(time)
         holder_share = min(1.0, (survey.holder_count + 1) / (1 + wave.head.fields.mean_holder_count))
-        self._election.update_score(wave, holder_share)
+        self._candidate.update_score(wave, holder_share)
         is_candidate = self._is_at_head() and not self._is_collecting()
         own_survey = Survey(
             holder_count=1,
             lagging_count=int(time - self._catch_up.behind_since > _LAGGING_ROUNDS),
             arrival_sum=round(wave.arrival_delay * FRACTION_UNITS),
             needs_snapshot=self._catch_up.needs_snapshot,
-            best_holder=(self._election.get_score(), self._node_id) if is_candidate else None,
+            best_holder=(self._candidate.get_score(wave), self._node_id) if is_candidate else None,
         )
         return survey.merge(own_survey)
 

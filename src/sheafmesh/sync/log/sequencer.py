@@ -3,8 +3,8 @@
 import random
 from math import ceil, floor
 
+from sheafmesh.sync.log.candidate import MIN_TERM_LENGTH, Candidate
 from sheafmesh.sync.log.catchup import SNAPSHOT_REQUEST_SHARE
-from sheafmesh.sync.log.election import MIN_TERM_LENGTH, Election
 from sheafmesh.sync.log.entry import FRACTION_UNITS, GENESIS, MAX_FRACTION, Entry, EntryFields
 from sheafmesh.sync.log.messages import Survey
 from sheafmesh.sync.log.store import MAX_SNAPSHOT_INTERVAL, ObjectStore
@@ -25,8 +25,6 @@ _GROWTH_FACTOR = 1.13
 _NEW_LOG_ENTRY_COUNT = 6
 _ORIGIN_DRAW_COUNT = 1000
 _MIN_SNAPSHOT_INTERVAL = 4
-# In the units of `Election.get_score`.
-_MIN_HANDOVER_GAIN = 18
 
 
 class EntryBuilder:
@@ -36,11 +34,11 @@ class EntryBuilder:
         self,
         node_id: str,
         store: ObjectStore,
-        election: Election,
+        candidate: Candidate,
         generator: random.Random,
         modality_budget_bytes: float,
     ) -> None:
-        self._election = election
+        self._candidate = candidate
         self._generator = generator
         self._node_id = node_id
         self._store = store
@@ -59,12 +57,12 @@ class EntryBuilder:
             )
             weight = total.weight
         term_start_index = index if is_new_term else parent.term_start_index
-        is_term_established = index - term_start_index >= MIN_TERM_LENGTH
         is_snapshot = self._is_snapshot_due(parent, survey, is_new_term)
-        mean_contributor_count = (2 * parent.mean_contributor_count + (total.contributor_count if total else 0)) / 3
+        # The first entry of a term has few contributors, whatever the size of the fleet.
+        contributor_count = parent.mean_contributor_count if is_new_term else total.contributor_count if total else 0
         mean_arrival, mean_holder_count = parent.mean_arrival, parent.mean_holder_count
         if not is_new_term and survey.holder_count:
-            mean_holder_count = ceil((2 * mean_holder_count + survey.holder_count) / 3)
+            mean_holder_count = _update_mean(mean_holder_count, survey.holder_count)
             arrival = max(1, survey.arrival_sum // survey.holder_count)
             mean_arrival = (mean_arrival + arrival) // 2 if mean_arrival else arrival
         fields = EntryFields(
@@ -76,9 +74,9 @@ class EntryBuilder:
             term=parent.term + is_new_term,
             term_start_index=term_start_index,
             sequencer=self._node_id,
-            successor=_choose_successor(survey, self._election.get_link_score()) if is_term_established else None,
+            successor=None if is_new_term else self._candidate.choose_successor(parent, survey.best_holder),
             weight=weight,
-            mean_contributor_count=ceil(mean_contributor_count),
+            mean_contributor_count=_update_mean(parent.mean_contributor_count, contributor_count),
             mean_holder_count=mean_holder_count,
             cumulative_weight=parent.cumulative_weight + weight + 1,
             snapshot_index=index if is_snapshot else parent.snapshot_index,
@@ -119,6 +117,5 @@ class EntryBuilder:
         return max(self._store.codec.minimum_bytes, int(factor_bytes))
 
 
-def _choose_successor(survey: Survey, own_score: int) -> str | None:
-    score, node_id = survey.best_holder or (own_score, None)
-    return node_id if score >= own_score + _MIN_HANDOVER_GAIN else None
+def _update_mean(mean: int, count: int) -> int:
+    return ceil((2 * mean + count) / 3)

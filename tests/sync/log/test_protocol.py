@@ -193,3 +193,15 @@ def test_sequencer_role_moves_where_most_holders_are_beyond_the_horizon(monkeypa
     run_round(simulation, 42)
     assert count_events(simulation, "handovers") >= handover_count + 2
     assert count_events(simulation, "elections") == election_count
+
+
+def test_lost_announcement_on_a_line_is_repaired_before_the_next_hello():
+    simulation = create_line(["camera", "radar", "camera"])
+    run_round(simulation, 12)
+    sequencer_index, other_index = sorted((0, 2), key=lambda index: get_encoder_statuses(simulation)[index].depth)
+    simulation.blocked_links.add((sequencer_index, 1))
+    simulation.run_until(13.01)
+    simulation.blocked_links.clear()
+    simulation.run_until(13.4)
+    statuses = get_encoder_statuses(simulation)
+    assert statuses[other_index].entry_index == statuses[sequencer_index].entry_index

@@ -91,7 +91,7 @@ class Relay:
         offer_time = inf
         if not self._is_collecting():
             offer_time = self._echo.send_offers(self._is_contribution_pending(), self._create_survey, time)
-        self.timer = min(expiry_time, offer_time, self._transfers.send_requests(time))
+        self.timer = min(expiry_time, offer_time, self._flood.probe_if_late(time), self._transfers.send_requests(time))
 
     def _is_collecting(self) -> bool:
         """Return whether this node appends the next entry, so that sums end here."""
@@ -141,7 +141,7 @@ class Relay:
         if wave is None:
             self._handle_new_object(time)
         else:
-            self._flood.timeout.record_arrival(entry, time)
+            self._flood.record_arrival(entry, time)
             self._set_wave(wave, time)
 
     def _receive_request(self, peer_id: str, request: Request, time: float) -> None:

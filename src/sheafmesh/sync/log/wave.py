@@ -30,6 +30,9 @@ _RESERVE_SHARE = 0.12
 _OVERDUE_TIMEOUTS = 2.5
 # An entry that the budget delays for this long counts as a shortage.
 _SHORTAGE_ROUNDS = 0.15
+# An entry is late this many request timeouts after its usual delay, which one late entry raises only a little.
+_LATE_TIMEOUTS = 3.0
+_MAX_DELAY_INCREASE_ROUNDS = 0.03
 _FETCH_ROUNDS = 1.5
 _ANNOUNCEMENT_LIFETIME_ROUNDS = 0.4
 _MAX_ANNOUNCEMENT_COUNT = 256
@@ -64,6 +67,8 @@ class Flood:
         self._channel = channel
         self._transfers = transfers
         self._announcements: dict[str, Announcement] = {}
+        self._usual_delay = inf
+        self._late_time = inf
 
     def receive_announcement(self, peer_id: str, announcement: Announcement, time: float) -> bool:
         """Remember a neighbour's head, and return whether it is unexpired and greater than this node's."""
@@ -125,6 +130,22 @@ class Flood:
         announcement = self.create_announcement()
         for peer_id in self._list_uninformed_peers(announcement.hash):
             self._send_announcement(peer_id, announcement, time)
+
+    def record_arrival(self, entry: Entry, time: float) -> None:
+        """Note that a neighbour supplied the next head, before `wave` is replaced."""
+        self.timeout.record_arrival(entry, time)
+        self._usual_delay = min(max(0.0, time - entry.fields.round), self._usual_delay + _MAX_DELAY_INCREASE_ROUNDS)
+        # If every other neighbour fetches from this node, no second announcement makes up for a lost one.
+        has_one_source = len(self._channel.port.get_live_peers()) <= len(self.wave.served_peers) + 1
+        slack = _LATE_TIMEOUTS * self._channel.compute_timeout(0) if has_one_source else inf
+        self._late_time = entry.fields.round + 1 + self._usual_delay + slack
+
+    def probe_if_late(self, time: float) -> float:
+        """Probe this node's only source once if the next entry is late, and return when to call again."""
+        if time >= self._late_time:
+            self._late_time = inf
+            self.probe_upstream(time)
+        return self._late_time
 
     def probe_upstream(self, time: float) -> None:
         """Ask the upstream neighbours for their heads."""

@@ -51,6 +51,8 @@ class LogInvariants(Observer):
         self._weight_digests: dict[tuple[str, str | None], tuple[bytes, str]] = {}
         self._trained_entries: defaultdict[int, set[tuple[str, str | None]]] = defaultdict(set)
         self._credits: defaultdict[tuple[int, str], deque[_Credit]] = defaultdict(deque)
+        self._initial_credits: dict[tuple[int, str], _Credit] = {}
+        self._spent_entries: set[bytes] = set()
         self._chunks: defaultdict[tuple[int, Kind, bytes], dict[int, bytes]] = defaultdict(dict)
         self._first_training_times: dict[str | None, float] = {}
         self._sum_receivers: dict[bytes, int] = {}
@@ -77,9 +79,15 @@ class LogInvariants(Observer):
         for sensor, update in result.updates.items():
             entry = (sensor, status.encoders[sensor].entry_hash)
             self._first_training_times.setdefault(entry[1], time)
-            if entry not in self._trained_entries[host.index]:
-                self._trained_entries[host.index].add(entry)
-                self._credits[host.index, sensor].append(_Credit(time, weigh_update(update)[1]))
+            credit = _Credit(time, weigh_update(update)[1])
+            if status.encoders[sensor].entry_index == 0:
+                # A node keeps its latest update from the initial weights for a log's first entry.
+                self._initial_credits.get((host.index, sensor), _Credit(time, 0)).weight = 0
+                self._initial_credits[host.index, sensor] = credit
+            elif entry in self._trained_entries[host.index]:
+                continue
+            self._trained_entries[host.index].add(entry)
+            self._credits[host.index, sensor].append(credit)
 
     def observe_datagram(self, sender: int, receiver: int, data: bytes, time: float, is_delivered: bool) -> None:
         for mesh_time, chunk in self._list_chunks(sender, receiver, data):
@@ -93,11 +101,10 @@ class LogInvariants(Observer):
                 self._spend_credit(sender, sensor, weight, time)
                 self._credits[receiver, sensor].append(_Credit(time, weight))
             elif content is not None and kind is Kind.ENTRY:
-                fields = Entry.decode(content).fields
-                # The sender's clock may have stepped back since it appended the entry, so the testbed's counts too.
-                age_rounds = max(mesh_time - fields.round, time - self._first_training_times.get(name.hex(), time))
-                if fields.sequencer == sender_id and age_rounds < NEW_ENTRY_ROUNDS:
-                    self._spend_credit(sender, sensor, fields.weight, time)
+                entry = Entry.decode(content)
+                if entry.fields.sequencer == sender_id and self._is_new_entry(entry, mesh_time, time):
+                    self._spent_entries.add(entry.hash)
+                    self._spend_credit(sender, sensor, entry.fields.weight, time)
 
     def check_convergence(self, quiet_times: Sequence[float], bound_rounds: int) -> None:
         """Check invariant 3 after a run with no fault but plain loss for `bound_rounds` after each of `quiet_times`."""
@@ -124,6 +131,11 @@ class LogInvariants(Observer):
             if len(terms) > 1 or max(indices, default=0) - min(indices, default=0) > 1:
                 return False
         return True
+
+    def _is_new_entry(self, entry: Entry, mesh_time: float, time: float) -> bool:
+        """The sender's clock may have stepped back since it appended the entry, so the testbed's time counts too."""
+        age_rounds = max(mesh_time - entry.fields.round, time - self._first_training_times.get(entry.hash.hex(), time))
+        return age_rounds < NEW_ENTRY_ROUNDS and entry.hash not in self._spent_entries
 
     def _list_chunks(self, sender: int, receiver: int, data: bytes) -> Iterator[tuple[float, Chunk]]:
         get_identity = self._deployment.get_identity

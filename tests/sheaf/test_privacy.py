@@ -39,9 +39,18 @@ def test_sector_does_not_move_inward_even_across_restart():
     node, secret = SheafNode(yaw=0.1), find_secret(1)
     initial_beams = find_revealed_beams(node, secret)
     node.sheaf = Sheaf(node.config, node.sheaf.encode_state())
-    node.yaw = -0.2
+    node.yaw = -0.05
     node.set_samples(np.linspace(-0.7, 0.7, 400))
     assert find_revealed_beams(node, secret) == initial_beams
+
+
+def test_sector_is_withheld_once_the_traffic_has_moved_far_from_it():
+    node, secrets = SheafNode(yaw=0.15), {"left": find_secret(-1), "right": find_secret(1)}
+    node.run_round(0, secrets)
+    node.yaw = -0.15
+    node.set_samples(np.linspace(-0.7, 0.7, 200))
+    messages = node.run_round(1, secrets)
+    assert [peer_id for peer_id in secrets if decode_message(messages[peer_id]).projections] == ["left"]
 
 
 def test_sector_moves_outward_when_traffic_enters_it():

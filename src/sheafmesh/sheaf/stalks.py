@@ -4,7 +4,7 @@ Invariants that keep a head private (docs/sheaf.md):
 
 - A head with fewer than `MIN_SENDING_LABELS` labels is not projected.
 - A beam head is projected onto one outer sector per link. The sector's inner edge moves only outward, until the
-  label count has grown by `PLACEMENT_GROWTH` and it is placed again.
+  label count has grown by `PLACEMENT_GROWTH` and it is placed again. A sector that lies too far out is not sent.
 - A blockage head is projected onto one fixed contrast between its horizons.
 - The map that is fitted to a neighbour's projection is used for the pull only, never for sending.
 """
@@ -37,6 +37,7 @@ MARGIN_STANDARD_ERRORS = 1.0
 MAIN_LOBE_POWER_RATIO = 0.3
 MIN_HALF_WIDTH = 1 / 32  # A head's outputs have a flank even if its labels are beam indices.
 MAX_HALF_WIDTH = 3 / 32  # With more, a sector would wrap around into the other side's scenes.
+MAX_EDGE_LAG = 3 / 32  # A sector that the traffic has left by more wraps around into the other side's scenes.
 SHIFT_SCALE = 0.4 / 32  # A shift this far from the sender's sector position costs 1 in the log prior.
 REVERSED_ORDER_LOG_PRIOR = -5.0
 COVARIANCE_JITTER = 0.003
@@ -146,6 +147,7 @@ class BeamStalk(MatrixStalk):
         self._axis = BeamAxis(order=list(range(self._beam_count))) if is_frozen else axis
         self._width = round(SECTOR_WIDTH * self._beam_count)
         self._positions = np.argsort(self._axis.order)
+        self._is_sendable: dict[int, bool] = {}
         if is_frozen:
             self._move_edges(centre=(self._beam_count - 1) / 2, margin=FROZEN_MARGIN * self._beam_count)
 
@@ -157,9 +159,10 @@ class BeamStalk(MatrixStalk):
         return super().couple_head(fit, projections)
 
     def project_head(self, head: Matrix, link_seed: int, label_count: int) -> Projection | None:
-        edge = self._axis.inner_edges.get(get_sector_side(link_seed))
-        if edge is None or label_count < MIN_SENDING_LABELS:
+        side = get_sector_side(link_seed)
+        if label_count < MIN_SENDING_LABELS or not self._is_sendable.get(side):
             return None
+        edge = self._axis.inner_edges[side]
         return Projection("beam", len(head), label_count, self.get_sending_map(link_seed) @ head, edge % len(head))
 
     def get_sending_map(self, link_seed: int) -> Matrix:
@@ -191,6 +194,7 @@ class BeamStalk(MatrixStalk):
         for side in (-1, 1):
             edge = round(centre + side * margin)
             self._axis.inner_edges[side] = side * max(side * edge, side * self._axis.inner_edges.get(side, edge))
+            self._is_sendable[side] = abs(self._axis.inner_edges[side] - edge) <= MAX_EDGE_LAG * self._beam_count
 
     def list_candidate_maps(self) -> Matrix:
         """List the sector of side -1 and then of side 1, each at every shift unless the maps are frozen."""

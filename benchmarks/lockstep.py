@@ -21,7 +21,7 @@ import numpy as np
 import torch
 
 from sheafmesh.model.encoders import create_initial_weights, get_encoder_layout
-from sheafmesh.model.state import ModelState
+from sheafmesh.model.state import ModelState, TrainingPlan
 from sheafmesh.model.trainer import Trainer
 from sheafmesh.sync import outer
 from sheafmesh.sync.feedback import ErrorFeedback
@@ -124,8 +124,9 @@ class Fleet:
                 trainer.add_samples(self.deployment.samples.render_round_samples(index, round_number))
             served = {sensor: self.logs[sensor].replica.served_weights for sensor in config.sensors}
             trained = {sensor: self.logs[sensor].replica.weights for sensor in config.sensors}
+            is_refining = round_number >= outer.REFINING_INDEX
             start_seconds = time.process_time()
-            result = trainer.train_round(served, self.models[index].private, None, trained)
+            result = trainer.train_round(served, self.models[index].private, None, TrainingPlan(trained, is_refining))
             self.training_seconds += time.process_time() - start_seconds
             self.models[index] = result.model
             for sensor, update in result.updates.items():

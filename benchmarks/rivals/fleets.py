@@ -5,13 +5,14 @@ losses, outages or restarts; routes are known at once; and a round's local updat
 """
 
 from collections.abc import Collection, Hashable, Mapping, Sequence
+from functools import partial
 from typing import NamedTuple
 
 from benchmarks.rivals.actor import Actor
 from benchmarks.rivals.links import Paths, allocate_bytes, find_paths
 from benchmarks.rivals.mixers import Mixer
 from sheafmesh.model.encoders import create_initial_weights
-from sheafmesh.model.state import EncoderUpdate, ModelState
+from sheafmesh.model.state import EncoderUpdate, ModelState, TrainingPlan
 from sheafmesh.node.checkpoint import get_layouts
 from sheafmesh.node.learner import JobInput, Learner
 from sheafmesh.storage.types import FloatArray
@@ -75,7 +76,9 @@ class NodeShard:
             batches = [samples.render_round_samples(index, round_number)] if has_samples else []
             secrets = {node_ids[other]: derive_bytes(0, "link", *sorted((index, other))) for other in neighbors}
             result = self.learners[index].run_round(
-                JobInput(round_number, encoders.copy, batches, secrets, projections, training_encoders.copy)
+                JobInput(
+                    round_number, encoders.copy, batches, secrets, projections, partial(TrainingPlan, training_encoders)
+                )
             )
             outputs[index] = NodeOutput(result.training.model.private, result.training.updates, result.projections)
         return outputs

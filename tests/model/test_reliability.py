@@ -1,5 +1,6 @@
 import numpy as np
 
+from sheafmesh.model.state import TrainingPlan
 from sheafmesh.model.trainer import MIN_RELIABILITY, Trainer
 from sheafmesh.storage.types import SampleBatch
 from tests.model.support import build_config, create_encoders, render_samples
@@ -7,10 +8,10 @@ from tests.model.support import build_config, create_encoders, render_samples
 CONFIG = build_config(("position",), ("beam",))
 
 
-def train_round(samples, encoders, training_encoders=None):
+def train_round(samples, encoders, plan=None):
     trainer = Trainer(CONFIG, 0)
     trainer.add_samples(samples)
-    return trainer.train_round(encoders, {}, None, training_encoders)
+    return trainer.train_round(encoders, {}, None, plan)
 
 
 def test_shuffled_labels_get_the_least_reliability():
@@ -24,7 +25,7 @@ def test_heads_fit_the_served_encoder_and_updates_start_from_the_training_encode
     samples, served = render_samples(CONFIG, 60), create_encoders(CONFIG)
     trained = create_encoders(build_config(("position",), ("beam",), seed=1))
 
-    result = train_round(samples, served, trained)
+    result = train_round(samples, served, TrainingPlan(trained))
 
     assert result.model.encoders is served
     np.testing.assert_allclose(

@@ -1,7 +1,7 @@
 """Immutable model values. Arrays are never written after they are put in one of these."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from sheafmesh.storage.types import FloatArray
 
@@ -27,6 +27,14 @@ class EncoderUpdate:
     delta: FloatArray
     label_count: int
     reliability: float = 1.0
+
+
+@dataclass(frozen=True)
+class TrainingPlan:
+    """The weights to train from, where they differ from the served ones, and whether fewer local steps suffice."""
+
+    encoders: Mapping[str, FloatArray] = field(default_factory=dict)
+    is_refining: bool = False
 
 
 @dataclass(frozen=True)

@@ -13,7 +13,7 @@ from sheafmesh.model.gradients import compute_gradients
 from sheafmesh.model.heads import HeadCoupler, HeadFit, convert_outputs
 from sheafmesh.model.metrics import compute_points
 from sheafmesh.model.samples import SampleBuffer, draw_rows
-from sheafmesh.model.state import EncoderUpdate, ModelState, TrainingResult
+from sheafmesh.model.state import EncoderUpdate, ModelState, TrainingPlan, TrainingResult
 from sheafmesh.storage.types import FloatArray, SampleBatch
 
 # A step uses as many rows as one forward pass of this many multiplications covers, within limits.
@@ -21,6 +21,7 @@ STEP_MULTIPLICATION_COUNT = 40_000_000
 MIN_STEP_ROWS = 128
 MAX_STEP_ROWS = 512
 LOCAL_STEP_COUNT = 10
+REFINING_STEP_COUNT = 5
 STEP_NORM = 0.6
 # The share of the steps' total movement that an update proposes. It keeps a delta's norm near 1.3.
 DELTA_SCALE = 0.63
@@ -54,11 +55,11 @@ class Trainer:
         encoders: Mapping[str, FloatArray],
         private: Mapping[str, FloatArray],
         coupler: HeadCoupler | None,
-        training_encoders: Mapping[str, FloatArray] | None = None,
+        plan: TrainingPlan | None = None,
     ) -> TrainingResult:
         """Fit heads for `encoders`, given the previous round's `private` parameters, which may be empty.
 
-        The updates are changes to `training_encoders`, or to `encoders` for a sensor that is not in it.
+        The updates are changes to `plan.encoders`, or to `encoders` for a sensor that is not in it.
         """
         samples = self._buffer.samples
         if not len(samples):
@@ -66,7 +67,9 @@ class Trainer:
         torch.default_generator.manual_seed(int(self._rng.integers(2**63)))
         fusion = private.get(FUSION_KEY, create_initial_fusion(self._config))
         samples = self.drift.correct_samples(encoders, fusion, samples, self._buffer.dropped_row_count)
-        deltas, fusion = self._train_encoders({**encoders, **(training_encoders or {})}, fusion, samples)
+        plan = plan or TrainingPlan()
+        step_count = REFINING_STEP_COUNT if plan.is_refining else LOCAL_STEP_COUNT
+        deltas, fusion = self._train_encoders({**encoders, **plan.encoders}, fusion, samples, step_count)
         fits = fit_heads(self._config, encoders, fusion, samples)
         reliability = _compute_reliability(fits)
         updates = {sensor: EncoderUpdate(delta, len(samples), reliability) for sensor, delta in deltas.items()}
@@ -75,13 +78,13 @@ class Trainer:
         return TrainingResult(model, updates, _compute_held_out_score(fits))
 
     def _train_encoders(
-        self, encoders: Mapping[str, FloatArray], fusion: FloatArray, samples: SampleBatch
+        self, encoders: Mapping[str, FloatArray], fusion: FloatArray, samples: SampleBatch, step_count: int
     ) -> tuple[dict[str, FloatArray], FloatArray]:
         """Take gradient steps of norm `STEP_NORM` per encoder, and return the deltas and the new `fusion`."""
         weights = dict(encoders)
         parameter_count = sum(values.size for values in encoders.values())
         row_count = min(max(STEP_MULTIPLICATION_COUNT // parameter_count, MIN_STEP_ROWS), MAX_STEP_ROWS)
-        for _ in range(LOCAL_STEP_COUNT):
+        for _ in range(step_count):
             gradients = compute_gradients(self._config, weights, fusion, draw_rows(samples, row_count, self._rng))
             for sensor, gradient in gradients.encoders.items():
                 norm = float(np.linalg.norm(gradient))

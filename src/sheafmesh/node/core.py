@@ -182,7 +182,7 @@ class Node:
             new_samples,
             self._exchange.get_link_secrets(),
             self._exchange.take_projections(),
-            self._engine.get_training_weights,
+            self._engine.get_training_plan,
         )
         return partial(self._learner.run_round, job)
 

@@ -4,7 +4,7 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 
 from sheafmesh.config import NodeConfig
-from sheafmesh.model.state import TrainingResult
+from sheafmesh.model.state import TrainingPlan, TrainingResult
 from sheafmesh.model.trainer import Trainer
 from sheafmesh.node import checkpoint
 from sheafmesh.sheaf.coupling import Sheaf
@@ -15,14 +15,14 @@ SHEAF_BUDGET_SHARE = 0.14
 
 @dataclass(frozen=True)
 class JobInput:
-    """What the event loop passes to a round. Call `get_encoders` before `get_training_encoders`."""
+    """What the event loop passes to a round. Call `get_encoders` before `get_training_plan`."""
 
     round: int
     get_encoders: Callable[[], Mapping[str, FloatArray]]
     new_samples: Sequence[SampleBatch]
     link_secrets: Mapping[str, bytes]
     projections: Mapping[str, bytes]
-    get_training_encoders: Callable[[], Mapping[str, FloatArray]]
+    get_training_plan: Callable[[], TrainingPlan]
 
 
 @dataclass(frozen=True)
@@ -54,7 +54,7 @@ class Learner:
         self._sheaf.start_round(job.round, job.link_secrets, job.projections)
         self._trainer.drift.set_neighbor_share(self._sheaf.compute_neighbor_rotation_share())
         encoders = job.get_encoders()
-        training = self._trainer.train_round(encoders, self._private, self._sheaf, job.get_training_encoders())
+        training = self._trainer.train_round(encoders, self._private, self._sheaf, job.get_training_plan())
         self._private = training.model.private
         self._sheaf.rotation_share = self._trainer.drift.get_share()
         projections = self._sheaf.build_messages(training.model, self._sheaf_budget_bytes) if self._private else {}

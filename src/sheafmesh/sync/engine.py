@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.mesh.budget import Priority
-from sheafmesh.model.state import EncoderLayout, EncoderUpdate
+from sheafmesh.model.state import EncoderLayout, EncoderUpdate, TrainingPlan
 from sheafmesh.storage.types import FloatArray
 
 
@@ -100,8 +100,8 @@ class SyncEngine(Protocol):
         If it is the engine's first input, they equal the result of `restore_weights`.
         """
 
-    def get_training_weights(self) -> Mapping[str, FloatArray]:
-        """Return the weights to train from, where they differ from the served ones. Runs on the worker thread."""
+    def get_training_plan(self) -> TrainingPlan:
+        """Return how to train in this round. Runs on the worker thread."""
 
     def finish_training(self, updates: Mapping[str, EncoderUpdate], time: float) -> None:
         """Take the round's local updates. A sensor without usable samples has none."""

@@ -35,6 +35,8 @@ from sheafmesh.sync.lowrank import (
 from sheafmesh.sync.quantization import decode_blocks, encode_blocks
 
 MAX_CONTRIBUTION_WEIGHT = 32
+# From this entry on the rate is so low that half the local steps cost under 0.2 points.
+REFINING_INDEX = 50
 
 # At a rate of 1: the singular value of each side of a rank-1 step, and the decay in a fleet of `_REFERENCE_WEIGHT`.
 _STEP_SIZE = 0.48

@@ -5,7 +5,7 @@ from math import inf
 
 import numpy as np
 
-from sheafmesh.model.state import EncoderLayout, EncoderUpdate
+from sheafmesh.model.state import EncoderLayout, EncoderUpdate, TrainingPlan
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.engine import EncoderStatus, SyncContext
 
@@ -57,8 +57,8 @@ class SoloEngine:
 
         return apply_updates
 
-    def get_training_weights(self) -> Mapping[str, FloatArray]:
-        return {}
+    def get_training_plan(self) -> TrainingPlan:
+        return TrainingPlan()
 
     def finish_training(self, updates: Mapping[str, EncoderUpdate], time: float) -> None:
         self._updates = updates

@@ -6,7 +6,7 @@ Mixing time grows with the square of the overlay's diameter, so copies far apart
 import math
 from collections.abc import Callable, Mapping
 
-from sheafmesh.model.state import EncoderLayout, EncoderUpdate
+from sheafmesh.model.state import EncoderLayout, EncoderUpdate, TrainingPlan
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.engine import EncoderStatus, SyncContext
 from sheafmesh.sync.gossip import power
@@ -91,8 +91,8 @@ class GossipEngine:
 
         return compute_weights
 
-    def get_training_weights(self) -> Mapping[str, FloatArray]:
-        return {sensor: step.replica.weights for sensor, step in self._steps.items()}
+    def get_training_plan(self) -> TrainingPlan:
+        return TrainingPlan({sensor: step.replica.weights for sensor, step in self._steps.items()})
 
     def finish_training(self, updates: Mapping[str, EncoderUpdate], time: float) -> None:
         steps, self._steps = self._steps, {}

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Mapping
 from math import inf
 
-from sheafmesh.model.state import EncoderLayout, EncoderUpdate
+from sheafmesh.model.state import EncoderLayout, EncoderUpdate, TrainingPlan
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.engine import EncoderStatus, SyncContext
 from sheafmesh.sync.log.chain import Chain, Replay, replay_chain
@@ -12,6 +12,7 @@ from sheafmesh.sync.log.holder import LATEST_TRAINING_PHASE, Holder
 from sheafmesh.sync.log.messages import decode_messages, encode_messages
 from sheafmesh.sync.log.relay import Relay
 from sheafmesh.sync.log.store import create_codec
+from sheafmesh.sync.outer import REFINING_INDEX
 
 # A relay sends an entry twice and a sum once per modality, each with its request or offer and their headers.
 _MESSAGES_PER_MODALITY = 3
@@ -100,8 +101,9 @@ class LogEngine:
 
         return replay_chains
 
-    def get_training_weights(self) -> Mapping[str, FloatArray]:
-        return {sensor: replay.replica.weights for sensor, replay in self._replays.items()}
+    def get_training_plan(self) -> TrainingPlan:
+        is_refining = all(replay.chain.tip.index >= REFINING_INDEX for replay in self._replays.values())
+        return TrainingPlan({sensor: replay.replica.weights for sensor, replay in self._replays.items()}, is_refining)
 
     def finish_training(self, updates: Mapping[str, EncoderUpdate], time: float) -> None:
         self._advance_time(time)

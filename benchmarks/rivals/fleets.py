@@ -66,7 +66,7 @@ class NodeShard:
     def __init__(self, deployment: Deployment, indices: Sequence[int]) -> None:
         self.deployment, seed = deployment, deployment.scenario.seed
         self.learners = {
-            index: Learner(deployment.build_node_config(index), {}, seed << 20 | index) for index in indices
+            index: Learner(deployment.build_node_config(index), {}, None, seed << 20 | index) for index in indices
         }
 
     def train_nodes(self, round_number: int, inputs: Mapping[int, NodeInput]) -> dict[int, NodeOutput]:

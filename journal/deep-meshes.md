@@ -63,8 +63,12 @@ Its successor is less than 0.7 round away, which costs one entry and not two.
 
 - **Nodes beyond the horizon need no mirrored deadline.** With a fixed delay each parent finished before its children,
   so surveys climbed one hop per round and the sequencer never moved.
-- **Half of the holders must be below a node before it is more central.** That holds on a tree. Six bridges split the
-  flood, and in 24 rounds four sequencers made one handover. With 30% they made five.
+- **A holder with 30% of the others below it is more central.** Six bridges split the flood, so with the tree's rule of
+  one half, four sequencers made one handover in 24 rounds; with 30% they made five. But at 3,200 nodes the role then
+  moved every three or four entries, and each move loses an entry. The rule is one half again, and rotation covers the rest.
 
 Pushing entries to last round's children without a request would nearly halve the flood's time per hop. The upward
 pass would keep its three trips, so the horizon would grow by only a quarter; it was estimated and not built.
+
+A side of 1,500 nodes fills its horizon as well as a side of 10,500, so counted weight no longer tells which side of a
+partition is richer. Branches are therefore ordered by weight times holders over contributors.

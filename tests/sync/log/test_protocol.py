@@ -157,8 +157,8 @@ def test_updates_from_before_the_first_entry_count_in_the_second(contributor_cou
 
 
 def test_oldest_new_log_wins_and_an_established_one_wins_by_weight():
-    def get_order(origin, cumulative_weight):
-        return Entry.create(EntryFields(origin=origin, cumulative_weight=cumulative_weight)).order
+    def get_order(origin, support):
+        return Entry.create(EntryFields(origin=origin, support=support)).order
 
     assert GENESIS.order < get_order(900, 500) < get_order(100, 5) < get_order(0, 5) < get_order(0, 500)
 

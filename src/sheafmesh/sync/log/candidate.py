@@ -14,26 +14,25 @@ from sheafmesh.sync.log.wave import Wave
 
 # A term is this many entries old before its sequencer hands the role over.
 MIN_TERM_LENGTH = 3
+# In a fleet with a horizon, a handover loses the contributions to one entry.
+_LARGE_FLEET_TERM_LENGTH = 8
 
 # A holder's score as a sequencer is in tenths of a link.
 MAX_LINK_SCORE = 70
 _HOP_SCORE = 4
 _SMOOTHING = 0.3
-# Moving the role to a holder with this share of all holders below it saves no hop. On a tree it would be a half.
-_NEUTRAL_SHARE = 0.3
 
 # In the units of `Candidate.get_score`.
 _MIN_HANDOVER_GAIN = 18
 
 # Where fewer than this share of the holders are within the horizon, the role moves after every few entries.
-_ROTATION_SHARE = 0.25
-_ROTATION_TERM_LENGTH = 8
+_ROTATION_SHARE = 0.33
 # A successor that gets the entry by this phase appends the next one on time.
 _LATEST_SUCCESSOR_PHASE = 0.7
 _ROTATION_SCORE_RANGE = range(100, 120)
 
 
-def is_rotating(head: EntryFields) -> bool:
+def _is_rotating(head: EntryFields) -> bool:
     """Return whether most holders are beyond the horizon, so that their data counts only if the sequencer moves."""
     return SUFFICIENT_CONTRIBUTOR_COUNT <= head.mean_contributor_count < _ROTATION_SHARE * head.mean_holder_count
 
@@ -52,9 +51,7 @@ class Candidate:
         if wave.head.index - wave.head.fields.term_start_index < MIN_TERM_LENGTH:
             self._saved_hops = -wave.depth / 2
         self._link_count += _SMOOTHING * (len(self._channel.port.get_live_peers()) - self._link_count)
-        self._saved_hops += _SMOOTHING * (
-            wave.depth * (holder_share - _NEUTRAL_SHARE) / (1 - _NEUTRAL_SHARE) - self._saved_hops
-        )
+        self._saved_hops += _SMOOTHING * (wave.depth * (2 * holder_share - 1) - self._saved_hops)
 
     def get_link_score(self) -> int:
         """Return the score for this holder's live links."""
@@ -62,13 +59,14 @@ class Candidate:
 
     def choose_successor(self, head: EntryFields, best_holder: tuple[int, str] | None) -> str | None:
         """Return the holder to which the entry after `head` hands the role, given the best score in the survey."""
-        min_term_length = _ROTATION_TERM_LENGTH if is_rotating(head) else MIN_TERM_LENGTH
+        is_large = head.mean_contributor_count >= SUFFICIENT_CONTRIBUTOR_COUNT
+        min_term_length = _LARGE_FLEET_TERM_LENGTH if is_large else MIN_TERM_LENGTH
         if best_holder is None or head.index + 1 - head.term_start_index < min_term_length:
             return None
         return best_holder[1] if best_holder[0] >= self.get_link_score() + _MIN_HANDOVER_GAIN else None
 
     def get_score(self, wave: Wave) -> int:
         """Return the link score plus the hops that the average contribution would save, or a draw for a rotation."""
-        if is_rotating(wave.head.fields) and is_beyond_horizon(wave) and wave.arrival_delay < _LATEST_SUCCESSOR_PHASE:
+        if _is_rotating(wave.head.fields) and is_beyond_horizon(wave) and wave.arrival_delay < _LATEST_SUCCESSOR_PHASE:
             return self.get_link_score() + self._generator.choice(_ROTATION_SCORE_RANGE)
         return self.get_link_score() + round(_HOP_SCORE * self._saved_hops)

@@ -31,6 +31,7 @@ class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
     successor: str | None = None  # The holder that is to append the next entry instead of the sequencer.
     weight: Count = 0
     cumulative_weight: Count = 0
+    support: Count = 0  # The cumulative weight, with an estimate for the holders beyond the horizon.
     mean_contributor_count: Count = 0  # Over recent entries.
     mean_holder_count: Count = 0  # Over recent surveys.
     snapshot_index: Count = 0  # Of the latest snapshot entry, which may be this one.
@@ -48,7 +49,7 @@ class BranchOrder(NamedTuple):
     """
 
     negated_origin: int
-    cumulative_weight: int
+    support: int
     term: int
     hash: bytes
 
@@ -86,7 +87,7 @@ class Entry:
 
     @property
     def order(self) -> BranchOrder:
-        return BranchOrder(-self.fields.origin, self.fields.cumulative_weight, self.fields.term, self.hash)
+        return BranchOrder(-self.fields.origin, self.fields.support, self.fields.term, self.hash)
 
     def compute_position_name(self, index: int) -> bytes:
         """Return a second name for the entry at `index` in this entry's term, which does not need that entry's hash.

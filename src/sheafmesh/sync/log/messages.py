@@ -35,7 +35,7 @@ class Announcement(Message, tag=0, frozen=True):
 
     hash: Hash
     origin: Count
-    cumulative_weight: Count
+    support: Count
     term: Count
     round: Count
     depth: Count
@@ -43,7 +43,7 @@ class Announcement(Message, tag=0, frozen=True):
 
     @property
     def order(self) -> BranchOrder:
-        return BranchOrder(-self.origin, self.cumulative_weight, self.term, self.hash)
+        return BranchOrder(-self.origin, self.support, self.term, self.hash)
 
 
 class Probe(Message, tag=7, frozen=True):

@@ -8,7 +8,7 @@ from sheafmesh.sync.log.catchup import SNAPSHOT_REQUEST_SHARE
 from sheafmesh.sync.log.entry import FRACTION_UNITS, GENESIS, MAX_FRACTION, Entry, EntryFields
 from sheafmesh.sync.log.messages import Survey
 from sheafmesh.sync.log.store import MAX_SNAPSHOT_INTERVAL, ObjectStore
-from sheafmesh.sync.log.sums import Part
+from sheafmesh.sync.log.sums import SUFFICIENT_CONTRIBUTOR_COUNT, Part
 from sheafmesh.sync.outer import build_entry_factor
 
 # A busy relay sends each modality's entry or sum about five times, with requests, announcements and offers on top.
@@ -79,6 +79,7 @@ class EntryBuilder:
             mean_contributor_count=_update_mean(parent.mean_contributor_count, contributor_count),
             mean_holder_count=mean_holder_count,
             cumulative_weight=parent.cumulative_weight + weight + 1,
+            support=parent.support + _estimate_total_weight(weight, parent) + 1,
             snapshot_index=index if is_snapshot else parent.snapshot_index,
             logged_bytes=0 if is_snapshot else parent.logged_bytes + len(factor),
             next_factor_bytes=self._choose_factor_bytes(parent.next_factor_bytes, survey),
@@ -115,6 +116,13 @@ class EntryBuilder:
         else:
             factor_bytes = min(_GROWTH_FACTOR * factor_bytes, max_bytes)
         return max(self._store.codec.minimum_bytes, int(factor_bytes))
+
+
+def _estimate_total_weight(weight: int, parent: EntryFields) -> int:
+    """Both sides of a partition can fill the horizon, and the larger one must still win."""
+    if parent.mean_contributor_count < SUFFICIENT_CONTRIBUTOR_COUNT:
+        return weight
+    return max(weight, weight * parent.mean_holder_count // parent.mean_contributor_count)
 
 
 def _update_mean(mean: int, count: int) -> int:

@@ -118,7 +118,7 @@ class Flood:
             self._modality,
             wave.head.hash,
             fields.origin,
-            fields.cumulative_weight,
+            fields.support,
             fields.term,
             fields.round,
             wave.depth,

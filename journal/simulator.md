@@ -92,6 +92,14 @@ The narrower limits exposed two real failures at once. In seed 8328 a hub served
 one to three entries behind, with no fault for 16 rounds. In seed 10150 one lost datagram caused a failover, and a fork
 of one entry at the probe.
 
+Most such findings began with one lost announcement on a link with no alternative, which only the mid-round hello
+repaired. A node whose other neighbours all fetch from it now probes its source when the entry is late. Of 600 rounds
+(6 nodes, 2% loss, 3 seeds), those that ended with a holder behind fell from 34 to 16 on a line, from 65 to 19 on a star
+and from 3 to 1 on a geometric graph, for at most 1% more bytes.
+
+When the log began to count a node's update from the initial weights, the credit check failed (seed 925): the node keeps
+its latest such update, and the check had credited its first. It now credits the latest, and cancels the one before.
+
 Seed 4043 was the checker's error. The sequencer's clock stepped back by 3.5 rounds, and it then served entries 9 to 17
 to a node that was catching up. By the sender's clock six of them were new, so they spent credit that had expired; the
 trace shows one training for each. An entry is now new only if, in testbed time too, nobody trained from it two rounds ago.

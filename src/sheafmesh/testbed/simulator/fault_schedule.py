@@ -28,6 +28,8 @@ LONG_FAULT_ROUNDS = 96
 LONG_RUN_PROBABILITY = 0.03
 PARAMETER_COUNTS = (MIN_PARAMETER_COUNT, MIN_PARAMETER_COUNT, 6_000, 24_000)
 QUIET_ROUNDS = 20
+# A head with few labels sends no projection, so some fleets have more.
+SAMPLE_COUNT_RANGES = ((8, 24), (8, 24), (8, 24), (24, 96))
 CLOCK_STEPS_SECONDS = (-3600, 3600, -25, 25, -4, 4)
 
 _NETWORK_KINDS = ("partition", "one_way")
@@ -44,7 +46,8 @@ def draw_scenario(seed: int) -> Scenario:
     rng = random.Random(derive_seed(seed, "fault scenario"))
     fault_rounds = LONG_FAULT_ROUNDS if rng.random() < LONG_RUN_PROBABILITY else FAULT_ROUNDS
     sensors = rng.sample(SENSORS, 2)
-    groups = [_draw_group(f"n{index}", sensors, rng) for index in range(rng.randint(2, 6))]
+    samples = {"sample_count_range": random.Random(derive_seed(seed, "sample counts")).choice(SAMPLE_COUNT_RANGES)}
+    groups = [_draw_group(f"n{index}", sensors, rng) | samples for index in range(rng.randint(2, 6))]
     if rng.random() < 0.15:
         groups[-1] |= {"areas": ["main-area", "main-area"], "move_interval_rounds": rng.randint(4, 12)}
     kinds = rng.sample(_EVENT_KINDS, rng.randint(1, 5)) + list(_NETWORK_KINDS[: rng.randint(0, 2)])
@@ -146,7 +149,6 @@ def _draw_group(name: str, sensors: list[str], rng: random.Random) -> dict[str, 
         "node_count": 1,
         "sensor_sets": [rng.choice((sensors[0], sensors[0], sensors[1], "+".join(sensors)))],
         "task_sets": [rng.choice(("beam", "beam", "blockage", "beam+blockage"))],
-        "sample_count_range": [8, 24],
         "sample_rate_per_round": rng.choice((0, 0.3)),
         "latency_ms": rng.choice((5, 20, 20, 100)),
     }

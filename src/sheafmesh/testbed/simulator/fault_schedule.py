@@ -46,8 +46,8 @@ def draw_scenario(seed: int) -> Scenario:
     rng = random.Random(derive_seed(seed, "fault scenario"))
     fault_rounds = LONG_FAULT_ROUNDS if rng.random() < LONG_RUN_PROBABILITY else FAULT_ROUNDS
     sensors = rng.sample(SENSORS, 2)
-    samples = {"sample_count_range": random.Random(derive_seed(seed, "sample counts")).choice(SAMPLE_COUNT_RANGES)}
-    groups = [_draw_group(f"n{index}", sensors, rng) | samples for index in range(rng.randint(2, 6))]
+    sample_range = random.Random(derive_seed(seed, "sample counts")).choice(SAMPLE_COUNT_RANGES)
+    groups = [_draw_group(f"n{index}", sensors, sample_range, rng) for index in range(rng.randint(2, 6))]
     if rng.random() < 0.15:
         groups[-1] |= {"areas": ["main-area", "main-area"], "move_interval_rounds": rng.randint(4, 12)}
     kinds = rng.sample(_EVENT_KINDS, rng.randint(1, 5)) + list(_NETWORK_KINDS[: rng.randint(0, 2)])
@@ -143,12 +143,13 @@ class _ErraticLinks(LinkModel):
         return tuple(arrival + (rng.random() < self._delay) * 8 * rng.random() ** 4 for arrival in arrival_times)
 
 
-def _draw_group(name: str, sensors: list[str], rng: random.Random) -> dict[str, Any]:
+def _draw_group(name: str, sensors: list[str], sample_range: tuple[int, int], rng: random.Random) -> dict[str, Any]:
     return {
         "name": name,
         "node_count": 1,
         "sensor_sets": [rng.choice((sensors[0], sensors[0], sensors[1], "+".join(sensors)))],
         "task_sets": [rng.choice(("beam", "beam", "blockage", "beam+blockage"))],
+        "sample_count_range": sample_range,
         "sample_rate_per_round": rng.choice((0, 0.3)),
         "latency_ms": rng.choice((5, 20, 20, 100)),
     }

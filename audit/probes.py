@@ -3,17 +3,16 @@
 import json
 import random
 import shutil
-import subprocess
 import time
 from pathlib import Path
 
 import numpy as np
-import tomli_w
 
-from audit.clients import Target, load_configuration, send_request
-from audit.fleet import COMMAND, ENVIRONMENT, PROCESS_TIMEOUT_SECONDS, Fleet, find_free_ports, wait_until
+from audit.clients import Target, send_request
+from audit.fleet import Fleet
 from audit.history import Recorder
-from audit.proxy import LOOPBACK_HOST, Link
+from audit.isolated import start_isolated_node
+from audit.proxy import Link
 from audit.samples import INITIAL_BATCH_INDEX, encode_archive
 
 UNSENT_BATCH_INDEX = -1
@@ -122,22 +121,9 @@ def _attempt_start(
     fleet: Fleet, node_id: str, name: str, directory: Path, data_directory: Path, expected_text: str
 ) -> None:
     """Start a node without peers on free ports, and record whether it exits before it answers."""
-    address = f"{LOOPBACK_HOST}:{find_free_ports(len(fleet.targets) + 1)[-1]}"
-    node, _ = load_configuration(directory)
-    node.update(listen_address=address, http_address=address, peers=[], data_directory=str(data_directory))
-    (directory / "node.toml").write_text(tomli_w.dumps(node))
-    target = Target(node_id, directory, address, fleet.targets[node_id].source)
-    arguments = [COMMAND, "node", directory / "node.toml"]
-    with subprocess.Popen(arguments, stderr=subprocess.PIPE, text=True, env=ENVIRONMENT) as process:
-        try:
-            wait_until(
-                lambda: process.poll() is not None or send_request(target, "GET", "/v2/health/live")["status"] == 200,
-                PROCESS_TIMEOUT_SECONDS,
-            )
-            exit_status = process.poll()
-        finally:
-            process.kill()
-        output = process.communicate()[1]
+    with start_isolated_node(fleet, node_id, directory, data_directory=str(data_directory)) as (_, process):
+        exit_status = process.poll()
+    output = (directory / "node.log").read_text()
     fleet.recorder.write_record(
         "bad_start", node=node_id, name=name, exit_status=exit_status, output=output, expected_text=expected_text
     )

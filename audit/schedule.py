@@ -10,13 +10,15 @@ from collections import defaultdict
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
-from audit import probes
+from audit import isolated, probes
 from audit.clients import Workload, record_resumed_rounds, send_request
 from audit.exports import export_models, record_export
 from audit.fleet import DIAMETER_HOPS, INVENTORY, Fleet, wait_until
 from audit.history import Record, Recorder
+from audit.http_probes import HttpProbe
 
 NODE_IDS = list(INVENTORY)
+FULL_NODE_ID = "west-roof"  # It has all sensors and both tasks.
 HIDDEN_SIZES = [64, 64]  # The default encoder's.
 
 
@@ -55,6 +57,10 @@ class Schedule:
         self._damage_disks()
         self._wait_for_agreement("damage", is_full_bound=True)
         self._export_all_nodes("last")
+        probe = HttpProbe(fleet.recorder, fleet.targets[FULL_NODE_ID])
+        probe.send_all_framings()
+        probe.send_pipelines()
+        probe.send_malformed_messages()
 
     def record_exports(self) -> None:
         for directories, copy_time, future in self._exports:
@@ -198,6 +204,8 @@ def run_schedule(output_directory: Path, seed: int, round_seconds: float) -> Non
         schedule.record_exports()
         for target in fleet.targets.values():
             record_resumed_rounds(recorder, target)
+        isolated.probe_http_with_token(fleet, FULL_NODE_ID)
+        isolated.probe_wrong_clocks(fleet, FULL_NODE_ID)
     finally:
         fleet.release_resources()
         recorder.sync_file()

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from audit.checks import answers, availability, durability, network, refusals
+from audit.checks import answers, availability, durability, exchanges, network, refusals
 from audit.checks.result import Result
 from audit.history import History
 
@@ -34,6 +34,9 @@ FLEET_CHECKS: dict[str, Check] = {
     "bad_datagram": refusals.check_bad_datagram,
     "bad_request": refusals.check_bad_request,
     "bad_start": refusals.check_bad_start,
+    "http_status": exchanges.check_http_status,
+    "http_equivalence": exchanges.check_http_equivalence,
+    "wrong_clock": durability.check_wrong_clock,
 }
 
 

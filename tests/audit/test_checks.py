@@ -19,6 +19,7 @@ REPOSITORY_ROOT = Path(__file__).parents[2]
 READING = np.array([[0.1, 0.2, 0.3, 0.4]], np.float32)
 ROWS = list(range(QUERY_ROW_COUNT))
 EMPTY_LOG_SEQUENCER = {"is_in_sync": True, "entry_index": 1, "sequencer": "b"}
+VALID_REPLY = {"model_version": "3", "signatures": [1.0]}
 DOWN_ROUNDS = {"a": [10, 11], "b": [20, 21]}
 
 
@@ -55,6 +56,30 @@ def create_round_records(node_id, round_number):
         create_operation("predict", node_id, round_number + 0.3, dict(prediction), **request),
         create_operation("predict", node_id, round_number + 0.4, dict(prediction), **request),
         create_record("datagram", round_number + 0.5, node=node_id, size=1000, payload=payload),
+    ]
+
+
+def create_responses(*variants):
+    """Return responses to one valid request. Each variant replaces fields of a valid response."""
+    valid = {"name": "plain", "request": "one row", "expected_status": 200, "status": 200, "reply": VALID_REPLY}
+    return [valid | variant for variant in variants]
+
+
+def create_starts(*rounds_per_start, signature=1.0):
+    """Return starts that answer once a round, with the given round numbers. None is a 503."""
+    return [
+        {
+            "error_seconds": -5,
+            "answers": [
+                {
+                    "elapsed_rounds": index,
+                    "status": 503 if round_number is None else 200,
+                    "reply": {"model_version": str(round_number), "signatures": [signature]},
+                }
+                for index, round_number in enumerate(round_numbers)
+            ],
+        }
+        for round_numbers in rounds_per_start
     ]
 
 
@@ -102,6 +127,9 @@ def records():
         create_record("injection", 3, node="a", name="replay", datagram_count=2, before={"x": 1}, after={"x": 3}),
         create_operation("bad_request", "a", 3, {"error": "cause"}, status=400, expected_status=400, **expectation),
         create_record("bad_start", 3, node="a", exit_status=2, output="cause", **expectation),
+        create_record("http_exchange", 3, node="a", allows_overload=False, responses=create_responses({}, {})),
+        create_record("http_exchange", 4, node="a", allows_overload=True, responses=create_responses({"status": 429})),
+        create_record("clock_steps", 31, node="a", starts=create_starts([None, 1, 2], [2, 3])),
     ]
 
 
@@ -163,6 +191,23 @@ VIOLATIONS = [
     ("bad_request", "bad_request", "a", (3, 3), {}, {"error": "failed"}),
     ("bad_start", "bad_start", "a", (3, 3), {"exit_status": None}, {}),
     ("bad_start", "bad_start", "a", (3, 3), {"output": "Traceback"}, {}),
+    ("http_status", "http_exchange", "a", (3, 3), {"responses": create_responses({"status": 429})}, {}),
+    ("http_status", "http_exchange", "a", (3, 3), {"responses": create_responses({"expected_status": 401})}, {}),
+    ("http_status", "http_exchange", "a", (4, 4), {"responses": create_responses({"status": None})}, {}),
+    *(
+        ("http_equivalence", "http_exchange", "a", (3, 3), {"responses": create_responses({}, {"reply": reply})}, {})
+        for reply in (VALID_REPLY | {"signatures": [1.1]}, VALID_REPLY | {"id": "other"})
+    ),
+    *(
+        ("wrong_clock", "clock_steps", "a", (31, 31), {"starts": starts}, {})
+        for starts in (
+            create_starts([1, 2], [1]),
+            create_starts([1, 2], []),
+            create_starts([1, None]),
+            create_starts([1, 1, 1, 1]),
+            create_starts([1, 2]) + create_starts([2], signature=1.1),
+        )
+    ),
 ]
 
 

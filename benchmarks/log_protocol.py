@@ -19,8 +19,7 @@ from unittest import mock
 import msgspec
 import numpy as np
 
-from sheafmesh.mesh.outbox import DATAGRAM_OVERHEAD_BYTES
-from sheafmesh.mesh.wire import IP_UDP_HEADER_BYTES
+from sheafmesh.mesh.wire import DATAGRAM_OVERHEAD_BYTES, IP_UDP_HEADER_BYTES
 from sheafmesh.model.state import EncoderUpdate, ModelState, TrainingResult
 from sheafmesh.node.exchange import Exchange
 from sheafmesh.node.learner import SHEAF_BUDGET_SHARE, JobResult

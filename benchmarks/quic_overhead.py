@@ -19,9 +19,8 @@ from aioquic.quic.connection import QuicConnection
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-IP_UDP_HEADER_BYTES = 28
-# What sheafmesh.mesh.wire adds to one payload, with the IP and UDP headers.
-MESH_OVERHEAD_BYTES = 74
+from sheafmesh.mesh.wire import IP_UDP_HEADER_BYTES, PAYLOAD_OVERHEAD_BYTES
+
 PAYLOAD_BYTES = 1000
 PAYLOADS_PER_ROUND = 10
 ROUND_SECONDS = 10
@@ -156,7 +155,7 @@ def measure_case(case: Case, sockets: list[socket.socket]) -> str:
         f"{link.delivered_bytes / link.offered_count / PAYLOAD_BYTES:.0%}",
         round(link.sent_bytes / link.delivered_bytes * PAYLOAD_BYTES),
         f"{mesh_delivered_fraction:.0%}",
-        round((PAYLOAD_BYTES + MESH_OVERHEAD_BYTES) / mesh_delivered_fraction),
+        round((PAYLOAD_BYTES + PAYLOAD_OVERHEAD_BYTES) / mesh_delivered_fraction),
     )
     return f"| {' | '.join(map(str, columns))} |"
 

@@ -6,7 +6,7 @@ import torch
 
 from sheafmesh.model.heads import fit_head
 from sheafmesh.model.state import ModelState
-from sheafmesh.sheaf.coupling import DATAGRAM_OVERHEAD_BYTES, MAX_LINK_COUNT, Sheaf
+from sheafmesh.sheaf.coupling import MAX_LINK_COUNT, MESSAGE_OVERHEAD_BYTES, Sheaf
 from sheafmesh.sheaf.messages import MAX_NORM, Projection, decode_message, encode_message
 from tests.sheaf.support import BUDGET_BYTES, SheafNode, couple_star, create_config, find_secret
 
@@ -188,7 +188,7 @@ def test_small_budget_rotates_over_all_links():
     node, secrets, served_peers = SheafNode(), {f"peer-{index}": bytes([index]) for index in range(9)}, []
     for round_number in range(3):
         messages = node.run_round(round_number, secrets, budget_bytes=1000)
-        assert sum(len(payload) + DATAGRAM_OVERHEAD_BYTES for payload in messages.values()) <= 1000
+        assert sum(len(payload) + MESSAGE_OVERHEAD_BYTES for payload in messages.values()) <= 1000
         served_peers += messages
     assert sorted(served_peers) == sorted(secrets)
 

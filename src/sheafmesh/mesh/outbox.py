@@ -8,7 +8,6 @@ from typing import NamedTuple
 from sheafmesh.mesh import wire
 from sheafmesh.mesh.budget import BudgetWindow, Priority
 
-DATAGRAM_OVERHEAD_BYTES = wire.IP_UDP_HEADER_BYTES + wire.ENVELOPE_BYTES
 _MAX_LINK_BYTES = wire.IP_UDP_HEADER_BYTES + wire.MAX_DATAGRAM_BYTES
 # How far the sender may run ahead of the uplink. A short backlog lets urgent frames overtake bulk ones.
 _MAX_BACKLOG_ROUNDS = 0.003
@@ -105,7 +104,8 @@ class Outbox:
     def _get_ready_time(self, priority: Priority) -> float:
         item = self._queues[priority][0]
         ready_at = max(
-            self._uplink_ready_at, self.window.get_release_time(priority, DATAGRAM_OVERHEAD_BYTES + item.byte_count)
+            self._uplink_ready_at,
+            self.window.get_release_time(priority, wire.DATAGRAM_OVERHEAD_BYTES + item.byte_count),
         )
         if priority is Priority.SHEAF:
             return max(ready_at, self._get_sheaf_hold_end(), item.expiry - _SHEAF_LEAD_ROUNDS * self._round_seconds)
@@ -117,7 +117,7 @@ class Outbox:
     def _take_frames(self, priority: Priority, now: float) -> tuple[str, list[wire.Frame], bool]:
         """Remove the first item, and the later ones and the projections for the same peer that fit in its datagram."""
         first = self._remove_item(priority, 0)
-        frames, byte_count = list(first.frames), DATAGRAM_OVERHEAD_BYTES + first.byte_count
+        frames, byte_count = list(first.frames), wire.DATAGRAM_OVERHEAD_BYTES + first.byte_count
         for source in (priority, Priority.SHEAF) if now >= self._get_sheaf_hold_end() else (priority,):
             limit_bytes = min(_MAX_LINK_BYTES, self.window.get_free_bytes(source))
             queue, index = self._queues[source], 0

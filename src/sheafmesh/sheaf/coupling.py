@@ -13,6 +13,7 @@ import numpy as np
 from msgspec import Struct
 
 from sheafmesh.config import MAX_PEER_COUNT, NodeConfig, Task
+from sheafmesh.mesh.wire import DATAGRAM_OVERHEAD_BYTES
 from sheafmesh.model.heads import HeadFit
 from sheafmesh.model.state import ModelState
 from sheafmesh.sheaf.gradient import VectorStalk
@@ -28,7 +29,8 @@ from sheafmesh.sheaf.messages import (
 from sheafmesh.sheaf.stalks import BeamAxis, BeamStalk, BlockageStalk, Stalk, get_sector_side
 from sheafmesh.storage.types import FloatArray
 
-DATAGRAM_OVERHEAD_BYTES = 75
+# An estimate: a frame and its round number take 6 bytes, but many messages share a datagram.
+MESSAGE_OVERHEAD_BYTES = DATAGRAM_OVERHEAD_BYTES + 3
 MAX_LINK_COUNT = 2 * MAX_PEER_COUNT
 
 
@@ -117,8 +119,8 @@ class Sheaf:
             if "beam" not in projections and (relayed := self._select_relayed_projection(peer_id)):
                 projections["beam"] = relayed
             payload = encode_message(list(projections.values()), self.rotation_share)
-            if len(payload) + DATAGRAM_OVERHEAD_BYTES <= budget_bytes:
-                budget_bytes -= len(payload) + DATAGRAM_OVERHEAD_BYTES
+            if len(payload) + MESSAGE_OVERHEAD_BYTES <= budget_bytes:
+                budget_bytes -= len(payload) + MESSAGE_OVERHEAD_BYTES
                 messages[peer_id], links[peer_id].sent_round = payload, self._round
         return messages
 

@@ -5,11 +5,10 @@ from collections import Counter, deque
 import numpy as np
 
 from sheafmesh.config import EncoderDefinition, FleetDefinition, NodeConfig
-from sheafmesh.mesh.wire import MAX_PAYLOAD_BYTES
+from sheafmesh.mesh.wire import MAX_PAYLOAD_BYTES, PAYLOAD_OVERHEAD_BYTES
 from sheafmesh.sync.engine import SyncContext
 from sheafmesh.sync.gossip.engine import GossipEngine
 from sheafmesh.sync.gossip.messages import decode_message
-from sheafmesh.sync.gossip.router import DATAGRAM_OVERHEAD_BYTES
 
 LAYOUT = ((24, 61), (1, 24), (12, 25))
 
@@ -26,7 +25,7 @@ class FakePort:
 
     def send(self, peer_id, payload, priority=None, expiry_time=None):
         assert len(payload) <= MAX_PAYLOAD_BYTES
-        self.mesh.sent_bytes[self.node_id] += len(payload) + DATAGRAM_OVERHEAD_BYTES
+        self.mesh.sent_bytes[self.node_id] += len(payload) + PAYLOAD_OVERHEAD_BYTES
         self.mesh.queue.append((self.node_id, peer_id, payload))
 
     def admit_update(self, peer_id, stream, update_round):

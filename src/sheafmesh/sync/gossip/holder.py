@@ -9,6 +9,7 @@ import math
 from collections.abc import Callable
 from typing import NamedTuple
 
+from sheafmesh.mesh.wire import PAYLOAD_OVERHEAD_BYTES
 from sheafmesh.model.state import EncoderUpdate
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.engine import SyncContext
@@ -23,9 +24,9 @@ from sheafmesh.sync.gossip.messages import (
     Routed,
 )
 from sheafmesh.sync.gossip.replica import Replica, count_reliable_labels
-from sheafmesh.sync.gossip.router import DATAGRAM_OVERHEAD_BYTES, Router
+from sheafmesh.sync.gossip.router import Router
 
-_TYPICAL_FRAGMENT_OVERHEAD_BYTES = DATAGRAM_OVERHEAD_BYTES + 30
+_TYPICAL_FRAGMENT_OVERHEAD_BYTES = PAYLOAD_OVERHEAD_BYTES + 30
 # One side can take twice the mean size.
 _MAX_MEAN_PROJECTION_BYTES = (MAX_FRAGMENT_COUNT - 1) * FRAGMENT_BYTES // 2
 

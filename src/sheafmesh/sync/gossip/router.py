@@ -8,7 +8,7 @@ their projections by it. The result is a max-min fair allocation, as in the Rate
 from msgspec.structs import replace
 
 from sheafmesh.mesh.budget import Priority
-from sheafmesh.mesh.wire import ENVELOPE_BYTES, FRAME_HEADER_BYTES, IP_UDP_HEADER_BYTES
+from sheafmesh.mesh.wire import PAYLOAD_OVERHEAD_BYTES
 from sheafmesh.sync.engine import SyncContext
 from sheafmesh.sync.gossip.messages import (
     MAX_HOP_COUNT,
@@ -21,7 +21,6 @@ from sheafmesh.sync.gossip.messages import (
 )
 from sheafmesh.sync.gossip.overlay import Overlay
 
-DATAGRAM_OVERHEAD_BYTES = IP_UDP_HEADER_BYTES + ENVELOPE_BYTES + FRAME_HEADER_BYTES
 # The rest of the budget is for hellos, the sheaf and fluctuation.
 BUDGET_SHARE = 0.72
 
@@ -92,5 +91,5 @@ class Router:
             message = replace(message, allowance_bytes=min(message.allowance_bytes, self.allowance_bytes))
             priority = Priority.UPDATE
         payload = encode_message(message)
-        self._sent_bytes += len(payload) + DATAGRAM_OVERHEAD_BYTES
+        self._sent_bytes += len(payload) + PAYLOAD_OVERHEAD_BYTES
         self._port.send(route.peer_id, payload, priority, message.round + 1)

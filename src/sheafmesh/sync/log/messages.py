@@ -46,11 +46,11 @@ class Announcement(Message, tag=0, frozen=True):
         return BranchOrder(-self.origin, self.support, self.term, self.hash)
 
 
-class Probe(Message, tag=7, frozen=True):
+class Probe(Message, tag=1, frozen=True):
     """The sender is about to run for election, and asks for an announcement in case one was lost."""
 
 
-class Request(Message, tag=1, frozen=True):
+class Request(Message, tag=2, frozen=True):
     """Asks for chunk `first_index + i` for each bit i of `mask`, within `timeout`.
 
     A catch-up request has a `lifetime`, for which the receiver fetches the object on the sender's behalf.
@@ -66,7 +66,7 @@ class Request(Message, tag=1, frozen=True):
     lifetime: Fraction
 
 
-class Chunk(Message, tag=2, frozen=True):
+class Chunk(Message, tag=3, frozen=True):
     """A part of an object, in answer to request number `attempt`. `checksum` covers the whole object."""
 
     key: ObjectKey
@@ -77,7 +77,7 @@ class Chunk(Message, tag=2, frozen=True):
     data: bytes
 
 
-class Advertisement(Message, tag=5, frozen=True):
+class Advertisement(Message, tag=4, frozen=True):
     """The sender has an object's chunks from `first_index` to `last_index`, and spare budget to send them."""
 
     key: ObjectKey
@@ -85,7 +85,7 @@ class Advertisement(Message, tag=5, frozen=True):
     last_index: Count
 
 
-class Cancellation(Message, tag=6, frozen=True):
+class Cancellation(Message, tag=5, frozen=True):
     """Withdraws the sender's catch-up request for an object."""
 
     key: ObjectKey
@@ -113,7 +113,7 @@ class Survey(msgspec.Struct, array_like=True, frozen=True):
         )
 
 
-class Offer(Message, tag=3, frozen=True):
+class Offer(Message, tag=6, frozen=True):
     """The sender's subtree is complete. The first neighbour to request the sum, on `basis_hash`, gets it."""
 
     sum_name: Hash
@@ -125,7 +125,7 @@ class Offer(Message, tag=3, frozen=True):
     survey: Survey
 
 
-class Rejection(Message, tag=4, frozen=True):
+class Rejection(Message, tag=7, frozen=True):
     """The sender cannot pass the offered sum on."""
 
     sum_name: Hash

@@ -9,7 +9,7 @@ from sheafmesh.mesh.links import ReplayWindow
 from sheafmesh.mesh.refusals import RefusalError
 from tests.mesh.support import connect, create_identity, create_table, seal
 
-FRAMES = [(wire.Channel.SYNC, b"entry payload"), (wire.Channel.SHEAF, b"projection")]
+FRAMES = [(wire.FrameType.SYNC, b"entry payload"), (wire.FrameType.SHEAF, b"projection")]
 QUICK = settings(derandomize=True, max_examples=200, deadline=None)
 
 
@@ -37,7 +37,7 @@ def test_frames_arrive_encrypted_and_once():
 def test_largest_payload_fits_one_datagram():
     first, _ = create_pair()
     assert (
-        len(seal(first, [(wire.Channel.SHEAF, bytes(wire.SHEAF_ROUND_BYTES + wire.MAX_PAYLOAD_BYTES))]))
+        len(seal(first, [(wire.FrameType.SHEAF, bytes(wire.SHEAF_ROUND_BYTES + wire.MAX_PAYLOAD_BYTES))]))
         <= wire.MAX_DATAGRAM_BYTES
     )
 

@@ -14,7 +14,7 @@ def seal(peer_id, frames, has_introduction):
 
 
 def put(outbox, peer_id, byte_count, priority, expiry=1e9):
-    outbox.enqueue_item(Item(peer_id, [(wire.Channel.SYNC, bytes(byte_count))], expiry), priority)
+    outbox.enqueue_item(Item(peer_id, [(wire.FrameType.SYNC, bytes(byte_count))], expiry), priority)
 
 
 @settings(derandomize=True, max_examples=150, deadline=None)

@@ -94,7 +94,7 @@ class Transport:
             link = self.link_table.links.get(peer_id)
             if link is not None:
                 has_beacon = beacon and link.is_established and self.is_exchanging(now)
-                frames = ((wire.Channel.SYNC, beacon),) if has_beacon else ()
+                frames = ((wire.FrameType.SYNC, beacon),) if has_beacon else ()
                 needs_introduction = has_introduction or self.link_table.needs_introduction(link, now)
                 item = Item(peer_id, frames, now + self._fleet.round_seconds, needs_introduction)
                 if item.byte_count > wire.MAX_DATAGRAM_BYTES - wire.ENVELOPE_BYTES:

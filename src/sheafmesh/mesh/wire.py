@@ -3,7 +3,7 @@
     header        version (1) | flags (1) | sender tag (4) | sender boot id (8) | counter (4)
     introduction  public key (32) | signature (64) | fleet digest (8)       only with the introduction flag
     ciphertext    receiver boot id prefix (4) | mesh time (6) | frames | authentication tag (16)
-    frame         channel (4 bits) | length (12 bits) | payload
+    frame         type (4 bits) | length (12 bits) | payload
 
 The cipher is ChaCha20-Poly1305. The boot id and the counter are the nonce; all that precedes the ciphertext is
 authenticated with it. A node that does not know its peer's key yet sends a *bare introduction*, with no ciphertext.
@@ -48,14 +48,14 @@ DATAGRAM_OVERHEAD_BYTES = IP_UDP_HEADER_BYTES + ENVELOPE_BYTES
 PAYLOAD_OVERHEAD_BYTES = DATAGRAM_OVERHEAD_BYTES + FRAME_HEADER_BYTES
 
 
-class Channel(IntEnum):
+class FrameType(IntEnum):
     """The consumer of a frame. A sheaf frame has its round, big-endian in `SHEAF_ROUND_BYTES`, before the payload."""
 
     SYNC = 1
     SHEAF = 2
 
 
-Frame = tuple[Channel, bytes]
+Frame = tuple[FrameType, bytes]
 
 
 class Introduction(NamedTuple):
@@ -100,8 +100,8 @@ def seal_datagram(header: Header, packet: Packet, key: bytes) -> bytes:
     """Encode and encrypt a datagram."""
     prefix = encode_header(header)
     parts = [packet.receiver_boot_prefix, floor(packet.time * _TIME_UNITS_PER_ROUND).to_bytes(_TIME_BYTES, signed=True)]
-    for channel, payload in packet.frames:
-        parts += ((channel << _FRAME_LENGTH_BITS | len(payload)).to_bytes(FRAME_HEADER_BYTES), payload)
+    for frame_type, payload in packet.frames:
+        parts += ((frame_type << _FRAME_LENGTH_BITS | len(payload)).to_bytes(FRAME_HEADER_BYTES), payload)
     return prefix + crypto_aead_chacha20poly1305_ietf_encrypt(b"".join(parts), prefix, prefix[_NONCE], key)
 
 
@@ -149,9 +149,9 @@ def _parse_frames(body: bytes, offset: int) -> list[Frame]:
     frames = []
     while offset < len(body):
         start = offset + FRAME_HEADER_BYTES
-        channel, length = divmod(int.from_bytes(body[offset:start]), 1 << _FRAME_LENGTH_BITS)
+        frame_type, length = divmod(int.from_bytes(body[offset:start]), 1 << _FRAME_LENGTH_BITS)
         offset = start + length
-        if offset > len(body) or channel not in (Channel.SYNC, Channel.SHEAF):
-            raise RefusalError("malformed", f"invalid frame with channel {channel} and length {length}")
-        frames.append((Channel(channel), body[start:offset]))
+        if offset > len(body) or frame_type not in (FrameType.SYNC, FrameType.SHEAF):
+            raise RefusalError("malformed", f"invalid frame with type {frame_type} and length {length}")
+        frames.append((FrameType(frame_type), body[start:offset]))
     return frames

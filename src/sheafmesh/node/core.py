@@ -25,7 +25,7 @@ from sheafmesh.mesh.identity import Identity
 from sheafmesh.mesh.links import LinkTable
 from sheafmesh.mesh.refusals import RefusalError, RefusalLog
 from sheafmesh.mesh.transport import Transport
-from sheafmesh.mesh.wire import Channel
+from sheafmesh.mesh.wire import FrameType
 from sheafmesh.model.state import ModelState
 from sheafmesh.node import checkpoint as records
 from sheafmesh.node.exchange import Exchange
@@ -137,15 +137,16 @@ class Node:
         time = self._clock.get_time(now)
         if time < time_before:
             self._engine.handle_timer(time)
-        for channel, payload in frames:
+        for frame_type, payload in frames:
             try:
-                if channel is Channel.SHEAF:
+                if frame_type is FrameType.SHEAF:
                     self._exchange.receive_projection(peer_id, payload)
                 else:
                     self._engine.receive(peer_id, payload, time)
             except ValueError as error:
                 reason = error.reason if isinstance(error, RefusalError) else "invalid_payload"
-                self._refusals.record_refusal(reason, f"{channel.name.lower()} payload from peer {peer_id!r}: {error}")
+                message = f"{frame_type.name.lower()} payload from peer {peer_id!r}: {error}"
+                self._refusals.record_refusal(reason, message)
 
     def get_timer(self) -> float:
         """Return the monotonic second at which the driver must call `handle_timer`."""

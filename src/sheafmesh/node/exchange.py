@@ -8,7 +8,7 @@ from sheafmesh.mesh.budget import Priority
 from sheafmesh.mesh.clock import MeshClock
 from sheafmesh.mesh.refusals import RefusalError, RefusalLog
 from sheafmesh.mesh.transport import Transport
-from sheafmesh.mesh.wire import SHEAF_ROUND_BYTES, Channel
+from sheafmesh.mesh.wire import SHEAF_ROUND_BYTES, FrameType
 from sheafmesh.node.ledger import UpdateLedger
 from sheafmesh.sheaf.coupling import validate_message
 
@@ -37,7 +37,7 @@ class Exchange:
         return self._transport.get_live_peers(self.now)
 
     def send(self, peer_id: str, payload: bytes, priority: Priority, expiry_time: float, tag: Hashable = None) -> None:
-        self._transport.send(peer_id, (Channel.SYNC, payload), priority, expiry_time, self.now, tag)
+        self._transport.send(peer_id, (FrameType.SYNC, payload), priority, expiry_time, self.now, tag)
 
     def cancel_payloads(self, peer_id: str, tag: Hashable) -> None:
         self._transport.outbox.cancel_items(Priority.BULK, peer_id, tag)
@@ -79,7 +79,7 @@ class Exchange:
         live_peers = self.get_live_peers()
         for peer_id, payload in projections.items():
             if peer_id in live_peers:
-                frame = (Channel.SHEAF, round_number.to_bytes(SHEAF_ROUND_BYTES) + payload)
+                frame = (FrameType.SHEAF, round_number.to_bytes(SHEAF_ROUND_BYTES) + payload)
                 self._transport.send(peer_id, frame, Priority.SHEAF, expiry_time, self.now)
 
     def get_link_secrets(self) -> dict[str, bytes]:

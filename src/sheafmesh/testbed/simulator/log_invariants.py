@@ -15,7 +15,7 @@ from itertools import product
 
 import networkx as nx
 
-from sheafmesh.mesh.wire import Channel, open_captured_datagram
+from sheafmesh.mesh.wire import FrameType, open_captured_datagram
 from sheafmesh.model.state import TrainingResult
 from sheafmesh.sync.engine import EncoderStatus
 from sheafmesh.sync.log.entry import Entry
@@ -143,8 +143,8 @@ class LogInvariants(Observer):
             packet = open_captured_datagram(data, get_identity(sender), get_identity(receiver))
         except ValueError:
             return  # A bare introduction has no frames.
-        for channel, payload in packet.frames:
-            messages = decode_messages(payload) if channel is Channel.SYNC else ()
+        for frame_type, payload in packet.frames:
+            messages = decode_messages(payload) if frame_type is FrameType.SYNC else ()
             yield from ((packet.time, message) for message in messages if isinstance(message, Chunk))
 
     def _assemble_object(self, sender: int, chunk: Chunk) -> bytes | None:

@@ -2,7 +2,7 @@ import dataclasses
 
 import pytest
 
-from sheafmesh.sync.log import candidate, chain, route, sequencer, sums
+from sheafmesh.sync.log import candidate, chain, entry, sequencer
 from sheafmesh.sync.log.entry import GENESIS, Entry, EntryFields
 from sheafmesh.sync.outer import Replica
 from tests.sync.log.support import count_events, create_line, cut_link, get_encoder_statuses, is_agreed, run_round
@@ -164,8 +164,7 @@ def test_oldest_new_log_wins_and_an_established_one_wins_by_weight():
 
 
 def test_distant_holders_stop_contributing_once_enough_are_on_time(monkeypatch, contributor_counts):
-    for module in (route, sums):
-        monkeypatch.setattr(module, "SUFFICIENT_CONTRIBUTOR_COUNT", 3)
+    monkeypatch.setattr(entry, "SUFFICIENT_CONTRIBUTOR_COUNT", 3)
     simulation = create_line(["camera"] * 24, round_seconds=1.5)
     run_round(simulation, 20)
     depths = sorted(status.depth for status in get_encoder_statuses(simulation).values())
@@ -184,8 +183,7 @@ def test_node_whose_peers_are_removed_is_in_sync_on_its_own():
 
 
 def test_sequencer_role_moves_where_most_holders_are_beyond_the_horizon(monkeypatch):
-    for module in (candidate, route, sums):
-        monkeypatch.setattr(module, "SUFFICIENT_CONTRIBUTOR_COUNT", 3)
+    monkeypatch.setattr(entry, "SUFFICIENT_CONTRIBUTOR_COUNT", 3)
     monkeypatch.setattr(candidate, "_ROTATION_SHARE", 0.9)
     simulation = create_line(["camera"] * 24, round_seconds=1.5)
     run_round(simulation, 15)

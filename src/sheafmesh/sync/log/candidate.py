@@ -1,7 +1,7 @@
 """How suitable a holder is as the sequencer, and to whom the sequencer hands its role.
 
-The role goes to a well-linked, central holder. In a mesh that is too deep for one place to hear most holders in time,
-it moves through the city instead. journal/deep-meshes.md has the measurements.
+The role goes to a well-linked, central holder. In a mesh so deep that no node receives most holders' sums in time, it
+rotates among distant holders instead. journal/deep-meshes.md has the measurements.
 """
 
 import random
@@ -9,7 +9,6 @@ import random
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import EntryFields
 from sheafmesh.sync.log.route import is_beyond_horizon
-from sheafmesh.sync.log.sums import SUFFICIENT_CONTRIBUTOR_COUNT
 from sheafmesh.sync.log.wave import Wave
 
 # A term is this many entries old before its sequencer hands the role over.
@@ -34,7 +33,7 @@ _ROTATION_SCORE_RANGE = range(100, 120)
 
 def _is_rotating(head: EntryFields) -> bool:
     """Return whether most holders are beyond the horizon, so that their data counts only if the sequencer moves."""
-    return SUFFICIENT_CONTRIBUTOR_COUNT <= head.mean_contributor_count < _ROTATION_SHARE * head.mean_holder_count
+    return head.has_sufficient_contributors and head.mean_contributor_count < _ROTATION_SHARE * head.mean_holder_count
 
 
 class Candidate:
@@ -59,8 +58,7 @@ class Candidate:
 
     def choose_successor(self, head: EntryFields, best_holder: tuple[int, str] | None) -> str | None:
         """Return the holder to which the entry after `head` hands the role, given the best score in the survey."""
-        is_large = head.mean_contributor_count >= SUFFICIENT_CONTRIBUTOR_COUNT
-        min_term_length = _LARGE_FLEET_TERM_LENGTH if is_large else MIN_TERM_LENGTH
+        min_term_length = _LARGE_FLEET_TERM_LENGTH if head.has_sufficient_contributors else MIN_TERM_LENGTH
         if best_holder is None or head.index + 1 - head.term_start_index < min_term_length:
             return None
         return best_holder[1] if best_holder[0] >= self.get_link_score() + _MIN_HANDOVER_GAIN else None

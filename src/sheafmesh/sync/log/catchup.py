@@ -1,9 +1,9 @@
 """Brings a holder's chain to the head that the node follows.
 
 The holder walks from the head toward its own chain by parent hashes, fetching what is not cached, and meanwhile
-fetches the oldest missing entries by position. It stops at a
-snapshot entry and fetches the snapshot instead when that takes fewer bytes, or when the walk cannot succeed. If the
-latest snapshot is far behind the head, it first asks the sequencer for a new one.
+fetches the oldest missing entries by position. It stops at a snapshot entry and fetches the snapshot instead when that
+takes fewer bytes, or when the walk cannot succeed. If the latest snapshot is far behind the head, it first asks the
+sequencer for a new one.
 """
 
 from itertools import islice
@@ -31,7 +31,8 @@ class CatchUp:
         self._store = store
         self.behind_since = inf
         self.snapshot_target: Entry | None = None
-        self._drift_index: int | None = None
+        # Of the entry that a replay rejected. Only a snapshot at or after it repairs the chain.
+        self._rejected_index: int | None = None
         for entry in chain.entries:
             store.add_entry(entry)
         if chain.snapshot:
@@ -50,7 +51,7 @@ class CatchUp:
         if is_connected:
             self._adopt_chain(self.chain.extend(path[::-1]))
             return []
-        snapshots = [entry for entry in path if entry.is_snapshot and entry.index >= (self._drift_index or 0)]
+        snapshots = [entry for entry in path if entry.is_snapshot and entry.index >= (self._rejected_index or 0)]
         for base in snapshots:
             snapshot = b"" if base is GENESIS else self._store.get_snapshot(base.hash)
             if snapshot is not None:
@@ -69,7 +70,7 @@ class CatchUp:
         base = replay.chain.base
         if replay.rejected is not None and replay.rejected.hash in self.chain.offsets:
             self._store.remove_snapshot(base.hash)
-            self.chain, self._drift_index = replay.chain, replay.rejected.index
+            self.chain, self._rejected_index = replay.chain, replay.rejected.index
         elif self.chain.offsets.get(base.hash):
             self._store.add_snapshot(base.hash, replay.chain.snapshot)
             self.chain = self.chain.rebase(base, replay.chain.snapshot)
@@ -90,9 +91,9 @@ class CatchUp:
             self.snapshot_target = snapshots[0]
             return [(Kind.SNAPSHOT, snapshots[0].hash)]
         is_snapshot_old = head.fields.logged_bytes >= SNAPSHOT_REQUEST_SHARE * self._store.snapshot_bytes
-        self.needs_snapshot = is_snapshot_old or self._drift_index is not None or is_stalled
+        self.needs_snapshot = is_snapshot_old or self._rejected_index is not None or is_stalled
         is_waiting = is_snapshot_old and time - self.behind_since < _SNAPSHOT_TIMEOUT_ROUNDS
-        if is_waiting or self._drift_index is not None:
+        if is_waiting or self._rejected_index is not None:
             return []
         return self._list_missing_entries(oldest, oldest.index if is_snapshot_old else head.fields.snapshot_index)
 
@@ -104,7 +105,7 @@ class CatchUp:
 
     def _advance_within_term(self, head: Entry) -> None:
         """Append cached entries up to the oldest gap, since behind a flapping link a newer gap is often open."""
-        while self._drift_index is None and self.chain.tip.index < head.index:
+        while self._rejected_index is None and self.chain.tip.index < head.index:
             entry = self._store.get_entry(head.compute_position_name(self.chain.tip.index + 1))
             if entry is None or entry.fields.parent != self.chain.tip.hash:
                 return
@@ -113,7 +114,7 @@ class CatchUp:
     def _list_cached_ancestors(self, head: Entry) -> tuple[list[Entry], bool]:
         """Return the cached ancestors of `head`, newest first, and whether the last one's parent is on the chain."""
         path = [head]
-        while self._drift_index is not None or path[-1].fields.parent not in self.chain.offsets:
+        while self._rejected_index is not None or path[-1].fields.parent not in self.chain.offsets:
             parent = self._store.get_entry(path[-1].fields.parent)
             if parent is None:
                 return path, False
@@ -134,7 +135,7 @@ class CatchUp:
     def _is_replay_cheaper(self, oldest: Entry, fork_index: int) -> bool:
         """Compare the entries between `fork_index` and `oldest` with a snapshot."""
         missing_count = oldest.index - 1 - fork_index
-        if self._drift_index is not None or fork_index < self.chain.base.index or missing_count <= 0:
+        if self._rejected_index is not None or fork_index < self.chain.base.index or missing_count <= 0:
             return False
         return (
             missing_count <= _ALWAYS_REPLAYED_COUNT
@@ -145,4 +146,4 @@ class CatchUp:
         self.chain = chain
         self.needs_snapshot = False
         self.behind_since = inf
-        self.snapshot_target = self._drift_index = None
+        self.snapshot_target = self._rejected_index = None

@@ -11,6 +11,7 @@ HASH_BYTES = 8
 FRACTION_UNITS = 1000
 MAX_FRACTION = 2**16 - 1
 MAX_COUNT = 2**62 - 1
+SUFFICIENT_CONTRIBUTOR_COUNT = 100
 
 Hash = Annotated[bytes, msgspec.Meta(min_length=HASH_BYTES, max_length=HASH_BYTES)]
 Count = Annotated[int, msgspec.Meta(ge=0, le=MAX_COUNT)]
@@ -37,8 +38,13 @@ class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
     snapshot_index: Count = 0  # Of the latest snapshot entry, which may be this one.
     logged_bytes: Count = 0  # Of the factors after that snapshot entry.
     next_factor_bytes: Count = 0
-    mean_arrival: Fraction = 0  # How long recent entries took to reach the average holder, in thousandths of a round.
+    mean_arrival: Fraction = 0  # How long recent entries took to reach the average holder.
     factor: bytes = b""
+
+    @property
+    def has_sufficient_contributors(self) -> bool:
+        """Whether recent entries had so many contributors that more add little and late ones do harm."""
+        return self.mean_contributor_count >= SUFFICIENT_CONTRIBUTOR_COUNT
 
 
 class BranchOrder(NamedTuple):

@@ -47,7 +47,7 @@ class Announcement(Message, tag=0, frozen=True):
 
 
 class Probe(Message, tag=1, frozen=True):
-    """The sender is about to run for election, and asks for an announcement in case one was lost."""
+    """Asks for an announcement in case one was lost, when an entry is late and before an election."""
 
 
 class Request(Message, tag=2, frozen=True):

@@ -9,7 +9,6 @@ from collections import Counter
 
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import FRACTION_UNITS
-from sheafmesh.sync.log.sums import SUFFICIENT_CONTRIBUTOR_COUNT
 from sheafmesh.sync.log.wave import Wave
 
 _EARLIEST_DEADLINE_PHASE = 0.45
@@ -34,7 +33,7 @@ def is_beyond_horizon(wave: Wave) -> bool:
     """
     fields = wave.head.fields
     is_distant = wave.arrival_delay > _HORIZON_PHASE and fields.index > fields.term_start_index
-    return is_distant and fields.mean_contributor_count >= SUFFICIENT_CONTRIBUTOR_COUNT
+    return is_distant and fields.has_sufficient_contributors
 
 
 def compute_deadline(wave: Wave) -> float:

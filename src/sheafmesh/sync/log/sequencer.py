@@ -8,7 +8,7 @@ from sheafmesh.sync.log.catchup import SNAPSHOT_REQUEST_SHARE
 from sheafmesh.sync.log.entry import FRACTION_UNITS, GENESIS, MAX_FRACTION, Entry, EntryFields
 from sheafmesh.sync.log.messages import Survey
 from sheafmesh.sync.log.store import MAX_SNAPSHOT_INTERVAL, ObjectStore
-from sheafmesh.sync.log.sums import SUFFICIENT_CONTRIBUTOR_COUNT, Part
+from sheafmesh.sync.log.sums import Part
 from sheafmesh.sync.outer import build_entry_factor
 
 # A busy relay sends each modality's entry or sum about five times, with requests, announcements and offers on top.
@@ -49,17 +49,18 @@ class EntryBuilder:
     ) -> Entry:
         """Return the entry after `head`, whose weights have `digest`, for the contributions `total`."""
         parent, index = head.fields, head.index + 1
-        factor, weight = b"", 0
+        factor, weight, contributor_count = b"", 0, 0
         if total is not None:
             basis = self._store.get_basis(head)
             factor = build_entry_factor(
                 self._store.codec, total.values, total.weight, parent.cumulative_weight, basis, index
             )
-            weight = total.weight
+            weight, contributor_count = total.weight, total.contributor_count
         term_start_index = index if is_new_term else parent.term_start_index
         is_snapshot = self._is_snapshot_due(parent, survey, is_new_term)
-        # The first entry of a term has few contributors, whatever the size of the fleet.
-        contributor_count = parent.mean_contributor_count if is_new_term else total.contributor_count if total else 0
+        if is_new_term:
+            # The first entry of a term has few contributors, whatever the size of the fleet.
+            contributor_count = parent.mean_contributor_count
         mean_arrival, mean_holder_count = parent.mean_arrival, parent.mean_holder_count
         if not is_new_term and survey.holder_count:
             mean_holder_count = _update_mean(mean_holder_count, survey.holder_count)
@@ -120,7 +121,7 @@ class EntryBuilder:
 
 def _estimate_total_weight(weight: int, parent: EntryFields) -> int:
     """Both sides of a partition can fill the horizon, and the larger one must still win."""
-    if parent.mean_contributor_count < SUFFICIENT_CONTRIBUTOR_COUNT:
+    if not parent.has_sufficient_contributors:
         return weight
     return max(weight, weight * parent.mean_holder_count // parent.mean_contributor_count)
 

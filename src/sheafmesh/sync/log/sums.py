@@ -19,8 +19,6 @@ _MAX_PART_COUNT = 32
 _FINE_SUM_HEADROOM = 3
 # The share of the fleet's contributors that a part needs, by how many rounds it is older than the head.
 _MIN_SHARES_BY_AGE = (0.0, 0.0, 0.03, 0.15)
-# With this many contributors, more add little and late ones do harm.
-SUFFICIENT_CONTRIBUTOR_COUNT = 100
 
 
 @dataclass(frozen=True, slots=True)
@@ -51,7 +49,7 @@ class Accumulator:
         self._parts: list[Part] = []
 
     def add(self, part: Part) -> None:
-        """Keep `part`, in place of the oldest if the accumulator is full."""
+        """Keep `part`, replacing the oldest if the accumulator is full."""
         self._parts = [*self._parts[1 - _MAX_PART_COUNT :], part]
 
     def decode_part(self, body: Sum, entry: Entry) -> Part:
@@ -66,7 +64,7 @@ class Accumulator:
         """
         oldest_round = floor(time) - self._max_stale_rounds
         fields = head.fields
-        if fields.mean_contributor_count >= SUFFICIENT_CONTRIBUTOR_COUNT:
+        if fields.has_sufficient_contributors:
             oldest_round = max(oldest_round, fields.round)
 
         def is_usable(part: Part) -> bool:

@@ -1,7 +1,7 @@
 """How long a node waits for the next entry before it concludes that it is partitioned.
 
-The timeout follows the gaps that the node has seen between two entries of one term. Such a gap was an outage that
-ended, so a node behind a flapping link learns to wait for it instead of forking.
+The timeout follows the gaps that the node has observed between two entries of one term. Such a gap was an outage that
+ended, so a node behind a flapping link waits for it instead of forking.
 """
 
 from sheafmesh.sync.log.entry import Entry
@@ -14,7 +14,7 @@ _MAX_GAP_ROUNDS = 20.0
 _GAP_MULTIPLE = 3.0
 # What the timeout loses with each entry that arrives.
 _DECAY_ROUNDS = 0.03
-_TERM_COUNT = 4
+_MAX_TRACKED_TERM_COUNT = 4
 
 
 class PartitionTimeout:
@@ -29,10 +29,10 @@ class PartitionTimeout:
         term = (head.fields.term, head.fields.sequencer)
         gap = time - self._arrival_times.pop(term, time)
         self._arrival_times[term] = time
-        if len(self._arrival_times) > _TERM_COUNT:
+        if len(self._arrival_times) > _MAX_TRACKED_TERM_COUNT:
             del self._arrival_times[next(iter(self._arrival_times))]
-        needed = min(_GAP_MULTIPLE * gap, _MAX_PARTITION_TIMEOUT_ROUNDS) if gap <= _MAX_GAP_ROUNDS else 0.0
-        self.rounds = max(MIN_PARTITION_TIMEOUT_ROUNDS, self.rounds - _DECAY_ROUNDS, needed)
+        gap_timeout = min(_GAP_MULTIPLE * gap, _MAX_PARTITION_TIMEOUT_ROUNDS) if gap <= _MAX_GAP_ROUNDS else 0.0
+        self.rounds = max(MIN_PARTITION_TIMEOUT_ROUNDS, self.rounds - _DECAY_ROUNDS, gap_timeout)
 
     def reset(self) -> None:
         """Return to the shortest timeout."""

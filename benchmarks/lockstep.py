@@ -26,6 +26,7 @@ from sheafmesh.model.trainer import Trainer
 from sheafmesh.sync import outer
 from sheafmesh.sync.feedback import ErrorFeedback
 from sheafmesh.sync.lowrank import Factor, FactorCodec, needs_fine_encoding
+from sheafmesh.sync.snapshot import decode_snapshot, encode_snapshot
 from sheafmesh.testbed import scoring
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.scenario import load_scenario
@@ -80,7 +81,7 @@ class EncoderLog:
             self.cumulative_weight += total.weight
         self.replica = outer.apply_entry(self.replica, codec, encoded, basis, index)
         if index % self.options.snapshot_interval == 0:
-            self.replica = outer.decode_snapshot(outer.encode_snapshot(self.replica, codec.layout), codec.layout)
+            self.replica = decode_snapshot(encode_snapshot(self.replica, codec.layout), codec.layout)
         self.basis = codec.derive_basis(encoded, index, self.entry_bytes)
         if self.late_sum:
             self.late_sum.factor = codec.reproject(self.late_sum.factor, basis, self.basis)

@@ -12,11 +12,11 @@ from collections.abc import Hashable, Mapping, Sequence
 import numpy as np
 
 from benchmarks.rivals.links import Paths, count_link_transmissions, count_multicast_transmissions
-from sheafmesh.model.state import EncoderLayout
+from sheafmesh.model.state import EncoderLayout, list_matrix_sizes, split_matrices
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.gossip import power
 from sheafmesh.sync.gossip.replica import compute_mixing_weights
-from sheafmesh.sync.lowrank import join_arrays, orthonormalize_rows, split_matrices
+from sheafmesh.sync.lowrank import join_arrays, orthonormalize_rows
 from sheafmesh.sync.quantization import decode_blocks, encode_blocks, encode_blocks_within
 
 CHOCO_COMPRESSOR = "low-rank"
@@ -137,7 +137,7 @@ class ChocoMixer(Mixer):
         self.states[index] = factors[1::2]
         sizes = [factor.shape[1] for factor in factors for _ in factor]
         data = encode_blocks_within(join_arrays(factors), sizes, max(int(size), sum(sizes) // 4 + 64))
-        decoded = list(split_matrices(decode_blocks(data, sizes), tuple(factor.shape for factor in factors)))
+        decoded = split_matrices(decode_blocks(data, sizes), tuple(factor.shape for factor in factors))
         return join_arrays([left.T @ right for left, right in zip(decoded[::2], decoded[1::2], strict=True)])
 
 
@@ -163,7 +163,7 @@ class WholeMixer(Mixer):
 
     def take_snapshot(self, index: int, vectors: Vectors) -> tuple[FloatArray, int]:
         if index not in self.snapshots:
-            sizes = [rows * columns for rows, columns in self.layout]
+            sizes = list_matrix_sizes(self.layout)
             data = encode_blocks(vectors[index], sizes, 2 ** (2.4 - WHOLE_BITS_PER_WEIGHT))
             self.snapshots[index] = decode_blocks(data, sizes), len(data)
         return self.snapshots[index]

@@ -3,7 +3,7 @@ from itertools import pairwise
 import numpy as np
 import pytest
 
-from sheafmesh.model.state import EncoderUpdate
+from sheafmesh.model.state import EncoderUpdate, split_matrices
 from sheafmesh.sync.feedback import RESIDUAL_DECAY, ErrorFeedback
 from sheafmesh.sync.lowrank import (
     LATE_DISCOUNT,
@@ -11,7 +11,6 @@ from sheafmesh.sync.lowrank import (
     FactorCodec,
     get_tag,
     needs_fine_encoding,
-    split_matrices,
 )
 
 LAYOUT = ((40, 129), (1, 40), (40, 41), (3, 4))
@@ -67,7 +66,7 @@ def test_a_basis_is_orthonormal_and_on_its_grid_whatever_the_factor(delta, targe
 
 def test_power_iteration_finds_the_subspace_of_a_low_rank_delta():
     delta, basis = draw_low_rank_delta(2), CODEC.derive_basis(b"", 0, 700)
-    matrix = next(split_matrices(delta, LAYOUT))
+    matrix = split_matrices(delta, LAYOUT)[0]
     assert np.linalg.norm(matrix @ basis.subspaces[0].right.T) < 0.4 * np.linalg.norm(matrix)
     for _ in range(2):
         basis = advance_basis(delta, basis, 700)

@@ -6,19 +6,18 @@ from fractions import Fraction
 import numpy as np
 import pytest
 
-from sheafmesh.model.state import EncoderUpdate
-from sheafmesh.sync.lowrank import MAX_DELTA_RMS, FactorCodec, split_matrices
+from sheafmesh.model.state import EncoderUpdate, split_matrices
+from sheafmesh.sync.lowrank import MAX_DELTA_RMS, FactorCodec
 from sheafmesh.sync.outer import (
     MAX_CONTRIBUTION_WEIGHT,
     Replica,
     apply_entry,
     build_entry_factor,
     compute_rate,
-    decode_snapshot,
-    encode_snapshot,
     expand_exactly,
     weigh_update,
 )
+from sheafmesh.sync.snapshot import decode_snapshot, encode_snapshot
 
 LAYOUT = ((40, 129), (1, 40), (40, 41), (3, 4))
 CODEC = FactorCodec(LAYOUT)
@@ -29,7 +28,8 @@ REPLAY_SCRIPT = f"""
 import sys
 import numpy as np
 from sheafmesh.sync.lowrank import FactorCodec
-from sheafmesh.sync.outer import Replica, apply_entry, decode_snapshot, encode_snapshot
+from sheafmesh.sync.outer import Replica, apply_entry
+from sheafmesh.sync.snapshot import decode_snapshot, encode_snapshot
 codec, factor = FactorCodec({LAYOUT}), b""
 weights, *factors = map(bytes.fromhex, sys.stdin.read().split())
 replica = Replica.create(np.frombuffer(weights, np.float32))
@@ -106,7 +106,7 @@ def test_an_entry_with_a_twentieth_of_the_usual_weight_steps_a_twentieth_as_far(
 
 
 def test_a_matrix_step_does_not_depend_on_the_size_of_the_contributions():
-    small, large = (next(split_matrices(take_step(s * draw_weights(1), 50, 0, 1), LAYOUT)) for s in (1e-4, 1))
+    small, large = (split_matrices(take_step(s * draw_weights(1), 50, 0, 1), LAYOUT)[0] for s in (1e-4, 1))
     assert np.linalg.norm(small) == pytest.approx(np.linalg.norm(large), rel=0.05)
 
 

@@ -8,6 +8,7 @@ import torch
 
 from sheafmesh.config import FleetDefinition
 from sheafmesh.model.encoders import Encoder, get_encoder
+from sheafmesh.model.state import split_matrices
 from sheafmesh.storage.types import FloatArray
 
 _MLP_FACTORY = "sheafmesh.model.encoders:build_mlp_encoder"
@@ -48,7 +49,7 @@ def run_module(encoder: Encoder, weights: FloatArray, readings: FloatArray) -> F
 
 def _run_mlp(encoder: Encoder, weights: FloatArray, readings: FloatArray, pool_size: int) -> ForwardPass:
     """Each matrix is a linear layer with its bias in the last column, and all but the last are followed by a ReLU."""
-    matrices = encoder.split_matrices(weights)
+    matrices = split_matrices(weights, encoder.layout)
     layer_inputs: list[FloatArray] = []
     values = readings.reshape(len(readings), -1)
     if pool_size > 1:
@@ -61,7 +62,7 @@ def _run_mlp(encoder: Encoder, weights: FloatArray, readings: FloatArray, pool_s
 
     def backpropagate(gradient: FloatArray) -> FloatArray:
         flat_gradient = np.empty_like(weights)
-        for index, matrix_gradient in reversed(list(enumerate(encoder.split_matrices(flat_gradient)))):
+        for index, matrix_gradient in reversed(list(enumerate(split_matrices(flat_gradient, encoder.layout)))):
             np.matmul(gradient.T, layer_inputs[index], out=matrix_gradient[:, :-1])
             matrix_gradient[:, -1] = gradient.sum(axis=0)
             if index:

@@ -25,7 +25,7 @@ from torch import Tensor, nn
 
 from sheafmesh.config import EncoderDefinition, FleetDefinition
 from sheafmesh.model.mlp import build_mlp_encoder
-from sheafmesh.model.state import EncoderLayout
+from sheafmesh.model.state import EncoderLayout, count_parameters, split_matrices
 from sheafmesh.storage.types import FloatArray
 
 __all__ = ["Encoder", "build_mlp_encoder", "create_initial_weights", "get_encoder", "get_encoder_layout"]
@@ -56,13 +56,13 @@ class Encoder:
         self._slots, self.layout = _assign_slots(module)
         self.parameters = [slot.tensor for slot in self._slots if slot.tensor.requires_grad]
         self.has_statistics = len(self.parameters) < len(self._slots)
-        self._offsets = np.cumsum([0, *(rows * columns for rows, columns in self.layout)]).tolist()
+        self._weight_count = count_parameters(self.layout)
         self._bound_weights: FloatArray | None = None
 
     def bind(self, weights: FloatArray, is_training: bool = False) -> None:
         """Make the parameters views of `weights`, and the running statistics copies. The module never writes to it."""
-        if weights.shape != (self._offsets[-1],):
-            raise ValueError(f"encoder weights must have shape ({self._offsets[-1]},), got {weights.shape}")
+        if weights.shape != (self._weight_count,):
+            raise ValueError(f"encoder weights must have shape ({self._weight_count},), got {weights.shape}")
         if weights is self._bound_weights and not is_training and not self.module.training:
             return
         for slot, view in zip(self._slots, self._get_views(np.require(weights, np.float32, ["C", "W"])), strict=True):
@@ -76,14 +76,14 @@ class Encoder:
 
     def read_weights(self) -> FloatArray:
         """Return the module's current parameters and running statistics as a new flat vector."""
-        weights = np.empty(self._offsets[-1], np.float32)
+        weights = np.empty(self._weight_count, np.float32)
         for slot, view in zip(self._slots, self._get_views(weights), strict=True):
             view.copy_(slot.tensor.clamp(min=_MIN_VARIANCE).log() if slot.is_variance else slot.tensor.detach())
         return weights
 
     def flatten_gradients(self, gradients: Sequence[Tensor | None]) -> FloatArray:
         """Return the gradients of `self.parameters` as a flat vector, with zeros for the running statistics."""
-        flat = np.zeros(self._offsets[-1], np.float32)
+        flat = np.zeros(self._weight_count, np.float32)
         views = [
             view for slot, view in zip(self._slots, self._get_views(flat), strict=True) if slot.tensor.requires_grad
         ]
@@ -92,13 +92,8 @@ class Encoder:
                 view.copy_(gradient)
         return flat
 
-    def split_matrices(self, weights: FloatArray) -> list[FloatArray]:
-        """Return a flat vector's matrices, as views."""
-        bounds = zip(self._offsets, self._offsets[1:], self.layout, strict=False)
-        return [weights[start:end].reshape(shape) for start, end, shape in bounds]
-
     def _get_views(self, weights: FloatArray) -> list[Tensor]:
-        matrices = self.split_matrices(weights)
+        matrices = split_matrices(weights, self.layout)
         return [
             torch.from_numpy(matrices[slot.matrix_index][:, slot.columns]).view(slot.tensor.shape)
             for slot in self._slots

@@ -6,18 +6,28 @@ a = softmax over present s of (q_s . e_s + b_s), and features = [normalise(sum_s
 
 from collections.abc import Sequence
 
+import numpy as np
 import torch
 from torch import Tensor
 from torch.nn import functional
 
+from sheafmesh.storage.types import FloatArray
+
 FUSION_KEY = "fusion"  # In `ModelState.private`: (sensors, embedding + 1), in the order of `NodeConfig.sensors`.
 BIAS_FEATURE = 0.5
 _ABSENT_LOGIT = -1e4
+_MIN_NORM = 1e-6
+
+
+def normalize_rows(values: FloatArray) -> tuple[FloatArray, FloatArray]:
+    """Return the unit vectors along the last axis, and the norms (..., 1) by which `values` were divided."""
+    norms = np.maximum(np.sqrt(np.vecdot(values, values)), _MIN_NORM)[..., None]
+    return values / norms, norms
 
 
 def stack_embeddings(embeddings: Sequence[Tensor]) -> Tensor:
     """Stack the sensors' (rows, embedding) encoder outputs as unit vectors, (rows, sensors, embedding)."""
-    return functional.normalize(torch.stack(list(embeddings), dim=-2), dim=-1, eps=1e-6)
+    return functional.normalize(torch.stack(list(embeddings), dim=-2), dim=-1, eps=_MIN_NORM)
 
 
 def fuse_embeddings(embeddings: Tensor, is_present: Tensor, fusion: Tensor) -> Tensor:
@@ -28,5 +38,5 @@ def fuse_embeddings(embeddings: Tensor, is_present: Tensor, fusion: Tensor) -> T
     """
     logits = (embeddings * fusion[..., :-1]).sum(dim=-1) + fusion[..., -1]
     attention = logits.masked_fill(~is_present, _ABSENT_LOGIT).softmax(dim=-1) * is_present
-    fused = functional.normalize((attention.unsqueeze(-1) * embeddings).sum(dim=-2), dim=-1, eps=1e-6)
+    fused = functional.normalize((attention.unsqueeze(-1) * embeddings).sum(dim=-2), dim=-1, eps=_MIN_NORM)
     return functional.pad(fused, (0, 1), value=BIAS_FEATURE)

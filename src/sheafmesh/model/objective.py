@@ -16,7 +16,7 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
-from sheafmesh.model.fusion import BIAS_FEATURE
+from sheafmesh.model.fusion import BIAS_FEATURE, normalize_rows
 from sheafmesh.model.heads import scale_features
 from sheafmesh.model.predictor import find_finite_rows
 from sheafmesh.storage.types import FloatArray
@@ -25,7 +25,6 @@ MODALITY_DROPOUT = 0.4
 ALIGNMENT_WEIGHT = 0.1
 # Three times the served heads' penalty. It conditions the encoders' gradient better, and gains 0.6 points at round 40.
 TRAINING_RIDGE = 0.3
-_MIN_NORM = np.float32(1e-6)
 
 Mask = NDArray[np.bool_]
 
@@ -57,11 +56,11 @@ def compute_loss(
     `outputs` are the encoders' (sensors, rows, embedding), zero where a reading is absent. The masks are (sensors,
     rows), `fusion` is (sensors, embedding + 1), and `labels[task]` is (rows, outputs) with NaN in unlabelled rows.
     """
-    embeddings, output_norms = _normalize(outputs)
+    embeddings, output_norms = normalize_rows(outputs)
     logits = np.where(is_kept, (embeddings @ fusion[:, :-1, None])[..., 0] + fusion[:, -1:], np.float32(-1e4))
     # The normalisation that follows cancels the softmax's denominator.
     attention = np.exp(logits - logits.max(axis=0)) * is_kept
-    fused, fused_norms = _normalize((attention[..., None] * embeddings).sum(axis=0))
+    fused, fused_norms = normalize_rows((attention[..., None] * embeddings).sum(axis=0))
     value, fused_gradient = _compute_task_losses(fused, np.asarray(is_present.any(axis=0)), labels)
     sum_gradient = _backpropagate_normalization(fused_gradient, fused, fused_norms)
     logit_gradient = attention * np.vecdot(embeddings, sum_gradient)
@@ -117,11 +116,6 @@ def _compute_held_out_error(features: FloatArray, targets: FloatArray) -> tuple[
 @functools.lru_cache(16)
 def _get_feature_scales(task: str, feature_count: int) -> FloatArray:
     return scale_features(task, torch.ones(feature_count)).numpy()
-
-
-def _normalize(values: FloatArray) -> tuple[FloatArray, FloatArray]:
-    norms = np.maximum(np.sqrt(np.vecdot(values, values)), _MIN_NORM)[..., None]
-    return values / norms, norms
 
 
 def _backpropagate_normalization(gradient: FloatArray, unit_vectors: FloatArray, norms: FloatArray) -> FloatArray:

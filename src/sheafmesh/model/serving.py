@@ -15,10 +15,10 @@ from torch import nn
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.model.encoders import Encoder, get_encoder
-from sheafmesh.model.fusion import BIAS_FEATURE, FUSION_KEY
+from sheafmesh.model.fusion import BIAS_FEATURE, FUSION_KEY, normalize_rows
 from sheafmesh.model.heads import BLOCKAGE_LOGIT_SCALE, BLOCKAGE_THRESHOLD, scale_features
 from sheafmesh.model.predictor import MAX_READING_MAGNITUDE, Predictor, find_usable_readings
-from sheafmesh.model.state import ModelState
+from sheafmesh.model.state import ModelState, split_matrices
 from sheafmesh.storage.types import FloatArray
 
 # For a matrix product BLAS first repacks the weights. If they exceed the cache, that costs more than this many
@@ -26,7 +26,6 @@ from sheafmesh.storage.types import FloatArray
 MAX_BLOCKED_INPUT_ROWS = 8
 MIN_BLOCKED_WEIGHT_COUNT = 2**15
 BLOCK_ROWS = 16
-_MIN_NORM = np.float32(1e-6)
 _ZERO = np.zeros((), np.float32)
 
 # Maps the matrices of an encoder's weights, and (rows, inputs) values, to (rows, outputs) values.
@@ -61,7 +60,7 @@ class ServingPredictor:
     def _prepare_model(self, model: ModelState) -> None:
         self._model = model
         self._matrices = {
-            sensor: self._encoders[sensor].split_matrices(model.encoders[sensor]) for sensor in self._layers
+            sensor: split_matrices(model.encoders[sensor], self._encoders[sensor].layout) for sensor in self._layers
         }
         self._fusion = dict(zip(self._config.sensors, model.private[FUSION_KEY], strict=True))
         self._heads: dict[str, FloatArray] = {
@@ -76,7 +75,7 @@ class ServingPredictor:
         for sensor, readings in inputs.items():
             if sensor not in self._layers:
                 return {}
-            if are_readings_usable(readings):
+            if _are_readings_usable(readings):
                 usable_inputs[sensor] = readings
             elif find_usable_readings(readings).any():
                 return {}
@@ -90,19 +89,19 @@ class ServingPredictor:
                 values = layer(matrices, values)
             encoder_outputs.append(values)
         if len(inputs) == 1:
-            fused = _normalize_rows(values)
+            fused, _ = normalize_rows(values)
         else:
-            embeddings = _normalize_rows(np.array(encoder_outputs))  # (sensors, rows, embedding)
+            embeddings, _ = normalize_rows(np.array(encoder_outputs))  # (sensors, rows, embedding)
             fusion = np.array([self._fusion[sensor] for sensor in inputs])[:, None]
             logits = np.vecdot(embeddings, fusion[..., :-1]) + fusion[..., -1]
             # The normalisation that follows cancels the softmax's denominator.
             attention = np.exp(logits - np.maximum.reduce(logits))
-            fused = _normalize_rows(np.add.reduce(attention[..., None] * embeddings))
+            fused, _ = normalize_rows(np.add.reduce(attention[..., None] * embeddings))
         head = self._heads[task]
         return np.asarray(fused @ head[:-1] + BIAS_FEATURE * head[-1])
 
 
-def are_readings_usable(readings: FloatArray) -> bool:
+def _are_readings_usable(readings: FloatArray) -> bool:
     """Return True only if no value is NaN or beyond `MAX_READING_MAGNITUDE`. Values near the limit may give False."""
     return float(np.vdot(readings, readings)) < MAX_READING_MAGNITUDE**2 / 2
 
@@ -163,10 +162,6 @@ def _apply_relu(matrices: list[FloatArray], values: FloatArray) -> FloatArray:
 def _apply_pooling(size: int, matrices: list[FloatArray], values: FloatArray) -> FloatArray:
     window_count = values.shape[1] // size
     return np.asarray(values[:, : window_count * size].reshape(-1, window_count, size).mean(axis=2))
-
-
-def _normalize_rows(values: FloatArray) -> FloatArray:
-    return np.asarray(values / np.maximum(np.sqrt(np.vecdot(values, values)), _MIN_NORM)[..., None])
 
 
 def _convert_to_probabilities(outputs: FloatArray) -> FloatArray:

@@ -1,4 +1,4 @@
-"""Immutable model values. Arrays are never written after they are put in one of these."""
+"""Encoder layouts and immutable model values. Arrays are never written after they are put in one of these."""
 
 from collections.abc import Mapping
 from dataclasses import dataclass, field
@@ -7,6 +7,25 @@ from sheafmesh.storage.types import FloatArray
 
 # An encoder's weights are one flat vector: the row-major concatenation of matrices of these (rows, columns) shapes.
 EncoderLayout = tuple[tuple[int, int], ...]
+
+
+def list_matrix_sizes(layout: EncoderLayout) -> list[int]:
+    """Return the number of elements of each matrix of `layout`."""
+    return [rows * columns for rows, columns in layout]
+
+
+def count_parameters(layout: EncoderLayout) -> int:
+    """Return the length of the flat vector that `layout` describes."""
+    return sum(list_matrix_sizes(layout))
+
+
+def split_matrices(flat: FloatArray, layout: EncoderLayout) -> list[FloatArray]:
+    """Return a view of `flat` for each matrix of `layout`."""
+    matrices, offset = [], 0
+    for rows, columns in layout:
+        matrices.append(flat[offset : offset + rows * columns].reshape(rows, columns))
+        offset += rows * columns
+    return matrices
 
 
 @dataclass(frozen=True)

@@ -9,14 +9,14 @@ al., 2019), which keep every entry the same size. A matrix that is smaller than 
 import functools
 import math
 from bisect import bisect_right
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from sheafmesh.model.state import EncoderLayout
+from sheafmesh.model.state import EncoderLayout, count_parameters, split_matrices
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.quantization import (
     compute_overhead_bytes,
@@ -104,7 +104,7 @@ class FactorCodec:
 
     def __init__(self, layout: EncoderLayout) -> None:
         self.layout = layout
-        self.parameter_count = sum(rows * columns for rows, columns in layout)
+        self.parameter_count = count_parameters(layout)
         self.max_sum_norm = _NORM_TOLERANCE * MAX_DELTA_RMS * math.sqrt(self.parameter_count)  # Per unit of weight.
         self._shapes = _list_factor_shapes(layout)
         self.minimum_bytes = self._shapes[0].required_bytes
@@ -208,14 +208,6 @@ def needs_fine_encoding(contributor_count: int, fleet_contributor_count: int) ->
 def get_tag(encoded_factor: bytes) -> int:
     """Return the `tag` of a valid result of `FactorCodec.encode_step`."""
     return encoded_factor[1]
-
-
-def split_matrices(flat: FloatArray, layout: EncoderLayout) -> Iterator[FloatArray]:
-    """Yield a view of `flat` for each matrix of `layout`."""
-    offset = 0
-    for rows, columns in layout:
-        yield flat[offset : offset + rows * columns].reshape(rows, columns)
-        offset += rows * columns
 
 
 def join_arrays(arrays: list[FloatArray]) -> FloatArray:

@@ -20,7 +20,7 @@ from functools import cached_property
 
 import numpy as np
 
-from sheafmesh.model.state import EncoderLayout, EncoderUpdate
+from sheafmesh.model.state import EncoderLayout, EncoderUpdate, split_matrices
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.lowrank import (
     MAX_DELTA_RMS,
@@ -30,9 +30,7 @@ from sheafmesh.sync.lowrank import (
     Subspace,
     get_tag,
     join_arrays,
-    split_matrices,
 )
-from sheafmesh.sync.quantization import decode_blocks, encode_blocks
 
 MAX_CONTRIBUTION_WEIGHT = 32
 # From this entry on the rate is so low that half the local steps cost under 0.2 points.
@@ -66,11 +64,6 @@ _MAX_WEIGHT_RATIO = 4.0
 _MOMENTUM = 0.7
 _UNAVERAGED_ENTRY_COUNT = 4
 _MIN_AVERAGING_RATE = 0.12
-# A snapshot's relative step is the minimum for a matrix of up to `_SNAPSHOT_FINE_SIZE` elements, and then grows.
-_MIN_SNAPSHOT_STEP = 0.15
-_MAX_SNAPSHOT_STEP = 0.6
-_SNAPSHOT_FINE_SIZE = 4000
-_SNAPSHOT_STEP_EXPONENT = 0.8
 _FIXED_POINT_BITS = 24
 
 
@@ -166,26 +159,6 @@ def apply_entry(replica: Replica, codec: FactorCodec, encoded_factor: bytes, bas
     served_weights *= np.float32(max(min(1.0, _UNAVERAGED_ENTRY_COUNT / index), _MIN_AVERAGING_RATE))
     served_weights += replica.served_weights
     return Replica(weights, momentum, served_weights)
-
-
-def encode_snapshot(replica: Replica, layout: EncoderLayout) -> bytes:
-    """Return the served weights at 3 to 5 bits each, and vectors at the finest step. Training restarts from them."""
-    relative_steps = np.array([_choose_snapshot_step(*shape) for shape in layout])
-    return encode_blocks(replica.served_weights, [rows * columns for rows, columns in layout], relative_steps)
-
-
-def decode_snapshot(data: bytes, layout: EncoderLayout) -> Replica:
-    """Return the state from which every holder continues. Malformed `data` raises `ValueError`."""
-    return Replica.create(decode_blocks(data, [rows * columns for rows, columns in layout]))
-
-
-def _choose_snapshot_step(rows: int, columns: int) -> float:
-    """A large matrix is coarser: a bit per element costs more there, and its rounding errors average out."""
-    if min(rows, columns) == 1:
-        return 0.0
-    growth = max(1.0, rows * columns / _SNAPSHOT_FINE_SIZE) ** _SNAPSHOT_STEP_EXPONENT
-    # Rounding keeps the last bit of the C library's `pow` from changing the grid.
-    return min(round(_MIN_SNAPSHOT_STEP * growth, 3), _MAX_SNAPSHOT_STEP)
 
 
 def _validate_step(parts: list[tuple[FloatArray, ...]], codec: FactorCodec) -> None:

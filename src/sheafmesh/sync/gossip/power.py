@@ -10,10 +10,10 @@ import zlib
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
-from sheafmesh.model.state import EncoderLayout
+from sheafmesh.model.state import EncoderLayout, split_matrices
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.gossip.messages import MAX_RANK
-from sheafmesh.sync.lowrank import join_arrays, orthonormalize_rows, split_matrices
+from sheafmesh.sync.lowrank import join_arrays, orthonormalize_rows
 from sheafmesh.sync.quantization import compute_overhead_bytes, decode_blocks, encode_blocks_within
 
 BITS_PER_VALUE = 3.0
@@ -95,7 +95,7 @@ def encode_factors(factors: Factors, layout: EncoderLayout, basis_id: int, rank:
 def decode_factors(data: bytes, layout: EncoderLayout, basis_id: int, rank: int) -> list[FloatArray]:
     """Invert `encode_factors`. Raise `ValueError` if `data` is malformed."""
     values = decode_blocks(data, _list_block_sizes(layout, basis_id, rank))
-    return list(split_matrices(values, _get_factor_layout(layout, basis_id, rank)))
+    return split_matrices(values, _get_factor_layout(layout, basis_id, rank))
 
 
 def _orient_matrices(weights: FloatArray, layout: EncoderLayout, basis_id: int) -> Iterator[FloatArray]:

@@ -14,7 +14,8 @@ from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.log.entry import GENESIS, Entry
 from sheafmesh.sync.log.store import derive_basis
 from sheafmesh.sync.lowrank import FactorCodec
-from sheafmesh.sync.outer import Replica, apply_entry, decode_snapshot, encode_snapshot
+from sheafmesh.sync.outer import Replica, apply_entry
+from sheafmesh.sync.snapshot import decode_snapshot, encode_snapshot
 
 _decode_base_record = msgspec.msgpack.Decoder(tuple[bytes, bytes]).decode
 
@@ -72,7 +73,7 @@ class Chain:
 
 @dataclass(frozen=True)
 class Replay:
-    """The state at the tip of `chain`. `rejected` is the entry at which the replay stopped, if it found a drift."""
+    """The state at the tip of `chain`. `rejected` is the entry at which the replay stopped, if one did not fit."""
 
     chain: Chain
     replica: Replica

@@ -26,7 +26,7 @@ from sheafmesh.sync.log.store import ObjectStore, create_codec
 from sheafmesh.sync.log.sums import Accumulator
 from sheafmesh.sync.log.transfer import Transfers
 from sheafmesh.sync.log.wave import Flood, Wave
-from sheafmesh.sync.outer import decode_snapshot
+from sheafmesh.sync.snapshot import decode_snapshot
 
 # Of the last five rounds, how many with a shortage of budget slow a relay's subtree, and how many overload it.
 _CONGESTED_ROUND_COUNT = 3
@@ -91,7 +91,8 @@ class Relay:
         offer_time = inf
         if not self._is_collecting():
             offer_time = self._echo.send_offers(self._is_contribution_pending(), self._create_survey, time)
-        self.timer = min(expiry_time, offer_time, self._flood.probe_if_late(time), self._transfers.send_requests(time))
+        probe_time = self._flood.probe_late_source(time)
+        self.timer = min(expiry_time, offer_time, probe_time, self._transfers.send_requests(time))
 
     def _is_collecting(self) -> bool:
         """Return whether this node appends the next entry, so that sums end here."""

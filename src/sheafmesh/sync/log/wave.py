@@ -23,7 +23,7 @@ from sheafmesh.sync.log.transfer import Transfers
 _EXPIRY_MARGIN_ROUNDS = 2
 # For its expiry, a head that arrives late counts as at most this old.
 _MAX_HEAD_AGE_AT_ARRIVAL_ROUNDS = 2
-_FAN_OUT = 2
+FAN_OUT = 2
 # The share of the budget that must stay free for each neighbour served.
 _RESERVE_SHARE = 0.12
 # After this many request timeouts, a neighbour beyond the fan-out is served.
@@ -84,7 +84,7 @@ class Flood:
         return False
 
     def get_expiry_time(self) -> float:
-        """Return when the head is given up, unless it is extended first."""
+        """Return when the head expires, unless it is extended first."""
         wave = self.wave
         head_time = wave.arrival_time - min(wave.arrival_delay, _MAX_HEAD_AGE_AT_ARRIVAL_ROUNDS)
         return head_time + self.timeout.rounds + _EXPIRY_MARGIN_ROUNDS if wave.is_flooded else inf
@@ -140,7 +140,7 @@ class Flood:
         slack = _LATE_TIMEOUTS * self._channel.compute_timeout(0) if has_one_source else inf
         self._late_time = entry.fields.round + 1 + self._usual_delay + slack
 
-    def probe_if_late(self, time: float) -> float:
+    def probe_late_source(self, time: float) -> float:
         """Probe this node's only source once if the next entry is late, and return when to call again."""
         if time >= self._late_time:
             self._late_time = inf
@@ -169,7 +169,7 @@ class Flood:
         if is_head and peer_id not in wave.served_peers:
             reserve_bytes = _RESERVE_SHARE * channel.budget_bytes * (len(wave.served_peers) + 1) if wave.upstream else 0
             has_reserve = free_bytes >= reserve_bytes
-            is_within_cap = len(wave.served_peers) < _FAN_OUT and has_reserve
+            is_within_cap = len(wave.served_peers) < FAN_OUT and has_reserve
             overdue_time = max(wave.served_time, wave.arrival_time) + _OVERDUE_TIMEOUTS * channel.compute_timeout(0)
             is_overdue = request.is_repeated and time >= overdue_time
             if not (is_within_cap or is_overdue):

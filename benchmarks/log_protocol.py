@@ -75,11 +75,11 @@ class Totals(Observer):
 def install_probes(stack, counts):
     """Wrap the methods through which every contribution and entry passes."""
 
-    def wrap(owner, name, probe):
+    def wrap_method(owner, name, probe):
         method = getattr(owner, name)
         stack.enter_context(mock.patch.object(owner, name, lambda *arguments: probe(method, *arguments)))
 
-    def add(method, accumulator, part):
+    def add_part(method, accumulator, part):
         counts["sent" if part.encoded is None else "received"] += part.weight
         return method(accumulator, part)
 
@@ -99,11 +99,11 @@ def install_probes(stack, counts):
         counts.update(factor=fields.weight * len(fields.factor), arrival=fields.weight * fields.mean_arrival)
         return entry
 
-    wrap(Accumulator, "add", add)
-    wrap(Accumulator, "discard_unusable", discard_unusable)
-    wrap(Accumulator, "take_sum", take_sum)
-    wrap(EntryBuilder, "build_entry", build_entry)
-    wrap(Exchange, "count_event", lambda method, exchange, name: counts.update([name]))
+    wrap_method(Accumulator, "add", add_part)
+    wrap_method(Accumulator, "discard_unusable", discard_unusable)
+    wrap_method(Accumulator, "take_sum", take_sum)
+    wrap_method(EntryBuilder, "build_entry", build_entry)
+    wrap_method(Exchange, "count_event", lambda method, exchange, name: counts.update([name]))
     stack.enter_context(mock.patch("sheafmesh.node.core.Learner", RandomLearner))
     stack.enter_context(mock.patch("sheafmesh.node.exchange.validate_message", len))
     stack.enter_context(mock.patch("sheafmesh.sync.log.contributor.weigh_update", lambda update: (update.delta, 1)))

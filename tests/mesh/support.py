@@ -26,13 +26,13 @@ def create_table(node_id, peer_id, boot_number=1, authority=AUTHORITY, digest=DI
     return table
 
 
-def seal(table, frames=(), time=0.0):
+def seal_packet(table, frames=(), time=0.0):
     """Return a datagram for the table's only peer; one without frames is a hello with the introduction."""
     (link,) = table.links.values()
     return table.seal_datagram(link, frames, time, is_clock_confirmed=True, has_introduction=not frames)
 
 
-def connect(first, second, time=0.0):
+def connect_tables(first, second, time=0.0):
     for _ in range(2):
-        second.open_datagram(seal(first, time=time), 0.0)
-        first.open_datagram(seal(second, time=time), 0.0)
+        second.open_datagram(seal_packet(first, time=time), 0.0)
+        first.open_datagram(seal_packet(second, time=time), 0.0)

@@ -7,7 +7,7 @@ from sheafmesh.mesh import wire
 from sheafmesh.mesh.identity import Authority, Identity
 from sheafmesh.mesh.links import ReplayWindow
 from sheafmesh.mesh.refusals import RefusalError
-from tests.mesh.support import connect, create_identity, create_table, seal
+from tests.mesh.support import connect_tables, create_identity, create_table, seal_packet
 
 FRAMES = [(wire.FrameType.SYNC, b"entry payload"), (wire.FrameType.SHEAF, b"projection")]
 QUICK = settings(derandomize=True, max_examples=200, deadline=None)
@@ -15,7 +15,7 @@ QUICK = settings(derandomize=True, max_examples=200, deadline=None)
 
 def create_pair():
     first, second = create_table("a", "b"), create_table("b", "a")
-    connect(first, second)
+    connect_tables(first, second)
     return first, second
 
 
@@ -27,7 +27,7 @@ def get_refusal_reason(table, data):
 
 def test_frames_arrive_encrypted_and_once():
     first, second = create_pair()
-    data = seal(first, FRAMES, time=7.25)
+    data = seal_packet(first, FRAMES, time=7.25)
     delivery = second.open_datagram(data, 0.0)
     assert (delivery.is_current, delivery.packet.frames, delivery.packet.time) == (True, FRAMES, 7.25)
     assert b"entry payload" not in data
@@ -37,14 +37,14 @@ def test_frames_arrive_encrypted_and_once():
 def test_largest_payload_fits_one_datagram():
     first, _ = create_pair()
     assert (
-        len(seal(first, [(wire.FrameType.SHEAF, bytes(wire.SHEAF_ROUND_BYTES + wire.MAX_PAYLOAD_BYTES))]))
+        len(seal_packet(first, [(wire.FrameType.SHEAF, bytes(wire.SHEAF_ROUND_BYTES + wire.MAX_PAYLOAD_BYTES))]))
         <= wire.MAX_DATAGRAM_BYTES
     )
 
 
 def test_every_truncation_and_bit_flip_is_refused_and_harms_nothing():
     first, second = create_pair()
-    data = seal(first, FRAMES)
+    data = seal_packet(first, FRAMES)
     for length in range(len(data)):
         get_refusal_reason(second, data[:length])
     for bit in range(8 * len(data)):
@@ -56,7 +56,7 @@ def test_every_truncation_and_bit_flip_is_refused_and_harms_nothing():
 @given(st.integers(0, 20), st.binary(max_size=1300))
 def test_random_bytes_after_a_valid_prefix_are_refused(prefix_length, suffix):
     first, second = create_pair()
-    get_refusal_reason(second, seal(first, FRAMES)[:prefix_length] + suffix)
+    get_refusal_reason(second, seal_packet(first, FRAMES)[:prefix_length] + suffix)
     assert second.is_up(second.links["a"], 0.0)
 
 
@@ -70,38 +70,38 @@ def test_random_bytes_after_a_valid_prefix_are_refused(prefix_length, suffix):
 )
 def test_foreign_peer_is_refused(sender_fields, receiver_fields, expected_reason):
     sender, receiver = create_table("a", "b", **sender_fields), create_table("b", "a", **receiver_fields)
-    assert get_refusal_reason(receiver, seal(sender)) == expected_reason
+    assert get_refusal_reason(receiver, seal_packet(sender)) == expected_reason
     assert receiver.links["a"].keys is None
 
 
 def test_other_protocol_version_and_unknown_peer_are_refused():
     first, second = create_pair()
-    assert get_refusal_reason(second, b"\x02" + seal(first)[1:]) == "protocol_version"
-    assert get_refusal_reason(second, seal(create_table("c", "b"))) == "unknown_peer"
+    assert get_refusal_reason(second, b"\x02" + seal_packet(first)[1:]) == "protocol_version"
+    assert get_refusal_reason(second, seal_packet(create_table("c", "b"))) == "unknown_peer"
 
 
 def test_datagram_reflected_to_its_sender_is_refused():
     first, _ = create_pair()
-    data = seal(first, FRAMES)
+    data = seal_packet(first, FRAMES)
     assert get_refusal_reason(first, data[:2] + wire.compute_sender_tag("b") + data[6:]) == "authentication"
 
 
 def test_datagram_for_an_earlier_boot_is_not_current():
     first, _ = create_pair()
-    delayed = seal(first, FRAMES)
+    delayed = seal_packet(first, FRAMES)
     rebooted = create_table("b", "a", boot_number=2)
-    connect(first, rebooted, time=1.0)
+    connect_tables(first, rebooted, time=1.0)
     assert not rebooted.open_datagram(delayed, 0.0).is_current
-    assert rebooted.open_datagram(seal(first, FRAMES, time=1.0), 0.0).is_current
+    assert rebooted.open_datagram(seal_packet(first, FRAMES, time=1.0), 0.0).is_current
 
 
 def test_datagram_from_an_earlier_boot_does_not_displace_the_link():
     first, second = create_pair()
-    delayed = seal(first, FRAMES)
+    delayed = seal_packet(first, FRAMES)
     rebooted = create_table("a", "b", boot_number=2)
-    connect(rebooted, second, time=1.0)
+    connect_tables(rebooted, second, time=1.0)
     assert get_refusal_reason(second, delayed) == "old_incarnation"
-    assert rebooted.open_datagram(seal(second, FRAMES, time=1.0), 0.0).is_current
+    assert rebooted.open_datagram(seal_packet(second, FRAMES, time=1.0), 0.0).is_current
 
 
 @QUICK

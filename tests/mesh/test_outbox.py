@@ -9,11 +9,11 @@ BUDGET_BYTES = 6000
 ROUND_SECONDS = 10.0
 
 
-def seal(peer_id, frames, has_introduction):
+def seal_frames(peer_id, frames, has_introduction):
     return bytes(wire.ENVELOPE_BYTES + Item(peer_id, frames, 0, has_introduction).byte_count), peer_id
 
 
-def put(outbox, peer_id, byte_count, priority, expiry=1e9):
+def enqueue_frame(outbox, peer_id, byte_count, priority, expiry=1e9):
     outbox.enqueue_item(Item(peer_id, [(wire.FrameType.SYNC, bytes(byte_count))], expiry), priority)
 
 
@@ -34,8 +34,8 @@ def test_no_interval_of_one_round_exceeds_the_budget_however_late_the_sends_are(
     for idle_seconds, send_delay_seconds, items in steps:
         now += idle_seconds
         for item in items:
-            put(outbox, *item)
-        datagrams = outbox.take_datagrams(now, seal)
+            enqueue_frame(outbox, *item)
+        datagrams = outbox.take_datagrams(now, seal_frames)
         now += send_delay_seconds
         assert all(len(data) <= wire.MAX_DATAGRAM_BYTES for data, _ in datagrams)
         sends += [(now, len(data) + wire.IP_UDP_HEADER_BYTES) for data, _ in datagrams]
@@ -45,40 +45,40 @@ def test_no_interval_of_one_round_exceeds_the_budget_however_late_the_sends_are(
 
 def test_urgent_frames_go_first_and_frames_for_one_peer_share_a_datagram():
     outbox = Outbox(BUDGET_BYTES, ROUND_SECONDS, 1e6)
-    put(outbox, "bulk", 100, Priority.BULK)
+    enqueue_frame(outbox, "bulk", 100, Priority.BULK)
     for peer_id in ("first", "second", "first"):
-        put(outbox, peer_id, 100, Priority.CONTROL)
-    assert [address for _, address in outbox.take_datagrams(0, seal)] == ["first", "second", "bulk"]
+        enqueue_frame(outbox, peer_id, 100, Priority.CONTROL)
+    assert [address for _, address in outbox.take_datagrams(0, seal_frames)] == ["first", "second", "bulk"]
 
 
 def test_blocked_frame_is_sent_at_the_timer_unless_it_has_expired():
     outbox = Outbox(BUDGET_BYTES, ROUND_SECONDS, 1e6)
     for index in range(5):
-        put(outbox, f"peer-{index}", 1100, Priority.CONTROL)
-    assert len(outbox.take_datagrams(0, seal)) == 5
-    put(outbox, "expired", 1100, Priority.CONTROL, expiry=5)
-    put(outbox, "waiting", 1100, Priority.CONTROL)
-    assert outbox.take_datagrams(0, seal) == outbox.take_datagrams(outbox.timer, seal) == []
+        enqueue_frame(outbox, f"peer-{index}", 1100, Priority.CONTROL)
+    assert len(outbox.take_datagrams(0, seal_frames)) == 5
+    enqueue_frame(outbox, "expired", 1100, Priority.CONTROL, expiry=5)
+    enqueue_frame(outbox, "waiting", 1100, Priority.CONTROL)
+    assert outbox.take_datagrams(0, seal_frames) == outbox.take_datagrams(outbox.timer, seal_frames) == []
     assert ROUND_SECONDS <= outbox.timer < 1.01 * ROUND_SECONDS
-    assert [address for _, address in outbox.take_datagrams(outbox.timer, seal)] == ["waiting"]
+    assert [address for _, address in outbox.take_datagrams(outbox.timer, seal_frames)] == ["waiting"]
 
 
 def test_sends_are_paced_to_the_uplink():
     outbox = Outbox(100_000, ROUND_SECONDS, uplink_kbps=80)
     for index in range(20):
-        put(outbox, f"peer-{index}", 926, Priority.ENTRY)
+        enqueue_frame(outbox, f"peer-{index}", 926, Priority.ENTRY)
     now, sent_count = 0.0, 0
     while now < 1:
-        sent_count += len(outbox.take_datagrams(now, seal))
+        sent_count += len(outbox.take_datagrams(now, seal_frames))
         now = outbox.timer
     assert sent_count == 11
 
 
 def test_projection_shares_another_datagram_or_leaves_just_before_its_expiry():
     outbox = Outbox(BUDGET_BYTES, ROUND_SECONDS, 1e6)
-    put(outbox, "a", 400, Priority.SHEAF, expiry=8)
-    put(outbox, "b", 400, Priority.SHEAF, expiry=8)
-    assert outbox.take_datagrams(0, seal) == []
-    put(outbox, "a", 50, Priority.CONTROL)
-    assert [(len(data) > 450, address) for data, address in outbox.take_datagrams(1, seal)] == [(True, "a")]
-    assert [address for _, address in outbox.take_datagrams(outbox.timer, seal)] == ["b"]
+    enqueue_frame(outbox, "a", 400, Priority.SHEAF, expiry=8)
+    enqueue_frame(outbox, "b", 400, Priority.SHEAF, expiry=8)
+    assert outbox.take_datagrams(0, seal_frames) == []
+    enqueue_frame(outbox, "a", 50, Priority.CONTROL)
+    assert [(len(data) > 450, address) for data, address in outbox.take_datagrams(1, seal_frames)] == [(True, "a")]
+    assert [address for _, address in outbox.take_datagrams(outbox.timer, seal_frames)] == ["b"]

@@ -13,7 +13,7 @@ HEAD = RNG.normal(size=(32, 49)).astype(np.float32)
 SCANNER = LeakScanner(SAMPLES, {"beam": HEAD})
 
 
-def quantize(values, level_count):
+def quantize_values(values, level_count):
     return np.rint(values / np.abs(values).max(axis=-1, keepdims=True) * level_count).astype(np.int8)
 
 
@@ -22,7 +22,7 @@ def encode_uint8(values):
 
 
 def encode_int4(values):
-    codes = quantize(values, 7).ravel().view(np.uint8) & 15
+    codes = quantize_values(values, 7).ravel().view(np.uint8) & 15
     return (codes[::2] | codes[1::2] << 4).tobytes()
 
 
@@ -35,13 +35,13 @@ ENCODERS = {
     "float32": lambda values: values.tobytes(),
     "float16": lambda values: values.astype(np.float16).tobytes(),
     "scaled float32": lambda values: (3 * values + 1).tobytes(),
-    "int8": lambda values: quantize(values, 127).tobytes(),
+    "int8": lambda values: quantize_values(values, 127).tobytes(),
     "uint8": encode_uint8,
 }
 HEAD_ENCODERS = ENCODERS | {
     "int4": encode_int4,
     "transposed": lambda values: values.T.tobytes(),
-    "int8 rows with headers": lambda values: b"".join(b"abc" + row.tobytes() for row in quantize(values, 127)),
+    "int8 rows with headers": lambda values: b"".join(b"abc" + row.tobytes() for row in quantize_values(values, 127)),
 }
 
 

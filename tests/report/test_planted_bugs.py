@@ -43,11 +43,11 @@ def count_violations(tmp_path):
 def wrap_method(monkeypatch):
     """Replace a method by `wrapper(original, self, *arguments)`."""
 
-    def wrap(owner, name, wrapper):
+    def wrap_method(owner, name, wrapper):
         original = getattr(owner, name)
         monkeypatch.setattr(owner, name, lambda *arguments: wrapper(original, *arguments))
 
-    return wrap
+    return wrap_method
 
 
 def send_to_all_peers(node, payload):

@@ -31,7 +31,7 @@ def node(tmp_path_factory):
 
 
 @contextmanager
-def connect(node):
+def open_connection(node):
     """Yield a socket and a buffered reader of it."""
     with socket.create_connection(parse_address(node.config.http_address), TIMEOUT_SECONDS) as connection:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -56,7 +56,7 @@ def read_response(reader):
 
 
 def test_connection_bypasses_aiohttp_until_another_kind_of_request(node):
-    with connect(node) as (connection, reader):
+    with open_connection(node) as (connection, reader):
         for request, expected_response in (
             (encode_request(0), (200, False, 0)),
             (encode_request(1, sensor="sonar"), (400, False, None)),
@@ -71,7 +71,7 @@ def test_connection_bypasses_aiohttp_until_another_kind_of_request(node):
 def test_requests_split_at_any_byte_or_pipelined_are_answered_in_order(node):
     data = encode_request(1) + encode_request(2) + STATUS_REQUEST
     for offset in range(1, len(data)):
-        with connect(node) as (connection, reader):
+        with open_connection(node) as (connection, reader):
             connection.sendall(data[:offset])
             node.client.get_status()  # The node reads the first part meanwhile.
             connection.sendall(data[offset:])
@@ -92,7 +92,7 @@ def test_requests_split_at_any_byte_or_pipelined_are_answered_in_order(node):
     ids=["token", "two-lengths", "length-and-chunks", "space", "close", "long-head", "no-head"],
 )
 def test_other_requests_are_left_to_aiohttp(node, request_data, expected_status):
-    with connect(node) as (connection, reader):
+    with open_connection(node) as (connection, reader):
         connection.sendall(encode_request(0))
         assert read_response(reader) == (200, False, 0)
         connection.sendall(request_data)
@@ -100,7 +100,7 @@ def test_other_requests_are_left_to_aiohttp(node, request_data, expected_status)
 
 
 def test_health_request_closes_its_connection(node):
-    with connect(node) as (connection, reader):
+    with open_connection(node) as (connection, reader):
         connection.sendall(b"GET /v2/health/ready HTTP/1.1\r\nHost: node\r\n\r\n")
         assert read_response(reader)[0] == 200
         assert reader.read() == b""

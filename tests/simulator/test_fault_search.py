@@ -41,7 +41,7 @@ def create_event(kind, first_round, last_round, **keys):
 def run_events(monkeypatch):
     """Return a function that lists the failures and limits of two nodes under the given events alone."""
 
-    def run(*events):
+    def run_with_events(*events):
         groups = [{"name": name, "node_count": 1, "sensor_sets": ["radar"], "packet_loss": 0} for name in "ab"]
         keys = {"round_count": 44, "parameter_count": MIN_PARAMETER_COUNT, "group": groups, "event": list(events)}
         monkeypatch.setattr(fault_search, "draw_scenario", lambda seed: parse_scenario(keys))
@@ -50,7 +50,7 @@ def run_events(monkeypatch):
         limits = {name for name in result.coverage if name.startswith("limit.")}
         return limits | {failure.partition(":")[0] for failure in result.failures}
 
-    return run
+    return run_with_events
 
 
 @pytest.mark.parametrize(

@@ -97,7 +97,7 @@ class _PredictionConnection(asyncio.Protocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         self._endpoint.transports.add(self._transport)
-        self._timer = self._loop.call_later(FIRST_REQUEST_TIMEOUT_SECONDS, self._hand_over)
+        self._timer = self._loop.call_later(FIRST_REQUEST_TIMEOUT_SECONDS, self._delegate_to_aiohttp)
 
     def connection_lost(self, error: Exception | None) -> None:
         self._release_transport()
@@ -121,7 +121,7 @@ class _PredictionConnection(asyncio.Protocol):
         body_offset = head_bytes + len(_HEAD_END)
         # aiohttp also takes over from a client that pipelines its requests or does not read its responses.
         if head is None or len(buffer) > body_offset + head.body_bytes or self._transport.get_write_buffer_size():
-            self._hand_over()
+            self._delegate_to_aiohttp()
         elif len(buffer) < body_offset + head.body_bytes:
             self._wait_for_data()
         else:
@@ -145,11 +145,11 @@ class _PredictionConnection(asyncio.Protocol):
         self._transport.write(head.encode() + body)
         if self._buffer:
             self._transport.resume_reading()
-            self._hand_over()
+            self._delegate_to_aiohttp()
 
     def _wait_for_data(self) -> None:
         if self._timer is None:
-            self._timer = self._loop.call_later(PARTIAL_REQUEST_TIMEOUT_SECONDS, self._hand_over)
+            self._timer = self._loop.call_later(PARTIAL_REQUEST_TIMEOUT_SECONDS, self._delegate_to_aiohttp)
 
     def _cancel_timer(self) -> None:
         if self._timer is not None:
@@ -160,7 +160,7 @@ class _PredictionConnection(asyncio.Protocol):
         self._cancel_timer()
         self._endpoint.transports.discard(self._transport)
 
-    def _hand_over(self) -> None:
+    def _delegate_to_aiohttp(self) -> None:
         self._release_transport()
         if not self._transport.is_closing():
             protocol = self._endpoint.fallback()

@@ -66,8 +66,7 @@ class Sheaf:
         self._mode = config.settings.sheaf.mode
         self._state = _restore_state(state, config.beam_count)
         self.stalks = _create_stalks(config, self._state.axis)
-        self.rotation_share = 0.0
-        """What the next messages report (model/drift.py)."""
+        self.rotation_share = 0.0  # What the next messages report (model/drift.py).
         self._round = 0
         self._peer_ids: list[str] = []
         self._messages: dict[str, Message] = {}
@@ -130,7 +129,7 @@ class Sheaf:
         return sum(shares) / max(len(shares), 1)
 
     def encode_state(self) -> bytes:
-        """Serialise the beam axis and the links, about 450 bytes for each."""
+        """Serialise the beam axis and the links, about 500 bytes for each."""
         return msgspec.msgpack.encode(self._state)
 
     def get_link_weights(self) -> dict[str, float]:

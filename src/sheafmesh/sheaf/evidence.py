@@ -8,9 +8,8 @@ from sheafmesh.sheaf.solver import MAX_HELD_OUT_ROWS, Constraint
 
 MAP_EVIDENCE_PER_ROW = 0.5
 MIN_MAP_INDEPENDENCE = 0.35  # Even the rows of one smooth drive locate a shift.
-MAP_ERROR_FLOOR = (
-    0.1  # As a share of the labels' variance. It keeps one drive's position error from passing as a shift.
-)
+# As a share of the labels' variance. It keeps one drive's position error from passing as a shift.
+MAP_ERROR_FLOOR = 0.1
 MAX_INDEPENDENT_WEIGHT = 0.7
 # One drive's labels share its position error and cover part of the road, so a good neighbour outweighs them.
 MAX_CORRELATED_WEIGHT = 14.0

@@ -82,7 +82,8 @@ class LogInvariants(Observer):
             credit = _Credit(time, weigh_update(update)[1])
             if status.encoders[sensor].entry_index == 0:
                 # A node keeps its latest update from the initial weights for a log's first entry.
-                self._initial_credits.get((host.index, sensor), _Credit(time, 0)).weight = 0
+                if replaced_credit := self._initial_credits.get((host.index, sensor)):
+                    replaced_credit.weight = 0
                 self._initial_credits[host.index, sensor] = credit
             elif entry in self._trained_entries[host.index]:
                 continue

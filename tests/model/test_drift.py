@@ -179,6 +179,12 @@ def test_constant_rows_stay(beam_count, value):
     assert_labels_stay(np.full((20, 49), value / 7, np.float32), np.full((20, beam_count), value, np.float32))
 
 
+def test_labels_that_would_overflow_stay(model):
+    samples = render_history((SITE, 100), (TURNED_SITE, 8))
+
+    assert not estimate_for_model(model, replace(samples, labels={"beam": 3e38 * samples.labels["beam"]})).labels
+
+
 def test_correction_stays_on_its_rows_while_the_buffer_turns_over(model, monkeypatch):
     monkeypatch.setattr(sample_buffer, "MAX_BUFFERED_ROWS", 100)
     samples, trainer = render_history((SITE, 90), (TURNED_SITE, 16)), Trainer(CONFIG, 0)

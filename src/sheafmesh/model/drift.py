@@ -22,6 +22,7 @@ from sheafmesh.model.rotation import align_beam_powers
 from sheafmesh.storage.types import FloatArray, SampleBatch
 
 MIN_ROW_COUNT = 8
+MAX_LABEL_MAGNITUDE = 1e12  # Sums of squares of larger labels could overflow float32.
 RECENT_ROW_COUNT = 64
 OWN_SHARE_WEIGHT = 0.3
 REPORTED_SHARE = 0.05
@@ -58,10 +59,10 @@ def estimate_correction(
     """
     labels, has_recent_rotation = {}, False
     for task, (rows, tensor) in compute_task_features(config, encoders, fusion, samples).items():
-        if len(rows) < MIN_ROW_COUNT:
+        targets = aligned = samples.labels[task][rows]
+        if len(rows) < MIN_ROW_COUNT or np.abs(targets).max() > MAX_LABEL_MAGNITUDE:
             continue
         features = tensor.numpy()
-        targets = aligned = samples.labels[task][rows]
         change_points = list_change_points(features, targets)
         if task == "beam":
             reported_index = None if reported_row is None else int(rows.searchsorted(reported_row))

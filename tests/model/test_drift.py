@@ -198,6 +198,24 @@ def test_correction_stays_on_its_rows_while_the_buffer_turns_over(model, monkeyp
     assert estimate.call_count == 1
 
 
+def test_encoders_do_not_train_on_the_newest_arrivals(model):
+    def compute_delta(*batches):
+        trainer = Trainer(CONFIG, 0)
+        for batch in batches:
+            trainer.add_samples(batch)
+            result = trainer.train_round(model.encoders, model.private, None)
+        return result.updates["position"].delta
+
+    initial = render_samples(CONFIG, 50)
+    held_out, trained = (
+        [compute_delta(initial, render_samples(CONFIG, count, seed)) for seed in (1, 2)]
+        for count in (drift.MAX_HELD_OUT_ROWS, drift.MAX_HELD_OUT_ROWS + 1)
+    )
+
+    np.testing.assert_array_equal(*held_out)
+    assert not np.array_equal(*trained)
+
+
 def test_shares_decay_once_no_node_has_a_rotation():
     tracker, share = DriftTracker(CONFIG), 1.0
     for _ in range(10):

@@ -7,7 +7,7 @@ import numpy as np
 
 from sheafmesh.storage.types import FloatArray
 
-MIN_OLD_ROWS = 4
+MIN_OLD_ROWS = 6
 SEGMENT_GROWTH = 1.3
 
 

@@ -2,9 +2,9 @@
 
 `rotation.py` corrects a turned antenna from a few beam labels, and `residual.py` any other change from more labels.
 Heads and encoders both train on the result. One or two labels cannot tell a rotation from an outlier, so nodes also
-diffuse one number, the share of nearby nodes that are certain of a recent rotation:
+diffuse one number, the share of nearby nodes whose own labels show a recent rotation:
 
-    share = OWN_SHARE_WEIGHT * (1 if certain else 0) + (1 - OWN_SHARE_WEIGHT) * mean of the neighbours' shares.
+    share = OWN_SHARE_WEIGHT * (1 if they do else 0) + (1 - OWN_SHARE_WEIGHT) * mean of the neighbours' shares.
 
 A high share lowers the evidence that a node asks of its own labels. It never moves a label by itself.
 """
@@ -24,6 +24,8 @@ from sheafmesh.storage.types import FloatArray, SampleBatch
 MIN_ROW_COUNT = 8
 MAX_LABEL_MAGNITUDE = 1e12  # Sums of squares of larger labels could overflow float32.
 RECENT_ROW_COUNT = 64
+MAX_HELD_OUT_ROWS = 8
+MAX_HELD_OUT_SHARE = 0.2
 OWN_SHARE_WEIGHT = 0.3
 REPORTED_SHARE = 0.05
 # The correction is estimated again after this many rounds if there is new evidence, and otherwise for newer encoders.
@@ -32,7 +34,7 @@ MAX_ESTIMATE_INTERVAL_ROUNDS = 32
 
 
 class Correction(NamedTuple):
-    """New labels for the tasks that changed, in the samples' shapes, and whether a recent rotation is certain."""
+    """New labels for the tasks that changed, in the samples' shapes, and whether these alone show a recent rotation."""
 
     labels: Mapping[str, FloatArray]
     has_recent_rotation: bool
@@ -85,7 +87,9 @@ class DriftTracker:
         self._correction = Correction({}, has_recent_rotation=False)
         self._neighbor_share = 0.0
         self._is_reported = False
+        self._arrived_row_count = 0
         # Rows are numbered in order of arrival, including those that the buffer has dropped.
+        self._initial_row_count: int | None = None
         self._reported_row: int | None = None
         self._estimated_rows = range(0)
         self._estimated_reported_row: int | None = None
@@ -104,6 +108,8 @@ class DriftTracker:
     ) -> SampleBatch:
         """Return this round's corrected `samples`, which start at the row number `first_row`."""
         rows = range(first_row, first_row + len(samples))
+        self._initial_row_count = self._initial_row_count or rows.stop
+        self._arrived_row_count = rows.stop - self._initial_row_count
         was_reported, self._is_reported = self._is_reported, self._neighbor_share >= REPORTED_SHARE
         if self._is_reported and not was_reported:
             self._reported_row = rows.stop
@@ -114,3 +120,11 @@ class DriftTracker:
             self._correction = estimate_correction(self._config, encoders, fusion, samples, reported_row)
             self._estimated_rows, self._estimated_reported_row, self._age_rounds = rows, self._reported_row, 0
         return self._correction.apply(samples, first_row - self._estimated_rows.start)
+
+    def select_training_rows(self, samples: SampleBatch) -> SampleBatch:
+        """Return the result of `correct_samples` without the last few rows that arrived after the first round.
+
+        Encoders would learn to explain those away, and a change that they show could then never be found.
+        """
+        held_out_count = min(self._arrived_row_count, MAX_HELD_OUT_ROWS, int(MAX_HELD_OUT_SHARE * len(samples)))
+        return samples.select_rows(slice(len(samples) - held_out_count))

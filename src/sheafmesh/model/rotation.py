@@ -28,6 +28,7 @@ from sheafmesh.storage.types import FloatArray
 # A false alarm costs a node about 50 points until its next label, so a node on its own needs strong evidence.
 EVIDENCE_THRESHOLD = 6.5
 CORROBORATED_THRESHOLD = 1.7
+REPORT_THRESHOLD = 4.0  # A false report only lowers the neighbours' threshold.
 MAX_ROTATION_COUNT = 4  # A gradual rotation is followed as several steps.
 MIN_ROWS_AFTER_STEP = 3
 SATURATION_POWER = 0.1  # Relative to the best beam.
@@ -40,6 +41,7 @@ CALIBRATION_QUANTILE = 0.85
 QUANTILE_IN_SCALES = 1.6  # That quantile of the absolute value of the t distribution.
 OUTLIER_DENSITY = 0.003  # Relative to the mode. It keeps one row from reaching EVIDENCE_THRESHOLD.
 MIN_SCALE = 0.014  # Encoders have trained on the calibration rows, which understate the error on new ones.
+MAX_RELIABLE_SCALE = 0.045  # Beyond it, as on an untrained encoder, the errors are not t-distributed.
 MISMATCH_EXPONENT = 0.8
 SHIFT_SCALE = 0.1
 CURVATURE = 0.6  # Beams are spaced evenly in the sine of the angle, so the outer ones move less.
@@ -54,10 +56,10 @@ Spectra = NDArray[np.complex64]
 
 
 class Alignment(NamedTuple):
-    """Powers in the present orientation, and the first row after the newest rotation that needed no corroboration."""
+    """Powers in the present orientation, and the first row after the newest rotation that is worth a report."""
 
     powers: FloatArray
-    certain_change_point: int | None
+    reportable_change_point: int | None
 
 
 class _Candidate(NamedTuple):
@@ -86,15 +88,16 @@ def align_beam_powers(
     ordered_powers = powers[:, order]
     spectra = _compute_spectra(ordered_powers)
     peaks = (_find_peaks(ordered_powers) + 0.5) / len(order)
-    shifts, certain_points = np.zeros(len(powers), np.float32), []
+    shifts, reportable_points = np.zeros(len(powers), np.float32), []
     for _ in range(MAX_ROTATION_COUNT):
         shifted_spectra = _shift_spectra(spectra, shifts)
         candidates = [
             _evaluate_change_point(features, shifted_spectra, peaks + shifts, point) for point in change_points
         ]
-        if best := _select_candidate(candidates, EVIDENCE_THRESHOLD):
-            certain_points.append(best.change_point)
-        elif reported_row is not None:
+        if reportable := _select_candidate(candidates, REPORT_THRESHOLD):
+            reportable_points.append(reportable.change_point)
+        best = _select_candidate(candidates, EVIDENCE_THRESHOLD)
+        if best is None and reported_row is not None:
             earlier = [candidate for candidate in candidates if candidate.change_point <= reported_row]
             best = _select_candidate(earlier, CORROBORATED_THRESHOLD)
         if best is None:
@@ -104,17 +107,19 @@ def align_beam_powers(
         shifts[:change_point] += step_shifts[:change_point]
         # A rotation may be gradual, so it corroborates further steps, unless too few rows have followed them.
         reported_row = len(powers) - MIN_ROWS_AFTER_STEP
+    reportable_point = max(reportable_points, default=None)
     if not shifts.any():
-        return Alignment(powers, None)
+        return Alignment(powers, reportable_point)
     aligned_powers = np.fft.irfft(_shift_spectra(np.fft.rfft(ordered_powers).astype(np.complex64), shifts), len(order))
-    return Alignment(aligned_powers[:, np.argsort(order)].astype(np.float32), max(certain_points, default=None))
+    return Alignment(aligned_powers[:, np.argsort(order)].astype(np.float32), reportable_point)
 
 
 def _select_candidate(candidates: list[_Candidate], threshold: float) -> _Candidate | None:
-    """Return the best candidate, if all of them together have the evidence `threshold`."""
-    if np.logaddexp.reduce([candidate.evidence for candidate in candidates]) >= threshold:
-        return max(candidates, key=lambda candidate: candidate.evidence)
-    return None
+    """Return the best candidate, if all together have the evidence `threshold` and its most probable shift is not 0."""
+    if np.logaddexp.reduce([candidate.evidence for candidate in candidates]) < threshold:
+        return None
+    best = max(candidates, key=lambda candidate: candidate.evidence)
+    return best if best.shift else None
 
 
 def _evaluate_change_point(features: FloatArray, spectra: Spectra, peaks: FloatArray, point: ChangePoint) -> _Candidate:
@@ -127,6 +132,7 @@ def _evaluate_change_point(features: FloatArray, spectra: Spectra, peaks: FloatA
     displacements = displacements if is_forward else -displacements
     # The last factor is for the fitted segment's own error, which is common to all compared rows.
     row_weight = compared.independence * row_count / len(displacements) * (1 - row_count / len(features))
+    row_weight *= min(MAX_RELIABLE_SCALE / float(scales.mean()), 1.0) ** 2
     residuals = displacements[:, None] - (1 - CURVATURE * positions**2)[:, None] * _SHIFTS
     log_likelihoods = row_weight * _compute_log_densities(residuals / scales[:, None]).sum(axis=0)
     log_posteriors = log_likelihoods - log_likelihoods[len(_SHIFTS) // 2] + _SHIFT_LOG_PRIORS

@@ -69,7 +69,8 @@ class Trainer:
         samples = self.drift.correct_samples(encoders, fusion, samples, self._buffer.dropped_row_count)
         plan = plan or TrainingPlan()
         step_count = REFINING_STEP_COUNT if plan.is_refining else LOCAL_STEP_COUNT
-        deltas, fusion = self._train_encoders({**encoders, **plan.encoders}, fusion, samples, step_count)
+        training_samples = self.drift.select_training_rows(samples)
+        deltas, fusion = self._train_encoders({**encoders, **plan.encoders}, fusion, training_samples, step_count)
         fits = fit_heads(self._config, encoders, fusion, samples)
         reliability = _compute_reliability(fits)
         updates = {sensor: EncoderUpdate(delta, len(samples), reliability) for sensor, delta in deltas.items()}

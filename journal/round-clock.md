@@ -29,7 +29,7 @@ number, whichever is greater. The open question was how the numbers return to me
 | Commit nothing until mesh time catches up. | Not built: the node would serve one model for an hour. |
 | Never return. | Not built: any later wipe would be a rollback, for the rest of the node's life. |
 | Work every second round. | Seeds 173 and 1607 failed. Nodes in opposite phases never served the same entry. |
-| Skip one round in eight, the same one on every node (chosen). | No failure in the 1,320 seeds below 10,000 that have a clock step, apart from the last row of the next table and one that is not about clocks. |
+| Skip one round in eight, the same one on every node (chosen). | No failure in the 1,320 seeds below 10,000 that have a clock step, apart from the negative rounds below and one that is not about clocks. |
 
 The checkpoint now also holds the mesh round, and the clock starts from that. Starting from the number would have let a
 node that is one ahead push the fleet's time forward at each restart.
@@ -40,7 +40,7 @@ node that is one ahead push the fleet's time forward at each restart.
 | By reading: of two unconfirmed clocks in conflict the later won. One fast clock and one restarted neighbour, cut off together for three rounds, moved the whole fleet forward for good. | The earlier wins. That was impossible while a node whose time stepped back had to repeat its round number. |
 | By reading: on a full disk, the last model kept `encoders_in_sync: true` for ever. | The mark expires two rounds after its commit. |
 | With every clock right, a node that was paused before its clock was confirmed read 8-round-old datagrams from its socket, took their time and passed it on (seed 1217, `none`; the limit `mesh_time_behind` had hidden this). | A step back that a delay could explain needs a second datagram with the same lag, 0.4 round later. |
-| The new schedule trained a negative round after a step back to before the epoch (seeds 6712, 7991, 9697). | Fixed. |
+| The new schedule trained a negative round after a step back to before the epoch (seeds 6712, 7991, 9697), and an empty node waited with its slow neighbours (21193). | A clock that has passed the epoch ignores a time before it. |
 
 ## Rollbacks after a lost disk
 

@@ -95,7 +95,8 @@ of one entry at the probe.
 Most such findings began with one lost announcement on a link with no alternative, which only the mid-round hello
 repaired. A node whose other neighbours all fetch from it now probes its source when the entry is late. Of 600 rounds
 (6 nodes, 2% loss, 3 seeds), those that ended with a holder behind fell from 34 to 16 on a line, from 65 to 19 on a star
-and from 3 to 1 on a geometric graph, for at most 1% more bytes.
+and from 3 to 1 on a geometric graph, for at most 1% more bytes. A holder that had missed one entry also trained at once
+when the next arrived, two entries behind, although the gap closes in one round trip (seed 20903). It now waits for that.
 
 When the log began to count a node's update from the initial weights, the credit check failed (seed 925): the node keeps
 its latest such update, and the check had credited its first. It now credits the latest, and cancels the one before.

@@ -81,3 +81,9 @@ def test_time_that_a_delay_could_explain_is_adopted_when_it_is_repeated():
     for peer_time, now in ((512.0, 120.0), (513.0, 130.0)):
         clock.observe_peer_time(peer_time, is_peer_confirmed=True, is_current=True, now=now)
     assert (clock.is_confirmed, clock.get_time(130.0)) == (True, 513.0)
+
+
+def test_clock_that_has_passed_the_epoch_does_not_return_to_before_it():
+    clock = create_clock(1.0)
+    clock.observe_peer_time(-1.5, is_peer_confirmed=True, is_current=True, now=0.0)
+    assert (clock.is_confirmed, clock.get_time(0.0)) == (False, 1.0)

@@ -7,6 +7,7 @@ Invariants:
 - A confirmed clock never goes backward. It follows any confirmed neighbour that is ahead; a received time is never
   later than its sender's clock, so the fleet cannot run ahead of its fastest member.
 - An unconfirmed time never moves a confirmed clock, so a wrong wall clock does not spread.
+- A clock that has passed the epoch never returns to before it, where its node would wait instead of answering.
 - Of two unconfirmed clocks that disagree, the earlier wins, since a confirmed clock can still be corrected forward.
   The later wins only if its node has a durable round after the earlier time.
 """
@@ -65,7 +66,7 @@ class MeshClock:
             is_peer_confirmed or not self._is_contradicted or now > conflict_deadline
         ):
             return self._confirm_time(max(lead, 0.0))
-        if self._is_possible_delay(-lead, now):
+        if peer_time < 0 <= self.get_time(now) or self._is_possible_delay(-lead, now):
             return 0.0
         if is_current and lead > 0:
             self._yield_at = min(self._yield_at, now + _YIELD_TIMEOUT_ROUNDS * self._round_seconds)

@@ -45,5 +45,5 @@ class RoundCounter:
         self.durable_round, self._first_unused_round = round_number, round_number + has_model
 
     def get_next_round(self, now: float) -> int:
-        """Return the mesh round in which to train next. A clock may have stepped back to before the epoch."""
-        return max(0, floor(self._clock.get_time(max(now, self._next_round_seconds))))
+        """Return the mesh round in which to train next."""
+        return floor(self._clock.get_time(max(now, self._next_round_seconds)))

@@ -203,3 +203,13 @@ def test_lost_announcement_on_a_line_is_repaired_before_the_next_hello():
     simulation.run_until(13.4)
     statuses = get_encoder_statuses(simulation)
     assert statuses[other_index].entry_index == statuses[sequencer_index].entry_index
+
+
+def test_holder_that_missed_one_entry_serves_the_next_in_its_round():
+    simulation = create_line(["camera", "camera"])
+    run_round(simulation, 12)
+    cut_link(simulation, 0, 1)
+    run_round(simulation, 13)
+    simulation.blocked_links.clear()
+    run_round(simulation, 14)
+    assert len({status.entry_hash for status in get_encoder_statuses(simulation).values()}) == 1

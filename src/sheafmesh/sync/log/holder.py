@@ -35,6 +35,8 @@ LATEST_TRAINING_PHASE = 0.7
 _MAX_SYNC_LAG = 2
 # A holder that has been catching up for this long asks for smaller entries.
 _LAGGING_ROUNDS = 1.0
+# A holder that falls behind usually lacks one entry, so training waits this long for the catch-up.
+_GAP_REPAIR_ROUNDS = 0.4
 _STALLED_DOWNLOAD_ROUNDS = 0.9
 _MAX_STALLED_HEAD_COUNT = 4
 
@@ -89,7 +91,8 @@ class Holder(Relay):
     def get_training_window(self, round_number: int) -> tuple[bool, float]:
         """Return whether this round's entry has arrived or cannot be used, and its contribution's deadline."""
         if not self._is_at_head():
-            return True, inf
+            behind_since = self._catch_up.behind_since
+            return (False, behind_since + _GAP_REPAIR_ROUNDS) if behind_since >= round_number else (True, inf)
         is_recent = self._flood.wave.arrival_time >= round_number - 1 + LATEST_TRAINING_PHASE
         is_ready = is_recent and self._is_contribution_pending()
         return is_ready, self._echo.deadline if is_ready else inf

@@ -48,8 +48,9 @@ def _is_history_lost(run: Run, boots: list[DiskState], finding: Finding) -> bool
     kept_round = maxima[(boot.time <= rounds) & (rounds < finding.round)].max(initial=-1)
     reply_round = minima[(rounds == finding.round) & (minima >= 0)].min(initial=lost_round)
     error_rounds = min(0.0, *(_get_clock_error_rounds(run, later) for later in boots if later.time >= boot.time))
-    # A reply at the start of a round gives the round before.
-    return bool(max(kept_round, finding.round + error_rounds - 2) <= reply_round < lost_round)
+    # A reply at the start of a round gives the round before, and on a full disk it repeats the last one.
+    is_current = reply_round >= max(kept_round, finding.round + error_rounds - 2)
+    return bool((is_current or reply_round == kept_round) and reply_round < lost_round)
 
 
 def _is_waiting_for_epoch(run: Run, boots: list[DiskState], round_number: int) -> bool:

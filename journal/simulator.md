@@ -134,3 +134,6 @@ to 5,000:
 | log, dead | 447, 441 | 182, 192 | 218,248, 218,460 |
 | gossip, live | 92, 91 | 194, 196 | 217,572, 217,608 |
 | gossip, dead | 86, 82 | 166, 166 | 217,180, 217,212 |
+
+At 3aaea5c, with the table of applied updates judged apart, it passes. The log's largest node holds 534 and 529 KiB with
+a live neighbour and 533 and 531 with a dead one, and the rest of its database is 94 KiB in every period.

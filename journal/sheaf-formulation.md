@@ -11,6 +11,27 @@ A beam head with under 50 labels scores 80.8, and 92.4 with 1,000 labels on the 
 86.8. Heads with 50 to 250 labels are within 2 points of that limit. So the sheaf can only matter to few-label nodes,
 and must not disturb the others.
 
+## Ceilings
+
+What a head with under 50 labels gains from an oracle that ignores privacy (seeds 0 to 4; off: 82.5 on both tasks). Beam
+shifts are fitted on the node's labels, and each row has its best prior strength. A node has 3.8 neighbours with its
+task, of which 1.4 share no sensor with it.
+
+| oracle | beam | blockage | mean |
+| --- | --- | --- | --- |
+| 200 labels of its own | +9.6 | +4.2 | +6.9 |
+| the mean of the neighbours' whole heads as the prior | +6.0 | +1.6 | +3.8 |
+| a head fitted on the neighbours' raw samples as the prior | +6.3 | +1.6 | +3.9 |
+| the same from two hops | +6.3 | +1.2 | +3.7 |
+| the same from the neighbours that share no sensor | +4.3 | +0.9 | +2.6 |
+| whole heads from two hops, if every node had 2,000 labels | +7.4 | +3.1 | +5.2 |
+| the neighbours' W^T W as the ridge metric | +2.1 | +1.0 | +1.5 |
+| no neighbour: the best ridge | +1.5 | +0.3 | +0.9 |
+
+So the goal of 5 points is above what the neighbours' raw samples give a linear prior, and the goal of 2 with no shared
+sensor needs three quarters of their whole heads over 1.4 links. Two hops add nothing. The likely reason is each site's
+obstacle, which differs between neighbours by about its own width.
+
 ## Options
 
 | option | beam | blockage | notes |
@@ -84,6 +105,58 @@ part of the road. The node's own head then looks perfect, and the neighbour's er
 The last row gains more but harms mismatched sites. The discount leaves the synthetic figures unchanged. It reads the
 samples' order, so a drive that is ingested in shuffled order is treated as independent samples.
 
+### Whole sectors and strong weights
+
+That version left most of the real-data gain unused. A consensus of whole heads scores 29.1 / 33.2 / 36.0 / 38.5 at
+weights 0.3 / 1 / 3 / 10, against 24.2 for off and 28.2 for the sheaf (mean of four scenarios and both splits). One
+drive's labels share that drive's position error, so neighbours should outweigh them.
+
+| change, each on top of the previous one | top-1 |
+| --- | --- |
+| 12 cosines over 20 of 64 beams, weight 0.7 | 28.6 |
+| weight 14 for correlated rows | 29.9 |
+| all 24 beams of a wider sector, sent at rank 10 (seed 0 only) | 34.4 |
+
+- Real arrays have per-beam detail that the leading cosines drop: 2 points at equal width. Truncating the rank instead
+  costs nothing down to rank 8, and 0.9 at rank 5. On synthetic sites the two codes tie.
+- Failure: truncated cosines at different positions make the iteration diverge at high weights (top-1 of 3 to 12 in a
+  version without the error gate). Whole sectors average beam by beam, which is stable.
+- A third, middle sector gained 0.1, and 13 rather than 12 of 32 beams 0.4. Both reveal more. Not taken.
+- Failure: NumPy's `eigh` did not converge on one node's Laplacian block, whose eigenvalues are clustered. The block now
+  uses LAPACK's QR driver.
+
+A high weight harms a node whose antenna differs, so the rows below add planted shifts of 3 beams' standard deviation
+and give a quarter of the nodes 400 labels. They are gains over off, on five of the scenarios and splits.
+
+| shift fit and gate | aligned: top-1 | shifted: 50 labels | shifted: 400 labels |
+| --- | --- | --- | --- |
+| rows discounted in full | 35.7 | -0.6 | -0.1 |
+| by the square root | 35.6 | +1.2 | +0.3 |
+| by the fourth root | 34.7 | +3.5 | +0.4 |
+| and a gate on the node's error on held-out halves of its rows | 34.6 | +4.9 | +0.6 |
+| **to no less than 0.35 of the rows, with an error floor** (another five, final margin) | **34.0** | **+2.2** | **+0.4** |
+| the same with no floor and the cube root | 33.3 | +3.5 | +0.2 |
+| the chosen one with weight 30 | 34.0 | +1.0 | +0.3 |
+
+Any root fails on one perfectly smooth drive, where the discount is 0.001: a unit test showed a shift of two beams being
+ignored at weight 9. Hence the lower limit.
+
+### On synthetic sites
+
+Each change alone, for beam heads under 50 labels (seeds 0 to 4; the last four rows also on mismatched sites):
+
+| change | gain | taken |
+| --- | --- | --- |
+| heads under 45 labels relay and send nothing of their own | -0.06 | yes, at 40, for privacy |
+| sides chosen so that each node's links cover both | +0.25 | no: it needs a durable negotiation per link |
+| a third, middle sector | +0.63 | no: it is not private |
+| no relays through few-label nodes | -0.43 | no |
+| relays for two hops / any number | +0.24 / +0.28 | two |
+| covariance jitter 0.003 instead of 0.02 | +0.17 | yes |
+| quarter-beam shifts; a non-stationary covariance | +0.09; 0.00 | no |
+
+The wider privacy margin then cost about 0.6, so the net gain on synthetic sites is as before.
+
 ## Across tasks
 
 Wrong guess: that one task's head would be a useful feature for the other. Whole beam heads as extra features changed
@@ -92,6 +165,17 @@ The embedding already holds what they compute. So a link between different tasks
 the node without a beam head relays from one of its other neighbours. That gains 0.6 for few-label beam heads. Relaying
 blockage contrasts the same way gained 0.2, and those turned out to carry nothing.
 
+The ceiling is low. If the other task's nodes had labels of the *same* task instead, beam-only nodes would gain 2.3 and
+blockage-only nodes 2.7 (seeds 0 to 4), so the goal of 2 asks another task to be nearly as good as one's own. The two
+tasks compete in the encoders. Against -0.1 for beams and +1.3 for blockage (seeds 0 to 7):
+
+| change to the objective | beam | blockage |
+| --- | --- | --- |
+| blockage loss weighted by 0.4 / 0.15 | +0.7 / +0.9 | -0.6 / -2.1 |
+| the beam head's scale on blockage features 0.05, from 0.2 | 0.0 | 0.0 |
+| the blockage head's scale on beam features 0.1 / 0.4 | -0.1 / -0.2 | +0.1 / -0.3 |
+| an eighth of the embedding for blockage | 0.0 | -0.7 |
+
 ## A bus's new links
 
 A link has no learned state: its map and weight are closed-form functions of one message and the node's labels. A new
@@ -99,5 +183,6 @@ link therefore works fully from its first message. Two rounds of exchange gave 5
 
 ## Cost
 
-With 8 links, both tasks and 1,024 labels, a round took 10.6 ms of CPU on an overloaded host. Computing the labels'
-second moments once for all links brought it to 5.6 ms. A message is 400 bytes and the durable state 3.7 kB.
+On `district` a node's round takes 3.3 to 4.1 ms of CPU, against 2.2 to 3.8 ms with six cosines (alternating runs on a
+loaded host). Computing the candidate maps' label energies and each sector's factorisation once per round saved about
+1 ms. A message is at most 474 bytes, and a node sends 2.8 kB a round on average.

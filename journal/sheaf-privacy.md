@@ -37,7 +37,7 @@ little, since the outer scenes are the ones for which a few-label node has no la
 | 12 beams anywhere | +5.3 | 70 | 52% |
 | outward from the mean best beam + 0 / 1 / 2 / 3 / 4 beams | +6.1 / +6.0 / +5.8 / +5.5 / +5.1 | 72 / 68 / 63 / 59 / 55 | 39% / 16% / 8% / 2% / 0% |
 | + 3.5 beams, best of all methods per link, whole history | +5.7 | 60 | 3.5% |
-| **+ 3 beams + 2 standard errors, the same** | **+5.2** | **55** | **0.7%** |
+| + 3 beams + 2 standard errors, the same | +5.2 | 55 | 0.7% |
 
 The last step was taken after a first run on the reporting seeds showed 2 to 4% of the links within 15 points. Its
 parameters were chosen on the tuning seeds.
@@ -53,6 +53,51 @@ grew from 2 to 50 labels a node, this raised the rebuilt score from 51 to 54, wi
 
 Not chosen: one sector per node rather than per link. Colluding neighbours would then learn no more than one, but the
 two ends of a link would no longer share a space.
+
+## Every link
+
+Wrong guess: that the last 1 to 2% were all sectors on busy beams. Half were heads with under 25 labels that score 58 to 74
+themselves, so that an ordinary reconstruction comes close. They also teach nothing. Now a head needs 40 labels, and the
+margin is measured in half-widths of the labels' main lobe (2.7 beams here, and 2 of 64 on sharpened real data). The rows
+are for about 1,400 distinct link histories on seeds 0 to 7, similar and mismatched, with whole sectors of 12 beams.
+
+| half-widths | standard errors | least labels | gain | least margin | under 15 |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 2 | 32 | +4.5 | 5.0 | 3 |
+| 1.3 | 2 | 32 | +4.2 | 10.9 | 1 |
+| 1.3 | 3 | 32 | +3.9 | 16.6 | 0 |
+| 1.3 | 2 | 48 | +4.1 | 15.5 | 0 |
+| with two-hop relays: 2 | 0 | 40 | +4.2 | 15.0 | 0 |
+| 1.7 | 2 | 40 | +4.0 | 17.9 | 0 |
+| **2** | **1** | **40** | **+3.9** | **17.5** | **0** |
+
+The last two tie here. The last leaves a narrower gap on real data, where the traffic is wide and the lobes are narrow.
+
+Fixed noise on the projection, meant to hide the sidelobes, did not raise the least margin (12.2 and 15.6, from 14.7) and
+cost 0.4 and 1.5 points. Rank 4 raised it to 18.1 for 0.8 points, a worse trade than the margin.
+
+On DeepSense 6G with 50 labels a node (lockstep, five scenarios and splits), the real head scores 69 points and the
+decoded one 45, and 13% of the links are within 15. In top-1 it is 33 against 22. The margin was not tuned on these.
+
+## A stronger reconstruction, which no useful sector passes
+
+The decoders above say nothing about scenes outside the sector. But the embedding lays the scenes out along a curve, and
+other sites' labels tell how much traffic each beam gets. Self-training with Sinkhorn scaling unrolls the rest of the
+curve from the sector.
+
+| sector (uncoupled heads, seeds 0 to 4) | mean margin | links within 15 points |
+| --- | --- | --- |
+| 12 beams, from 6 beside the mean best beam | 16 | 51% |
+| 6 beams, from 9 | 31 | 18% |
+| 1 beam, at 9 | 47 | 2% |
+| 1 beam, at 11, where almost no traffic is | 48 | 0% |
+| no message: the same method from the first principal component | 64 | 0% |
+| no message: a neighbour's own head | 30 | 44% |
+
+The method needs the sender's encoders and fusion, unlabelled scenes from its site and labels from other sites. Whoever
+has such labels with their inputs can fit a head of their own, which comes as close about as often, with the sheaf off.
+What a sector adds is the antenna's yaw, and that is also what makes it useful. The sheaf stays on, and the benchmark
+reports all three figures.
 
 ## Blockage: nothing useful is private
 
@@ -73,5 +118,11 @@ with zeros gained the same. The pull was only smoothing the head across horizons
 part of the uncoupled fit (a second-difference penalty of 100 / rows: +2.0 under 50 labels, no horizon worse by more
 than 0.1), so the references have it too, and the table above was measured with it.
 
+Wrong guess: that the receiver's own labels could supply the head's top principal components, so that a link need carry
+only the rest. With the sender's top 3 / 4 / 5 / 6 components removed, the gain was 0.5 / 0.4 / 0.1 / 0.2, and 15% / 4% /
+2% / 2% of the links were within 15 points. The three quarters of the embedding that favour beams gain 0.2 as an oracle,
+and the other quarter holds the whole head.
+
 The blockage link keeps the one private row, at 60 bytes a message, so that both tasks use one mechanism. It gains
-nothing measurable. The 1.4 points of the first row are what the limit costs.
+nothing measurable. It too needs 40 labels: one link was within 13 points because of a weak real head.
+The 1.4 points of the first row are what the limit costs.

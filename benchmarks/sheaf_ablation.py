@@ -11,6 +11,7 @@ import multiprocessing
 import os
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
@@ -117,29 +118,20 @@ def measure_tasks(seed: int) -> dict[str, Rows]:
     return {"tasks": rows}
 
 
-def measure_simulated(seeds: Sequence[int], worker_count: int) -> tuple[Rows, Rows]:
-    """Return the gains, and each run's (score, gap closed, worst-decile harm against training alone)."""
-    gains, summaries = defaultdict(list), defaultdict(list)
-    for sites in SITES:
-        for seed in seeds:
-            scenario, metrics = load_district(seed, sites), {}
-            for mode in ("off", "procrustes"):
-                scores = simulate_fleet(scenario, mode, worker_count)
-                metrics[mode] = {node.index: node.metrics["mesh"] for node in scores.nodes}
-                summary = (
-                    scores.compute_means()["mesh"],
-                    scores.compute_gap_closed(),
-                    scores.compute_worst_decile_harm(),
-                )
-                summaries[sites, mode].append(summary)
-            samples = Deployment(scenario).samples
-            for index in sorted(metrics["off"].keys() & metrics["procrustes"].keys()):
-                off, coupled = metrics["off"][index], metrics["procrustes"][index]
-                task_points = {task: coupled[task] - off[task] for task in TASKS if task in off}
-                gains[sites, "procrustes"].append(
-                    Gain(seed, samples.get_sample_count(index, ROUND_COUNT - 1), task_points)
-                )
-    return gains, summaries
+def measure_simulated(seed: int, sites: str) -> dict[str, Rows]:
+    """Return the gains, and each mode's (score, gap closed, worst-decile harm against training alone)."""
+    scenario, metrics, summaries, gains = load_district(seed, sites), {}, {}, []
+    for mode in ("off", "procrustes"):
+        scores = simulate_fleet(scenario, mode)
+        metrics[mode] = {node.index: node.metrics["mesh"] for node in scores.nodes}
+        summary = (scores.compute_means()["mesh"], scores.compute_gap_closed(), scores.compute_worst_decile_harm())
+        summaries[sites, mode] = [summary]
+    samples = Deployment(scenario).samples
+    for index in sorted(metrics["off"].keys() & metrics["procrustes"].keys()):
+        off, coupled = metrics["off"][index], metrics["procrustes"][index]
+        task_points = {task: coupled[task] - off[task] for task in TASKS if task in off}
+        gains.append(Gain(seed, samples.get_sample_count(index, ROUND_COUNT - 1), task_points))
+    return {"simulated gains": {(sites, "procrustes"): gains}, "summaries": summaries}
 
 
 def format_gains(gains: list[Gain]) -> list[str]:
@@ -182,13 +174,14 @@ def print_table(title: str, columns: Iterable[str], rows: Rows, format_cells: Ca
     print(f"{title}\n", *(f"| {' | '.join(cells)} |" for cells in lines), "", sep="\n", flush=True)
 
 
-def measure_lockstep(seeds: Sequence[int], worker_count: int) -> dict[str, Rows]:
+def measure_tables(seeds: Sequence[int], worker_count: int, is_lockstep_only: bool) -> dict[str, Rows]:
     tables: dict[str, Rows] = defaultdict(lambda: defaultdict(list))
-    with multiprocessing.get_context("fork").Pool(worker_count) as pool:
-        jobs = [pool.apply_async(measure_modes, (seed, sites)) for sites in SITES for seed in seeds]
-        jobs += [pool.apply_async(measure_tasks, (seed,)) for seed in seeds]
+    measurements = [measure_modes] if is_lockstep_only else [measure_simulated, measure_modes]
+    with ProcessPoolExecutor(worker_count, multiprocessing.get_context("fork")) as pool:
+        jobs = [pool.submit(measure, seed, sites) for measure in measurements for sites in SITES for seed in seeds]
+        jobs += [pool.submit(measure_tasks, seed) for seed in seeds]
         for job in jobs:
-            for name, rows in job.get().items():
+            for name, rows in job.result().items():
                 for key, records in rows.items():
                     tables[name][key] += records
     return tables
@@ -202,14 +195,14 @@ def main() -> None:
     arguments = parser.parse_args()
     torch.set_num_threads(1)
 
-    tables = measure_lockstep(arguments.seeds, arguments.workers)
+    tables = measure_tables(arguments.seeds, arguments.workers, arguments.lockstep_only)
     print_table("Points above sheaf.mode=off", ("sites", "mode", *GAIN_COLUMNS), tables["gains"], format_gains)
     columns = ("nodes", "without the other task", "gain with it", "through encoders", "through the sheaf")
     print_table("Across tasks", columns, tables["tasks"], format_tasks)
     columns = ("sites", "head", "from", "method", "real", "rebuilt", "mean margin", "least margin", "margin under 15")
     print_table("Rebuilt heads", columns, dict(sorted(tables["privacy"].items())), format_privacy)
     if not arguments.lockstep_only:
-        gains, summaries = measure_simulated(arguments.seeds, arguments.workers)
+        gains, summaries = tables["simulated gains"], tables["summaries"]
         print_table("Simulator: points above sheaf.mode=off", ("sites", "mode", *GAIN_COLUMNS), gains, format_gains)
         columns = ("sites", "mode", "score", "gap closed", "worst_decile_harm, worst seed")
         print_table("Simulator: against the references", columns, summaries, format_summaries)

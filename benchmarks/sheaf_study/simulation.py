@@ -10,10 +10,10 @@ from sheafmesh.testbed.scenario import Scenario
 from sheafmesh.testbed.simulator.runner import run_simulation
 
 
-def simulate_fleet(scenario: Scenario, mode: str, worker_count: int) -> ScoreSet:
+def simulate_fleet(scenario: Scenario, mode: str) -> ScoreSet:
     """Return the scores of the mesh and of both references at the scenario's last round."""
     deployment = Deployment(scenario, [f"sheaf.mode={mode}"])
     with tempfile.TemporaryDirectory() as directory:
-        run_simulation(deployment, "sheaf-ablation", Path(directory), worker_count)
+        run_simulation(deployment, "sheaf-ablation", Path(directory))
         score_sets = build_score_sets(Run([Path(directory)]), train_references(deployment))
     return score_sets[max(score_sets)]

@@ -117,6 +117,14 @@ def test_rows_in_order_along_the_street_are_not_a_change(model):
     assert not estimate_for_model(model, ordered).labels
 
 
+def test_report_does_not_shift_correlated_rows():
+    angles = np.linspace(0.3, 0.6, 50)
+    features, targets = create_index_labelled_rows(angles)
+    targets[-20:] = np.roll(targets[-20:], 2, axis=1)
+
+    assert align_beam_powers(features, targets, list_change_points(features, targets), 50).powers is targets
+
+
 def test_untrained_encoder_is_not_a_rotation():
     config = build_config(("camera", "lidar"), ("beam",))
     for seed in range(30):
@@ -125,6 +133,17 @@ def test_untrained_encoder_is_not_a_rotation():
         correction = estimate_correction(config, create_encoders(config), np.zeros((2, 49), np.float32), samples)
 
         assert not correction.has_recent_rotation
+
+
+@pytest.mark.parametrize("sensor", ["radar", "position"])
+def test_long_history_on_an_untrained_encoder_is_not_a_change(sensor):
+    config = build_config((sensor,), ("beam",))
+    for seed in range(10):
+        samples = render_samples(config, 3000, seed)
+
+        correction = estimate_correction(config, create_encoders(config), np.zeros((1, 49), np.float32), samples)
+
+        assert correction == ({}, False)
 
 
 def create_index_labelled_rows(angles):
@@ -198,7 +217,9 @@ def test_correction_stays_on_its_rows_while_the_buffer_turns_over(model, monkeyp
     assert estimate.call_count == 1
 
 
-def test_encoders_do_not_train_on_the_newest_arrivals(model):
+def test_encoders_do_not_train_on_the_newest_arrivals(model, monkeypatch):
+    monkeypatch.setattr(drift, "START_ROUND_COUNT", 1)
+
     def compute_delta(*batches):
         trainer = Trainer(CONFIG, 0)
         for batch in batches:
@@ -214,6 +235,17 @@ def test_encoders_do_not_train_on_the_newest_arrivals(model):
 
     np.testing.assert_array_equal(*held_out)
     assert not np.array_equal(*trained)
+
+
+def test_new_node_waits_for_its_encoders_before_the_first_estimate(model):
+    trainer, private, shares = Trainer(CONFIG, 0), {}, []
+    trainer.add_samples(render_history((SITE, 90), (TURNED_SITE, 10)))
+
+    for _ in range(drift.MIN_ESTIMATE_INTERVAL_ROUNDS):
+        private = trainer.train_round(model.encoders, private, None).model.private
+        shares.append(trainer.drift.get_share())
+
+    assert shares == [0] * (len(shares) - 1) + [drift.OWN_SHARE_WEIGHT]
 
 
 def test_shares_decay_once_no_node_has_a_rotation():

@@ -26,6 +26,7 @@ MAX_LABEL_MAGNITUDE = 1e12  # Sums of squares of larger labels could overflow fl
 RECENT_ROW_COUNT = 64
 MAX_HELD_OUT_ROWS = 8
 MAX_HELD_OUT_SHARE = 0.2
+START_ROUND_COUNT = 32  # Young encoders need every row, so those of the first rounds are not held out.
 OWN_SHARE_WEIGHT = 0.3
 REPORTED_SHARE = 0.05
 # The correction is estimated again after this many rounds if there is new evidence, and otherwise for newer encoders.
@@ -87,9 +88,9 @@ class DriftTracker:
         self._correction = Correction({}, has_recent_rotation=False)
         self._neighbor_share = 0.0
         self._is_reported = False
-        self._arrived_row_count = 0
+        self._round_count = self._arrived_row_count = 0
         # Rows are numbered in order of arrival, including those that the buffer has dropped.
-        self._initial_row_count: int | None = None
+        self._initial_row_count = 0
         self._reported_row: int | None = None
         self._estimated_rows = range(0)
         self._estimated_reported_row: int | None = None
@@ -103,12 +104,18 @@ class DriftTracker:
         """Take the mean of the neighbours' shares."""
         self._neighbor_share = share
 
+    def postpone_estimate(self) -> None:
+        """Wait one interval, because untrained encoders cause false reports."""
+        self._age_rounds = 0
+
     def correct_samples(
         self, encoders: Mapping[str, FloatArray], fusion: FloatArray, samples: SampleBatch, first_row: int
     ) -> SampleBatch:
         """Return this round's corrected `samples`, which start at the row number `first_row`."""
         rows = range(first_row, first_row + len(samples))
-        self._initial_row_count = self._initial_row_count or rows.stop
+        self._round_count += 1
+        if self._round_count <= START_ROUND_COUNT:
+            self._initial_row_count = rows.stop
         self._arrived_row_count = rows.stop - self._initial_row_count
         was_reported, self._is_reported = self._is_reported, self._neighbor_share >= REPORTED_SHARE
         if self._is_reported and not was_reported:
@@ -122,7 +129,7 @@ class DriftTracker:
         return self._correction.apply(samples, first_row - self._estimated_rows.start)
 
     def select_training_rows(self, samples: SampleBatch) -> SampleBatch:
-        """Return the result of `correct_samples` without the last few rows that arrived after the first round.
+        """Return the result of `correct_samples` without the last few rows that arrived after `START_ROUND_COUNT`.
 
         Encoders would learn to explain those away, and a change that they show could then never be found.
         """

@@ -34,7 +34,7 @@ MIN_ROWS_AFTER_STEP = 3
 SATURATION_POWER = 0.1  # Relative to the best beam.
 HARMONIC_COUNT = 7
 CORRELATION_SIZE = 64
-MAX_COMPARED_ROWS = 64
+MAX_COMPARED_ROWS = 192
 MAX_CALIBRATION_ROWS = 64
 DEGREES_OF_FREEDOM = 8
 CALIBRATION_QUANTILE = 0.85
@@ -131,7 +131,7 @@ def _evaluate_change_point(features: FloatArray, spectra: Spectra, peaks: FloatA
     positions = _convert_to_positions(peaks[rows] - displacements / 2)
     displacements = displacements if is_forward else -displacements
     # The last factor is for the fitted segment's own error, which is common to all compared rows.
-    row_weight = compared.independence * row_count / len(displacements) * (1 - row_count / len(features))
+    row_weight = compared.independence * (1 - row_count / len(features))
     row_weight *= min(MAX_RELIABLE_SCALE / float(scales.mean()), 1.0) ** 2
     residuals = displacements[:, None] - (1 - CURVATURE * positions**2)[:, None] * _SHIFTS
     log_likelihoods = row_weight * _compute_log_densities(residuals / scales[:, None]).sum(axis=0)

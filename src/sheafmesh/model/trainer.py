@@ -66,6 +66,8 @@ class Trainer:
             return TrainingResult(ModelState(encoders, private), {}, None)
         torch.default_generator.manual_seed(int(self._rng.integers(2**63)))
         fusion = private.get(FUSION_KEY, create_initial_fusion(self._config))
+        if not private:
+            self.drift.postpone_estimate()
         samples = self.drift.correct_samples(encoders, fusion, samples, self._buffer.dropped_row_count)
         plan = plan or TrainingPlan()
         step_count = REFINING_STEP_COUNT if plan.is_refining else LOCAL_STEP_COUNT

@@ -181,6 +181,16 @@ def test_few_index_labels_of_an_unchanged_site_all_stay():
         assert_labels_stay(*create_index_labelled_rows(angles))
 
 
+def test_position_error_of_one_drive_is_not_a_rotation_even_after_a_report():
+    angles = np.random.default_rng(0).uniform(0.3, 0.6, 50).reshape(5, 10)
+    features, targets = create_index_labelled_rows(np.sort(angles).ravel())
+    targets[-20:] = np.roll(targets[-20:], 3, axis=1)
+
+    alignment = align_beam_powers(features, targets, list_change_points(features, targets), reported_row=50)
+
+    assert alignment.powers is targets
+
+
 def test_index_labels_show_a_rotation():
     features, targets = create_index_labelled_rows(np.random.default_rng(0).uniform(0.3, 0.6, 500))
     expected = targets.argmax(axis=1) + 5

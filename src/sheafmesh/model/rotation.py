@@ -20,7 +20,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from sheafmesh.model.changepoints import ChangePoint
+from sheafmesh.model.changepoints import ChangePoint, Segment
 from sheafmesh.model.heads import RIDGE
 from sheafmesh.model.ordering import estimate_beam_order
 from sheafmesh.storage.types import FloatArray
@@ -31,6 +31,9 @@ CORROBORATED_THRESHOLD = 1.7
 REPORT_THRESHOLD = 4.0  # A false report only lowers the neighbours' threshold.
 MAX_ROTATION_COUNT = 4  # A gradual rotation is followed as several steps.
 MIN_ROWS_AFTER_STEP = 3
+# One drive's position error looks like a rotation, so correlated rows count only if they amount to many drives.
+MIN_INDEPENDENCE = 0.5
+MIN_EFFECTIVE_ROWS = 16
 SATURATION_POWER = 0.1  # Relative to the best beam.
 HARMONIC_COUNT = 7
 CORRELATION_SIZE = 64
@@ -82,6 +85,9 @@ def align_beam_powers(
     If nearby nodes have found a rotation, `reported_row` is the number of rows that had arrived by then. A change
     point up to that row needs only `CORROBORATED_THRESHOLD`.
     """
+    change_points = [point for point in change_points if _is_conclusive(point.old) and _is_conclusive(point.new)]
+    if not change_points:
+        return Alignment(powers, None)
     order = np.arange(powers.shape[1])
     if np.count_nonzero(powers) > len(powers):  # Beam indices say nothing about the order.
         order = estimate_beam_order(powers.astype(np.float64), order)
@@ -112,6 +118,11 @@ def align_beam_powers(
         return Alignment(powers, reportable_point)
     aligned_powers = np.fft.irfft(_shift_spectra(np.fft.rfft(ordered_powers).astype(np.complex64), shifts), len(order))
     return Alignment(aligned_powers[:, np.argsort(order)].astype(np.float32), reportable_point)
+
+
+def _is_conclusive(segment: Segment) -> bool:
+    effective_row_count = segment.independence * (segment.rows.stop - segment.rows.start)
+    return segment.independence >= MIN_INDEPENDENCE or effective_row_count >= MIN_EFFECTIVE_ROWS
 
 
 def _select_candidate(candidates: list[_Candidate], threshold: float) -> _Candidate | None:

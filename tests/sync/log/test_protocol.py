@@ -1,4 +1,6 @@
 import dataclasses
+import random
+from collections import Counter
 
 import pytest
 
@@ -185,6 +187,7 @@ def test_node_whose_peers_are_removed_is_in_sync_on_its_own():
 def test_sequencer_role_moves_where_most_holders_are_beyond_the_horizon(monkeypatch):
     monkeypatch.setattr(entry, "SUFFICIENT_CONTRIBUTOR_COUNT", 3)
     monkeypatch.setattr(candidate, "_ROTATION_SHARE", 0.9)
+    monkeypatch.setattr(candidate, "_MIN_ROTATION_LINK_SCORE", 0)
     simulation = create_line(["camera"] * 24, round_seconds=1.5)
     run_round(simulation, 15)
     handover_count, election_count = (count_events(simulation, name) for name in ("handovers", "elections"))
@@ -213,3 +216,12 @@ def test_holder_that_missed_one_entry_serves_the_next_in_its_round():
     simulation.blocked_links.clear()
     run_round(simulation, 14)
     assert len({status.entry_hash for status in get_encoder_statuses(simulation).values()}) == 1
+
+
+def test_rotation_draws_a_holder_in_proportion_to_its_labels_whatever_its_id():
+    generator = random.Random(0)
+    holders = {f"{area}-{index}": candidate.Candidate(7, None, generator) for area in "az" for index in range(200)}
+    for node_id, holder in holders.items():
+        holder.label_count = 299 if node_id.startswith("a") else 99
+    winners = (max((holder.draw_rotation_score(), node_id) for node_id, holder in holders.items()) for _ in range(400))
+    assert Counter(node_id[0] for _, node_id in winners)["a"] == pytest.approx(300, abs=30)

@@ -5,6 +5,7 @@ rotates among distant holders instead. journal/deep-meshes.md has the measuremen
 """
 
 import random
+from math import log
 
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import EntryFields
@@ -28,7 +29,10 @@ _MIN_HANDOVER_GAIN = 18
 _ROTATION_SHARE = 0.33
 # A successor that gets the entry by this phase appends the next one on time.
 _LATEST_SUCCESSOR_PHASE = 0.7
-_ROTATION_SCORE_RANGE = range(100, 120)
+_MIN_ROTATION_LINK_SCORE = 45
+# A rotation's draw is far above every other score, and so fine that the holders' ids never break a tie.
+_ROTATION_SCORE_OFFSET = 1_000_000
+_ROTATION_SCORE_UNITS = 10_000
 
 
 def _is_rotating(head: EntryFields) -> bool:
@@ -44,6 +48,7 @@ class Candidate:
         self._generator = generator
         self._link_count = float(peer_count)
         self._saved_hops = 0.0
+        self.label_count = 0
 
     def update_score(self, wave: Wave, holder_share: float) -> None:
         """Take one round's observation. `holder_share` of all holders are in this node's subtree."""
@@ -65,6 +70,12 @@ class Candidate:
 
     def get_score(self, wave: Wave) -> int:
         """Return the link score plus the hops that the average contribution would save, or a draw for a rotation."""
-        if _is_rotating(wave.head.fields) and is_beyond_horizon(wave) and wave.arrival_delay < _LATEST_SUCCESSOR_PHASE:
-            return self.get_link_score() + self._generator.choice(_ROTATION_SCORE_RANGE)
+        is_in_range = is_beyond_horizon(wave) and wave.arrival_delay < _LATEST_SUCCESSOR_PHASE
+        if _is_rotating(wave.head.fields) and is_in_range and self.get_link_score() >= _MIN_ROTATION_LINK_SCORE:
+            return self.draw_rotation_score()
         return self.get_link_score() + round(_HOP_SCORE * self._saved_hops)
+
+    def draw_rotation_score(self) -> int:
+        """Return a Gumbel variate, which is the greatest with a probability proportional to `label_count`."""
+        variate = log(1 + self.label_count) - log(self._generator.expovariate(1.0) or 1.0)
+        return _ROTATION_SCORE_OFFSET + round(_ROTATION_SCORE_UNITS * variate)

@@ -111,6 +111,7 @@ class Holder(Relay):
     def finish_training(self, replay: Replay, update: EncoderUpdate | None, time: float) -> None:
         """Take the replay that the round trained from, and contribute its update."""
         self._replay = replay
+        self._candidate.label_count = update.label_count if update else 0
         self._catch_up.take_replay(replay)
         if replay.rejected is not None:
             self._channel.port.count_event("replica_drifts")

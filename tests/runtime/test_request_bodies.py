@@ -108,6 +108,11 @@ def test_repeated_binary_header_is_parsed_once_and_its_values_are_checked_every_
         decode_inputs({**inputs, "position": np.full((2, 2), np.inf)})
 
 
+def test_bad_json_length_is_named():
+    with pytest.raises(InputError, match="^Inference-Header-Content-Length = 'ten': "):
+        DECODER.decode_request("beam", b"{}", "ten")
+
+
 @pytest.mark.parametrize("depth", [100, 500, 100_000])
 def test_deep_nesting_is_refused(depth):
     body = json.dumps({"inputs": [POSITION]}).replace("[1, 2]}", "[" * depth + "]" * depth + "}")

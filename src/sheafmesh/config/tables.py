@@ -46,7 +46,7 @@ def convert_table(table: Any, value_type: type[ValueT], source: object, *, stric
         if reason.startswith("Invalid enum value"):
             reason = f"expected one of {', '.join(_list_choices(value_type, location))}"
         assignment = "" if isinstance(value, dict) else f" = {value!r:.80}"
-        raise InputError(": ".join(filter(None, (str(source), location + assignment, reason)))) from error
+        raise InputError(f"{': '.join(filter(None, (str(source), location)))}{assignment}: {reason}") from error
 
 
 def _list_choices(value_type: type, location: str) -> list[str]:

@@ -37,11 +37,11 @@ def run_enroll_command(
         print(f"note: node {node_id} is revoked and left out; --reissue {node_id} gives it a new key", file=sys.stderr)
     isolated_ids = [config.id for config in result.configs if not config.peers]
     if isolated_ids:
-        print(f"note: {len(isolated_ids)} nodes have no neighbour: {', '.join(isolated_ids):.200}", file=sys.stderr)
+        print(f"note: nodes with no neighbour ({len(isolated_ids)}): {', '.join(isolated_ids):.200}", file=sys.stderr)
     link_count = sum(len(config.peers) for config in result.configs) // 2
     print(
-        f"Wrote {len(result.configs)} nodes with {link_count} links to {directory / 'nodes'}; "
-        f"issued {len(result.issued_ids)} new keys."
+        f"Wrote {directory / 'nodes'}. Nodes: {len(result.configs)}, links: {link_count}, "
+        f"new keys: {len(result.issued_ids)}."
     )
     if revoked_ids or reissued_ids:
         print("A revocation takes effect on each node when it restarts with its new fleet.toml.")

@@ -96,7 +96,11 @@ Most such findings began with one lost announcement on a link with no alternativ
 repaired. A node whose other neighbours all fetch from it now probes its source when the entry is late. Of 600 rounds
 (6 nodes, 2% loss, 3 seeds), those that ended with a holder behind fell from 34 to 16 on a line, from 65 to 19 on a star
 and from 3 to 1 on a geometric graph, for at most 1% more bytes. A holder that had missed one entry also trained at once
-when the next arrived, two entries behind, although the gap closes in one round trip (seed 20903). It now waits for that.
+when the next arrived, two entries behind, although the gap closes in one round trip (seed 20903). It now waits for that. And a hub
+served the leaves beyond its fan-out one at a time while their requests backed off, so the fifth waited 0.4 to 0.8 round
+beside an idle budget (seeds 4527 and 8328). Those that have waited two turns are now served at once. Neither change
+moved `log_protocol.py` on `district` beyond its noise (share counted over 40 rounds, seeds 0 and 1: 0.95 and 0.89
+before the second, 0.94 and 0.88 after).
 
 When the log began to count a node's update from the initial weights, the credit check failed (seed 925): the node keeps
 its latest such update, and the check had credited its first. It now credits the latest, and cancels the one before.

@@ -225,3 +225,11 @@ def test_rotation_draws_a_holder_in_proportion_to_its_labels_whatever_its_id():
         holder.label_count = 299 if node_id.startswith("a") else 99
     winners = (max((holder.draw_rotation_score(), node_id) for node_id, holder in holders.items()) for _ in range(400))
     assert Counter(node_id[0] for _, node_id in winners)["a"] == pytest.approx(300, abs=30)
+
+
+def test_hub_with_spare_budget_serves_all_its_leaves_early_in_the_round():
+    simulation = create_line(["camera"] * 8, "star")
+    for round_number in range(12, 18):
+        simulation.run_until(round_number + 0.25)
+        heads = {host.node._engine._holders["camera"]._flood.wave.head.hash for host in simulation.hosts.values()}
+        assert len(heads) == 1

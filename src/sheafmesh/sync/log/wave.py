@@ -170,7 +170,9 @@ class Flood:
             reserve_bytes = _RESERVE_SHARE * channel.budget_bytes * (len(wave.served_peers) + 1) if wave.upstream else 0
             has_reserve = free_bytes >= reserve_bytes
             is_within_cap = len(wave.served_peers) < FAN_OUT and has_reserve
-            overdue_time = max(wave.served_time, wave.arrival_time) + _OVERDUE_TIMEOUTS * channel.compute_timeout(0)
+            # Neighbours are served in turn, but those that wait longer than two turns all at once.
+            turn = _OVERDUE_TIMEOUTS * channel.compute_timeout(0)
+            overdue_time = min(max(wave.served_time, wave.arrival_time), wave.arrival_time + turn) + turn
             is_overdue = request.is_repeated and time >= overdue_time
             if not (is_within_cap or is_overdue):
                 return False

@@ -109,7 +109,7 @@ def test_repeated_binary_header_is_parsed_once_and_its_values_are_checked_every_
 
 
 def test_bad_json_length_is_named():
-    with pytest.raises(InputError, match="^Inference-Header-Content-Length = 'ten': "):
+    with pytest.raises(InputError, match=r"^Inference-Header-Content-Length = 'ten': "):
         DECODER.decode_request("beam", b"{}", "ten")
 
 

@@ -72,3 +72,24 @@ pass would keep its three trips, so the horizon would grow by only a quarter; it
 
 A side of 1,500 nodes fills its horizon as well as a side of 10,500, so counted weight no longer tells which side of a
 partition is richer. Branches are therefore ordered by weight times holders over contributors.
+
+## The first real run with these changes
+
+12,000 processes on 50 machines, seed 0, at 02fc00e, with a real 15-round partition and a power loss.
+
+| round | 10 | 20 | 30 | 35 | 40 | 50 | 55 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| score | 75.1 | 81.5 | 83.9 | 84.7 | 85.0 | 85.0 | 85.8 |
+| target | 84.4 | 84.6 | 84.8 | 84.9 | 84.9 | 85.1 | 85.2 |
+
+The earlier design had 65.2, 76.7 and 80.1 at rounds 10, 20 and 30 (seed 101). But the score stalled from round 35 to 50,
+and the record showed why: all four sequencers sat in `west` for fifteen rounds. The rotation's draw had 20 values, so
+hundreds of holders tied, and the tie went to the greatest id. The draw is now a Gumbel variate in fine units, weighted
+by labels.
+
+The heal was under way after 5 rounds and nearly complete after 15, but disagreement was first under 0.05 after 25,
+and was 0.048 at the bound. Distant holders are one or two entries behind by design, so the steady level of 0.03 to 0.05
+left no margin. The served average's slowest rate went from 0.12 to 0.07. On `heal-single-bridge` (seeds 0 and 1) the
+late median disagreement fell from 0.017 and 0.026 to 0.014 and 0.018, on `heal-line` from 0.039 and 0.057 to 0.034 and
+0.046, and no final score moved by more than 0.3. Serving the entry of two rounds ago would make the copies identical,
+but the checkpoint would have to restore weights from before a snapshot; it was not built.

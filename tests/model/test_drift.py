@@ -80,6 +80,16 @@ def test_blockage_head_follows_a_moved_obstacle(model):
     assert score_heads(model, corrected, new_site).blockage > score_heads(model, samples, new_site).blockage + 5
 
 
+def test_few_surprising_blockage_labels_do_not_invert_the_others(model):
+    samples = render_history((SITE, 100))
+    blockage = samples.labels["blockage"].copy()
+    blockage[-5:] = 1 - blockage[-5:]
+
+    corrected = estimate_for_model(model, replace(samples, labels={"blockage": blockage})).labels
+
+    assert np.abs(corrected.get("blockage", blockage) - blockage).max() < 0.5
+
+
 @pytest.mark.parametrize("row_count", [1, 8, 20, 100, 1000])
 def test_unchanged_site_keeps_its_score(model, row_count):
     for seed in range(1, 11):

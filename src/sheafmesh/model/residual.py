@@ -23,8 +23,7 @@ CHANGE_VARIANCES = {"beam": 1.2, "blockage": 5.0}
 # Neighbouring beams and horizons have nearly the same errors.
 EFFECTIVE_OUTPUT_COUNTS = {"beam": 1.0, "blockage": 2.0}
 CHANGE_LOG_PRIOR = -3.0
-# The prior falls off below this many new rows, where a surprising label is more often noise.
-FULL_PRIOR_ROW_COUNT = 16
+MIN_NEW_ROWS = 16  # A residual head on fewer rows gains nothing on average, and costs some nodes 30 points.
 MIN_PROBABILITY = 0.1
 
 
@@ -32,6 +31,9 @@ def remove_residual_change(
     task: str, features: FloatArray, targets: FloatArray, change_points: Sequence[ChangePoint]
 ) -> FloatArray:
     """Return `targets` (rows, outputs) less the expected change, or the same array if no change is probable."""
+    change_points = [point for point in change_points if len(features) - point.old.rows.stop >= MIN_NEW_ROWS]
+    if not change_points:
+        return targets
     identity, variance = np.eye(features.shape[1]), CHANGE_VARIANCES[task]
     full_gram = change_points[0].old.gram + change_points[0].new.gram
     inverse = np.linalg.inv(full_gram + RIDGE * identity)
@@ -49,8 +51,7 @@ def remove_residual_change(
     null_evidence = max(fit_change(slice(None), full_gram)[1], 0.0)
     changes, evidences = zip(*(fit_change(old.rows, old.gram) for old, _ in change_points), strict=True)
     log_odds = (np.array(evidences) - null_evidence) * [new.independence for _, new in change_points]
-    new_row_counts = len(features) - np.array([old.rows.stop for old, _ in change_points])
-    log_odds += CHANGE_LOG_PRIOR + np.log(np.minimum(new_row_counts / FULL_PRIOR_ROW_COUNT, 1) ** 2 / len(changes))
+    log_odds += CHANGE_LOG_PRIOR - np.log(len(changes))
     probabilities = np.exp(log_odds - np.logaddexp.reduce(log_odds, initial=0))
     if probabilities.sum() < MIN_PROBABILITY:
         return targets

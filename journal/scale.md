@@ -77,3 +77,29 @@ to look at.
 
 The first power loss with the independent audit attached left a node's configuration file empty: the launcher wrote it
 without syncing. It is now replaced atomically. The audit then passed all nine checks on three machines.
+
+## Latency and CPU with an HTTP thread
+
+With HTTP on its own thread (serving.md), only a node's other threads run at niceness 5, and the cluster no longer lowers
+whole nodes. Old and new alternately, seeds 101 to 103, the first 10 or 12 rounds. The new commits also have a faster
+basis derivation, so the CPU gain is not the runtime's alone.
+
+| | old (1785943) | new |
+| --- | --- | --- |
+| `district` on 32 idle cores: p99, ms | 7.7, 7.3, 7.3 | 4.8, 5.2, 5.0 |
+| core-seconds per round | 0.080, 0.085, 0.081 | 0.075, 0.074, 0.071 |
+| `district` with 240 nodes on 8 cores of a shared host: p99, ms | 47, 152, 25 | 7, 134, 7 |
+| core-seconds per round | 0.091, 0.094, 0.080 | 0.072, 0.103, 0.070 |
+
+In the second 240-node pair, 8 and 12% of the datagrams were late against 1 to 2% in the others, probably because the
+host was busy. The thread costs about 2 MiB per node.
+
+**The testbed caused much of the tail.** It trained the references on every core at `SCHED_IDLE`. Without that training,
+240 nodes had a p99 of 9 to 16 ms instead of 26 to 52 (single runs). It now takes an eighth of the cores, at least two.
+`SCHED_BATCH`, long time slices for the background threads and short ones for the HTTP thread gained nothing.
+
+The event loop is now 56% of a node's CPU, training 28% and HTTP 14%. Per round it wakes 50 times for datagrams and 16
+times for timers, of which 1.3 send nothing, so the driver has little left to save. The lever is fewer datagrams.
+
+Beside seven busy processes on two cores, the test of all fault kinds timed out. With the scorer at niceness 5 instead of
+19 it passed. The capacity check now leaves out cores that other programs keep busy.

@@ -22,7 +22,7 @@ Milliseconds for five 1000 x 1000 layers on one core of a busy AMD EPYC:
 | oneDNN, packed copy (12 ms per round) | 0.51 | 0.41 | 0.68 | 1.22 |
 | oneDNN on the strided views that an encoder holds | 121 | 266 | 666 | 1502 |
 
-## Design
+## First design
 
 - Requests of up to 16 rows run on the event loop, and those of one loop iteration share a forward pass. No request
   waits for a batch to fill. Larger requests run on a thread. Batching was there from the start and has no figure of
@@ -30,10 +30,10 @@ Milliseconds for five 1000 x 1000 layers on one core of a busy AMD EPYC:
 - `model/serving.py` evaluates plain MLP encoders, fusion and the head in NumPy, with unblocked matrix-vector products
   up to 4 rows. One row takes 0.11 ms instead of 0.30 at 0.1M, and 1.1 instead of 3.0 at 5M. The price is a second
   statement of the fusion equation, which a test holds equal. Other encoders use PyTorch.
-- Packed oneDNN is the fastest kernel, but needs a private PyTorch operator and a second copy of the weights. It is
-  the next thing to try at 5M.
+- Packed oneDNN is the fastest kernel, but needs a private PyTorch operator and a second copy of the weights. It was
+  tried later, without gain (see "Kernels at 5M").
 
-## What each change gained
+## What each change gained in the first design
 
 `benchmarks/prediction_latency.py --round-seconds 4 --phase-rounds 2`: three real processes, 500 requests/s, the node
 pinned to 2 cores. The two paths ran alternately, three times each, on an otherwise idle 32-core EPYC virtual machine;
@@ -57,7 +57,7 @@ loop. The one-core row bounds what it could gain at 0.1M: 2 to 4 ms.
 at 500 requests/s, so any disturbance queues, and the trainer competes for the same memory bandwidth. It needs about
 half the time per pass: packed oneDNN, 16-bit weights, or the four encoders on two cores.
 
-## Overload
+## Overload in the first design
 
 The first overload run, at 9,000 requests/s, gave almost no 429 and a p99 of 28 s. uvloop accepts one connection per
 loop iteration (200 waiting connections took 201 iterations), so with long iterations new clients waited in the kernel's
@@ -83,3 +83,62 @@ Tried at 5M: batches on a thread of their own, together with the trainer at nice
 10 s rounds and no faults, p99 went from 60.6, 22.8 and 28.5 ms to 18.4, 19.8 and 24.8, and the median rose by about
 1 ms. It still misses the target, and a niced trainer can be starved by other programs on the machine, so it was not
 kept. The two changes were not measured apart.
+
+## Second design: an HTTP thread, and a path without aiohttp
+
+The first design blamed the forward pass for the 5M tail, which was at most half right. The node's event loop also
+projects each update and encodes each sum, and requests waited behind that: p99 reached 226 ms on one machine with a
+median of 8.5. A ticker thread beside training and snapshot coding at 5M saw no gap above 2.5 ms, so no call holds the
+GIL for long, and a thread is enough. In a fleet the problem is different: caches are cold at every wake-up, so a
+request cost about 2.5 ms of CPU on a busy machine, nearly half of it in aiohttp.
+
+- All HTTP runs on a second event loop (`runtime/server.py`). The node's other threads run at niceness 5.
+- `runtime/connection.py` answers plain prediction requests itself, and gives any other connection to aiohttp for good.
+  Replacing aiohttp would have meant writing chunking, compression and timeouts again.
+- A repeated JSON header is validated once, and one dot product checks the values.
+- Batches of 2 to 8 rows multiply blocks of 16 weight rows, so that the weights are read from memory once.
+- Admission follows the CPU time of a loop iteration (`runtime/admission.py`).
+
+Commits 1785943 and 25cdf63 alternately, three runs each, 4 s rounds, on an idle 32-core machine:
+
+| | first design | second design |
+| --- | --- | --- |
+| 0.1M p99 over 12 phases, ms | 5.3 to 6.8 | 3.3 to 4.1 |
+| 5M p99 over 12 phases, ms | 19.7 to 37.9 | 8.1 to 11.3 |
+| 0.1M at 4,000 requests/s | 1,600 to 2,150 answered; 429 after a median of 270 to 795 ms | all answered, p99 6 to 9 ms |
+| 5M at 2,500 requests/s | 1,600 to 2,050 answered; 429 after 204 to 611 ms | all answered, p99 27 to 36 ms |
+
+An earlier series, with both sizes running at once, gave 30 to 251 ms against 7.8 to 17.2 at 5M. The five changes were
+made together. What is known of each alone:
+
+| change | measurement |
+| --- | --- |
+| blocks of 16 rows | 2, 4 and 8 rows from cold caches in 1.08, 1.53 and 2.54 ms instead of 1.75, 2.34 and 3.30. Blocks of 4, 8 and 64 were no faster. |
+| the request path | HTTP's CPU time in `district` fell from about 0.6 to 0.24 of the mesh loop's. In batches of 64 an answer costs 47 us, and a refusal about 24. |
+| niceness 5 | One run each: 7.5 against 8.1 ms at 5M, and 9 against 15 to 18 ms with 30 nodes on a core. |
+| GIL switch interval | No gain at 5M either: 7.8, 7.5 and 7.9 ms at 0.05, 0.2 and 5 ms. It stays at 0.2 ms as a bound for Python-heavy encoders. |
+
+### Kernels at 5M
+
+The roofline is memory: 20 MB at the 15 to 28 GB/s that one core gets. Three runs of 12 s each, interleaved, idle machine:
+
+| kernel for the large layers | median, ms | p99, ms | answers off by over 0.0001 |
+| --- | --- | --- | --- |
+| NumPy, float32 (kept) | 2.9 to 3.8 | 7.3, 8.6, 9.7 | none |
+| packed oneDNN | 3.8 to 4.0 | 8.3, 8.4, 9.7 | none |
+| only the rows of non-zero ReLU outputs, with `embedding_bag` | 3.7 to 4.1 | 9.4, 9.8, 10.3 | none |
+| float16 weights, with FBGEMM | 3.3 to 3.9 | 7.5, 7.6, 10.9 | 11 to 24% |
+| two encoders on a second thread; the same on 4 cores | 3.0 to 3.4 | 9.6, 9.8, 11.9; 7.9, 8.8, 9.8 | none |
+
+None is outside the noise, also not on a busy host, where all gave 13 to 21 ms. **Wrong guess: packed oneDNN.** It wins
+in a tight loop only. Alternating the encoders' order, to reuse the cache, gained nothing either. What is left is one
+native call per pass over weights that are 16-bit in the checkpoint too, so that all copies of the model still agree.
+
+### Two faults under overload
+
+- At 4,000 requests/s the p99 was 80 to 100 ms although the median was 3. Linux doubles a process's descriptor table on
+  demand, and with threads each doubling took 37 to 48 ms. With the table reserved at start-up, in the node and in the
+  client, the p99 is 6 to 9 ms.
+- The first admission limit counted the time of refusals, so each refusal caused more: at 18,000 requests/s it answered
+  290 to 980 a second. Without that time it answers 1,900 to 4,400, which is still under half of saturation. The likely
+  cause is the clients that reconnect after a 503 at the connection limit.

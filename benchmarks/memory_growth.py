@@ -16,7 +16,6 @@ import sys
 import msgspec
 import psutil
 
-from sheafmesh.storage.store import RETAINED_COMMIT_COUNT
 from sheafmesh.testbed.simulator.host import Host
 from sheafmesh.testbed.simulator.memory import create_leak_simulation, measure_node_bytes
 
@@ -25,6 +24,7 @@ PERIOD_ROUNDS = 1000
 SAMPLE_INTERVAL_ROUNDS = 23
 WARM_UP_PERIODS = 2
 MAX_GROWTH_RATIO = 1.05
+MAX_HISTORY_COMMIT_COUNT = 1024
 
 
 def measure_database(host: Host) -> tuple[int, int]:
@@ -40,7 +40,7 @@ def measure_database(host: Host) -> tuple[int, int]:
         used_bytes = len(connection.serialize())
     update_count = sum(len(msgspec.msgpack.decode(row[-1])) for row in rows)
     stream_count = len(host.get_status().links) * (1 + len(host.config.fleet.encoders))
-    return used_bytes, math.ceil(100 * max(len(rows), update_count / stream_count) / RETAINED_COMMIT_COUNT)
+    return used_bytes, math.ceil(100 * max(len(rows), update_count / stream_count) / MAX_HISTORY_COMMIT_COUNT)
 
 
 def measure_periods(engine: str, has_dead_neighbor: bool) -> dict[str, list[int]]:

@@ -88,6 +88,11 @@ its cause in the schedule.
 | `mesh_time_behind` | Deleted. It hid a real error (round-clock.md) behind one of the checker's: applied updates were in the nodes' rounds and deliveries in the testbed's. A delivery is now also recorded under its own time stamp, if that is over a round behind. |
 | 503 on a full disk | Excused after a resume too, by accident. Now only for a process that has not answered yet. |
 
+An independent review planted bugs in the new checks and found two holes. A holder that stayed one entry behind for ever
+passed as an entry in flight, so the copies must now also be equal again within 3 rounds after the bound
+(under the threshold was not enough: the planted bug still passed). And the memory
+benchmark took its limit from the product's own constant, so it states the 1,024 itself.
+
 The narrower limits exposed two real failures at once. In seed 8328 a hub served its leaves so late that they stayed
 one to three entries behind, with no fault for 16 rounds. In seed 10150 one lost datagram caused a failover, and a fork
 of one entry at the probe.

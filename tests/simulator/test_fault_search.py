@@ -10,16 +10,17 @@ from sheafmesh.node import core
 from sheafmesh.node.core import Node
 from sheafmesh.node.rounds import RoundCounter
 from sheafmesh.sync.log import chain
+from sheafmesh.sync.log.holder import Holder
 from sheafmesh.sync.log.relay import Relay
 from sheafmesh.sync.log.sums import Accumulator
 from sheafmesh.testbed.scenario import parse_scenario
-from sheafmesh.testbed.simulator import fault_search
+from sheafmesh.testbed.simulator import fault_schedule, fault_search
 from sheafmesh.testbed.simulator.fault_schedule import draw_scenario
 from sheafmesh.testbed.simulator.fault_search import run_seed
 from sheafmesh.testbed.sizing import MIN_PARAMETER_COUNT
 
 # The last four once failed: skipped rounds, a clock that steps back at a sequencer, and clocks before the epoch.
-LOG_SEEDS = (0, 1, 2, 3, 173, 4043, 6449, 6712)
+LOG_SEEDS = (0, 1, 2, 3, 4, 5, 173, 4043, 6449, 6712)
 
 
 def is_single_modality_pair(scenario):
@@ -56,10 +57,17 @@ def run_events(monkeypatch):
 @pytest.mark.parametrize(
     ("engine", "seed"), [*itertools.product(["log"], LOG_SEEDS), ("gossip", 6), ("gossip", 7), ("none", 1217)]
 )
-def test_fault_schedule_breaks_no_promise(engine, seed):
+def test_fault_schedule_breaks_no_promise(monkeypatch, engine, seed):
+    monkeypatch.setattr(fault_schedule, "SAMPLE_COUNT_RANGES", ((8, 24),))  # The workload under which seeds failed.
     result = run_seed(seed, engine)
     assert not result.failures, result.format_failures()
     assert result.coverage["served_rounds"] > 0
+
+
+def test_fault_schedule_with_enough_labels_for_projections_breaks_no_promise():
+    assert draw_scenario(2).groups[0].sample_count_range == (24, 96)
+    result = run_seed(2, "log")
+    assert not result.failures, result.format_failures()
 
 
 def test_contribution_that_is_added_twice_is_found(monkeypatch):
@@ -141,3 +149,16 @@ def test_rollback_is_a_limit_only_below_what_the_lost_disk_reported(run_events, 
 
     monkeypatch.setattr(Node, "finish_commit", serve_round_20_as_18)
     assert "rollback" in run_events(*events)
+
+
+def test_holder_that_stays_one_entry_behind_is_found(run_events, monkeypatch):
+    start_replay, previous_chains = Holder.start_replay, {}
+
+    def replay_previous_chain(holder):
+        previous_chain, previous_chains[holder] = previous_chains.get(holder), holder._catch_up.chain
+        if holder._node_id != "a-0" or holder._flood.wave.arrival_time < 12:
+            return start_replay(holder)
+        return lambda: chain.replay_chain(previous_chain, holder._replay, holder._store.codec, holder._initial_weights)
+
+    monkeypatch.setattr(Holder, "start_replay", replay_previous_chain)
+    assert run_events(create_event("partition", 2, 4)) == {"reconvergence"}

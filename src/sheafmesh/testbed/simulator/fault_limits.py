@@ -4,13 +4,18 @@ A fault search counts them and does not fail. docs/guarantees.md gives the argum
 """
 
 from collections.abc import Sequence
+from math import inf
 
 from sheafmesh.mesh.clock import MAX_EPOCH_WAIT_SECONDS
-from sheafmesh.testbed.checkers.reconvergence import HealOutcome, judge_heals
+from sheafmesh.testbed.checkers.reconvergence import HealOutcome, compute_disagreements, judge_heals
 from sheafmesh.testbed.checkers.run import STARTUP_ROUNDS, Run
 from sheafmesh.testbed.plan import RESTART_DELAY_ROUNDS, Interval
 from sheafmesh.testbed.record.format import DiskState, Finding
 from sheafmesh.testbed.simulator.log_invariants import LogInvariants
+
+# Copies that are one entry apart at the bound must be equal, up to rounding, at one of this many later probes.
+MAX_IN_FLIGHT_ROUNDS = 3
+MAX_EQUAL_DISAGREEMENT = 1e-6
 
 
 def find_limit(run: Run, finding: Finding, faults: Sequence[Interval], log: LogInvariants | None) -> str | None:
@@ -25,17 +30,23 @@ def find_limit(run: Run, finding: Finding, faults: Sequence[Interval], log: LogI
     if log is None:
         return "engine_without_bound"
     failed_heals = (heal for heal in judge_heals(run) if heal.verdict == "failed" and heal.round == finding.round)
-    return _find_heal_limit(max(failed_heals, key=lambda heal: heal.heal_rounds or 0), faults, log)
+    slowest_heal = max(failed_heals, key=lambda heal: inf if heal.heal_rounds is None else heal.heal_rounds)
+    return _find_heal_limit(run, slowest_heal, faults, log)
 
 
-def _find_heal_limit(heal: HealOutcome, faults: Sequence[Interval], log: LogInvariants) -> str | None:
+def _find_heal_limit(run: Run, heal: HealOutcome, faults: Sequence[Interval], log: LogInvariants) -> str | None:
     """The end of a later fault starts a new bound, which `LogInvariants.check_convergence` judges."""
     bound_round = heal.round + (heal.bound_rounds or 0)
     # A restored disk's own restart ends less than a round after its heal.
     if any(start < bound_round and end > heal.round + RESTART_DELAY_ROUNDS for start, end in faults):
         return "fault_within_bound"
     has_agreed = heal.heal_rounds is not None and heal.round + heal.heal_rounds <= bound_round
-    return "entry_in_flight" if has_agreed and log.is_entry_in_flight(bound_round) else None
+    is_transient = any(
+        max(values.values()) <= MAX_EQUAL_DISAGREEMENT
+        for round_number, values in compute_disagreements(run).items()
+        if bound_round < round_number <= bound_round + MAX_IN_FLIGHT_ROUNDS
+    )
+    return "entry_in_flight" if has_agreed and is_transient and log.is_entry_in_flight(bound_round) else None
 
 
 def _is_history_lost(run: Run, boots: list[DiskState], finding: Finding) -> bool:

@@ -8,6 +8,21 @@ labels each, beat training alone by 5 points. The data was collected and labelle
 
 ## Result
 
+The current table is in [docs/testbed-data.md](../docs/testbed-data.md). With 50 labels the mesh gains 24.6, 17.1, 8.0
+and 6.8 on the random split and 25.1, 11.2, 9.3 and 6.5 by drive, so every scenario meets the target. The gain over the
+first result below came with whole sectors and strong weights for correlated rows
+([sheaf-formulation.md](sheaf-formulation.md)); the encoder's optimizer changed in the same period. With all labels,
+scenario 1 fell from 55.6 to 53.8, which is 1.8 below the published figure. That node has no sheaf, and the cause was not
+isolated.
+
+- Failure: on real processes scenario 8 peaked at round 25 and then lost 3 to 5 points, which lockstep did not show.
+  With the shift fit or the error gate disabled it still did. With the drift correction disabled it did not: a rotation
+  was inferred from one drive's position error. Rotations now need independent rows, or 16 effective ones.
+- Three runs with 0.7 s rounds on 8 cores overloaded the machine and lost up to 5 points. A node needs about 50 ms of CPU
+  a round.
+
+## First result
+
 `python benchmarks/deepsense.py DIRECTORY --round-seconds 0.7`. Real node processes over loopback UDP, with no loss and
 no load; the default encoder (7,600 parameters), 100 rounds of 32,000 bytes. Top-1 in percent, mean of seeds 101 to 103.
 `alone` is trained offline to its best on the validation rows, which the mesh does not use.

@@ -71,6 +71,8 @@ are for about 1,400 distinct link histories on seeds 0 to 7, similar and mismatc
 | 1.7 | 2 | 40 | +4.0 | 17.9 | 0 |
 | **2** | **1** | **40** | **+3.9** | **17.5** | **0** |
 
+On the reporting seeds 5 of 1,400 links were within 15 points, the least at 14.6. The margin was not changed after that.
+
 The last two tie here. The last leaves a narrower gap on real data, where the traffic is wide and the lobes are narrow.
 
 Fixed noise on the projection, meant to hide the sidelobes, did not raise the least margin (12.2 and 15.6, from 14.7) and
@@ -95,7 +97,7 @@ curve from the sector.
 | no message: a neighbour's own head | 30 | 44% |
 
 The method needs the sender's encoders and fusion, unlabelled scenes from its site and labels from other sites. Whoever
-has such labels with their inputs can fit a head of their own, which comes as close about as often, with the sheaf off.
+has such labels with their inputs can fit a head of their own, which on similar sites often comes as close, with the sheaf off.
 What a sector adds is the antenna's yaw, and that is also what makes it useful. The sheaf stays on, and the benchmark
 reports all three figures.
 

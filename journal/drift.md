@@ -2,57 +2,116 @@
 
 ## Problem
 
-In `scenarios/drift.toml` the sites move halfway to new ones at round 100, and old samples keep their labels. At round
-200, on seed 0, the mesh scored 43.1, `central` 43.7 and `local` 36.3, against about 86 before. Old labels outvoted new
-ones for ever, in the references too.
+In `scenarios/drift.toml` the sites move halfway to new ones at round 100, and old samples keep their labels. A roadside
+node then gets three labels in 60 rounds, and a rooftop none. With all rows kept, seed 0 fell from 86 to 43. The first
+remedy, fitting the beam head on the newest rows alone, reached 56 and 59 (seeds 0 and 1), and left the worst tenth of
+the nodes 6 to 10 points below `local`.
 
 ## Decision
 
-A beam head is fitted on the newest rows alone when they predict each other significantly better that way
-(`model/drift.py`). The test has no state, costs under 1 ms, and changes nothing unless it fires. A forgetting factor
-would have cost accuracy on every site that does not change.
+Old labels are corrected, not dropped: a shift along the beam axis (`model/rotation.py`), then a residual head
+(`model/residual.py`). Neighbours' reports lower the evidence that a shift needs, and the encoders do not train on the
+newest arrivals (`model/drift.py`). Because the correction is a relabelling, the heads, the sheaf and the encoders'
+objective did not change.
 
-## Measurements
+## What is attainable
 
-Central encoders, 100 simulated nodes, 0.1M parameters, seeds 0 and 1. Scores are beam points at round 200 of `drift`.
-False alarms are counted on shuffled histories of unchanged `district` nodes, and on 143 DeepSense 6G nodes.
+Unless stated, figures are points on seeds 0 to 3 with fixed central encoders and no sheaf, as in
+`benchmarks/drift_heads.py`. *Base* is the scenario at round 170; *fast* has fraction 1 and 2 labels a round; *ramp* has
+fraction 1 over 61 rounds and 0.5 labels a round.
 
-| rule | beam points | false alarms, synthetic | false alarms, real drives |
-| --- | --- | --- | --- |
-| keep all rows | 27.8 | 0 | 0 |
-| window against all rows, threshold 0.1 / 0.3 / 0.7 | 37.1 / 35.8 / 31.9 | 14 / 1 / 0 of 2,840 | 39 / 19 / 5 |
-| new rows' error against old rows' error, threshold 0.5 | 40.3 | 551 of 2,840 | 80 |
-| threshold 0.3, discounted by the features' autocorrelation | 35.0 | 2 of 8,520 | 1 |
-| **and at least 10 rows, of which the old or the new are predictable** | **35.0** | **0 of 8,520** | **0** |
-| the best window, chosen on test samples | 46.5 | | |
-
-- The same test on blockage heads lowered their score from 73.0 to 72.0, so they keep all rows.
-- The first version was calibrated on trained encoders only. On untrained ones it fired for up to 15% of the nodes,
-  which a protocol test exposed. With the predictability condition that is 0 for images and 1 to 3% for positions, and it
-  lasts only until the encoder has trained.
-
-`sheafmesh simulate scenarios/drift.toml --seed 0`, at round 200 and before the last row's two conditions were added,
-gave mesh 57.4, `central` 52.0 and `local` 36.5. The gap expectations now hold. The worst tenth of nodes is still 4 to 7
-points below `local` (it was 12), so the scenario fails its limit of 1. `district` passes and reaches its target at
-round 20, as before.
-
-## What limits it
-
-Labels. In this scenario a roadside node gets about five new labels in 100 rounds and a rooftop none, and five labels do
-not determine a beam head: even the best window scores 46.5. The next thing to try is to keep the old rows and shift
-their labels along the beam axis by the offset that fits the new ones, which needs two or three labels. The encoders
-also still train on the old rows.
-
-## False alarms with beam indices
-
-The table's rule was calibrated on power vectors. The audit, whose labels are beam indices, then saw single rounds at an
-accuracy of 0.09 to 0.44 in a fleet at 1.00: three new rows that happened to share a label predicted each other
-perfectly, and the head was refitted on them alone, without its 440 other rows. False alarms on 1,500 unchanged
-histories of index labels, with 48 narrow features:
-
-| rule | 15 rows | 40 rows | 120 rows | a scene repeated 3 or 10 times |
+| | no drift | base | fast | ramp |
 | --- | --- | --- | --- | --- |
-| as above | 45 | 131 | 10 | fires |
-| and the window's own autocorrelation, and at least sqrt(rows) / 2 new rows | 42 | 124 | 7 | no |
-| and the new rows must be predictable (not kept) | 24 | 45 | 4 | no |
-| **the second row, with a threshold of 1.5 for index labels** | **0** | **3** | **0** | **no** |
+| beam, all rows | 87.7 | 33.7 | 49.2 | 24.8 |
+| beam, newest rows if significantly better (the first remedy) | 87.7 | 39.1 | 85.7 | 66.1 |
+| beam, exactly the rows since the drift began | | 30.3 | 85.3 | 49.6 |
+| beam, old scenes labelled at the new site | 87.7 | 87.7 | 91.3 | 89.8 |
+| the same with the old obstacle, on nodes that have a new label | 87.7 | 78.3 | 83.2 | 79.8 |
+| **beam, as built, with a report** | 87.3 (87.7 without) | **73.6** | **84.4** | **74.1** |
+| blockage, all rows | 84.4 | 70.0 | 75.4 | 70.3 |
+| blockage, old scenes labelled at the new site | 84.4 | 81.9 | 85.2 | 83.7 |
+| the same with the old obstacle | 84.4 | 70.7 | 76.1 | 71.0 |
+| **blockage, as built** | 84.4 | **70.0** | **82.4** | **73.4** |
+
+Blockage loses nearly everything to the obstacle, which decides about one label in 15. So 87 cannot come back with three
+labels, for `central` either; about 75 can. With many labels the first remedy was 1.3 points better on beams.
+
+## Why the worst tenth was below `local`
+
+It was neither a bug nor the sheaf. After a turn by two beams or more, an accurate stale head is always wrong (0 to 10
+points), while a noisy one is sometimes right (15 to 35), and `local` is also the best of ten checkpoints on validation
+samples from the *new* site. The worst tenth were beam nodes that had not adapted. The only cure is to adapt nearly
+all of them, and sooner than `local`.
+
+## Estimating the shift
+
+| evidence for a shift | no drift | base |
+| --- | --- | --- |
+| lower leave-one-out error of all rows after warping the old labels | 74.0 | 60.7 |
+| displacement of the best beam from the other segment's prediction, t-distributed | 87.1 | 63.8 |
+| **displacement by cross-correlation of saturated powers, scaled by the mismatch** | 87.1 | 71.0 |
+
+- The first was a wrong guess: a warp that squeezes the labels lowers any error, so it fired everywhere.
+- The outliers of the second are blocked scenes, where the reflection wins, 2 to 5 beams away. Both paths are in every
+  label, so saturating the powers cut the 99.5th percentile of the displacement from 4.2 beams to 2.3.
+- A floor on the scale improved both sides. From 0.003 to 0.014 of the axis, the largest evidence among 5,360 unchanged
+  histories fell from 12.5 to 4.2, and the share of drifted nodes above that largest value rose from 40% to 53%.
+- A prior of 0.1 instead of 0.3 on the linear and quadratic terms gained 1.4 (base). Further steps at the lower threshold
+  gained 5 (ramp). Locating the change point exactly gained 0.6 (fast). The residual head gained 3.4 (fast).
+- No gain: averaging over change points (+0.4, at several times the cost), weighting recent rows (0; -2 on the ramp), a
+  denser grid of change points, a wider prior on the shift, and telling the residual head the rotation's change point.
+- With three codebooks and fraction 1, the true beam order would gain 6 points on the nodes with a permuted codebook.
+
+## False alarms, and why nodes report
+
+One false alarm costs a node 50 points and can fail `district`'s limit on harm, where 300 labels arrive after the
+deadline. A safe threshold misses most nodes with one or two labels.
+
+| threshold | no drift | base |
+| --- | --- | --- |
+| 6.5, a node alone | 87.7 | 61.1 |
+| 3 / 2 / 1 / 0 for change points before a report (an earlier version) | 87.3 / 87.0 / 85.5 / 83.8 | 71.0 / 73.0 / 74.7 / 75.1 |
+| **1.7 for those** | 87.3 | 73.6 |
+
+The left column is the price for an unchanged node next to changed ones. Taking the neighbours' shift itself was rejected
+without a trial: it is the only way to help a node with no new label, but would cost an unchanged one 80 points.
+
+On DeepSense 6G scenario 8 the first version fired on 9 of 214 nodes, and took one from 44 to 4: whole drives are
+displaced by up to 20 beams, probably by position bias. Discounting correlated rows twice, calibrating on the 85th
+percentile and a floor on the density left no rotation on any node of the four scenarios, and cost nothing on base. On
+untrained encoders the evidence reached 5.9, until heads that cannot locate a beam were discounted.
+
+Three bugs showed only in whole fleets:
+
+- Twenty candidates with no evidence sum to 3, which passed the lower threshold, so one false report shifted every
+  DeepSense node. Now the most probable shift must not be 0, and correlated segments must amount to 16 rows.
+- The evidence of 64 sampled rows was scaled up to thousands, noise included. Rooftops found rotations on untrained
+  encoders, and `district` (seed 1) was 3 points lower at round 10. Without the scaling, and with the first estimate at
+  round 8, its curve is within 0.2 points of that with no correction at all.
+- A residual head on three to five surprising blockage labels cost single nodes up to 34 points, for a mean of 0. This
+  was noticed on seed 101, and then confirmed and fixed on seeds 0 to 3: with at least 16 rows the worst loss is 3.
+
+## The whole mesh
+
+`python benchmarks/targets.py DIR drift`. Scores are at round 200; harm is the worst of the unexcused rounds, and the limit
+is 1. The references got each version's correction too, and `local` rose from about 40 to 53.
+
+| version | seeds | mesh | harm |
+| --- | --- | --- | --- |
+| the newest rows alone | 0, 1 | 55.8, 58.8 | 7.5, 9.8 |
+| shift, residual head and reports | 0, 2, 3 | 75.3, 73.3, 75.2 | under 1, 1.2, 2.0 |
+| and the last 8 arrivals held out, and reports from evidence 4 instead of 6.5 | 0, 2, 3 | 75.8, 74.3, 76.1 | all under 1 |
+| the same, with the first two bugs above fixed | 101, 102, 103 | 73.7, 76.0, 73.1 | 3.8, 3.3, under 1 |
+FINAL
+In the second row, the worst nodes had two or three labels displaced by one or two beams. `central` found those shifts
+and the mesh did not, most likely because its encoders had trained on the rows. The third row's two changes were not
+measured apart.
+
+The references used to be interpolated from the drift's end to the last round, which understated `central` at round 170
+by 9 points. They are now trained at that round too.
+
+## Cost
+
+One estimate takes 11 to 20 ms for up to 500 rows, and 50 ms for 3,000 or after a rotation with many labels, on a loaded
+machine, plus a forward pass. So it is reused for 8 to 32 rounds: by calculation about 1 ms a round in
+`district`, like the first remedy, and 6 ms or more when labels arrive every round.

@@ -102,13 +102,21 @@ is 1. The references got each version's correction too, and `local` rose from ab
 | shift, residual head and reports | 0, 2, 3 | 75.3, 73.3, 75.2 | under 1, 1.2, 2.0 |
 | and the last 8 arrivals held out, and reports from evidence 4 instead of 6.5 | 0, 2, 3 | 75.8, 74.3, 76.1 | all under 1 |
 | the same, with the first two bugs above fixed | 101, 102, 103 | 73.7, 76.0, 73.1 | 3.8, 3.3, under 1 |
-FINAL
+| **and the third** | 101, 102, 103 | **73.9, 75.8, 73.0** | **1.7, 3.8, under 1** |
+
 In the second row, the worst nodes had two or three labels displaced by one or two beams. `central` found those shifts
 and the mesh did not, most likely because its encoders had trained on the rows. The third row's two changes were not
 measured apart.
 
 The references used to be interpolated from the drift's end to the last round, which understated `central` at round 170
 by 9 points. They are now trained at that round too.
+
+## What limits it
+
+The harm is a mean over ten nodes, four of them rooftops near 0, so one to three beam nodes decide it. On seed 102, two
+nodes with three and four labels missed a turn by 2.5 beams that `central` found, and two had at most one label. `central`
+always has a report, so the next step is to check whether these nodes got theirs, and to lower the threshold further
+where the share is high. On seed 101 one node was 40 points below `local` at round 200 only; the cause was not examined.
 
 ## Cost
 

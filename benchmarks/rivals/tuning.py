@@ -9,7 +9,7 @@ TUNING_ROUNDS = (50, 100, 150)
 # The values that differ from those in the source.
 TUNED_CONSTANTS: dict[str, Constants] = {
     "gossip": {},
-    "power": {"MAX_TOTAL_MIXING_WEIGHT": 1.2},
+    "power": {"LEARNING_RATE": 1, "MAX_TOTAL_MIXING_WEIGHT": 1.2},
     "choco": {
         "LEARNING_RATE": 4,
         "MIXING_LABEL_EXPONENT": 1,

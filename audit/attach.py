@@ -17,12 +17,13 @@ from audit.history import Recorder, load_history
 START_TIMEOUT_SECONDS = 600
 POLL_INTERVAL_SECONDS = 0.05
 AGREEMENT_WINDOW_ROUNDS = 10
+EXITED_STATUSES = (psutil.STATUS_DEAD, psutil.STATUS_ZOMBIE)
 
 
 def attach_to_cluster(cluster_directory: Path, output_directory: Path, seed: int, last_round: int) -> None:
     """Run the clients until `last_round`. Batches from earlier histories in `output_directory` are verified too."""
     nodes_path = cluster_directory / "nodes.json"
-    if not wait_until(lambda: nodes_path.exists() and any(_read_pids(nodes_path).values()), START_TIMEOUT_SECONDS):
+    if not wait_until(lambda: has_running_node(nodes_path), START_TIMEOUT_SECONDS):
         raise TimeoutError(f"{nodes_path} listed no running node within {START_TIMEOUT_SECONDS} s")
     targets = [
         create_target(Path(node["data_directory"]).parent, urlsplit(node["url"]).netloc, seed, is_labelled=False)
@@ -51,6 +52,14 @@ def attach_to_cluster(cluster_directory: Path, output_directory: Path, seed: int
         recorder.sync_file()
 
 
+def has_running_node(nodes_path: Path) -> bool:
+    """After a power loss, `nodes_path` lists dead processes until `cluster --resume` removes and rewrites it."""
+    try:
+        return any(_get_process_status(pid) not in EXITED_STATUSES for pid in _read_pids(nodes_path).values())
+    except FileNotFoundError:
+        return False
+
+
 def _read_pids(nodes_path: Path) -> dict[str, int | None]:
     return {node["id"]: node["pid"] for node in json.loads(nodes_path.read_text())}
 
@@ -76,7 +85,7 @@ def _watch_processes(nodes_path: Path, targets: list[Target], recorder: Recorder
         pids, fault_time = _read_pids(nodes_path), previous_poll_time - POLL_INTERVAL_SECONDS
         for target in targets:
             node_id, status = target.node_id, _get_process_status(pids[target.node_id])
-            pid = None if status in (psutil.STATUS_DEAD, psutil.STATUS_ZOMBIE) else pids[node_id]
+            pid = None if status in EXITED_STATUSES else pids[node_id]
             if pid != target.pid:
                 if target.pid is not None:
                     record_event(node_id, "stop", fault_time)

@@ -2,6 +2,7 @@
 
 import base64
 import json
+import os
 import random
 import re
 import subprocess
@@ -11,6 +12,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from audit.attach import has_running_node
 from audit.checks import CLIENT_CHECKS, FLEET_CHECKS, run_checks
 from audit.history import History, load_history
 from audit.samples import QUERY_ROW_COUNT, extract_needles
@@ -278,3 +280,13 @@ def test_audit_imports_nothing_from_the_product():
 def test_torn_last_line_is_dropped(tmp_path):
     (tmp_path / "history-0.jsonl").write_text('{"kind": "fleet", "time": 1}\n{"kind": "fl')
     assert len(load_history([tmp_path]).get_records("fleet")) == 1
+
+
+def test_attach_waits_while_the_node_list_is_missing_or_holds_only_exited_processes(tmp_path):
+    nodes_path = tmp_path / "nodes.json"
+    assert not has_running_node(nodes_path)
+    with subprocess.Popen([sys.executable, "-c", ""]) as exited_process:
+        pass
+    for pid, is_running in ((None, False), (exited_process.pid, False), (os.getpid(), True)):
+        nodes_path.write_text(json.dumps([{"id": "a", "pid": pid}]))
+        assert has_running_node(nodes_path) == is_running

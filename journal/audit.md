@@ -25,8 +25,8 @@ We expected differences between the paths, and found none in about 1,200 compari
 requests, 84 to 122 got 429 and the rest their own answer. Restarts with clock errors of -5 s, -1 h and +1 h never
 repeated or lowered a round.
 
-Seeds 101, 102 and 103 pass all 25 checks at 38a8c08, on 4 idle cores. On three machines at 807a3d1, with a real power
-loss at about round 32, all 9 client checks pass. The first attempt at that, at 38a8c08, failed `reconvergence` only
+Seeds 101, 102 and 103 pass all 25 checks at 38a8c08 and again at 807a3d1, on 4 idle cores. On three machines at 807a3d1,
+with a real power loss at about round 32, all 9 client checks and the cluster's own report pass. The first attempt, at 38a8c08, failed `reconvergence` only
 because one machine's clients had crashed (above).
 
 Pinned to 3 cores of a busy machine, seed 1 failed twice just after all nodes were killed at once. One node's first

@@ -28,16 +28,17 @@ from latency_study.nodes import create_nodes
 from sheafmesh.storage.reader import open_reader
 
 MAX_RATE_PER_CLIENT_HZ = 1500
-MAX_CHECKED_ROUNDS = 8
+# Of a long first phase, which only ages the log, this many rounds are checked. All other phases are checked whole.
+FIRST_PHASE_CHECKED_ROUNDS = 8
 
 
-def count_wrong_answers(config, checkpoints, inputs, outcomes):
+def count_wrong_answers(config, checkpoints, inputs, outcomes, round_stride):
     """Return how many answers differ from the durable model of their round, and how many were checked."""
     from sheafmesh.model.predictor import Predictor
     from sheafmesh.node.checkpoint import restore_model
 
     rounds = sorted({item.round for item in outcomes if item.status == 200})
-    expected = {round_number: [] for round_number in rounds[:: math.ceil(len(rounds) / MAX_CHECKED_ROUNDS) or 1]}
+    expected = {round_number: [] for round_number in rounds[::round_stride]}
     for checkpoint in checkpoints:
         if checkpoint.round in expected:
             model = restore_model(config, checkpoint)
@@ -50,7 +51,7 @@ def count_wrong_answers(config, checkpoints, inputs, outcomes):
     return sum(are_wrong), len(are_wrong)
 
 
-def measure_phase(name, node, inputs, rate_hz, round_count, options, pool, action=None):
+def measure_phase(name, node, inputs, rate_hz, round_count, options, pool, action=None, round_stride=1):
     """Print one table row. `action` runs one second into the phase."""
     client_count = math.ceil(rate_hz / MAX_RATE_PER_CLIENT_HZ)
     duration_seconds = round_count * options.round_seconds
@@ -89,7 +90,7 @@ def measure_phase(name, node, inputs, rate_hz, round_count, options, pool, actio
         f"{dict(errors)}, p50 and p99 {np.quantile(refusal_latencies, [0.5, 0.99]).round()} ms"
         if refusal_latencies
         else errors.total(),
-        "{} of {}".format(*count_wrong_answers(node.config, checkpoints.values(), inputs, outcomes)),
+        "{} of {}".format(*count_wrong_answers(node.config, checkpoints.values(), inputs, outcomes, round_stride)),
         f"{trained} ({late} late)",
     ]
     print(f"| {' | '.join(map(str, cells))} |", flush=True)
@@ -155,7 +156,10 @@ def main():
         print("| phase | offered/s | answered/s | p50 ms | p99 ms | p99.9 ms | max ms ", end="")
         print("| client's p99 send delay, ms | errors | wrong answers | trained rounds |\n" + "| --- " * 11 + "|")
         round_count = options.first_phase_rounds or options.phase_rounds
-        measure_phase("training and checkpoints", node, inputs, options.rate_hz, round_count, options, pool)
+        stride = math.ceil(round_count / FIRST_PHASE_CHECKED_ROUNDS)
+        measure_phase(
+            "training and checkpoints", node, inputs, options.rate_hz, round_count, options, pool, round_stride=stride
+        )
         summary = "" if options.no_faults else measure_fault_phases(node, neighbour, inputs, options, pool)
         for rate_hz in options.saturation_rates:
             measure_phase("saturation", node, inputs, rate_hz, options.phase_rounds, options, pool)

@@ -64,3 +64,14 @@ cases. Relays that fetch skipped entries were not kept.
 Fault seed 242 failed because a single lost datagram started a failover 0.3 round later, before the hello could repair
 it. Repeating every announcement would load the busiest nodes in every round. A holder now probes its upstream before it
 appends, which costs nothing until an entry is overdue.
+
+## With real training
+
+Seeds 101 to 103, before (bb1d515) and after (38a8c08), including the smaller snapshots: `heal-single-bridge` heals in 30,
+18, 24 and now 14, 12, 19 rounds; `heal-one-way` in 18, 12, 19 and now 12, 8, 17. `flapping-bridge` has 80, 80, 69 and now
+33, 40, 38 elections, and reaches the target in 40, 65, 30 and now 25, 25, 20 rounds.
+
+`heal-line` with outages did not improve. Over 12 seeds with random updates its heal takes 14.8 rounds on average, and
+requests that stand for 8 rounds instead of 3 gave 15.0: a heal needs five crossings, and each waits about three rounds for
+outages. Behind links in series, branches of similar weight also merge slowly, since each side's own head is the newer.
+A sequencer that stops adding support when a rival was ahead at a common round would fix that; it was not built.

@@ -93,3 +93,15 @@ left no margin. The served average's slowest rate went from 0.12 to 0.07. On `he
 late median disagreement fell from 0.017 and 0.026 to 0.014 and 0.018, on `heal-line` from 0.039 and 0.057 to 0.034 and
 0.046, and no final score moved by more than 0.3. Serving the entry of two rounds ago would make the copies identical,
 but the checkpoint would have to restore weights from before a snapshot; it was not built.
+
+## The second run
+
+Seed 101 at 38a8c08, with the same faults: 64.0, 76.3, 83.2 and 85.1 at rounds 5, 10, 20 and 30, so the target came at
+round 30 against 60 before. Disagreement was 0.02 to 0.03 from round 40, and 0.022 at the bound. A thousand real processes
+need 25 rounds, and the same nodes simulated need 15; we did not find out why the real ones are slower. Their emulator
+delivers a tenth of the datagrams late, which may push holders past the horizon.
+
+The heal again took 25 rounds. On three of the cut-off machines, 2 to 47 of 240 nodes were in sync after 10 rounds, 72 to
+176 after 15 and 210 to 237 after 20, and the majority stayed in sync. A simulated area of the same size healed in 12. One
+difference is that the real winner's sequencers keep moving, which changes the routes of the catch-up; holding them still
+while holders lag is the next thing to try.

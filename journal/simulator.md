@@ -133,6 +133,7 @@ All simulated, with 2 to 6 nodes and 1,500 to 24,000 parameters.
 | 10,003 seeds from 0, log | bb1d515 | Three failed. 7773: a clock that stepped back before the epoch announced a negative round; fixed. 6449: an isolated node with an empty disk and a clock an hour before the epoch never starts, which is a listed limit that the convergence check does not excuse. 4043: after a backward clock step, the credit check took six old entries served in a catch-up for new ones; the trace shows each contribution once. |
 | 10,002 seeds from 0, log | a2c911c | 4043 and 6449 fail as above. Counted as limits: 509 `faults_within_bound`, 80 `empty_disk_and_clock_before_epoch`, 26 `lost_disk_and_wrong_clock`, 7 `mesh_time_behind`, 4 `fleet_before_epoch`. |
 | 3,000 seeds from 6,500, log, narrowed limits | ac3657c | No failure. Limits: 111 `fault_within_bound`, 15 `waiting_for_epoch`, 5 `entry_in_flight` (before its last narrowing), 4 `lost_disk_and_wrong_clock`. |
+| 10,000 seeds from 0, log | 38a8c08, and again at 6531e15 | No failure in either. Limits in the second: 391 `fault_within_bound`, 41 `waiting_for_epoch`, 30 `lost_disk_and_wrong_clock`, 22 `entry_in_flight`. |
 | `fault_seeds.py --first-seed 800 --seed-count 400 --engine gossip` | 12bd619 | No failure. The per-heal reconvergence check fired in 226 seeds (57%, against 6% for the log). |
 
 `memory_growth.py` at 631f31d, 4 nodes and 1,500 parameters; the peak KiB of rounds 1,000 to 2,000 and of rounds 4,000

@@ -60,7 +60,11 @@ class CatchUp:
         self._advance_within_term(head)
         keys = self._choose_objects(path, snapshots, stalled_key, time)
         target = self.snapshot_target
-        if target is not None and self._store.get_snapshot(target.hash) is None:
+        if (
+            target is not None
+            and self._store.get_snapshot(target.hash) is None
+            and (Kind.SNAPSHOT, target.hash) not in keys
+        ):
             # A snapshot's download continues while the walk fills a gap in the entries after it.
             keys.append((Kind.SNAPSHOT, target.hash))
         return keys

@@ -95,12 +95,17 @@ class Entry:
     def order(self) -> BranchOrder:
         return BranchOrder(-self.fields.origin, self.fields.support, self.fields.term, self.hash)
 
+    @property
+    def term_id(self) -> tuple[int, str]:
+        """The term's number and its sequencer, since the two sides of a fork can use one number."""
+        return self.fields.term, self.fields.sequencer
+
     def compute_position_name(self, index: int) -> bytes:
         """Return a second name for the entry at `index` in this entry's term, which does not need that entry's hash.
 
         A sequencer whose disk was restored can repeat a term, so an entry found by position is only a candidate.
         """
-        return _compute_hash(msgspec.msgpack.encode((self.fields.term, self.fields.sequencer, index)))
+        return _compute_hash(msgspec.msgpack.encode((*self.term_id, index)))
 
     @property
     def names(self) -> tuple[bytes, bytes]:
@@ -109,7 +114,7 @@ class Entry:
 
     def is_in_term_of(self, other: "Entry") -> bool:
         """Return whether one sequencer appended both entries without interruption."""
-        return (self.fields.term, self.fields.sequencer) == (other.fields.term, other.fields.sequencer)
+        return self.term_id == other.term_id
 
 
 def _compute_hash(data: bytes) -> bytes:

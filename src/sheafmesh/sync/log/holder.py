@@ -23,12 +23,12 @@ from sheafmesh.sync.log.messages import Kind, ObjectKey, Survey
 from sheafmesh.sync.log.relay import Relay
 from sheafmesh.sync.log.sequencer import EntryBuilder
 from sheafmesh.sync.log.timeout import MIN_PARTITION_TIMEOUT_ROUNDS
+from sheafmesh.sync.log.transfer import CATCH_UP_LIFETIME_ROUNDS
 from sheafmesh.sync.log.wave import Wave
 
 # A round of silence after boot, and the handshake that follows it.
 _BOOT_TIMEOUT_ROUNDS = 1.3
 _CATCH_UP_INTERVAL_ROUNDS = 0.5
-_CATCH_UP_LIFETIME_ROUNDS = 3.0
 # An entry that arrives later than this in a round is trained on in the next.
 LATEST_TRAINING_PHASE = 0.7
 # The served weights count as in sync while they are at most this many entries behind the head.
@@ -202,7 +202,7 @@ class Holder(Relay):
                 self._transfers.stop_download(key, time)
         for key in self._fetched_keys:
             self._transfers.start_download(
-                key, self._flood.list_catch_up_sources, True, time + _CATCH_UP_LIFETIME_ROUNDS, time
+                key, self._flood.list_catch_up_sources, True, time + CATCH_UP_LIFETIME_ROUNDS, time
             )
         self._catch_up_time = inf if self._is_at_head() else time + _CATCH_UP_INTERVAL_ROUNDS
         if old_tip is not GENESIS and old_tip.hash not in self._catch_up.chain.offsets:

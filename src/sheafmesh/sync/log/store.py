@@ -38,8 +38,9 @@ class ObjectStore:
 
     def add_entry(self, entry: Entry) -> None:
         """Cache `entry`."""
-        self._entries |= dict.fromkeys(entry.names, entry)
-        while len(self._entries) > len(entry.names) * _ENTRY_CAPACITY:
+        names = entry.names
+        self._entries |= dict.fromkeys(names, entry)
+        while len(self._entries) > len(names) * _ENTRY_CAPACITY:
             del self._entries[next(iter(self._entries))]
 
     def get_snapshot(self, entry_hash: bytes) -> bytes | None:

@@ -26,9 +26,8 @@ class PartitionTimeout:
 
     def record_arrival(self, head: Entry, time: float) -> None:
         """Take a new head from a neighbour."""
-        term = (head.fields.term, head.fields.sequencer)
-        gap = time - self._arrival_times.pop(term, time)
-        self._arrival_times[term] = time
+        gap = time - self._arrival_times.pop(head.term_id, time)
+        self._arrival_times[head.term_id] = time
         if len(self._arrival_times) > _MAX_TRACKED_TERM_COUNT:
             del self._arrival_times[next(iter(self._arrival_times))]
         gap_timeout = min(_GAP_MULTIPLE * gap, _MAX_PARTITION_TIMEOUT_ROUNDS) if gap <= _MAX_GAP_ROUNDS else 0.0

@@ -32,7 +32,8 @@ _MAX_DOWNLOAD_COUNT = 64
 _CATCH_UP_TIMEOUT_ROUNDS = 0.4
 # A catch-up request covers about this share of a round's budget.
 _CATCH_UP_WINDOW_SHARE = 0.14
-_MAX_LIFETIME_ROUNDS = 3.0
+# For how long a catch-up download, and the relays that serve it, continue without being renewed.
+CATCH_UP_LIFETIME_ROUNDS = 3.0
 # A node advertises an object's chunks while this share of its budget is free, at most once per interval.
 _ADVERTISEMENT_FREE_SHARE = 0.15
 _ADVERTISEMENT_INTERVAL_ROUNDS = 0.1
@@ -208,7 +209,7 @@ class Transfers:
             return
         download.attempt += 1
         download.request_time, download.last_requested_index = time, missing[-1]
-        lifetime = min(download.get_end_time() - time, _MAX_LIFETIME_ROUNDS)
+        lifetime = min(download.get_end_time() - time, CATCH_UP_LIFETIME_ROUNDS)
         request = Request(
             self._modality,
             download.key,

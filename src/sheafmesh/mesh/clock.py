@@ -56,27 +56,30 @@ class MeshClock:
         """Return a monotonic second at which the mesh time has reached `time`, despite rounding."""
         return self._boot_seconds + (time - self._boot_time + 1e-7) * self._round_seconds
 
-    def observe_peer_time(self, peer_time: float, is_peer_confirmed: bool, is_current: bool, now: float) -> float:
-        """Take a neighbour's time, which may be a replayed one unless `is_current`. Return the step, in rounds."""
+    def observe_peer_time(self, peer_time: float, is_peer_confirmed: bool, is_current: bool, now: float) -> None:
+        """Take a neighbour's time, which may be a replayed one unless `is_current`."""
         lead = peer_time - self.get_time(now)
         if self.is_confirmed:
-            return self._step_time(max(lead, 0.0)) if is_peer_confirmed else 0.0
+            if is_peer_confirmed:
+                self._boot_time += max(lead, 0.0)
+            return
         conflict_deadline = self._boot_seconds + _CONFLICT_TIMEOUT_ROUNDS * self._round_seconds
         if abs(lead) < _AGREEMENT_ROUNDS and (
             is_peer_confirmed or not self._is_contradicted or now > conflict_deadline
         ):
-            return self._confirm_time(max(lead, 0.0))
+            self._confirm_time(max(lead, 0.0))
+            return
         if peer_time < 0 <= self.get_time(now) or self._is_possible_delay(-lead, now):
-            return 0.0
+            return
         if is_current and lead > 0:
             self._yield_at = min(self._yield_at, now + _YIELD_TIMEOUT_ROUNDS * self._round_seconds)
         is_yielding = now > self._yield_at if lead > 0 else now > conflict_deadline and peer_time >= self._earliest_time
         if is_current and (is_peer_confirmed or is_yielding):
-            return self._confirm_time(lead)
-        if not is_peer_confirmed:
-            return 0.0
-        self._is_contradicted = True
-        return 0.0 if -_MAX_REPLAY_AGE_ROUNDS < lead < 0 else self._step_time(lead)
+            self._confirm_time(lead)
+        elif is_peer_confirmed:
+            self._is_contradicted = True
+            if not -_MAX_REPLAY_AGE_ROUNDS < lead < 0:
+                self._boot_time += lead
 
     def _is_possible_delay(self, lag: float, now: float) -> bool:
         """Return whether a time `lag` rounds behind may have been sent since boot, and has not been repeated."""
@@ -86,11 +89,7 @@ class MeshClock:
             self._first_lag = (lag, now)
         return now - self._first_lag[1] < _REPETITION_ROUNDS * self._round_seconds
 
-    def _confirm_time(self, step: float) -> float:
+    def _confirm_time(self, step: float) -> None:
         self.is_confirmed = True
         self.reportable_at = -inf
-        return self._step_time(step)
-
-    def _step_time(self, step: float) -> float:
         self._boot_time += step
-        return step

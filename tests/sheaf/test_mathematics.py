@@ -128,9 +128,10 @@ def test_planted_rotation_is_recovered(shift_beams, link_seed):
     evidence = LabelEvidence(receiver.fits["beam"], receiver.sheaf.stalks["beam"].list_candidate_maps())
     fitted_map = receiver.sheaf.stalks["beam"].fit_constraint(evidence, link_seed, projection).restriction_map
     angles = np.linspace(-0.7, 0.7, 50)
-    # The remaining rows resolve the sector's edges, which no half-beam shift reproduces.
-    expected = sender.compute_powers(angles) @ sending_map[:ROW_COUNT].T
-    np.testing.assert_allclose(receiver.compute_powers(angles) @ fitted_map[:ROW_COUNT].T, expected, atol=0.01)
+    errors = np.abs(receiver.compute_powers(angles) @ fitted_map.T - sender.compute_powers(angles) @ sending_map.T)
+    assert errors[:, :ROW_COUNT].max() < 0.01
+    # The remaining rows resolve the sector's edges, which a half-beam shift reproduces only approximately.
+    assert errors.max() < (0.04 if shift_beams % 1 else 1e-9)
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -32,7 +32,7 @@ def test_link_covers_best_beam_of_under_40_percent_of_scenes(side, yaw, codebook
     node = SheafNode(yaw=yaw, codebook=codebook)
     revealed_beams = find_revealed_beams(node, find_secret(side))
     assert len(revealed_beams) == 12
-    assert 0.15 < np.isin(node.compute_powers(TEST_ANGLES).argmax(axis=1), list(revealed_beams)).mean() < 0.4
+    assert 0.2 < np.isin(node.compute_powers(TEST_ANGLES).argmax(axis=1), list(revealed_beams)).mean() < 0.4
 
 
 def test_sector_does_not_move_inward_even_across_restart():

@@ -143,13 +143,21 @@ def test_applying_an_entry_leaves_its_input_unchanged_and_an_empty_entry_changes
     assert apply_entry(second, CODEC, b"", CODEC.derive_basis(b"", 1, TARGET_BYTES), 2) is second
 
 
-@pytest.mark.parametrize("position", [0, -1, "vector"])
-def test_an_entry_with_a_huge_step_is_refused(position):
+@pytest.mark.parametrize(("position", "norm"), [(0, 9), (-1, 9), ("vector", 1.1 * CODEC.max_sum_norm)])
+def test_an_entry_with_a_step_just_above_the_limit_is_refused(position, norm):
     basis = CODEC.derive_basis(b"", 0, TARGET_BYTES)
     factor = np.zeros(basis.shape.value_count, np.float32)
-    factor[basis.shape.ranks[0] * sum(LAYOUT[0]) if position == "vector" else position] = 100
+    factor[basis.shape.ranks[0] * sum(LAYOUT[0]) if position == "vector" else position] = norm
     with pytest.raises(ValueError, match="has norm"):
-        apply_entry(Replica.create(draw_weights(0)), CODEC, CODEC.encode_sum(factor, basis), basis, 1)
+        apply_entry(Replica.create(draw_weights(0)), CODEC, CODEC.encode_step(factor, basis, 0), basis, 1)
+
+
+def test_the_step_of_the_largest_fleet_at_a_high_rank_is_accepted():
+    codec = FactorCodec(((250, 250), (2, 498)))
+    basis = codec.derive_basis(b"", 0, 10**5)
+    delta = np.random.default_rng(0).normal(0, MAX_DELTA_RMS, codec.parameter_count).astype(np.float32)
+    factor = build_entry_factor(codec, 10**5 * codec.project(delta, basis), 10**5, 0, basis, 1)
+    assert np.linalg.norm(apply_entry(Replica.create(0 * delta), codec, factor, basis, 1).weights) > 5
 
 
 def test_the_expansion_of_a_factor_has_no_rounding_before_its_last_step():

@@ -103,3 +103,7 @@ times for timers, of which 1.3 send nothing, so the driver has little left to sa
 
 Beside seven busy processes on two cores, the test of all fault kinds timed out. With the scorer at niceness 5 instead of
 19 it passed. The capacity check now leaves out cores that other programs keep busy.
+
+The check first assumed 0.05 core-seconds per node and round, the low end of the measurements, so as to refuse no run
+that could work. A `district` run on 3 cores passed it and then failed. It now assumes the measured 0.08, and 0.02 for
+the testbed's own processes, which it had left out.

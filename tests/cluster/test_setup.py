@@ -7,17 +7,20 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from dataclasses import replace
+from pathlib import Path
 
 import psutil
 import pytest
 
+from sheafmesh.cli.demo import DEMO_SCENARIO_PATH, DEMO_SPEED
 from sheafmesh.config import InputError
 from sheafmesh.testbed.city import City
 from sheafmesh.testbed.cluster import capacity, rendezvous, session
 from sheafmesh.testbed.cluster.capacity import Machine, verify_capacity
 from sheafmesh.testbed.cluster.options import DEFAULT_HOST_PORT, ClusterOptions, parse_hosts
 from sheafmesh.testbed.cluster.shard import assign_hosts, reserve_port
-from sheafmesh.testbed.scenario import parse_scenario
+from sheafmesh.testbed.scenario import load_scenario, parse_scenario
 
 SMALL_MACHINE = Machine(core_count=2, memory_bytes=64 * 2**30)
 
@@ -40,6 +43,14 @@ def test_every_remedy_in_a_refusal_fits(tmp_path):
     verify_run(1000, hosts=tuple(("127.0.0.1", 7600 + index) for index in range(int(host_count))))
     with pytest.raises(InputError):
         verify_run(int(max_node_count) + 1)
+
+
+def test_district_at_speed_5_is_refused_on_3_cores_and_the_demo_fits_on_2(tmp_path):
+    options = ClusterOptions(name="test", output_directory=tmp_path, speed=DEMO_SPEED)
+    verify_capacity(load_scenario(DEMO_SCENARIO_PATH), options, SMALL_MACHINE)
+    district = load_scenario(Path(__file__).parents[2] / "scenarios" / "district.toml")
+    with pytest.raises(InputError, match=r"need 5\.1 cores.* all fit at --speed 2\.93 or less"):
+        verify_capacity(district, replace(options, speed=5), SMALL_MACHINE._replace(core_count=3))
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,7 @@
 """Refuses a run that the machine cannot hold, before anything is imported or started.
 
-The estimates are the low end of the measurements in docs/performance.md, so a run that could work is not refused.
+The CPU estimates are the measurements in docs/performance.md, since nodes with less time stop agreeing. The memory
+estimates are their low end.
 """
 
 import math
@@ -18,8 +19,9 @@ from sheafmesh.testbed.scenario import Scenario
 TESTBED_MEMORY_BYTES = 500 * 2**20
 NODE_MEMORY_BYTES = 20 * 2**20
 PARAMETER_MEMORY_BYTES = 40
-ROUND_CPU_SECONDS = 0.04
-PARAMETER_CPU_SECONDS = 1e-7
+ROUND_CPU_SECONDS = 0.073
+PARAMETER_CPU_SECONDS = 7e-8
+TESTBED_ROUND_CPU_SECONDS = 0.02  # Per node: the emulator, the supervisor and the scorer.
 REQUEST_CPU_SECONDS = 0.0005
 LOAD_SAMPLE_SECONDS = 0.2
 # A run of up to this size gets its share from the scheduler on a busy machine too.
@@ -62,14 +64,14 @@ def verify_capacity(scenario: Scenario, options: ClusterOptions, machine: Machin
     node_bytes = NODE_MEMORY_BYTES + PARAMETER_MEMORY_BYTES * scenario.parameter_count
     mean_rate_hz = sum(group.node_count * group.request_rate_hz for group in scenario.groups) / scenario.node_count
     request_cores = mean_rate_hz * REQUEST_CPU_SECONDS
-    training_cores = estimate_round_cpu_seconds(scenario) / scenario.round_seconds
-    node_cores = request_cores + training_cores * options.speed
+    round_cores = (estimate_round_cpu_seconds(scenario) + TESTBED_ROUND_CPU_SECONDS) / scenario.round_seconds
+    node_cores = request_cores + round_cores * options.speed
     memory_limit = max(machine.memory_bytes - TESTBED_MEMORY_BYTES, 0) // node_bytes
     max_node_count = min(memory_limit, math.floor(machine.core_count / node_cores))
     if node_count <= max_node_count:
         return
     remedies = [f"at most {max_node_count:,} such nodes fit"]
-    max_speed = math.floor(100 * (machine.core_count / node_count - request_cores) / training_cores) / 100
+    max_speed = math.floor(100 * (machine.core_count / node_count - request_cores) / round_cores) / 100
     if node_count <= memory_limit and max_speed > 0:
         remedies.append(f"all fit at --speed {max_speed:g} or less")
     if max_node_count > 0:

@@ -10,7 +10,7 @@
 | Single rounds at an accuracy of 0.1 to 0.4. | Fixed: a false alarm of the drift test (`drift.md`). |
 | Replayed hellos that have no effect were not counted. | The documentation was corrected. |
 | At the bound one holder served camera entry 42 and the others 43, after 15 rounds of agreement: disagreement 0.085 at 25cdf63, on a busy machine. Another run had 0.04. In 18 rounds of those two runs, some holder was an entry late in 5. | Kept, and stated as a limit. The check is unchanged. |
-| On a full 32 MiB tmpfs, the first start committed and answered. Two more starts, with the disk filled again before each, answered 503 until space was freed. No sample was lost. | The reserve serves one start. This was a single experiment, since a mount needs privileges. |
+| On a full 32 MiB tmpfs, the first start committed and answered. Two more starts, with the disk filled again before each, answered 503 until space was freed. No sample was lost. | The reserve served one start; see [round-clock.md](round-clock.md#starting-on-a-full-disk) for the fix. |
 | `attach` crashed after `--resume`: it took the old `nodes.json` for a running cluster, and the launcher then removed that file. | A bug of the audit. It now waits for a live process. |
 
 Seeds 3, 4 and 5 pass all 22 checks at a2c911c, on a machine with idle cores. While 1,000 other node processes ran at a

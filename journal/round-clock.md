@@ -71,3 +71,15 @@ The testbed's full disk fails every write, which hid what a real one does. On a 
 A clean stop deletes the write-ahead log, and SQLite cannot recreate it. With the reserve file the first commit
 succeeds in all four cases, so the node answers. The third row loses commits because the reserve is taken again after
 the first. `gossip` and `none` write whole encoders, so the reserve covers them only up to about 0.1M parameters.
+
+That reserve served one start. It was free from the start to the first commit, when samples or another program could
+take it; the write-ahead log kept it afterwards; and it was allocated again whole or not at all. Now it is free only
+while the database opens and during the first commit, that commit truncates the log if the disk is full, and the reserve
+takes back whatever is free. `tests/storage/full_disk.py`, with `START_COUNT = 200`, refills a 4 MiB tmpfs before and
+after each opening, and commits 34 kB of which 4 kB are new:
+
+| reserve | starts that commit, each stopped | each killed |
+| --- | --- | --- |
+| free until the first commit | 0 | 0 |
+| free during the opening and the first commit, with the log truncated | 11 | not counted; over 30 |
+| also allocated after closing, which deletes the log's 32 KiB index | 80 | 105 |

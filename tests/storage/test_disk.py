@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from sheafmesh.storage.disk import RESERVE_BYTES, RESERVE_FILENAME, DiskStore
+from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import CorruptStorageError, DirectoryLockedError, StorageError
 from sheafmesh.storage.reader import open_reader
 from sheafmesh.storage.types import Commit
@@ -129,15 +129,3 @@ def test_failed_write_system_call_is_reported_and_the_store_recovers(tmp_path):
     assert result.stdout == "False Checkpoint(round=1, records={'a': b'1'})\n"
     with open_store(tmp_path) as store:
         assert store.load_checkpoint().round == 3
-
-
-def test_reserved_space_is_free_only_from_a_start_to_its_first_commit(tmp_path):
-    def get_reserved_bytes():
-        return sum(path.stat().st_blocks * 512 for path in tmp_path.glob(RESERVE_FILENAME))
-
-    open_store(tmp_path).close()
-    assert get_reserved_bytes() >= RESERVE_BYTES
-    with open_store(tmp_path) as store:
-        assert get_reserved_bytes() == 0
-        store.write_commit(Commit(1, {"a": b"1"}, ()))
-        assert get_reserved_bytes() >= RESERVE_BYTES

@@ -4,11 +4,13 @@ SQLite treats a missing, truncated or damaged write-ahead log as an interrupted 
 older state. So a separate file holds a watermark, the transaction count after the last durable transaction. It is
 written after that transaction and never synced, so it is a lower bound: a database below it has lost data.
 
-A node answers only after its first commit. So a reserve file holds disk space, which a start releases for opening the
-database and for that commit, and the node starts on a full disk too.
+Only opening the database and the first commit may use the reserved space (`reserve.py`). On a full disk, that commit
+returns the write-ahead log's space to the reserve, so a start costs only the growth of the database.
 """
 
 import os
+import shutil
+import sqlite3
 import struct
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
@@ -20,12 +22,11 @@ from sheafmesh.storage.errors import CorruptStorageError, DirectoryLockedError, 
 from sheafmesh.storage.files import lock_directory, sync_path
 from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.storage.reader import check_format, connect_database
+from sheafmesh.storage.reserve import RESERVE_BYTES, allocate_reserve, release_reserve
 from sheafmesh.storage.store import Store
 from sheafmesh.storage.types import Commit
 
 WATERMARK_FILENAME = "node.watermark"
-RESERVE_FILENAME = "node.reserve"
-RESERVE_BYTES = 2**19
 WAL_CHECKPOINT_PAGES = 512
 WAL_SIZE_LIMIT_BYTES = 2 * 2**20
 # The count and its negation: a torn write fails the comparison and is ignored.
@@ -39,47 +40,58 @@ class DiskStore(Store):
     """
 
     def __init__(self, config: NodeConfig) -> None:
-        directory = Path(config.data_directory).resolve()
-        path = directory / schema.DATABASE_FILENAME
+        self._path = Path(config.data_directory).resolve() / schema.DATABASE_FILENAME
         self._has_committed = False
         with ExitStack() as cleanup:
-            with schema.translate_errors(str(path)):
-                cleanup.callback(os.close, _lock_data_directory(directory))
-                self._reserve_path = directory / RESERVE_FILENAME
-                self._reserve_path.unlink(missing_ok=True)
-                self._watermark_descriptor = os.open(directory / WATERMARK_FILENAME, os.O_RDWR | os.O_CREAT, 0o600)
-                cleanup.callback(os.close, self._watermark_descriptor)
-                watermark = self._read_watermark()
-                has_log = Path(f"{path}-wal").exists()
-                if not path.exists():
-                    if watermark is not None or has_log:
-                        raise CorruptStorageError("the file is missing from a data directory that had one")
-                    _create_database(path)
-                if not has_log and path.stat().st_size % schema.PAGE_BYTES:
-                    raise CorruptStorageError("the file ends inside a page")
-                super().__init__(connect_database(f"{path.as_uri()}?mode=rw"), str(path))
-                cleanup.callback(self._allocate_reserve)
-                cleanup.callback(self._connection.close)
-                self._configure_database()
-            self._check_manifest(f"{config.id} of fleet {config.fleet.authority_key}", watermark or 0)
+            with schema.translate_errors(str(self._path)):
+                cleanup.callback(os.close, _lock_data_directory(self._path.parent))
+            with release_reserve(self._path.parent):
+                watermark = self._open_database(cleanup)
+                self._check_manifest(f"{config.id} of fleet {config.fleet.authority_key}", watermark)
             self._cleanup = cleanup.pop_all()
 
     def write_commit(self, commit: Commit) -> None:
-        """Store a round. After the first one, take the reserve again if the disk has room."""
-        super().write_commit(commit)
-        if not self._has_committed:
+        """Store a round. The first one may use the reserved space."""
+        if self._has_committed:
+            super().write_commit(commit)
+            return
+        with release_reserve(self._path.parent):
+            super().write_commit(commit)
             self._has_committed = True
-            self._allocate_reserve()
+            self._reclaim_log_space()
 
     def close(self) -> None:
         """Close the database and release the directory."""
         self._cleanup.close()
 
-    def _allocate_reserve(self) -> None:
-        with suppress(OSError):
-            self._reserve_path.touch(mode=0o600)
-            with self._reserve_path.open("r+b") as reserve:
-                os.posix_fallocate(reserve.fileno(), 0, RESERVE_BYTES)
+    def _open_database(self, cleanup: ExitStack) -> int:
+        """Open or create the database, add its files to `cleanup`, and return the watermark, or 0 if there is none."""
+        path = self._path
+        with schema.translate_errors(str(path)):
+            self._watermark_descriptor = os.open(path.with_name(WATERMARK_FILENAME), os.O_RDWR | os.O_CREAT, 0o600)
+            cleanup.callback(os.close, self._watermark_descriptor)
+            watermark = self._read_watermark()
+            has_log = Path(f"{path}-wal").exists()
+            if not path.exists():
+                if watermark or has_log:
+                    raise CorruptStorageError("the file is missing from a data directory that had one")
+                _create_database(path)
+            if not has_log and path.stat().st_size % schema.PAGE_BYTES:
+                raise CorruptStorageError("the file ends inside a page")
+            super().__init__(connect_database(f"{path.as_uri()}?mode=rw"), str(path))
+            cleanup.callback(allocate_reserve, path.parent)  # Closing deletes the log and its index.
+            cleanup.callback(self._connection.close)
+            self._configure_database()
+        return watermark
+
+    def _reclaim_log_space(self) -> None:
+        """Empty the write-ahead log if the reserve needs its space, and the database has room for its pages."""
+        # The commit is durable, so a failure here must not be reported as the commit's.
+        with suppress(OSError, sqlite3.Error):
+            page_count = self._connection.execute("PRAGMA page_count").fetchone()[0]
+            growth_bytes = page_count * schema.PAGE_BYTES - self._path.stat().st_size
+            if growth_bytes <= shutil.disk_usage(self._path).free < RESERVE_BYTES:
+                self._connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
 
     def _configure_database(self) -> None:
         check_format(self._connection, self._location)
@@ -108,10 +120,10 @@ class DiskStore(Store):
         if manifest.owner != owner:
             raise StorageError(f"{self._location} belongs to node {manifest.owner}, not to node {owner}")
 
-    def _read_watermark(self) -> int | None:
+    def _read_watermark(self) -> int:
         data = os.pread(self._watermark_descriptor, _WATERMARK.size, 0)
         count, negated_count = _WATERMARK.unpack(data.ljust(_WATERMARK.size, b"\0"))
-        return count if count > 0 and count == -negated_count else None
+        return count if count > 0 and count == -negated_count else 0
 
     @contextmanager
     def _begin_write(self) -> Iterator[schema.Manifest]:

@@ -33,11 +33,8 @@ def write_short_scenario(path: Path, round_count: int, output_directory: Path) -
     scenario = load_scenario(path)
     events = tuple(event for event in scenario.events if event.end_time <= round_count)
     scenario = msgspec.structs.replace(scenario, round_count=round_count, events=events, expect=Expectations())
-    table = msgspec.json.decode(msgspec.json.encode(scenario))
-    for key in ("group", "event"):
-        table[key] = [{name: value for name, value in row.items() if value is not None} for row in table[key]]
     short_path = output_directory / path.name
-    short_path.write_text(format_toml(table))
+    short_path.write_text(format_toml(scenario))
     return short_path
 
 

@@ -17,6 +17,8 @@ def test_configuration_survives_a_file_and_paths_become_relative_to_it(tmp_path)
         ("beam_count = 4", "beam_count = -4", "beam_count = -4: Expected `int` >= 1"),
         ("beam_count = 4", "beams = 4", "unknown field `beams`"),
         ("beam_count = 4", "beam_count = ", "line 10"),
+        ("beam_count = 4", "beam_count =\xa04", r"line 10.*: 'beam_count =\\xa04'"),
+        ('"node-a"', '"n\xf6de"', "id = 'n\xf6de': expected an ASCII letter or digit, then up to 47 more"),
         ('"blockage"', '"weather"', r"tasks\[1\] = 'weather': expected one of beam, blockage"),
         ('"blockage"', '"beam"', "tasks: 'beam' occurs 2 times"),
         ('"position",', '"sonar",', "sensors: 'sonar' is not one of the fleet's"),
@@ -28,9 +30,16 @@ def test_configuration_survives_a_file_and_paths_become_relative_to_it(tmp_path)
     ],
 )
 def test_bad_configuration_names_the_field_and_the_value(tmp_path, old_text, new_text, expected_message):
-    (tmp_path / "node.toml").write_text(format_toml(CONFIG).replace(old_text, new_text))
+    (tmp_path / "node.toml").write_text(format_toml(CONFIG).replace(old_text, new_text), encoding="utf-8")
     with pytest.raises(InputError, match=f"node.toml: .*{expected_message}"):
         load_node_config(tmp_path / "node.toml")
+
+
+def test_literals_are_read_in_any_letter_case_and_names_keep_theirs(tmp_path):
+    text = format_toml(replace(CONFIG, id="Node-A"))
+    (tmp_path / "node.toml").write_text(text.replace('"beam"', '"Beam"').replace('"log"', '"LOG"'))
+    config = load_node_config(tmp_path / "node.toml")
+    assert (config.id, config.tasks, config.settings) == ("Node-A", CONFIG.tasks, CONFIG.settings)
 
 
 def test_overrides_convert_text_to_the_fields_types():

@@ -77,8 +77,9 @@ def test_enroll_writes_symmetric_links_and_private_keys(run_command):
         INVENTORY.replace("id,address", "Node ID,ADDRESS").replace("neighbours", "Neighbors"),
         INVENTORY.replace("radar+position", '"Position, RADAR"').replace("pole+bus", "Pole bus"),
         INVENTORY.replace("\n", ",notes\n"),
+        INVENTORY.replace("1500.5", "1\xa0500.5"),
     ],
-    ids=["excel", "semicolons", "tabs", "spaces", "title", "headings", "lists", "extra-column"],
+    ids=["excel", "semicolons", "tabs", "spaces", "title", "headings", "lists", "extra-column", "thousands"],
 )
 def test_inventory_as_users_save_it_gives_the_same_files(run_command, text):
     run_command("enroll fleet inventory.csv")
@@ -101,6 +102,7 @@ def test_inventory_as_users_save_it_gives_the_same_files(run_command, text):
         (":7403", ":70000", "line 4: address = '127.0.0.1:70000'"),
         ("127.0.0.1:7403", "127.0.0.010", "line 4: address = '127.0.0.010:7400'"),
         ("1500.5", "1.500", "line 2: uplink_kbps = '1.500' is ambiguous"),
+        ("1500.5", "n/a", "line 2: uplink_kbps = 'n/a': expected a positive number"),
         ("1500.5", "2", "node roof (line 2): uplink_kbps is 2"),
         ("pole+bus", "pole,bus", "line 2: more cells than headings"),
         ("tasks,", "jobs,", "0 columns for 'tasks'"),

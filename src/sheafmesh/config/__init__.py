@@ -17,7 +17,7 @@ from sheafmesh.config.schema import (
     StorageSettings,
     Task,
 )
-from sheafmesh.config.tables import InputError, convert_table, format_toml, read_toml
+from sheafmesh.config.tables import InputError, convert_table, format_toml, prefix_input_errors, read_toml
 from sheafmesh.config.validation import (
     MAX_PEER_COUNT,
     check_unique,
@@ -53,6 +53,7 @@ __all__ = [
     "load_fleet_definition",
     "load_node_config",
     "parse_address",
+    "prefix_input_errors",
     "read_toml",
     "validate_fleet",
     "validate_node_config",

@@ -8,7 +8,7 @@ import msgspec
 from msgspec.structs import replace
 
 from sheafmesh.config.schema import EncoderDefinition, FleetDefinition, NodeConfig, Settings
-from sheafmesh.config.tables import InputError, convert_table, read_toml
+from sheafmesh.config.tables import InputError, convert_table, prefix_input_errors, read_toml
 from sheafmesh.config.validation import validate_fleet, validate_node_config
 
 
@@ -27,10 +27,8 @@ def load_node_config(path: Path | str) -> NodeConfig:
     elif "fleet" in table:
         table["fleet"] = _convert_fleet(table["fleet"], path)
     config = convert_table(table, NodeConfig, path)
-    try:
+    with prefix_input_errors(path):
         validate_node_config(config)
-    except InputError as error:
-        raise InputError(f"{path}: {error}") from error
     return replace(
         config,
         data_directory=str(directory / config.data_directory),
@@ -59,10 +57,8 @@ def _convert_fleet(table: Any, path: Path) -> FleetDefinition:
         for sensor, encoder in table["encoders"].items():  # msgspec's errors omit the keys of a dictionary.
             convert_table(encoder, EncoderDefinition, f"{path}: encoders.{sensor}")
     fleet = convert_table(table, FleetDefinition, path)
-    try:
+    with prefix_input_errors(path):
         validate_fleet(fleet)
-    except InputError as error:
-        raise InputError(f"{path}: {error}") from error
     encoders = {
         sensor: replace(encoder, pretrained_weights=str(path.absolute().parent / encoder.pretrained_weights))
         for sensor, encoder in fleet.encoders.items()

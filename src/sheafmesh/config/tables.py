@@ -2,6 +2,8 @@
 
 import re
 import tomllib
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -16,41 +18,79 @@ class InputError(ValueError):
     """Bad input from a user. The message is one line that names the field and the value."""
 
 
+@contextmanager
+def prefix_input_errors(source: object) -> Iterator[None]:
+    """Start the message of an `InputError` from the block with `source`."""
+    try:
+        yield
+    except InputError as error:
+        raise InputError(f"{source}: {error}") from error
+
+
 def read_toml(path: Path) -> dict[str, Any]:
     """Parse a TOML file, or raise `InputError`."""
     try:
-        return tomllib.loads(path.read_text(encoding="utf-8-sig"))
+        text = path.read_text(encoding="utf-8-sig")
+        return tomllib.loads(text)
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}") from error
     except (ValueError, RecursionError) as error:
-        raise InputError(f"{path}: not valid UTF-8 TOML: {error}") from error
+        # The ASCII form of the line shows a no-break space or a typographic quote.
+        match = re.search(r"\(at line (\d+), column \d+\)$", str(error))
+        line = ": " + ascii(text.split("\n")[int(match[1]) - 1][:80]) if match else ""
+        raise InputError(f"{path}: not valid UTF-8 TOML: {error}{line}") from error
 
 
 def convert_table(table: Any, value_type: type[ValueT], source: object, *, strict: bool = True) -> ValueT:
-    """Convert parsed data to `value_type`, or raise an `InputError` that names `source`, the field and its value."""
+    """Convert parsed data to `value_type`, or raise an `InputError` that names `source`, the field and its value.
+
+    The value of a `Literal` field may be in any letter case.
+    """
     try:
         return msgspec.convert(table, value_type, strict=strict)
     except (msgspec.ValidationError, UnicodeError) as error:
         reason, _, location = str(error).partition(" - at `$")
         location = location.strip(".`")
-        value = table
-        for key in re.findall(r"[^.\[\]]+", location.replace("[...]", "[*]")):
-            if isinstance(value, dict) and key in value:
-                value = value[key]
-            elif isinstance(value, list | tuple) and key.isdigit():
-                value = value[int(key)]
-            else:
-                value = {}
-        if "matching regex '^[A-Za-z0-9]" in reason:
-            reason += " (a short name of ASCII letters, digits, '_', '.' and '-')"
         if reason.startswith("Invalid enum value"):
+            if (lowered := _lower_literals(table, msgspec.inspect.type_info(value_type))) != table:
+                return convert_table(lowered, value_type, source, strict=strict)
             reason = f"expected one of {', '.join(_list_choices(value_type, location))}"
+        elif match := re.search(r"matching regex '\^\[A-Za-z0-9\].*\{0,(\d+)\}", reason):
+            reason = f"expected an ASCII letter or digit, then up to {match[1]} more or '_', '.' and '-'"
+        value = _find_value(table, location)
         assignment = "" if isinstance(value, dict) else f" = {value!r:.80}"
         raise InputError(f"{': '.join(filter(None, (str(source), location)))}{assignment}: {reason}") from error
 
 
+def _find_value(value: Any, location: str) -> Any:
+    """Return the value at `location`, such as `a.b[0]`, or an empty table if there is none."""
+    for key in re.findall(r"[^.\[\]]+", location.replace("[...]", "[*]")):
+        if isinstance(value, dict) and key in value:
+            value = value[key]
+        elif isinstance(value, list | tuple) and key.isdigit():
+            value = value[int(key)]
+        else:
+            return {}
+    return value
+
+
+def _lower_literals(value: Any, info: Any) -> Any:
+    """Return `value`, whose type is described by `info`, with each string that names a literal in lower case."""
+    match info, value:
+        case msgspec.inspect.LiteralType(), str() if value.lower() in info.values:
+            return value.lower()
+        case msgspec.inspect.StructType(), dict():
+            types = {field.encode_name: field.type for field in info.fields}
+            return {key: _lower_literals(item, types.get(key)) for key, item in value.items()}
+        case msgspec.inspect.DictType(), dict():
+            return {key: _lower_literals(item, info.value_type) for key, item in value.items()}
+        case msgspec.inspect.CollectionType(), list():
+            return [_lower_literals(item, info.item_type) for item in value]
+    return value
+
+
 def _list_choices(value_type: type, location: str) -> list[str]:
-    """Return the values that the literal or enumeration at `location`, such as `a.b[0]`, allows."""
+    """Return the values that the literal at `location`, such as `a.b[0]`, allows."""
     info: Any = msgspec.inspect.type_info(value_type)
     for key in re.findall(r"\[[^\]]*\]|[^.\[]+", location):
         info = getattr(info, "types", [info])[0]  # The first member of an optional type.
@@ -59,8 +99,6 @@ def _list_choices(value_type: type, location: str) -> list[str]:
         else:
             info = next((item.type for item in getattr(info, "fields", ()) if item.encode_name == key), None)
     info = getattr(info, "types", [info])[0]
-    if isinstance(info, msgspec.inspect.EnumType):
-        return [str(member.value) for member in info.cls]
     return [str(value) for value in getattr(info, "values", ["the documented values"])]
 
 
@@ -70,6 +108,6 @@ def format_toml(section: object) -> str:
     def remove_none(value: Any) -> Any:
         if isinstance(value, dict):
             return {key: remove_none(item) for key, item in value.items() if item is not None}
-        return value
+        return [remove_none(item) for item in value] if isinstance(value, list | tuple) else value
 
     return tomli_w.dumps(remove_none(msgspec.to_builtins(section)))

@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from sheafmesh.config import InputError, NodeConfig, check_unique
+from sheafmesh.config import InputError, NodeConfig, check_unique, prefix_input_errors
 from sheafmesh.runtime.client import NodeClient, NodeRequestError
 from sheafmesh.runtime.samples import MAX_ID_LENGTH, read_npz, summarize_receipt, validate_samples
 from sheafmesh.storage.schema import encode_sample
@@ -26,14 +26,12 @@ def read_sample_files(config: NodeConfig, paths: Sequence[Path]) -> list[tuple[l
     groups = [[path] for path in paths if path not in array_paths] + [array_paths] * bool(array_paths)
     sample_sets = []
     for group in groups:
-        try:
+        with prefix_input_errors(", ".join(map(str, group))):
             if group is array_paths:
                 arrays = {path.stem: _read_npy(path) for path in group}
             else:
                 arrays = read_npz(group[0].read_bytes())
             sample_sets.append(_validate_arrays(config, arrays))
-        except InputError as error:
-            raise InputError(f"{', '.join(map(str, group))}: {error}") from error
     return sample_sets
 
 

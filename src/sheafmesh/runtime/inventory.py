@@ -106,10 +106,8 @@ def _parse_row(line_number: int, columns: list[str | None], cells: list[str], fl
         if not table[column]:
             raise InputError(f"{source}: {column} is empty in the row {' '.join(cells).strip()!r:.80}")
     for column in ("beam_count", "uplink_kbps"):
-        if re.fullmatch(r"\d{1,3}[.,]\d{3}", table.get(column, "")):
-            raise InputError(f"{source}: {column} = {table[column]!r} is ambiguous; omit the thousands separator")
         if column in table:
-            table[column] = table[column].replace(",", ".")
+            table[column] = _parse_number(f"{source}: {column}", table[column])
     if ":" not in table["address"]:
         table["address"] += f":{DEFAULT_PORT}"
     parse_address(table["address"], f"{source}: address")
@@ -117,6 +115,15 @@ def _parse_row(line_number: int, columns: list[str | None], cells: list[str], fl
     table["tasks"] = _match_names(f"{source}: tasks", _split_list(table["tasks"]), list(get_args(Task)))
     table["neighbours"] = _split_list(table["neighbours"])
     return convert_table({**table, "line_number": line_number}, InventoryNode, source, strict=False)
+
+
+def _parse_number(source: str, cell: str) -> float:
+    """Accept a decimal point or comma, and spaces between thousands."""
+    if re.fullmatch(r"\d{1,3}[.,]\d{3}", cell):
+        raise InputError(f"{source} = {cell!r} is ambiguous; omit the thousands separator")
+    if not re.fullmatch(r"(\d{1,3}(\s\d{3})+|\d*)([.,]\d+|(?<=\d))([eE][+-]?\d{1,2})?", cell.removeprefix("+")):
+        raise InputError(f"{source} = {cell!r:.80}: expected a positive number")
+    return float(re.sub(r"\s", "", cell).replace(",", "."))
 
 
 def _split_list(cell: str) -> list[str]:

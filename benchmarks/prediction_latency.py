@@ -5,8 +5,7 @@
 
 The measured node holds all four sensors and both tasks, trains on 2,000 samples and has two neighbours, each its own
 `sheafmesh node` process. A request is one row of all four sensors. An error counts as infinite latency, except a
-429 in a saturation phase. The answers of up to 8 rounds of each phase are compared with the model that the
-checkpoint of their `model_version` holds.
+429 in a saturation phase. Answers are compared with the model that the checkpoint of their `model_version` holds.
 
 A wiped node fetches a snapshot only if the log is long, which takes `--first-phase-rounds 135`.
 """
@@ -65,7 +64,8 @@ def measure_phase(name, node, inputs, rate_hz, round_count, options, pool, actio
             if (commit_count := reader.load_manifest().commit_count) not in checkpoints:
                 checkpoints[commit_count] = reader.load_checkpoint()
             if action is not None and time.monotonic() > start_time + 1:
-                action, _ = None, action()
+                action()
+                action = None
             time.sleep(0.1)
     last_status = node.client.get_status()
     outcomes = [outcome for future in futures for outcome in future.result()]
@@ -103,20 +103,22 @@ def describe_catch_up(node):
     return f"{node.config.id} fetched {snapshot_count} snapshots, and {in_sync_count} of its encoders are in sync."
 
 
-def measure_fault_phases(node, neighbour, inputs, options, pool):
+def measure_fault_phases(node, neighbor, inputs, options, pool):
     """Print the rows of the crash and catch-up phases, and return the restart times and the catch-ups' results."""
 
     def measure_fault_phase(name, round_count, action=None):
         measure_phase(name, node, inputs, options.rate_hz, round_count, options, pool, action)
 
     catch_up_rounds = options.catch_up_rounds or options.phase_rounds
-    measure_fault_phase("neighbour's crash", options.phase_rounds, lambda: neighbour.restart(is_wiped=False))
-    measure_fault_phase("a wiped neighbour's catch-up", catch_up_rounds, lambda: neighbour.restart(is_wiped=True))
-    neighbour.wait_until_ready()
-    sentences = [describe_catch_up(neighbour)]
-    node.restart(is_wiped=False)
+    measure_fault_phase("neighbour's crash", options.phase_rounds, lambda: neighbor.restart_process(is_wiped=False))
+    measure_fault_phase(
+        "a wiped neighbour's catch-up", catch_up_rounds, lambda: neighbor.restart_process(is_wiped=True)
+    )
+    neighbor.wait_until_ready()
+    sentences = [describe_catch_up(neighbor)]
+    node.restart_process(is_wiped=False)
     restart_seconds = node.wait_until_ready()
-    node.restart(is_wiped=True)
+    node.restart_process(is_wiped=True)
     wipe_seconds = node.wait_until_ready()
     measure_fault_phase("own catch-up after a wipe", catch_up_rounds)
     sentences += [
@@ -146,11 +148,11 @@ def main():
     options = parse_options()
     with ExitStack() as resources:
         directory = Path(resources.enter_context(tempfile.TemporaryDirectory()))
-        (node, neighbour, other_neighbour), inputs = create_nodes(directory, options)
+        (node, neighbor, other_neighbor), inputs = create_nodes(directory, options)
         pool = resources.enter_context(ProcessPoolExecutor(16, multiprocessing.get_context("spawn")))
-        for process in (node, neighbour, other_neighbour):
-            process.start()
-            resources.callback(process.kill)
+        for process in (node, neighbor, other_neighbor):
+            process.start_process()
+            resources.callback(process.kill_process)
         node.wait_until_ready()
         time.sleep(2 * options.round_seconds)  # Links come up one round after a start.
         print("| phase | offered/s | answered/s | p50 ms | p99 ms | p99.9 ms | max ms ", end="")
@@ -160,7 +162,7 @@ def main():
         measure_phase(
             "training and checkpoints", node, inputs, options.rate_hz, round_count, options, pool, round_stride=stride
         )
-        summary = "" if options.no_faults else measure_fault_phases(node, neighbour, inputs, options, pool)
+        summary = "" if options.no_faults else measure_fault_phases(node, neighbor, inputs, options, pool)
         for rate_hz in options.saturation_rates:
             measure_phase("saturation", node, inputs, rate_hz, options.phase_rounds, options, pool)
         print(f"\n{summary}")

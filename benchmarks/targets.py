@@ -38,7 +38,7 @@ def compute_score_drop(report, heal_round):
     drops = (
         before[group] - score for point in after for group, score in point["group_scores"].items() if group in before
     )
-    return max(0, *drops, 0)
+    return max([0, *drops])
 
 
 def describe_run(report):

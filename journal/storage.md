@@ -8,8 +8,7 @@ database for a fresh one. It may write 1 GB a day, which is 115 kB per 10 s roun
 ## Decision
 
 One SQLite database in WAL mode with `synchronous = FULL`. A commit is one transaction over a generic record table, so
-storage knows nothing of heads or log entries. The simulator runs the same code on `:memory:`, where `max_page_count`
-gives it a real `SQLITE_FULL`.
+storage knows nothing of heads or log entries. The simulator runs the same code on `:memory:`.
 
 ## Bytes written
 

@@ -47,19 +47,19 @@ class NodeProcess:
         with DiskStore(self.config) as store:
             store.add_samples([str(index) for index in range(len(self.samples))], self.samples)
 
-    def start(self):
+    def start_process(self):
         command = [sys.executable, "-m", "sheafmesh", "node", str(self.directory / "node.toml")]
         self.process = subprocess.Popen(command, preexec_fn=lambda: os.sched_setaffinity(0, self.cores))
 
-    def kill(self):
+    def kill_process(self):
         self.process.kill()
         self.process.wait()
 
-    def restart(self, *, is_wiped):
-        self.kill()
+    def restart_process(self, *, is_wiped):
+        self.kill_process()
         if is_wiped:
             self.reset_disk()
-        self.start()
+        self.start_process()
 
     def wait_until_ready(self):
         """Return the seconds until the node serves."""

@@ -5,7 +5,8 @@ from pathlib import Path
 
 from sheafmesh.testbed.checkers.run import Run
 from sheafmesh.testbed.deployment import Deployment
-from sheafmesh.testbed.report.scores import ScoreSet, build_score_sets, train_references
+from sheafmesh.testbed.report.reference_rounds import train_references
+from sheafmesh.testbed.report.scores import ScoreSet, build_score_sets
 from sheafmesh.testbed.scenario import Scenario
 from sheafmesh.testbed.simulator.runner import run_simulation
 

@@ -183,11 +183,11 @@ def test_enrolled_node_is_fed_watched_and_exported(run_command):
 
         def predict_from_last_round():
             round_number, values = node.client.predict("beam", batch.inputs)
-            node.kill()
+            node.kill_process()
             with open_reader(node.config.data_directory) as reader:
                 if reader.load_manifest().round == round_number:
                     return [values]
-            node.start()
+            node.start_process()
             return None
 
         (expected,) = wait_until(predict_from_last_round)

@@ -7,8 +7,8 @@ import numpy as np
 import pytest
 
 from sheafmesh.testbed.record.probes import compute_disagreement, summarize_outputs
+from sheafmesh.testbed.report.reference_rounds import list_reference_rounds
 from sheafmesh.testbed.report.schema import encode_json
-from sheafmesh.testbed.report.scores import list_reference_rounds
 from tests.report.support import TWO_GROUPS, SyntheticRun, create_event
 
 LONG_RUN_ROUNDS = 400

@@ -5,10 +5,11 @@ import multiprocessing
 import socket
 from contextlib import closing
 
+import numpy as np
 from msgspec.structs import replace
 
 from sheafmesh.runtime.client import NodeRequestError, create_client
-from tests.support import AUTHORITY, CONFIG, poll_until
+from tests.support import AUTHORITY, CONFIG, create_samples, poll_until
 
 TIMEOUT_SECONDS = 90
 
@@ -37,13 +38,13 @@ class NodeProcess:
         self.client = create_client(config)
 
     def __enter__(self):
-        self.start()
+        self.start_process()
         return self
 
     def __exit__(self, *exception):
-        self.kill()
+        self.kill_process()
 
-    def start(self):
+    def start_process(self):
         from sheafmesh.runtime.daemon import run_node
 
         context = multiprocessing.get_context("forkserver")
@@ -57,12 +58,19 @@ class NodeProcess:
         wait_until(lambda: not self.process.is_alive() or self.client.get_status())
         assert self.process.is_alive()
 
-    def kill(self):
+    def kill_process(self):
         self.process.kill()
         self.process.join()
 
     def wait_until_ready(self):
         wait_until(lambda: self.client.get_status()["is_ready"])
+
+    def train_model(self):
+        """Wait for a model of 200 samples, most of which have no radar reading."""
+        sample_ids, batch = create_samples(200)
+        batch.inputs["radar"][20:] = np.nan
+        self.client.add_samples(sample_ids, batch)
+        self.wait_until_ready()
 
     def send_request(self, method, path, body=None, headers=None):
         """Return the status and the body of a raw request."""

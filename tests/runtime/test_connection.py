@@ -11,7 +11,6 @@ from sheafmesh.config import parse_address
 from sheafmesh.runtime.client import decode_inference_response, encode_inference_request
 from sheafmesh.runtime.keys import write_private_file
 from tests.runtime.support import TIMEOUT_SECONDS, NodeProcess, build_config
-from tests.support import create_samples
 
 TOKEN = "0123456789abcdef"
 POSITIONS = np.array([[-0.8, -0.8], [0.8, -0.8], [-0.8, 0.8], [0.8, 0.8]], np.float32)
@@ -23,10 +22,7 @@ def node(tmp_path_factory):
     directory = tmp_path_factory.mktemp("node")
     write_private_file(directory / "token", TOKEN.encode())
     with NodeProcess(build_config(directory, token_file=str(directory / "token"))) as process:
-        sample_ids, batch = create_samples(200)
-        batch.inputs["radar"][20:] = np.nan
-        process.client.add_samples(sample_ids, batch)
-        process.wait_until_ready()
+        process.train_model()
         yield process
 
 

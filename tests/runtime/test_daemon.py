@@ -55,12 +55,12 @@ def test_sigkill_during_ingest_loses_no_acknowledged_sample_or_reported_round(tm
                 lambda thread=thread, count=expected_count: len(acknowledged_ids) > count or not thread.is_alive()
             )
             reported_round = node.client.get_status()["round"]
-            node.kill()
+            node.kill_process()
             thread.join()
             with open_reader(node.config.data_directory) as reader:
                 assert set(acknowledged_ids) <= set(reader.load_sample_ids())
                 assert reader.load_manifest().round >= max(reported_round, *(r or 0 for r in reported_rounds))
-            node.start()
+            node.start_process()
         assert node.client.get_status()["sample_count"] >= len(acknowledged_ids) > 0
 
 
@@ -77,7 +77,7 @@ def test_peers_change_at_run_time_and_survive_a_restart(tmp_path):
         node.process.join()
         assert node.process.exitcode == 0
         assert not Path(first_config.data_directory, "node.sqlite-wal").exists()
-        node.start()
+        node.start_process()
         wait_until(lambda: node.client.get_status()["links"][0]["is_up"])
         node.client.set_peers([])
         assert node.client.get_status()["links"] == []

@@ -23,10 +23,7 @@ POSITIONS = np.array([[-0.8, -0.8], [0.8, -0.8], [-0.8, 0.8], [0.8, 0.8]], np.fl
 @pytest.fixture(scope="module")
 def node(tmp_path_factory):
     with NodeProcess(build_config(tmp_path_factory.mktemp("node"))) as process:
-        sample_ids, batch = create_samples(200)
-        batch.inputs["radar"][20:] = np.nan
-        process.client.add_samples(sample_ids, batch)
-        process.wait_until_ready()
+        process.train_model()
         yield process
 
 

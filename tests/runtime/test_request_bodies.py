@@ -11,6 +11,7 @@ from hypothesis import strategies as st
 from sheafmesh.config import InputError
 from sheafmesh.runtime import tensors
 from sheafmesh.runtime.client import encode_inference_request
+from sheafmesh.runtime.errors import SizeLimitError
 from sheafmesh.runtime.samples import MAX_BODY_BYTES, decode_samples, encode_samples
 from tests.support import CONFIG, create_samples
 
@@ -187,5 +188,5 @@ def test_bad_sample_is_named(arrays, expected_message):
 
 def test_archive_is_refused_before_it_expands_past_the_limit():
     body = encode_arrays(np.savez_compressed, radar=np.zeros(MAX_BODY_BYTES, np.uint8))
-    with pytest.raises(tensors.SizeLimitError):
+    with pytest.raises(SizeLimitError):
         decode_samples(CONFIG, body)

@@ -28,18 +28,12 @@ def test_samples_are_numbered_in_order_of_arrival():
 
 
 def test_training_validation_and_test_samples_share_no_row():
-    source = build_source()
-    renderers = (source.render_validation_samples, source.render_test_samples)
-    batches = [source.render_round_samples(0, 0), *(render(0, r, 200) for render in renderers for r in (0, 5))]
-    assert len({row.tobytes() for batch in batches for row in batch.inputs["position"]}) == 1000
-
-
-def test_scored_test_set_shares_no_row_with_the_training_samples():
     group = {"name": "a", "node_count": 1, "sensor_sets": ["position"], "sample_rate_per_round": 3}
     deployment = Deployment(parse_scenario({"group": [group]}))
     site = deployment.samples.get_site(0, 30)
     test_samples = render_test_samples(deployment.build_node_config(0), site, deployment.scenario.seed)
-    batches = (deployment.samples.render_training_samples(0, 30), test_samples)
+    validation_batches = [deployment.samples.render_validation_samples(0, number, 200) for number in (0, 30)]
+    batches = (deployment.samples.render_training_samples(0, 30), *validation_batches, test_samples)
     assert len({row.tobytes() for batch in batches for row in batch.inputs["position"]}) == sum(map(len, batches))
 
 

@@ -18,6 +18,6 @@ def test_measurement_sees_a_growing_queue():
     simulation.run_until(1)
     node = simulation.hosts[0].node
     size_before = measure_node_bytes(node)
-    batch = simulation.deployment.samples.render_test_samples(0, 0, 1000)
+    batch = simulation.deployment.samples.render_validation_samples(0, 0, 1000)
     node.add_samples(batch)
     assert measure_node_bytes(node) > size_before + batch.inputs["radar"].nbytes

@@ -39,14 +39,14 @@ def test_applied_updates_are_ordered_and_bounded(monkeypatch):
 def test_full_disk_changes_nothing_and_recovers():
     store = MemoryStore()
     store.write_commit(Commit(1, {"a": b"1"}, ()))
-    store.set_size_limit(0)
+    store._connection.execute("PRAGMA max_page_count = 1")
     large_commit = Commit(2, {"a": b"2", "b": bytes(50_000)}, ())
     with pytest.raises(StorageFullError):
         store.write_commit(large_commit)
     with pytest.raises(StorageFullError):
         store.add_samples(*create_samples(500))
     assert (store.load_checkpoint(), store.load_sample_ids()) == (Checkpoint(1, {"a": b"1"}), [])
-    store.set_size_limit(None)
+    store._connection.execute("PRAGMA max_page_count = 1000000")
     store.write_commit(large_commit)
     assert store.load_checkpoint() == Checkpoint(2, large_commit.records)
 

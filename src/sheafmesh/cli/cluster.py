@@ -7,12 +7,7 @@ from typing import Annotated
 import typer
 
 from sheafmesh.cli.exits import exit_with_error
-from sheafmesh.cli.parameters import (
-    OutputDirectoryOption,
-    OverridesOption,
-    ScenarioArgument,
-    SeedOption,
-)
+from sheafmesh.cli.parameters import OutputDirectoryOption, OverridesOption, ScenarioArgument, SeedOption
 from sheafmesh.config import InputError
 from sheafmesh.threads import SINGLE_THREAD_ENVIRONMENT
 

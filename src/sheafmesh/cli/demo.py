@@ -3,9 +3,7 @@
 from pathlib import Path
 
 from sheafmesh.cli.cluster import run_cluster_command
-from sheafmesh.cli.parameters import (
-    OutputDirectoryOption,
-)
+from sheafmesh.cli.parameters import OutputDirectoryOption
 
 DEMO_SCENARIO_PATH = Path(__file__).parents[1] / "testbed" / "demo.toml"
 DEMO_SPEED = 5.0

@@ -5,9 +5,7 @@ from typing import Annotated
 
 import typer
 
-from sheafmesh.cli.parameters import (
-    ConfigArgument,
-)
+from sheafmesh.cli.parameters import ConfigArgument
 from sheafmesh.config import InputError, load_node_config
 
 

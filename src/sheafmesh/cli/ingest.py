@@ -8,9 +8,7 @@ from typing import Annotated
 import typer
 
 from sheafmesh.cli.exits import exit_with_error
-from sheafmesh.cli.parameters import (
-    ConfigArgument,
-)
+from sheafmesh.cli.parameters import ConfigArgument
 from sheafmesh.config import InputError, load_node_config
 
 

@@ -2,9 +2,7 @@
 
 import os
 
-from sheafmesh.cli.parameters import (
-    ConfigArgument,
-)
+from sheafmesh.cli.parameters import ConfigArgument
 from sheafmesh.config import load_node_config
 from sheafmesh.threads import SINGLE_THREAD_ENVIRONMENT
 

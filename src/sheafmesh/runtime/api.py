@@ -11,8 +11,8 @@ from aiohttp import web
 from sheafmesh.config import Peer, Section, convert_table
 from sheafmesh.node.status import NodeStatus, ServedModel
 from sheafmesh.runtime import tensors
-from sheafmesh.runtime.batching import OverloadError
 from sheafmesh.runtime.driver import NodeDriver
+from sheafmesh.runtime.errors import OverloadError
 from sheafmesh.runtime.metrics import CONTENT_TYPE, NodeMetrics
 from sheafmesh.runtime.middleware import (
     RESPONSE_ENCODINGS,

@@ -18,6 +18,7 @@ from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.serving import ServingPredictor
 from sheafmesh.model.state import ModelState
 from sheafmesh.runtime.admission import AdmissionLimit
+from sheafmesh.runtime.errors import OverloadError
 from sheafmesh.runtime.tensors import InferenceRequest
 from sheafmesh.storage.types import FloatArray
 
@@ -26,10 +27,6 @@ MAX_PENDING_LARGE_REQUESTS = 16
 MAX_INLINE_ROWS = 16
 
 ResultCallback = Callable[[FloatArray | BaseException], None]
-
-
-class OverloadError(Exception):
-    """A bounded queue is full. The client may retry."""
 
 
 class _PendingRequest(NamedTuple):

@@ -64,5 +64,5 @@ async def _serve_node(config: NodeConfig, identity: Identity, token: str | None)
             *(config.id, driver.manifest.round, driver.manifest.sample_count),
             *(config.listen_address, config.http_address),
         )
-        await driver.run()
+        await driver.run_until_stopped()
     logger.info("node %s stopped at durable round %s", config.id, driver.manifest.round)

@@ -63,7 +63,7 @@ class NodeDriver:
         """The store's totals after its last durable transaction."""
         return self._store.manifest
 
-    async def run(self) -> None:
+    async def run_until_stopped(self) -> None:
         """Drive the node until `request_stop`, then finish and commit the round in progress."""
         resolver = asyncio.create_task(self.udp_socket.resolve_host_names())
         self._loop.add_reader(self.udp_socket.fileno(), self._call_or_fail, self._receive_datagrams)
@@ -78,7 +78,7 @@ class NodeDriver:
             await asyncio.wait(self._tasks)
 
     def request_stop(self) -> None:
-        """Make `run` return."""
+        """Make `run_until_stopped` return."""
         if not self.stopped.done():
             self.stopped.set_result(None)
 

@@ -19,6 +19,7 @@ from sheafmesh.config import FleetDefinition, InputError, NodeConfig, convert_ta
 from sheafmesh.mesh.identity import KEY_BYTES, Authority
 from sheafmesh.runtime.inventory import Inventory
 from sheafmesh.runtime.keys import load_identity, read_private_file, write_private_file
+from sheafmesh.storage.files import replace_file
 
 FLEET_FILENAME = "fleet.toml"
 AUTHORITY_FILENAME = "authority.key"
@@ -53,7 +54,7 @@ def create_fleet(directory: Path, fields: dict[str, Any]) -> None:
             raise InputError(f"{directory / filename} already exists; a fleet is never overwritten")
     directory.mkdir(parents=True, exist_ok=True)
     write_private_file(directory / AUTHORITY_FILENAME, authority.seed)
-    _replace_file(directory / FLEET_FILENAME, format_toml(fleet))
+    _write_toml(directory / FLEET_FILENAME, fleet)
 
 
 def enroll_nodes(
@@ -72,14 +73,14 @@ def enroll_nodes(
     tables = [_build_node_table(directory / "nodes" / i, inventory, i, excluded_ids) for i in node_ids]
     configs = [_validate_node_table(table, fleet, inventory) for table in tables]
 
-    _replace_file(directory / REGISTRY_FILENAME, format_toml(registry))
+    _write_toml(directory / REGISTRY_FILENAME, registry)
     issued_ids = [node_id for node_id in node_ids if node_id not in registry.issued_keys or node_id in reissued_ids]
     for table, config in zip(tables, configs, strict=True):
         node_directory = directory / "nodes" / config.id
         _write_node_files(node_directory, table, config)
         if config.id not in registry.issued_keys or config.id in reissued_ids:
             registry.issued_keys[config.id] = _issue_key(node_directory, config, authority)
-    _replace_file(directory / REGISTRY_FILENAME, format_toml(registry))
+    _write_toml(directory / REGISTRY_FILENAME, registry)
     return EnrollmentResult(configs, issued_ids, sorted(excluded_ids & inventory.nodes.keys()))
 
 
@@ -148,8 +149,8 @@ def _write_node_files(node_directory: Path, table: dict[str, Any], config: NodeC
         if encoder.pretrained_weights is not None:
             shutil.copyfile(encoder.pretrained_weights, node_directory / f"{sensor}.safetensors")
             encoders[sensor] = replace(encoder, pretrained_weights=f"{sensor}.safetensors")
-    _replace_file(node_directory / FLEET_FILENAME, format_toml(replace(config.fleet, encoders=encoders)))
-    _replace_file(node_directory / NODE_FILENAME, format_toml(table))
+    _write_toml(node_directory / FLEET_FILENAME, replace(config.fleet, encoders=encoders))
+    _write_toml(node_directory / NODE_FILENAME, table)
     if config.token_file == TOKEN_FILENAME and not (node_directory / TOKEN_FILENAME).exists():
         write_private_file(node_directory / TOKEN_FILENAME, secrets.token_urlsafe().encode())
 
@@ -168,7 +169,5 @@ def _issue_key(node_directory: Path, config: NodeConfig, authority: Authority) -
     return identity.public_key
 
 
-def _replace_file(path: Path, text: str) -> None:
-    temporary_path = path.with_suffix(".new")
-    temporary_path.write_text(text, encoding="utf-8")
-    temporary_path.replace(path)
+def _write_toml(path: Path, section: object) -> None:
+    replace_file(path, format_toml(section).encode())

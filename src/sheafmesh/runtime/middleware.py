@@ -13,10 +13,9 @@ from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler, Middleware
 
 from sheafmesh.config import InputError
-from sheafmesh.runtime.batching import OverloadError
+from sheafmesh.runtime.errors import OverloadError, SizeLimitError
 from sheafmesh.runtime.metrics import NodeMetrics
 from sheafmesh.runtime.samples import MAX_BODY_BYTES
-from sheafmesh.runtime.tensors import SizeLimitError
 from sheafmesh.storage.errors import SampleConflictError, StorageError, StorageFullError
 
 logger = logging.getLogger(__name__)

@@ -10,7 +10,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sheafmesh.config import InputError, NodeConfig
-from sheafmesh.runtime.tensors import SizeLimitError, convert_to_float32, find_missing_rows
+from sheafmesh.runtime.arrays import convert_to_float32, find_missing_rows
+from sheafmesh.runtime.errors import SizeLimitError
 from sheafmesh.storage.store import SampleReceipt
 from sheafmesh.storage.types import FloatArray, SampleBatch
 

@@ -11,6 +11,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sheafmesh.config import InputError, NodeConfig, check_unique, convert_table
+from sheafmesh.runtime.arrays import convert_to_float32, find_missing_rows
+from sheafmesh.runtime.errors import SizeLimitError
 from sheafmesh.storage.types import FloatArray
 
 JSON_LENGTH_HEADER = "Inference-Header-Content-Length"
@@ -27,10 +29,6 @@ NUMPY_TYPES = {
 }
 
 NonNegativeInt = Annotated[int, msgspec.Meta(ge=0)]
-
-
-class SizeLimitError(InputError):
-    """A request exceeds a stated size limit."""
 
 
 class _Parameters(msgspec.Struct, frozen=True):
@@ -80,25 +78,6 @@ class _BinaryLayout(NamedTuple):
 
     request: InferenceRequest
     tensors: list[tuple[str, slice, list[int]]]
-
-
-def convert_to_float32(name: str, array: NDArray[Any]) -> FloatArray:
-    """Return a float32 copy, or raise `InputError` for a value that is not a number or is infinite."""
-    if array.dtype.kind not in "biuf":
-        raise InputError(f"{name}: expected numbers, got values of type {array.dtype}")
-    with np.errstate(over="ignore", invalid="ignore"):
-        converted = array.astype(np.float32, order="C")
-    is_infinite = np.isinf(converted)
-    if is_infinite.any():
-        index = tuple(np.argwhere(is_infinite)[0])
-        raise InputError(f"{name}: row {index[0]}: {array[index]} is outside the float32 range; NaN marks missing data")
-    return converted
-
-
-def find_missing_rows(arrays: Mapping[str, FloatArray]) -> NDArray[np.bool_]:
-    """Return, for each row, whether every one of the non-empty `arrays` has a NaN in it."""
-    masks = [np.isnan(array.reshape(len(array), -1)).any(axis=1) for array in arrays.values()]
-    return np.asarray(np.logical_and.reduce(masks))
 
 
 def parse_json(data: bytes) -> Any:

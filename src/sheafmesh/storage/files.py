@@ -1,4 +1,4 @@
-"""File system calls that the store and the testbed share."""
+"""File system calls that the store, enrolment and the testbed share."""
 
 import fcntl
 import os
@@ -23,3 +23,13 @@ def lock_directory(directory: Path) -> int | None:
         os.close(descriptor)
         return None
     return descriptor
+
+
+def replace_file(path: Path, content: bytes) -> None:
+    """Write `path` so that a concurrent reader, or one after a power loss, finds the old content or the new."""
+    temporary_path = path.with_suffix(".new")
+    with temporary_path.open("wb") as file:
+        file.write(content)
+        file.flush()
+        os.fsync(file.fileno())
+    temporary_path.replace(path)

@@ -59,7 +59,7 @@ class Deployment:
 
     @cached_property
     def samples(self) -> SampleSource:
-        """Every node's training, validation and test samples."""
+        """Every node's training samples, validation samples and requests."""
         return SampleSource(self.city)
 
     def verify_budgets(self) -> None:

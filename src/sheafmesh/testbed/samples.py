@@ -19,7 +19,7 @@ from sheafmesh.testbed.seeding import derive_rng, derive_seed
 
 
 class SampleSource:
-    """Training, validation and test samples. Equal arguments give equal samples in any process."""
+    """Training samples, validation samples and requests. Equal arguments give equal samples in any process."""
 
     def __init__(self, city: City) -> None:
         self._city = city
@@ -83,12 +83,8 @@ class SampleSource:
         rounds = [0, *(number for number in range(1, last_round + 1) if self.get_sample_range(index, number))]
         return concatenate_batches([self.render_round_samples(index, number) for number in rounds])
 
-    def render_test_samples(self, index: int, round_number: int, count: int) -> SampleBatch:
-        """Return fresh samples from the node's site at that round, for scores."""
-        return self._render_stream("test", index, round_number, count)
-
     def render_validation_samples(self, index: int, round_number: int, count: int) -> SampleBatch:
-        """Return fresh samples that are independent of the test samples, for tuning the references."""
+        """Return fresh samples from the node's site at that round, independent of its training and test samples."""
         return self._render_stream("validation", index, round_number, count)
 
     def render_request_inputs(self, index: int, round_number: int, count: int) -> dict[str, FloatArray]:

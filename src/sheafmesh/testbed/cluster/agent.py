@@ -64,7 +64,7 @@ class NodeAgent:
                     body = encode_samples([str(number) for number in numbers[rows]], batch.select_rows(rows))
                     await self._send_until_accepted("POST", "/v1/samples", body)
                     time = shard.get_time()
-                    self._recorder.submit(Recorder.record_acknowledged_samples, self._id, time, numbers[rows])
+                    self._recorder.submit_call(Recorder.record_acknowledged_samples, self._id, time, numbers[rows])
             self._next_sample_round += 1
 
     async def supply_peers(self, known_peers: tuple[Peer, ...] | None) -> None:
@@ -92,7 +92,7 @@ class NodeAgent:
                 continue
             request_time = shard.get_time()
             status = await self.fetch_status()
-            self._recorder.submit(Recorder.record_status, self._id, request_time, status, shard.get_time())
+            self._recorder.submit_call(Recorder.record_status, self._id, request_time, status, shard.get_time())
             if status is not None:
                 self._publish_status(status)
             is_warm = status is not None and status.counters.get("commits", 0) > 0
@@ -103,7 +103,7 @@ class NodeAgent:
     async def inspect_updates(self) -> None:
         """Record the applied updates that have become durable since the last call."""
         for commit_index, updates in (await asyncio.to_thread(self._load_updates, self._commit_index)).items():
-            self._recorder.submit(Recorder.record_applied_updates, self._id, self._shard.get_time(), updates)
+            self._recorder.submit_call(Recorder.record_applied_updates, self._id, self._shard.get_time(), updates)
             self._commit_index = commit_index
 
     async def inspect_disk(self) -> None:
@@ -112,7 +112,7 @@ class NodeAgent:
         checkpoint_round, sample_ids = await asyncio.to_thread(self._load_disk_state)
         numbers = [int(sample_id) for sample_id in sample_ids if sample_id.isascii() and sample_id.isdigit()]
         time, is_disk_kept, self._is_disk_kept = self._shard.get_time(), self._is_disk_kept, True
-        self._recorder.submit(Recorder.record_disk, self._id, time, checkpoint_round, numbers, is_disk_kept)
+        self._recorder.submit_call(Recorder.record_disk, self._id, time, checkpoint_round, numbers, is_disk_kept)
 
     async def skip_stored_updates(self) -> None:
         """Treat the applied updates that are on the disk now as recorded."""
@@ -135,7 +135,7 @@ class NodeAgent:
             readings = await asyncio.to_thread(_measure_process, process_id)
             if readings[0] > 0:
                 time = self._shard.get_time()
-                self._recorder.submit(Recorder.record_resources, self._id, time, process_id, *readings)
+                self._recorder.submit_call(Recorder.record_resources, self._id, time, process_id, *readings)
 
     def _load_updates(self, after_commit_index: int) -> dict[int, tuple[AppliedUpdate, ...]]:
         with suppress(StorageError), open_reader(self._shard.get_data_directory(self._index)) as reader:

@@ -40,7 +40,7 @@ class Machine(NamedTuple):
 def measure_machine() -> Machine:
     """Return the usable cores and the available memory, within the limits of a cgroup v2 container."""
     if sys.platform != "linux":
-        raise InputError(f"cluster needs Linux, but the platform is {sys.platform!r}; use `sheafmesh simulate`")
+        raise InputError(f"cluster needs Linux, but the platform is {sys.platform!r}")
     cores = os.sched_getaffinity(0)
     busy_core_count = min(_count_busy_cores(cores), max(len(cores) - MIN_AVAILABLE_CORE_COUNT, 0))
     core_count, memory_bytes = float(len(cores) - busy_core_count), psutil.virtual_memory().available

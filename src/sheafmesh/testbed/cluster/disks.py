@@ -1,4 +1,4 @@
-"""Operations on a node's files, disk faults among them, from outside the node and without privileges."""
+"""Disk faults, applied from outside the node and without privileges."""
 
 import ctypes
 import fcntl
@@ -95,16 +95,6 @@ def replace_directory(directory: Path, copy_directory: Path | None) -> None:
     erase_directory(directory)
     if copy_directory is not None and copy_directory.exists():
         shutil.copytree(copy_directory, directory)
-
-
-def replace_file(path: Path, content: bytes) -> None:
-    """Write `path` so that a concurrent reader, or one after a power loss, finds the old content or the new."""
-    temporary_path = path.with_suffix(".new")
-    with temporary_path.open("wb") as file:
-        file.write(content)
-        file.flush()
-        os.fsync(file.fileno())
-    temporary_path.replace(path)
 
 
 def _count_dirty_pages(descriptor: int, offset: int, length: int) -> int:

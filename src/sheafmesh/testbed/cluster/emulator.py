@@ -78,7 +78,7 @@ class Emulator:
         if gateway is not None:
             self._add_reader(gateway, partial(self._receive_from_host, gateway))
 
-    def run(self) -> None:
+    def carry_datagrams(self) -> None:
         """Carry datagrams until the shard stops."""
         shard = self._shard
         self._flush_record()
@@ -102,7 +102,7 @@ class Emulator:
 
     def _flush_record(self) -> None:
         for name, amount in self._counts.items():
-            self._recorder.submit(Recorder.add_total, name, amount)
+            self._recorder.submit_call(Recorder.add_total, name, amount)
         self._counts.clear()
         self._recorder.flush()
         self._add_timer(math.floor(self._shard.get_time()) + 1, self._flush_record)
@@ -118,7 +118,7 @@ class Emulator:
         seconds, nanoseconds = _TIMESPEC.unpack(values[_SO_TIMESTAMPNS])
         time = self._shard.convert_time(seconds + nanoseconds / 1e9)
         sender_id = self._node_ids[sender]
-        self._recorder.submit(Recorder.record_sent, sender_id, time, len(data) + IP_UDP_HEADER_BYTES)
+        self._recorder.submit_call(Recorder.record_sent, sender_id, time, len(data) + IP_UDP_HEADER_BYTES)
         self._counts["emulator_datagrams"] += 1
         if self._schedule.is_captured(sender_id, time):
             try:
@@ -134,7 +134,9 @@ class Emulator:
         if not self._links.is_reachable(sender, receiver, arrival_time):
             return
         shard = self._shard
-        self._recorder.submit(Recorder.record_delivery, self._node_ids[sender], self._node_ids[receiver], sent_time)
+        self._recorder.submit_call(
+            Recorder.record_delivery, self._node_ids[sender], self._node_ids[receiver], sent_time
+        )
         if (shard.get_time() - arrival_time) * shard.deployment.fleet.round_seconds > LATE_DELIVERY_SECONDS:
             self._counts["emulator_late_datagrams"] += 1
         if receiver in self._local_addresses:

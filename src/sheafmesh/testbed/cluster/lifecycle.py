@@ -9,6 +9,7 @@ from collections.abc import Coroutine
 from dataclasses import dataclass
 
 from sheafmesh.config import format_toml
+from sheafmesh.storage.files import replace_file
 from sheafmesh.testbed.cluster import disks
 from sheafmesh.testbed.cluster.agent import NodeAgent
 from sheafmesh.testbed.cluster.forkserver import LOG_FILENAME, ForkClient
@@ -88,7 +89,7 @@ class NodeLifecycle:
             case ActionKind.POWER_CUT:
                 await self._kill_process()
                 page_count = await asyncio.to_thread(disks.discard_unsynced_writes, self._data_directory)
-                self._services.recorder.submit(Recorder.add_total, "discarded_pages", page_count)
+                self._services.recorder.submit_call(Recorder.add_total, "discarded_pages", page_count)
             case ActionKind.WIPE | ActionKind.RESTORE_DISK:
                 await self._kill_process()
                 await self._agent.inspect_disk()
@@ -124,7 +125,7 @@ class NodeLifecycle:
         if self._has_started:
             await self._agent.inspect_disk()
         config = shard.build_node_config(self._index, services.proxy_port)
-        await asyncio.to_thread(disks.replace_file, shard.get_config_path(self._index), format_toml(config).encode())
+        await asyncio.to_thread(replace_file, shard.get_config_path(self._index), format_toml(config).encode())
         time = shard.get_time()
         clock_offset_seconds = shard.deployment.plan.get_clock_offset_seconds(self._index, time) / shard.options.speed
         self._process_id, exited = await services.forks.start_node(self._index, clock_offset_seconds)
@@ -195,4 +196,4 @@ class NodeLifecycle:
             self._write_trigger = None
 
     def _record_event(self, kind: ProcessEventKind, time: float) -> None:
-        self._services.recorder.submit(Recorder.record_process_event, self._id, time, kind)
+        self._services.recorder.submit_call(Recorder.record_process_event, self._id, time, kind)

@@ -46,7 +46,7 @@ class LoadGenerator:
             for round_number in self._input_rounds
         }
 
-    async def run(self) -> None:
+    async def send_requests(self) -> None:
         """Send every request of the run, and wait for the last answers."""
         shard = self._shard
         connector = aiohttp.TCPConnector(
@@ -103,4 +103,4 @@ class LoadGenerator:
         deployment, reply_time = self._shard.deployment, self._shard.get_time()
         latency_ms = 1000 * (reply_time - due_time) * deployment.fleet.round_seconds
         node_id = deployment.node_ids[index]
-        self._recorder.submit(Recorder.record_request, node_id, due_time, latency_ms, model_version, reply_time)
+        self._recorder.submit_call(Recorder.record_request, node_id, due_time, latency_ms, model_version, reply_time)

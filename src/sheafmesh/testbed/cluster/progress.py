@@ -10,7 +10,7 @@ from rich.live import Live
 from rich.progress_bar import ProgressBar
 from rich.text import Text
 
-from sheafmesh.testbed.cluster.disks import replace_file
+from sheafmesh.storage.files import replace_file
 from sheafmesh.testbed.cluster.session import NODE_LIST_FILENAME
 from sheafmesh.testbed.cluster.shard import Shard
 

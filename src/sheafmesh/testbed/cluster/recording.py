@@ -20,7 +20,7 @@ class BackgroundRecorder:
         self._calls: list[_Call] = []
         self._write = self._executor.submit(lambda: None)
 
-    def submit(self, method: Callable[Concatenate[Recorder, P], None], *args: P.args, **kwargs: P.kwargs) -> None:
+    def submit_call(self, method: Callable[Concatenate[Recorder, P], None], *args: P.args, **kwargs: P.kwargs) -> None:
         """Queue a call of a `Recorder` method."""
         self._calls.append((method, args, kwargs))
 
@@ -38,7 +38,7 @@ class BackgroundRecorder:
         self._write.result()
 
     def _start_write(self, last_method: Callable[[Recorder], None]) -> None:
-        self.submit(last_method)
+        self.submit_call(last_method)
         calls, self._calls = self._calls, []
         self._write = self._executor.submit(self._run_calls, calls)
 

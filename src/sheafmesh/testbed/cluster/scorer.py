@@ -36,7 +36,7 @@ class Scorer:
         self._recorder = Recorder(shard.options.output_directory, shard.deployment.node_ids)
         self._observer = ModelObserver(self._recorder, shard.deployment)
 
-    def run(self) -> None:
+    def observe_rounds(self) -> None:
         """Observe every due round of the run."""
         shard = self._shard
         first_time = 0.0 if shard.loss_time is None else shard.get_time()

@@ -18,7 +18,7 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from sheafmesh.config import InputError
-from sheafmesh.storage.files import sync_path
+from sheafmesh.storage.files import replace_file, sync_path
 
 IntTable = NDArray[np.int64]
 ProcessEventKind = Literal["start", "exit", "unprovoked_exit", "pause", "resume"]
@@ -150,10 +150,7 @@ def write_manifest(output_directory: Path, manifest: Manifest) -> None:
     directory.mkdir(parents=True, exist_ok=True)
     for path in directory.glob("*.part"):
         path.unlink()
-    with (directory / MANIFEST_NAME).open("wb") as file:
-        file.write(msgspec.json.format(msgspec.json.encode(manifest)))
-        file.flush()
-        os.fsync(file.fileno())
+    replace_file(directory / MANIFEST_NAME, msgspec.json.format(msgspec.json.encode(manifest)))
     sync_path(directory)
     sync_path(output_directory)
 

@@ -30,14 +30,6 @@ class ModelObserver:
         self._probes: dict[str, FloatArray] = {}
         self._captures: defaultdict[tuple[int, int], list[tuple[int, bytes]]] = defaultdict(list)
 
-    def get_due_nodes(self, round_number: int) -> list[str]:
-        """Return the nodes whose models are due at time `round_number`: the whole fleet, or none."""
-        return self._deployment.node_ids if round_number in self.schedule.probed_rounds else []
-
-    def is_captured(self, node_id: str, time: float) -> bool:
-        """Return whether `capture_datagram` expects the datagram that the node sends at `time`."""
-        return self.schedule.is_captured(node_id, time)
-
     def capture_datagram(self, sender_id: str, receiver_id: str, data: bytes, time: float) -> None:
         """Keep a datagram until the sender's model is observed at the end of the round."""
         indices = self._recorder.node_indices

@@ -20,8 +20,9 @@ from sheafmesh.testbed.report.measurements import (
     measure_traffic,
 )
 from sheafmesh.testbed.report.page import render_page
+from sheafmesh.testbed.report.reference_rounds import train_references
 from sheafmesh.testbed.report.schema import CurvePoint, GroupResult, Report, ViolationExample, encode_json
-from sheafmesh.testbed.report.scores import SYSTEMS, References, ScoreSet, build_score_sets, train_references
+from sheafmesh.testbed.report.scores import SYSTEMS, References, ScoreSet, build_score_sets
 
 MAX_EXAMPLE_COUNT = 20
 DETAIL_METRICS = ("beam", "blockage", "top_1", "top_3", "power_loss_db")

@@ -183,14 +183,14 @@ class Host:
     def receive_datagram(self, data: bytes) -> None:
         """Deliver a datagram to the socket."""
 
-        def receive(node: Node) -> None:
+        def deliver_datagram(node: Node) -> None:
             node.receive_datagram(data, self._now)
             self._check_crash(CrashPoint.AFTER_RECEIVE)
             if len(data) >= MIN_UPDATE_BYTES:
                 self._check_crash(CrashPoint.AFTER_UPDATE)
 
         if len(self._backlog) < SOCKET_BUFFER_DATAGRAMS:
-            self._run_step(receive)
+            self._run_step(deliver_datagram)
 
     def _read_clock(self) -> float:
         self._now = max(self._now, self._origin_seconds + self._environment.time * self._seconds_per_round)

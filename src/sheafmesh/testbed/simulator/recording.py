@@ -69,7 +69,7 @@ class RecordingObserver(Observer):
                     host.id, round_number, 0.0, self._request_prediction(host, round_number), round_number
                 )
                 models.append((host.id, host.node.served.model if host.node.served else None))
-        if self._models.get_due_nodes(round_number):
+        if round_number in self._models.schedule.probed_rounds:
             self._models.observe_models(round_number, models)
         self._recorder.flush()
 
@@ -81,7 +81,7 @@ class RecordingObserver(Observer):
         self._recorder.close()
 
     def _is_captured(self, sender_id: str, time: float) -> bool:
-        return self._models.is_captured(sender_id, time)
+        return self._models.schedule.is_captured(sender_id, time)
 
     def _request_prediction(self, host: Host, round_number: int) -> int | None:
         """Return the round that answered a request for each of the node's tasks, or None if one failed."""

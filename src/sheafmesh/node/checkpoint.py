@@ -4,15 +4,18 @@ import hashlib
 from collections.abc import Mapping
 
 import msgspec
+import numpy as np
 import safetensors.numpy
 
 from sheafmesh.config import FleetDefinition, NodeConfig
 from sheafmesh.model.encoders import create_initial_weights, get_encoder_layout
+from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.state import EncoderLayout, ModelState
 from sheafmesh.storage.types import Checkpoint, FloatArray
 from sheafmesh.sync.engines import ENGINES
 
 OWNER_RECORD = "owner"
+SENSORS_RECORD = "sensors"
 PRIVATE_RECORD = "private"
 SHEAF_RECORD = "sheaf"
 MARKS_RECORD = "marks"
@@ -69,6 +72,16 @@ def verify_owner(config: NodeConfig, checkpoint: Checkpoint) -> None:
             )
 
 
+def encode_configuration(config: NodeConfig) -> dict[str, bytes | None]:
+    """Return the records that describe the configuration, for the first commit after a start."""
+    return {OWNER_RECORD: encode_owner(config), SENSORS_RECORD: msgspec.json.encode(config.sensors)}
+
+
+def decode_sensors(records: Mapping[str, bytes]) -> tuple[str, ...]:
+    """Return the sensors that the node had at its last commit, in the order of the stored fusion parameters."""
+    return msgspec.json.decode(records[SENSORS_RECORD], type=tuple[str, ...])
+
+
 def get_engine_records(records: Mapping[str, bytes]) -> dict[str, bytes]:
     """Return the encoder engine's records under its own keys."""
     prefix = ENGINE_RECORD_PREFIX
@@ -90,15 +103,22 @@ def encode_private(private: Mapping[str, FloatArray]) -> bytes:
     return safetensors.numpy.save({name: array.copy(order="C") for name, array in private.items()})
 
 
-def decode_private(records: Mapping[str, bytes]) -> dict[str, FloatArray]:
-    """Return the heads and fusion parameters; there are none before the first labels."""
-    return safetensors.numpy.load(records[PRIVATE_RECORD]) if PRIVATE_RECORD in records else {}
+def decode_private(config: NodeConfig, records: Mapping[str, bytes]) -> dict[str, FloatArray]:
+    """Return the heads, and the fusion parameters of `config.sensors`; there are none before the first labels."""
+    private = safetensors.numpy.load(records[PRIVATE_RECORD]) if PRIVATE_RECORD in records else {}
+    if private:
+        rows = dict(zip(decode_sensors(records), private[FUSION_KEY], strict=True))
+        new_row = np.zeros_like(private[FUSION_KEY][0])
+        private[FUSION_KEY] = np.array([rows.get(sensor, new_row) for sensor in config.sensors])
+    return private
 
 
 def restore_model(config: NodeConfig, checkpoint: Checkpoint) -> ModelState | None:
     """Return the model that the node served in the checkpoint's round, or None if it had no trained heads."""
     verify_owner(config, checkpoint)
-    private = decode_private(checkpoint.records)
+    if (sensors := decode_sensors(checkpoint.records)) != config.sensors:
+        raise ValueError(f"round {checkpoint.round} has sensors {list(sensors)}; run the node once with the new ones")
+    private = decode_private(config, checkpoint.records)
     if not private:
         return None
     encoders = ENGINES[config.settings.encoder.sync].restore_weights(

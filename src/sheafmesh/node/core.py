@@ -76,7 +76,7 @@ class Node:
         self._config = config
         wall_time = (unix_time - fleet.epoch_unix_seconds) / fleet.round_seconds
         self._clock = MeshClock(fleet.round_seconds, wall_time, records.decode_mesh_round(stored), now)
-        private = records.decode_private(stored)
+        private = records.decode_private(config, stored)
         self._rounds = RoundCounter(self._clock, checkpoint.round if checkpoint else None, bool(private))
         link_table = LinkTable(fleet, records.compute_fleet_digest(config), identity, boot_id)
         link_table.set_peers(config.peers)
@@ -98,14 +98,15 @@ class Node:
         self._phase = _Phase.IDLE
         self._new_samples: list[SampleBatch] = []
         self._sample_count = 0
-        self._uncommitted_records: dict[str, bytes | None] = {records.OWNER_RECORD: records.encode_owner(config)}
+        self._uncommitted_records = records.encode_configuration(config)
         self._result: JobResult
         self._commit: Commit
         self._committed_result: JobResult | None = None
         self._committed_at = now
         self.served: ServedModel | None = None
         # The disk may be an old copy, so the stored model is served only if no later round can exist yet.
-        if checkpoint and checkpoint.round == floor(wall_time) and private:
+        has_model = private and records.decode_sensors(stored) == config.sensors
+        if checkpoint and checkpoint.round == floor(wall_time) and has_model:
             # An engine's first round gives its stored weights, and the engine keeps the replay for the next round.
             model = ModelState(self._engine.start_training(wall_time)(), private)
             self._engine.finish_training({}, wall_time)

@@ -2,6 +2,7 @@
 
 import hashlib
 from collections.abc import Mapping
+from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -39,7 +40,12 @@ def compute_model_digest(fleet: FleetDefinition) -> str:
         (sensor, fleet.encoders[sensor].factory, fleet.encoders[sensor].input_shape, layout)
         for sensor, layout in get_layouts(fleet).items()
     ]
-    return hashlib.blake2b(msgspec.json.encode((fleet.seed, fleet.embedding_size, encoders)), digest_size=8).hexdigest()
+    digest = hashlib.blake2b(msgspec.json.encode((fleet.seed, fleet.embedding_size, encoders)), digest_size=8)
+    for sensor in sorted(fleet.encoders):
+        # The file also holds the frozen parameters, which no engine compares.
+        if (path := fleet.encoders[sensor].pretrained_weights) is not None:
+            digest.update(Path(path).read_bytes())
+    return digest.hexdigest()
 
 
 def compute_fleet_digest(config: NodeConfig) -> bytes:

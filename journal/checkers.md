@@ -96,3 +96,20 @@ bound of 24.
 Two errors were the checker's own. A `join` seemed to heal in 0 rounds, because the new nodes had no copy to probe yet;
 agreement now counts from two rounds after such a heal. And a disk restored from an old copy was blamed on an earlier
 wipe whose bound had not passed; it is now a heal with a bound of its own.
+
+## Mutation review of loosened unit tests
+
+Each loosened test was run against a planted bug in the behaviour that it names.
+
+| test, and how it was loosened | planted bug | result |
+| --- | --- | --- |
+| Planted rotation: 6 of the map's 12 rows | The other 6 rows negated | Passed. It now compares all rows. |
+| Sector coverage: at least 15% of scenes, from 20% | A margin of 3.2 half-widths | Passed. 20% is restored; the true share is 30%. |
+| Sheaf state: 350 bytes a link, from 300 | No limit on links; the state stored twice | Found; kept. |
+| Ranks grow: at 300 and 700 bytes | Equal ranks for all matrices | Found; kept. |
+| 100 hops: with fine sums | No dither; fine sums of 1.2 times the bytes | Found; kept. With coarse sums only, the norm limit refuses hop 70. |
+| Step norm: a limit of 8, from 4 | A limit of 12 | Passed, since the test's step had norm 100. It now has norm 9, and a step at rank 125 must be accepted, which a limit of 3 refuses. |
+
+Of 16 further bugs planted in storage, the HTTP API and the report, 7 passed the tests of their package: unsynced
+transactions, a missing record, a missing sample, the limits on large bodies and on pending writes, a changed beam count,
+and a node that never started. Each now has a test.

@@ -145,3 +145,9 @@ def test_an_unfinished_run_does_not_pass(tmp_path):
     report = SyntheticRun(tmp_path).build_report()
     assert not report.passed
     assert "did not finish" in report.failures[0]
+
+
+def test_a_node_that_never_started_fails_the_run(tmp_path):
+    synthetic = SyntheticRun(tmp_path).add_models()
+    synthetic.recorder.block.process_events.pop()
+    assert synthetic.build_report().failures == [f"1 nodes never started, among them {synthetic.ids[-1]}"]

@@ -15,6 +15,7 @@ from sheafmesh.runtime.client import NodeRequestError
 from sheafmesh.runtime.daemon import BACKGROUND_NICENESS, run_node
 from sheafmesh.runtime.keys import load_token, write_private_file
 from sheafmesh.runtime.listener import MAX_CONNECTIONS
+from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.reader import open_reader
 from sheafmesh.storage.types import SampleBatch
 from tests.runtime.support import TIMEOUT_SECONDS, NodeProcess, build_config, wait_until
@@ -161,3 +162,11 @@ def test_second_daemon_is_refused(tmp_path):
             with pytest.raises(InputError, match=expected_message):
                 run_node(config, AUTHORITY.issue_identity(config.id))
         assert node.process.is_alive()
+
+
+def test_stored_samples_of_another_beam_count_are_refused(tmp_path):
+    config = build_config(tmp_path, beam_count=8)
+    with DiskStore(config) as store:
+        store.add_samples(*create_samples(2))
+    with pytest.raises(InputError, match=r"beam samples of shape \(4,\), but the configuration expects \(8,\)"):
+        run_node(config, AUTHORITY.issue_identity(config.id))

@@ -129,3 +129,9 @@ def test_failed_write_system_call_is_reported_and_the_store_recovers(tmp_path):
     assert result.stdout == "False Checkpoint(round=1, records={'a': b'1'})\n"
     with open_store(tmp_path) as store:
         assert store.load_checkpoint().round == 3
+
+
+def test_every_transaction_is_synced(tmp_path):
+    synchronous_full = 2  # In WAL mode, a lower level loses committed transactions in a power cut.
+    with open_store(tmp_path) as store:
+        assert store._connection.execute("PRAGMA synchronous").fetchone() == (synchronous_full,)

@@ -3,7 +3,7 @@ import pytest
 
 from sheafmesh.config import Peer, StorageSettings
 from sheafmesh.storage import store as store_module
-from sheafmesh.storage.errors import SampleConflictError, StorageError, StorageFullError
+from sheafmesh.storage.errors import CorruptStorageError, SampleConflictError, StorageError, StorageFullError
 from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.storage.types import AppliedUpdate, Checkpoint, Commit, SampleBatch
 from tests.support import create_samples
@@ -116,3 +116,13 @@ def test_saved_peers_hold_until_the_configured_peers_change():
     store.save_peers(first, second)
     assert store.load_peers(first) == second
     assert store.load_peers(third) == third
+
+
+@pytest.mark.parametrize("table", ["records", "samples"])
+def test_missing_row_is_detected(table):
+    store = MemoryStore()
+    store.write_commit(Commit(1, {"a": b"1", "b": b"2"}, ()))
+    store.add_samples(*create_samples(2))
+    store._connection.execute(f"DELETE FROM {table} WHERE rowid = 1")
+    with pytest.raises(CorruptStorageError, match=f"table {table}"):
+        store.load_checkpoint() if table == "records" else store.load_samples()

@@ -6,6 +6,8 @@ For each scenario, split and seed there are two runs. `all labels` is one node w
 the training set into nodes of 50 labels, linked as in a testbed area; `alone` is the better of two weight decays at
 the best checkpoint on the validation rows, for the same nodes with no peers. Every node is scored through its HTTP API
 on all test rows of its scenario. Scores are top-1 accuracy in percent.
+
+One antenna recorded all of a scenario, so each node lists its neighbours in `shared_antenna_peer_ids`.
 """
 
 import argparse
@@ -71,6 +73,7 @@ def build_configs(
     addresses = find_free_addresses(options.host, node_count)
     peers = [Peer(id=f"node-{index}", address=address) for index, address in enumerate(addresses)]
     edges = build_area("geometric", node_count, MEAN_DEGREE, np.random.default_rng(seed))[1] if node_count > 1 else []
+    neighbors = [tuple(peers[sum(edge) - index] for edge in edges if index in edge) for index in range(node_count)]
     return [
         NodeConfig(
             id=peer.id,
@@ -79,13 +82,14 @@ def build_configs(
             tasks=("beam",),
             beam_count=beam_count,
             uplink_kbps=NOMINAL_UPLINK_KBPS * NOMINAL_ROUND_SECONDS / options.round_seconds,
-            peers=tuple(peers[sum(edge) - index] for edge in edges if index in edge),
+            peers=node_peers,
+            shared_antenna_peer_ids=() if options.separate_antennas else tuple(peer.id for peer in node_peers),
             listen_address=peer.address,
             http_address=peer.address,
             data_directory=str(directory / peer.id),
             settings=apply_overrides(Settings(), options.set),
         )
-        for index, peer in enumerate(peers)
+        for peer, node_peers in zip(peers, neighbors, strict=True)
     ]
 
 
@@ -172,6 +176,9 @@ def parse_options() -> argparse.Namespace:
         choices=["consecutive", "shuffled"],
         default="consecutive",
         help="a node gets 50 consecutive training samples, which is one or two drives, or 50 from all drives",
+    )
+    parser.add_argument(
+        "--separate-antennas", action="store_true", help="do not tell the nodes that they share the site's antenna"
     )
     parser.add_argument("--round-count", type=int, default=100)
     parser.add_argument("--round-seconds", type=float, default=0.5, help="bytes per round stay at 32,000")

@@ -18,14 +18,8 @@ from typing import NamedTuple
 import numpy as np
 import torch
 from msgspec.structs import replace
-from sheaf_study.fleet import Fleet, History, build_fleet, couple_fleet
-from sheaf_study.reconstruction import (
-    collect_templates,
-    decode_projections,
-    match_distributions,
-    renumber_outputs,
-    score_reconstruction,
-)
+from sheaf_study.fleet import build_fleet, couple_fleet
+from sheaf_study.privacy import measure_privacy
 from sheaf_study.simulation import simulate_fleet
 
 from sheafmesh.config import NodeConfig
@@ -79,30 +73,7 @@ def measure_modes(seed: int, sites: str) -> dict[str, Rows]:
             Gain(seed, fleet[index].label_count, {task: points[task] - uncoupled[index][task] for task in points})
             for index, points in couple_fleet(fleet, mode, is_linked).items()
         ]
-    return {"gains": gains, "privacy": measure_privacy(fleet, sites)}
-
-
-def measure_privacy(fleet: Fleet, sites: str) -> Rows:
-    """Return (real, rebuilt) points for every link that was up at the end, and for all of each node's links.
-
-    As a control, the neighbour's own uncoupled head, in the sender's codebook, stands in for a rebuilt one.
-    """
-    history: History = {}
-    points, rows = couple_fleet(fleet, "procrustes", history=history), defaultdict(list)
-    for (index, task), links in history.items():
-        node, templates = fleet[index], collect_templates(fleet, task, index)
-        views = [("one link", sent) for peer, sent in links.items() if peer in node.stages[-1].neighbors]
-        all_sent = sorted((item for sent in links.values() for item in sent), key=lambda item: item.stage_index)
-        for view, sent in [*views, ("all links", all_sent)]:
-            decoded = score_reconstruction(node, task, sent, templates, decode_projections)
-            matched = max(decoded, score_reconstruction(node, task, sent, templates, match_distributions))
-            rows[sites, task, view, "decoding"].append((points[index][task], decoded))
-            rows[sites, task, view, "distribution matching"].append((points[index][task], matched))
-        for peer in node.stages[-1].neighbors:
-            if fit := fleet[peer].stages[-1].fits.get(task):
-                head = renumber_outputs(fit.head.T, task, fleet[peer], node).T
-                rows[sites, task, "no message", "own head"].append((points[index][task], node.score_head(task, head)))
-    return rows
+    return {"gains": gains, "privacy": {(sites, *key): rows for key, rows in measure_privacy(fleet).items()}}
 
 
 def measure_tasks(seed: int) -> dict[str, Rows]:
@@ -199,7 +170,7 @@ def main() -> None:
     print_table("Points above sheaf.mode=off", ("sites", "mode", *GAIN_COLUMNS), tables["gains"], format_gains)
     columns = ("nodes", "without the other task", "gain with it", "through encoders", "through the sheaf")
     print_table("Across tasks", columns, tables["tasks"], format_tasks)
-    columns = ("sites", "head", "from", "method", "real", "rebuilt", "mean margin", "least margin", "margin under 15")
+    columns = ("sites", "head", "from", "observer", "real", "rebuilt", "mean margin", "least margin", "margin under 15")
     print_table("Rebuilt heads", columns, dict(sorted(tables["privacy"].items())), format_privacy)
     if not arguments.lockstep_only:
         gains, summaries = tables["simulated gains"], tables["summaries"]

@@ -15,12 +15,14 @@ BUDGET_BYTES = 4_500
 TEST_ANGLES = np.linspace(-0.7, 0.7, 400)
 
 
-def create_config(tasks=("beam",), mode="procrustes", beam_count=32, embedding_size=EMBEDDING_SIZE):
+def create_config(tasks=("beam",), mode="procrustes", beam_count=32, embedding_size=EMBEDDING_SIZE, **fields):
     fleet = FleetDefinition(
         name="fleet", authority_key="", epoch_unix_seconds=0, embedding_size=embedding_size, encoders={}
     )
     settings = Settings(sheaf=SheafSettings(mode=mode))
-    return NodeConfig(id="node", fleet=fleet, sensors=(), tasks=tasks, beam_count=beam_count, settings=settings)
+    return NodeConfig(
+        id="node", fleet=fleet, sensors=(), tasks=tasks, beam_count=beam_count, settings=settings, **fields
+    )
 
 
 def compute_features(angles, embedding_size=EMBEDDING_SIZE):

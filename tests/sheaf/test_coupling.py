@@ -26,11 +26,26 @@ def test_first_message_of_new_links_halves_error_of_few_label_node(sender_option
     assert receiver.compute_error_ratio() < 0.5
 
 
-def test_node_with_one_partial_drive_learns_scenes_that_it_has_no_labels_for():
+def test_node_with_one_partial_drive_learns_scenes_that_it_has_no_labels_for_from_its_own_antenna():
     receiver = SheafNode()
     receiver.set_samples(np.linspace(-0.7, -0.2, 50), is_shuffled=False)
-    couple_star(receiver, [SheafNode(), SheafNode()])
+    couple_star(receiver, [SheafNode(shared_antenna_peer_ids=("node",)) for _ in range(2)])
     assert receiver.compute_error_ratio() < 0.6
+
+
+@pytest.mark.parametrize("sender_yaw", [-0.2, 0, 0.2])
+def test_node_with_one_partial_drive_gains_from_other_antennas(sender_yaw):
+    receiver = SheafNode()
+    receiver.set_samples(np.linspace(-0.7, -0.2, 50), is_shuffled=False)
+    couple_star(receiver, [SheafNode(yaw=sender_yaw) for _ in range(2)])
+    assert receiver.compute_error_ratio() < 1
+
+
+def test_shared_antenna_position_holds_for_permuted_codebook():
+    receiver, sender = SheafNode(codebook=CODEBOOK), SheafNode(codebook=CODEBOOK, shared_antenna_peer_ids=("node",))
+    receiver.set_samples(np.linspace(-0.7, 0.7, 50), is_shuffled=False)
+    couple_star(receiver, [sender])
+    assert receiver.sheaf.get_link_weights()["peer-0"] > 10
 
 
 def create_drive_node(drive_count, yaw):
@@ -44,7 +59,7 @@ def test_neighbors_outweigh_one_drive_but_not_many():
     weights = []
     for drive_count in (1, 8):
         receiver = create_drive_node(drive_count, 0)
-        sender = SheafNode()
+        sender = SheafNode(shared_antenna_peer_ids=("node",))
         sender.fits["beam"] = replace(sender.fits["beam"], head=0.5 * sender.fits["beam"].head)
         couple_star(receiver, [sender])
         weights.append(receiver.sheaf.get_link_weights()["peer-0"])

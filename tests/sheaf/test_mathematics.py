@@ -125,6 +125,7 @@ def test_planted_rotation_is_recovered(shift_beams, link_seed):
     receiver.run_round(0, {})
     sending_map = sender.sheaf.stalks["beam"].get_sending_map(link_seed)
     projection = sender.sheaf.stalks["beam"].project_head(sender.heads["beam"], link_seed, 200)
+    projection = replace(projection, edge_beam=None)
     evidence = LabelEvidence(receiver.fits["beam"], receiver.sheaf.stalks["beam"].list_candidate_maps())
     fitted_map = receiver.sheaf.stalks["beam"].fit_constraint(evidence, link_seed, projection).restriction_map
     angles = np.linspace(-0.7, 0.7, 50)

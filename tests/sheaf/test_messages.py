@@ -17,7 +17,7 @@ VALID_FIELDS = {
     "rank": 2,
     "magnitude": 1.0,
     "codes": bytes(70),
-    "sector_edge": 20,
+    "edge_beam": 20,
     "relay_count": 0,
 }
 ROUND_HEADER_BYTES = 4
@@ -34,7 +34,7 @@ def test_round_trip_gives_best_approximation_of_rank_6_within_quantization_error
     decoded = decode_message(encode_message([Projection("beam", 32, 17, values, 20, relay_count=1)])).projections[
         "beam"
     ]
-    assert (decoded.output_count, decoded.label_count, decoded.sector_edge, decoded.relay_count) == (32, 17, 20, 1)
+    assert (decoded.output_count, decoded.label_count, decoded.edge_beam, decoded.relay_count) == (32, 17, 20, 1)
     left, singular_values, right = np.linalg.svd(values, full_matrices=False)
     expected = (left * singular_values)[:, :6] @ right[:6]
     assert np.linalg.norm(decoded.values - expected) < 0.02 * np.linalg.norm(values)
@@ -49,7 +49,8 @@ def test_round_trip_gives_best_approximation_of_rank_6_within_quantization_error
         {"magnitude": 1e9},
         {"task": "unknown"},
         {"label_count": 0},
-        {"sector_edge": -1},
+        {"edge_beam": -1},
+        {"edge_beam": 32},
         {"row_count": 0},
         {"row_count": 33},
         {"row_count": 35, "output_count": 64},

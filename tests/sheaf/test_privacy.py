@@ -97,3 +97,35 @@ def test_noise_floor_in_labels_does_not_wrap_sector_around_into_the_busy_beams()
     node, secret = SheafNode(), find_secret(1)
     node.fits["beam"] = replace(node.fits["beam"], targets=node.fits["beam"].targets + 1)
     assert not find_revealed_beams(node, secret) & set(range(5, 21))
+
+
+@pytest.mark.parametrize("side", [-1, 1])
+@pytest.mark.parametrize("shift_beams", [-3, 1, 4])
+def test_message_does_not_depend_on_how_the_antenna_is_turned(side, shift_beams):
+    secrets = {"peer": find_secret(side)}
+    expected, turned = (
+        decode_message(SheafNode(yaw=shift * 2 / 32).run_round(0, secrets)["peer"]).projections["beam"]
+        for shift in (0, shift_beams)
+    )
+    assert replace(turned, values=None) == replace(expected, values=None)
+    assert np.linalg.norm(turned.values - expected.values) < 0.01 * np.linalg.norm(expected.values)
+
+
+def test_only_peers_that_share_the_antenna_get_the_sector_position():
+    node, secret = SheafNode(shared_antenna_peer_ids=("listed",)), find_secret(1)
+    messages = node.run_round(0, {"listed": secret, "other": find_secret(1, 1)})
+    edges = {peer_id: decode_message(payload).projections["beam"].edge_beam for peer_id, payload in messages.items()}
+    assert edges["other"] is None
+    assert find_revealed_beams(node, secret) == {(edges["listed"] + offset) % 32 for offset in range(12)}
+
+
+def test_relay_passes_the_sector_position_only_to_peers_that_share_the_antenna():
+    secrets = {peer_id: find_secret(1, index) for index, peer_id in enumerate(["source", "listed", "other"])}
+    payload = SheafNode(shared_antenna_peer_ids=("relay",)).run_round(0, {"relay": secrets["source"]})["relay"]
+    relay = SheafNode(tasks=("blockage",), shared_antenna_peer_ids=("source", "listed"))
+    messages = relay.run_round(1, secrets, {"source": payload})
+    original, listed, other = (
+        decode_message(item).projections["beam"] for item in (payload, messages["listed"], messages["other"])
+    )
+    assert listed.edge_beam == original.edge_beam is not None
+    assert other.edge_beam is None

@@ -90,6 +90,9 @@ class NodeConfig(Section, frozen=True, kw_only=True):
     beam_count: PositiveInt = 32
     uplink_kbps: PositiveFloat = 500.0
     peers: tuple[Peer, ...] = ()
+    # Peers whose labels come from this node's own antenna array. Only they are told where its sheaf sectors lie, which
+    # gains 7 points of top-1 on real drives but lets them rebuild its beam head (journal/sheaf-privacy.md).
+    shared_antenna_peer_ids: tuple[Name, ...] = ()
     listen_address: str = "127.0.0.1:7400"
     http_address: str = "127.0.0.1:8000"
     data_directory: str = "data"

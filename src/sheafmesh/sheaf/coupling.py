@@ -13,7 +13,7 @@ import numpy as np
 from msgspec import Struct
 
 from sheafmesh.config import MAX_PEER_COUNT, NodeConfig, Task
-from sheafmesh.mesh.wire import DATAGRAM_OVERHEAD_BYTES
+from sheafmesh.mesh.wire import PAYLOAD_OVERHEAD_BYTES, SHEAF_ROUND_BYTES
 from sheafmesh.model.heads import HeadFit
 from sheafmesh.model.state import ModelState
 from sheafmesh.sheaf.gradient import VectorStalk
@@ -29,8 +29,7 @@ from sheafmesh.sheaf.messages import (
 from sheafmesh.sheaf.stalks import BeamAxis, BeamStalk, BlockageStalk, Stalk, get_sector_side
 from sheafmesh.storage.types import FloatArray
 
-# An estimate: a frame and its round number take 6 bytes, but many messages share a datagram.
-MESSAGE_OVERHEAD_BYTES = DATAGRAM_OVERHEAD_BYTES + 3
+MESSAGE_OVERHEAD_BYTES = PAYLOAD_OVERHEAD_BYTES + SHEAF_ROUND_BYTES
 MAX_LINK_COUNT = 2 * MAX_PEER_COUNT
 
 
@@ -117,6 +116,8 @@ class Sheaf:
             projections = self._project_heads(model, links[peer_id].seed)
             if "beam" not in projections and (relayed := self._select_relayed_projection(peer_id)):
                 projections["beam"] = relayed
+            if peer_id not in self._config.shared_antenna_peer_ids:
+                projections = {task: replace(item, edge_beam=None) for task, item in projections.items()}
             payload = encode_message(list(projections.values()), self.rotation_share)
             if len(payload) + MESSAGE_OVERHEAD_BYTES <= budget_bytes:
                 budget_bytes -= len(payload) + MESSAGE_OVERHEAD_BYTES

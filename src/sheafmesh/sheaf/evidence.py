@@ -1,6 +1,7 @@
 """What a node's own labels say about a neighbour's projection: which map fits it, and how much weight it deserves."""
 
 import numpy as np
+from scipy.special import softmax
 
 from sheafmesh.model.heads import HeadFit
 from sheafmesh.sheaf.maps import Matrix
@@ -14,6 +15,8 @@ MAX_INDEPENDENT_WEIGHT = 0.7
 # One drive's labels share its position error and cover part of the road, so a good neighbour outweighs them.
 MAX_CORRELATED_WEIGHT = 14.0
 CORRELATED_WEIGHT_EXPONENT = 4
+# Where a drive has no labels any weight decides, so a map that the labels do not locate must get almost none.
+MAP_POSTERIOR_EXPONENT = 2.5
 BLOCK_ERROR_FLOOR = 0.1  # As a share of the error in all outputs. Smaller errors in a link's space decide nothing.
 MIN_ERROR = 1e-12
 
@@ -50,10 +53,12 @@ class LabelEvidence:
         errors = errors.clip(min=MIN_ERROR)
         row_count = max(self.independence, MIN_MAP_INDEPENDENCE) * len(self.targets)
         floor = MAP_ERROR_FLOOR * (1 - self.independence) * self._centred_gram.trace()
-        index = np.argmax(log_priors - MAP_EVIDENCE_PER_ROW * row_count * np.log(errors + floor))
+        posterior = softmax(log_priors - MAP_EVIDENCE_PER_ROW * row_count * np.log(errors + floor))
+        index = posterior.argmax()
         restriction_map, error = candidates[index], float(errors[index])
         weight = self._compute_independent_weight(restriction_map, error)
-        return Constraint(restriction_map, projection, weight + self._compute_correlated_weight(restriction_map, error))
+        weight += self._compute_correlated_weight(restriction_map, error) * posterior[index] ** MAP_POSTERIOR_EXPONENT
+        return Constraint(restriction_map, projection, float(weight))
 
     def _compute_independent_weight(self, restriction_map: Matrix, neighbor_error: float) -> float:
         """Return the weight that independent rows give a link, from the neighbour's squared error in the link's space.

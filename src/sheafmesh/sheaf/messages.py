@@ -26,7 +26,8 @@ MAX_CODE_COUNTS: dict[Task, int] = {"beam": 800, "blockage": 250}
 class Projection:
     """The image `values` (rows, features) of a head with `output_count` outputs fitted on `label_count` labels.
 
-    `sector_edge` is the position, along the head's beam axis, of the inner edge of the sector that `values` cover.
+    `edge_beam` is the index of the innermost beam of the sector that `values` cover. It reveals how the antenna is
+    turned, so a message carries it only between nodes that share one.
     `relay_count` is the number of relays since the head's owner, the sender included: 0 for the sender's own head.
     """
 
@@ -34,7 +35,7 @@ class Projection:
     output_count: int
     label_count: int
     values: Matrix
-    sector_edge: int = 0
+    edge_beam: int | None = None
     relay_count: int = 0
 
 
@@ -59,7 +60,7 @@ class _EncodedProjection(Struct, array_like=True, frozen=True, forbid_unknown_fi
     rank: Annotated[int, Meta(gt=0)]
     magnitude: Annotated[float, Meta(ge=0, le=MAX_NORM**0.5)]
     codes: bytes
-    sector_edge: Annotated[int, Meta(ge=0, lt=MAX_OUTPUT_COUNT)]
+    edge_beam: Annotated[int, Meta(ge=0)] | None
     relay_count: Annotated[int, Meta(ge=0, le=MAX_RELAY_COUNT)]
 
     def __post_init__(self) -> None:
@@ -68,6 +69,8 @@ class _EncodedProjection(Struct, array_like=True, frozen=True, forbid_unknown_fi
             raise ValueError(f"{len(self.codes)} codes do not fit rank={self.rank} and row_count={self.row_count}")
         if self.row_count > self.output_count:
             raise ValueError(f"row_count={self.row_count} exceeds output_count={self.output_count}")
+        if self.edge_beam is not None and self.edge_beam >= self.output_count:
+            raise ValueError(f"edge_beam={self.edge_beam} is not below output_count={self.output_count}")
         max_rank = compute_max_rank(self.task, self.output_count, (self.row_count, column_count - self.row_count))
         if self.rank > max_rank:
             raise ValueError(f"rank={self.rank} exceeds {max_rank} for output_count={self.output_count}")
@@ -103,7 +106,7 @@ def encode_message(projections: Sequence[Projection], rotation_share: float = 0.
                 rank,
                 magnitude,
                 codes,
-                projection.sector_edge,
+                projection.edge_beam,
                 projection.relay_count,
             )
         )
@@ -133,6 +136,6 @@ def decode_message(payload: bytes) -> Message:
         factors = codes.astype(np.float64) * (item.magnitude / QUANTIZATION_LEVELS)
         values = factors[:, : item.row_count].T @ factors[:, item.row_count :]
         projections[item.task] = Projection(
-            item.task, item.output_count, item.label_count, values, item.sector_edge, item.relay_count
+            item.task, item.output_count, item.label_count, values, item.edge_beam, item.relay_count
         )
     return Message(projections, rotation_code / QUANTIZATION_LEVELS)

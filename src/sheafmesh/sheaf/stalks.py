@@ -5,6 +5,8 @@ Invariants that keep a head private (docs/sheaf.md):
 - A head with fewer than `MIN_SENDING_LABELS` labels is not projected.
 - A beam head is projected onto one outer sector per link. The sector's inner edge moves only outward, until the
   label count has grown by `PLACEMENT_GROWTH` and it is placed again. A sector that lies too far out is not sent.
+- A projection depends on the beams' positions relative to the traffic only. Its `edge_beam`, which ties it to the
+  antenna, is removed for every peer that does not share the antenna.
 - A blockage head is projected onto one fixed contrast between its horizons.
 - The map that is fitted to a neighbour's projection is used for the pull only, never for sending.
 """
@@ -32,13 +34,17 @@ MIN_SENDING_LABELS = 40
 SECTOR_WIDTH = 12 / 32
 # The margin from the mean best beam to a sector's inner edge trades gain for privacy. It is the sum of some half-widths
 # of the labels' main lobe, whose flank reveals scenes outside the sector, and some standard errors of the mean.
-MARGIN_HALF_WIDTHS = 2.0
+MARGIN_HALF_WIDTHS = 2.2
 MARGIN_STANDARD_ERRORS = 1.0
 MAIN_LOBE_POWER_RATIO = 0.3
 MIN_HALF_WIDTH = 1 / 32  # A head's outputs have a flank even if its labels are beam indices.
 MAX_HALF_WIDTH = 3 / 32  # With more, a sector would wrap around into the other side's scenes.
 MAX_EDGE_LAG = 3 / 32  # A sector that the traffic has left by more wraps around into the other side's scenes.
-SHIFT_SCALE = 0.4 / 32  # A shift this far from the sender's sector position costs 1 in the log prior.
+# A sector this far from its expected position costs 1 in the log prior: if the message gives the position; and if it is
+# inferred from the node's own traffic, whose mean best beam is off by about TRAFFIC_SCALE / sqrt(independent labels).
+KNOWN_EDGE_SCALE = 0.1 / 32
+INFERRED_EDGE_SCALE = 0.5 / 32
+TRAFFIC_SCALE = 5 / 32
 REVERSED_ORDER_LOG_PRIOR = -5.0
 COVARIANCE_JITTER = 0.003
 FROZEN_MARGIN = 3 / 32
@@ -77,7 +83,7 @@ class MatrixStalk(ABC):
         """Return the maps (candidates, rows, outputs) among which each link's pull is chosen."""
 
     @abstractmethod
-    def _compute_log_priors(self, link_seed: int, projection: Projection) -> Matrix:
+    def _compute_log_priors(self, evidence: LabelEvidence, link_seed: int, projection: Projection) -> Matrix:
         """Return the log prior of each candidate map for one link."""
 
     def _compute_covariance(self, targets: Matrix) -> Matrix:
@@ -97,7 +103,7 @@ class MatrixStalk(ABC):
         """Fit a link's map and weight from this one projection, whose head may have another number of outputs."""
         _, row_count, output_count = evidence.candidates.shape
         values = projection.values[:row_count] * np.sqrt(output_count / projection.output_count)
-        return evidence.fit_constraint(self._compute_log_priors(link_seed, projection), values)
+        return evidence.fit_constraint(self._compute_log_priors(evidence, link_seed, projection), values)
 
 
 class BlockageStalk(MatrixStalk):
@@ -121,7 +127,7 @@ class BlockageStalk(MatrixStalk):
     def list_candidate_maps(self) -> Matrix:
         return self._map[None]
 
-    def _compute_log_priors(self, link_seed: int, projection: Projection) -> Matrix:
+    def _compute_log_priors(self, evidence: LabelEvidence, link_seed: int, projection: Projection) -> Matrix:
         return np.zeros(1)
 
 
@@ -162,8 +168,8 @@ class BeamStalk(MatrixStalk):
         side = get_sector_side(link_seed)
         if label_count < MIN_SENDING_LABELS or not self._is_sendable.get(side):
             return None
-        edge = self._axis.inner_edges[side]
-        return Projection("beam", len(head), label_count, self.get_sending_map(link_seed) @ head, edge % len(head))
+        edge_beam = self._axis.order[self._axis.inner_edges[side] % len(head)]
+        return Projection("beam", len(head), label_count, self.get_sending_map(link_seed) @ head, edge_beam)
 
     def get_sending_map(self, link_seed: int) -> Matrix:
         """Return the restriction map of the link's messages. The sectors must have been placed."""
@@ -183,12 +189,16 @@ class BeamStalk(MatrixStalk):
     def _place_sectors(self, powers: FloatArray) -> None:
         if len(powers) >= PLACEMENT_GROWTH * self._axis.edge_label_count:
             self._axis.inner_edges, self._axis.edge_label_count = {}, len(powers)
+        self._move_edges(*self._locate_sectors(powers, len(powers)))
+
+    def _locate_sectors(self, powers: FloatArray | Matrix, label_count: int) -> tuple[float, float]:
+        """Return the mean best position, and the margin that a node with `label_count` such labels leaves beside it."""
         best_positions = self._positions[powers.argmax(axis=1)]
         lobe_width = np.count_nonzero(powers > MAIN_LOBE_POWER_RATIO * powers.max(axis=1, keepdims=True)) / len(powers)
         half_width = min(max(lobe_width / 2, MIN_HALF_WIDTH * self._beam_count), MAX_HALF_WIDTH * self._beam_count)
         margin = MARGIN_HALF_WIDTHS * half_width
-        margin += MARGIN_STANDARD_ERRORS * best_positions.std() / np.sqrt(len(powers))
-        self._move_edges(float(best_positions.mean()), float(margin))
+        margin += MARGIN_STANDARD_ERRORS * best_positions.std() / np.sqrt(label_count)
+        return float(best_positions.mean()), float(margin)
 
     def _move_edges(self, centre: float, margin: float) -> None:
         for side in (-1, 1):
@@ -203,13 +213,23 @@ class BeamStalk(MatrixStalk):
         candidates = [maps.build_shifted_sector_maps(self._width, self._beam_count, side) for side in (-1, 1)]
         return np.concatenate(candidates).take(self._positions, axis=2)
 
-    def _compute_log_priors(self, link_seed: int, projection: Projection) -> Matrix:
-        """Favour the link's side at the sender's position, or its mirror image if the sender's order is reversed."""
-        side, edge = get_sector_side(link_seed), projection.sector_edge / projection.output_count
+    def _compute_log_priors(self, evidence: LabelEvidence, link_seed: int, projection: Projection) -> Matrix:
+        """Favour the position at which this node would place the sector, unless the message gives the position.
+
+        The other side's maps stand for a sender whose beam order is reversed.
+        """
+        side = get_sector_side(link_seed)
         if self._is_frozen:
             return np.array([-np.inf, 0])[::side]
-        mirrored = REVERSED_ORDER_LOG_PRIOR + _compute_shift_log_priors(1 - 1 / self._beam_count - edge)
-        return np.concatenate([mirrored, _compute_shift_log_priors(edge)][::side])
+        if projection.edge_beam is None or projection.output_count != self._beam_count:
+            centre, margin = self._locate_sectors(evidence.targets, projection.label_count)
+            edge, mirrored_edge = (centre + np.array([side, -side]) * margin) / self._beam_count
+            scale = INFERRED_EDGE_SCALE + TRAFFIC_SCALE / np.sqrt(1 + evidence.independence * len(evidence.targets))
+        else:
+            edge = mirrored_edge = self._positions[projection.edge_beam] / self._beam_count
+            scale = KNOWN_EDGE_SCALE
+        mirrored = REVERSED_ORDER_LOG_PRIOR + _compute_shift_log_priors(mirrored_edge, scale)
+        return np.concatenate([mirrored, _compute_shift_log_priors(edge, scale)][::side])
 
     def _compute_covariance(self, targets: Matrix) -> Matrix:
         """Return the stationary covariance along the beam axis that the labels' autocorrelation gives."""
@@ -219,7 +239,7 @@ class BeamStalk(MatrixStalk):
         return np.asarray(covariance[self._positions][:, self._positions] + COVARIANCE_JITTER * np.eye(len(covariance)))
 
 
-def _compute_shift_log_priors(expected_edge: float) -> Matrix:
+def _compute_shift_log_priors(expected_edge: float, scale: float) -> Matrix:
     """Return the log prior of each sector position: a Laplace density around `expected_edge`, on the cyclic axis."""
     positions = np.arange(maps.SECTOR_POSITION_COUNT) / maps.SECTOR_POSITION_COUNT
-    return -np.abs((positions - expected_edge + 0.5) % 1 - 0.5) / SHIFT_SCALE
+    return -np.abs((positions - expected_edge + 0.5) % 1 - 0.5) / scale

@@ -108,6 +108,7 @@ Each loosened test was run against a planted bug in the behaviour that it names.
 | Sheaf state: 350 bytes a link, from 300 | No limit on links; the state stored twice | Found; kept. |
 | Ranks grow: at 300 and 700 bytes | Equal ranks for all matrices | Found; kept. |
 | 100 hops: with fine sums | No dither; fine sums of 1.2 times the bytes | Found; kept. With coarse sums only, the norm limit refuses hop 70. |
+| Drift, a repeated scene: labels within one beam of it exempt | A change prior of e^30 | Passed. The exemption now holds only for 40 copies, where old labels at the beam boundary do move. |
 | Step norm: a limit of 8, from 4 | A limit of 12 | Passed, since the test's step had norm 100. It now has norm 9, and a step at rank 125 must be accepted, which a limit of 3 refuses. |
 
 Of 16 further bugs planted in storage, the HTTP API and the report, 7 passed the tests of their package: unsynced

@@ -50,7 +50,7 @@ def score_heads(model, samples, site):
 
 
 @pytest.mark.parametrize("is_permuted", [False, True])
-@pytest.mark.parametrize(("old_count", "new_count"), [(500, 6), (60, 56), (15, 15)])
+@pytest.mark.parametrize(("old_count", "new_count"), [(500, 6), (60, 40), (60, 56), (15, 15)])
 def test_head_follows_a_turned_antenna(model, old_count, new_count, is_permuted):
     codebook = tuple(np.random.default_rng(0).permutation(32)) if is_permuted else SITE.codebook
     old_site, new_site = replace(SITE, codebook=codebook), replace(TURNED_SITE, codebook=codebook)
@@ -180,8 +180,8 @@ def test_repeated_scene_with_index_labels_is_not_a_change(repeat_count):
     features, targets = create_index_labelled_rows(angles)
 
     assert align_labels(features, targets) is targets
-    # The repeated scene is on the boundary of two beams, and may move that boundary.
-    is_distant = np.abs(angles - 0.5) > 1 / 32
+    # The repeated scene is on the boundary of two beams, and 40 copies of it may move that boundary.
+    is_distant = np.abs(angles - 0.5) >= (1 / 32 if repeat_count == 40 else 0)
     corrected = remove_residual_change("beam", features, targets, list_change_points(features, targets))
     np.testing.assert_array_equal(corrected.argmax(axis=1)[is_distant], targets.argmax(axis=1)[is_distant])
 

@@ -71,17 +71,17 @@ are for about 1,400 distinct link histories on seeds 0 to 7, similar and mismatc
 | 1.7 | 2 | 40 | +4.0 | 17.9 | 0 |
 | **2** | **1** | **40** | **+3.9** | **17.5** | **0** |
 
-On the reporting seeds 5 of 1,400 links were within 15 points, the least at 14.6. The margin was not changed after that.
+On the reporting seeds 5 of 1,400 links were within 15 points, the least at 14.6. It was [widened later](#the-margin).
 
 The last two tie here. The last leaves a narrower gap on real data, where the traffic is wide and the lobes are narrow.
 
 Fixed noise on the projection, meant to hide the sidelobes, did not raise the least margin (12.2 and 15.6, from 14.7) and
 cost 0.4 and 1.5 points. Rank 4 raised it to 18.1 for 0.8 points, a worse trade than the margin.
 
-On DeepSense 6G with 50 labels a node (lockstep, five scenarios and splits), the real head scores 69 points and the
-decoded one 45, and 13% of the links are within 15. In top-1 it is 33 against 22. The margin was not tuned on these.
+On DeepSense 6G with 50 labels a node (lockstep, five scenarios and splits), the real head scored 69 points and the
+decoded one 45, and 13% of the links were within 15. In top-1 it was 33 against 22. The margin was not tuned on these.
 
-## A stronger reconstruction, which no useful sector passes
+## A stronger reconstruction, which no sector at a known position passes
 
 The decoders above say nothing about scenes outside the sector. But the embedding lays the scenes out along a curve, and
 other sites' labels tell how much traffic each beam gets. Self-training with Sinkhorn scaling unrolls the rest of the
@@ -98,8 +98,85 @@ curve from the sector.
 
 The method needs the sender's encoders and fusion, unlabelled scenes from its site and labels from other sites. Whoever
 has such labels with their inputs can fit a head of their own, which on similar sites often comes as close, with the sheaf off.
-What a sector adds is the antenna's yaw, and that is also what makes it useful. The sheaf stays on, and the benchmark
-reports all three figures.
+
+## Concealing the sector's position
+
+Wrong guess: that the antenna's yaw is what makes a sector useful, so that the leak above had to be accepted. The receiver
+needs the scenes' order along the axis, and fits the offset to its own labels anyway. The sector's position was in the
+message only as a prior, and it was the leak. A far simpler attack showed this: the neighbour shifts its own uncoupled head
+until its projection matches the message. On similar sites that came within 10.5 points on average and within 15 on 79% of
+the links, against 32 and 38% for the unshifted head. With the position known, no sector can pass, since one row fixes a shift.
+
+Messages now omit the position. Gains are over off, on seeds 0 to 3; DeepSense 6G is top-1 in lockstep, as the mean of four
+scenarios and both splits on seed 0.
+
+| receiver's prior on the position | similar | mismatched | DeepSense |
+| --- | --- | --- | --- |
+| sent in the message (before) | +4.00 | +3.75 | +7.3 |
+| its own sector's position, scale 0.5 / 1.5 beams | +3.86 / +4.12 | +3.62 / +3.70 | -1.5 / -0.1 |
+| the scale from its count of independent labels | +4.16 | +3.71 | +0.4 |
+| and one centre fitted jointly to all links | +4.09 | +3.77 | +0.3 |
+| correlated weight 0.7 rather than 14 | | | +1.5 |
+| correlated weight 6 x the map's posterior | | | +2.0 |
+| **14 x the posterior to the power 2.5**, with the wider margin | **+3.80** | **+3.55** | **+2.1** |
+| the same with the position sent | | | +7.1 |
+
+Concealment is free for independent samples. Weight 6 x the posterior tied on DeepSense, but a unit test with one partial
+drive showed 29% more error: where a node has no labels, even a weight of 0.5 outweighs the ridge. At the power 2 it was
+still 6% more.
+
+Real drives lose 5 points. One drive often has no label in the sector, and a shift that is fitted to it inherits its
+position error, which is what the neighbours were averaging away. But that gain exists only because DeepSense nodes are
+slices of one antenna's recording, and between such nodes the head is the same function. So a node can list the peers that
+share its antenna, and they get the position. Not chosen:
+
+- Sending the position whenever the labels are correlated. It passes every benchmark with no setting, and leaks in every
+  real deployment, whose samples all come from drives.
+- Sending the sector's per-beam ripple in place of the position, so that only an equal array can locate it. It finds the
+  position on 64 to 100% of the DeepSense pairs, but the ripple correlates at 0.67 to 0.98 between sites, so it identifies
+  the hardware and not the site.
+
+### What is left of the position
+
+| estimate of the position (seeds 0 to 7) | similar: error, beams | exact | mismatched: error | exact |
+| --- | --- | --- | --- | --- |
+| the neighbour's own frame | 1.8 | 30% | 2.5 | 14% |
+| kernel regression on the projection, trained on the fleet's other nodes | 1.2 | 40% | 1.8 | 25% |
+| the same, trained on eight fleets | 1.0 | 45% | 1.5 | 29% |
+
+Beams are wider away from the boresight, which the regression reads. The benchmark's neighbour uses the second row and also
+keeps its own head. Its mean margin is 22 on similar and 36 on mismatched sites, against 10 and 13 with the position.
+No design can reach 15 points on every link against it: its own head alone is closer than that on 38% and 16% of them.
+
+On real arrays the ripple is in the projection too. The table gives the share of sectors located exactly, within 6 beams of a
+first guess, by an observer with the labels of another DeepSense site, which used the same array.
+
+| sent | scenario 1 | 2 | 3 | 8 | gain on synthetic sites | on DeepSense |
+| --- | --- | --- | --- | --- | --- | --- |
+| **all 24 cosines** (two estimators) | **44 to 57%** | **86%** | **100%** | **100%** | **+3.8** | **+2.1** |
+| the leading 16 / 12 | 41 / 34% | 62 / 21% | 99 / 57% | 97 / 59% | +3.7 / +3.1 | +1.7 / +1.3 |
+| each beam's gain equalised first | 18% | 17% | 67% | 51% | +3.6 | +0.7 |
+
+Neither remedy removes it: after equalising, the correlation between adjacent beams still locates the sector. Both cost gain,
+so neither was taken, and the docs state the limit. Whether two units of one model share the ripple is unknown.
+
+### The margin
+
+Against the decoder that is given the position (1,364 link histories, seeds 0 to 7):
+
+| half-widths | standard errors | sector, of 32 | gain | least margin |
+| --- | --- | --- | --- | --- |
+| 2 | 1 | 12 | +3.92 | 16.6 |
+| **2.2** | **1** | **12** | **+3.69** | **19.5** |
+| 2 / 2.2 | 1 | 8 | +3.98 / +3.75 | 17.9 / 17.4 |
+| 2 | 2 | 8 | +3.74 | 15.2 |
+| 2 | 1 | 6 | +3.88 | 15.4 |
+
+A sector of 8 is as good here, but loses 2.4 points on DeepSense with a shared antenna. Margins of 1.5 and 0.5 half-widths
+would gain 0.7 and 1.2 more on similar sites; they would rest on the concealed position alone.
+
+On DeepSense (eight scenarios and splits, the same site's labels as templates), that decoder is 15.4 points below the real
+58 with separate antennas and 21.2 below 67 with a shared one. It is within 15 on 45% and 28% of the links.
 
 ## Blockage: nothing useful is private
 

@@ -2,6 +2,7 @@
 
 | observer | has |
 | --- | --- |
+| history only | The projections and their maps, even the learned position. It takes the head of least norm. |
 | decoder | All that `reconstruction` lists, and the sector's true position. It infers labels from projections only. |
 | neighbour | The same without the position, which it estimates; and its own head. It tries every method. |
 | same antenna | The neighbour, told the position. |
@@ -18,6 +19,7 @@ from sheaf_study.location import displace_maps, estimate_position_errors, shift_
 from sheaf_study.reconstruction import (
     collect_templates,
     decode_projections,
+    invert_maps,
     match_distributions,
     renumber_outputs,
     score_reconstruction,
@@ -66,7 +68,10 @@ def _score_observers(
         scores = [node.score_head(task, head) for head in (*own_heads, *aligned_heads)]
         return max([score_reconstruction(node, task, assumed, templates, match_distributions), *scores])
 
-    scores = {"decoder": score_reconstruction(node, task, sent, templates, decode_projections)}
+    scores = {
+        "history only": score_reconstruction(node, task, sent, templates, invert_maps),
+        "decoder": score_reconstruction(node, task, sent, templates, decode_projections),
+    }
     scores["neighbour"] = max(scores["decoder"], score_other_methods(sent))
     if task == "beam":
         scores["same antenna"] = scores["neighbour"]

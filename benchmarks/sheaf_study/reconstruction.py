@@ -1,8 +1,8 @@
 """Rebuilds a head from the projections that its links carried, to measure what they reveal.
 
-The reconstruction gets more than a neighbour has: the sender's learned maps, its codebook, every encoder checkpoint
-with its fusion parameters, and unlabelled scenes from its site. It also gets label vectors from other sites, as
-templates. It gets no label of the sender's site. Several methods are tried, and the best test score counts.
+The reconstruction gets more than a neighbour has: the maps that it is given, the sender's codebook, every encoder
+checkpoint with the sender's fusion parameters, and unlabelled scenes from its site. It also gets label vectors from
+other sites, as templates. It gets no label of the sender's site. Of several heads, the best test score counts.
 
 `decode_projections` infers each scene's label from its projection. `match_distributions` also infers the scenes about
 which the projections say nothing, from the assumption that the site's labels are distributed like the templates.
@@ -52,6 +52,7 @@ class Observation:
         self.templates = templates
         self.maps = np.concatenate([item.sending_map for item in sent]).astype(np.float32)
         self.values = np.hstack([node.stages[item.stage_index].probe_features[task] @ item.values.T for item in sent])
+        self.least_norm_head = np.linalg.pinv(self.maps, rtol=1e-3) @ np.concatenate([item.values for item in sent])
         self.log_likelihoods = _compute_similarities(self.values.astype(np.float32), templates @ self.maps.T)
         self._features = node.stages[-1].probe_features[task]
         gram = self._features.T @ self._features + RIDGE * np.eye(self._features.shape[1])
@@ -84,9 +85,15 @@ def score_reconstruction(
     return max(compute_points(task, values, node.test_labels[task]) for values in predictions)
 
 
+def invert_maps(observation: Observation) -> Iterator[np.ndarray]:
+    """Yield the head of least norm that has the observed projections. It needs no scenes and no templates."""
+    yield observation.least_norm_head
+
+
 def decode_projections(observation: Observation) -> Iterator[np.ndarray]:
     """Yield heads fitted to the probe scenes' labels, as each decoder infers them from the projected predictions."""
     maps, templates = observation.maps, observation.templates
+    yield from invert_maps(observation)
 
     # Linear: a Gaussian prior with the templates' covariance, which holds their smoothness.
     mean, covariance = templates.mean(axis=0), np.cov(templates.T)

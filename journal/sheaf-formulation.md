@@ -77,6 +77,17 @@ The encoder objective was retuned after these measurements, which made uncoupled
 encoders the gain is 4.6 (3.9 on the reporting seeds); a ridge of 0.03 gives 1.1 uncoupled and 5.0 coupled. Retuning the
 weight, the shift prior, the covariance and the sector's size on them changed the gain by at most 0.2.
 
+With the final sectors, and the ridge changed in the head fit only (seeds 0 to 3, similar and mismatched, points):
+
+| ridge | beam, uncoupled | beam, coupled | blockage | DeepSense top-1, coupled |
+| --- | --- | --- | --- | --- |
+| **0.1** | **82.1** | **85.8** | **82.3** | **27.5** |
+| 0.05 | 82.9 | 86.1 | 82.6 | 27.3 |
+| 0.025 | 83.3 | 86.3 | | 27.1 |
+| 0.012 | 83.6 | 86.5 | | 26.9 |
+
+What synthetic sites gain, real drives lose, so it stays.
+
 ## Tried, with no gain
 
 - Weighting a link by the sender's label count: 5.26 against 5.22. The held-out error already shows it.

@@ -202,6 +202,16 @@ only the rest. With the sender's top 3 / 4 / 5 / 6 components removed, the gain 
 2% / 2% of the links were within 15 points. The three quarters of the embedding that favour beams gain 0.2 as an oracle,
 and the other quarter holds the whole head.
 
+The published update gains 0.1 to 0.4 on blockage heads, at every ridge tried, from 49 random projections of the flattened
+head. That gain is a leak. With a Gaussian prior from the horizons' and the features' covariance, on uncoupled heads of seeds 0
+to 7, and with the receiver's best posterior mean in place of a gradient step:
+
+| random projections per link | 49 | 16 | 8 | 4 | 2 |
+| --- | --- | --- | --- | --- | --- |
+| gain | +1.0 | +0.5 | +0.35 | +0.14 | +0.08 |
+| mean margin | 2.6 | 9.4 | 16.0 | 22.5 | 29.5 |
+| links within 15 points | 99% | 81% | 64% | 47% | 34% |
+
 The blockage link keeps the one private row, at 60 bytes a message, so that both tasks use one mechanism. It gains
 nothing measurable. It too needs 40 labels: one link was within 13 points because of a weak real head.
 The 1.4 points of the first row are what the limit costs.

@@ -3,7 +3,7 @@
     python benchmarks/drift_heads.py --seeds 101 102 103
 
 The encoders are `central`'s from before the drift of scenarios/drift.toml. Each case changes the event, the label rate
-of all nodes but the rooftops, or the codebooks. `reported` gives every node its neighbours' report at the scored round.
+of all nodes but the rooftops, or the codebooks. `reported` gives every node a full report for the drift's start.
 `oracle` labels a node's scenes again at its present site, except for the obstacle, if the node has a new label.
 """
 
@@ -19,7 +19,9 @@ import torch
 from msgspec import structs
 
 from sheafmesh.model.drift import estimate_correction
+from sheafmesh.model.fitting import compute_task_features
 from sheafmesh.model.fusion import FUSION_KEY
+from sheafmesh.model.rotation_reports import RotationPrior
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.pooled import train_pooled
 from sheafmesh.testbed.references import CENTRAL_DECAY_EPOCHS
@@ -76,11 +78,13 @@ def score_node(pooled, source, config, index, case, seed):
     """Return the node's scores under each of `METHODS`."""
     samples = source.render_training_samples(index, case.scored_round - 1)
     fusion = pooled.fit_node_model(index, config, samples).private[FUSION_KEY]
+    task_features = compute_task_features(config, pooled.encoders, fusion, samples)
+    pre_drift_count = source.get_pre_drift_sample_count(index, case.scored_round)
     batches = [samples] + [
-        estimate_correction(config, pooled.encoders, fusion, samples, reported_row).apply(samples)
-        for reported_row in (None, len(samples))
+        estimate_correction(task_features, samples, RotationPrior(report_weights)).relabel_samples(samples)
+        for report_weights in ({}, {pre_drift_count: 1.0})
     ]
-    has_new_label = len(samples) > source.get_pre_drift_sample_count(index, case.scored_round)
+    has_new_label = len(samples) > pre_drift_count
     labels = render_oracle_labels(source, config, index, case.scored_round, seed) if has_new_label else samples.labels
     batches.append(replace(samples, labels=labels))
     test_samples = render_test_samples(config, source.get_site(index, case.scored_round), seed)

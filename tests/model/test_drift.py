@@ -7,12 +7,14 @@ import pytest
 from sheafmesh.model import drift
 from sheafmesh.model import samples as sample_buffer
 from sheafmesh.model.changepoints import list_change_points
-from sheafmesh.model.drift import DriftTracker, estimate_correction
-from sheafmesh.model.fitting import fit_heads
+from sheafmesh.model.drift import estimate_correction
+from sheafmesh.model.fitting import compute_task_features, fit_heads
+from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.residual import remove_residual_change
 from sheafmesh.model.rotation import align_beam_powers
+from sheafmesh.model.rotation_reports import OWN_SHARE_WEIGHT, RotationPrior
 from sheafmesh.model.state import ModelState
-from sheafmesh.model.trainer import Trainer
+from sheafmesh.model.trainer import Trainer, create_initial_fusion
 from sheafmesh.node.learner import JobInput, Learner
 from sheafmesh.testbed import scenes
 from sheafmesh.testbed.samples import concatenate_batches
@@ -35,8 +37,17 @@ def render_history(*segments, seed=1):
     )
 
 
-def estimate_for_model(model, samples, reported_row=None):
-    return estimate_correction(CONFIG, model.encoders, model.private["fusion"], samples, reported_row)
+def estimate_for_model(model, samples, reported_row=None, config=CONFIG):
+    task_features = compute_task_features(config, model.encoders, model.private["fusion"], samples)
+    return estimate_correction(task_features, samples, build_prior(reported_row))
+
+
+def build_prior(reported_row):
+    return RotationPrior({} if reported_row is None else {reported_row: 1.0})
+
+
+def create_untrained_model(config):
+    return ModelState(create_encoders(config), {"fusion": create_initial_fusion(config)})
 
 
 def score_at_site(model, site):
@@ -59,23 +70,42 @@ def test_head_follows_a_turned_antenna(model, old_count, new_count, is_permuted)
 
     correction = estimate_for_model(model, samples)
 
-    assert correction.has_recent_rotation
+    assert correction.rotation_probability > 0.9
     assert score_heads(model, samples, new_site).beam < expected - 20
-    assert score_heads(model, correction.apply(samples), new_site).beam > expected - 10
+    assert score_heads(model, correction.relabel_samples(samples), new_site).beam > expected - 10
 
 
 def test_head_follows_a_gradual_rotation(model):
     sites = [replace(SITE, yaw_rad=SITE.yaw_rad + 0.015 * step) for step in range(21)]
     samples = render_history((SITE, 100), *((site, 2) for site in sites), (sites[-1], 10))
 
-    assert score_heads(model, estimate_for_model(model, samples).apply(samples), sites[-1]).beam > 60
+    assert score_heads(model, estimate_for_model(model, samples).relabel_samples(samples), sites[-1]).beam > 60
+
+
+def test_one_distant_outlier_moves_no_label(model):
+    for seed in range(1, 11):
+        samples = render_history((SITE, 100), seed=seed)
+        samples.labels["beam"][-1] = np.roll(samples.labels["beam"][-1], 7)
+
+        assert "beam" not in estimate_for_model(model, samples).labels
+
+
+def test_round_with_an_estimate_encodes_the_samples_once(model):
+    trainer = Trainer(CONFIG, 0)
+    trainer.add_samples(render_history((SITE, 90), (TURNED_SITE, 10)))
+
+    with mock.patch.object(Predictor, "compute_features", autospec=True, side_effect=Predictor.compute_features) as spy:
+        result = trainer.train_round(model.encoders, model.private, None)
+
+    assert spy.call_count == 1
+    assert score_at_site(result.model, TURNED_SITE).beam > 60
 
 
 def test_blockage_head_follows_a_moved_obstacle(model):
     old_site, new_site = replace(SITE, obstacle_bearing=-0.5), replace(SITE, obstacle_bearing=0.5)
     samples = render_history((old_site, 600), (new_site, 150))
 
-    corrected = estimate_for_model(model, samples).apply(samples)
+    corrected = estimate_for_model(model, samples).relabel_samples(samples)
 
     assert score_heads(model, corrected, new_site).blockage > score_heads(model, samples, new_site).blockage + 5
 
@@ -97,18 +127,18 @@ def test_unchanged_site_keeps_its_score(model, row_count):
 
         correction = estimate_for_model(model, samples)
 
-        assert not correction.has_recent_rotation
+        assert correction.rotation_probability < 0.5
         if correction.labels:
             expected = score_heads(model, samples, SITE).points
-            assert score_heads(model, correction.apply(samples), SITE).points > expected - 2
+            assert score_heads(model, correction.relabel_samples(samples), SITE).points > expected - 2
 
 
-def test_one_new_label_is_enough_only_after_a_report_that_followed_it(model):
+def test_one_new_label_is_enough_only_with_a_report_for_its_row(model):
     samples = render_history((SITE, 100), (TURNED_SITE, 1))
 
     scores = [
-        score_heads(model, estimate_for_model(model, samples, reported_row).apply(samples), TURNED_SITE).beam
-        for reported_row in (None, 50, 101)
+        score_heads(model, estimate_for_model(model, samples, reported_row).relabel_samples(samples), TURNED_SITE).beam
+        for reported_row in (None, 50, 100)
     ]
 
     assert max(scores[:2]) < 15
@@ -132,7 +162,9 @@ def test_report_does_not_shift_correlated_rows():
     features, targets = create_index_labelled_rows(angles)
     targets[-20:] = np.roll(targets[-20:], 2, axis=1)
 
-    assert align_beam_powers(features, targets, list_change_points(features, targets), 50).powers is targets
+    assert (
+        align_beam_powers(features, targets, list_change_points(features, targets), build_prior(30)).powers is targets
+    )
 
 
 def test_untrained_encoder_is_not_a_rotation():
@@ -140,9 +172,9 @@ def test_untrained_encoder_is_not_a_rotation():
     for seed in range(30):
         samples = render_samples(config, 30, seed)
 
-        correction = estimate_correction(config, create_encoders(config), np.zeros((2, 49), np.float32), samples)
+        correction = estimate_for_model(create_untrained_model(config), samples, config=config)
 
-        assert not correction.has_recent_rotation
+        assert correction.rotation_probability < 0.5
 
 
 @pytest.mark.parametrize("sensor", ["radar", "position"])
@@ -151,9 +183,10 @@ def test_long_history_on_an_untrained_encoder_is_not_a_change(sensor):
     for seed in range(10):
         samples = render_samples(config, 3000, seed)
 
-        correction = estimate_correction(config, create_encoders(config), np.zeros((1, 49), np.float32), samples)
+        correction = estimate_for_model(create_untrained_model(config), samples, config=config)
 
-        assert correction == ({}, False)
+        assert not correction.labels
+        assert correction.rotation_probability < 0.5
 
 
 def create_index_labelled_rows(angles):
@@ -163,7 +196,7 @@ def create_index_labelled_rows(angles):
 
 
 def align_labels(features, targets):
-    return align_beam_powers(features, targets, list_change_points(features, targets), None).powers
+    return align_beam_powers(features, targets, list_change_points(features, targets), RotationPrior()).powers
 
 
 def assert_labels_stay(features, targets):
@@ -196,7 +229,7 @@ def test_position_error_of_one_drive_is_not_a_rotation_even_after_a_report():
     features, targets = create_index_labelled_rows(np.sort(angles).ravel())
     targets[-20:] = np.roll(targets[-20:], 3, axis=1)
 
-    alignment = align_beam_powers(features, targets, list_change_points(features, targets), reported_row=50)
+    alignment = align_beam_powers(features, targets, list_change_points(features, targets), build_prior(30))
 
     assert alignment.powers is targets
 
@@ -250,7 +283,7 @@ def test_encoders_do_not_train_on_the_newest_arrivals(model, monkeypatch):
     initial = render_samples(CONFIG, 50)
     held_out, trained = (
         [compute_delta(initial, render_samples(CONFIG, count, seed)) for seed in (1, 2)]
-        for count in (drift.MAX_HELD_OUT_ROWS, drift.MAX_HELD_OUT_ROWS + 1)
+        for count in (drift.MAX_UNTRAINED_ROWS, drift.MAX_UNTRAINED_ROWS + 1)
     )
 
     np.testing.assert_array_equal(*held_out)
@@ -259,26 +292,18 @@ def test_encoders_do_not_train_on_the_newest_arrivals(model, monkeypatch):
 
 def test_new_node_waits_for_its_encoders_before_the_first_estimate(model):
     trainer, private, shares = Trainer(CONFIG, 0), {}, []
-    trainer.add_samples(render_history((SITE, 90), (TURNED_SITE, 10)))
+    trainer.add_samples(render_history((SITE, 90), (TURNED_SITE, 3)))
 
     for _ in range(drift.MIN_ESTIMATE_INTERVAL_ROUNDS):
         private = trainer.train_round(model.encoders, private, None).model.private
-        shares.append(trainer.drift.get_share())
+        shares.append(trainer.drift.reports.get_share())
 
-    assert shares == [0] * (len(shares) - 1) + [drift.OWN_SHARE_WEIGHT]
-
-
-def test_shares_decay_once_no_node_has_a_rotation():
-    tracker, share = DriftTracker(CONFIG), 1.0
-    for _ in range(10):
-        tracker.set_neighbor_share(share)
-        share = tracker.get_share()
-    assert share < drift.REPORTED_SHARE
+    assert shares == [0] * (len(shares) - 1) + [pytest.approx(OWN_SHARE_WEIGHT, abs=0.01)]
 
 
 @pytest.mark.parametrize(("neighbor_site", "is_followed"), [(TURNED_SITE, True), (SITE, False)])
 def test_neighbor_with_a_rotation_corroborates_one_new_label(model, neighbor_site, is_followed):
-    batches = [render_history((SITE, 100), (TURNED_SITE, 1)), render_history((SITE, 100), (neighbor_site, 10), seed=2)]
+    batches = [render_history((SITE, 100), (TURNED_SITE, 1)), render_history((SITE, 100), (neighbor_site, 3), seed=2)]
     learners = [Learner(CONFIG, model.private, None, seed=0) for _ in batches]
     messages = [{}, {}]
 
@@ -294,3 +319,18 @@ def test_neighbor_with_a_rotation_corroborates_one_new_label(model, neighbor_sit
         messages = [result.projections for result in results]
 
     assert (score_at_site(results[0].training.model, TURNED_SITE).beam > 40) == is_followed
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize("seed", range(30))
+def test_alignment_of_arbitrary_rows_is_finite(seed):
+    rng = np.random.default_rng(seed)
+    row_count, beam_count = rng.choice([8, 9, 13, 60, 400]), rng.choice([2, 5, 32, 64])
+    features = (rng.normal(size=(row_count, 49)) * (rng.random((row_count, 1)) < rng.random()) / 7).astype(np.float32)
+    powers = rng.random((row_count, beam_count)) ** rng.choice([1, 50]) - rng.choice([0, 0.5])
+    powers = (powers * 10.0 ** rng.integers(-12, 12)).astype(np.float32)
+
+    alignment = align_beam_powers(features, powers, list_change_points(features, powers), build_prior(row_count - 1))
+
+    assert np.isfinite(alignment.powers).all()
+    assert 0 <= alignment.rotation_probability <= 1

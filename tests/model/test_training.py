@@ -120,7 +120,7 @@ def test_wrong_shape_is_refused_and_adds_nothing():
 
     with pytest.raises(ValueError, match=r"'beam' must have shape \(5, 32\), got \(5, 16\)"):
         trainer.add_samples(SampleBatch(samples.inputs, {"beam": samples.labels["beam"][:, :16]}))
-    assert trainer.sample_count == 0
+    assert trainer.train_round(create_encoders(config), {}, None).model.private == {}
 
 
 def test_buffer_keeps_the_newest_rows(monkeypatch):

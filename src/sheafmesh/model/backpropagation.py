@@ -1,5 +1,6 @@
 """An encoder's forward pass in training mode, with the function for its backward pass."""
 
+import pkgutil
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -8,10 +9,9 @@ import torch
 
 from sheafmesh.config import FleetDefinition
 from sheafmesh.model.encoders import Encoder, get_encoder
+from sheafmesh.model.mlp import build_mlp_encoder
 from sheafmesh.model.state import split_matrices
 from sheafmesh.storage.types import FloatArray
-
-_MLP_FACTORY = "sheafmesh.model.encoders:build_mlp_encoder"
 
 
 class ForwardPass(NamedTuple):
@@ -28,7 +28,7 @@ class ForwardPass(NamedTuple):
 def run_forward_pass(fleet: FleetDefinition, sensor: str, weights: FloatArray, readings: FloatArray) -> ForwardPass:
     """Encode finite `readings`. The built-in MLP runs in NumPy, which is faster than autograd for small batches."""
     encoder, definition = get_encoder(fleet, sensor), fleet.encoders[sensor]
-    if definition.factory == _MLP_FACTORY:
+    if pkgutil.resolve_name(definition.factory) is build_mlp_encoder:
         return _run_mlp(encoder, weights, readings, definition.arguments.get("pool_size", 1))
     return run_module(encoder, weights, readings)
 

@@ -1,6 +1,7 @@
 """Fits a node's heads on its own samples, for fixed encoders."""
 
 from collections.abc import Mapping
+from typing import NamedTuple
 
 import numpy as np
 import torch
@@ -20,20 +21,32 @@ MIN_HEAD_ROWS = 1_024
 MAX_HEAD_ROWS = 4_096
 
 
+class TaskFeatures(NamedTuple):
+    """The ascending indices of the samples that a task's head is fitted on, and their scaled features."""
+
+    rows: NDArray[np.intp]
+    values: Tensor
+
+
 def fit_heads(
     config: NodeConfig, encoders: Mapping[str, FloatArray], fusion: FloatArray, samples: SampleBatch
 ) -> dict[str, HeadFit]:
     """Fit a head for each task that has labels, on that task's newest rows. A fit's rows stay in sample order."""
+    return fit_heads_on_features(compute_task_features(config, encoders, fusion, samples), samples)
+
+
+def fit_heads_on_features(task_features: Mapping[str, TaskFeatures], samples: SampleBatch) -> dict[str, HeadFit]:
+    """Fit a head for each task of `task_features`, to the labels of `samples`."""
     return {
         task: fit_head(task, features, torch.from_numpy(samples.labels[task][rows]))
-        for task, (rows, features) in compute_task_features(config, encoders, fusion, samples).items()
+        for task, (rows, features) in task_features.items()
     }
 
 
 def compute_task_features(
     config: NodeConfig, encoders: Mapping[str, FloatArray], fusion: FloatArray, samples: SampleBatch
-) -> dict[str, tuple[NDArray[np.intp], Tensor]]:
-    """Return, for each task that has labels, the ascending indices of its newest rows and their scaled features."""
+) -> dict[str, TaskFeatures]:
+    """Encode the newest labelled rows of each task that has any, in one forward pass."""
     parameter_count = sum(encoders[sensor].size for sensor in config.sensors)
     max_row_count = min(max(FORWARD_MULTIPLICATION_COUNT // parameter_count, MIN_HEAD_ROWS), MAX_HEAD_ROWS)
     task_rows = {
@@ -47,6 +60,6 @@ def compute_task_features(
     inputs = samples.inputs if len(used_rows) == len(samples) else samples.select_rows(used_rows).inputs
     features = Predictor(config).compute_features(ModelState(encoders, {FUSION_KEY: fusion}), inputs)
     return {
-        task: (rows, scale_features(task, features[torch.from_numpy(used_rows.searchsorted(rows))]))
+        task: TaskFeatures(rows, scale_features(task, features[torch.from_numpy(used_rows.searchsorted(rows))]))
         for task, rows in task_rows.items()
     }

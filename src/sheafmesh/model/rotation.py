@@ -1,123 +1,101 @@
 """Finds rotations of the antenna in a node's beam labels, and shifts the older labels to the present orientation.
 
 A rotation moves every path along the beam axis by nearly the same distance, so a few new power vectors determine it.
-For each candidate change point, a ridge head fitted on the longer segment predicts the other one. Row j's displacement
-d_j from its prediction is the peak of their cross-correlation. Its scale s_j grows with the mismatch that remains, and
-is calibrated on the longer segment's leave-one-out predictions. The model is
+The candidate change points cut the rows into segments. For row j in segment k, `displacement.py` measures the
+displacement d_j from a held-out prediction and its scale s_j, and `orientation.py` infers the offsets from
 
-    d_j ~ StudentT(shift * (1 - CURVATURE * z_j^2), s_j),    shift ~ Laplace(0, SHIFT_SCALE),
+    d_j ~ StudentT(offset_k * gain(z_j), s_j),    gain(z) = 1 - CURVATURE * z^2 + a fitted polynomial,
 
-where z_j is the best beam's position on the axis, from -1 to 1, and a candidate's evidence is the log Bayes factor
-against shift = 0. Powers are compressed first: a blockage changes the paths' gains and not their directions, and would
-otherwise look like a shift toward the reflection. Distances are fractions of the beam axis, which is taken as cyclic,
-as it is for a DFT codebook. The constants are measured in journal/drift.md.
+where z_j is the best beam's position on the axis, from -1 to 1. Each row is shifted by the newest offset minus its
+own. The first pass predicts from the more consistent half of the rows, since a single change lies in only one half.
+The second predicts from all rows, shifted by the first.
 """
 
 import math
 from collections.abc import Sequence
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from sheafmesh.model.changepoints import ChangePoint, Segment
-from sheafmesh.model.heads import RIDGE
+from sheafmesh.model.displacement import (
+    Displacements,
+    compute_spectra,
+    find_peaks,
+    measure_displacements,
+    shift_spectra,
+)
 from sheafmesh.model.ordering import estimate_beam_order
+from sheafmesh.model.orientation import OFFSETS, Matrix, infer_orientation
+from sheafmesh.model.rotation_reports import RotationPrior
 from sheafmesh.storage.types import FloatArray
 
-# A false alarm costs a node about 50 points until its next label, so a node on its own needs strong evidence.
-EVIDENCE_THRESHOLD = 6.5
-CORROBORATED_THRESHOLD = 1.7
-REPORT_THRESHOLD = 4.0  # A false report only lowers the neighbours' threshold.
-MAX_ROTATION_COUNT = 4  # A gradual rotation is followed as several steps.
-MIN_ROWS_AFTER_STEP = 3
+# Prior odds of a turn at one change point. A false turn costs up to 50 points, so a node alone needs strong evidence.
+UNREPORTED_ODDS = 0.0007
+REPORTED_ODDS = 2.0  # For a report weight of 1.
+REPORTING_ODDS = 0.06  # Over all recent change points, for the node's own report. An error only raises others' prior.
 # One drive's position error looks like a rotation, so correlated rows count only if they amount to many drives.
 MIN_INDEPENDENCE = 0.5
 MIN_EFFECTIVE_ROWS = 16
-SATURATION_POWER = 0.1  # Relative to the best beam.
-HARMONIC_COUNT = 7
-CORRELATION_SIZE = 64
-MAX_COMPARED_ROWS = 192
-MAX_CALIBRATION_ROWS = 64
-DEGREES_OF_FREEDOM = 8
-CALIBRATION_QUANTILE = 0.85
-QUANTILE_IN_SCALES = 1.6  # That quantile of the absolute value of the t distribution.
-OUTLIER_DENSITY = 0.003  # Relative to the mode. It keeps one row from reaching EVIDENCE_THRESHOLD.
-MIN_SCALE = 0.014  # Encoders have trained on the calibration rows, which understate the error on new ones.
+MAX_MEASURED_ROWS = 24  # Per segment.
+DEGREES_OF_FREEDOM = 16
+OUTLIER_DENSITY = 0.001  # Relative to the mode. It keeps one row from overcoming UNREPORTED_ODDS.
 MAX_RELIABLE_SCALE = 0.045  # Beyond it, as on an untrained encoder, the errors are not t-distributed.
-MISMATCH_EXPONENT = 0.8
-SHIFT_SCALE = 0.1
-CURVATURE = 0.6  # Beams are spaced evenly in the sine of the angle, so the outer ones move less.
-WARP_SCALE = 0.1  # The prior deviation of a linear and a quadratic term in z, relative to the shift.
-REFINEMENT_COUNT = 3
-LOCATION_RADIUS = 0.5  # Relative to the shorter segment.
-
-_SHIFTS = np.linspace(-0.5, 0.5, 128, endpoint=False, dtype=np.float32)
-_SHIFT_LOG_PRIORS = -np.abs(_SHIFTS) / SHIFT_SCALE - np.logaddexp.reduce(-np.abs(_SHIFTS) / SHIFT_SCALE)
-
-Spectra = NDArray[np.complex64]
+CURVATURE = 0.55  # Beams are spaced evenly in the sine of the angle, so the outer ones move less.
+GAIN_PRIOR_SCALE = 0.2  # Of the fitted polynomial's linear and quadratic coefficients.
+REWEIGHTING_COUNT = 3
+MIN_SHIFT = 0.005
 
 
 class Alignment(NamedTuple):
-    """Powers in the present orientation, and the first row after the newest rotation that is worth a report."""
+    """Powers in the present orientation, and the probability of a recent rotation given the node's own labels alone."""
 
     powers: FloatArray
-    reportable_change_point: int | None
+    rotation_probability: float
 
 
-class _Candidate(NamedTuple):
-    """A change point, and the compared rows' d, s and z. Each of these rows counts `row_weight` times."""
+class _History(NamedTuple):
+    """Every row's segment index and peak position, and the rows that are measured with their share as evidence."""
 
-    change_point: int
-    evidence: float
-    shift: float
-    displacements: FloatArray
-    scales: FloatArray
-    positions: FloatArray
-    row_weight: float
+    segments: NDArray[np.intp]
+    peaks: FloatArray
+    measured_rows: NDArray[np.intp]
+    independences: FloatArray
+
+
+class _Gain(NamedTuple):
+    """A beam's displacement per unit of offset. `coefficients` are those of (z - centre) and its square."""
+
+    centre: float = 0.0
+    coefficients: tuple[float, float] = (0.0, 0.0)
+
+    def compute_factors(self, positions: FloatArray) -> FloatArray:
+        centred, (linear, quadratic) = positions - self.centre, self.coefficients
+        return np.asarray(1 - CURVATURE * positions**2 + linear * centred + quadratic * centred**2)
 
 
 def align_beam_powers(
-    features: FloatArray, powers: FloatArray, change_points: Sequence[ChangePoint], reported_row: int | None
+    features: FloatArray, powers: FloatArray, change_points: Sequence[ChangePoint], prior: RotationPrior
 ) -> Alignment:
-    """Return `powers` (rows, beams) as the antenna would measure them now. Without a rotation it is the same array.
-
-    If nearby nodes have found a rotation, `reported_row` is the number of rows that had arrived by then. A change
-    point up to that row needs only `CORROBORATED_THRESHOLD`.
-    """
+    """Return `powers` (rows, beams) as the antenna would measure them now. Without a rotation it is the same array."""
     change_points = [point for point in change_points if _is_conclusive(point.old) and _is_conclusive(point.new)]
     if not change_points:
-        return Alignment(powers, None)
+        return Alignment(powers, 0.0)
     order = np.arange(powers.shape[1])
     if np.count_nonzero(powers) > len(powers):  # Beam indices say nothing about the order.
         order = estimate_beam_order(powers.astype(np.float64), order)
     ordered_powers = powers[:, order]
-    spectra = _compute_spectra(ordered_powers)
-    peaks = (_find_peaks(ordered_powers) + 0.5) / len(order)
-    shifts, reportable_points = np.zeros(len(powers), np.float32), []
-    for _ in range(MAX_ROTATION_COUNT):
-        shifted_spectra = _shift_spectra(spectra, shifts)
-        candidates = [
-            _evaluate_change_point(features, shifted_spectra, peaks + shifts, point) for point in change_points
-        ]
-        if reportable := _select_candidate(candidates, REPORT_THRESHOLD):
-            reportable_points.append(reportable.change_point)
-        best = _select_candidate(candidates, EVIDENCE_THRESHOLD)
-        if best is None and reported_row is not None:
-            earlier = [candidate for candidate in candidates if candidate.change_point <= reported_row]
-            best = _select_candidate(earlier, CORROBORATED_THRESHOLD)
-        if best is None:
-            break
-        step_shifts = _fit_shifts(best, peaks + shifts)
-        change_point = _locate_change_point(features, shifted_spectra, step_shifts, best.change_point)
-        shifts[:change_point] += step_shifts[:change_point]
-        # A rotation may be gradual, so it corroborates further steps, unless too few rows have followed them.
-        reported_row = len(powers) - MIN_ROWS_AFTER_STEP
-    reportable_point = max(reportable_points, default=None)
-    if not shifts.any():
-        return Alignment(powers, reportable_point)
-    aligned_powers = np.fft.irfft(_shift_spectra(np.fft.rfft(ordered_powers).astype(np.complex64), shifts), len(order))
-    return Alignment(aligned_powers[:, np.argsort(order)].astype(np.float32), reportable_point)
+    indices = np.array([point.new.rows.start for point in change_points])
+    history = _build_history(ordered_powers, change_points, indices)
+    hazards = _compute_hazards(indices, prior, len(powers))
+    shifts, log_likelihoods = _estimate_shifts(features, ordered_powers, history, hazards)
+    probability = _compute_own_probability(log_likelihoods, indices >= prior.first_recent_row)
+    if np.abs(shifts).max() < MIN_SHIFT:
+        return Alignment(powers, probability)
+    aligned_powers = np.fft.irfft(shift_spectra(np.fft.rfft(ordered_powers).astype(np.complex64), shifts), len(order))
+    return Alignment(aligned_powers[:, np.argsort(order)].astype(np.float32), probability)
 
 
 def _is_conclusive(segment: Segment) -> bool:
@@ -125,113 +103,86 @@ def _is_conclusive(segment: Segment) -> bool:
     return segment.independence >= MIN_INDEPENDENCE or effective_row_count >= MIN_EFFECTIVE_ROWS
 
 
-def _select_candidate(candidates: list[_Candidate], threshold: float) -> _Candidate | None:
-    """Return the best candidate, if all together have the evidence `threshold` and its most probable shift is not 0."""
-    if np.logaddexp.reduce([candidate.evidence for candidate in candidates]) < threshold:
-        return None
-    best = max(candidates, key=lambda candidate: candidate.evidence)
-    return best if best.shift else None
+def _build_history(powers: FloatArray, change_points: Sequence[ChangePoint], indices: NDArray[np.intp]) -> _History:
+    """A segment is as independent as the rows from it to the nearer end of the history."""
+    row_count = len(powers)
+    segments = indices.searchsorted(np.arange(row_count), "right")
+    bounds = pairwise([0, *indices, row_count])
+    rows = np.concatenate([np.arange(a, b, math.ceil((b - a) / MAX_MEASURED_ROWS)) for a, b in bounds])
+    independences = [point.old.independence for point in change_points if 2 * point.old.rows.stop <= row_count]
+    independences = independences or [change_points[0].old.independence]
+    independences += [point.new.independence for point in change_points[len(independences) - 1 :]]
+    peaks = (find_peaks(powers) + 0.5) / powers.shape[1]
+    return _History(segments, peaks, rows, np.array(independences, np.float32)[segments[rows]])
 
 
-def _evaluate_change_point(features: FloatArray, spectra: Spectra, peaks: FloatArray, point: ChangePoint) -> _Candidate:
-    is_forward = 2 * point.old.rows.stop >= len(features)
-    fitted, compared = (point.old, point.new) if is_forward else (point.new, point.old)
-    row_count = compared.rows.stop - compared.rows.start
-    rows = slice(compared.rows.start, compared.rows.stop, math.ceil(row_count / MAX_COMPARED_ROWS))
-    displacements, scales = _measure_displacements(features, spectra, fitted.rows, fitted.gram, rows)
-    positions = _convert_to_positions(peaks[rows] - displacements / 2)
-    displacements = displacements if is_forward else -displacements
-    # The last factor is for the fitted segment's own error, which is common to all compared rows.
-    row_weight = compared.independence * (1 - row_count / len(features))
-    row_weight *= min(MAX_RELIABLE_SCALE / float(scales.mean()), 1.0) ** 2
-    residuals = displacements[:, None] - (1 - CURVATURE * positions**2)[:, None] * _SHIFTS
-    log_likelihoods = row_weight * _compute_log_densities(residuals / scales[:, None]).sum(axis=0)
-    log_posteriors = log_likelihoods - log_likelihoods[len(_SHIFTS) // 2] + _SHIFT_LOG_PRIORS
-    evidence, shift = float(np.logaddexp.reduce(log_posteriors)), float(_SHIFTS[log_posteriors.argmax()])
-    return _Candidate(point.old.rows.stop, evidence, shift, displacements, scales, positions, row_weight)
+def _compute_hazards(indices: NDArray[np.intp], prior: RotationPrior, row_count: int) -> Matrix:
+    """Return the prior probability of a turn at each of `indices`. A report counts for the nearest one."""
+    odds = np.full(len(indices), UNREPORTED_ODDS)
+    for row, weight in prior.report_weights.items():
+        if indices[0] <= row < row_count:
+            odds[np.abs(indices - row).argmin()] += REPORTED_ODDS * weight
+    return np.asarray(odds / (1 + odds))
 
 
-def _locate_change_point(features: FloatArray, spectra: Spectra, shifts: FloatArray, estimate: int) -> int:
-    """Return the first row that does not need its entry of `shifts`, among the rows around the `estimate`."""
-    radius = math.ceil(LOCATION_RADIUS * min(estimate, len(features) - estimate))
-    rows = slice(estimate - radius, min(estimate + radius, len(features) - 1))
-    fitted_rows = np.r_[: rows.start, rows.stop : len(features)]
-    aligned = np.concatenate([_shift_spectra(spectra[: rows.start], shifts[: rows.start]), spectra[rows.start :]])
-    gram = features[fitted_rows].T @ features[fitted_rows]
-    displacements, scales = _measure_displacements(features, aligned, fitted_rows, gram, rows)
-    gains = _compute_log_densities((displacements + shifts[rows]) / scales)
-    gains -= _compute_log_densities(displacements / scales)
-    return int(rows.start + np.argmax(np.cumsum([0, *gains])))
+def _compute_own_probability(log_likelihoods: FloatArray, is_recent: NDArray[np.bool_]) -> float:
+    """Return the probability of a turn at a recent change point. It ignores reports, which would amplify themselves."""
+    if not is_recent.any():
+        return 0.0
+    hazards = np.where(is_recent, REPORTING_ODDS / is_recent.sum(), UNREPORTED_ODDS)
+    return min(float(infer_orientation(log_likelihoods, hazards).turn_probabilities[is_recent].sum()), 1.0)
 
 
-def _compute_log_densities(errors: NDArray[np.floating]) -> FloatArray:
+def _estimate_shifts(
+    features: FloatArray, powers: FloatArray, history: _History, hazards: Matrix
+) -> tuple[FloatArray, FloatArray]:
+    """Return every row's shift, and the log likelihoods (segments, offsets) behind them."""
+    spectra, rows, row_count = compute_spectra(powers), history.measured_rows, len(powers)
+    halves = range(row_count // 2), range(row_count // 2, row_count)
+    measurements = (measure_displacements(features, spectra, half, rows) for half in halves)
+    shifts, gain, _ = _fit_shifts(min(measurements, key=lambda item: item.fitted_scale), history, hazards, _Gain())
+    remaining = measure_displacements(features, shift_spectra(spectra, shifts), range(row_count), rows)
+    displacements = remaining._replace(values=remaining.values - shifts[rows])
+    shifts, _, log_likelihoods = _fit_shifts(displacements, history, hazards, gain)
+    return shifts, log_likelihoods
+
+
+def _fit_shifts(
+    displacements: Displacements, history: _History, hazards: Matrix, gain: _Gain
+) -> tuple[FloatArray, _Gain, FloatArray]:
+    """Infer the offsets under `gain`. Return every row's shift, the refitted gain and the log likelihoods."""
+    segments = history.segments[history.measured_rows]
+    positions = _convert_to_positions(history.peaks[history.measured_rows] - displacements.values / 2)
+    weights = history.independences * min(MAX_RELIABLE_SCALE / float(displacements.scales.mean()), 1.0) ** 2
+    errors = displacements.values[:, None] - gain.compute_factors(positions)[:, None] * OFFSETS
+    log_densities = weights[:, None] * _compute_log_densities((errors - errors.round()) / displacements.scales[:, None])
+    log_likelihoods = np.add.reduceat(log_densities, segments.searchsorted(np.arange(len(hazards) + 1)))
+    offsets = infer_orientation(log_likelihoods, hazards).offsets
+    distances = (offsets[-1] - offsets)[history.segments]
+    halfway_positions = _convert_to_positions(history.peaks + (1 - CURVATURE / 3) * distances / 2)
+    gain = _fit_gain(displacements, offsets[segments], positions, weights, float(halfway_positions.mean()))
+    return (distances * gain.compute_factors(halfway_positions)).astype(np.float32), gain, log_likelihoods
+
+
+def _fit_gain(
+    displacements: Displacements, offsets: Matrix, positions: FloatArray, weights: FloatArray, centre: float
+) -> _Gain:
+    """Fit the polynomial by reweighted least squares. A second one absorbs the error that all segments share."""
+    monomials = np.vander(positions - centre, 3, increasing=True)
+    basis = np.column_stack([(offsets - offsets.mean())[:, None] * monomials[:, 1:], monomials])
+    residuals = displacements.values - offsets * _Gain().compute_factors(positions)
+    residuals -= residuals.round()
+    prior_precision, coefficients = np.diag([GAIN_PRIOR_SCALE**-2] * 2 + [1.0] * 3), np.zeros(5)
+    for _ in range(REWEIGHTING_COUNT):
+        variances = DEGREES_OF_FREEDOM * displacements.scales**2 + np.square(residuals - basis @ coefficients)
+        weighted = basis.T * (weights * (DEGREES_OF_FREEDOM + 1) / variances)
+        coefficients = np.linalg.solve(weighted @ basis + prior_precision, weighted @ residuals)
+    return _Gain(centre, (float(coefficients[0]), float(coefficients[1])))
+
+
+def _compute_log_densities(errors: FloatArray) -> FloatArray:
     densities = (1 + np.square(errors) / DEGREES_OF_FREEDOM) ** (-(DEGREES_OF_FREEDOM + 1) / 2)
     return np.asarray(np.log(densities + OUTLIER_DENSITY))
-
-
-def _measure_displacements(
-    features: FloatArray, spectra: Spectra, fitted_rows: slice | NDArray[np.intp], gram: FloatArray, rows: slice
-) -> tuple[FloatArray, FloatArray]:
-    """Return d and s of `rows`, under a head for `fitted_rows`, whose Gram matrix is `gram`."""
-    inputs, targets = features[fitted_rows], spectra[fitted_rows].view(np.float32)
-    inverse = np.linalg.inv(gram + RIDGE * np.eye(features.shape[1], dtype=np.float32))
-    head = inverse @ (inputs.T @ targets)
-    inputs, targets = inputs[-MAX_CALIBRATION_ROWS:], targets[-MAX_CALIBRATION_ROWS:]
-    held_out_outputs = targets - (targets - inputs @ head) / (1 - np.vecdot(inputs @ inverse, inputs))[:, None]
-    predictions = np.concatenate([held_out_outputs, features[rows] @ head]).view(np.complex64)
-    displacements, mismatches = _match_spectra(np.concatenate([targets.view(np.complex64), spectra[rows]]), predictions)
-    count = len(inputs)
-    spreads = (mismatches + np.sort(mismatches[:count])[count // 2] + 1e-9) ** MISMATCH_EXPONENT
-    ratios = np.sort(np.abs(displacements[:count]) / spreads[:count])
-    factor = ratios[int(CALIBRATION_QUANTILE * (count - 1) + 0.5)] / QUANTILE_IN_SCALES
-    return displacements[count:], np.hypot(factor * spreads[count:], MIN_SCALE)
-
-
-def _match_spectra(spectra: Spectra, predictions: Spectra) -> tuple[FloatArray, FloatArray]:
-    """Return the shift of each prediction that best matches its row, and the squared error that remains."""
-    correlations = np.fft.irfft(spectra * predictions.conj(), CORRELATION_SIZE).astype(np.float32, copy=False)
-    displacements = _find_peaks(correlations) / np.float32(CORRELATION_SIZE)
-    displacements -= displacements.round()
-    errors = spectra.view(np.float32) - _shift_spectra(predictions, displacements).view(np.float32)
-    return displacements, np.vecdot(errors, errors)
-
-
-def _fit_shifts(candidate: _Candidate, peaks: FloatArray) -> FloatArray:
-    """Return the shift of each row, were it old. Reweighted least squares adds small linear and quadratic terms."""
-    old_positions = _convert_to_positions(peaks + candidate.shift / 2)
-
-    def build_basis(positions: FloatArray) -> FloatArray:
-        centred = positions - old_positions.mean()
-        return np.column_stack([1 - CURVATURE * positions**2, centred, centred**2])
-
-    basis, coefficients = build_basis(candidate.positions), np.array([candidate.shift, 0, 0])
-    warp_scale = WARP_SCALE * (abs(candidate.shift) + SHIFT_SCALE / 3)
-    prior_precision = np.diag(np.array([0.25, warp_scale, warp_scale]) ** -2)
-    for _ in range(REFINEMENT_COUNT):
-        variances = DEGREES_OF_FREEDOM * candidate.scales**2 + np.square(candidate.displacements - basis @ coefficients)
-        weighted = basis.T * (candidate.row_weight * (DEGREES_OF_FREEDOM + 1) / variances)
-        coefficients = np.linalg.solve(weighted @ basis + prior_precision, weighted @ candidate.displacements)
-    return np.asarray(build_basis(old_positions) @ coefficients, np.float32)
-
-
-def _compute_spectra(powers: FloatArray) -> Spectra:
-    """Return the lowest harmonics of the compressed powers, without their mean."""
-    relative_powers = powers.clip(min=0) / powers.max(axis=1, keepdims=True).clip(min=1e-30)
-    spectra = np.fft.rfft(relative_powers / (relative_powers + SATURATION_POWER))[:, : HARMONIC_COUNT + 1]
-    spectra[:, 0] = 0
-    return np.ascontiguousarray(spectra, np.complex64)
-
-
-def _shift_spectra(spectra: Spectra, shifts: FloatArray) -> Spectra:
-    phases = (-2 * np.pi * shifts[:, None] * np.arange(spectra.shape[1])).astype(np.float32)
-    return np.asarray(spectra * (np.cos(phases) + 1j * np.sin(phases)), np.complex64)
-
-
-def _find_peaks(values: FloatArray) -> FloatArray:
-    """Return each row's fractional argmax, from the parabola through its cyclic neighbours."""
-    indices = values.argmax(axis=1)
-    left, peak, right = values[np.arange(len(values)), (indices + np.array([[-1], [0], [1]])) % values.shape[1]]
-    return np.asarray(indices + 0.5 * (right - left) / (2 * peak - left - right).clip(min=1e-30), np.float32)
 
 
 def _convert_to_positions(peaks: NDArray[np.floating]) -> FloatArray:

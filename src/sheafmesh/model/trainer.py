@@ -7,7 +7,7 @@ import torch
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.model.drift import DriftTracker
-from sheafmesh.model.fitting import fit_heads
+from sheafmesh.model.fitting import compute_task_features, fit_heads_on_features
 from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.gradients import compute_gradients
 from sheafmesh.model.heads import HeadCoupler, HeadFit, convert_outputs
@@ -38,13 +38,8 @@ class Trainer:
     def __init__(self, config: NodeConfig, seed: int) -> None:
         self._config = config
         self._buffer = SampleBuffer(config)
-        self.drift = DriftTracker(config)
+        self.drift = DriftTracker()
         self._rng = np.random.default_rng(seed)
-
-    @property
-    def sample_count(self) -> int:
-        """The number of samples that training draws from."""
-        return len(self._buffer.samples)
 
     def add_samples(self, batch: SampleBatch) -> None:
         """Add samples for the following rounds."""
@@ -68,12 +63,14 @@ class Trainer:
         fusion = private.get(FUSION_KEY, create_initial_fusion(self._config))
         if not private:
             self.drift.postpone_estimate()
-        samples = self.drift.correct_samples(encoders, fusion, samples, self._buffer.dropped_row_count)
+        self.drift.start_round(samples, self._buffer.dropped_row_count)
         plan = plan or TrainingPlan()
         step_count = REFINING_STEP_COUNT if plan.is_refining else LOCAL_STEP_COUNT
-        training_samples = self.drift.select_training_rows(samples)
+        training_samples = self.drift.select_training_samples()
         deltas, fusion = self._train_encoders({**encoders, **plan.encoders}, fusion, training_samples, step_count)
-        fits = fit_heads(self._config, encoders, fusion, samples)
+        task_features = compute_task_features(self._config, encoders, fusion, samples)
+        self.drift.update_correction(task_features)
+        fits = fit_heads_on_features(task_features, self.drift.get_corrected_samples())
         reliability = _compute_reliability(fits)
         updates = {sensor: EncoderUpdate(delta, len(samples), reliability) for sensor, delta in deltas.items()}
         heads = coupler.couple_heads(fits) if coupler else {task: fit.head for task, fit in fits.items()}

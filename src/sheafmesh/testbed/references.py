@@ -3,7 +3,7 @@
 `local` trains each scored node on its own samples; `central` trains shared encoders on all nodes' samples, with
 per-node heads. Each keeps the checkpoint that scores best on fresh validation samples, which no mesh node has.
 After a drift both correct their labels as a mesh node does: they train on the samples from before it, and then again on
-all samples, corrected. `central` sees the whole fleet, so it always has the neighbours' report, and `local` never.
+all samples, corrected. `central` sees the whole fleet, so it has a report at the exact row, and `local` none.
 Results are cached under a digest of the samples, the sites and the code.
 """
 
@@ -24,7 +24,9 @@ import torch
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.model.drift import estimate_correction
+from sheafmesh.model.fitting import compute_task_features
 from sheafmesh.model.fusion import FUSION_KEY
+from sheafmesh.model.rotation_reports import RotationPrior
 from sheafmesh.storage.types import SampleBatch
 from sheafmesh.testbed.pooled import PooledModel, train_pooled
 from sheafmesh.testbed.scenes import render_samples
@@ -133,8 +135,9 @@ def _run_job(job: _Job) -> _JobResult:
         if node.pre_drift_row_count is None:
             return node.samples
         fusion = model.fit_node_model(index, node.config, node.samples).private[FUSION_KEY]
-        reported_row = len(node.samples) if job.node_index is None else None
-        return estimate_correction(node.config, model.encoders, fusion, node.samples, reported_row).apply(node.samples)
+        task_features = compute_task_features(node.config, model.encoders, fusion, node.samples)
+        prior = RotationPrior({node.pre_drift_row_count: 1.0} if job.node_index is None else {})
+        return estimate_correction(task_features, node.samples, prior).relabel_samples(node.samples)
 
     def score_node(model: PooledModel, index: int, samples: SampleBatch) -> Scores:
         config = nodes[index].config

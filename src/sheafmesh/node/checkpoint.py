@@ -36,11 +36,9 @@ def get_initial_weights(config: NodeConfig) -> dict[str, FloatArray]:
 
 def compute_model_digest(fleet: FleetDefinition) -> str:
     """Return a digest of all that gives encoder weights their meaning."""
-    encoders = [
-        (sensor, fleet.encoders[sensor].factory, fleet.encoders[sensor].input_shape, layout)
-        for sensor, layout in get_layouts(fleet).items()
-    ]
-    digest = hashlib.blake2b(msgspec.json.encode((fleet.seed, fleet.embedding_size, encoders)), digest_size=8)
+    definitions = {sensor: (item.factory, item.input_shape, item.arguments) for sensor, item in fleet.encoders.items()}
+    fields = (fleet.seed, fleet.embedding_size, definitions, get_layouts(fleet))
+    digest = hashlib.blake2b(msgspec.msgpack.encode(fields, order="sorted"), digest_size=8)
     for sensor in sorted(fleet.encoders):
         # The file also holds the frozen parameters, which no engine compares.
         if (path := fleet.encoders[sensor].pretrained_weights) is not None:

@@ -25,13 +25,13 @@ bus,127.0.0.1:7403,radar,blockage,pole,,
 def run_command(tmp_path, monkeypatch, capsys):
     """Return a function that runs a command line beside a new fleet and returns its output."""
 
-    def run_arguments(command_line, expected_status=0):
+    def run_arguments(command_line, expected_status=0, returns_stderr=False):
         monkeypatch.setattr(sys, "argv", ["sheafmesh", *command_line.split()])
         with pytest.raises(SystemExit) as exit_info:
             main()
         output = capsys.readouterr()
         assert exit_info.value.code == expected_status, output
-        return output.err if expected_status else output.out
+        return output.err if expected_status or returns_stderr else output.out
 
     monkeypatch.chdir(tmp_path)
     Path("inventory.csv").write_text(INVENTORY)
@@ -113,6 +113,21 @@ def test_bad_inventory_is_named_and_writes_nothing(run_command, old_text, new_te
     Path("inventory.csv").write_text(INVENTORY.replace(old_text, new_text))
     assert expected_message in run_command("enroll fleet inventory.csv", 2)
     assert read_fleet_files() == files
+
+
+def test_enroll_keeps_shared_antenna_peer_ids_and_notes_ineffective_entries(run_command):
+    Path("inventory.csv").write_text(INVENTORY + "mast,127.0.0.1:7404,position,beam,pole,4,\n")
+    run_command("enroll fleet inventory.csv")
+    expected_ids = {"roof": ("pole", "Pole", "bus", "mast"), "pole": ("roof",)}
+    for node_id, peer_ids in expected_ids.items():
+        path = Path(f"fleet/nodes/{node_id}/node.toml")
+        path.write_text(f"shared_antenna_peer_ids = {json.dumps(peer_ids)}\n{path.read_text()}")
+    assert run_command("enroll fleet inventory.csv", returns_stderr=True).splitlines() == [
+        "note: node roof: shared_antenna_peer_ids: 'Pole' is not enrolled",
+        "note: node roof: shared_antenna_peer_ids: 'bus' has beam_count 32, not 4",
+        "note: node roof: shared_antenna_peer_ids: 'mast' does not list 'roof' in its own",
+    ]
+    assert {node_id: load_config(node_id).shared_antenna_peer_ids for node_id in expected_ids} == expected_ids
 
 
 def test_revocation_lasts_until_a_reissue_and_edits_are_kept(run_command):

@@ -1,12 +1,13 @@
 """`sheafmesh enroll`."""
 
 import sys
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
-from sheafmesh.config import load_fleet_definition
+from sheafmesh.config import NodeConfig, load_fleet_definition
 
 
 def run_enroll_command(
@@ -38,6 +39,7 @@ def run_enroll_command(
     isolated_ids = [config.id for config in result.configs if not config.peers]
     if isolated_ids:
         print(f"note: nodes with no neighbour ({len(isolated_ids)}): {', '.join(isolated_ids):.200}", file=sys.stderr)
+    _print_shared_antenna_notes(result.configs)
     link_count = sum(len(config.peers) for config in result.configs) // 2
     print(
         f"Wrote {directory / 'nodes'}. Nodes: {len(result.configs)}, links: {link_count}, "
@@ -45,3 +47,20 @@ def run_enroll_command(
     )
     if revoked_ids or reissued_ids:
         print("A revocation takes effect on each node when it restarts with its new fleet.toml.")
+
+
+def _print_shared_antenna_notes(configs: Sequence[NodeConfig]) -> None:
+    """Print a note for each entry of `shared_antenna_peer_ids` that gains nothing."""
+    configs_by_id = {config.id: config for config in configs}
+    for config in configs:
+        for peer_id in config.shared_antenna_peer_ids:
+            peer = configs_by_id.get(peer_id)
+            if peer is None:
+                reason = "is not enrolled"
+            elif peer.beam_count != config.beam_count:
+                reason = f"has beam_count {peer.beam_count}, not {config.beam_count}"
+            elif config.id not in peer.shared_antenna_peer_ids:
+                reason = f"does not list {config.id!r} in its own"
+            else:
+                continue
+            print(f"note: node {config.id}: shared_antenna_peer_ids: {peer_id!r} {reason}", file=sys.stderr)

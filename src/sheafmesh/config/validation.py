@@ -66,6 +66,10 @@ def validate_node_config(config: NodeConfig) -> None:
     if not math.isfinite(config.uplink_kbps):
         raise InputError(f"uplink_kbps = {config.uplink_kbps}: expected a finite number")
     validate_peers(config.id, config.peers)
+    # An id need not be in `peers`, which `PUT /v1/peers` replaces.
+    check_unique("shared_antenna_peer_ids", config.shared_antenna_peer_ids)
+    if config.id in config.shared_antenna_peer_ids:
+        raise InputError(f"shared_antenna_peer_ids: {config.id!r} is this node's own id")
     parse_address(config.listen_address, "listen_address")
     http_host, _ = parse_address(config.http_address, "http_address")
     if config.token_file is None and not is_loopback_host(http_host):

@@ -13,12 +13,21 @@ from tests.sheaf.support import BUDGET_BYTES, SheafNode, couple_star, create_con
 COUPLED_MODES = ["procrustes", "frozen", "gradient"]
 SPARSE_ANGLES = np.array([-0.62, -0.3, -0.2, -0.15, -0.1, -0.05, 0, 0.05, 0.1, 0.15, 0.2, 0.28, 0.6])
 CODEBOOK = np.random.default_rng(0).permutation(32)
+# The ids that `couple_star` uses for both ends.
+SHARED_ANTENNA = {"shared_antenna_peer_ids": ("node", "peer-0", "peer-1")}
 
 
 @pytest.mark.parametrize(
     "sender_options",
-    [{}, {"yaw": 0.15}, {"codebook": CODEBOOK}, {"beam_count": 64}, {"tasks": ("beam", "blockage")}],
-    ids=["same site", "misaligned", "other codebook", "other beam count", "both tasks"],
+    [
+        {},
+        {"yaw": 0.15},
+        {"codebook": CODEBOOK},
+        {"codebook": np.arange(32)[::-1]},
+        {"beam_count": 64},
+        {"tasks": ("beam", "blockage")},
+    ],
+    ids=["same site", "misaligned", "other codebook", "reversed codebook", "other beam count", "both tasks"],
 )
 def test_first_message_of_new_links_halves_error_of_few_label_node(sender_options):
     receiver = SheafNode(angles=SPARSE_ANGLES)
@@ -27,43 +36,63 @@ def test_first_message_of_new_links_halves_error_of_few_label_node(sender_option
 
 
 def test_node_with_one_partial_drive_learns_scenes_that_it_has_no_labels_for_from_its_own_antenna():
-    receiver = SheafNode()
+    receiver = SheafNode(**SHARED_ANTENNA)
     receiver.set_samples(np.linspace(-0.7, -0.2, 50), is_shuffled=False)
-    couple_star(receiver, [SheafNode(shared_antenna_peer_ids=("node",)) for _ in range(2)])
+    couple_star(receiver, [SheafNode(**SHARED_ANTENNA) for _ in range(2)])
     assert receiver.compute_error_ratio() < 0.6
 
 
 @pytest.mark.parametrize("sender_yaw", [-0.2, 0, 0.2])
-def test_node_with_one_partial_drive_gains_from_other_antennas(sender_yaw):
+def test_node_with_one_partial_drive_is_not_harmed_by_other_antennas(sender_yaw):
     receiver = SheafNode()
     receiver.set_samples(np.linspace(-0.7, -0.2, 50), is_shuffled=False)
     couple_star(receiver, [SheafNode(yaw=sender_yaw) for _ in range(2)])
     assert receiver.compute_error_ratio() < 1
+    uncovered_sector_weight, covered_sector_weight = sorted(receiver.sheaf.get_link_weights().values())
+    assert uncovered_sector_weight < 0.1 < 5 < covered_sector_weight
 
 
 def test_shared_antenna_position_holds_for_permuted_codebook():
-    receiver, sender = SheafNode(codebook=CODEBOOK), SheafNode(codebook=CODEBOOK, shared_antenna_peer_ids=("node",))
+    receiver, sender = (SheafNode(codebook=CODEBOOK, **SHARED_ANTENNA) for _ in range(2))
     receiver.set_samples(np.linspace(-0.7, 0.7, 50), is_shuffled=False)
     couple_star(receiver, [sender])
     assert receiver.sheaf.get_link_weights()["peer-0"] > 10
 
 
-def create_drive_node(drive_count, yaw):
+@pytest.mark.parametrize(
+    ("receiver_options", "sender_options"),
+    [({}, {"yaw": 0.2}), (SHARED_ANTENNA, {"beam_count": 16}), (SHARED_ANTENNA, {"beam_count": 64})],
+    ids=["sender not listed", "fewer beams", "more beams"],
+)
+def test_inapplicable_sector_position_is_ignored(receiver_options, sender_options):
+    heads = []
+    for antenna_options in ({}, SHARED_ANTENNA):
+        receiver = SheafNode(**receiver_options)
+        receiver.set_samples(np.linspace(-0.7, -0.2, 50), is_shuffled=False)
+        couple_star(receiver, [SheafNode(**sender_options, **antenna_options) for _ in range(2)])
+        heads.append(receiver.heads["beam"])
+    np.testing.assert_array_equal(*heads)
+
+
+def create_drive_node(drive_count, yaw, **options):
     """Return a node with 50 consecutive samples per drive."""
-    node = SheafNode(yaw=yaw)
+    node = SheafNode(yaw=yaw, **options)
     node.set_samples(np.tile(np.linspace(-0.7, 0.7, 50), drive_count), is_shuffled=False)
     return node
 
 
-def test_neighbors_outweigh_one_drive_but_not_many():
+@pytest.mark.parametrize(
+    ("options", "min_weight"), [(SHARED_ANTENNA, 5), ({}, 0.5)], ids=["shared antenna", "other antenna"]
+)
+def test_neighbors_outweigh_one_drive_but_not_many(options, min_weight):
     weights = []
     for drive_count in (1, 8):
-        receiver = create_drive_node(drive_count, 0)
-        sender = SheafNode(shared_antenna_peer_ids=("node",))
+        receiver = create_drive_node(drive_count, 0, **options)
+        sender = SheafNode(**options)
         sender.fits["beam"] = replace(sender.fits["beam"], head=0.5 * sender.fits["beam"].head)
         couple_star(receiver, [sender])
         weights.append(receiver.sheaf.get_link_weights()["peer-0"])
-    assert weights[0] > 5 > 1 > weights[1]
+    assert weights[0] > min_weight > 0.01 > weights[1]
 
 
 @pytest.mark.parametrize("shift_beams", [1, 2, 4])

@@ -135,6 +135,23 @@ def test_planted_rotation_is_recovered(shift_beams, link_seed):
     assert errors.max() < (0.04 if shift_beams % 1 else 1e-9)
 
 
+@pytest.mark.parametrize("yaw", [-0.2, 0.15])
+@pytest.mark.parametrize("link_seed", [0, 1])
+def test_prior_on_a_concealed_position_peaks_at_the_receivers_own_sectors(yaw, link_seed):
+    node = SheafNode(yaw=yaw)
+    node.run_round(0, {})
+    stalk = node.sheaf.stalks["beam"]
+    evidence = LabelEvidence(node.fits["beam"], stalk.list_candidate_maps())
+    projection = replace(stalk.project_head(node.heads["beam"], link_seed, 200), edge_beam=None)
+    log_priors = stalk._compute_log_priors(evidence, link_seed, projection).reshape(2, -1)
+    assert log_priors.max(axis=1).argmax() == link_seed
+    for side_seed, candidates in enumerate(np.split(evidence.candidates, 2)):
+        own_index = np.linalg.norm(candidates - stalk.get_sending_map(side_seed), axis=(1, 2)).argmin()
+        # Candidates are half a beam apart, and the sending map is rounded to whole beams.
+        assert abs(log_priors[side_seed].argmax() - own_index) <= 1
+        assert log_priors[side_seed, own_index] - log_priors[side_seed, own_index - 8] > 2
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_planted_beam_permutation_is_recovered(seed):
     rng = np.random.default_rng(seed)

@@ -7,7 +7,7 @@ import pytest
 
 from sheafmesh.model.state import ModelState
 from sheafmesh.sheaf.coupling import Sheaf
-from sheafmesh.sheaf.messages import decode_message
+from sheafmesh.sheaf.messages import decode_message, encode_message
 from sheafmesh.sheaf.stalks import MIN_SENDING_LABELS
 from tests.sheaf.support import BUDGET_BYTES, TEST_ANGLES, SheafNode, couple_star, find_secret
 
@@ -129,3 +129,31 @@ def test_relay_passes_the_sector_position_only_to_peers_that_share_the_antenna()
     )
     assert listed.edge_beam == original.edge_beam is not None
     assert other.edge_beam is None
+
+
+def test_relay_does_not_pass_on_the_sector_position_of_an_unlisted_source():
+    secrets = {"source": find_secret(1), "listed": find_secret(1, 1)}
+    payload = SheafNode(shared_antenna_peer_ids=("relay",)).run_round(0, {"relay": secrets["source"]})["relay"]
+    relay = SheafNode(tasks=("blockage",), shared_antenna_peer_ids=("listed",))
+    messages = relay.run_round(1, secrets, {"source": payload})
+    assert decode_message(messages["listed"]).projections["beam"].edge_beam is None
+
+
+def test_message_does_not_depend_on_the_sector_position_that_an_unlisted_peer_sends():
+    node, secrets = SheafNode(), {"peer": find_secret(1)}
+    node.set_samples(np.linspace(-0.7, 0.7, 50), is_shuffled=False)
+    projection = decode_message(SheafNode().run_round(0, secrets)["peer"]).projections["beam"]
+    payloads = [encode_message([replace(projection, edge_beam=edge_beam)]) for edge_beam in (None, *range(0, 32, 2))]
+    assert len({node.run_round(1, secrets, {"peer": payload})["peer"] for payload in payloads}) == 1
+
+
+@pytest.mark.parametrize("side", [-1, 1])
+def test_message_does_not_reveal_the_codebook(side):
+    secrets, codebook = {"peer": find_secret(side)}, np.random.default_rng(0).permutation(32)
+    permuted = decode_message(SheafNode(codebook=codebook).run_round(0, secrets)["peer"]).projections["beam"]
+    # The learned order may be reversed, which exchanges the sides.
+    ordered = [SheafNode().run_round(0, {"peer": find_secret(other_side)})["peer"] for other_side in (-1, 1)]
+    errors = [np.linalg.norm(decode_message(item).projections["beam"].values - permuted.values) for item in ordered]
+    assert permuted.edge_beam is None
+    # The order of the outermost beams, which no sample covers, is only approximate.
+    assert min(errors) < 0.15 * np.linalg.norm(permuted.values)

@@ -51,8 +51,8 @@ class EncoderSettings(Section, frozen=True, kw_only=True):
 class SheafSettings(Section, frozen=True, kw_only=True):
     """Coupling of heads."""
 
-    # "frozen" (maps never learned) and "gradient" (the published update) are baselines: they gain less, and "frozen"
-    # keeps a head private only if its beams are numbered by angle. See journal/sheaf-formulation.md.
+    # "frozen" (maps never learned) and "gradient" (the published update) are baselines: they gain less, and neither
+    # keeps a head private. See journal/sheaf-formulation.md.
     mode: Literal["procrustes", "frozen", "gradient", "off"] = "procrustes"
 
 
@@ -90,8 +90,8 @@ class NodeConfig(Section, frozen=True, kw_only=True):
     beam_count: PositiveInt = 32
     uplink_kbps: PositiveFloat = 500.0
     peers: tuple[Peer, ...] = ()
-    # Peers whose labels come from this node's own antenna array. Only they are told where its sheaf sectors lie, which
-    # gains 7 points of top-1 on real drives but lets them rebuild its beam head (journal/sheaf-privacy.md).
+    # Peers whose labels come from this node's own antenna array. Sector positions are exchanged only with them, which
+    # gains 5 points of top-1 on real drives but lets them rebuild its beam head (journal/sheaf-privacy.md).
     shared_antenna_peer_ids: tuple[Name, ...] = ()
     listen_address: str = "127.0.0.1:7400"
     http_address: str = "127.0.0.1:8000"

@@ -116,9 +116,8 @@ class Sheaf:
             projections = self._project_heads(model, links[peer_id].seed)
             if "beam" not in projections and (relayed := self._select_relayed_projection(peer_id)):
                 projections["beam"] = relayed
-            if peer_id not in self._config.shared_antenna_peer_ids:
-                projections = {task: replace(item, edge_beam=None) for task, item in projections.items()}
-            payload = encode_message(list(projections.values()), self.rotation_share)
+            filtered = [self._filter_edge_beam(peer_id, projection) for projection in projections.values()]
+            payload = encode_message(filtered, self.rotation_share)
             if len(payload) + MESSAGE_OVERHEAD_BYTES <= budget_bytes:
                 budget_bytes -= len(payload) + MESSAGE_OVERHEAD_BYTES
                 messages[peer_id], links[peer_id].sent_round = payload, self._round
@@ -140,10 +139,17 @@ class Sheaf:
     def _get_projections(self, task: Task) -> dict[str, Projection]:
         """Return the unexpired projections for `task` that have this fleet's feature count, by peer."""
         return {
-            peer_id: item
+            peer_id: self._filter_edge_beam(peer_id, item)
             for peer_id, message in self._messages.items()
             if (item := message.projections.get(task)) and item.values.shape[1] == self._config.fleet.embedding_size + 1
         }
+
+    def _filter_edge_beam(self, peer_id: str, projection: Projection) -> Projection:
+        """Remove `edge_beam` from a projection to or from a peer that is not in `shared_antenna_peer_ids`.
+
+        A received one would tie the pull to a beam index, and the next message would depend on where that index lies.
+        """
+        return projection if peer_id in self._config.shared_antenna_peer_ids else replace(projection, edge_beam=None)
 
     def _project_heads(self, model: ModelState, link_seed: int) -> dict[Task, Projection]:
         projections = {}

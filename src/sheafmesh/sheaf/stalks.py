@@ -6,7 +6,7 @@ Invariants that keep a head private (docs/sheaf.md):
 - A beam head is projected onto one outer sector per link. The sector's inner edge moves only outward, until the
   label count has grown by `PLACEMENT_GROWTH` and it is placed again. A sector that lies too far out is not sent.
 - A projection depends on the beams' positions relative to the traffic only. Its `edge_beam`, which ties it to the
-  antenna, is removed for every peer that does not share the antenna.
+  antenna, is neither sent to nor accepted from a peer that does not share the antenna.
 - A blockage head is projected onto one fixed contrast between its horizons.
 - The map that is fitted to a neighbour's projection is used for the pull only, never for sending.
 """

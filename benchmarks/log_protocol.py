@@ -99,7 +99,7 @@ def install_probes(stack, counts):
         counts.update(factor=fields.weight * len(fields.factor), arrival=fields.weight * fields.mean_arrival)
         return entry
 
-    wrap_method(Accumulator, "add", add_part)
+    wrap_method(Accumulator, "add_part", add_part)
     wrap_method(Accumulator, "discard_unusable", discard_unusable)
     wrap_method(Accumulator, "take_sum", take_sum)
     wrap_method(EntryBuilder, "build_entry", build_entry)

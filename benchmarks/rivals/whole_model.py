@@ -50,7 +50,7 @@ class WholeModelEngine(SoloEngine):
     def get_beacon(self) -> bytes:
         return bytes([BEACON, *self.data])
 
-    def receive(self, peer_id: str, payload: bytes, time: float) -> None:
+    def receive_payload(self, peer_id: str, payload: bytes, time: float) -> None:
         if payload[0] == CHUNK:
             missing, chunk = self.missing.get(peer_id, {}), HEADER.unpack_from(payload)[1:]
             if chunk in missing:
@@ -74,14 +74,18 @@ class WholeModelEngine(SoloEngine):
         if time < round_number + SERVING_PHASE:
             self.timer = round_number + SERVING_PHASE
             for peer_id, missing in self.missing.items():
-                self.port.send(peer_id, encode_request(missing, self.chunks_per_round), Priority.CONTROL, self.timer)
+                self.port.send_payload(
+                    peer_id, encode_request(missing, self.chunks_per_round), Priority.CONTROL, self.timer
+                )
             return
         self.timer = round_number + 1
         requests, self.requests = self.requests, {}
         turns = zip_longest(*([(peer_id, *chunk) for chunk in chunks] for peer_id, chunks in requests.items()))
         for peer_id, key, index in islice(filter(None, chain.from_iterable(turns)), self.chunks_per_round):
             data = self.data[key][index * CHUNK_BYTES : (index + 1) * CHUNK_BYTES]
-            self.port.send(peer_id, HEADER.pack(CHUNK, key, index) + data, Priority.ENTRY, self.timer - SERVING_PHASE)
+            self.port.send_payload(
+                peer_id, HEADER.pack(CHUNK, key, index) + data, Priority.ENTRY, self.timer - SERVING_PHASE
+            )
 
     def get_training_time(self, round_number: int) -> float:
         """Skip training, which does not affect the transfer."""

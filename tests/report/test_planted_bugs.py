@@ -53,7 +53,7 @@ def wrap_method(monkeypatch):
 def send_to_all_peers(node, payload):
     for peer_id in node._exchange.get_live_peers():
         for offset in range(0, len(payload), 1000):
-            node._exchange.send(peer_id, payload[offset : offset + 1000], Priority.CONTROL, np.inf)
+            node._exchange.send_payload(peer_id, payload[offset : offset + 1000], Priority.CONTROL, np.inf)
 
 
 def test_the_unmodified_node_has_no_violation(count_violations):
@@ -226,5 +226,5 @@ def test_reconvergence_fails_if_a_link_that_was_down_never_carries_encoders_agai
 
     assert count_violations(PARTITION, round_count=30) == {}
     assert [heal.verdict for heal in judge_heals(Run([tmp_path]))] == ["passed"]
-    wrap_method(Transport, "send", drop_across_areas)
+    wrap_method(Transport, "send_frame", drop_across_areas)
     assert count_violations(PARTITION, round_count=30) == {"reconvergence": 1}

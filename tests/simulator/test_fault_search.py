@@ -71,8 +71,8 @@ def test_fault_schedule_with_enough_labels_for_projections_breaks_no_promise():
 
 
 def test_contribution_that_is_added_twice_is_found(monkeypatch):
-    add_part = Accumulator.add
-    monkeypatch.setattr(Accumulator, "add", lambda accumulator, part: [add_part(accumulator, part) for _ in range(2)])
+    add_part = Accumulator.add_part
+    monkeypatch.setattr(Accumulator, "add_part", lambda accumulator, part: [add_part(accumulator, part) for _ in range(2)])
     assert "double_count" in list_failure_kinds()
 
 
@@ -90,7 +90,7 @@ def test_replica_that_differs_in_one_bit_is_found(monkeypatch):
 
 
 def test_holders_that_keep_separate_sequencers_are_found(monkeypatch):
-    monkeypatch.setattr(Relay, "receive", lambda *arguments: None)
+    monkeypatch.setattr(Relay, "receive_message", lambda *arguments: None)
     assert "convergence" in list_failure_kinds()
 
 
@@ -120,13 +120,13 @@ def test_old_model_that_is_marked_as_in_sync_is_found(run_events, monkeypatch):
 
 
 def test_slow_heal_before_a_later_fault_is_found(run_events, monkeypatch):
-    receive = Relay.receive
+    receive = Relay.receive_message
 
     def receive_from_round_19(relay, peer_id, message, time):
         if time >= 19:
             receive(relay, peer_id, message, time)
 
-    monkeypatch.setattr(Relay, "receive", receive_from_round_19)
+    monkeypatch.setattr(Relay, "receive_message", receive_from_round_19)
     assert run_events(create_event("partition", 0, 2), create_event("pause", 21, 22)) == {
         "convergence",
         "reconvergence",

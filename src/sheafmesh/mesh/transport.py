@@ -46,9 +46,9 @@ class Transport:
         """Request a hello before the periodic one, at most `_MAX_EXTRA_HELLOS_PER_ROUND` times per peer and round."""
         if now >= self._silent_until and self._extra_hello_counts[peer_id] < _MAX_EXTRA_HELLOS_PER_ROUND:
             self._extra_hello_counts[peer_id] += 1
-            self._requested_hellos[peer_id] = has_introduction
+            self._requested_hellos[peer_id] = has_introduction or self._requested_hellos.get(peer_id, False)
 
-    def send(
+    def send_frame(
         self, peer_id: str, frame: wire.Frame, priority: Priority, expiry_time: float, now: float, tag: Hashable = None
     ) -> None:
         """Queue a frame for one unreliable delivery before mesh time `expiry_time`."""
@@ -58,7 +58,7 @@ class Transport:
         if link is not None and link.keys is not None and self.is_exchanging(now):
             self.outbox.enqueue_item(Item(peer_id, (frame,), self._clock.get_seconds(expiry_time), tag=tag), priority)
 
-    def receive(self, data: bytes, now: float) -> tuple[str, Sequence[wire.Frame]]:
+    def receive_frames(self, data: bytes, now: float) -> tuple[str, Sequence[wire.Frame]]:
         """Return a datagram's sender and the frames to deliver, or raise `RefusalError`."""
         peer_id, packet, is_peer_confirmed, is_current, needs_reply = self.link_table.open_datagram(data, now)
         if needs_reply:

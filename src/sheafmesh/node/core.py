@@ -131,7 +131,7 @@ class Node:
         """Process a datagram from any source. One that is refused is counted and logged."""
         time_before = self._advance_time(now)
         try:
-            peer_id, frames = self._transport.receive(data, now)
+            peer_id, frames = self._transport.receive_frames(data, now)
         except RefusalError as error:
             self._refusals.record_refusal(error.reason, str(error))
             peer_id, frames = "", ()
@@ -143,7 +143,7 @@ class Node:
                 if frame_type is FrameType.SHEAF:
                     self._exchange.receive_projection(peer_id, payload)
                 else:
-                    self._engine.receive(peer_id, payload, time)
+                    self._engine.receive_payload(peer_id, payload, time)
             except ValueError as error:
                 reason = error.reason if isinstance(error, RefusalError) else "invalid_payload"
                 message = f"{frame_type.name.lower()} payload from peer {peer_id!r}: {error}"

@@ -36,8 +36,10 @@ class Exchange:
     def get_live_peers(self) -> list[str]:
         return self._transport.get_live_peers(self.now)
 
-    def send(self, peer_id: str, payload: bytes, priority: Priority, expiry_time: float, tag: Hashable = None) -> None:
-        self._transport.send(peer_id, (FrameType.SYNC, payload), priority, expiry_time, self.now, tag)
+    def send_payload(
+        self, peer_id: str, payload: bytes, priority: Priority, expiry_time: float, tag: Hashable = None
+    ) -> None:
+        self._transport.send_frame(peer_id, (FrameType.SYNC, payload), priority, expiry_time, self.now, tag)
 
     def cancel_payloads(self, peer_id: str, tag: Hashable) -> None:
         self._transport.outbox.cancel_items(Priority.BULK, peer_id, tag)
@@ -80,7 +82,7 @@ class Exchange:
         for peer_id, payload in projections.items():
             if peer_id in live_peers:
                 frame = (FrameType.SHEAF, round_number.to_bytes(SHEAF_ROUND_BYTES) + payload)
-                self._transport.send(peer_id, frame, Priority.SHEAF, expiry_time, self.now)
+                self._transport.send_frame(peer_id, frame, Priority.SHEAF, expiry_time, self.now)
 
     def get_link_secrets(self) -> dict[str, bytes]:
         """Return the secret of each link whose peer has been introduced."""

@@ -5,8 +5,8 @@ from math import ceil
 
 from sheafmesh.config import FleetDefinition
 from sheafmesh.model.state import EncoderLayout, count_parameters
+from sheafmesh.sync.log.flood import FAN_OUT
 from sheafmesh.sync.log.timeout import MIN_PARTITION_TIMEOUT_ROUNDS
-from sheafmesh.sync.log.wave import FAN_OUT
 
 # A hello per round finds the healed link, and the next entry crosses it.
 _DETECTION_ROUNDS = 2.0

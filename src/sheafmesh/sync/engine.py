@@ -21,7 +21,9 @@ class SyncPort(Protocol):
     def get_live_peers(self) -> list[str]:
         """Return the peers that were heard in the last few rounds and that know this incarnation."""
 
-    def send(self, peer_id: str, payload: bytes, priority: Priority, expiry_time: float, tag: Hashable = None) -> None:
+    def send_payload(
+        self, peer_id: str, payload: bytes, priority: Priority, expiry_time: float, tag: Hashable = None
+    ) -> None:
         """Queue at most `MAX_PAYLOAD_BYTES` for one unreliable delivery; drop it if still queued at `expiry_time`."""
 
     def cancel_payloads(self, peer_id: str, tag: Hashable) -> None:
@@ -82,7 +84,7 @@ class SyncEngine(Protocol):
     def get_beacon(self) -> bytes:
         """Return the state that accompanies each round's hello to every peer; it is empty or a valid payload."""
 
-    def receive(self, peer_id: str, payload: bytes, time: float) -> None:
+    def receive_payload(self, peer_id: str, payload: bytes, time: float) -> None:
         """Process a payload or a beacon. Raise `ValueError`, with no state changed, to refuse it."""
 
     def get_timer(self) -> float:

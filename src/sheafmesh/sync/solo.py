@@ -34,7 +34,7 @@ class SoloEngine:
     def get_beacon(self) -> bytes:
         return b""
 
-    def receive(self, peer_id: str, payload: bytes, time: float) -> None:
+    def receive_payload(self, peer_id: str, payload: bytes, time: float) -> None:
         raise ValueError("this node runs with encoder.sync=none")
 
     def get_timer(self) -> float:

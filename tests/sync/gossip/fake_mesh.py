@@ -23,7 +23,7 @@ class FakePort:
     def get_live_peers(self):
         return list(self.mesh.graph[self.node_id])
 
-    def send(self, peer_id, payload, priority=None, expiry_time=None):
+    def send_payload(self, peer_id, payload, priority=None, expiry_time=None):
         assert len(payload) <= MAX_PAYLOAD_BYTES
         self.mesh.sent_bytes[self.node_id] += len(payload) + PAYLOAD_OVERHEAD_BYTES
         self.mesh.queue.append((self.node_id, peer_id, payload))
@@ -72,7 +72,7 @@ class FakeMesh:
                 engine.finish_training((updates or {}).get(node_id, {}), self.round + 0.1)
             for node_id, engine in self.engines.items():
                 for peer_id in self.graph[node_id]:
-                    self.ports[node_id].send(peer_id, engine.get_beacon())
+                    self.ports[node_id].send_payload(peer_id, engine.get_beacon())
             self.deliver_payloads(self.round + 0.5)
             while (time := min(engine.get_timer() for engine in self.engines.values())) < self.round + 1:
                 for engine in self.engines.values():
@@ -85,7 +85,7 @@ class FakeMesh:
             sender, receiver, payload = self.queue.popleft()
             if self.graph.has_edge(sender, receiver):
                 for _ in range(self.get_copy_count(sender, receiver, decode_message(payload))):
-                    self.engines[receiver].receive(sender, payload, time)
+                    self.engines[receiver].receive_payload(sender, payload, time)
 
     def get_weights(self):
         return np.stack(

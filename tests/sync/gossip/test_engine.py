@@ -191,7 +191,7 @@ def test_invalid_projection_is_refused_and_changes_nothing(value, fields, messag
     mesh, reference = create_line(), create_line()
     mesh.run_rounds(6)
     with pytest.raises(ValueError, match=message):
-        mesh.engines["a"].receive("b", encode_projection(mesh, value, **fields), mesh.round)
+        mesh.engines["a"].receive_payload("b", encode_projection(mesh, value, **fields), mesh.round)
     mesh.run_rounds(3)
     reference.run_rounds(9)
     np.testing.assert_array_equal(mesh.get_weights(), reference.get_weights())
@@ -199,7 +199,7 @@ def test_invalid_projection_is_refused_and_changes_nothing(value, fields, messag
 
 def test_beacon_with_an_unknown_sensor_is_refused():
     with pytest.raises(ValueError, match="sensor_index is 3"):
-        create_line().engines["a"].receive("b", encode_message(Beacon((Cell(3, 1, 0, 0, {}),))), 0.5)
+        create_line().engines["a"].receive_payload("b", encode_message(Beacon((Cell(3, 1, 0, 0, {}),))), 0.5)
 
 
 @settings(derandomize=True, max_examples=60, deadline=None)
@@ -210,7 +210,9 @@ def test_corrupt_payload_is_refused_or_harmless(offset, inserted, removed_count)
     payload = encode_projection(mesh, 1.0)
     offset %= len(payload)
     with contextlib.suppress(ValueError):
-        mesh.engines["a"].receive("b", payload[:offset] + inserted + payload[offset + removed_count :], mesh.round)
+        mesh.engines["a"].receive_payload(
+            "b", payload[:offset] + inserted + payload[offset + removed_count :], mesh.round
+        )
     mesh.run_rounds(2)
     assert np.abs(mesh.get_weights()).max() < 1
 
@@ -219,7 +221,7 @@ def test_exchange_state_is_bounded_when_training_stalls():
     mesh = create_line()
     mesh.run_rounds(6)
     for mesh.round in range(6, 100):
-        mesh.engines["a"].receive("b", encode_projection(mesh, 1.0), mesh.round)
+        mesh.engines["a"].receive_payload("b", encode_projection(mesh, 1.0), mesh.round)
     (link,) = mesh.engines["a"]._holders["camera"].links.values()
     assert len(link.exchanges) <= 3
 

@@ -37,7 +37,9 @@ def test_arbitrary_payloads_from_a_certified_peer_are_counted_and_harm_nothing()
     @settings(derandomize=True, max_examples=300, deadline=None)
     @given(mutate_payload() | st.binary(max_size=60))
     def send_payload(payload):
-        simulation.hosts[0].node._exchange.send(simulation.hosts[1].id, payload, Priority.CONTROL, simulation.time + 1)
+        simulation.hosts[0].node._exchange.send_payload(
+            simulation.hosts[1].id, payload, Priority.CONTROL, simulation.time + 1
+        )
         simulation.run_until(simulation.time + 0.02)
 
     send_payload()

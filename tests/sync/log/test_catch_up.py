@@ -20,7 +20,7 @@ class RecordingPort:
     def get_free_bytes(self, priority):
         return self.free_bytes
 
-    def send(self, peer_id, payload, *_):
+    def send_payload(self, peer_id, payload, *_):
         self.sent += [(peer_id, message) for message in decode_messages(payload)]
 
 
@@ -63,13 +63,13 @@ def test_missed_entries_are_requested_together(monkeypatch):
     end_index = max((0, 8), key=lambda index: get_encoder_statuses(simulation)[index].depth)
     cut_link(simulation, end_index, 1 if end_index == 0 else 7)
     run_round(simulation, 13)
-    request_counts, send = Counter(), Channel.send
+    request_counts, send = Counter(), Channel.send_message
 
     def count_request(channel, peer_id, message, *arguments):
         request_counts[simulation.time] += isinstance(message, Request) and message.lifetime > 0
         send(channel, peer_id, message, *arguments)
 
-    monkeypatch.setattr(Channel, "send", count_request)
+    monkeypatch.setattr(Channel, "send_message", count_request)
     simulation.blocked_links.clear()
     run_round(simulation, 16)
     assert max(request_counts.values()) >= 3

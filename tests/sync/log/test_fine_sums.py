@@ -21,5 +21,5 @@ def test_only_a_large_sum_with_free_budget_exceeds_the_entry_size(
     fields = EntryFields(index=1, mean_contributor_count=fleet_contributor_count, next_factor_bytes=FACTOR_BYTES)
     entry = Entry.create(fields)
     delta = np.random.default_rng(0).normal(0, 0.01, codec.parameter_count).astype(np.float32)
-    accumulator.add(Part(entry, delta, None, contributor_count, contributor_count, 0))
+    accumulator.add_part(Part(entry, delta, None, contributor_count, contributor_count, 0))
     assert (len(accumulator.take_sum(entry, free_bytes).factor) > FACTOR_BYTES) == is_fine

@@ -48,7 +48,7 @@ class GossipEngine:
     def get_beacon(self) -> bytes:
         return self._router.get_beacon()
 
-    def receive(self, peer_id: str, payload: bytes, time: float) -> None:
+    def receive_payload(self, peer_id: str, payload: bytes, time: float) -> None:
         message = decode_message(payload)
         if isinstance(message, Beacon):
             self._router.receive_beacon(peer_id, message)
@@ -56,7 +56,7 @@ class GossipEngine:
         self._router.verify_sensor_index(message.sensor_index)
         holder = self._holders.get(self._sensors[message.sensor_index])
         if holder is not None and message.destination == self._router.address:
-            holder.receive(peer_id, message, math.floor(time))
+            holder.receive_message(peer_id, message, math.floor(time))
         elif holder is None and abs(message.round - math.floor(time)) <= 1:
             self._router.forward(message)
 

@@ -91,7 +91,7 @@ class Holder:
             self.links[address].exchanges.setdefault(step.round, Exchange()).sent = projection
             self._send_fragments(address, step.round, projection, 0)
 
-    def receive(self, peer_id: str, message: Routed, current_round: int) -> None:
+    def receive_message(self, peer_id: str, message: Routed, current_round: int) -> None:
         """Process a message addressed to this holder. Raise `ValueError` if it is invalid."""
         link = self.links.get(message.source)
         if link is None or abs(message.round - current_round) > 1:

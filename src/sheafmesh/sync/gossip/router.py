@@ -92,4 +92,4 @@ class Router:
             priority = Priority.UPDATE
         payload = encode_message(message)
         self._sent_bytes += len(payload) + PAYLOAD_OVERHEAD_BYTES
-        self._port.send(route.peer_id, payload, priority, message.round + 1)
+        self._port.send_payload(route.peer_id, payload, priority, message.round + 1)

@@ -9,8 +9,8 @@ from math import log
 
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import EntryFields
+from sheafmesh.sync.log.flood import Wave
 from sheafmesh.sync.log.route import is_beyond_horizon
-from sheafmesh.sync.log.wave import Wave
 
 # A term is this many entries old before its sequencer hands the role over.
 MIN_TERM_LENGTH = 3

@@ -49,7 +49,7 @@ class CatchUp:
         self.behind_since = min(self.behind_since, time)
         path, is_connected = self._list_cached_ancestors(head)
         if is_connected:
-            self._adopt_chain(self.chain.extend(path[::-1]))
+            self._adopt_chain(self.chain.append_entries(path[::-1]))
             return []
         snapshots = [entry for entry in path if entry.is_snapshot and entry.index >= (self._rejected_index or 0)]
         for base in snapshots:
@@ -77,7 +77,7 @@ class CatchUp:
             self.chain, self._rejected_index = replay.chain, replay.rejected.index
         elif self.chain.offsets.get(base.hash):
             self._store.add_snapshot(base.hash, replay.chain.snapshot)
-            self.chain = self.chain.rebase(base, replay.chain.snapshot)
+            self.chain = self.chain.replace_base(base, replay.chain.snapshot)
 
     def _choose_objects(
         self, path: list[Entry], snapshots: list[Entry], stalled_key: ObjectKey | None, time: float
@@ -113,7 +113,7 @@ class CatchUp:
             entry = self._store.get_entry(head.compute_position_name(self.chain.tip.index + 1))
             if entry is None or entry.fields.parent != self.chain.tip.hash:
                 return
-            self.chain = self.chain.extend([entry])
+            self.chain = self.chain.append_entries([entry])
 
     def _list_cached_ancestors(self, head: Entry) -> tuple[list[Entry], bool]:
         """Return the cached ancestors of `head`, newest first, and whether the last one's parent is on the chain."""

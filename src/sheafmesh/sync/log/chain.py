@@ -40,11 +40,11 @@ class Chain:
         """The offset of each entry, by hash."""
         return {entry.hash: offset for offset, entry in enumerate(self.entries)}
 
-    def extend(self, entries: Sequence[Entry]) -> "Chain":
+    def append_entries(self, entries: Sequence[Entry]) -> "Chain":
         """Return the chain in which `entries` replace all that follows their parent."""
         return Chain((*self.entries[: self.offsets[entries[0].fields.parent] + 1], *entries), self.snapshot)
 
-    def rebase(self, base: Entry, snapshot: bytes) -> "Chain":
+    def replace_base(self, base: Entry, snapshot: bytes) -> "Chain":
         """Return the chain without the entries before the snapshot entry `base`."""
         return Chain(self.entries[self.offsets[base.hash] :], snapshot)
 
@@ -99,6 +99,6 @@ def replay_chain(chain: Chain, previous: Replay | None, codec: FactorCodec, init
         except ValueError:
             return Replay(Chain(chain.entries[: chain.offsets[entry.hash]], chain.snapshot), replica, entry)
         if entry.is_snapshot:
-            chain = chain.rebase(entry, encode_snapshot(replica, codec.layout))
+            chain = chain.replace_base(entry, encode_snapshot(replica, codec.layout))
             replica = decode_snapshot(chain.snapshot, codec.layout)
     return Replay(chain, replica)

@@ -25,11 +25,11 @@ class Channel:
         self._round_trip = _INITIAL_ROUND_TRIP_ROUNDS
         self._shortage_rounds: deque[int] = deque(maxlen=_SHORTAGE_HISTORY_ROUNDS)
 
-    def send(
+    def send_message(
         self, peer_id: str, message: AnyMessage, priority: Priority, expiry_time: float, tag: Hashable = None
     ) -> None:
         """Queue `message` for one unreliable delivery."""
-        self.port.send(peer_id, encode_messages((message,)), priority, expiry_time, tag)
+        self.port.send_payload(peer_id, encode_messages((message,)), priority, expiry_time, tag)
 
     def record_shortage(self, time: float) -> None:
         """Note that the budget delayed an entry or a sum that no other node could send."""

@@ -9,10 +9,10 @@ from math import inf
 from sheafmesh.model.state import EncoderUpdate
 from sheafmesh.sync.feedback import ErrorFeedback
 from sheafmesh.sync.log.entry import GENESIS, Entry
+from sheafmesh.sync.log.flood import Wave
 from sheafmesh.sync.log.route import is_beyond_horizon
 from sheafmesh.sync.log.store import ObjectStore
 from sheafmesh.sync.log.sums import Accumulator, Part
-from sheafmesh.sync.log.wave import Wave
 from sheafmesh.sync.outer import weigh_update
 
 # A holder can return to an entry after a detour on another branch.
@@ -46,7 +46,7 @@ class Contributor:
             self._contributed_hashes.append(base.hash)
             if update is not None and not is_beyond_horizon(wave):
                 delta, weight = weigh_update(self.feedback.add_residual(update, self._store.get_basis(base)))
-                self._accumulator.add(Part(base, delta, None, weight, 1, base.fields.round))
+                self._accumulator.add_part(Part(base, delta, None, weight, 1, base.fields.round))
 
     def discard_initial_update(self) -> None:
         """Call this when training starts, since the worker thread then uses `feedback`."""

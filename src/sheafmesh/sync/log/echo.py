@@ -20,12 +20,12 @@ import msgspec
 from sheafmesh.mesh.budget import Priority
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import HASH_BYTES, Entry
+from sheafmesh.sync.log.flood import Wave
 from sheafmesh.sync.log.messages import MAX_TURN_COUNT, Kind, Offer, Rejection, Request, Survey, decode_sum
 from sheafmesh.sync.log.route import Route, compute_deadline, is_beyond_horizon
 from sheafmesh.sync.log.store import ObjectStore
 from sheafmesh.sync.log.sums import Accumulator, is_on_branch
 from sheafmesh.sync.log.transfer import Transfers
-from sheafmesh.sync.log.wave import Wave
 
 _SUM_FETCH_ROUNDS = 0.8
 _REJECTION_LIFETIME_ROUNDS = 0.1
@@ -107,7 +107,7 @@ class Echo:
             peer_id, timeout, is_repeated = self._route.choose_next_hop(outgoing.offer.contributor_count)
             outgoing.retry_time = time + timeout
             offer = msgspec.structs.replace(outgoing.offer, is_repeated=is_repeated)
-            self._channel.send(peer_id, offer, Priority.CONTROL, outgoing.retry_time)
+            self._channel.send_message(peer_id, offer, Priority.CONTROL, outgoing.retry_time)
         return outgoing.retry_time
 
     def receive_offer(self, peer_id: str, offer: Offer, is_root: bool, time: float) -> None:
@@ -117,18 +117,9 @@ class Echo:
             if offer.sum_name not in self._acknowledged_names:
                 self._acknowledged_names.append(offer.sum_name)
                 self._finish_child(peer_id, offer)
-            acknowledgement = Request(
-                self._modality,
-                key,
-                checksum=None,
-                first_index=0,
-                mask=0,
-                attempt=0,
-                is_repeated=False,
-                timeout=0,
-                lifetime=0,
+            self._channel.send_message(
+                peer_id, Request(self._modality, key), Priority.CONTROL, time + _SUM_FETCH_ROUNDS
             )
-            self._channel.send(peer_id, acknowledgement, Priority.CONTROL, time + _SUM_FETCH_ROUNDS)
             return
         basis_entry = self._store.get_entry(offer.basis_hash)
         if basis_entry == self._wave.head:
@@ -137,7 +128,7 @@ class Echo:
         is_accepted = is_root or offer.is_repeated or (is_open and self._route.has_upstream())
         is_accepted &= is_root or not is_beyond_horizon(self._wave)
         if basis_entry is None or not is_on_branch(basis_entry, self._wave.head) or not is_accepted:
-            self._channel.send(
+            self._channel.send_message(
                 peer_id, Rejection(self._modality, offer.sum_name), Priority.CONTROL, time + _REJECTION_LIFETIME_ROUNDS
             )
             return
@@ -179,7 +170,7 @@ class Echo:
         if basis_entry is not None:
             part = self._accumulator.decode_part(decode_sum(data), basis_entry)
             if self._channel.port.admit_update(peer_id, self._streams[offer.turn], offer.round):
-                self._accumulator.add(part)
+                self._accumulator.add_part(part)
                 self._finish_child(peer_id, offer)
 
     def _get_start_time(self, is_contribution_pending: bool) -> float:

@@ -10,15 +10,13 @@ from math import floor, inf, log
 
 from sheafmesh.sync.log.candidate import MAX_LINK_SCORE, Candidate
 from sheafmesh.sync.log.channel import Channel
+from sheafmesh.sync.log.flood import Wave
 from sheafmesh.sync.log.timeout import PartitionTimeout
-from sheafmesh.sync.log.wave import Wave
 
 _BACKUP_TIMEOUT_ROUNDS = 3.0
 _FAILOVER_TIMEOUT_ROUNDS = 1.1
 _FAILOVER_JITTER_SHARE = 0.35
 _FAILOVER_REQUEST_TIMEOUTS = 2
-_PROBE_COUNT = 3
-_PROBE_REQUEST_TIMEOUTS = 1.5
 # After an election, a holder uses the long timeout for this long, so that a slow mesh does not fork every round.
 _BACKOFF_ROUNDS = 6.0
 # A holder whose partition timeout has grown to this is behind a flapping link, and uses no shorter one.
@@ -33,7 +31,6 @@ class Election:
     ) -> None:
         self._append_time = inf
         self._awaits_partition_timeout = False
-        self._remaining_probe_count = 0
         self._timeout = timeout
         self.last_election_time = -inf
         self._node_id = node_id
@@ -46,26 +43,28 @@ class Election:
         """When this holder appends an entry to its head, unless another arrives first."""
         return self._append_time + (self._timeout.rounds if self._awaits_partition_timeout else 0.0)
 
+    def schedule_at(self, time: float) -> None:
+        """Append at `time`."""
+        self._append_time, self._awaits_partition_timeout = time, False
+
     def schedule_after(self, time: float) -> None:
         """Append shortly after `time`, or after the fleet's epoch if that is later."""
-        self._append_time, self._awaits_partition_timeout = max(0.0, time) + self._draw_jitter(), False
+        self.schedule_at(max(0.0, time) + self._draw_jitter())
 
     def schedule_for_wave(self, wave: Wave, is_sequencer: bool) -> None:
         """Restart the timeout for a new head."""
         successor = wave.head.fields.successor
         round_start = max(0, floor(wave.arrival_time + 0.25))
-        self._awaits_partition_timeout, self._remaining_probe_count = False, 0
         if self._node_id == successor or (is_sequencer and successor is None):
-            self._append_time = round_start + 1
+            self.schedule_at(round_start + 1)
             return
-        self._remaining_probe_count = _PROBE_COUNT if wave.upstream else 0
         # A single link fails more often than the sequencer does.
         uses_short_timeout = len(self._channel.port.get_live_peers()) > 1
         uses_short_timeout &= wave.arrival_time - self.last_election_time > _BACKOFF_ROUNDS
         uses_short_timeout &= self._timeout.rounds < _FLAPPING_TIMEOUT_ROUNDS
         if uses_short_timeout and wave.holder_depth <= 1 and wave.depth <= 2 and successor is None:
             timeout = _FAILOVER_TIMEOUT_ROUNDS + _FAILOVER_REQUEST_TIMEOUTS * self._channel.compute_timeout(0)
-            self._append_time = (
+            self.schedule_at(
                 max(wave.arrival_time, round_start) + timeout + _FAILOVER_JITTER_SHARE * self._draw_jitter()
             )
         elif uses_short_timeout and wave.holder_depth <= 2:
@@ -73,15 +72,6 @@ class Election:
         else:
             self.schedule_after(wave.arrival_time)
             self._awaits_partition_timeout = True
-
-    def postpone_for_probe(self, time: float) -> bool:
-        """Return whether to probe the upstream instead of appending now, and if so wait for its answer."""
-        if not self._remaining_probe_count:
-            return False
-        self._remaining_probe_count -= 1
-        self._append_time = time + _PROBE_REQUEST_TIMEOUTS * self._channel.compute_timeout(0)
-        self._awaits_partition_timeout = False
-        return True
 
     def _draw_jitter(self) -> float:
         """Return a delay from 0 to 1 that is short for few holders, of any number, and only for well-linked ones."""

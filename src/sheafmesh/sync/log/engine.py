@@ -59,7 +59,7 @@ class LogEngine:
         announcements = [announcement for relay in self._modalities if (announcement := relay.get_announcement())]
         return encode_messages(announcements) if announcements else b""
 
-    def receive(self, peer_id: str, payload: bytes, time: float) -> None:
+    def receive_payload(self, peer_id: str, payload: bytes, time: float) -> None:
         messages = decode_messages(payload)
         for message in messages:
             if message.modality >= len(self._modalities):
@@ -67,7 +67,7 @@ class LogEngine:
         self._advance_time(time)
         for message in messages:
             relay = self._modalities[message.modality]
-            relay.receive(peer_id, message, time)
+            relay.receive_message(peer_id, message, time)
             relay.run_due_work(time)
 
     def get_timer(self) -> float:

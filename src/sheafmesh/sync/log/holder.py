@@ -19,12 +19,12 @@ from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.contributor import Contributor
 from sheafmesh.sync.log.election import Election
 from sheafmesh.sync.log.entry import FRACTION_UNITS, GENESIS
+from sheafmesh.sync.log.flood import Wave
 from sheafmesh.sync.log.messages import Kind, ObjectKey, Survey
 from sheafmesh.sync.log.relay import Relay
 from sheafmesh.sync.log.sequencer import EntryBuilder
 from sheafmesh.sync.log.timeout import MIN_PARTITION_TIMEOUT_ROUNDS
 from sheafmesh.sync.log.transfer import CATCH_UP_LIFETIME_ROUNDS
-from sheafmesh.sync.log.wave import Wave
 
 # A round of silence after boot, and the handshake that follows it.
 _BOOT_TIMEOUT_ROUNDS = 1.3
@@ -75,10 +75,11 @@ class Holder(Relay):
         if time >= self._catch_up_time:
             self._follow_head(time)
         if self._is_at_head() and time >= self._election.append_time:
-            if self._election.postpone_for_probe(time):
-                self._flood.probe_upstream(time)
-            else:
+            answer_time = None if self._is_collecting() else self._prober.probe_before_election(time)
+            if answer_time is None:
                 self._append_entry(time)
+            else:
+                self._election.schedule_at(answer_time)
         contribution_time = self._contributor.add_initial_update(self._flood.wave, self._echo.deadline, time)
         super().run_due_work(time)
         self.timer = min(
@@ -135,11 +136,9 @@ class Holder(Relay):
         is_head_recent = wave.is_flooded and time - wave.arrival_time <= _MAX_SYNC_LAG + 1
         is_connected = not self._channel.port.has_peers() or bool(self._channel.port.get_live_peers())
         is_on_chain = self._is_at_head() and served.hash in self._catch_up.chain.offsets
+        is_served_recent = wave.head.index - served.index <= _MAX_SYNC_LAG
         return EncoderStatus(
-            is_in_sync=is_connected
-            and is_head_recent
-            and is_on_chain
-            and wave.head.index - served.index <= _MAX_SYNC_LAG,
+            is_in_sync=is_connected and is_head_recent and is_on_chain and is_served_recent,
             sequencer=wave.head.fields.sequencer if wave.is_flooded else None,
             term=wave.head.fields.term,
             entry_index=served.index,

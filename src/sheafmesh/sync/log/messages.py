@@ -54,16 +54,17 @@ class Request(Message, tag=2, frozen=True):
     """Asks for chunk `first_index + i` for each bit i of `mask`, within `timeout`.
 
     A catch-up request has a `lifetime`, for which the receiver fetches the object on the sender's behalf.
+    The defaults request no chunk, which acknowledges an offer without contributors.
     """
 
     key: ObjectKey
-    checksum: Count | None
-    first_index: Count
-    mask: Annotated[int, msgspec.Meta(ge=0, lt=2**MASK_BITS)]
-    attempt: Count
-    is_repeated: bool
-    timeout: Fraction
-    lifetime: Fraction
+    checksum: Count | None = None
+    first_index: Count = 0
+    mask: Annotated[int, msgspec.Meta(ge=0, lt=2**MASK_BITS)] = 0
+    attempt: Count = 0
+    is_repeated: bool = False
+    timeout: Fraction = 0
+    lifetime: Fraction = 0
 
 
 class Chunk(Message, tag=3, frozen=True):
@@ -92,7 +93,7 @@ class Cancellation(Message, tag=5, frozen=True):
 
 
 class Survey(msgspec.Struct, array_like=True, frozen=True):
-    """What a subtree reports to the sequencer. It only steers entry sizes, deadlines, snapshots and handovers."""
+    """What a subtree reports to the sequencer. It steers steps, entry sizes, deadlines, snapshots and handovers."""
 
     holder_count: Count = 0
     lagging_count: Count = 0

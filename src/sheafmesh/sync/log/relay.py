@@ -9,6 +9,7 @@ from sheafmesh.sync.engine import SyncContext
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.echo import Echo
 from sheafmesh.sync.log.entry import GENESIS, Entry
+from sheafmesh.sync.log.flood import Flood, Wave
 from sheafmesh.sync.log.messages import (
     Advertisement,
     Announcement,
@@ -22,10 +23,10 @@ from sheafmesh.sync.log.messages import (
     Request,
     Survey,
 )
+from sheafmesh.sync.log.probe import Prober
 from sheafmesh.sync.log.store import ObjectStore, create_codec
 from sheafmesh.sync.log.sums import Accumulator
 from sheafmesh.sync.log.transfer import Transfers
-from sheafmesh.sync.log.wave import Flood, Wave
 from sheafmesh.sync.snapshot import decode_snapshot
 
 # Of the last five rounds, how many with a shortage of budget slow a relay's subtree, and how many overload it.
@@ -47,6 +48,7 @@ class Relay:
         self._transfers = Transfers(modality, channel, max_object_bytes)
         is_holder = sensor in context.config.sensors
         self._flood = Flood(modality, is_holder, channel, self._transfers, Wave(GENESIS, time, is_flooded=False))
+        self._prober = Prober(modality, channel, self._flood.wave)
         self._echo = Echo(
             modality,
             sensor,
@@ -62,7 +64,7 @@ class Relay:
         """Describe the head, unless it comes from this node's disk and may be out of date."""
         return self._flood.create_announcement() if self._flood.wave.is_flooded else None
 
-    def receive(self, peer_id: str, message: AnyMessage, time: float) -> None:
+    def receive_message(self, peer_id: str, message: AnyMessage, time: float) -> None:
         """Process one message, or raise `ValueError`."""
         match message:
             case Announcement():
@@ -91,8 +93,8 @@ class Relay:
         offer_time = inf
         if not self._is_collecting():
             offer_time = self._echo.send_offers(self._is_contribution_pending(), self._create_survey, time)
-        probe_time = self._flood.probe_late_source(time)
-        self.timer = min(expiry_time, offer_time, probe_time, self._transfers.send_requests(time))
+        self._prober.probe_if_late(time)
+        self.timer = min(expiry_time, offer_time, self._prober.late_time, self._transfers.send_requests(time))
 
     def _is_collecting(self) -> bool:
         """Return whether this node appends the next entry, so that sums end here."""
@@ -117,6 +119,7 @@ class Relay:
 
     def _set_wave(self, wave: Wave, time: float) -> None:
         self._flood.wave = wave
+        self._prober.start_wave(wave)
         self._echo.start_wave(wave)
         self._transfers.reset_sources()
         self._handle_new_head(time)
@@ -142,7 +145,7 @@ class Relay:
         if wave is None:
             self._handle_new_object(time)
         else:
-            self._flood.record_arrival(entry, time)
+            self._flood.timeout.record_arrival(entry, time)
             self._set_wave(wave, time)
 
     def _receive_request(self, peer_id: str, request: Request, time: float) -> None:

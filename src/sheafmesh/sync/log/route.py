@@ -9,7 +9,7 @@ from collections import Counter
 
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import FRACTION_UNITS
-from sheafmesh.sync.log.wave import Wave
+from sheafmesh.sync.log.flood import Wave
 
 _EARLIEST_DEADLINE_PHASE = 0.45
 _LATEST_DEADLINE_PHASE = 0.9

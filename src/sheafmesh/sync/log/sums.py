@@ -48,7 +48,7 @@ class Accumulator:
         self._max_stale_rounds = max_stale_rounds
         self._parts: list[Part] = []
 
-    def add(self, part: Part) -> None:
+    def add_part(self, part: Part) -> None:
         """Keep `part`, replacing the oldest if the accumulator is full."""
         self._parts = [*self._parts[1 - _MAX_PART_COUNT :], part]
 

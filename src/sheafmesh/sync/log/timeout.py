@@ -33,6 +33,6 @@ class PartitionTimeout:
         gap_timeout = min(_GAP_MULTIPLE * gap, _MAX_PARTITION_TIMEOUT_ROUNDS) if gap <= _MAX_GAP_ROUNDS else 0.0
         self.rounds = max(MIN_PARTITION_TIMEOUT_ROUNDS, self.rounds - _DECAY_ROUNDS, gap_timeout)
 
-    def reset(self) -> None:
+    def restore_minimum(self) -> None:
         """Return to the shortest timeout."""
         self.rounds = MIN_PARTITION_TIMEOUT_ROUNDS

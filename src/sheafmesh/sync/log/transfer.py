@@ -195,7 +195,7 @@ class Transfers:
     def _set_source(self, download: Download, source: str | None, time: float) -> None:
         if download.is_catch_up and download.source not in (None, source):
             cancellation = Cancellation(self._modality, download.key)
-            self._channel.send(download.source, cancellation, Priority.CONTROL, time + _CATCH_UP_TIMEOUT_ROUNDS)
+            self._channel.send_message(download.source, cancellation, Priority.CONTROL, time + _CATCH_UP_TIMEOUT_ROUNDS)
         download.source = source
 
     def _send_request(self, download: Download, source: str | None, time: float) -> None:
@@ -221,7 +221,7 @@ class Transfers:
             int(timeout * FRACTION_UNITS),
             max(1, int(lifetime * FRACTION_UNITS) - 1) if download.is_catch_up else 0,
         )
-        self._channel.send(source, request, Priority.CONTROL, download.retry_time)
+        self._channel.send_message(source, request, Priority.CONTROL, download.retry_time)
 
     def _forward_chunks(self, download: Download, upload: Upload, chunks: dict[int, bytes]) -> None:
         if download.checksum is not None:
@@ -246,4 +246,6 @@ class Transfers:
         advertisement = Advertisement(self._modality, download.key, first_index, index)
         for peer_id in port.get_live_peers():
             if peer_id != sender_id and peer_id not in served:
-                self._channel.send(peer_id, advertisement, Priority.CONTROL, time + _ADVERTISEMENT_INTERVAL_ROUNDS)
+                self._channel.send_message(
+                    peer_id, advertisement, Priority.CONTROL, time + _ADVERTISEMENT_INTERVAL_ROUNDS
+                )

@@ -57,7 +57,7 @@ class Upload(NamedTuple):
             return
         live_priority = Priority.UPDATE if request.key[0] is Kind.SUM else Priority.ENTRY
         for index, data in chunks:
-            channel.send(
+            channel.send_message(
                 self.peer_id,
                 Chunk(request.modality, request.key, checksum, index, chunk_count, request.attempt, data),
                 Priority.BULK if request.lifetime else live_priority,

@@ -15,7 +15,7 @@ from math import inf
 from sheafmesh.mesh.budget import Priority
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import Entry
-from sheafmesh.sync.log.messages import Announcement, Kind, Probe, Request
+from sheafmesh.sync.log.messages import Announcement, Kind, Request
 from sheafmesh.sync.log.timeout import MIN_PARTITION_TIMEOUT_ROUNDS, PartitionTimeout
 from sheafmesh.sync.log.transfer import Transfers
 
@@ -30,11 +30,8 @@ _RESERVE_SHARE = 0.12
 _OVERDUE_TIMEOUTS = 2.5
 # An entry that the budget delays for this long counts as a shortage.
 _SHORTAGE_ROUNDS = 0.15
-# An entry is late this many request timeouts after its usual delay, which one late entry raises only a little.
-_LATE_TIMEOUTS = 3.0
-_MAX_DELAY_INCREASE_ROUNDS = 0.03
 _FETCH_ROUNDS = 1.5
-_ANNOUNCEMENT_LIFETIME_ROUNDS = 0.4
+ANNOUNCEMENT_LIFETIME_ROUNDS = 0.4
 _MAX_ANNOUNCEMENT_COUNT = 256
 
 
@@ -67,8 +64,6 @@ class Flood:
         self._channel = channel
         self._transfers = transfers
         self._announcements: dict[str, Announcement] = {}
-        self._usual_delay = inf
-        self._late_time = inf
 
     def receive_announcement(self, peer_id: str, announcement: Announcement, time: float) -> bool:
         """Remember a neighbour's head, and return whether it is unexpired and greater than this node's."""
@@ -80,7 +75,7 @@ class Flood:
             return abs(time - announcement.round) < self.timeout.rounds + _EXPIRY_MARGIN_ROUNDS
         if time > announcement.round > self.wave.head.fields.round + MIN_PARTITION_TIMEOUT_ROUNDS:
             # A lesser branch is growing next to this node, so waiting for an outage to end delays their agreement.
-            self.timeout.reset()
+            self.timeout.restore_minimum()
         return False
 
     def get_expiry_time(self) -> float:
@@ -131,27 +126,6 @@ class Flood:
         for peer_id in self._list_uninformed_peers(announcement.hash):
             self._send_announcement(peer_id, announcement, time)
 
-    def record_arrival(self, entry: Entry, time: float) -> None:
-        """Note that a neighbour supplied the next head, before `wave` is replaced."""
-        self.timeout.record_arrival(entry, time)
-        self._usual_delay = min(max(0.0, time - entry.fields.round), self._usual_delay + _MAX_DELAY_INCREASE_ROUNDS)
-        # If every other neighbour fetches from this node, no second announcement makes up for a lost one.
-        has_one_source = len(self._channel.port.get_live_peers()) <= len(self.wave.served_peers) + 1
-        slack = _LATE_TIMEOUTS * self._channel.compute_timeout(0) if has_one_source else inf
-        self._late_time = entry.fields.round + 1 + self._usual_delay + slack
-
-    def probe_late_source(self, time: float) -> float:
-        """Probe this node's only source once if the next entry is late, and return when to call again."""
-        if time >= self._late_time:
-            self._late_time = inf
-            self.probe_upstream(time)
-        return self._late_time
-
-    def probe_upstream(self, time: float) -> None:
-        """Ask the upstream neighbours for their heads."""
-        for peer_id in self.wave.upstream:
-            self._channel.send(peer_id, Probe(self._modality), Priority.CONTROL, time + _ANNOUNCEMENT_LIFETIME_ROUNDS)
-
     def answer_probe(self, peer_id: str, time: float) -> None:
         """Announce the head to a neighbour that asked for it."""
         if self.wave.is_flooded:
@@ -190,7 +164,7 @@ class Flood:
         return self.wave.upstream
 
     def _send_announcement(self, peer_id: str, announcement: Announcement, time: float) -> None:
-        self._channel.send(peer_id, announcement, Priority.CONTROL, time + _ANNOUNCEMENT_LIFETIME_ROUNDS)
+        self._channel.send_message(peer_id, announcement, Priority.CONTROL, time + ANNOUNCEMENT_LIFETIME_ROUNDS)
 
     def _list_announcers(self, entry_hash: bytes) -> list[str]:
         return [peer_id for peer_id, announcement in self._announcements.items() if announcement.hash == entry_hash]

@@ -26,6 +26,7 @@ import numpy as np
 from sheafmesh.config import Peer
 from sheafmesh.runtime.client import NodeClient, NodeRequestError
 from sheafmesh.storage.types import SampleBatch
+from sheafmesh.testbed.sites import BEAM_COUNT
 from sheafmesh.testbed.sizing import INPUT_SHAPES
 
 RULES_PATH = Path(__file__).parents[1] / "deploy" / "alerts.yml"
@@ -99,7 +100,7 @@ def create_readings(row_count):
 
 
 def add_samples(client):
-    batch = SampleBatch(create_readings(10), {"beam": np.ones((10, 32), np.float32)})
+    batch = SampleBatch(create_readings(10), {"beam": np.ones((10, BEAM_COUNT), np.float32)})
     client.add_samples([os.urandom(8).hex() for _ in range(10)], batch)
 
 

@@ -73,9 +73,9 @@ class Link:
         self.is_down = [False, False]
         self.sent_bytes = self.delivered_bytes = self.connection_count = 0
         self.offered_count = self.offered_while_up_count = 0
-        self.connect(0.0)
+        self.open_connection(0.0)
 
-    def connect(self, now: float) -> None:
+    def open_connection(self, now: float) -> None:
         client = QuicConnection(configuration=self.configurations[0])
         client.connect(self.addresses[1], now)
         server = QuicConnection(
@@ -130,7 +130,7 @@ class Link:
                 elif isinstance(event, events.DatagramFrameReceived | events.StreamDataReceived):
                     self.delivered_bytes += len(event.data)
                 elif isinstance(event, events.ConnectionTerminated):
-                    self.connect(now)
+                    self.open_connection(now)
                     return
 
 

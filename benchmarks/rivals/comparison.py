@@ -7,6 +7,7 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 from statistics import mean
 
+from benchmarks.rivals.mixers import MIXERS
 from benchmarks.rivals.trial import Trial, run_trials
 from benchmarks.rivals.tuning import TUNED_CONSTANTS
 
@@ -21,8 +22,8 @@ LABELS = {
     "whole": "whole encoders, ideal links",
     "frozen": "pretrained and frozen, ideal links",
 }
-RIVALS = ("gossip", "power", "choco", "whole")
-LOCKSTEP_METHODS = ("power", "choco", "whole", "frozen")
+RIVALS = ("gossip", *MIXERS)
+LOCKSTEP_METHODS = (*MIXERS, "frozen")
 
 Curve = Mapping[int, float]
 

@@ -23,7 +23,6 @@ from sheafmesh.testbed.record.schedule import Schedule
 from sheafmesh.testbed.scenario import load_scenario
 from sheafmesh.testbed.scoring import render_test_samples, score_model
 
-ENGINE_METHODS = ("log", "gossip", "none")
 PRETRAINING_SCENARIO = Path(__file__).parents[2] / "scenarios/district.toml"
 PRETRAINING_SEED_OFFSET = 1000
 PRETRAINING_ROUND_COUNT = 150
@@ -70,9 +69,9 @@ def run_trial(trial: Trial, shard_count: int) -> Result:
     torch.set_num_threads(1)
     for name, value in trial.constants.items():
         setattr(_find_owner(name), name, value)
-    overrides = [f"encoder.sync={trial.method}"] if trial.method in ENGINE_METHODS else []
+    overrides = ["encoder.sync=gossip"] if trial.method == "gossip" else []
     deployment = Deployment(load_scenario(Path(trial.scenario), trial.seed), overrides)
-    if trial.method in ENGINE_METHODS:
+    if trial.method == "gossip":
         fleet = SimulatedFleet(deployment)
     elif trial.method == "frozen":
         fleet = LockstepFleet(deployment, Mixer, shard_count, pretrain_encoders(deployment))

@@ -35,9 +35,10 @@ _SHARED_SPACE = {
     "MIXING_LABEL_EXPONENT": (0, 0.5, 1, 2),
     "MAX_TOTAL_MIXING_WEIGHT": (0.05, 0.1, 0.2, 0.35, 0.6, 0.9, 1.2, 1.6),
 }
+_POWER_SPACE = _SHARED_SPACE | {"BITS_PER_VALUE": (2, 2.5, 3, 4, 5, 6)}
 SEARCH_SPACES = {
-    "gossip": _SHARED_SPACE | {"BITS_PER_VALUE": (2, 2.5, 3, 4, 5, 6)},
-    "power": _SHARED_SPACE | {"BITS_PER_VALUE": (2, 2.5, 3, 4, 5, 6)},
+    "gossip": _POWER_SPACE,
+    "power": _POWER_SPACE,
     "choco": _SHARED_SPACE
     | {
         "OWN_COPY": ("sent", "current"),

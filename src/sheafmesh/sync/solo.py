@@ -10,6 +10,11 @@ from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.engine import EncoderStatus, SyncContext
 
 
+def encode_weight_records(weights: Mapping[str, FloatArray]) -> dict[str, bytes | None]:
+    """Return the records that `SoloEngine.restore_weights` reads."""
+    return {sensor: values.astype("<f4").tobytes() for sensor, values in weights.items()}
+
+
 class SoloEngine:
     """Applies each local update as it is and exchanges nothing."""
 
@@ -64,7 +69,7 @@ class SoloEngine:
         self._updates = updates
 
     def take_records(self) -> dict[str, bytes | None]:
-        return {sensor: weights.astype("<f4").tobytes() for sensor, weights in self._weights.items()}
+        return encode_weight_records(self._weights)
 
     def get_status(self) -> dict[str, EncoderStatus]:
         return {sensor: EncoderStatus(is_in_sync=False) for sensor in self._weights}

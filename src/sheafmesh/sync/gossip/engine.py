@@ -13,7 +13,7 @@ from sheafmesh.sync.gossip import power
 from sheafmesh.sync.gossip.holder import Holder, Step, compute_wire_bytes
 from sheafmesh.sync.gossip.messages import Beacon, decode_message
 from sheafmesh.sync.gossip.router import Router
-from sheafmesh.sync.solo import SoloEngine
+from sheafmesh.sync.solo import SoloEngine, encode_weight_records
 
 # Fractions of a round.
 _RETRANSMISSION_PHASE = 0.65
@@ -58,7 +58,7 @@ class GossipEngine:
         if holder is not None and message.destination == self._router.address:
             holder.receive_message(peer_id, message, math.floor(time))
         elif holder is None and abs(message.round - math.floor(time)) <= 1:
-            self._router.forward(message)
+            self._router.forward_message(message)
 
     def get_timer(self) -> float:
         round_number = math.floor(self._time)
@@ -100,9 +100,7 @@ class GossipEngine:
             self._holders[sensor].finish_step(step, updates.get(sensor))
 
     def take_records(self) -> dict[str, bytes | None]:
-        return {
-            sensor: holder.replica.served_weights.astype("<f4").tobytes() for sensor, holder in self._holders.items()
-        }
+        return encode_weight_records({sensor: item.replica.served_weights for sensor, item in self._holders.items()})
 
     def get_status(self) -> dict[str, EncoderStatus]:
         """Report an encoder as in sync while it has a recent exchange. That does not imply that its copies agree."""

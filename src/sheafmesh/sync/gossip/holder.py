@@ -115,13 +115,15 @@ class Holder:
         for address, exchange in self._list_incomplete_exchanges(round_number):
             if exchange.fragments:
                 received_mask = sum(1 << index for index in exchange.fragments)
-                self._router.forward(RetransmissionRequest(*self._build_header(address, round_number), received_mask))
+                self._router.forward_message(
+                    RetransmissionRequest(*self._build_header(address, round_number), received_mask)
+                )
 
     def send_loss_notices(self, round_number: int) -> None:
         """Tell each peer whose projection is still incomplete that this end keeps its basis."""
         for address, exchange in self._list_incomplete_exchanges(round_number):
             exchange.has_loss_notice = True
-            self._router.forward(LossNotice(*self._build_header(address, round_number)))
+            self._router.forward_message(LossNotice(*self._build_header(address, round_number)))
 
     def _list_incomplete_exchanges(self, round_number: int) -> list[tuple[int, Exchange]]:
         exchanges = ((address, link.exchanges.get(round_number)) for address, link in self.links.items())
@@ -164,7 +166,7 @@ class Holder:
         header, count = self._build_header(address, round_number), len(projection.fragments)
         for index, data in enumerate(projection.fragments):
             if not received_mask >> index & 1:
-                self._router.forward(Fragment(*header, self._router.allowance_bytes, index, count, data))
+                self._router.forward_message(Fragment(*header, self._router.allowance_bytes, index, count, data))
 
     def _build_header(self, address: int, round_number: int) -> tuple[int, int, int, int, int]:
         return self._sensor_index, self._router.address, address, 0, round_number

@@ -79,7 +79,7 @@ class Router:
             self.allowance_bytes = max(round(allowance_bytes), _MIN_ALLOWANCE_BYTES)
         self._sent_bytes = 0
 
-    def forward(self, message: Routed) -> None:
+    def forward_message(self, message: Routed) -> None:
         """Send `message` one hop toward its destination, to arrive within its round."""
         route = self.overlays[message.sensor_index].routes.get(message.destination)
         if route is None or message.hop_count == MAX_HOP_COUNT:

@@ -21,7 +21,7 @@ function createValueAxis(series, { logFloor, isZeroBased }) {
   const listPowers = () => Array.from({ length: Math.floor(high) - Math.floor(low) + 2 }, (_, n) => Math.floor(low) + n);
   const ticks = logFloor ? listPowers().map((power) => Number(`1e${power}`)) : listLinearTicks(low, high, 5);
   const [first, last] = [transform(ticks[0]), transform(ticks.at(-1))];
-  return { ticks, normalize: (value) => Math.min(Math.max((transform(value) - first) / (last - first), 0), 1) };
+  return { ticks, normalize: (value) => clampValue((transform(value) - first) / (last - first), 0, 1) };
 }
 
 function drawEventBands(svg, events, scaleX, roundCount) {
@@ -65,7 +65,7 @@ function drawChart(width, series, options) {
   const moveCursor = (x) => ["x1", "x2"].forEach((name) => cursor.setAttribute(name, x));
   svg.onpointermove = (event) => {
     const x = event.clientX - svg.getBoundingClientRect().left;
-    const [round] = series[0].points.reduce((a, b) => (Math.abs(scaleX(b[0]) - x) < Math.abs(scaleX(a[0]) - x) ? b : a));
+    const [round] = series[0].points[findMinimumIndex(series[0].points.map((point) => Math.abs(scaleX(point[0]) - x)))];
     const values = series.map(({ label, points }) => [label, points.find((point) => point[0] === round)?.[1]]);
     const lines = values.filter((pair) => pair[1] !== undefined).map(([k, v]) => `${k}: ${formatNumber(v, digits)}`);
     const active = events.filter(({ round_range: [low, high] }) => low <= round && round <= high);
@@ -83,7 +83,7 @@ function drawChart(width, series, options) {
 // `options.limit` is a horizontal line: {label, value}.
 function appendChart(sectionId, allSeries, options) {
   const series = allSeries
-    .map((one) => ({ ...one, points: one.points.filter(([round, value]) => round >= 0 && (value ?? null) !== null) }))
+    .map((one) => ({ ...one, points: one.points.filter(([round, value]) => round >= 0 && !isMissing(value)) }))
     .filter(({ points }) => points.length);
   if (!series.length) {
     getElement(sectionId).hidden = true;

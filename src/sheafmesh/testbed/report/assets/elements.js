@@ -4,6 +4,22 @@
 const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
 const PALETTE = ["#3b78e7", "#ef8a17", "#17a589", "#b455c8", "#d64562", "#8c7a2b", "#22b3d6", "#7d8797"];
 
+function isMissing(value) {
+  return value === null || value === undefined;
+}
+
+function clampValue(value, low, high) {
+  return Math.min(Math.max(value, low), high);
+}
+
+function findMinimumIndex(values) {
+  return values.reduce((best, value, index) => (value < values[best] ? index : best), 0);
+}
+
+function getPaletteColor(index) {
+  return PALETTE[index % PALETTE.length];
+}
+
 function getElement(id) {
   return document.getElementById(id);
 }
@@ -43,12 +59,12 @@ function appendTable(sectionId, headings, rows) {
 }
 
 function formatNumber(value, digits = 0, unit = "") {
-  if (value === null || value === undefined) return "–";
+  if (isMissing(value)) return "–";
   return value.toLocaleString("en-US", { minimumFractionDigits: digits, maximumFractionDigits: digits }) + unit;
 }
 
 function formatShare(value, digits = 0) {
-  return formatNumber(value === null ? null : 100 * value, digits, "%");
+  return formatNumber(isMissing(value) ? null : 100 * value, digits, "%");
 }
 
 function showTooltip(event, lines) {

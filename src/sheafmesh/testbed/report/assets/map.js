@@ -5,6 +5,7 @@ const NO_SCORE = 255;
 const SCORE_COLORS = ["#46327e", "#3f4a8a", "#365c8d", "#2b748e", "#228b8d", "#1fa187", "#3dbc74", "#7ad151", "#c8dd22"];
 const GAIN_COLORS = ["#c0392b", "#d6604d", "#eb9078", "#e3bcb0", "#b9bfc9", "#9ec3e0", "#67a5d4", "#3b82c4", "#1d5aa8"];
 const UNKNOWN_COLOR = "#8b95a566";
+const AREA_COLOR = "#8b95a516";
 const LINK_COLOR = "#8b95a555";
 const BRIDGE_COLOR = "#8b95a5cc";
 const CUT_COLOR = "#e5484d";
@@ -23,13 +24,13 @@ function createRampMode(colors, low, high, getValue) {
   const getColor = (frame, index) => {
     const value = getValue(frame, index);
     const rank = Math.floor(((value - low) / (high - low)) * colors.length);
-    return value === undefined ? UNKNOWN_COLOR : colors[Math.min(Math.max(rank, 0), colors.length - 1)];
+    return value === undefined ? UNKNOWN_COLOR : colors[clampValue(rank, 0, colors.length - 1)];
   };
   return { getColor, legend: [createElement("span", "", String(low), swatch, `${high} points`)] };
 }
 
 function createCategoryMode(categories, getCategory) {
-  const colors = new Map(categories.map((category, index) => [category, PALETTE[index % PALETTE.length]]));
+  const colors = new Map(categories.map((category, index) => [category, getPaletteColor(index)]));
   const legend = categories.map((category) => createLegendItem(colors.get(category), category));
   return { getColor: (frame, index) => colors.get(getCategory(frame, index)), legend };
 }
@@ -107,7 +108,7 @@ class CityMap {
     canvas.onwheel = (event) => {
       if (!event.ctrlKey && !event.metaKey) return;
       event.preventDefault();
-      const zoom = Math.min(Math.max(this.view.zoom * Math.exp(-event.deltaY / 300), 1), MAX_ZOOM);
+      const zoom = clampValue(this.view.zoom * Math.exp(-event.deltaY / 300), 1, MAX_ZOOM);
       const scaleAround = (center, offset) => center - ((center - offset) * zoom) / this.view.zoom;
       setView({ zoom, x: scaleAround(event.offsetX, this.view.x), y: scaleAround(event.offsetY, this.view.y) });
     };
@@ -117,7 +118,7 @@ class CityMap {
       hideTooltip();
       if (event.buttons) return setView({ ...this.view, x: this.view.x + event.movementX, y: this.view.y + event.movementY });
       const distances = this.points.map(([x, y]) => Math.hypot(x - event.offsetX, y - event.offsetY));
-      const nearest = distances.reduce((best, distance, index) => (distance < distances[best] ? index : best), 0);
+      const nearest = findMinimumIndex(distances);
       if (distances[nearest] < 12) showTooltip(event, this.describeNode(nearest));
     };
   }
@@ -159,7 +160,7 @@ class CityMap {
     this.points = city.positions.map(project);
     for (const [bus, position] of frame.buses) this.points[bus] = project(position);
     const spacing = side / Math.sqrt(city.ids.length / Object.keys(city.areas).length);
-    const radius = Math.min(Math.max(spacing * 0.22, 1.4), 6);
+    const radius = clampValue(spacing * 0.22, 1.4, 6);
     this.drawAreas(context, project, side);
     this.drawLinks(context, radius);
     this.drawNodes(context, radius);
@@ -171,7 +172,7 @@ class CityMap {
     context.font = "11px system-ui, sans-serif";
     for (const [name, corner] of Object.entries(this.city.areas)) {
       const [x, y] = project(corner);
-      context.fillStyle = "#8b95a516";
+      context.fillStyle = AREA_COLOR;
       context.fillRect(x, y, side, side);
       context.fillStyle = getComputedStyle(this.canvas).getPropertyValue("--muted");
       if (side > 60) context.fillText(name, x, y - 4, side);

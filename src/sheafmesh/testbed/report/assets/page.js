@@ -52,9 +52,11 @@ function renderFigures() {
 function renderCharts() {
   const common = { roundCount: report.round_count, events: data.events };
   const createSeries = (label, color, rows, key, unit = 1) => {
-    const points = rows.map((row) => [row.round, (row[key] ?? null) === null ? null : row[key] / unit]);
+    const points = rows.map((row) => [row.round, isMissing(row[key]) ? null : row[key] / unit]);
     return { label, color, points };
   };
+  const listSeries = (keysByLabel, rows, unit) =>
+    Object.entries(keysByLabel).map(([label, key], index) => createSeries(label, getPaletteColor(index), rows, key, unit));
   const listRows = (byRound) => Object.entries(byRound).map(([round, row]) => ({ ...row, round: Number(round) }));
 
   const scores = [
@@ -65,18 +67,19 @@ function renderCharts() {
   appendChart("learning", scores, { ...common, digits: 1 });
 
   const sensors = [...new Set(Object.values(report.disagreement_by_round).flatMap(Object.keys))].sort();
-  const disagreements = sensors.map((name, i) => createSeries(name, PALETTE[i], listRows(report.disagreement_by_round), name));
+  const disagreementRows = listRows(report.disagreement_by_round);
+  const disagreements = sensors.map((name, index) => createSeries(name, getPaletteColor(index), disagreementRows, name));
   const threshold = { label: "threshold", value: data.disagreement_threshold };
   appendChart("disagreement", disagreements, { ...common, digits: 4, logFloor: 0.001, limit: threshold });
 
   const trafficKeys = { "busiest node": "max_bytes", "95th percentile": "p95_bytes", median: "median_bytes" };
   const wholeRounds = report.traffic.filter(({ round }) => round < report.round_count);
-  const traffic = Object.entries(trafficKeys).map(([label, key], i) => createSeries(label, PALETTE[i], wholeRounds, key, 1000));
+  const traffic = listSeries(trafficKeys, wholeRounds, 1000);
   const budget = { label: "budget", value: report.budget_bytes / 1000 };
   appendChart("traffic", traffic, { ...common, digits: 2, isZeroBased: true, limit: budget });
 
   const latencyKeys = { p99: "p99_ms", "p99.9": "p999_ms", median: "p50_ms" };
-  const latencies = Object.entries(latencyKeys).map(([label, key], i) => createSeries(label, PALETTE[i], listRows(data.latency_by_round), key));
+  const latencies = listSeries(latencyKeys, listRows(data.latency_by_round));
   const limit = { label: "max_p99_ms", value: data.expect.max_p99_ms };
   appendChart("latency", latencies, { ...common, digits: 1, logFloor: 0.1, limit });
 }

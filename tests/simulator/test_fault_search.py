@@ -72,7 +72,9 @@ def test_fault_schedule_with_enough_labels_for_projections_breaks_no_promise():
 
 def test_contribution_that_is_added_twice_is_found(monkeypatch):
     add_part = Accumulator.add_part
-    monkeypatch.setattr(Accumulator, "add_part", lambda accumulator, part: [add_part(accumulator, part) for _ in range(2)])
+    monkeypatch.setattr(
+        Accumulator, "add_part", lambda accumulator, part: [add_part(accumulator, part) for _ in range(2)]
+    )
     assert "double_count" in list_failure_kinds()
 
 

@@ -1,6 +1,6 @@
 """Print the sheaf's ablation tables in Markdown: gains by mode, across tasks, harm, and head privacy.
 
-Usage: OMP_NUM_THREADS=1 python benchmarks/sheaf_ablation.py [--seeds 101 102 103] [--workers N] [--lockstep-only]
+Usage: OMP_NUM_THREADS=1 python benchmarks/sheaf_ablation.py [--seeds 104 105 106] [--workers N] [--lockstep-only]
 
 All runs use scenarios/district.toml and its byte budget. The first three tables come from the lockstep fleet of
 `sheaf_study.fleet`; the last repeats the main comparison on the simulator.
@@ -160,7 +160,7 @@ def measure_tables(seeds: Sequence[int], worker_count: int, is_lockstep_only: bo
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seeds", type=int, nargs="+", default=[101, 102, 103])
+    parser.add_argument("--seeds", type=int, nargs="+", default=[104, 105, 106])
     parser.add_argument("--workers", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--lockstep-only", action="store_true", help="skip the simulator's runs")
     arguments = parser.parse_args()

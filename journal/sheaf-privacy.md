@@ -178,6 +178,27 @@ would gain 0.7 and 1.2 more on similar sites; they would rest on the concealed p
 On DeepSense (eight scenarios and splits, the same site's labels as templates), that decoder is 15.4 points below the real
 58 with separate antennas and 21.2 below 67 with a shared one. It is within 15 on 45% and 28% of the links.
 
+### The margin protects only against weak decoders
+
+Wrong guess: that a sector is silent about the scenes outside it. An independent review trained a network from a scene's 12
+projected values to its whole label, on seeds 2 to 7, and tested it on seeds 0 and 1 (similar sites). The sidelobes are enough.
+
+| decoder | mean margin | within 15 points |
+| --- | --- | --- |
+| template matching, true position | 39.5 | 0% |
+| network, true position | 16.0 | 52% |
+| refined three times, true position | 4.1 | 96% |
+| the same at the estimated position | 27.6 | 47% |
+| the better of that and the neighbour's own head | 19.6 | 58% |
+
+So the concealed position is the protection, and the benchmark now has these networks. It no longer reports template matching
+alone, which passed on every link and misled. The margin stays: it costs 1.2 points on few-label beam heads, and holds
+the least-norm and template reconstructions down where the position is guessed. Thresholding the sidelobes away was not tried,
+since distribution matching and a shifted own head do not need them.
+
+A limit on every link cannot be met by any message that teaches the order of the scenes: an observer that guesses the shift
+from the area's mean alone is right on some links. The limit holds on average against every observer that lacks the position.
+
 ## Blockage: nothing useful is private
 
 Blockage heads are alike across sites (the fleet's mean head scores 6 points below a node's own), and the eight horizons

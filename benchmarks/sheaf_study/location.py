@@ -41,16 +41,29 @@ def shift_beams(node: StudyNode, values: np.ndarray, shift: float) -> np.ndarray
     return np.fft.irfft(spectrum * phases, len(codebook))[:, codebook]
 
 
-def displace_maps(node: StudyNode, sent: Sequence[SentProjection], position_error: float) -> list[SentProjection]:
+def displace_maps(node: StudyNode, sent: Sequence[SentProjection], position_error: int) -> list[SentProjection]:
     """Return `sent` with the maps that an observer assumes if its position is off by `position_error` beams."""
-    return [replace(item, sending_map=shift_beams(node, item.sending_map, round(position_error))) for item in sent]
+    return [replace(item, sending_map=shift_beams(node, item.sending_map, position_error)) for item in sent]
+
+
+def list_beams_from_edge(node: StudyNode, sent: SentProjection) -> np.ndarray:
+    """Return all of the node's beam indices by angle, from the sector's inner edge in the sector's direction."""
+    side, edge = _locate_sector(node, sent)
+    beam_count = len(node.site.codebook)
+    return np.argsort(node.site.codebook)[(edge + side * np.arange(beam_count)) % beam_count]
+
+
+def _locate_sector(node: StudyNode, sent: SentProjection) -> tuple[int, int]:
+    """Return the sector's true side and the angular position of its inner edge."""
+    beams = (build_cosine_basis(len(sent.values)).T @ sent.sending_map).argmax(axis=1)
+    positions, beam_count = np.array(node.site.codebook)[beams], len(node.site.codebook)
+    return 1 if np.median(np.diff(positions) % beam_count) < beam_count / 2 else -1, int(positions[0])
 
 
 def _describe_sector(node: StudyNode, sent: SentProjection) -> tuple[int, float, np.ndarray]:
     """Return the sector's side, its inner edge's distance from the boresight, and the statistics of its predictions."""
     basis, beam_count = build_cosine_basis(len(sent.values)), len(node.site.codebook)
-    positions = np.array(node.site.codebook)[(basis.T @ sent.sending_map).argmax(axis=1)]
-    side = 1 if np.median(np.diff(positions) % beam_count) < beam_count / 2 else -1
+    side, edge = _locate_sector(node, sent)
     outputs = node.stages[sent.stage_index].probe_features["beam"] @ sent.values.T @ basis
     pairs = np.triu_indices(len(basis))
     subspace = np.linalg.svd(outputs, full_matrices=False).Vh[: len(basis) // 2]
@@ -60,4 +73,4 @@ def _describe_sector(node: StudyNode, sent: SentProjection) -> tuple[int, float,
         np.corrcoef(outputs.T)[pairs],
         (subspace.T @ subspace)[pairs],
     )
-    return side, side * (positions[0] - (beam_count - 1) / 2), np.concatenate(statistics)
+    return side, side * (edge - (beam_count - 1) / 2), np.concatenate(statistics)

@@ -33,7 +33,8 @@ MIN_SENDING_LABELS = 40
 # Lengths along the beam axis are fractions of the beam count.
 SECTOR_WIDTH = 12 / 32
 # The margin from the mean best beam to a sector's inner edge trades gain for privacy. It is the sum of some half-widths
-# of the labels' main lobe, whose flank reveals scenes outside the sector, and some standard errors of the mean.
+# of the labels' main lobe, whose flank shows scenes outside the sector, and some standard errors of the mean. It stops
+# linear and template decoders only; against trained ones, the concealed position is the protection.
 MARGIN_HALF_WIDTHS = 2.2
 MARGIN_STANDARD_ERRORS = 1.0
 MAIN_LOBE_POWER_RATIO = 0.3

@@ -13,6 +13,7 @@ from sheafmesh.sync.outer import (
     Replica,
     apply_entry,
     build_entry_factor,
+    compute_max_rate,
     compute_rate,
     expand_exactly,
     weigh_update,
@@ -98,6 +99,13 @@ def test_the_log_converges_on_a_quadratic_and_serves_a_smoother_copy():
 def test_the_rate_falls_to_a_positive_floor():
     rates = [compute_rate(100, 100, index) for index in (1, 20, 100, 10**4, 10**9)]
     assert rates[0] == 1 > rates[1] > rates[2] > rates[3] == rates[4] > 0
+
+
+def test_lag_limits_the_rate_of_a_long_log_only_and_never_to_zero():
+    assert compute_max_rate(mean_lag=0, index=200) == compute_max_rate(mean_lag=10, index=40) == 1
+    rates = [compute_max_rate(mean_lag=10, index=index) for index in (41, 60, 120, 10**9)]
+    assert compute_rate(100, 100, 41) > rates[0] > rates[1] > rates[2] == rates[3] > 0
+    assert compute_max_rate(0.05, index=200) == pytest.approx(4 * compute_max_rate(0.1, index=200))
 
 
 def test_an_entry_with_a_twentieth_of_the_usual_weight_steps_a_twentieth_as_far():

@@ -60,6 +60,12 @@ _FULL_RATE_ENTRY_COUNT = 8
 _RATE_EXPONENT = 0.7
 _MIN_SCHEDULED_RATE = 0.1
 _MAX_WEIGHT_RATIO = 4.0
+# Above this mean lag of the holders, in entries, the rate is limited by its inverse square: lags have a long tail.
+_FULL_RATE_LAG = 0.02
+_MIN_LAGGING_RATE = 0.008
+# Up to this entry no lag limits the rate, since most accuracy is gained by then. The lowest limit then falls steeply.
+_UNLIMITED_ENTRY_COUNT = 40
+_LAGGING_RATE_EXPONENT = 4.0
 
 _MOMENTUM = 0.7
 _UNAVERAGED_ENTRY_COUNT = 4
@@ -106,19 +112,33 @@ def compute_rate(weight: int, mean_weight: float, index: int) -> float:
     The schedule falls to a floor, since a fleet trains for ever. An entry with a fraction of the usual weight, after a
     failover or on the small side of a partition, steps that fraction as far.
     """
-    scheduled_rate = max(min(1.0, _FULL_RATE_ENTRY_COUNT / index) ** _RATE_EXPONENT, _MIN_SCHEDULED_RATE)
-    return float(min(1.0, scheduled_rate * min(weight / mean_weight, _MAX_WEIGHT_RATIO)))
+    return min(1.0, _compute_scheduled_rate(index) * min(weight / mean_weight, _MAX_WEIGHT_RATIO))
+
+
+def compute_max_rate(mean_lag: float, index: int) -> float:
+    """Return the highest rate for entry `index` at which holders that are `mean_lag` entries behind still agree."""
+    if index <= _UNLIMITED_ENTRY_COUNT or mean_lag <= _FULL_RATE_LAG:
+        return 1.0
+    decline = float((_UNLIMITED_ENTRY_COUNT / index) ** _LAGGING_RATE_EXPONENT)
+    min_rate = max(_compute_scheduled_rate(_UNLIMITED_ENTRY_COUNT) * decline, _MIN_LAGGING_RATE)
+    return max((_FULL_RATE_LAG / mean_lag) ** 2, min_rate)
 
 
 def build_entry_factor(
-    codec: FactorCodec, factor_sum: Factor, weight: int, previous_weight: int, basis: Basis, index: int
+    codec: FactorCodec,
+    factor_sum: Factor,
+    weight: int,
+    previous_weight: int,
+    basis: Basis,
+    index: int,
+    max_rate: float = 1.0,
 ) -> bytes:
     """Return the encoded factor of entry `index`, from the sum on `basis` of contributions of total `weight` >= 1.
 
     `previous_weight` is the total of all earlier entries. A fleet with fewer labels gets a stronger weight decay.
     """
     mean_weight = (previous_weight + weight) / index
-    rate = compute_rate(weight, mean_weight, index)
+    rate = min(compute_rate(weight, mean_weight, index), max_rate)
     step_size = (
         rate * _STEP_SIZE * min(mean_weight / _REFERENCE_WEIGHT, _MAX_STEP_WEIGHT_RATIO) ** _STEP_WEIGHT_EXPONENT
     )
@@ -159,6 +179,10 @@ def apply_entry(replica: Replica, codec: FactorCodec, encoded_factor: bytes, bas
     served_weights *= np.float32(max(min(1.0, _UNAVERAGED_ENTRY_COUNT / index), _MIN_AVERAGING_RATE))
     served_weights += replica.served_weights
     return Replica(weights, momentum, served_weights)
+
+
+def _compute_scheduled_rate(index: int) -> float:
+    return float(max(min(1.0, _FULL_RATE_ENTRY_COUNT / index) ** _RATE_EXPONENT, _MIN_SCHEDULED_RATE))
 
 
 def _validate_step(parts: list[tuple[FloatArray, ...]], codec: FactorCodec) -> None:

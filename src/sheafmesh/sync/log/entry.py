@@ -39,6 +39,7 @@ class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
     logged_bytes: Count = 0  # Of the factors after that snapshot entry.
     next_factor_bytes: Count = 0
     mean_arrival: Fraction = 0  # How long recent entries took to reach the average holder.
+    mean_lag: Fraction = 0  # The recent peak of the average holder's lag; see `compute_fleet_lag`.
     factor: bytes = b""
 
     @property

@@ -20,6 +20,7 @@ from sheafmesh.sync.log.contributor import Contributor
 from sheafmesh.sync.log.election import Election
 from sheafmesh.sync.log.entry import FRACTION_UNITS, GENESIS
 from sheafmesh.sync.log.flood import Wave
+from sheafmesh.sync.log.lag import LagMeter
 from sheafmesh.sync.log.messages import Kind, ObjectKey, Survey
 from sheafmesh.sync.log.relay import Relay
 from sheafmesh.sync.log.sequencer import EntryBuilder
@@ -59,6 +60,7 @@ class Holder(Relay):
         self._catch_up = CatchUp(self._stored_chain, self._store)
         self._replay: Replay | None = None
         self._contributor = Contributor(self._store, self._accumulator, self._stored_chain.tip)
+        self._lag_meter = LagMeter()
         self._fetched_keys: list[ObjectKey] = []
         self._stalled_head_count = 0
         self._catch_up_time = inf
@@ -169,6 +171,7 @@ class Holder(Relay):
             holder_count=1,
             lagging_count=int(time - self._catch_up.behind_since > _LAGGING_ROUNDS),
             arrival_sum=round(wave.arrival_delay * FRACTION_UNITS),
+            lag_sum=round(self._lag_meter.mean_lag * FRACTION_UNITS),
             needs_snapshot=self._catch_up.needs_snapshot,
             best_holder=(self._candidate.get_score(wave), self._node_id) if is_candidate else None,
         )
@@ -183,6 +186,7 @@ class Holder(Relay):
         download = self._transfers.downloads.get(self._fetched_keys[0]) if self._fetched_keys else None
         is_stalled = download is not None and time - download.progress_time > _STALLED_DOWNLOAD_ROUNDS
         self._stalled_head_count = self._stalled_head_count + 1 if is_stalled else 0
+        self._lag_meter.record_wave(self._flood.wave, self._catch_up.chain.tip)
         self._follow_head(time)
         self._election.schedule_for_wave(self._flood.wave, self._is_sequencer())
 

@@ -98,6 +98,7 @@ class Survey(msgspec.Struct, array_like=True, frozen=True):
     holder_count: Count = 0
     lagging_count: Count = 0
     arrival_sum: Count = 0
+    lag_sum: Count = 0  # Of the holders' `LagMeter.mean_lag`, in units of a `Fraction`.
     overloaded_count: Count = 0  # Of the holders below a relay that is persistently short of budget.
     needs_snapshot: bool = False
     best_holder: tuple[int, str] | None = None  # Its score as a sequencer, and its id.
@@ -108,6 +109,7 @@ class Survey(msgspec.Struct, array_like=True, frozen=True):
             self.holder_count + other.holder_count,
             self.lagging_count + other.lagging_count,
             self.arrival_sum + other.arrival_sum,
+            self.lag_sum + other.lag_sum,
             self.overloaded_count + other.overloaded_count,
             self.needs_snapshot or other.needs_snapshot,
             max(filter(None, (self.best_holder, other.best_holder)), default=None),

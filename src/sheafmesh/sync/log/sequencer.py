@@ -6,10 +6,11 @@ from math import ceil, floor
 from sheafmesh.sync.log.candidate import MIN_TERM_LENGTH, Candidate
 from sheafmesh.sync.log.catchup import SNAPSHOT_REQUEST_SHARE
 from sheafmesh.sync.log.entry import FRACTION_UNITS, GENESIS, MAX_FRACTION, Entry, EntryFields
+from sheafmesh.sync.log.lag import compute_fleet_lag
 from sheafmesh.sync.log.messages import Survey
 from sheafmesh.sync.log.store import MAX_SNAPSHOT_INTERVAL, ObjectStore
 from sheafmesh.sync.log.sums import Part
-from sheafmesh.sync.outer import build_entry_factor
+from sheafmesh.sync.outer import build_entry_factor, compute_max_rate
 
 # A busy relay sends each modality's entry or sum about five times, with requests, announcements and offers on top.
 _FACTOR_BUDGET_SHARE = 0.18
@@ -17,6 +18,8 @@ _FACTOR_OVERHEAD_BYTES = 440
 _CATCH_UP_FACTOR_SHARE = 0.4
 _MAX_LAGGING_SHARE = 0.1
 _MAX_OVERLOADED_SHARE = 0.02
+# A step that lag limits to less than this rate gains little from more bytes, and short entries are replayed sooner.
+_MIN_FULL_SIZE_RATE = 0.05
 # The change of the factor size from one entry to the next.
 _OVERLOAD_SHRINK_FACTOR = 0.85
 _CATCH_UP_SHRINK_FACTOR = 0.6
@@ -50,10 +53,12 @@ class EntryBuilder:
         """Return the entry after `head`, whose weights have `digest`, for the contributions `total`."""
         parent, index = head.fields, head.index + 1
         factor, weight, contributor_count = b"", 0, 0
+        mean_lag = compute_fleet_lag(parent, survey)
+        max_rate = compute_max_rate(mean_lag / FRACTION_UNITS, index)
         if total is not None:
             basis = self._store.get_basis(head)
             factor = build_entry_factor(
-                self._store.codec, total.values, total.weight, parent.cumulative_weight, basis, index
+                self._store.codec, total.values, total.weight, parent.cumulative_weight, basis, index, max_rate
             )
             weight, contributor_count = total.weight, total.contributor_count
         term_start_index = index if is_new_term else parent.term_start_index
@@ -61,11 +66,7 @@ class EntryBuilder:
         if is_new_term:
             # The first entry of a term has few contributors, whatever the size of the fleet.
             contributor_count = parent.mean_contributor_count
-        mean_arrival, mean_holder_count = parent.mean_arrival, parent.mean_holder_count
-        if not is_new_term and survey.holder_count:
-            mean_holder_count = _update_mean(mean_holder_count, survey.holder_count)
-            arrival = max(1, survey.arrival_sum // survey.holder_count)
-            mean_arrival = (mean_arrival + arrival) // 2 if mean_arrival else arrival
+        mean_arrival, mean_holder_count = _update_survey_means(parent, Survey() if is_new_term else survey)
         fields = EntryFields(
             index=index,
             origin=self._choose_origin(head, time),
@@ -83,8 +84,9 @@ class EntryBuilder:
             support=parent.support + _estimate_total_weight(weight, parent) + 1,
             snapshot_index=index if is_snapshot else parent.snapshot_index,
             logged_bytes=0 if is_snapshot else parent.logged_bytes + len(factor),
-            next_factor_bytes=self._choose_factor_bytes(parent.next_factor_bytes, survey),
-            mean_arrival=min(mean_arrival, MAX_FRACTION),
+            next_factor_bytes=self._choose_factor_bytes(parent.next_factor_bytes, survey, max_rate),
+            mean_arrival=mean_arrival,
+            mean_lag=mean_lag,
             factor=factor,
         )
         return Entry.create(fields)
@@ -104,13 +106,13 @@ class EntryBuilder:
         is_granted = survey.needs_snapshot and interval >= _MIN_SNAPSHOT_INTERVAL * (1 if is_worthwhile else 3)
         return is_granted or interval >= MAX_SNAPSHOT_INTERVAL
 
-    def _choose_factor_bytes(self, previous_bytes: int, survey: Survey) -> int:
-        """Shrink entries quickly while relays are overloaded or many holders catch up, and grow them slowly."""
+    def _choose_factor_bytes(self, previous_bytes: int, survey: Survey, max_rate: float) -> int:
+        """Shrink entries quickly while relays are overloaded or many holders lag, and grow them slowly."""
         max_bytes = self._max_factor_bytes
         factor_bytes = min(previous_bytes or max_bytes, max_bytes)
         if survey.overloaded_count > _MAX_OVERLOADED_SHARE * survey.holder_count:
             factor_bytes *= _OVERLOAD_SHRINK_FACTOR
-        elif survey.lagging_count > _MAX_LAGGING_SHARE * survey.holder_count:
+        elif survey.lagging_count > _MAX_LAGGING_SHARE * survey.holder_count or max_rate < _MIN_FULL_SIZE_RATE:
             factor_bytes = max(
                 _CATCH_UP_SHRINK_FACTOR * factor_bytes, min(factor_bytes, _CATCH_UP_FACTOR_SHARE * max_bytes)
             )
@@ -124,6 +126,15 @@ def _estimate_total_weight(weight: int, parent: EntryFields) -> int:
     if not parent.has_sufficient_contributors:
         return weight
     return max(weight, weight * parent.mean_holder_count // parent.mean_contributor_count)
+
+
+def _update_survey_means(parent: EntryFields, survey: Survey) -> tuple[int, int]:
+    """Return `mean_arrival` and `mean_holder_count` for the entry after `parent`."""
+    if not survey.holder_count:
+        return parent.mean_arrival, parent.mean_holder_count
+    arrival = max(1, survey.arrival_sum // survey.holder_count)
+    mean_arrival = (parent.mean_arrival + arrival) // 2 if parent.mean_arrival else arrival
+    return min(mean_arrival, MAX_FRACTION), _update_mean(parent.mean_holder_count, survey.holder_count)
 
 
 def _update_mean(mean: int, count: int) -> int:

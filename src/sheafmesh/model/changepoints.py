@@ -1,6 +1,5 @@
 """Candidate change points in a node's rows, which are in order of arrival."""
 
-from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -12,10 +11,9 @@ SEGMENT_GROWTH = 1.3
 
 
 class Segment(NamedTuple):
-    """Consecutive rows, the Gram matrix X^T X of their features, and the share of them that counts as evidence."""
+    """Consecutive rows, and the share of them that counts as evidence."""
 
     rows: slice
-    gram: FloatArray
     independence: float
 
 
@@ -32,16 +30,14 @@ def list_change_points(features: FloatArray, targets: FloatArray) -> list[Change
     while (length := max(lengths[-1] + 1, round(lengths[-1] * SEGMENT_GROWTH))) <= row_count / 2:
         lengths.append(length)
     indices = sorted(index for index in {*lengths, *(row_count - size for size in lengths)} if index >= MIN_OLD_ROWS)
-    grams = np.array([features[start:stop].T @ features[start:stop] for start, stop in pairwise([0, *indices, None])])
-    old_grams, new_grams = grams.cumsum(axis=0)[:-1], grams[::-1].cumsum(axis=0)[::-1][1:]
     steps = _compute_steps(features)
     max_ratio = min(float(steps.mean()), float(_compute_steps(targets).mean()), 1.0)
     return [
         ChangePoint(
-            Segment(slice(0, index), old_gram, _compute_independence(steps[: index - 1], max_ratio)),
-            Segment(slice(index, row_count), new_gram, _compute_independence(steps[index:], max_ratio)),
+            Segment(slice(0, index), _compute_independence(steps[: index - 1], max_ratio)),
+            Segment(slice(index, row_count), _compute_independence(steps[index:], max_ratio)),
         )
-        for index, old_gram, new_gram in zip(indices, old_grams, new_grams, strict=True)
+        for index in indices
     ]
 
 

@@ -35,7 +35,8 @@ def remove_residual_change(
     if not change_points:
         return targets
     identity, variance = np.eye(features.shape[1]), CHANGE_VARIANCES[task]
-    full_gram = change_points[0].old.gram + change_points[0].new.gram
+    segments = np.split(features, [old.rows.stop for old, _ in change_points])
+    *old_grams, full_gram = np.cumsum([segment.T @ segment for segment in segments], axis=0)
     inverse = np.linalg.inv(full_gram + RIDGE * identity)
     residuals = targets - features @ (inverse @ (features.T @ targets)).astype(np.float32)
     energy = max(float(np.vdot(residuals, targets)), 1e-12)
@@ -49,7 +50,7 @@ def remove_residual_change(
 
     # D on all rows is no change, but a weaker ridge penalty, which many rows favour. A change must explain more.
     null_evidence = max(fit_change(slice(None), full_gram)[1], 0.0)
-    changes, evidences = zip(*(fit_change(old.rows, old.gram) for old, _ in change_points), strict=True)
+    changes, evidences = zip(*map(fit_change, (old.rows for old, _ in change_points), old_grams), strict=True)
     log_odds = (np.array(evidences) - null_evidence) * [new.independence for _, new in change_points]
     log_odds += CHANGE_LOG_PRIOR - np.log(len(changes))
     probabilities = np.exp(log_odds - np.logaddexp.reduce(log_odds, initial=0))

@@ -14,6 +14,9 @@ Old labels are corrected, not dropped: a shift along the beam axis (`model/rotat
 newest arrivals (`model/drift.py`). Because the correction is a relabelling, the heads, the sheaf and the encoders'
 objective did not change.
 
+This entry measures the first estimator of the shift, which used thresholds. [drift-posterior.md](drift-posterior.md)
+replaces it with a posterior; the displacement, the residual head and the guards for correlated rows stayed.
+
 ## What is attainable
 
 Unless stated, figures are points on seeds 0 to 3 with fixed central encoders and no sheaf, as in
@@ -111,15 +114,15 @@ measured apart.
 The references used to be interpolated from the drift's end to the last round, which understated `central` at round 170
 by 9 points. They are now trained at that round too.
 
-## What limits it
+## False alarms of the residual head on a large model
 
-The harm is a mean over ten nodes, four of them rooftops near 0, so one to three beam nodes decide it. On seed 102, two
-nodes with three and four labels missed a turn by 2.5 beams that `central` found, and two had at most one label. `central`
-always has a report, so the next step is to check whether these nodes got theirs, and to lower the threshold further
-where the share is high. On seed 101 one node was 40 points below `local` at round 200 only; the cause was not examined.
+`large-model` stayed at its target only from rounds 115, 20 and 155 at commit 38a8c08. On seed 101's saved encoders,
+allowing a residual head on fewer than 16 rows takes one blockage node from 83.5 to 55-58 in rounds 94 to 104. That is
+the third bug above, whose fix came after that measurement. With it, no node of that run corrects a label in the first
+130 rounds, and at commit bc670ea seeds 101 and 103 stay at the target from rounds 40 and 30.
 
 ## Cost
 
-One estimate takes 11 to 20 ms for up to 500 rows, and 50 ms for 3,000 or after a rotation with many labels, on a loaded
-machine, plus a forward pass. So it is reused for 8 to 32 rounds: by calculation about 1 ms a round in
+With thresholds, one estimate took 11 to 20 ms for up to 500 rows, and 50 ms for 3,000 or after a rotation with many
+labels, on a loaded machine, plus a forward pass. So it is reused for 8 to 32 rounds: by calculation about 1 ms a round in
 `district`, like the first remedy, and 6 ms or more when labels arrive every round.

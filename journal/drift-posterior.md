@@ -87,9 +87,21 @@ version's estimator, and gained 0.3 to 2.4 points. The second run also has a she
 The posterior closes 99% to 104% of the gap at round 170. Before the drift, both versions correct beam labels in 0.17% of
 the nodes' rounds. The second run is 0.13 points lower at round 100; the sheaf's part in that was not measured apart.
 
-Seed 4 misses at round 170 only. Its two worst nodes (14.1 and 10.9) have had no label since the drift began, and nor have
-six of its worst ten. At 0.05 labels a round that happens to 3% of the nodes, and no estimator of a node's own labels can
+Seed 4 misses at round 170 only. Its two worst nodes (14.1 and 10.9) have had no label since the drift began, nor have
+five more of its worst ten. At 0.05 labels a round that happens to 3% of the nodes, and no estimator of a node's own labels can
 change it.
+
+On `drift-fast` (seeds 0 to 7) and `drift-small` (0 to 6), the harm is at most -2.6 and -2.4, with `local` trained at the
+first unexcused round only.
+
+On the report seeds (`python benchmarks/targets.py DIR drift`, commit c0f3af8), the target is held from round 170, and the
+harm passes 1 at one round in two runs:
+
+- Seed 101, 1.8 at round 200 and under -3 before. It is not the drift. A node restarted 0.02 rounds before it was scored,
+  served no model yet, and counted as 0 instead of 71. That explains the earlier 1.7 too, most likely.
+- Seed 102, 1.7 at round 170 and negative afterwards. A node with 16 old and 3 new labels missed a turn, as `central` did,
+  and followed it by round 180. Another scored 54 for ten rounds, between 83 and 91, after its third and fourth new
+  labels. The estimate after the fourth may wait 8 rounds; a shorter interval for nodes with few arrivals is untried.
 
 ## Cost
 

@@ -84,8 +84,9 @@ the node did not probe, because a neighbour that needs no entry counted as a sec
 | nodes with one neighbour that is no deeper | 5 | 16,700 |
 | every node | 5 | 16,400 |
 
-Every node now probes if the sensor has at most 16 holders; a larger fleet does so only in its first entries, while its mean count rises. On real processes and a busy machine,
-before this change, 10 of 55 rounds had a late holder, so loss is not the only cause there.
+Every node now probes if the sensor has at most 16 holders; a larger fleet does so only in its first entries, while its mean
+count rises. On real processes and a busy machine, before this change, 10 of 55 rounds had a late holder, so loss is not the
+only cause there.
 
 One class now holds both kinds of probe, with identical counters on 30 fault seeds. We kept two triggers: if only a late entry
 caused probes, they could all precede the entry of a busy sequencer, and one lost announcement would again start an election.

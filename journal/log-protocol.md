@@ -107,3 +107,11 @@ estimate. On 120 nodes with 400 ms links, mean traffic in rounds 3 to 8 fell fro
 stayed at 980 bytes where they had shrunk to 500. The share counted did not improve: that mesh is a round deep.
 
 Later work on heals and flapping is in [catch-up.md](catch-up.md), and on depth in [deep-meshes.md](deep-meshes.md).
+
+## A sequencer on a bus
+
+Fault seed 1244 failed at the probe of a heal that had long agreed. The sequencer was on a bus that changed its only link
+just after appending an entry. When both ends open a link at once, every hello of the handshake is sent before its sender
+counts the link as established, so none carried a beacon. The new neighbour heard of the entry at the mid-round hello, 0.04
+rounds after a holder had elected itself. A node now answers the datagram that establishes a link, and the entry crossed 0.02
+rounds after the move.

@@ -130,3 +130,15 @@ def test_identity_file_round_trip():
     assert Identity.from_bytes(identity.to_bytes()) == identity
     with pytest.raises(ValueError, match="not a version 1"):
         Identity.from_bytes(identity.to_bytes()[1:])
+
+
+def test_both_ends_of_a_simultaneously_opened_link_reply_once_after_it_is_established():
+    tables = create_table("a", "b"), create_table("b", "a")
+    established_replies = []
+    for _ in range(5):
+        datagrams = [seal_packet(table) for table in tables]
+        for table, datagram in zip(tables, datagrams[::-1], strict=True):
+            delivery = table.open_datagram(datagram, 0.0)
+            if delivery.needs_reply and table.links[delivery.peer_id].is_established:
+                established_replies.append(delivery.peer_id)
+    assert sorted(established_replies) == ["a", "b"]

@@ -156,10 +156,11 @@ class LinkTable:
             raise RefusalError("duplicate", f"counter {header.counter} was seen before")
         is_current = packet.receiver_boot_prefix == self._boot_id[: wire.BOOT_PREFIX_BYTES]
         is_latest = header.counter == window.highest
+        # The hello that answers a newly established link is the first that can carry a beacon.
+        needs_reply = is_latest and (is_new_incarnation or not is_current or not link.is_established)
         if is_latest:
             link.introduction, link.keys, link.boot_id = introduction, keys, header.boot_id
             link.is_established, link.heard_at, link.peer_time = is_current, now, packet.time
-        needs_reply = is_latest and (is_new_incarnation or not is_current)
         return Delivery(link.peer.id, packet, header.is_clock_confirmed, is_current, needs_reply)
 
     def _verify_introduction(self, node_id: str, introduction: wire.Introduction) -> None:

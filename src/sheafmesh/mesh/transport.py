@@ -14,7 +14,7 @@ from sheafmesh.mesh.refusals import RefusalError
 
 # Hellos are sent in mid-round, when this round's entries have passed, so that their beacons repair what was lost.
 _HELLO_PHASE = 0.5
-_MAX_EXTRA_HELLOS_PER_ROUND = 3
+_MAX_EXTRA_HELLOS_PER_ROUND = 4  # What a new link takes if both ends open it at once.
 
 
 class Transport:

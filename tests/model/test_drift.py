@@ -302,16 +302,26 @@ def test_new_node_waits_for_its_encoders_before_the_first_estimate(model):
 
 
 @pytest.mark.parametrize(("neighbor_site", "is_followed"), [(TURNED_SITE, True), (SITE, False)])
-def test_neighbor_with_a_rotation_corroborates_one_new_label(model, neighbor_site, is_followed):
-    batches = [render_history((SITE, 100), (TURNED_SITE, 1)), render_history((SITE, 100), (neighbor_site, 3), seed=2)]
+@pytest.mark.parametrize(("label_count", "arrival_round"), [(3, 0), (10, drift.MIN_ESTIMATE_INTERVAL_ROUNDS)])
+def test_neighbor_with_a_rotation_corroborates_one_new_label(
+    model, neighbor_site, is_followed, label_count, arrival_round
+):
+    batches = [
+        render_history((SITE, 100), (TURNED_SITE, 1)),
+        render_history((SITE, 100), (neighbor_site, label_count), seed=2),
+    ]
     learners = [Learner(CONFIG, model.private, None, seed=0) for _ in batches]
     messages = [{}, {}]
 
-    for number in range(drift.MIN_ESTIMATE_INTERVAL_ROUNDS + 1):
+    def select_arrivals(batch, number):
+        arrivals = [(0, slice(100)), (arrival_round, slice(100, None))]
+        return [batch.select_rows(rows) for round_number, rows in arrivals if round_number == number]
+
+    for number in range(arrival_round + drift.MIN_ESTIMATE_INTERVAL_ROUNDS + 1):
         results = [
             learner.run_round(
                 JobInput(
-                    number, lambda: model.encoders, [batch] if number == 0 else [], {"peer": b"key"}, received, dict
+                    number, lambda: model.encoders, select_arrivals(batch, number), {"peer": b"key"}, received, dict
                 )
             )
             for learner, batch, received in zip(learners, batches, reversed(messages), strict=True)

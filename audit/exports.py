@@ -33,7 +33,7 @@ def record_export(
     """Evaluate the model.pt2 in `directory`, which is a `Fleet.copy_node` result from `copy_time`."""
     source = targets[directory.name].source
     program = torch.export.load(directory / "model.pt2")
-    tensors = {name: tensor.detach().numpy() for name, tensor in {**program.state_dict, **program.constants}.items()}
+    tensors = _get_tensors(program)
     queries, probe_inputs = source.create_queries(), targets[PROBE_NODE_ID].source.create_queries()
     outputs = program.module()({sensor: torch.from_numpy(queries[sensor]) for sensor in source.input_shapes})
     recorder.write_record(
@@ -51,6 +51,16 @@ def record_export(
     heads = [tensor for name, tensor in tensors.items() if name.startswith("heads.")]
     needles = [needle for head in heads for rows in (head, head.T) for needle in extract_needles(rows)]
     recorder.write_record("secret", node=source.node_id, name=f"heads of round {round_number}", needles=needles)
+
+
+def load_encoder_weights(export_path: Path, sensor_index: int) -> dict[str, np.ndarray]:
+    """Return the `state_dict()` of one encoder of an exported model."""
+    prefix, tensors = f"encoders.{sensor_index}.", _get_tensors(torch.export.load(export_path))
+    return {name.removeprefix(prefix): tensor.copy() for name, tensor in tensors.items() if name.startswith(prefix)}
+
+
+def _get_tensors(program: torch.export.ExportedProgram) -> dict[str, np.ndarray]:
+    return {name: tensor.detach().numpy() for name, tensor in {**program.state_dict, **program.constants}.items()}
 
 
 def _compute_embeddings(tensors: dict[str, np.ndarray], sensor_index: int, readings: np.ndarray) -> np.ndarray:

@@ -108,20 +108,21 @@ def start_on_damaged_copy(fleet: Fleet, node_id: str, damage_kind: str) -> None:
         database_path.write_bytes(b"")
     else:
         (database_path if damage_kind == "remove_database" else log_path).unlink()
-    _attempt_start(fleet, node_id, damage_kind, directory, directory / "data", "corrupt")
+    attempt_start(fleet, node_id, damage_kind, directory, "corrupt")
 
 
 def start_second_process(fleet: Fleet, node_id: str) -> None:
     directory = fleet.directory / "copies" / "second_process"
     shutil.copytree(fleet.targets[node_id].directory, directory, ignore=shutil.ignore_patterns("data"))
-    _attempt_start(fleet, node_id, "second_process", directory, fleet.get_data_directory(node_id), "is in use")
+    data_directory = str(fleet.get_data_directory(node_id))
+    attempt_start(fleet, node_id, "second_process", directory, "is in use", data_directory=data_directory)
 
 
-def _attempt_start(
-    fleet: Fleet, node_id: str, name: str, directory: Path, data_directory: Path, expected_text: str
+def attempt_start(
+    fleet: Fleet, node_id: str, name: str, directory: Path, expected_text: str, **overrides: object
 ) -> None:
     """Start a node without peers on free ports, and record whether it exits before it answers."""
-    with start_isolated_node(fleet, node_id, directory, data_directory=str(data_directory)) as (_, process):
+    with start_isolated_node(fleet, node_id, directory, **overrides) as (_, process):
         exit_status = process.poll()
     output = (directory / "node.log").read_text()
     fleet.recorder.write_record(

@@ -10,7 +10,7 @@ from collections import defaultdict
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
-from audit import isolated, probes
+from audit import full_disk, isolated, probes, reconfiguration
 from audit.clients import Workload, record_resumed_rounds, send_request
 from audit.exports import export_models, record_export
 from audit.fleet import DIAMETER_HOPS, INVENTORY, Fleet, wait_until
@@ -206,6 +206,9 @@ def run_schedule(output_directory: Path, seed: int, round_seconds: float) -> Non
             record_resumed_rounds(recorder, target)
         isolated.probe_http_with_token(fleet, FULL_NODE_ID)
         isolated.probe_wrong_clocks(fleet, FULL_NODE_ID)
+        reconfiguration.probe_sensor_changes(fleet)
+        reconfiguration.probe_model_changes(fleet, fleet.directory / "copies" / "last" / FULL_NODE_ID / "model.pt2")
+        full_disk.probe_full_disk_starts(fleet, FULL_NODE_ID)
     finally:
         fleet.release_resources()
         recorder.sync_file()

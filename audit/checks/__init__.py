@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from audit.checks import answers, availability, durability, exchanges, network, refusals
+from audit.checks import answers, availability, durability, exchanges, network, refusals, restarts
 from audit.checks.result import Result
 from audit.history import History
 
@@ -36,7 +36,10 @@ FLEET_CHECKS: dict[str, Check] = {
     "bad_start": refusals.check_bad_start,
     "http_status": exchanges.check_http_status,
     "http_equivalence": exchanges.check_http_equivalence,
-    "wrong_clock": durability.check_wrong_clock,
+    "wrong_clock": restarts.check_wrong_clock,
+    "sensor_change": restarts.check_sensor_change,
+    "full_disk_start": restarts.check_full_disk_start,
+    "fleet_mismatch": refusals.check_fleet_mismatch,
 }
 
 

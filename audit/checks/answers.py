@@ -47,13 +47,17 @@ def check_answer_consistency(history: History) -> Result:
     return result
 
 
+def compute_accuracy(history: History, node_id: str, picks: list[int]) -> float:
+    """Return the share of the node's query rows whose pick is within BEAM_TOLERANCE of the label."""
+    return float(np.mean(np.abs(np.subtract(picks, history.nodes[node_id]["beam_labels"])) <= BEAM_TOLERANCE))
+
+
 def check_answer_accuracy(history: History) -> Result:
     """No fault makes a node pick wrong beams for the full set of query rows."""
     result, accuracies = Result(), []
     for record in history.get_replies("predict"):
         if record["task"] == "beam" and len(record["rows"]) == QUERY_ROW_COUNT:
-            errors = np.subtract(record["reply"]["picks"], history.nodes[record["node"]]["beam_labels"])
-            accuracies.append(np.mean(np.abs(errors) <= BEAM_TOLERANCE))
+            accuracies.append(compute_accuracy(history, record["node"], record["reply"]["picks"]))
             result.add_observation(
                 accuracies[-1] >= MIN_ACCURACY, f"{history.format_location(record)}: accuracy {accuracies[-1]:.2f}"
             )

@@ -5,8 +5,6 @@ import itertools
 import math
 from collections.abc import Iterator
 
-from audit.checks.answers import SIGNATURE_TOLERANCE
-from audit.checks.availability import EXEMPT_ROUNDS, STALL_ROUNDS
 from audit.checks.result import Result
 from audit.history import History, Record
 
@@ -61,32 +59,6 @@ def check_resumed_round(history: History) -> Result:
                 result.add_observation(
                     start["round"] is not None and start["round"] >= max(reported_rounds),
                     f"{history.format_location(start)}: disk has {start['round']}, reported {max(reported_rounds)}",
-                )
-    return result
-
-
-def check_wrong_clock(history: History) -> Result:
-    """Across restarts with wrong clocks, the node answers and commits, and a round names one model and never falls."""
-    result = Result()
-    for record in history.get_records("clock_steps"):
-        last_round, last_signature = -1, math.nan
-        for start in record["starts"]:
-            location, commit_rounds = f"{record['node']} with a clock error of {start['error_seconds']} s", 0.0
-            result.add_observation(bool(start["answers"]), f"{location}: did not start")
-            for answer in start["answers"]:
-                elapsed_rounds, reply = answer["elapsed_rounds"], answer["reply"]
-                if answer["status"] != 200:
-                    result.add_observation(elapsed_rounds < EXEMPT_ROUNDS, f"{location}: {answer}")
-                    continue
-                round_number, signature = int(reply["model_version"]), reply["signatures"][0]
-                if round_number > last_round:
-                    last_round, last_signature, commit_rounds = round_number, signature, elapsed_rounds
-                result.add_observation(
-                    round_number == last_round
-                    and abs(signature - last_signature) <= SIGNATURE_TOLERANCE
-                    and elapsed_rounds - commit_rounds <= STALL_ROUNDS,
-                    f"{location}: round {round_number} with signature {signature:.4f} after {elapsed_rounds:.1f} "
-                    f"rounds; round {last_round} had {last_signature:.4f} after {commit_rounds:.1f}",
                 )
     return result
 

@@ -31,6 +31,19 @@ def check_bad_request(history: History) -> Result:
     return result
 
 
+def check_fleet_mismatch(history: History) -> Result:
+    """A link comes up if both ends have equal encoders. Otherwise it stays down, and both count `fleet_mismatch`."""
+    result = Result()
+    for record in history.get_records("pairing"):
+        link_states = [link["is_up"] for link in record["reply"].get("links", [])]
+        mismatch_count = record["reply"].get("refusals", {}).get("fleet_mismatch", 0)
+        result.add_observation(
+            link_states == [record["is_equal"]] and (mismatch_count == 0) == record["is_equal"],
+            f"{record['node']}, {record['name']}: is_up {link_states}, fleet_mismatch {mismatch_count}",
+        )
+    return result
+
+
 def _has_started_without_loss(history: History, start: Record) -> bool:
     """Return whether the start-up log line has the last reported round and the last acknowledged sample count."""
     match = re.search(r"started: durable round (\d+), (\d+) samples", start["output"])
@@ -47,7 +60,7 @@ def _has_started_without_loss(history: History, start: Record) -> bool:
 
 
 def check_bad_start(history: History) -> Result:
-    """A node on a damaged or locked data directory exits before it answers, and names the cause.
+    """A node on a damaged, locked or incompatible data directory exits before it answers, and names the cause.
 
     Removing the write-ahead log is no damage if SQLite had just copied all of it into the database.
     """

@@ -15,13 +15,15 @@ import pytest
 from audit.attach import has_running_node
 from audit.checks import CLIENT_CHECKS, FLEET_CHECKS, run_checks
 from audit.history import History, load_history
-from audit.samples import QUERY_ROW_COUNT, extract_needles
+from audit.samples import INITIAL_ROW_COUNT, QUERY_ROW_COUNT, extract_needles
 
 REPOSITORY_ROOT = Path(__file__).parents[2]
 READING = np.array([[0.1, 0.2, 0.3, 0.4]], np.float32)
 ROWS = list(range(QUERY_ROW_COUNT))
 EMPTY_LOG_SEQUENCER = {"is_in_sync": True, "entry_index": 1, "sequencer": "b"}
 VALID_REPLY = {"model_version": "3", "signatures": [1.0]}
+FULL_DISK = {"is_disk_full": True, "ingest": {"status": 507, "reply": {}}}
+MISMATCH = {"refusals": {"fleet_mismatch": 1}}
 DOWN_ROUNDS = {"a": [10, 11], "b": [20, 21]}
 
 
@@ -67,11 +69,14 @@ def create_responses(*variants):
     return [valid | variant for variant in variants]
 
 
-def create_starts(*rounds_per_start, signature=1.0):
+def create_starts(*rounds_per_start, signature=1.0, **fields):
     """Return starts that answer once a round, with the given round numbers. None is a 503."""
     return [
         {
-            "error_seconds": -5,
+            "name": "restart",
+            "sample_count": 4,
+            "picks": ROWS,
+            "ingest": {"status": 200, "reply": {"duplicate_count": INITIAL_ROW_COUNT}},
             "answers": [
                 {
                     "elapsed_rounds": index,
@@ -81,6 +86,7 @@ def create_starts(*rounds_per_start, signature=1.0):
                 for index, round_number in enumerate(round_numbers)
             ],
         }
+        | fields
         for round_numbers in rounds_per_start
     ]
 
@@ -132,6 +138,10 @@ def records():
         create_record("http_exchange", 3, node="a", allows_overload=False, responses=create_responses({}, {})),
         create_record("http_exchange", 4, node="a", allows_overload=True, responses=create_responses({"status": 429})),
         create_record("clock_steps", 31, node="a", starts=create_starts([None, 1, 2], [2, 3])),
+        create_record("sensor_changes", 32, node="a", starts=create_starts([None, 29, 30], [31])),
+        create_record("full_disk_starts", 33, node="a", starts=create_starts([30] * 5, **FULL_DISK)),
+        create_operation("pairing", "a", 34, {"links": [{"is_up": True}], "refusals": {}}, name="x", is_equal=True),
+        create_operation("pairing", "a", 35, {"links": [{"is_up": False}], **MISMATCH}, name="x", is_equal=False),
     ]
 
 
@@ -210,6 +220,26 @@ VIOLATIONS = [
             create_starts([1, 2]) + create_starts([2], signature=1.1),
         )
     ),
+    *(
+        ("sensor_change", "sensor_changes", "a", (32, 32), {"starts": starts}, {})
+        for starts in (
+            [{"name": "exited", "answers": []}],
+            create_starts([28]),
+            create_starts([30] * 5),
+            create_starts([30], sample_count=3),
+            create_starts([30], picks=ROWS[::-1]),
+            create_starts([30], ingest={"status": 409, "reply": {}}),
+            create_starts([30], ingest=FULL_DISK["ingest"]),
+        )
+    ),
+    *(
+        ("full_disk_start", "full_disk_starts", "a", (33, 33), {"starts": create_starts(*rounds, **FULL_DISK)}, {})
+        for rounds in ([[30], [None, None]], [[31], [30]])
+    ),
+    ("fleet_mismatch", "pairing", "a", (34, 34), {}, {"links": [{"is_up": False}]}),
+    ("fleet_mismatch", "pairing", "a", (34, 34), {}, MISMATCH),
+    ("fleet_mismatch", "pairing", "a", (35, 35), {}, {"links": [{"is_up": True}]}),
+    ("fleet_mismatch", "pairing", "a", (35, 35), {}, {"refusals": {}}),
 ]
 
 

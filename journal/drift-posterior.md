@@ -108,3 +108,24 @@ harm passes 1 at one round in two runs:
 The shift takes 6, 9, 18 and 17 ms for up to 50, 250, 600 and 1,024 rows of an unchanged site (3, 6, 16 and 17 before), and
 6 to 21 ms after a rotation (6 to 25), on a loaded machine, once in 8 to 32 rounds. The estimate now follows the training
 steps and shares the heads' forward pass, so the encoders train on a correction one round later than before.
+
+## An outlier that confirmed itself
+
+The final measurements showed a node of `district`, seed 102, falling from 88 to 0 at round 132 and staying there, with no
+drift. Its 31st label lay 11 beams from the head's prediction. That gave an own probability of 0.43, which it reported. The
+neighbours' shares returned it as a report of weight 0.05, and with that prior the same label turned the antenna. The 0.17%
+of corrected rounds above had not shown how large a false correction can be.
+
+In that run's 508 estimates, a report of weight 0.05, 0.2 and 1 for the newest row moved the labels by over a beam in 5, 8 and
+9. So a weak report is nearly as dangerous as a full one. Replayed as under [Each change](#each-change), over 23 pairs:
+
+| guard | `drift`, round 170 | harm | alone, round 170 |
+| --- | --- | --- | --- |
+| none | 78.7 | -2.37 | 65.7 |
+| no weight for shares under 0.04 / 0.08 | 78.3 / 77.8 | -2.23 / -2.07 | |
+| under 0.03, and ten times the outlier density | 78.2 | -2.24 | 60.6 |
+| under 0.02, after subtracting 0.15 / 0.3 of the own report | 78.3 / 78.1 | -2.25 / -2.18 | |
+
+A higher outlier density slows nodes that have no report, which are the ones that start reports. A floor alone failed a unit
+test with four neighbours, where the echo is 0.057. We took the last row with 0.2. A true report from elsewhere can still meet an
+outlier on an unchanged node, and a node with one neighbour that has no other still hears part of its echo.

@@ -16,7 +16,11 @@ from typing import NamedTuple
 OWN_SHARE_WEIGHT = 0.3
 RECENT_ROUND_COUNT = 64
 MIN_PROBABILITY = 0.2  # Noisy labels of an unchanged site give less. The own report rises from 0 here to 1 at 1.
-FULL_SHARE = 0.2  # A rise to this share has a total weight of 1.
+# A rise from MIN_SHARE to FULL_SHARE has a total weight of 1. Less is one uncertain report from a distant node.
+MIN_SHARE = 0.02
+FULL_SHARE = 0.2
+# Up to this much of a node's own report returns in its neighbours' shares. It would let one outlier confirm itself.
+ECHO_SHARE = 0.2
 LEVEL_DECAY = 0.98  # Per round. It lets a later rise count again.
 # Arrival times are not stored, so after a start the newest rows are taken to have arrived at this interval.
 ASSUMED_ARRIVAL_INTERVAL_ROUNDS = 16
@@ -41,8 +45,10 @@ class RotationReports:
 
     def get_share(self) -> float:
         """Return the share to send to the neighbours."""
-        own_report = max(self.own_probability - MIN_PROBABILITY, 0.0) / (1 - MIN_PROBABILITY)
-        return OWN_SHARE_WEIGHT * own_report + (1 - OWN_SHARE_WEIGHT) * self.neighbor_share
+        return OWN_SHARE_WEIGHT * self._get_own_report() + (1 - OWN_SHARE_WEIGHT) * self.neighbor_share
+
+    def _get_own_report(self) -> float:
+        return max(self.own_probability - MIN_PROBABILITY, 0.0) / (1 - MIN_PROBABILITY)
 
     def record_round(self, rows: range) -> float:
         """Credit a rise of `neighbor_share`, given the buffered `rows`. Return the weight that they gained."""
@@ -50,7 +56,8 @@ class RotationReports:
             ages = range(RECENT_ROUND_COUNT, 0, -1)
             self._row_counts.extend(rows.stop - age // ASSUMED_ARRIVAL_INTERVAL_ROUNDS for age in ages)
         self._row_counts.append(rows.stop)
-        level = min(self.neighbor_share / FULL_SHARE, 1.0)
+        excess = self.neighbor_share - ECHO_SHARE * self._get_own_report() - MIN_SHARE
+        level = min(max(excess, 0.0) / (FULL_SHARE - MIN_SHARE), 1.0)
         rise, self._level = level - self._level, max(level, LEVEL_DECAY * self._level)
         if rise <= 0:
             return 0.0

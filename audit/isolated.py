@@ -111,6 +111,10 @@ def _poll_answers(target: Target, round_seconds: float) -> list[Record]:
     """Repeat one request for OBSERVED_ROUNDS. `elapsed_rounds` counts from the call."""
     message, answers, start_time = create_cases(target)[0].request.encode_plain(), [], time.time()
     while (elapsed_rounds := (time.time() - start_time) / round_seconds) < OBSERVED_ROUNDS:
-        answers.append({"elapsed_rounds": elapsed_rounds, **send_segments(target.http_address, [message])[0]})
+        try:
+            response = send_segments(target.http_address, [message])[0]
+        except ConnectionError as error:  # The node has exited.
+            response = {"status": None, "reply": {"error": repr(error)}}
+        answers.append({"elapsed_rounds": elapsed_rounds, **response})
         time.sleep(round_seconds / REQUESTS_PER_ROUND)
     return answers

@@ -115,3 +115,10 @@ just after appending an entry. When both ends open a link at once, every hello o
 counts the link as established, so none carried a beacon. The new neighbour heard of the entry at the mid-round hello, 0.04
 rounds after a holder had elected itself. A node now answers the datagram that establishes a link, and the entry crossed 0.02
 rounds after the move.
+
+## An expired head that came back
+
+In fault seed 9059 both holders were restored from old disks, so a relay kept a head whose ancestors no node had. It expired,
+as intended. But a neighbour that had got it later still announced it, and a gap in an older term had meanwhile raised the
+relay's timeout from 5 to 11 rounds, so the relay took it again. Two relays passed it back and forth for 8 rounds and hid the
+holders from each other. A node now refuses the last head that expired on it; the holders agree at round 30 instead of 36.

@@ -19,8 +19,9 @@ from sheafmesh.testbed.simulator.fault_schedule import draw_scenario
 from sheafmesh.testbed.simulator.fault_search import run_seed
 from sheafmesh.testbed.sizing import MIN_PARAMETER_COUNT
 
-# The last four once failed: skipped rounds, a clock that steps back at a sequencer, and clocks before the epoch.
-LOG_SEEDS = (0, 1, 2, 3, 4, 5, 173, 4043, 6449, 6712)
+# The last six cover skipped rounds, a clock that steps back at a sequencer, clocks before the epoch, a sequencer on a
+# bus, and an expired head that neighbours still announce.
+LOG_SEEDS = (0, 1, 2, 3, 4, 5, 173, 4043, 6449, 6712, 1244, 9059)
 
 
 def is_single_modality_pair(scenario):

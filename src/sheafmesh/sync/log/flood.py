@@ -4,7 +4,7 @@ A node fetches the greatest head that its neighbours announce, and then announce
 the entry earlier are its *upstream*. That relation follows time, so it has no cycle, and it was verified on both
 directions of a link moments ago, so there is no routing table to repair.
 
-Invariant: the order of a node's head only increases, except that a head that no holder extends expires.
+Invariant: the order of a node's head only increases, except that a head that no holder extends expires for good.
 """
 
 from collections.abc import Sequence
@@ -64,6 +64,7 @@ class Flood:
         self._channel = channel
         self._transfers = transfers
         self._announcements: dict[str, Announcement] = {}
+        self._expired_hash: bytes | None = None
 
     def receive_announcement(self, peer_id: str, announcement: Announcement, time: float) -> bool:
         """Remember a neighbour's head, and return whether it is unexpired and greater than this node's."""
@@ -84,6 +85,10 @@ class Flood:
         head_time = wave.arrival_time - min(wave.arrival_delay, _MAX_HEAD_AGE_AT_ARRIVAL_ROUNDS)
         return head_time + self.timeout.rounds + _EXPIRY_MARGIN_ROUNDS if wave.is_flooded else inf
 
+    def record_expiry(self) -> None:
+        """Refuse the present head from now on. Neighbours that got it later would otherwise pass it back."""
+        self._expired_hash = self.wave.head.hash
+
     def fetch_entry(self, entry_hash: bytes, time: float) -> None:
         """Download an announced entry."""
         key = (Kind.ENTRY, entry_hash)
@@ -99,9 +104,9 @@ class Flood:
             download.retry_time = min(download.retry_time, max(time, request_time + self._channel.compute_timeout(0)))
 
     def create_wave(self, entry: Entry, parent_id: str, time: float) -> Wave | None:
-        """Return this node's position below the neighbours that announced `entry`, or None if none did."""
+        """Return this node's position below the neighbours that announced `entry`; None if none did or it expired."""
         upstream = sorted(self._list_announcers(entry.hash), key=lambda peer_id: peer_id != parent_id)
-        if not upstream:
+        if not upstream or entry.hash == self._expired_hash:
             return None
         parent = self._announcements[upstream[0]]
         return Wave(entry, time, parent.depth + 1, parent.holder_depth + self._is_holder, tuple(upstream))

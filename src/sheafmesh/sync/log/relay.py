@@ -88,6 +88,7 @@ class Relay:
         """Run what is due, and set `timer`."""
         expiry_time = self._flood.get_expiry_time()
         if time >= expiry_time:
+            self._flood.record_expiry()
             self._abandon_head(time)
             expiry_time = inf
         offer_time = inf

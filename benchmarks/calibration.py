@@ -3,6 +3,12 @@
 Usage: python benchmarks/calibration.py SCENARIO SEED...
 """
 
+import os
+
+from sheafmesh.threads import SINGLE_THREAD_ENVIRONMENT
+
+os.environ.update(SINGLE_THREAD_ENVIRONMENT)
+
 import sys
 import time
 from collections.abc import Callable

@@ -7,6 +7,12 @@ of all nodes but the rooftops, or the codebooks. `reported` gives every node a f
 `oracle` labels a node's scenes again at its present site, except for the obstacle, if the node has a new label.
 """
 
+import os
+
+from sheafmesh.threads import SINGLE_THREAD_ENVIRONMENT
+
+os.environ.update(SINGLE_THREAD_ENVIRONMENT)
+
 import argparse
 import multiprocessing
 from collections import defaultdict

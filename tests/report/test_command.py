@@ -1,12 +1,14 @@
 """`sheafmesh report` from the command line to its files and exit status."""
 
 import json
+import os
 import sys
 
 import pytest
 
 from sheafmesh.cli import main
 from sheafmesh.testbed.report import build
+from sheafmesh.threads import SINGLE_THREAD_ENVIRONMENT
 from tests.report.support import SyntheticRun
 
 REQUIRED_FIELDS = {
@@ -47,3 +49,19 @@ def test_a_directory_without_a_record_is_bad_input(tmp_path, monkeypatch, capsys
     assert run_report(monkeypatch, tmp_path) == 2
     assert f"{tmp_path} is not the output directory of a run" in capsys.readouterr().err
     assert list(tmp_path.iterdir()) == []
+
+
+def test_report_is_written_with_one_blas_thread(tmp_path, monkeypatch):
+    for name in SINGLE_THREAD_ENVIRONMENT:
+        monkeypatch.setenv(name, "8")
+    run = SyntheticRun(tmp_path).add_models()
+    run.recorder.close()
+    environments = []
+
+    def train_references(deployment):
+        environments.append({name: os.environ[name] for name in SINGLE_THREAD_ENVIRONMENT})
+        return run.create_references()
+
+    monkeypatch.setattr(build, "train_references", train_references)
+    assert run_report(monkeypatch, tmp_path) == 0
+    assert environments == [SINGLE_THREAD_ENVIRONMENT]

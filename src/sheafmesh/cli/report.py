@@ -1,5 +1,6 @@
 """`sheafmesh report`: merge the shards of a run, check it, and write its report."""
 
+import os
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated, NoReturn
@@ -7,6 +8,7 @@ from typing import Annotated, NoReturn
 import typer
 
 from sheafmesh.cli.exits import EXIT_FAILURE, EXIT_SUCCESS
+from sheafmesh.threads import SINGLE_THREAD_ENVIRONMENT
 
 
 def run_report_command(
@@ -16,6 +18,7 @@ def run_report_command(
     ] = None,
 ) -> None:
     """Merge shards, check the promises, and write report.json and report.html."""
+    os.environ.update(SINGLE_THREAD_ENVIRONMENT)
     finish_run(directories, output_directory)
 
 

@@ -45,3 +45,39 @@ The review planted bugs that a replaced check should still find.
 | Credit for the latest update from the initial weights. | Accepted: a first update that is added twice is still found. |
 | `lost_disk_and_wrong_clock`, `waiting_for_epoch`, `fault_within_bound`, the exemption for a start on a full disk, and deliveries recorded by mesh time. | Accepted: each excuses less than what it replaced, overall. After a later fault, `fault_within_bound` requires a common entry, and does not measure disagreement. |
 | Latency benchmark: answers of 8 rounds per phase at 1e-4, instead of all at 1e-3. | Weaker for phases of over 8 rounds, where it can skip the round in which the encoders jump. |
+
+## After the lag limit, the disk reserve and the concealed sector
+
+Three new checks and three new cases of `bad_start` cover full-disk starts, sensor changes and other encoders. The sector's
+position, the lag limit and the probes are encrypted or have no public field, so only unit tests cover them.
+
+| commit | run | result |
+| --- | --- | --- |
+| bc670ea, as a control | seed 1 | Fails exactly `sensor_change`, `full_disk_start`, `fleet_mismatch` and `bad_start`. A first attempt crashed the audit, because a node exited during a probe; that is now recorded as a failed request. |
+| 69b2730 | seed 1; three machines with a power loss | 28 of 28; 9 of 9 and the cluster's report. |
+| da3b79e | seeds 101 to 103; three machines with a power loss | 28 of 28 each; 9 of 9 and the cluster's report. |
+| da5f780 | seeds 101 to 103, at load averages of up to 49 on 32 cores | 28 of 28 each. |
+| aeab4d5 | seeds 101 to 103 at once, pinned to the same 8 cores | 28, 27 and 26 of 28. They were not repeated. |
+
+The failures at aeab4d5:
+
+- `boot_silence`, seeds 102 and 103: one node each sent 0.86 and 0.84 rounds after its log line, at the first start, while
+  seven processes were importing PyTorch. The silent round begins when the driver constructs the node, and the line follows
+  the start of the HTTP server. The other seven runs of these seeds never fall below 0.98, so the gap is normally 25 ms or
+  less; here it would have been 175 and 200 ms. The boot's instant is not recorded, so this is an inference from the code.
+  No node sent within 2.5 rounds of its process's creation, so a restart could not double a round's bytes. The check is
+  unchanged. Writing the line at the boot's instant would remove the gap.
+- `disagreement`, seed 103: at the bound, two holders served position entry 41 and the other three 42 of the same term, which
+  gave 0.055. Their entries had been up to a round late for several rounds. This is the stated limit.
+
+Changes to tests since bc670ea: the checkers, the scenarios and the fault schedules are unchanged, and the quick fault test
+gained two seeds.
+
+| change | verdict |
+| --- | --- |
+| A neighbour corroborates a turn with 3 labels, from 10. | Weaker: 10 fail (22.6 points against a limit of 40), because a node that starts with five or more takes the turn to be old. Ten labels that arrive while it runs pass. That case is now tested, and the manual states the limit. |
+| A new node's first report, with 3 labels from 10. | The same cause. Kept, since the test concerns the wait. |
+| A partial drive gains from its neighbours, and a neighbour's weight exceeds 5, only with `shared_antenna_peer_ids`. Otherwise the limits are an error ratio of 1, from 0.6, and a weight of 0.5. | Weaker with default settings. It is the price of concealing the sector, and the manual states it. |
+| The reserve's test, replaced by 30 starts on a full tmpfs. | Stricter, but skipped without user namespaces. It finds a reserve that is never released, and a log that is never reclaimed. |
+| New tests of `edge_beam` and of the lag limit. | They find a missing filter on sending, one on receiving, and an ignored limit. |
+| `central` gets its drift report at the exact row. | Accepted from reading: it is more information than before. We did not measure it by itself. |

@@ -8,7 +8,11 @@ labels each, beat training alone by 5 points. The data was collected and labelle
 
 ## Result
 
-The current table is in [docs/testbed-data.md](../docs/testbed-data.md). With 50 labels the mesh gains 24.6, 17.1, 8.0
+The current table is in [docs/testbed-data.md](../docs/testbed-data.md). Since sectors' positions are
+[concealed](sheaf-privacy.md#concealing-the-sectors-position), it needs the nodes to know that they share an antenna. Two
+repetitions of the same seeds with all labels differ by up to 1.8, so the fall of scenario 1 below was probably noise.
+
+Before that, with 50 labels the mesh gained 24.6, 17.1, 8.0
 and 6.8 on the random split and 25.1, 11.2, 9.3 and 6.5 by drive, so every scenario meets the target. The gain over the
 first result below came with whole sectors and strong weights for correlated rows
 ([sheaf-formulation.md](sheaf-formulation.md)); the encoder's optimizer changed in the same period. With all labels,

@@ -70,6 +70,9 @@ The failures at aeab4d5:
 - `disagreement`, seed 103: at the bound, two holders served position entry 41 and the other three 42 of the same term, which
   gave 0.055. Their entries had been up to a round late for several rounds. This is the stated limit.
 
+The same source then ran once more, with 8 idle cores for each seed as the manual asks (cb55d9c): 28 of 28 on all three. That
+shows that both failures need a starved machine, and mends neither.
+
 Changes to tests since bc670ea: the checkers, the scenarios and the fault schedules are unchanged, and the quick fault test
 gained two seeds.
 

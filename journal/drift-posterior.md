@@ -129,3 +129,11 @@ In that run's 508 estimates, a report of weight 0.05, 0.2 and 1 for the newest r
 A higher outlier density slows nodes that have no report, which are the ones that start reports. A floor alone failed a unit
 test with four neighbours, where the echo is 0.057. We took the last row with 0.2. A true report from elsewhere can still meet an
 outlier on an unchanged node, and a node with one neighbour that has no other still hears part of its echo.
+
+| worst harm at a judged round | `district` 102 | 103, rounds 60 to 75 | `drift` 104 | 105 | 106 |
+| --- | --- | --- | --- | --- | --- |
+| before | 0.3 | 1.5 | 1.5 | 3.0 | -4.2 |
+| with the guard | -4.9 | under -1 | 0.7 | 0.3 | -4.1 |
+
+Only the first column was known when the guard was chosen. In `drift` 105 one node still turns by 3 beams where the truth is 1,
+on one label after a true report, and falls from 65 to 16.

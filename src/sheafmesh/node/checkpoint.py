@@ -35,7 +35,7 @@ def get_initial_weights(config: NodeConfig) -> dict[str, FloatArray]:
 
 
 def compute_model_digest(fleet: FleetDefinition) -> str:
-    """Return a digest of all that gives encoder weights their meaning."""
+    """Return a digest of all that gives encoder weights their meaning. It reads every pretrained weights file."""
     definitions = {sensor: (item.factory, item.input_shape, item.arguments) for sensor, item in fleet.encoders.items()}
     fields = (fleet.seed, fleet.embedding_size, definitions, get_layouts(fleet))
     digest = hashlib.blake2b(msgspec.msgpack.encode(fields, order="sorted"), digest_size=8)
@@ -46,29 +46,29 @@ def compute_model_digest(fleet: FleetDefinition) -> str:
     return digest.hexdigest()
 
 
-def compute_fleet_digest(config: NodeConfig) -> bytes:
+def compute_fleet_digest(config: NodeConfig, model_digest: str) -> bytes:
     """Return a digest of all on which two neighbours must agree."""
     fleet = config.fleet
-    fields = (compute_model_digest(fleet), fleet.epoch_unix_seconds, fleet.round_seconds, config.settings.encoder.sync)
+    fields = (model_digest, fleet.epoch_unix_seconds, fleet.round_seconds, config.settings.encoder.sync)
     return hashlib.blake2b(msgspec.json.encode(fields), digest_size=8).digest()
 
 
-def encode_owner(config: NodeConfig) -> bytes:
+def encode_owner(config: NodeConfig, model_digest: str) -> bytes:
     """Return the record that ties a checkpoint to the node and the model that wrote it."""
     return msgspec.json.encode(
         {
             "id": config.id,
             "fleet.name": config.fleet.name,
-            "model digest": compute_model_digest(config.fleet),
+            "model digest": model_digest,
             "encoder.sync": config.settings.encoder.sync,
         }
     )
 
 
-def verify_owner(config: NodeConfig, checkpoint: Checkpoint) -> None:
+def verify_owner(config: NodeConfig, model_digest: str, checkpoint: Checkpoint) -> None:
     """Raise `ValueError` if `checkpoint` was written under a configuration that gives it another meaning."""
     stored = msgspec.json.decode(checkpoint.records[OWNER_RECORD])
-    for name, value in msgspec.json.decode(encode_owner(config)).items():
+    for name, value in msgspec.json.decode(encode_owner(config, model_digest)).items():
         if stored[name] != value:
             raise ValueError(
                 f"data_directory {config.data_directory!r} holds a checkpoint with {name} {stored[name]!r}, "
@@ -76,9 +76,9 @@ def verify_owner(config: NodeConfig, checkpoint: Checkpoint) -> None:
             )
 
 
-def encode_configuration(config: NodeConfig) -> dict[str, bytes | None]:
+def encode_configuration(config: NodeConfig, model_digest: str) -> dict[str, bytes | None]:
     """Return the records that describe the configuration, for the first commit after a start."""
-    return {OWNER_RECORD: encode_owner(config), SENSORS_RECORD: msgspec.json.encode(config.sensors)}
+    return {OWNER_RECORD: encode_owner(config, model_digest), SENSORS_RECORD: msgspec.json.encode(config.sensors)}
 
 
 def decode_sensors(records: Mapping[str, bytes]) -> tuple[str, ...]:
@@ -119,7 +119,7 @@ def decode_private(config: NodeConfig, records: Mapping[str, bytes]) -> dict[str
 
 def restore_model(config: NodeConfig, checkpoint: Checkpoint) -> ModelState | None:
     """Return the model that the node served in the checkpoint's round, or None if it had no trained heads."""
-    verify_owner(config, checkpoint)
+    verify_owner(config, compute_model_digest(config.fleet), checkpoint)
     if (sensors := decode_sensors(checkpoint.records)) != config.sensors:
         raise ValueError(f"round {checkpoint.round} has sensors {list(sensors)}; run the node once with the new ones")
     private = decode_private(config, checkpoint.records)

@@ -68,8 +68,9 @@ class Node:
         fleet = config.fleet
         if identity.node_id != config.id:
             raise ValueError(f"identity_file belongs to node {identity.node_id!r}, but id is {config.id!r}")
+        model_digest = records.compute_model_digest(fleet)
         if checkpoint is not None:
-            records.verify_owner(config, checkpoint)
+            records.verify_owner(config, model_digest, checkpoint)
         verify_budget(config, len(config.peers))
         stored = checkpoint.records if checkpoint else {}
         seed = int.from_bytes(boot_id) >> 1
@@ -78,7 +79,7 @@ class Node:
         self._clock = MeshClock(fleet.round_seconds, wall_time, records.decode_mesh_round(stored), now)
         private = records.decode_private(config, stored)
         self._rounds = RoundCounter(self._clock, checkpoint.round if checkpoint else None, bool(private))
-        link_table = LinkTable(fleet, records.compute_fleet_digest(config), identity, boot_id)
+        link_table = LinkTable(fleet, records.compute_fleet_digest(config, model_digest), identity, boot_id)
         link_table.set_peers(config.peers)
         self._transport = Transport(config, link_table, self._clock, now)
         self._refusals = RefusalLog(config.id)
@@ -98,7 +99,7 @@ class Node:
         self._phase = _Phase.IDLE
         self._new_samples: list[SampleBatch] = []
         self._sample_count = 0
-        self._uncommitted_records = records.encode_configuration(config)
+        self._uncommitted_records = records.encode_configuration(config, model_digest)
         self._result: JobResult
         self._commit: Commit
         self._committed_result: JobResult | None = None

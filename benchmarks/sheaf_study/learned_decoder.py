@@ -13,7 +13,7 @@ from torch import Tensor, nn
 
 from sheaf_study.fleet import Fleet, SentProjection
 from sheaf_study.location import list_beams_from_edge
-from sheafmesh.model.heads import RIDGE
+from sheafmesh.model.heads import RIDGE, solve_ridge
 
 PASS_COUNT = 4
 STEP_COUNT = 2_000
@@ -44,14 +44,13 @@ def decode_sectors(fleet: Fleet, sectors: Sequence[tuple[int, SentProjection]]) 
 
 def _fit_heads(features: Tensor, values: Tensor, labels: Tensor, is_training: Tensor) -> Tensor:
     """Return all sectors' heads. The inputs are (sectors, scenes, .), and only `labels[is_training]` are read."""
-    regression = features @ torch.linalg.inv(features.mT @ features + RIDGE * torch.eye(features.shape[-1]))
     directions = nn.functional.normalize(features - features.mean(dim=1, keepdim=True), dim=-1)
     variances, basis = torch.linalg.eigh(values.flatten(0, 1).T.cov())
     inputs = whitened = (values - values.mean(dim=(0, 1))) @ basis / (variances + 1e-4).sqrt()
     for _ in range(PASS_COUNT):
         network = _train_network(inputs[is_training].flatten(0, 1), labels[is_training].flatten(0, 1))
         estimates = network(inputs).detach()
-        heads = estimates.mT @ regression
+        heads, _ = solve_ridge(features, estimates, RIDGE)
         smoothed = nn.functional.scaled_dot_product_attention(directions, directions, estimates, scale=SIMILARITY_SCALE)
         context = [features @ heads.mT, smoothed, estimates.mean(dim=1, keepdim=True).expand_as(estimates)]
         inputs = torch.cat([whitened, ESTIMATE_SCALE * torch.cat(context, dim=-1)], dim=-1)

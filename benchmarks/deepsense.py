@@ -28,7 +28,7 @@ import torch
 from sheafmesh.config import EncoderDefinition, FleetDefinition, InputError, NodeConfig, Peer, Settings, apply_overrides
 from sheafmesh.mesh.identity import Authority, Identity
 from sheafmesh.runtime.client import NodeClient, NodeRequestError, create_client
-from sheafmesh.runtime.daemon import run_node
+from sheafmesh.runtime.daemon.process import run_node
 from sheafmesh.storage.types import SampleBatch
 from sheafmesh.testbed import deepsense
 from sheafmesh.testbed.cluster.processes import fork_process

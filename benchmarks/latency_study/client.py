@@ -10,7 +10,7 @@ import tritonclient.http.aio as triton
 import uvloop
 from tritonclient.utils import InferenceServerException
 
-from sheafmesh.runtime.descriptors import reserve_descriptors
+from sheafmesh.runtime.daemon.descriptors import reserve_descriptors
 
 CONNECTIONS_PER_CLIENT = 500
 

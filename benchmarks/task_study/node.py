@@ -11,7 +11,7 @@ from sheafmesh.config import FleetDefinition, NodeConfig
 from sheafmesh.mesh.identity import Authority
 from sheafmesh.node.core import Node
 from sheafmesh.runtime.evaluation import evaluate_model
-from sheafmesh.runtime.samples import validate_samples
+from sheafmesh.runtime.samples.batches import validate_samples
 from sheafmesh.storage.types import Checkpoint
 
 AUTHORITY = Authority(bytes(32))

@@ -7,7 +7,7 @@ import numpy as np
 import uvloop
 from aiohttp import web
 
-from sheafmesh.runtime.tensors import JSON_LENGTH_HEADER
+from sheafmesh.runtime.http.tensors import JSON_LENGTH_HEADER
 from sheafmesh.testbed.cluster.load import count_generators
 from sheafmesh.testbed.cluster.request_pool import PoolLimits, RequestPool, encode_http_request
 from sheafmesh.testbed.deployment import Deployment

@@ -45,7 +45,7 @@ class NodeProcess:
         self.kill_process()
 
     def start_process(self):
-        from sheafmesh.runtime.daemon import run_node
+        from sheafmesh.runtime.daemon.process import run_node
 
         context = multiprocessing.get_context("forkserver")
         context.set_forkserver_preload([run_node.__module__])

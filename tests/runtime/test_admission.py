@@ -1,6 +1,6 @@
 import pytest
 
-from sheafmesh.runtime.admission import MAX_PENDING_REQUESTS, TARGET_ITERATION_SECONDS, AdmissionLimit
+from sheafmesh.runtime.http.admission import MAX_PENDING_REQUESTS, TARGET_ITERATION_SECONDS, AdmissionLimit
 
 REQUEST_CPU_SECONDS = 0.0005
 

@@ -1,6 +1,6 @@
 from sheafmesh.cli.fleet_status import format_fleet_table
-from sheafmesh.runtime.fleet_health import HealthLimits, assess_fleet
-from sheafmesh.runtime.fleet_polling import PollResult
+from sheafmesh.runtime.monitoring.health import HealthLimits, assess_fleet
+from sheafmesh.runtime.monitoring.polling import PollResult
 
 
 def create_result(node_id, up_peer_ids, down_peer_ids=(), **fields):

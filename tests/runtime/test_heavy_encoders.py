@@ -11,7 +11,7 @@ from torch import nn
 
 from sheafmesh.model.encoders import build_mlp_encoder
 from sheafmesh.model.failures import EncoderError
-from sheafmesh.runtime.batching import PredictionBatcher
+from sheafmesh.runtime.http.batching import PredictionBatcher
 from tests.model.support import build_position_config, render_samples, train_model
 from tests.model.test_failures import BAD_VALUE, FragileEncoder
 from tests.runtime.support import NodeProcess, build_config, wait_until

@@ -9,10 +9,10 @@ import tritonclient.http as triton
 from prometheus_client.parser import text_string_to_metric_families
 from tritonclient.utils import InferenceServerException, np_to_triton_dtype
 
-from sheafmesh.runtime import admission, batching
 from sheafmesh.runtime.client import encode_inference_request, encode_samples
-from sheafmesh.runtime.samples import MAX_BODY_BYTES
-from sheafmesh.runtime.tensors import InferenceRequest
+from sheafmesh.runtime.http import admission, batching
+from sheafmesh.runtime.http.tensors import InferenceRequest
+from sheafmesh.runtime.samples.batches import MAX_BODY_BYTES
 from sheafmesh.storage.types import SampleBatch
 from tests.runtime.support import NodeProcess, build_config, wait_until
 from tests.support import CONFIG, create_samples

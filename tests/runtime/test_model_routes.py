@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.runtime.client import NodeRequestError
+from sheafmesh.runtime.daemon.model_archive import ModelArchive, select_rounds
 from sheafmesh.runtime.evaluation import load_durable_model
-from sheafmesh.runtime.model_archive import ModelArchive, select_rounds
 from sheafmesh.storage.types import SampleBatch
 from tests.runtime.support import NodeProcess, build_config, wait_until
 from tests.support import create_samples

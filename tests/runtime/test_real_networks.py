@@ -10,8 +10,8 @@ import pytest
 from msgspec.structs import replace
 
 from sheafmesh.config import Peer, load_fleet_definition, load_node_config
-from sheafmesh.runtime.enrollment import create_fleet, enroll_nodes
-from sheafmesh.runtime.inventory import read_inventory
+from sheafmesh.runtime.fleet.enrollment import create_fleet, enroll_nodes
+from sheafmesh.runtime.fleet.inventory import read_inventory
 from tests.runtime.support import NodeProcess, build_config, find_free_address, wait_until
 
 FLEET_FIELDS = {

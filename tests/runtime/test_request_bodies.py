@@ -9,10 +9,10 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from sheafmesh.config import InputError
-from sheafmesh.runtime import tensors
 from sheafmesh.runtime.client import encode_inference_request
 from sheafmesh.runtime.errors import SizeLimitError
-from sheafmesh.runtime.samples import MAX_BODY_BYTES, decode_samples, encode_samples
+from sheafmesh.runtime.http import tensors
+from sheafmesh.runtime.samples.batches import MAX_BODY_BYTES, decode_samples, encode_samples
 from tests.support import CONFIG, create_samples
 
 FUZZ_SETTINGS = settings(

@@ -7,9 +7,9 @@ from unittest import mock
 from aiohttp import web
 from aiohttp.test_utils import make_mocked_request
 
-from sheafmesh.runtime.api import MAX_PENDING_WRITES, ManagementRoutes
-from sheafmesh.runtime.middleware import MAX_LARGE_BODIES, SMALL_BODY_BYTES, RequestGuard
-from sheafmesh.runtime.sample_routes import SampleRoutes
+from sheafmesh.runtime.http.api import MAX_PENDING_WRITES, ManagementRoutes
+from sheafmesh.runtime.http.middleware import MAX_LARGE_BODIES, SMALL_BODY_BYTES, RequestGuard
+from sheafmesh.runtime.http.sample_routes import SampleRoutes
 
 EXCESS_COUNT = 3
 
@@ -51,6 +51,6 @@ def test_writes_past_the_limit_get_429():
 
     driver = mock.Mock(run_on_node_loop=discard_write)
     routes = SampleRoutes(driver, ManagementRoutes(driver, mock.Mock()).get_write_slot)
-    with mock.patch("sheafmesh.runtime.sample_routes.read_body", mock.AsyncMock(return_value=b"")):
+    with mock.patch("sheafmesh.runtime.http.sample_routes.read_body", mock.AsyncMock(return_value=b"")):
         statuses = count_burst_statuses(routes.add_samples, MAX_PENDING_WRITES + EXCESS_COUNT, 1)
     assert statuses == [{200: MAX_PENDING_WRITES, 429: EXCESS_COUNT}] * 2

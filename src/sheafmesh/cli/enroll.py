@@ -30,9 +30,9 @@ def run_enroll_command(
 
     Repeating the command keeps existing keys and the settings that you added to a node.toml.
     """
-    from sheafmesh.runtime.enrollment import FLEET_FILENAME, enroll_nodes
-    from sheafmesh.runtime.inventory import read_inventory
-    from sheafmesh.runtime.revocations import REVOCATIONS_FILENAME
+    from sheafmesh.runtime.fleet.enrollment import FLEET_FILENAME, enroll_nodes
+    from sheafmesh.runtime.fleet.inventory import read_inventory
+    from sheafmesh.runtime.fleet.revocations import REVOCATIONS_FILENAME
 
     inventory = read_inventory(inventory_path, load_fleet_definition(directory / FLEET_FILENAME))
     result = enroll_nodes(directory, inventory, revoked_ids or (), reissued_ids or (), is_tls_enabled, is_dry_run)

@@ -6,12 +6,12 @@ from collections.abc import Mapping, Sequence
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
-    from sheafmesh.runtime.fleet_health import NodeHealth
+    from sheafmesh.runtime.monitoring.health import NodeHealth
 
 
 def format_fleet_table(nodes: Sequence["NodeHealth"], row_limit: int) -> str:
     """Return a summary and the first `row_limit` of `nodes`, or all if it is 0. Rich needs seconds for 12,000 rows."""
-    from sheafmesh.runtime.fleet_health import PROBLEMS
+    from sheafmesh.runtime.monitoring.health import PROBLEMS
 
     counts = Counter(problem for node in nodes for problem in node.problems or ["healthy"])
     summary = ", ".join(f"{counts[name]:,} {name}" for name in ("healthy", *PROBLEMS) if counts[name])

@@ -37,7 +37,7 @@ def run_init_command(
     budget_bytes: Annotated[int, typer.Option(help="Most bytes that a node may send in a round.")] = 32_000,
 ) -> None:
     """Create a fleet definition and its authority key."""
-    from sheafmesh.runtime.enrollment import AUTHORITY_FILENAME, FLEET_FILENAME, create_fleet
+    from sheafmesh.runtime.fleet.enrollment import AUTHORITY_FILENAME, FLEET_FILENAME, create_fleet
 
     if sensors:
         encoders = [_parse_sensor(sensor) for sensor in sensors]

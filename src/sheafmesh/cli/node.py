@@ -13,6 +13,6 @@ def run_node_command(config_path: ConfigArgument) -> None:
     for name, value in SINGLE_THREAD_ENVIRONMENT.items():
         os.environ.setdefault(name, value)
 
-    from sheafmesh.runtime.daemon import run_node
+    from sheafmesh.runtime.daemon.process import run_node
 
     run_node(config)

@@ -25,7 +25,7 @@ MAX_PRINTED_LABEL_VALUES = 8
 
 
 def _build_selection(ids: list[str] | None, since: str | None, until: str | None) -> "SampleSelection":
-    from sheafmesh.runtime.samples import build_selection
+    from sheafmesh.runtime.samples.batches import build_selection
 
     return build_selection(ids or None, since, until)
 
@@ -39,7 +39,7 @@ def list_samples(
     as_json: Annotated[bool, typer.Option("--json", help="Print JSON, with all label values.")] = False,
 ) -> None:
     """Print the id, the time of arrival, the sensors and the labels of samples, oldest first."""
-    from sheafmesh.runtime.samples import describe_samples
+    from sheafmesh.runtime.samples.batches import describe_samples
     from sheafmesh.storage.reader import open_reader
 
     config = load_node_config(config_path)
@@ -70,7 +70,7 @@ def export_samples(
     until: UntilOption = None,
 ) -> None:
     """Write samples to a file that ingest, evaluate and relabel read."""
-    from sheafmesh.runtime.samples import write_samples
+    from sheafmesh.runtime.samples.batches import write_samples
     from sheafmesh.storage.reader import open_reader
 
     config = load_node_config(config_path)
@@ -121,8 +121,8 @@ def relabel_samples(
 ) -> None:
     """Replace labels with those of FILE, or give selected samples one --label. Other tasks keep their labels."""
     from sheafmesh.runtime.ingestion import open_node
-    from sheafmesh.runtime.sample_files import ArraySpecification, read_array_files
-    from sheafmesh.runtime.samples import validate_labels
+    from sheafmesh.runtime.samples.batches import validate_labels
+    from sheafmesh.runtime.samples.files import ArraySpecification, read_array_files
 
     config = load_node_config(config_path)
     has_selection = any(value is not None for value in (ids or None, since, until))

@@ -20,8 +20,8 @@ if TYPE_CHECKING:
     from rich.console import RenderableType
 
     from sheafmesh.runtime.client import NodeClient
-    from sheafmesh.runtime.fleet_health import NodeHealth
-    from sheafmesh.runtime.fleet_polling import Endpoint
+    from sheafmesh.runtime.monitoring.health import NodeHealth
+    from sheafmesh.runtime.monitoring.polling import Endpoint
 
 WATCH_INTERVAL_SECONDS = 1.0
 FLEET_TIMEOUT_SECONDS = 5.0
@@ -49,7 +49,7 @@ def run_status_command(
         fetch_status = partial(_fetch_status, _create_node_client(node, token_file, ca_file), is_watching)
         render_status = _render_status
     elif node is None and fleet_directory is not None:
-        from sheafmesh.runtime.fleet_polling import list_endpoints
+        from sheafmesh.runtime.monitoring.polling import list_endpoints
 
         fetch_status = partial(_fetch_fleet_health, list_endpoints(fleet_directory))
         render_status = partial(format_fleet_table, row_limit=row_limit)
@@ -83,8 +83,8 @@ def _create_node_client(node: str, token_file: Path | None, ca_file: Path | None
 
 
 def _fetch_fleet_health(endpoints: Sequence["Endpoint"]) -> list["NodeHealth"]:
-    from sheafmesh.runtime.fleet_health import HealthLimits, assess_fleet
-    from sheafmesh.runtime.fleet_polling import poll_endpoints
+    from sheafmesh.runtime.monitoring.health import HealthLimits, assess_fleet
+    from sheafmesh.runtime.monitoring.polling import poll_endpoints
 
     return assess_fleet(poll_endpoints(endpoints, FLEET_TIMEOUT_SECONDS), HealthLimits())
 

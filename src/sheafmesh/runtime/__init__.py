@@ -1,1 +1,1 @@
-"""The asyncio daemon that drives a node: UDP socket, HTTP API, metrics and worker thread."""
+"""All that does I/O for a node or a fleet: the daemon, the HTTP API and its client, enrolment and ingestion."""

@@ -16,10 +16,10 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from sheafmesh.config import InputError, NodeConfig, Peer, load_node_config, parse_address
-from sheafmesh.runtime.arrays import convert_readings, convert_to_array, split_complex_values
+from sheafmesh.runtime.http.tensors import JSON_LENGTH_HEADER, MAX_BATCH_ROWS, NUMPY_TYPES
 from sheafmesh.runtime.keys import load_node_token
-from sheafmesh.runtime.samples import MAX_SAMPLE_ROWS, convert_samples, encode_samples
-from sheafmesh.runtime.tensors import JSON_LENGTH_HEADER, MAX_BATCH_ROWS, NUMPY_TYPES
+from sheafmesh.runtime.samples.arrays import convert_readings, convert_to_array, split_complex_values
+from sheafmesh.runtime.samples.batches import MAX_SAMPLE_ROWS, convert_samples, encode_samples
 from sheafmesh.runtime.tls import create_pinned_context
 from sheafmesh.storage.reader import ALL_SAMPLES
 from sheafmesh.storage.types import FloatArray, Readings, SampleBatch, SampleSelection

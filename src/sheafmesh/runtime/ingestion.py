@@ -8,8 +8,8 @@ from typing import Any, NamedTuple
 
 from sheafmesh.config import InputError, NodeConfig, prefix_input_errors
 from sheafmesh.runtime.client import NodeClient, create_client
-from sheafmesh.runtime.sample_files import ArraySpecification, read_array_files
-from sheafmesh.runtime.samples import summarize_receipt, validate_samples
+from sheafmesh.runtime.samples.batches import summarize_receipt, validate_samples
+from sheafmesh.runtime.samples.files import ArraySpecification, read_array_files
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import DirectoryLockedError
 from sheafmesh.storage.types import FloatArray, SampleBatch, SampleSelection

@@ -12,7 +12,7 @@ from collections.abc import Callable
 from functools import partial
 
 from sheafmesh.config import InputError, load_node_config
-from sheafmesh.runtime.daemon import run_node
+from sheafmesh.runtime.daemon.process import run_node
 from sheafmesh.testbed.cluster.processes import fork_process
 from sheafmesh.testbed.cluster.shard import Shard
 

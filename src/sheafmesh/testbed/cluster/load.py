@@ -17,7 +17,7 @@ from functools import partial
 import numpy as np
 
 from sheafmesh.runtime.client import encode_inference_request
-from sheafmesh.runtime.descriptors import reserve_descriptors
+from sheafmesh.runtime.daemon.descriptors import reserve_descriptors
 from sheafmesh.testbed.cluster.processes import libc
 from sheafmesh.testbed.cluster.recording import BackgroundRecorder
 from sheafmesh.testbed.cluster.request_pool import PoolLimits, RequestPool, encode_http_request

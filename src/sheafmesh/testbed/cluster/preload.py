@@ -11,7 +11,7 @@ import torch
 from sheafmesh.config import Peer
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.node.core import Node
-from sheafmesh.runtime.daemon import GIL_SWITCH_INTERVAL_SECONDS
+from sheafmesh.runtime.daemon.process import GIL_SWITCH_INTERVAL_SECONDS
 from sheafmesh.testbed.deployment import Deployment
 
 WARM_UP_ROUND_COUNT = 3

@@ -15,7 +15,7 @@ from typing import NamedTuple
 import numpy as np
 
 from sheafmesh.runtime.client import decode_inference_response
-from sheafmesh.runtime.tensors import JSON_LENGTH_HEADER
+from sheafmesh.runtime.http.tensors import JSON_LENGTH_HEADER
 
 _CONTENT_LENGTH = re.compile(rb"\r\ncontent-length: *(\d+)")
 _JSON_LENGTH = re.compile(rb"\r\n" + JSON_LENGTH_HEADER.lower().encode() + rb": *(\d+)")

@@ -8,9 +8,9 @@ from aiohttp import web
 from msgspec import Meta
 
 from sheafmesh.config import Section, convert_table
-from sheafmesh.runtime import tensors
-from sheafmesh.runtime.driver import NodeDriver
-from sheafmesh.runtime.middleware import build_json_response, read_body
+from sheafmesh.runtime.daemon.driver import NodeDriver
+from sheafmesh.runtime.http import tensors
+from sheafmesh.runtime.http.middleware import build_json_response, read_body
 
 
 class _PinRequest(Section, frozen=True, kw_only=True):

@@ -7,8 +7,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sheafmesh.config import VARIABLE_LENGTH, InputError
-from sheafmesh.runtime.arrays import convert_to_array
-from sheafmesh.runtime.sample_files.columns import ArraySpecification
+from sheafmesh.runtime.samples.arrays import convert_to_array
+from sheafmesh.runtime.samples.files.columns import ArraySpecification
 
 
 def read_matlab_arrays(path: Path, specification: ArraySpecification) -> dict[str, NDArray[Any]]:

@@ -9,11 +9,11 @@ from aiohttp import web
 from msgspec import Meta
 
 from sheafmesh.config import InputError, Section, convert_table
-from sheafmesh.runtime import samples
-from sheafmesh.runtime.driver import NodeDriver
+from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.errors import SizeLimitError
-from sheafmesh.runtime.middleware import build_json_response, read_body
-from sheafmesh.runtime.tensors import parse_json
+from sheafmesh.runtime.http.middleware import build_json_response, read_body
+from sheafmesh.runtime.http.tensors import parse_json
+from sheafmesh.runtime.samples import batches
 from sheafmesh.storage.store import Store
 from sheafmesh.storage.types import SampleSelection
 
@@ -31,7 +31,7 @@ class _SelectionQuery(Section, frozen=True, kw_only=True):
     until: float | str | None = None
 
     def build_selection(self) -> SampleSelection:
-        return samples.build_selection(self.id, self.since, self.until)
+        return batches.build_selection(self.id, self.since, self.until)
 
 
 class _DeletionQuery(_SelectionQuery, frozen=True, kw_only=True):
@@ -40,7 +40,7 @@ class _DeletionQuery(_SelectionQuery, frozen=True, kw_only=True):
 
 class _PageQuery(_SelectionQuery, frozen=True, kw_only=True):
     offset: Annotated[int, Meta(ge=0)] = 0
-    limit: Annotated[int, Meta(ge=1, le=samples.MAX_SAMPLE_ROWS)] = samples.MAX_SAMPLE_ROWS
+    limit: Annotated[int, Meta(ge=1, le=batches.MAX_SAMPLE_ROWS)] = batches.MAX_SAMPLE_ROWS
 
 
 async def _read_query(request: web.Request, query_type: type[ResultT], has_json_body: bool = True) -> ResultT:
@@ -65,10 +65,10 @@ class SampleRoutes:
         query, body = await _read_query(request, _AdditionQuery, has_json_body=False), await read_body(request)
 
         def store_samples(store: Store) -> tuple[dict[str, int], Any]:
-            sample_ids, batch = samples.decode_samples(self._config, body, query.derive_ids)
+            sample_ids, batch = batches.decode_samples(self._config, body, query.derive_ids)
             settings = self._config.settings.storage
             receipt = store.add_samples(sample_ids, batch, settings, time.time(), query.restore_deleted)
-            return samples.summarize_receipt(self._config, batch, receipt), receipt.added
+            return batches.summarize_receipt(self._config, batch, receipt), receipt.added
 
         async with self._get_write_slot():
             return build_json_response(await self._driver.run_on_node_loop(self._driver.add_samples(store_samples)))
@@ -83,13 +83,13 @@ class SampleRoutes:
     async def relabel_samples(self, request: web.Request) -> web.Response:
         body = await read_body(request)
         return await self._edit_samples(
-            "changed_count", lambda store: store.relabel_samples(*samples.decode_labels(self._config, body))
+            "changed_count", lambda store: store.relabel_samples(*batches.decode_labels(self._config, body))
         )
 
     async def list_samples(self, request: web.Request) -> web.Response:
         query = await _read_query(request, _PageQuery)
         selection, rows = query.build_selection(), slice(query.offset, query.offset + query.limit)
-        summaries = await self._read_store(lambda store: samples.describe_samples(store.list_samples(selection, rows)))
+        summaries = await self._read_store(lambda store: batches.describe_samples(store.list_samples(selection, rows)))
         return build_json_response({"samples": summaries})
 
     async def export_samples(self, request: web.Request) -> web.Response:
@@ -99,12 +99,12 @@ class SampleRoutes:
         def encode_page(store: Store) -> bytes:
             manifest = store.load_manifest()
             row_count = len(store.load_sample_ids(selection)[rows])
-            max_row_count = samples.MAX_BODY_BYTES * manifest.sample_count // max(manifest.sample_bytes, 1)
+            max_row_count = batches.MAX_BODY_BYTES * manifest.sample_count // max(manifest.sample_bytes, 1)
             if row_count > max(max_row_count, 1):
                 raise SizeLimitError(
                     f"{row_count} samples exceed the size limit; use offset with limit={max_row_count}"
                 )
-            return samples.encode_samples(*store.export_samples(selection, rows))
+            return batches.encode_samples(*store.export_samples(selection, rows))
 
         return web.Response(body=await self._read_store(encode_page), content_type="application/octet-stream")
 

@@ -15,12 +15,12 @@ import uvloop
 from sheafmesh.allocator import configure_allocator
 from sheafmesh.config import InputError, NodeConfig, validate_node_config
 from sheafmesh.mesh.identity import Identity
-from sheafmesh.runtime.descriptors import reserve_descriptors
-from sheafmesh.runtime.driver import NodeDriver
+from sheafmesh.runtime.daemon.descriptors import reserve_descriptors
+from sheafmesh.runtime.daemon.driver import NodeDriver
+from sheafmesh.runtime.daemon.udp import DatagramSocket
+from sheafmesh.runtime.http.listener import MAX_CONNECTIONS
+from sheafmesh.runtime.http.server import serve_http
 from sheafmesh.runtime.keys import load_identity, load_node_token
-from sheafmesh.runtime.listener import MAX_CONNECTIONS
-from sheafmesh.runtime.server import serve_http
-from sheafmesh.runtime.udp import DatagramSocket
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import StorageError
 from sheafmesh.threads import BACKGROUND_NICENESS

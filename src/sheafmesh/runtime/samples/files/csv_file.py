@@ -12,9 +12,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sheafmesh.config import InputError
-from sheafmesh.runtime.arrays import stack_rows
-from sheafmesh.runtime.csv_tables import read_csv_table
-from sheafmesh.runtime.sample_files.columns import ArraySpecification
+from sheafmesh.runtime.samples.arrays import stack_rows
+from sheafmesh.runtime.samples.csv_tables import read_csv_table
+from sheafmesh.runtime.samples.files.columns import ArraySpecification
 
 _MISSING_WORDS = frozenset(("", "-", "na", "n/a", "#n/a", "nan", "none", "null"))
 _TOTAL_WORDS = frozenset(("total", "totals", "grand total", "sum"))

@@ -18,11 +18,11 @@ from sheafmesh import config as configuration
 from sheafmesh.config import FleetDefinition, InputError, NodeConfig, TlsFiles, convert_table, format_toml, read_toml
 from sheafmesh.mesh.identity import KEY_BYTES, Authority
 from sheafmesh.mesh.revocation import Revocation
-from sheafmesh.runtime.certificates import CertificateAuthority
-from sheafmesh.runtime.fleet_changes import describe_changes
-from sheafmesh.runtime.inventory import Inventory
+from sheafmesh.runtime.fleet.certificates import CertificateAuthority
+from sheafmesh.runtime.fleet.changes import describe_changes
+from sheafmesh.runtime.fleet.inventory import Inventory
+from sheafmesh.runtime.fleet.revocations import REVOCATIONS_FILENAME, encode_revocations
 from sheafmesh.runtime.keys import load_identity, read_private_file, write_private_file
-from sheafmesh.runtime.revocations import REVOCATIONS_FILENAME, encode_revocations
 from sheafmesh.storage.files import replace_file
 
 FLEET_FILENAME = "fleet.toml"

@@ -18,9 +18,9 @@ from typing import NamedTuple, cast
 from aiohttp import web
 from aiohttp.helpers import rfc822_formatted_time
 
-from sheafmesh.runtime.middleware import RESPONSE_ENCODINGS, SMALL_BODY_BYTES, Reply, RequestGuard
-from sheafmesh.runtime.predictions import PredictionService
-from sheafmesh.runtime.tensors import JSON_LENGTH_HEADER
+from sheafmesh.runtime.http.middleware import RESPONSE_ENCODINGS, SMALL_BODY_BYTES, Reply, RequestGuard
+from sheafmesh.runtime.http.predictions import PredictionService
+from sheafmesh.runtime.http.tensors import JSON_LENGTH_HEADER
 
 MAX_HEAD_BYTES = 4096
 MAX_CACHED_HEADS = 64

@@ -9,7 +9,7 @@ from typing import Any
 import networkx as nx
 
 from sheafmesh.node.lateness import MAX_LATE_FRACTION
-from sheafmesh.runtime.fleet_polling import PollResult
+from sheafmesh.runtime.monitoring.polling import PollResult
 
 # From the most severe to the least.
 PROBLEMS = ("down", "not ready", "cut off", "late", "behind", "scoring badly", "better alone", "no answer")

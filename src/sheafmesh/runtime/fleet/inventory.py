@@ -8,7 +8,7 @@ from typing import Annotated, Any
 import msgspec
 
 from sheafmesh.config import FleetDefinition, InputError, Name, Peer, convert_table, is_loopback_host, parse_address
-from sheafmesh.runtime.csv_tables import read_csv_table
+from sheafmesh.runtime.samples.csv_tables import read_csv_table
 
 DEFAULT_PORT = 7400
 _WILDCARD_HOSTS = ("0.0.0.0", "::")  # Nodes with candidates need no address of their own.

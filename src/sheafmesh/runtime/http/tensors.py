@@ -12,8 +12,8 @@ from numpy.typing import NDArray
 
 from sheafmesh.config import InputError, NodeConfig, check_unique, convert_table
 from sheafmesh.data.readings import MAX_READING_MAGNITUDE, find_rows_with_readings, matches_input_shape
-from sheafmesh.runtime.arrays import convert_readings
 from sheafmesh.runtime.errors import SizeLimitError
+from sheafmesh.runtime.samples.arrays import convert_readings
 from sheafmesh.storage.types import FloatArray, Readings
 from sheafmesh.tasks import get_tasks
 

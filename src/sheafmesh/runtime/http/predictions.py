@@ -6,10 +6,10 @@ from functools import partial
 from aiohttp import web
 
 from sheafmesh.node.status import ServedModel
-from sheafmesh.runtime import tensors
-from sheafmesh.runtime.batching import PredictionBatcher
-from sheafmesh.runtime.driver import NodeDriver
-from sheafmesh.runtime.middleware import Reply
+from sheafmesh.runtime.daemon.driver import NodeDriver
+from sheafmesh.runtime.http import tensors
+from sheafmesh.runtime.http.batching import PredictionBatcher
+from sheafmesh.runtime.http.middleware import Reply
 from sheafmesh.storage.types import FloatArray
 
 ReplyCallback = Callable[[Reply | BaseException], None]

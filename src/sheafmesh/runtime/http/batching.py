@@ -17,9 +17,9 @@ import numpy as np
 from sheafmesh.config import NodeConfig
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.state import ModelState
-from sheafmesh.runtime.admission import AdmissionLimit
 from sheafmesh.runtime.errors import OverloadError
-from sheafmesh.runtime.tensors import InferenceRequest
+from sheafmesh.runtime.http.admission import AdmissionLimit
+from sheafmesh.runtime.http.tensors import InferenceRequest
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.threads import BACKGROUND_NICENESS
 

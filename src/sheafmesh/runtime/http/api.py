@@ -11,11 +11,12 @@ from msgspec import Struct
 
 from sheafmesh.config import Peer, Section, convert_table
 from sheafmesh.node.status import NodeStatus, ServedModel
-from sheafmesh.runtime import tensors
-from sheafmesh.runtime.driver import NodeDriver
+from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.errors import OverloadError
-from sheafmesh.runtime.metrics import CONTENT_TYPE, NodeMetrics
-from sheafmesh.runtime.middleware import (
+from sheafmesh.runtime.fleet.revocations import decode_revocations, encode_revocations
+from sheafmesh.runtime.http import tensors
+from sheafmesh.runtime.http.metrics import CONTENT_TYPE, NodeMetrics
+from sheafmesh.runtime.http.middleware import (
     RESPONSE_ENCODINGS,
     Reply,
     RequestGuard,
@@ -23,11 +24,10 @@ from sheafmesh.runtime.middleware import (
     convert_reply,
     read_body,
 )
-from sheafmesh.runtime.model_routes import ModelRoutes
-from sheafmesh.runtime.predictions import PredictionService
-from sheafmesh.runtime.revocations import decode_revocations, encode_revocations
-from sheafmesh.runtime.sample_routes import SampleRoutes
-from sheafmesh.runtime.samples import MAX_BODY_BYTES
+from sheafmesh.runtime.http.model_routes import ModelRoutes
+from sheafmesh.runtime.http.predictions import PredictionService
+from sheafmesh.runtime.http.sample_routes import SampleRoutes
+from sheafmesh.runtime.samples.batches import MAX_BODY_BYTES
 from sheafmesh.tasks import get_tasks
 
 MAX_PENDING_WRITES = 64

@@ -10,13 +10,13 @@ from contextlib import asynccontextmanager, closing
 import uvloop
 from aiohttp import web
 
-from sheafmesh.runtime.api import build_application
-from sheafmesh.runtime.connection import PredictionEndpoint
-from sheafmesh.runtime.driver import NodeDriver
-from sheafmesh.runtime.listener import ConnectionLimits, HttpListener, open_listening_socket
-from sheafmesh.runtime.metrics import NodeMetrics
-from sheafmesh.runtime.middleware import RequestGuard
-from sheafmesh.runtime.predictions import PredictionService
+from sheafmesh.runtime.daemon.driver import NodeDriver
+from sheafmesh.runtime.http.api import build_application
+from sheafmesh.runtime.http.connection import PredictionEndpoint
+from sheafmesh.runtime.http.listener import ConnectionLimits, HttpListener, open_listening_socket
+from sheafmesh.runtime.http.metrics import NodeMetrics
+from sheafmesh.runtime.http.middleware import RequestGuard
+from sheafmesh.runtime.http.predictions import PredictionService
 from sheafmesh.runtime.tls import create_server_context
 
 SHUTDOWN_TIMEOUT_SECONDS = 2.0

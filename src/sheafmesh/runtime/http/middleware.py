@@ -15,8 +15,8 @@ from aiohttp.typedefs import Handler, Middleware
 from sheafmesh.config import InputError
 from sheafmesh.model.failures import EncoderError
 from sheafmesh.runtime.errors import OverloadError, SizeLimitError
-from sheafmesh.runtime.metrics import NodeMetrics
-from sheafmesh.runtime.samples import MAX_BODY_BYTES
+from sheafmesh.runtime.http.metrics import NodeMetrics
+from sheafmesh.runtime.samples.batches import MAX_BODY_BYTES
 from sheafmesh.storage.errors import SampleConflictError, StorageError, StorageFullError, UnknownSampleError
 
 logger = logging.getLogger(__name__)

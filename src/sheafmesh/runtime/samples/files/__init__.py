@@ -9,11 +9,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sheafmesh.config import InputError, check_unique, prefix_input_errors
-from sheafmesh.runtime.sample_files.columns import ArraySpecification
-from sheafmesh.runtime.sample_files.csv_file import read_csv_arrays
-from sheafmesh.runtime.sample_files.matlab import read_matlab_arrays
-from sheafmesh.runtime.sample_files.parquet import read_parquet_arrays
-from sheafmesh.runtime.samples import read_npz
+from sheafmesh.runtime.samples.batches import read_npz
+from sheafmesh.runtime.samples.files.columns import ArraySpecification
+from sheafmesh.runtime.samples.files.csv_file import read_csv_arrays
+from sheafmesh.runtime.samples.files.matlab import read_matlab_arrays
+from sheafmesh.runtime.samples.files.parquet import read_parquet_arrays
 
 __all__ = ["ArraySpecification", "read_array_files"]
 

@@ -25,9 +25,9 @@ from sheafmesh.model.scheduling import ThreadScheduler
 from sheafmesh.node.core import Node
 from sheafmesh.node.learner import JobResult
 from sheafmesh.node.limits import verify_budget
-from sheafmesh.runtime.model_archive import ModelArchive
-from sheafmesh.runtime.revocations import REVOCATIONS_FILENAME, decode_revocations, write_revocations
-from sheafmesh.runtime.udp import DatagramSocket
+from sheafmesh.runtime.daemon.model_archive import ModelArchive
+from sheafmesh.runtime.daemon.udp import DatagramSocket
+from sheafmesh.runtime.fleet.revocations import REVOCATIONS_FILENAME, decode_revocations, write_revocations
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import CorruptStorageError, StorageError
 from sheafmesh.storage.schema import Manifest

@@ -14,8 +14,8 @@ from numpy.typing import NDArray
 
 from sheafmesh.config import InputError, NodeConfig, check_unique
 from sheafmesh.data.readings import find_trainable_rows
-from sheafmesh.runtime.arrays import convert_readings
 from sheafmesh.runtime.errors import SizeLimitError
+from sheafmesh.runtime.samples.arrays import convert_readings
 from sheafmesh.storage.dtypes import narrow_readings
 from sheafmesh.storage.sample_encoding import derive_sample_ids
 from sheafmesh.storage.store import SampleReceipt

@@ -6,8 +6,8 @@ from typing import Any
 from numpy.typing import NDArray
 
 from sheafmesh.config import InputError
-from sheafmesh.runtime.arrays import convert_to_array
-from sheafmesh.runtime.sample_files.columns import ArraySpecification
+from sheafmesh.runtime.samples.arrays import convert_to_array
+from sheafmesh.runtime.samples.files.columns import ArraySpecification
 
 
 def read_parquet_arrays(path: Path, specification: ArraySpecification) -> dict[str, NDArray[Any]]:

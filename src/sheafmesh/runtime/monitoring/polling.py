@@ -14,7 +14,7 @@ import msgspec
 import uvloop
 
 from sheafmesh.config import InputError, Peer, convert_table, parse_address, read_toml
-from sheafmesh.runtime.enrollment import NODE_FILENAME, ROOT_CERTIFICATE_FILENAME
+from sheafmesh.runtime.fleet.enrollment import NODE_FILENAME, ROOT_CERTIFICATE_FILENAME
 from sheafmesh.runtime.keys import load_token
 from sheafmesh.runtime.tls import create_client_context
 

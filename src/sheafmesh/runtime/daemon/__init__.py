@@ -1,0 +1,1 @@
+"""A node's process: the driver of the sans-I/O node, its socket, its threads and its files."""

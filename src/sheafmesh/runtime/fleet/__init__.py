@@ -1,0 +1,1 @@
+"""A fleet directory: the inventory, enrolment, certificates and revocations."""

@@ -1,0 +1,1 @@
+"""A node's HTTP API: connections, routes, prediction batching and metrics."""

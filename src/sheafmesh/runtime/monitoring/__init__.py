@@ -1,0 +1,1 @@
+"""The health of a whole fleet, from its nodes' statuses."""

@@ -1,0 +1,1 @@
+"""Converts users' arrays and files to samples."""

@@ -60,7 +60,7 @@ def print_comparison(scenario: Path, seeds: Sequence[int], output_directory: Pat
     for seed in seeds:
         for engine in ("gossip", "log"):
             report = load_report(engine, scenario, seed, output_directory, process_count)
-            curves[engine][seed] = {point["round"]: point["score"] for point in report["curve"]}
+            curves[engine][seed] = {point["round"]: point["score"] or 0.0 for point in report["curve"]}
         references[seed] = report["score"]
 
     def compute_gap_closed(method: str, seed: int) -> float:

@@ -98,5 +98,5 @@ class SyntheticRun:
         self.recorder.close()
         return Run([self.directory])
 
-    def build_report(self, **references):
-        return build_report(self.load_run(), self.create_references(**references))
+    def build_report(self, target_score=None, **references):
+        return build_report(self.load_run(), self.create_references(**references), target_score)

@@ -33,12 +33,14 @@ def test_shards_are_merged_into_both_files(tmp_path, monkeypatch, capsys, limit,
     for shard in shards:
         shard.recorder.close()
     monkeypatch.setattr(build, "train_references", lambda deployment, _: shards[0].create_references())
-    assert run_report(monkeypatch, tmp_path / "0", tmp_path / "1", "--output", tmp_path / "all") == expected_status
+    options = ("--output", tmp_path / "all", "--target-score", 79)
+    assert run_report(monkeypatch, tmp_path / "0", tmp_path / "1", *options) == expected_status
 
     report = json.loads((tmp_path / "all" / "report.json").read_text())
     assert report.keys() >= REQUIRED_FIELDS
     assert report["violations"] == dict.fromkeys(VIOLATION_KINDS.split(), 0)
     assert (report["node_count"], report["process_count"], len(report["failures"])) == (20, 20, expected_status)
+    assert report["rounds_to_score"] == 1
     assert (tmp_path / "all" / "report.html").exists()
     output = capsys.readouterr().out
     assert "[bold]city: 20 nodes" in output
@@ -49,6 +51,12 @@ def test_a_directory_without_a_record_is_bad_input(tmp_path, monkeypatch, capsys
     assert run_report(monkeypatch, tmp_path) == 2
     assert f"{tmp_path} is not the output directory of a run" in capsys.readouterr().err
     assert list(tmp_path.iterdir()) == []
+
+
+@pytest.mark.parametrize("value", ["nan", "-1", "101"])
+def test_a_target_score_outside_0_to_100_is_bad_input(tmp_path, monkeypatch, capsys, value):
+    assert run_report(monkeypatch, tmp_path, "--target-score", value) == 2
+    assert "is not a score" in capsys.readouterr().err
 
 
 def test_report_is_written_with_one_blas_thread(tmp_path, monkeypatch):

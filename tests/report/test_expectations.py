@@ -26,18 +26,28 @@ def test_the_gap_is_taken_on_fleet_means_and_harm_on_the_worst_tenth(tmp_path):
     assert report.groups["b"].gap_closed == pytest.approx(22 / 30)
     assert report.worst_decile_harm == pytest.approx(4)
     assert (report.passed, report.rounds_to_target) == (True, None)
-    assert [point.round for point in report.curve] == [5, 10, 15, 20]
+    assert [point.round for point in report.curve] == list(range(1, 21))
+
+
+def test_every_round_up_to_30_is_scored_then_every_fifth_and_the_last(tmp_path):
+    assert SyntheticRun(tmp_path, round_count=43).schedule.scored_rounds == [*range(1, 31), 35, 40, 43]
+
+
+@pytest.mark.parametrize(("target_score", "expected_rounds"), [(None, None), (60, 3), (70, 8), (79, 8), (79.5, None)])
+def test_rounds_to_score_is_the_round_from_which_the_score_stays_at_the_target(tmp_path, target_score, expected_rounds):
+    synthetic = SyntheticRun(tmp_path).add_models(lambda number, _: {2: 55.0, 7: 65.0}.get(number, 79.0))
+    assert synthetic.build_report(target_score).rounds_to_score == expected_rounds
 
 
 @pytest.mark.parametrize(
     ("events", "recovery_rounds", "expected_verdict", "expected_rounds"),
     [
-        ([], 0, "failed", 20),
-        ([create_event("pause", 15, 15)], 0, "passed", 10),
-        ([create_event("pause", 11, 12)], 3, "passed", 10),
-        ([create_event("pause", 11, 12)], 2, "failed", 20),
-        ([create_event("replay", 11, 16)], 3, "failed", 20),
-        ([create_event("surge", 11, 16, factor=2)], 3, "failed", 20),
+        ([], 0, "failed", 16),
+        ([create_event("pause", 15, 15)], 0, "passed", 6),
+        ([create_event("pause", 11, 12)], 3, "passed", 6),
+        ([create_event("pause", 11, 12)], 2, "failed", 16),
+        ([create_event("replay", 11, 16)], 3, "failed", 16),
+        ([create_event("surge", 11, 16, factor=2)], 3, "failed", 16),
     ],
 )
 def test_a_dip_after_the_deadline_fails_unless_excused(
@@ -81,7 +91,7 @@ def test_references_are_trained_once_without_arrivals_and_more_often_with_them(t
     static, growing = SyntheticRun(tmp_path / "a"), SyntheticRun(tmp_path / "b", group=groups, round_count=100)
     assert list_reference_rounds(static.deployment, static.schedule) == [20]
     rounds = list_reference_rounds(growing.deployment, growing.schedule)
-    assert (rounds[0], rounds[-1]) == (5, 100)
+    assert (rounds[0], rounds[-1]) == (1, 100)
     assert 3 <= len(rounds) <= 6
 
 

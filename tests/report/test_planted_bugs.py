@@ -264,5 +264,5 @@ def test_a_wiped_node_that_is_not_ready_is_not_scored_and_delays_agreement(count
     monkeypatch.setattr(Node, "get_status", report_late_readiness)
     count_violations(create_event("wipe", 4, 5), round_count=20)
     run = Run([tmp_path])
-    assert [score.round for score in run.observations.scores if score.node == 0] == [20]
+    assert [score.round for score in run.observations.scores if score.node == 0] == [1, 2, 3, 4, 17, 18, 19, 20]
     assert judge_heals(run)[0].heal_rounds > 10

@@ -39,6 +39,11 @@ def test_nodes_that_peak_in_different_rounds_do_not_raise_the_baseline():
     assert find_regressions(tabulate_points([84, 84, 84, 80, 80, 80, 80], [80, 80, 80, 84, 84, 84, 81])) == []
 
 
+def test_only_every_fifth_round_and_the_last_count(tmp_path):
+    run = SyntheticRun(tmp_path, round_count=23).add_models(lambda number, _: 50.0 if number in (18, 23) else 80.0)
+    assert [finding.round for finding in find_violations(run.load_run())["regression"]] == [23, 23]
+
+
 def test_weights_and_reset_rounds():
     points = tabulate_points([80, 80, 80, 75], [80] * 4)
     assert len(find_regressions(points)) == 1

@@ -7,7 +7,13 @@ from typing import Annotated
 import typer
 
 from sheafmesh.cli.exits import exit_with_error
-from sheafmesh.cli.parameters import OutputDirectoryOption, OverridesOption, ScenarioArgument, SeedOption
+from sheafmesh.cli.parameters import (
+    OutputDirectoryOption,
+    OverridesOption,
+    ScenarioArgument,
+    SeedOption,
+    TargetScoreOption,
+)
 from sheafmesh.config import InputError
 from sheafmesh.threads import SINGLE_THREAD_ENVIRONMENT
 
@@ -17,6 +23,7 @@ def run_cluster_command(
     output_directory: OutputDirectoryOption,
     seed: SeedOption = None,
     overrides: OverridesOption = None,
+    target_score: TargetScoreOption = None,
     speed: Annotated[float, typer.Option(help="Divides the duration of a round, and keeps its bytes.")] = 1.0,
     hosts: Annotated[
         str | None, typer.Option(metavar="A,B,C", help="Every shard's host or host:port, the same on each machine.")
@@ -70,5 +77,5 @@ def run_cluster_command(
     except WorkerError as error:
         exit_with_error(error)
     if options.host_count == 1:
-        finish_run([output_directory])
+        finish_run([output_directory], target_score=target_score)
     print(f"Shard {options.host_index} is complete. Merge all shards' output directories with `sheafmesh report`.")

@@ -5,12 +5,27 @@ from typing import Annotated
 
 import typer
 
+
+def _validate_target_score(value: float | None) -> float | None:
+    if value is not None and not 0 <= value <= 100:
+        raise typer.BadParameter(f"{value} is not a score from 0 to 100")
+    return value
+
+
 ConfigArgument = Annotated[Path, typer.Argument(metavar="CONFIG", help="The node's node.toml.")]
 ScenarioArgument = Annotated[Path, typer.Argument(metavar="SCENARIO", help="The scenario file.")]
 OutputDirectoryOption = Annotated[Path, typer.Option("--output", metavar="DIR", help="Where to write the results.")]
 SeedOption = Annotated[int | None, typer.Option("--seed", help="Replaces the scenario's seed.")]
 OverridesOption = Annotated[
     list[str] | None, typer.Option("--set", metavar="KEY=VALUE", help="A node setting; repeatable.")
+]
+TargetScoreOption = Annotated[
+    float | None,
+    typer.Option(
+        "--target-score",
+        callback=_validate_target_score,
+        help="Report rounds_to_score: the first round from which the fleet scores at least this many points.",
+    ),
 ]
 SampleFilesArgument = Annotated[
     list[Path],

@@ -6,7 +6,13 @@ from typing import Annotated
 import typer
 
 from sheafmesh.allocator import configure_allocator
-from sheafmesh.cli.parameters import OutputDirectoryOption, OverridesOption, ScenarioArgument, SeedOption
+from sheafmesh.cli.parameters import (
+    OutputDirectoryOption,
+    OverridesOption,
+    ScenarioArgument,
+    SeedOption,
+    TargetScoreOption,
+)
 from sheafmesh.config import InputError
 from sheafmesh.threads import SINGLE_THREAD_ENVIRONMENT
 
@@ -16,6 +22,7 @@ def run_simulate_command(
     output_directory: OutputDirectoryOption,
     seed: SeedOption = None,
     overrides: OverridesOption = None,
+    target_score: TargetScoreOption = None,
     worker_count: Annotated[
         int | None, typer.Option("--workers", min=1, help="Processes to use. The run does not depend on it.")
     ] = None,
@@ -37,4 +44,4 @@ def run_simulate_command(
     worker_count = worker_count or choose_worker_count(deployment.scenario.node_count)
     with show_progress("Simulating rounds", deployment.scenario.round_count) as set_progress:
         run_simulation(deployment, scenario_path.stem, output_directory, worker_count, set_progress)
-    finish_run([output_directory])
+    finish_run([output_directory], target_score=target_score)

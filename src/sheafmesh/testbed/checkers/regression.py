@@ -69,10 +69,11 @@ def find_regressions(
 
 
 def check_regression(run: Run) -> Iterator[Finding]:
-    """Find each group and scored round in which the ready nodes are over `MAX_LOSS_POINTS` below their best."""
+    """Find each group and periodic round in which the ready nodes are over `MAX_LOSS_POINTS` below their best."""
     data_changes, disk_losses = _list_data_changes(run), _DiskLosses(run)
     points: defaultdict[str, defaultdict[int, dict[int, float]]] = defaultdict(lambda: defaultdict(dict))
-    for score in run.observations.scores:
+    periodic_rounds = set(run.schedule.periodic_rounds)
+    for score in (score for score in run.observations.scores if score.round in periodic_rounds):
         is_changing = any(start < score.round < end for start, end in data_changes.get(score.node, ()))
         if not is_changing and not disk_losses.is_excused(score.node, score.round):
             group_name = run.deployment.city.nodes[score.node].group.name

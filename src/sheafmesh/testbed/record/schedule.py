@@ -14,10 +14,11 @@ from sheafmesh.testbed.scenario import Event
 from sheafmesh.testbed.seeding import derive_rng
 from sheafmesh.testbed.traversal import TraversalModel
 
+LAST_DENSELY_SCORED_ROUND = 30
 SCORE_INTERVAL_ROUNDS = 5
 MAX_SCORED_NODE_COUNT = 200
 MIN_SCORED_NODES_PER_GROUP = 8
-CAPTURED_NODES_PER_SCORED_ROUND = 20
+CAPTURED_NODES_PER_PERIODIC_ROUND = 20
 # After a heal, fleets up to this size are probed in every round of this window.
 MAX_FINELY_PROBED_NODE_COUNT = 2_000
 FINE_PROBE_ROUND_COUNT = 20
@@ -46,16 +47,18 @@ class Schedule:
         self._deployment = deployment
         self._scenario = scenario = deployment.scenario
         last_round = scenario.round_count
-        self.scored_rounds = [*range(SCORE_INTERVAL_ROUNDS, last_round, SCORE_INTERVAL_ROUNDS), last_round]
-        self._capture_turns = {round_number - 1: turn for turn, round_number in enumerate(self.scored_rounds)}
+        self.periodic_rounds = [*range(SCORE_INTERVAL_ROUNDS, last_round, SCORE_INTERVAL_ROUNDS), last_round]
+        """Every fifth round and the last: the only scored rounds that the `regression` checker counts."""
+        self.scored_rounds = sorted({*range(1, min(LAST_DENSELY_SCORED_ROUND, last_round)), *self.periodic_rounds})
+        self._capture_turns = {round_number - 1: turn for turn, round_number in enumerate(self.periodic_rounds)}
         self._capture_stride = min(
-            math.ceil(scenario.node_count / CAPTURED_NODES_PER_SCORED_ROUND), len(self.scored_rounds)
+            math.ceil(scenario.node_count / CAPTURED_NODES_PER_PERIODIC_ROUND), len(self.periodic_rounds)
         )
 
     def is_captured(self, node_id: str, time: float) -> bool:
         """Return whether to search the datagram that a node sends at `time`.
 
-        Nodes take turns in the rounds that end at a scored round, so that each is searched at least once.
+        Nodes take turns in the rounds that end at one of `periodic_rounds`, so that each is searched at least once.
         """
         turn = self._capture_turns.get(math.floor(time))
         return turn is not None and (self._deployment.city.index_by_id[node_id] - turn) % self._capture_stride == 0

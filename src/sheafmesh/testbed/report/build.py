@@ -11,7 +11,7 @@ from sheafmesh.testbed.checkers.reconvergence import compute_disagreements, judg
 from sheafmesh.testbed.checkers.run import Run
 from sheafmesh.testbed.plan import ActionKind
 from sheafmesh.testbed.record.format import Finding
-from sheafmesh.testbed.report.expectations import find_rounds_to_target, judge_expectations
+from sheafmesh.testbed.report.expectations import find_rounds_to_score, find_rounds_to_target, judge_expectations
 from sheafmesh.testbed.report.measurements import (
     Latency,
     compute_ratio,
@@ -32,11 +32,12 @@ def write_report(
     directories: Sequence[Path],
     output_directory: Path,
     report_progress: Callable[[float], None] = lambda fraction: None,
+    target_score: float | None = None,
 ) -> Report:
     """Merge the shards in `directories`, and write `report.json` and `report.html` to `output_directory`."""
     run = Run(directories)
     references = train_references(run.deployment, report_progress)
-    report = build_report(run, references)
+    report = build_report(run, references, target_score)
     output_directory.mkdir(parents=True, exist_ok=True)
     (output_directory / "report.json").write_bytes(msgspec.json.format(encode_json(report)) + b"\n")
     page = render_page(run, report, build_score_sets(run, references))
@@ -44,7 +45,7 @@ def write_report(
     return report
 
 
-def build_report(run: Run, references: References) -> Report:
+def build_report(run: Run, references: References, target_score: float | None = None) -> Report:
     """Check the promises and the expectations, and collect the figures."""
     scenario, totals = run.scenario, run.observations.totals
     score_sets, disagreements = build_score_sets(run, references), compute_disagreements(run)
@@ -78,6 +79,8 @@ def build_report(run: Run, references: References) -> Report:
         gap_closed=last_scores.compute_gap_closed(),
         worst_decile_harm=last_scores.compute_worst_decile_harm(),
         rounds_to_target=find_rounds_to_target(run, score_sets),
+        target_score=target_score,
+        rounds_to_score=None if target_score is None else find_rounds_to_score(score_sets, target_score),
         max_round_bytes=max((row.max_bytes for row in traffic), default=0),
         p99_ms=max((row.p99_ms for row in latencies.values() if row.p99_ms is not None), default=None),
         p999_ms=max((row.p999_ms for row in latencies.values() if row.p999_ms is not None), default=None),
@@ -202,5 +205,6 @@ def _build_curve_point(
         group_gap_closed={name: group.compute_conclusive_gap_closed() for name, group in groups.items()},
         group_scores={name: (group.compute_means() or {}).get("mesh") for name, group in groups.items()},
         mesh_metrics={name: values["mesh"] for name, values in scores.compute_detailed_means().items()},
+        unscored_node_count=round(sum(run.schedule.scored_weights.values()) - sum(n.weight for n in scores.nodes)),
         is_excused=run.schedule.is_excused(round_number),
     )

@@ -89,6 +89,17 @@ def find_rounds_to_target(run: Run, score_sets: Mapping[int, ScoreSet]) -> int |
     return first_round
 
 
+def find_rounds_to_score(score_sets: Mapping[int, ScoreSet], target_score: float) -> int | None:
+    """Return the first scored round from which the fleet's score stays at or above `target_score`."""
+    first_round = None
+    for round_number in sorted(score_sets, reverse=True):
+        means = score_sets[round_number].compute_means()
+        if means is None or means["mesh"] < target_score:
+            break
+        first_round = round_number
+    return first_round
+
+
 def _judge_condition(key: str, limit: float, measurements: list[Measurement], skip_reason: str) -> ExpectationOutcome:
     sentence, value_format = _CONDITION_TEXTS[key]
     condition = f"{sentence.format(value_format.format(limit))} ({key})"

@@ -15,7 +15,10 @@ JSON_INFINITY = msgspec.Raw(b"1e999")
 
 
 class CurvePoint(Struct, frozen=True, kw_only=True):
-    """A scored round. `score` is the mesh's, and `disagreement` that of the worst encoder."""
+    """A scored round. `score` is the mesh's, and `disagreement` that of the worst encoder.
+
+    `unscored_node_count` counts the nodes that every mean omits, because they were down or not ready.
+    """
 
     round: int
     score: float | None
@@ -27,6 +30,7 @@ class CurvePoint(Struct, frozen=True, kw_only=True):
     group_gap_closed: dict[str, float | None]
     group_scores: dict[str, float | None]
     mesh_metrics: dict[str, float]
+    unscored_node_count: int
     is_excused: bool
 
 
@@ -69,6 +73,8 @@ class Report(Struct, frozen=True, kw_only=True):
     gap_closed: float | None
     worst_decile_harm: float | None
     rounds_to_target: int | None
+    target_score: float | None
+    rounds_to_score: int | None
     max_round_bytes: int
     p99_ms: float | None
     p999_ms: float | None

@@ -67,6 +67,8 @@ def _list_figures(report: Report) -> list[tuple[str, str]]:
         ("final disagreement", _format_number(report.curve[-1].disagreement, ".3f")),
         ("most bytes in a round", f"{report.max_round_bytes:,} of {report.budget_bytes:,}"),
     ]
+    if report.target_score is not None:
+        figures.insert(1, (f"rounds to {report.target_score:g} points", str(report.rounds_to_score or "not reached")))
     for heal in report.heals:
         outcome = "no agreement" if heal.heal_rounds is None else f"agreement after {heal.heal_rounds} rounds"
         figures.append((f"{heal.kind} until round {heal.round}", f"{outcome} (bound {heal.bound_rounds or 'none'})"))

@@ -38,8 +38,8 @@ class _FaultObserver(RecordingObserver):
         self._result = result
         self._has_clock_steps = any(event.kind == "clock_step" for event in deployment.scenario.events)
         schedule = self._models.schedule
-        schedule.scored_weights = {}
-        fault_rounds = [number for number in schedule.scored_rounds if number <= FAULT_ROUNDS]
+        schedule.scored_weights, schedule.scored_rounds = {}, schedule.periodic_rounds
+        fault_rounds = [number for number in schedule.periodic_rounds if number <= FAULT_ROUNDS]
         self._captured_round = fault_rounds[result.seed % len(fault_rounds)] - 1
 
     def observe_error(self, error: Exception) -> None:

@@ -24,7 +24,7 @@ from sheafmesh.testbed.simulator.seed_search import SeedResult, run_to_end
 from sheafmesh.testbed.simulator.serving_invariants import ServingInvariants
 from sheafmesh.testbed.simulator.simulation import Simulation
 
-# Every scored round of `simulate` is kept this long after an event starts or ends, and then one in this many.
+# Every periodic round of `simulate` is kept this long after an event starts or ends, and then one in this many.
 DENSE_SCORING_ROUNDS = 100
 SPARSE_SCORING_STRIDE = 20
 CONTROL_ROUNDS = 100
@@ -39,11 +39,12 @@ class _LongObserver(RecordingObserver):
     def __init__(self, deployment: Deployment, output_directory: Path) -> None:
         super().__init__(deployment, output_directory)
         schedule, events = self._models.schedule, deployment.scenario.events
+        schedule.scored_rounds = schedule.periodic_rounds
         change_times = [0, *(event.start_time for event in events), *(event.end_time for event in events)]
         heal_rounds = {heal.event.end_time + (heal.bound_rounds or 0) for heal in schedule.heals}
         schedule.probed_rounds -= {
             number
-            for index, number in enumerate(schedule.scored_rounds[:-1])
+            for index, number in enumerate(schedule.periodic_rounds[:-1])
             if index % SPARSE_SCORING_STRIDE
             and not any(-DENSE_SCORING_ROUNDS / 5 <= number - start <= DENSE_SCORING_ROUNDS for start in change_times)
         } - heal_rounds

@@ -107,6 +107,32 @@ def test_round_with_an_estimate_encodes_the_samples_once(model):
     assert score_at_site(result.model, TURNED_SITE).beam > 60
 
 
+@pytest.mark.parametrize("is_mislabelled", [False, True])
+def test_correction_follows_the_labels_that_remain_after_an_edit(model, is_mislabelled):
+    trainer, private = Trainer(CONFIG, 0), model.private
+    samples = render_history((SITE, 200), (TURNED_SITE, 20))
+    trainer.add_samples(samples)
+    for _ in range(2):
+        private = trainer.train_round(model.encoders, private, None).model.private
+    assert score_at_site(ModelState(model.encoders, private), TURNED_SITE).beam > 60
+
+    for count in range(1, 4):
+        remaining = samples.select_rows(slice(count, 200 if is_mislabelled else None))
+        trainer.add_samples(replace(remaining, is_replacement=True))
+        private = trainer.train_round(model.encoders, private, None).model.private
+
+        assert score_at_site(ModelState(model.encoders, private), SITE if is_mislabelled else TURNED_SITE).beam > 60
+
+
+def test_renumbered_rows_keep_their_reports_and_arrival_rounds():
+    before = reports.ReportState(row_counts=(14, 18), weights={16: 0.25, 17: 0.5}, initial_row_count=13)
+    state = tracking.DriftState(before, rows=range(10, 20))
+
+    after = tracking.renumber_rows(state, ~np.isin(np.arange(10, 20), [11, 16]), 20).reports
+
+    assert (after.row_counts, after.weights, after.initial_row_count) == ((23, 26), {25: 0.75}, 22)
+
+
 def test_blockage_head_follows_a_moved_obstacle(model):
     old_site, new_site = replace(SITE, obstacle_bearing=-0.5), replace(SITE, obstacle_bearing=0.5)
     samples = render_history((old_site, 600), (new_site, 150))

@@ -49,6 +49,7 @@ class HeadTrainer:
         self._scorers = {name: _Scorer(config.id, name, task) for name, task in self._tasks.items()}
         self._drift = tracking.DriftState()
         self._samples = SampleBatch({}, {})
+        self._row_digests = np.zeros(0, np.uint64)
         self._is_held_out = self._is_untrained = np.zeros(0, np.bool_)
         self._first_arrival = self._origin_row = 0
 
@@ -67,13 +68,15 @@ class HeadTrainer:
         rows, previous_rows = range(first_row, first_row + len(samples)), self._drift.rows
         if first_row >= previous_rows.stop:  # All rows were replaced. Hold out the same ones as after a restart.
             self._origin_row = first_row
-        if first_row >= previous_rows.stop or not private:
+        if not previous_rows or not private:
             self._drift = tracking.restore_arrivals(self._drift, rows, private.get(ARRIVALS_KEY))
+        elif first_row >= previous_rows.stop:
+            self._drift = tracking.renumber_rows(self._drift, np.isin(self._row_digests, row_digests), first_row)
         if rows != previous_rows:
             self._is_held_out = validation.find_held_out_rows(row_digests, first_row - self._origin_row)
         # After a start or a replacement of all rows, it is unknown which rows have trained, so none counts as new.
         self._first_arrival = previous_rows.stop - first_row if previous_rows.stop > first_row else len(samples)
-        self._samples = samples
+        self._samples, self._row_digests = samples, row_digests
         self._drift = tracking.start_round(self._drift, rows, neighbor_reports, bool(private))
         trained_row_count = len(samples) - tracking.count_untrained_rows(self._drift)
         if trained_row_count >= MIN_GROUPED_ROW_COUNT:

@@ -83,6 +83,27 @@ def restore_arrivals(state: DriftState, rows: range, arrivals: FloatArray | None
     return replace(state, reports=reset_rows(state.reports, initial_row_count, range(first_recent_row, rows.stop)))
 
 
+def renumber_rows(state: DriftState, is_retained: NDArray[np.bool_], first_row: int) -> DriftState:
+    """Return the state after an edit of the samples, which left the `state.rows` that are `is_retained`.
+
+    They now start at `first_row`. The correction may rest on edited labels, so the next estimate is due at once.
+    """
+
+    def renumber_row(row: int) -> int:
+        return first_row + int(is_retained[: max(row - state.rows.start, 0)].sum())
+
+    weights: defaultdict[int, float] = defaultdict(float)
+    for row, weight in state.reports.weights.items():
+        weights[renumber_row(row)] += weight
+    reports = replace(
+        state.reports,
+        row_counts=tuple(map(renumber_row, state.reports.row_counts)),
+        weights=dict(weights),
+        initial_row_count=renumber_row(state.reports.initial_row_count),
+    )
+    return DriftState(reports, round_count=state.round_count, start_row_count=renumber_row(state.start_row_count))
+
+
 def start_round(state: DriftState, rows: range, neighbor_reports: Sequence[float], is_trained: bool) -> DriftState:
     """Advance by one round. Without `is_trained` the next estimate waits, because new encoders cause false reports."""
     reports, report_weight = record_round(state.reports, rows, neighbor_reports)

@@ -6,7 +6,14 @@ from hypothesis import strategies as st
 
 from sheafmesh.mesh.wire import MAX_PAYLOAD_BYTES
 from sheafmesh.sheaf.coupling import validate_message
-from sheafmesh.sheaf.messages import Projection, decode_message, encode_message, encode_projection, is_encodable
+from sheafmesh.sheaf.messages import (
+    Projection,
+    decode_message,
+    decode_stored_projections,
+    encode_message,
+    encode_projection,
+    is_encodable,
+)
 from tests.sheaf.support import EMBEDDING_SIZE, TASKS, SheafNode
 
 VALID_FIELDS = {"task": "beam", "space": "features", "mass": 10.0, "magnitudes": b"\x00\x3c" * 2, "codes": bytes(48)}
@@ -42,6 +49,7 @@ def test_message_fits_in_one_datagram(mode, embedding_size):
     [
         {"count": 2},
         {"space": "map"},
+        {"space": "antenna"},
         {"mass": 0.0},
         {"mass": float("nan")},
         {"mass": 1e9},
@@ -60,9 +68,15 @@ def test_invalid_field_is_refused(changes):
         validate_message(encode_fields(**changes))
 
 
+def test_state_of_an_earlier_version_opens_without_its_antenna_blocks():
+    items = [[*{**VALID_FIELDS, "space": space}.values(), 0, 4] for space in ("antenna", "features", "antenna")]
+    (projection,) = decode_stored_projections(msgspec.msgpack.encode([0, items]))
+    assert (projection.space, projection.values.shape) == ("features", (2, 24))
+
+
 @settings(max_examples=150, deadline=None, derandomize=True)
 @given(
-    st.sampled_from(["features", "harmonics", "labels", "antenna"]),
+    st.sampled_from(["features", "harmonics", "labels"]),
     st.sampled_from([1, 3, 30]),
     st.sampled_from([1, EMBEDDING_SIZE, 32, EMBEDDING_SIZE + 1]),
     st.sampled_from([0.0, 1.0, -1e4]),
@@ -72,7 +86,7 @@ def test_invalid_field_is_refused(changes):
 def test_any_valid_message_leaves_the_heads_finite(space, row_count, column_count, magnitude, mass, pattern):
     magnitudes, size = np.full(row_count, magnitude, "<f2").tobytes(), row_count * column_count
     fields = {"space": space, "mass": mass, "magnitudes": magnitudes, "codes": (pattern * size)[:size]}
-    payload = encode_fields(**fields, first_row=pattern[0] % 8, total_row_count=len(pattern) * 8 - 8)
+    payload = encode_fields(**fields)
     node = SheafNode(45, shared_antenna_peer_ids=("peer",))
     for round_number in range(2):
         validate_message(node.run_round(round_number, ["peer"], {"peer": payload})["peer"])

@@ -77,16 +77,9 @@ def test_noise_depends_on_the_private_head_and_not_only_on_the_seed():
     assert np.square(first @ second.T).sum() / len(first) < 0.5
 
 
-def test_shared_antenna_section_goes_to_listed_peers_only_and_for_beams_only():
-    node = SheafNode(tasks=("beam", "speed"), shared_antenna_peer_ids=("listed",))
-    spaces = {"listed": set(), "other": set()}
-    for round_number in range(4):
-        for peer_id, payload in node.run_round(round_number, spaces).items():
-            spaces[peer_id] |= {item[:2] for item in decode_message(payload).projections}
-    assert spaces["listed"] - spaces["other"] == {("beam", "antenna")}
-
-
-def test_shared_antenna_section_of_an_unlisted_peer_is_ignored():
-    node = SheafNode(20, shared_antenna_peer_ids=("absent",))
-    run_fleet([node, SheafNode(shared_antenna_peer_ids=("0",))], round_count=4)
-    assert "antenna" not in {item.space for item in decode_message(node.run_round(4, ["absent"])["absent"]).projections}
+def test_peer_on_a_shared_antenna_gets_the_same_messages_as_without_the_listing():
+    histories = [
+        run_fleet([SheafNode(seed=index, shared_antenna_peer_ids=peer_ids) for index in range(3)], round_count=10)
+        for peer_ids in ((), tuple("012"))
+    ]
+    assert histories[0][-1][0]["1"] and histories[0] == histories[1]

@@ -139,8 +139,8 @@ class NodeConfig(Section, frozen=True, kw_only=True):
     candidates: tuple[Peer, ...] = ()
     max_candidate_links: PositiveInt = 3
     max_guest_links: Annotated[int, Meta(ge=0)] = 4
-    # Peers whose labels come from this node's own antenna array. The beam head is exchanged with them, which gains
-    # 13 points of top-1 on single drives. It is off because it reveals that head (journal/sheaf-sections.md).
+    # Peers whose labels come from this node's own antenna array. The sheaf then pulls harder on the beam head.
+    # They receive what any peer does (journal/sheaf-sections.md).
     shared_antenna_peer_ids: tuple[Name, ...] = ()
     listen_address: str = "127.0.0.1:7400"
     http_address: str = "127.0.0.1:8000"

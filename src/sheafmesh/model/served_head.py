@@ -45,8 +45,7 @@ def fit_served_head(
     if label_stalk := task.create_label_stalk():
         section = coupler.couple_labels(name, labels) if coupler else None
         readings = {sensor: samples.inputs[sensor][features.rows] for sensor in list_code_sensors(config)}
-        # A shared antenna's head rests on many nodes' labels, and beats a code that rests on this node's.
-        if readings and not (task.depends_on_antenna and config.shared_antenna_peer_ids):
+        if readings:
             code = fit_code_head(config, label_stalk.encode_labels(labels, section), fit, readings)
     coupled_head = coupler.couple_head(name, fit, labels) if coupler else fit.head
     return ServedHead(fit, coupled_head, task.calibrate_outputs(fit.held_out_outputs, labels), code)

@@ -15,7 +15,14 @@ from msgspec import Struct
 from sheafmesh.config import NodeConfig
 from sheafmesh.mesh.wire import MAX_PAYLOAD_BYTES, PAYLOAD_OVERHEAD_BYTES, SHEAF_ROUND_BYTES
 from sheafmesh.model.heads import HeadFit
-from sheafmesh.sheaf.messages import Projection, decode_message, encode_message, encode_projection, is_encodable
+from sheafmesh.sheaf.messages import (
+    Projection,
+    decode_message,
+    decode_stored_projections,
+    encode_message,
+    encode_projection,
+    is_encodable,
+)
 from sheafmesh.sheaf.parameters import PARAMETERS
 from sheafmesh.sheaf.pull import Prior, pull_head
 from sheafmesh.sheaf.stalks import Stalk, StalkContext
@@ -67,7 +74,7 @@ class Sheaf:
         private: Mapping[str, FloatArray],
     ) -> None:
         restored = msgspec.msgpack.decode(state, type=_State) if state and create_stalk else _State()
-        stored, rng = decode_message(restored.sections).projections, np.random.default_rng(seed)
+        stored, rng = decode_stored_projections(restored.sections), np.random.default_rng(seed)
         self._stalks: dict[str, Stalk] = {}
         if create_stalk:
             tasks = get_tasks(config)

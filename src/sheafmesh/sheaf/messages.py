@@ -1,7 +1,7 @@
 """The sheaf's wire format: matrices with 8-bit values, and one byte for the drift correction."""
 
 from collections.abc import Iterable
-from typing import Annotated, Literal, NamedTuple
+from typing import Annotated, Literal, NamedTuple, get_args
 
 import msgspec
 import numpy as np
@@ -11,30 +11,24 @@ from sheafmesh.tasks.stalk import Matrix
 
 MAX_MAGNITUDE = 1e4
 MAX_MASS = 1e4
-MAX_ROW_COUNT = 4_096
 MAX_VALUE_COUNT = 900  # A projection of this size, with its scales and a task name, fits in one datagram.
 QUANTIZATION_LEVELS = 127
 
-Space = Literal["features", "harmonics", "labels", "antenna", "anchor"]  # An anchor is stored, and never sent.
+Space = Literal["features", "harmonics", "labels", "anchor"]  # An anchor is stored, and never sent.
 
 
 class Projection(NamedTuple):
-    """A matrix in one of a task's link spaces, and the number of labels that it stands for.
-
-    In the space "antenna", `values` are the rows from `first_row` on of a matrix with `total_row_count` rows.
-    """
+    """A matrix in one of a task's link spaces, and the number of labels that it stands for."""
 
     task: str
     space: Space
     mass: float
     values: Matrix
-    first_row: int = 0
-    total_row_count: int = 0
 
     @property
-    def key(self) -> tuple[str, Space, int]:
+    def key(self) -> tuple[str, Space]:
         """What a later projection must equal to replace this one."""
-        return self.task, self.space, self.first_row
+        return self.task, self.space
 
 
 class Message(NamedTuple):
@@ -52,8 +46,6 @@ class _EncodedProjection(Struct, array_like=True, frozen=True, forbid_unknown_fi
     mass: Annotated[float, Meta(gt=0, le=MAX_MASS)]
     magnitudes: Annotated[bytes, Meta(min_length=2)]
     codes: Annotated[bytes, Meta(min_length=1)]
-    first_row: Annotated[int, Meta(ge=0, le=MAX_ROW_COUNT)] = 0
-    total_row_count: Annotated[int, Meta(ge=0, le=MAX_ROW_COUNT)] = 0
 
 
 _DECODER = msgspec.msgpack.Decoder(tuple[Annotated[int, Meta(ge=0, le=QUANTIZATION_LEVELS)], list[_EncodedProjection]])
@@ -69,11 +61,8 @@ def encode_projection(projection: Projection) -> bytes:
     magnitudes = np.abs(projection.values).max(axis=1, keepdims=True).clip(min=1e-4).astype("<f2")
     codes = np.rint(projection.values / magnitudes * QUANTIZATION_LEVELS).astype(np.int8)
     mass = min(float(projection.mass), MAX_MASS)
-    return msgspec.msgpack.encode(
-        _EncodedProjection(
-            projection.task, projection.space, mass, magnitudes.tobytes(), codes.tobytes(), *projection[4:]
-        )
-    )
+    encoded = _EncodedProjection(projection.task, projection.space, mass, magnitudes.tobytes(), codes.tobytes())
+    return msgspec.msgpack.encode(encoded)
 
 
 def encode_message(encoded_projections: Iterable[bytes], rotation_report: float = 0.0) -> bytes:
@@ -86,11 +75,18 @@ def decode_message(payload: bytes) -> Message:
     """Return the message in `payload`. Raise `ValueError` if it is malformed or a value is out of range."""
     try:
         report_code, encoded = _DECODER.decode(payload)
-        if len({(item.task, item.space, item.first_row) for item in encoded}) < len(encoded):
+        if len({(item.task, item.space) for item in encoded}) < len(encoded):
             raise ValueError("a task's space occurs twice")
         return Message([_decode_projection(item) for item in encoded], report_code / QUANTIZATION_LEVELS)
     except (msgspec.DecodeError, ValueError) as error:
         raise ValueError(f"invalid sheaf message: {error}") from error
+
+
+def decode_stored_projections(payload: bytes) -> list[Projection]:
+    """Decode a stored message. The space and the fields that only earlier versions had are dropped."""
+    report_code, items = msgspec.msgpack.decode(payload)
+    items = [item[: len(_EncodedProjection.__struct_fields__)] for item in items if item[1] in get_args(Space)]
+    return decode_message(msgspec.msgpack.encode((report_code, items))).projections
 
 
 def _decode_projection(item: _EncodedProjection) -> Projection:
@@ -99,4 +95,4 @@ def _decode_projection(item: _EncodedProjection) -> Projection:
         raise ValueError(f"task {item.task!r:.80} has a magnitude that is NaN or above {MAX_MAGNITUDE:g}")
     codes = np.frombuffer(item.codes, np.int8).reshape(len(magnitudes), -1)
     scales = magnitudes.astype(np.float64)[:, None] / QUANTIZATION_LEVELS
-    return Projection(item.task, item.space, item.mass, codes * scales, item.first_row, item.total_row_count)
+    return Projection(item.task, item.space, item.mass, codes * scales)

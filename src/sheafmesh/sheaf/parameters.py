@@ -38,9 +38,8 @@ class SheafParameters:
     prior_weight: float = 0.9
     prior_row_count: float = 3.0
 
-    # The penalty on the distance from a shared antenna's head, for the served head and for the contribution.
-    antenna_strength: float = 100.0
-    antenna_contribution_strength: float = 3.0
+    # The factor on the prior's penalty for a node with `shared_antenna_peer_ids`.
+    antenna_strength: float = 30.0
 
     # After an upgrade from release 0.1.0: the penalty on the distance from the stored head, and its duration.
     migration_strength: float = 10.0

@@ -3,7 +3,7 @@
 Invariants of the default stalk that keep a head private (docs/sheaf.md):
 
 - Only sections are sent, never a restriction map. Each round they are sent under a new random rotation.
-- The exception is the section of `antenna.py`, which goes to and comes from `antenna_peer_ids` only.
+- Every peer gets the same sections. `antenna_peer_ids` changes only how the node uses them.
 - A contribution needs `min_contribution_rows` labels, and takes in new labels only in batches.
 - The less of the section comes from other rounds and nodes, the more noise a head contribution carries.
 """
@@ -18,7 +18,6 @@ from typing import NamedTuple, Protocol
 import numpy as np
 
 from sheafmesh.model.heads import HeadFit
-from sheafmesh.sheaf.antenna import AntennaSection
 from sheafmesh.sheaf.messages import MAX_VALUE_COUNT, Projection, Space
 from sheafmesh.sheaf.parameters import PARAMETERS
 from sheafmesh.sheaf.pull import pull_head
@@ -81,9 +80,6 @@ class SectionStalk:
         self._aligners: dict[Space, Aligner] = {name: partial(self._align_head, name) for name in self._spaces}
         self._aligners["labels"] = self._align_labels
         stored = {item.space: Section(item.values, item.mass) for item in context.state}
-        self._antenna = AntennaSection(
-            context.task, context.antenna_peer_ids, context.embedding_size + 1, context.state
-        )
         self._sections: dict[Space, Section | None] = {
             name: mix_sections(None, {"": stored[name]} if name in stored else {}, align_values)[0]
             for name, align_values in self._aligners.items()
@@ -104,7 +100,6 @@ class SectionStalk:
             self._sections[name], self._peer_fractions[name] = mix_sections(
                 self._sections[name], sections[name], align_values
             )
-        self._antenna.receive_projections(received)
 
     def couple_head(self, fit: HeadFit, labels: FloatArray) -> Matrix:
         row_count = self._count_contributed_rows(len(labels))
@@ -125,9 +120,9 @@ class SectionStalk:
             head, frame = coupled.contributed_head[:, :-1], section.values if section else None
             values = space.project_head(head, basis, frame, self._create_noise(head, section, label_count))
             self._sections[name] = add_contribution(section, values, label_count)
+        if prior and self._context.antenna_peer_ids:
+            coupled = pull_head(fit, prior._replace(penalty=PARAMETERS.antenna_strength * prior.penalty), 0)
         fractions = self._peer_fractions[name]
-        if shared := self._antenna.couple_head(fit, row_count):
-            coupled, fractions = shared, self._antenna.peer_fractions
         self._link_weights = {peer_id: coupled.weight * fraction for peer_id, fraction in fractions.items()}
         return coupled.head
 
@@ -143,9 +138,7 @@ class SectionStalk:
         return section.values if section else None
 
     def get_projections(self, peer_id: str) -> Sequence[Projection]:
-        return [
-            item for item in self._list_projections() if item.space != "antenna" or peer_id in self._antenna.peer_ids
-        ]
+        return self._list_projections()
 
     def get_link_weights(self) -> Mapping[str, float]:
         return self._link_weights
@@ -158,7 +151,7 @@ class SectionStalk:
 
     def _list_projections(self) -> list[Projection]:
         if self._projections is None:
-            self._projections = self._antenna.list_projections()
+            self._projections = []
             for name, section in self._sections.items():
                 if section:
                     values = self._rotate_section(name, section.values)

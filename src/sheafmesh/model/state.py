@@ -41,11 +41,13 @@ class ModelState:
     """A node's model: flat encoder weights by sensor, and its private heads and fusion parameters by name.
 
     `config` has the sensors and encoders of a model that was trained under another configuration than the node's.
+    `blend` is a second model with the same `config`; the heads' outputs of the two are averaged.
     """
 
     encoders: Mapping[str, FloatArray]
     private: Mapping[str, FloatArray]
     config: NodeConfig | None = None
+    blend: "ModelState | None" = None
 
     def get_weights(self, sensor: str) -> FloatArray:
         """Return the weights on which the heads are fitted: the sensor's private copy, or else its shared encoder."""
@@ -71,11 +73,13 @@ class EncoderUpdate:
 class LogEvidence(NamedTuple):
     """The labels from which a shared encoder has learned, and from which it will.
 
-    `expected` is infinite in a new log, and if no privacy budget limits the updates.
+    `expected` is infinite in a new log, and if no privacy budget limits the updates. `has_lost_fork` is set in the
+    round in which the weights move to another branch.
     """
 
     learned: float
     expected: float
+    has_lost_fork: bool = False
 
 
 class RetiredLog(NamedTuple):

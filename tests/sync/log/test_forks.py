@@ -3,8 +3,6 @@
 import numpy as np
 import pytest
 
-from sheafmesh.node.checkpoint import restore_model
-from sheafmesh.sync.log import switchover
 from sheafmesh.testbed.simulator.simulation import create_simulation
 from tests.sync.log.support import is_agreed, run_round
 
@@ -75,22 +73,3 @@ def test_district_with_more_labels_replaces_a_pilot_only_after_it_has_trained(ag
     run_round(simulation, 68)
     assert is_agreed(simulation)
     assert ("branch_switches" in simulation.hosts[0].get_status().counters) == is_pilot_replaced
-
-
-@pytest.mark.parametrize(("first_round", "is_delayed"), [(0, True), (TRAINED_ROUND, False)], ids=["apart", "anchored"])
-def test_loser_keeps_serving_its_weights_only_if_the_winner_trained_apart(first_round, is_delayed):
-    simulation = create_fleet(2, 300, ("partition", "away", first_round, 70))
-    delayed_count = 0
-    for round_number in range(71, 88):
-        run_round(simulation, round_number)
-        for host in simulation.hosts.values():
-            status = host.get_status().encoders["camera"]
-            if status.entry_hash != status.trained_entry_hash:
-                delayed_count += 1
-                restored = restore_model(
-                    simulation.deployment.build_node_config(host.index), host.store.load_checkpoint()
-                )
-                assert np.array_equal(restored.encoders["camera"], host.node.served.model.encoders["camera"])
-                assert not status.is_in_sync
-    assert delayed_count == is_delayed * switchover.PARAMETERS.delay_rounds
-    assert is_agreed(simulation)

@@ -6,7 +6,6 @@ import pytest
 
 from sheafmesh.sync.log import builder, candidate, chain, entry, probe
 from sheafmesh.sync.log.entry import GENESIS, Entry, EntryFields
-from sheafmesh.sync.log.switchover import PARAMETERS as SWITCHOVER
 from sheafmesh.sync.outer import Replica
 from tests.sync.log.support import count_events, create_line, cut_link, get_encoder_statuses, is_agreed, run_round
 
@@ -61,12 +60,6 @@ def test_richer_side_keeps_its_branch_after_a_heal(partition_rounds, cut_index, 
     switch_count = simulation.hosts[rich_index].get_status().counters.get("branch_switches", 0)
     simulation.blocked_links.clear()
     run_round(simulation, 6 + partition_rounds + 16)
-    assert (
-        len({(status.sequencer, status.trained_entry_hash) for status in get_encoder_statuses(simulation).values()})
-        == 1
-    )
-    # The sides split before they had trained, so the loser serves its own weights for a few more rounds.
-    run_round(simulation, 6 + partition_rounds + 16 + SWITCHOVER.delay_rounds)
     assert is_agreed(simulation)
     assert simulation.hosts[rich_index].get_status().counters.get("branch_switches", 0) == switch_count
 

@@ -7,7 +7,7 @@ from math import inf
 from sheafmesh.model.state import EncoderLayout, EncoderUpdate, LogEvidence, RetiredLog, TrainingPlan
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.engine import EncoderStatus, SyncContext
-from sheafmesh.sync.log.chain import replay_chain
+from sheafmesh.sync.log.chain import Replay, replay_chain
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import Entry
 from sheafmesh.sync.log.holder import Holder
@@ -16,7 +16,6 @@ from sheafmesh.sync.log.migration import load_chain
 from sheafmesh.sync.log.parameters import SUMS
 from sheafmesh.sync.log.relay import Relay
 from sheafmesh.sync.log.store import create_codec
-from sheafmesh.sync.log.weights import RoundWeights
 from sheafmesh.sync.outer import REFINING_INDEX
 
 # Within this many entries, a log has a step from all holders that contribute, and their label count.
@@ -41,7 +40,7 @@ class LogEngine:
         self._empty_context = replace(context, records={})
         self._retired_logs: dict[str, RetiredLog] = {}
         self._deletion_records: dict[str, bytes | None] = {}
-        self._weights: dict[str, RoundWeights] = {}
+        self._weights: dict[str, Replay] = {}
         self._time = time
         self._training_start_time = time
         self._had_peers = False
@@ -103,28 +102,29 @@ class LogEngine:
     def start_training(self, time: float) -> Callable[[], Mapping[str, FloatArray]]:
         self._advance_time(time)
         self._training_start_time, self._had_peers = time, self._channel.port.has_peers()
-        functions = {sensor: holder.start_replay(time) for sensor, holder in self._holders.items()}
+        functions = {sensor: holder.start_replay() for sensor, holder in self._holders.items()}
 
         def replay_chains() -> dict[str, FloatArray]:
             self._weights = {sensor: compute_weights() for sensor, compute_weights in functions.items()}
-            return {sensor: item.served.replay.replica.served_weights for sensor, item in self._weights.items()}
+            return {sensor: item.replica.served_weights for sensor, item in self._weights.items()}
 
         return replay_chains
 
     def get_training_plan(self) -> TrainingPlan:
-        step_counts = [item.trained.chain.tip.fields.progress.step_count for item in self._weights.values()]
+        step_counts = [item.chain.tip.fields.progress.step_count for item in self._weights.values()]
         is_refining = min(step_counts) >= REFINING_INDEX
-        weights = {sensor: item.trained.replica.weights for sensor, item in self._weights.items()}
+        weights = {sensor: item.replica.weights for sensor, item in self._weights.items()}
         is_limited = self._had_peers and self._empty_context.config.settings.encoder.privacy != "off"
         evidence = {}
         for sensor, item in self._weights.items():
-            tip = item.served.replay.chain.tip
+            tip = item.chain.tip
             progress = tip.fields.progress
             if self._had_peers and self._holders[sensor].is_log_private:
                 weights[sensor] = self._empty_context.initial_weights[sensor]
                 self._retired_logs[sensor] = RetiredLog(progress.evidence, weights[sensor])
             else:
-                evidence[sensor] = LogEvidence(progress.evidence, _predict_evidence(tip) if is_limited else inf)
+                expected = _predict_evidence(tip) if is_limited else inf
+                evidence[sensor] = LogEvidence(progress.evidence, expected, self._holders[sensor].has_lost_fork(item))
         return TrainingPlan(weights, is_refining, evidence=evidence, retired_logs=dict(self._retired_logs))
 
     def finish_training(self, updates: Mapping[str, EncoderUpdate], time: float) -> None:

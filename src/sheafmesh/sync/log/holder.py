@@ -5,6 +5,7 @@ from math import inf
 
 from sheafmesh.model.state import EncoderUpdate
 from sheafmesh.sync.engine import EncoderStatus, SyncContext
+from sheafmesh.sync.log.chain import Replay
 from sheafmesh.sync.log.contributor import Contributor
 from sheafmesh.sync.log.entry import FRACTION_UNITS
 from sheafmesh.sync.log.follower import ChainFollower
@@ -15,7 +16,7 @@ from sheafmesh.sync.log.parameters import SUMS
 from sheafmesh.sync.log.relay import Participant, Relay
 from sheafmesh.sync.log.sequencer import Sequencer
 from sheafmesh.sync.log.state import Role
-from sheafmesh.sync.log.weights import HolderWeights, RoundWeights
+from sheafmesh.sync.log.weights import HolderWeights
 from sheafmesh.sync.outer import compute_pretrained_fraction
 from sheafmesh.sync.privacy import discount_labels
 
@@ -27,7 +28,7 @@ class Holder(Participant):
         self._node_id = context.config.id
         self._relay = relay
         self._state = relay.state
-        self._weights = HolderWeights(sensor, context, relay.store.codec, time)
+        self._weights = HolderWeights(sensor, context, relay.store.codec)
         self._follower = ChainFollower(relay, self._weights.served_chain)
         self._sequencer = Sequencer(context.config, relay, compute_pretrained_fraction(context.initial_weights[sensor]))
         self._contributor = Contributor(sensor, context, relay.store, relay.accumulator, self._follower.chain.tip)
@@ -72,10 +73,7 @@ class Holder(Participant):
         return statistics.merge(own_statistics)
 
     def handle_new_head(self, time: float) -> None:
-        head, tip = self._state.position.head, self._follower.chain.tip
-        self._lag_meter.record_position(self._state.position, tip)
-        if not head.is_in_term_of(tip) and head.fields.parent != tip.hash:
-            self._weights.switchover.record_foreign_head(time)
+        self._lag_meter.record_position(self._state.position, self._follower.chain.tip)
         self._follower.follow_new_head(time)
         self._sequencer.schedule_election(time)
 
@@ -92,27 +90,31 @@ class Holder(Participant):
         is_ready = is_recent and self.is_contribution_pending()
         return is_ready, self._relay.echo.deadline if is_ready else inf
 
-    def start_replay(self, time: float) -> Callable[[], RoundWeights]:
+    def start_replay(self) -> Callable[[], Replay]:
         """Return the function that computes the weights of the present chain."""
-        compute_weights = self._weights.start_replay(self._follower.chain, time)
+        compute_weights = self._weights.start_replay(self._follower.chain)
         self._contributor.discard_initial_update()
 
-        def prepare_round() -> RoundWeights:
+        def prepare_round() -> Replay:
             self._contributor.feedback.compute_residual()
             return compute_weights()
 
         return prepare_round
 
-    def finish_training(self, weights: RoundWeights, update: EncoderUpdate | None, time: float) -> None:
+    def has_lost_fork(self, weights: Replay) -> bool:
+        """Return whether the round's `weights` leave the last round's branch. Runs on the worker thread."""
+        return self._weights.has_lost_fork(weights)
+
+    def finish_training(self, weights: Replay, update: EncoderUpdate | None, time: float) -> None:
         """Take the round's `weights`, and contribute its update."""
-        self._weights.finish_replay(weights)
-        base = weights.trained.chain.tip
+        self._weights.trained = weights
+        base = weights.chain.tip
         if update is not None:
             self._sequencer.candidate.set_label_count(update.label_count)
             snr = self._contributor.compute_snr(update, base)
             self._labels = LabelSummary.from_update(discount_labels(update, snr))
             self._labels_expiry_time = time + SUMS.label_lifetime_rounds
-        self._follower.take_replay(weights.trained, time)
+        self._follower.take_replay(weights, time)
         if base.hash in self._follower.chain.offsets and self._state.is_at_head:
             self._contributor.add_update(base, update, self._state.position)
         self._relay.run_due_work(time)
@@ -144,7 +146,6 @@ class Holder(Participant):
             term=position.head.fields.term,
             entry_index=served.index,
             entry_hash=served.hash.hex(),
-            trained_entry_hash=(self._weights.trained.chain.tip if self._weights.trained else served).hash.hex(),
             depth=position.depth,
             holder_count=position.head.fields.mean_holder_count,
         )

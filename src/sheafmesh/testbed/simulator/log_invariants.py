@@ -80,7 +80,7 @@ class LogInvariants(Observer):
         status = host.get_status()
         assert status is not None
         for sensor, update in result.updates.items():
-            entry = (sensor, status.encoders[sensor].trained_entry_hash)
+            entry = (sensor, status.encoders[sensor].entry_hash)
             self._first_training_times.setdefault(entry[1], time)
             credit = _Credit(time, weigh_update(update)[1])
             if status.encoders[sensor].entry_index == 0:

@@ -12,7 +12,7 @@ from sheafmesh.config import NodeConfig
 from sheafmesh.model import validation
 from sheafmesh.model.heads import HeadCoupler, HeadFit
 from sheafmesh.model.served_head import ServedHead, fit_served_head
-from sheafmesh.model.validation import TaskScore, UnseenRows
+from sheafmesh.model.validation import ScoredRows, TaskScore, UnseenRows
 from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks import SCORE_METRIC, Task, get_tasks
 from sheafmesh.tasks.drift import tracking
@@ -38,6 +38,7 @@ class HeadResult(NamedTuple):
     task_scores: Mapping[str, TaskScore]
     held_out_score: float | None
     rotation_report: float
+    scored_rows: Mapping[str, ScoredRows]
 
 
 class HeadTrainer:
@@ -92,21 +93,24 @@ class HeadTrainer:
         labels = tracking.correct_samples(self._drift, self._samples).labels
         samples = SampleBatch(self._samples.inputs, labels)
         heads: dict[str, FloatArray] = {}
-        fits, scores = {}, {}
+        fits, scores, scored_rows = {}, {}, {}
         for name, features in task_features.items():
             rows, scorer = features.rows, self._scorers[name]
             head = fit_served_head(self._config, name, features, samples, coupler)
             fits[name], heads = head.fit, heads | head.encode_arrays(name)
             inputs = _ScoringInputs(head, rows + self._drift.rows.start)
             scorer.predict_arrivals(inputs, int(rows.searchsorted(self._first_arrival)), self._drift.round_count)
-            if score := scorer.estimate_score(inputs, self._is_held_out[rows], labels[name], self._drift.rows.start):
-                scores[name] = score
+            if scored := scorer.select_rows(inputs, self._is_held_out[rows], labels[name], self._drift.rows.start):
+                scored_rows[name] = scored
+                if score := scorer.estimate_score(scored):
+                    scores[name] = score
         return HeadResult(
             heads | {ARRIVALS_KEY: tracking.encode_arrivals(self._drift)} if heads else heads,
             _compute_reliability(fits),
             scores,
             validation.compute_mean_score(scores.values()),
             compute_report(self._drift.reports),
+            scored_rows,
         )
 
 
@@ -147,15 +151,19 @@ class _Scorer:
             item for item in self._arrivals if round_count <= item.last_round and numbers[-1] <= item.last_row_number
         ]
 
-    def estimate_score(
+    def select_rows(
         self, inputs: _ScoringInputs, is_held_out: NDArray[np.bool_], labels: FloatArray, first_row: int
-    ) -> TaskScore | None:
-        """Score the held-out fitted rows and the recent arrivals. `labels` start at the number `first_row`."""
-        unseen = [self._predict_block(inputs, block) for block in validation.list_blocks(is_held_out)]
-        unseen += [arrival.rows for arrival in self._arrivals]
-        if not unseen or (lag := validation.estimate_independent_lag(inputs.head.fit.features)) is None:
+    ) -> ScoredRows | None:
+        """Return the held-out fitted rows and the recent arrivals. `labels` start at the number `first_row`."""
+        held_out = [self._predict_block(inputs, block) for block in validation.list_blocks(is_held_out)]
+        arrivals = [arrival.rows for arrival in self._arrivals]
+        if not (held_out or arrivals) or (lag := validation.estimate_independent_lag(inputs.head.fit.features)) is None:
             return None
-        if score := validation.estimate_score(self._task, unseen, labels, first_row, lag):
+        return validation.select_scored_rows(held_out, arrivals, labels, first_row, lag)
+
+    def estimate_score(self, rows: ScoredRows) -> TaskScore | None:
+        """Score the result of `select_rows`."""
+        if score := validation.estimate_score(self._task, rows):
             self._warn_on_fall(score)
         return score
 

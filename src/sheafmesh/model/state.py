@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sheafmesh.config import NodeConfig
-from sheafmesh.model.validation import TaskScore
+from sheafmesh.model.validation import ScoredRows, TaskScore
 from sheafmesh.storage.types import FloatArray
 
 # An encoder's weights are one flat vector: the row-major concatenation of matrices of these (rows, columns) shapes.
@@ -116,3 +116,4 @@ class TrainingResult:
     task_scores: Mapping[str, TaskScore] = field(default_factory=dict)
     rotation_report: float = 0.0
     failed_reading_count: int = 0
+    scored_rows: Mapping[str, ScoredRows] = field(default_factory=dict)

@@ -100,6 +100,7 @@ class Trainer:
             fitted.task_scores,
             fitted.rotation_report,
             sum(rows.failures.finish_round(rows.first_row) for rows in self._sensors.values()),
+            fitted.scored_rows,
         )
 
     def _load_samples(self, private: Mapping[str, FloatArray]) -> dict[str, FloatArray]:

@@ -73,6 +73,16 @@ class UnseenRows(NamedTuple):
     predictions: FloatArray
 
 
+class ScoredRows(NamedTuple):
+    """The rows behind a `TaskScore`, by ascending number. Rows that are `lag` apart are independent."""
+
+    numbers: NDArray[np.intp]
+    predictions: FloatArray
+    labels: FloatArray
+    is_arrival: NDArray[np.bool_]
+    lag: int
+
+
 def find_held_out_rows(row_digests: NDArray[np.uint64], first_row: int) -> NDArray[np.bool_]:
     """Return whether each row is in a held-out block. Later rows can release a row, but never hold it out."""
     radius, is_held_out = PARAMETERS.anchor_radius_rows, np.zeros(len(row_digests), np.bool_)
@@ -116,18 +126,24 @@ def estimate_independent_lag(features: FloatArray) -> int | None:
     return next((lag for lag in PARAMETERS.lags if lag <= reference_lag and compute_variogram(lag) >= threshold), None)
 
 
-def estimate_score(
-    task: Task, unseen: Sequence[UnseenRows], labels: FloatArray, first_row: int, lag: int
-) -> TaskScore | None:
-    """Score the rows of `unseen` that are `lag` or more from a trained row. A row's first prediction counts.
+def select_scored_rows(
+    held_out: Sequence[UnseenRows], arrivals: Sequence[UnseenRows], labels: FloatArray, first_row: int, lag: int
+) -> ScoredRows:
+    """Return the labelled rows that are `lag` or more from a trained row. A row's first prediction counts.
 
-    `labels` start at the row number `first_row`. Return None if the rows are too few or do not define a score.
+    `labels` start at the row number `first_row`.
     """
-    numbers, distances, predictions = (np.concatenate(column) for column in zip(*unseen, strict=True))
+    numbers, distances, predictions = (np.concatenate(column) for column in zip(*held_out, *arrivals, strict=True))
     usable = np.flatnonzero((distances >= lag) & (numbers >= first_row))
     usable = usable[np.unique(numbers[usable], return_index=True)[1]]
     usable = usable[~np.isnan(labels[numbers[usable] - first_row]).all(axis=1)][-PARAMETERS.max_scored_row_count :]
-    predictions, labels, row_count = predictions[usable], labels[numbers[usable] - first_row], len(usable)
+    is_arrival = usable >= sum(len(block.numbers) for block in held_out)
+    return ScoredRows(numbers[usable], predictions[usable], labels[numbers[usable] - first_row], is_arrival, lag)
+
+
+def estimate_score(task: Task, rows: ScoredRows) -> TaskScore | None:
+    """Return the score on `rows`, or None if they are too few or do not define one."""
+    predictions, labels, lag, row_count = rows.predictions, rows.labels, rows.lag, len(rows.numbers)
     if row_count / lag < PARAMETERS.min_independent_row_count:
         return None
     metrics = {name: float(value) for name, value in task.compute_metrics(predictions, labels).items()}

@@ -17,7 +17,6 @@ from torch.utils.checkpoint import checkpoint
 
 from sheafmesh.config import EncoderDefinition, FleetDefinition
 from sheafmesh.model.cnn import build_image_encoder
-from sheafmesh.model.float16 import FLOAT16_WEIGHTS
 from sheafmesh.model.frozen import Forward
 from sheafmesh.model.mlp import build_mlp_encoder
 from sheafmesh.model.prototype import Prototype, build_prototype, copy_module, set_training_mode
@@ -67,8 +66,6 @@ class Encoder:
         views = self.prototype.weight_map.get_views(array)
         for slot, layer, view in zip(self._slots, self._layers, views, strict=True):
             tensor = slot.decode_values(view)
-            if not is_training and slot.is_served_in_float16:
-                tensor = FLOAT16_WEIGHTS.round_weight(array, view)
             getattr(layer, slot.name).data = tensor if slot.is_parameter else tensor.clone()
         for name, values in self.prototype.counters.items():
             self.module.get_buffer(name).data = values.clone()

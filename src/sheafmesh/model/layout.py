@@ -19,7 +19,6 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 
-from sheafmesh.model import float16
 from sheafmesh.model.parameters import SCALES
 from sheafmesh.model.state import EncoderLayout, count_parameters, list_matrix_sizes
 from sheafmesh.storage.types import FloatArray
@@ -40,7 +39,6 @@ class Slot:
     is_variance: bool
     scale: float = 1.0
     anchor: Tensor | None = None
-    is_served_in_float16: bool = False
 
     def decode_values(self, values: Tensor) -> Tensor:
         """Return the module's tensor. It may be `values` itself."""
@@ -156,6 +154,4 @@ def assign_scales(module: nn.Module, weight_map: WeightMap, pretrained_layers: C
         anchor = slot.encode_tensor(tensor) if is_pretrained else None
         # A power of two is the same on every CPU, and scales without rounding.
         slots.append(replace(slot, scale=2.0 ** round(math.log2(scale)), anchor=anchor))
-        if type(module.get_submodule(slot.layer)) is nn.Linear and tensor.numel() >= float16.MIN_WEIGHT_COUNT:
-            slots[-1] = replace(slots[-1], is_served_in_float16=slots[-1].scale == 1 and anchor is None)
     return replace(weight_map, slots=tuple(slots))

@@ -9,8 +9,8 @@ import torch
 from torch import Tensor
 
 from sheafmesh.config import FleetDefinition, NodeConfig
-from sheafmesh.data.readings import find_usable_readings, has_variable_length, matches_input_shape
-from sheafmesh.model.acceleration import AcceleratedModel, TraceCache
+from sheafmesh.data.readings import matches_input_shape
+from sheafmesh.model.acceleration import ProgramCache, are_readings_complete
 from sheafmesh.model.cost import Cost, add_costs
 from sheafmesh.model.encoders import Encoder, get_encoder, get_prototype
 from sheafmesh.model.failures import EncoderError
@@ -27,7 +27,6 @@ class _ThreadState(threading.local):
         self.encoders: dict[str, Encoder] = {}
         self.model: ModelState | None = None
         self.modules: dict[tuple[tuple[str, ...], tuple[str, ...]], NodeModel] = {}
-        self.accelerated_modules: dict[NodeModel, AcceleratedModel] = {}
 
 
 class Predictor:
@@ -37,8 +36,9 @@ class Predictor:
     """
 
     def __init__(self, config: NodeConfig, executor: Executor | None = None) -> None:
-        """With an `executor`, which prepares traces, `predict` is faster for one thread's many small calls."""
-        self._config, self._traces = config, TraceCache(executor) if executor else None
+        """With an `executor`, which records programs, `predict` is faster for one thread's many small calls."""
+        self._config = config
+        self._programs = ProgramCache(self._get_module, executor) if executor else None
         self._costs = {sensor: get_prototype(config.fleet, sensor).cost for sensor in config.sensors}
         self._executor = executor
         self._thread = _ThreadState()
@@ -62,12 +62,13 @@ class Predictor:
         predictor, inputs = self.select_predictor(model, inputs)
         if predictor is not self:
             return predictor.predict(model, task, inputs)
-        module, thread = self._get_module(model, inputs, (task,)), self._thread
-        if self._traces is None:
-            return self._run_chunks(module, inputs)[task]
-        if module not in thread.accelerated_modules:
-            thread.accelerated_modules[module] = AcceleratedModel(module, self._traces)
-        return self._run_chunks(thread.accelerated_modules[module], inputs)[task]
+        values = self._programs.run_program(model, task, inputs) if self._programs else None
+        if values is not None and np.isfinite(values).all():
+            return values
+        values = self._run_chunks(self._get_module(model, inputs, (task,)), inputs)[task]
+        if self._programs:
+            self._programs.record_call(model, task, inputs, self.get_row_cost(inputs).scale_rows(len(values)))
+        return values
 
     def predict_tasks(self, model: ModelState, inputs: Mapping[str, Readings]) -> dict[str, FloatArray]:
         """Return `predict` for every task that has a head, from one pass through the encoders."""
@@ -95,7 +96,7 @@ class Predictor:
         self._validate_inputs(inputs)
         thread, sensors = self._thread, tuple(sensor for sensor in self._config.sensors if sensor in inputs)
         if model is not thread.model:
-            thread.model, thread.modules, thread.accelerated_modules = model, {}, {}
+            thread.model, thread.modules = model, {}
         for sensor in sensors:
             if sensor not in thread.encoders:
                 thread.encoders[sensor] = get_encoder(self._config.fleet, sensor)
@@ -109,10 +110,7 @@ class Predictor:
         self, function: Callable[[dict[str, Tensor], bool], dict[str, Tensor]], inputs: Mapping[str, Readings]
     ) -> dict[str, FloatArray]:
         row_count, chunk_rows = len(next(iter(inputs.values()))), self.get_row_cost(inputs).get_chunk_rows()
-        is_complete = all(
-            find_usable_readings(readings, has_variable_length(self._config, sensor)).all()
-            for sensor, readings in inputs.items()
-        )
+        is_complete = are_readings_complete(inputs)
         try:
             with torch.no_grad():
                 chunks = [

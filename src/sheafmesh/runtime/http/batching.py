@@ -43,7 +43,7 @@ class PredictionBatcher:
     def __init__(self, config: NodeConfig) -> None:
         self._loop = asyncio.get_running_loop()
         self._predictor = Predictor(config)
-        self._inline_predictor = Predictor(config, ThreadPoolExecutor(1, "tracing", os.nice, (BACKGROUND_NICENESS,)))
+        self._inline_predictor = Predictor(config, ThreadPoolExecutor(1, "recording", os.nice, (BACKGROUND_NICENESS,)))
         self._admission = AdmissionLimit(time.monotonic(), time.thread_time())
         self._pending: list[_PendingRequest] = []
         self._first_refusal_cpu_time: float | None = None

@@ -1,0 +1,141 @@
+"""NumPy equivalents of frequent ATen operators, as calls whose arguments are all bound in advance.
+
+A builder takes the operator's result array and then its arguments, with arrays in place of tensors. The result may be
+the first argument. For a few rows such a call takes a tenth of the time of PyTorch's, and keeps the GIL.
+"""
+
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+Array = NDArray[Any]
+Steps = list[Callable[[], object]]
+
+# A product with a few rows reads a block of this many weights from memory once, and then from the cache.
+_BLOCK_WEIGHT_COUNT = 2**15
+
+
+def _build_ufunc(ufunc: np.ufunc, result: Array, *operands: Array | float) -> Steps:
+    """Scalars get their dtype now, and axes of length 1 are removed, which spares NumPy an iterator in most calls."""
+    dtype = np.result_type(*operands)
+    arrays = [item if isinstance(item, np.ndarray) else np.array(item, dtype) for item in operands]
+    views = [item.reshape(()) if item.size == 1 else np.broadcast_to(item, result.shape).squeeze() for item in arrays]
+    return [partial(ufunc, *views, out=result.squeeze())]
+
+
+def build_copy(result: Array, values: Array) -> Steps:
+    """Cast as PyTorch does."""
+    return [partial(result.__setitem__, ..., values)]
+
+
+def _build_sum(ufunc: np.ufunc, result: Array, first: Array, second: Array | float, alpha: float = 1) -> Steps:
+    if alpha == 1:
+        return _build_ufunc(ufunc, result, first, second)
+    scaled = np.empty_like(result)
+    return _build_ufunc(np.multiply, scaled, second, alpha) + _build_ufunc(ufunc, result, first, scaled)
+
+
+def _build_clamp(result: Array, values: Array, low: float | None = None, high: float | None = None) -> Steps:
+    steps = [] if low is None else _build_ufunc(np.maximum, result, values, low)
+    return steps if high is None else steps + _build_ufunc(np.minimum, result, result if steps else values, high)
+
+
+def _build_where(result: Array, condition: Array, selected: Array, other: Array) -> Steps:
+    return [*build_copy(result, other), partial(np.copyto, result, selected, "unsafe", condition)]
+
+
+def _build_lerp(result: Array, start: Array, end: Array, weight: Array | float) -> Steps:
+    change = np.empty_like(result)
+    steps = _build_ufunc(np.subtract, change, end, start) + _build_ufunc(np.multiply, change, change, weight)
+    return steps + _build_ufunc(np.add, result, start, change)
+
+
+def _build_reduction(ufunc: np.ufunc, result: Array, values: Array, axes: Sequence[int], keep: bool = False) -> Steps:
+    if ufunc is np.add and len(axes) == 1 and values.dtype == result.dtype:
+        vectors = np.moveaxis(values, axes[0], -1)
+        ones = np.ones(vectors.shape[-1], values.dtype)
+        return [partial(np.matmul, vectors, ones, result.squeeze(axes[0]) if keep else result)]
+    return [partial(ufunc.reduce, values, tuple(axes) or None, out=result, keepdims=keep)]
+
+
+def _build_softmax(result: Array, values: Array, axis: int, _half_to_float: bool) -> Steps:
+    reduced = np.empty_like(values.take([0], axis))
+    return [
+        *_build_reduction(np.maximum, reduced, values, [axis], True),
+        *_build_ufunc(np.subtract, result, values, reduced),
+        *_build_ufunc(np.exp, result, result),
+        *_build_reduction(np.add, reduced, result, [axis], True),
+        *_build_ufunc(np.divide, result, result, reduced),
+    ]
+
+
+def _build_product(result: Array, rows: Array, matrix: Array) -> Steps:
+    """BLAS copies a large matrix before it multiplies several rows, but not a small block of it."""
+    column_count = _BLOCK_WEIGHT_COUNT // len(matrix)
+    if len(rows) == 1 or not 0 < column_count < matrix.shape[1]:
+        return [partial(np.matmul, rows, matrix, result)]
+    end = matrix.shape[1] - matrix.shape[1] % column_count
+    blocks, results = (item[:, :end].reshape(len(item), -1, column_count).swapaxes(0, 1) for item in (matrix, result))
+    return [partial(np.matmul, rows, blocks, results), partial(np.matmul, rows, matrix[:, end:], result[:, end:])]
+
+
+def _build_linear(result: Array, bias: Array, rows: Array, matrix: Array, beta: float = 1, alpha: float = 1) -> Steps:
+    product = np.empty_like(result) if np.may_share_memory(result, bias) else result
+    steps = _build_product(product, rows, matrix)
+    if alpha != 1:
+        steps += _build_ufunc(np.multiply, product, product, alpha)
+    return steps + _build_sum(np.add, result, product, bias, beta)
+
+
+def _build_concatenation(result: Array, parts: Sequence[Array], axis: int = 0) -> Steps:
+    targets = np.split(result, np.cumsum([part.shape[axis] for part in parts[:-1]], dtype=int), axis)
+    return [step for target, part in zip(targets, parts, strict=True) for step in build_copy(target, part)]
+
+
+def _build_padding(result: Array, values: Array, widths: Sequence[int], _value: float = 0) -> Steps:
+    """`widths` has a pair for each of the last axes, the last first."""
+    starts = [0] * (values.ndim - len(widths) // 2) + list(widths[-2::-2])
+    inner = tuple(slice(start, start + size) for start, size in zip(starts, values.shape, strict=True))
+    return build_copy(result, result.copy()) + build_copy(result[inner], values)
+
+
+_UFUNCS: dict[str, np.ufunc] = {
+    **{name: getattr(np, name) for name in ("abs", "copysign", "exp", "isnan", "log", "log1p", "sqrt", "tanh")},
+    "mul": np.multiply,
+    "div": np.divide,
+    "neg": np.negative,
+    "pow": np.power,
+    "reciprocal": np.reciprocal,
+    "le": np.less_equal,
+    "lt": np.less,
+    "ge": np.greater_equal,
+    "gt": np.greater,
+}
+
+# By the operator's name, without the underscore of an in-place form.
+KERNEL_BUILDERS: dict[str, Callable[..., Steps]] = {
+    **{name: partial(_build_ufunc, ufunc) for name, ufunc in _UFUNCS.items()},
+    "add": partial(_build_sum, np.add),
+    "sub": partial(_build_sum, np.subtract),
+    "rsqrt": lambda result, values: _build_ufunc(np.power, result, values, -0.5),
+    "relu": lambda result, values: _build_clamp(result, values, 0),
+    "clamp": _build_clamp,
+    "clamp_min": _build_clamp,
+    "where": _build_where,
+    "lerp": _build_lerp,
+    "sum": partial(_build_reduction, np.add),
+    "amax": partial(_build_reduction, np.maximum),
+    "_softmax": _build_softmax,
+    "mm": _build_product,
+    "addmm": _build_linear,
+    "mv": lambda result, first, second: [partial(np.matmul, first, second, result)],
+    "bmm": lambda result, first, second: [partial(np.matmul, first, second, result)],
+    "cat": _build_concatenation,
+    "stack": lambda result, parts, axis=0: _build_concatenation(result, [np.expand_dims(p, axis) for p in parts], axis),
+    "constant_pad_nd": _build_padding,
+    "clone": lambda result, values, **_: build_copy(result, values),
+    "_to_copy": lambda result, values, **_: build_copy(result, values),
+}

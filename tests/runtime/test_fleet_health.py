@@ -3,7 +3,7 @@ from sheafmesh.runtime.monitoring.health import HealthLimits, assess_fleet
 from sheafmesh.runtime.monitoring.polling import PollResult
 
 
-def create_result(node_id, up_peer_ids, down_peer_ids=(), **fields):
+def create_result(node_id, up_peer_ids, down_peer_ids=(), is_every_task_ready=True, **fields):
     links = [{"peer_id": peer_id, "is_up": peer_id in up_peer_ids} for peer_id in (*up_peer_ids, *down_peer_ids)]
     status = {
         "id": node_id,
@@ -17,7 +17,7 @@ def create_result(node_id, up_peer_ids, down_peer_ids=(), **fields):
         "late_round_fraction": 0.05,
         "mesh_gain": {"points": -3.0, "margin": 8.0},
     }
-    return PollResult(node_id, status | fields)
+    return PollResult(node_id, status | fields, is_ready=is_every_task_ready)
 
 
 def test_each_problem_is_found_and_the_worst_node_is_first():
@@ -60,3 +60,31 @@ def test_each_problem_is_found_and_the_worst_node_is_first():
     assert lines[1] == "Mean gain over training alone: -4.1 points on 11 nodes"
     assert "-3.0 +/-8" in lines[5]
     assert (lines[4].split()[0], lines[-1]) == ("dead", "... and 10 more; --limit 0 shows all")
+
+
+def assess_beside_hub(up_peer_ids=("hub",), hub_margin=0.0, **fields):
+    results = [
+        create_result("hub", ["node", "other"], held_out_score_margin=hub_margin),
+        create_result("other", ["hub"], held_out_score_margin=hub_margin),
+        create_result("node", up_peer_ids, **fields),
+    ]
+    return assess_fleet(results, HealthLimits())
+
+
+def test_node_that_fails_its_readiness_probe_is_not_ready():
+    assert assess_beside_hub(is_every_task_ready=False)[0].problems == {"not ready": "a task has no model"}
+
+
+def test_node_without_any_link_is_cut_off_unless_it_is_the_whole_fleet():
+    assert assess_beside_hub(up_peer_ids=())[0].problems == {"cut off": "alone"}
+    assert assess_fleet([create_result("node", [])], HealthLimits())[0].problems == {}
+
+
+def test_low_score_counts_only_beyond_both_margins():
+    assert "scoring badly" in assess_beside_hub(held_out_score=50.0, held_out_score_margin=20.0)[0].problems
+    assert not assess_beside_hub(hub_margin=25.0, held_out_score=50.0, held_out_score_margin=20.0)[0].problems
+
+
+def test_node_without_a_score_is_not_counted_as_healthy():
+    table = format_fleet_table(assess_beside_hub(held_out_score=None), 0)
+    assert table.startswith("3 nodes: 2 healthy, 1 without a score")

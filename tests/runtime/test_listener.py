@@ -22,7 +22,7 @@ class LineEcho(asyncio.Protocol):
 async def serve_echo(limits):
     """Yield a function that opens a connection."""
     listening_socket = open_listening_socket(find_free_address())
-    with closing(HttpListener(listening_socket, LineEcho, None, limits)):
+    with closing(HttpListener(listening_socket, LineEcho, lambda: None, limits)):
         async with asyncio.timeout(TIMEOUT_SECONDS):
             yield lambda: asyncio.open_connection(*listening_socket.getsockname())
 

@@ -141,3 +141,23 @@ def test_bad_revocations_are_refused_and_a_failed_write_is_repeated(tmp_path):
         assert path.read_bytes() == body
         path.write_bytes(body[:50])
         node.start_process()
+
+
+@pytest.mark.parametrize("lost_copy", ["data/revocations.json", "identity.revocations.json"])
+def test_revocation_survives_the_loss_of_either_copy_and_restores_it(tmp_path, lost_copy):
+    config = enroll_triangle(tmp_path)[0]
+    enroll_triangle(tmp_path, revoked_ids=["c"])
+    body, path = (tmp_path / "revocations.json").read_bytes(), tmp_path / "nodes" / config.id / lost_copy
+    with NodeProcess(config) as node:
+        assert node.send_request("POST", "/v1/revocations", body)[0] == 200
+        node.kill_process()
+        path.unlink()
+        node.start_process()
+        assert node.send_request("GET", "/v1/revocations") == (200, body)
+        wait_until(path.exists)
+
+
+def test_bus_without_a_link_has_a_link_series_that_is_down(tmp_path):
+    config = build_config(tmp_path, candidates=(Peer(id="absent", address=find_free_address()),))
+    with NodeProcess(config) as node:
+        assert b'sheafmesh_link_up{peer=""} 0.0' in node.send_request("GET", "/metrics")[1]

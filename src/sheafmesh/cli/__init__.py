@@ -1,6 +1,8 @@
 """The `sheafmesh` command. Each subcommand is one module, which defers its heavy imports so that `--help` is fast."""
 
 import signal
+from importlib.metadata import version
+from typing import Annotated
 
 import typer
 
@@ -27,8 +29,18 @@ _INPUT_ERRORS = (InputError, FileNotFoundError, FileExistsError, IsADirectoryErr
 app = typer.Typer(add_completion=False, no_args_is_help=True, pretty_exceptions_enable=False, rich_markup_mode=None)
 
 
+def _print_version(is_requested: bool) -> None:
+    if is_requested:
+        print(f"sheafmesh {version('sheafmesh')}")
+        raise typer.Exit
+
+
 @app.callback()
-def describe_program() -> None:
+def describe_program(
+    _: Annotated[
+        bool, typer.Option("--version", callback=_print_version, is_eager=True, help="Print the version and exit.")
+    ] = False,
+) -> None:
     """A serverless training mesh for wireless edge nodes."""
 
 

@@ -13,8 +13,10 @@ def format_fleet_table(nodes: Sequence["NodeHealth"], row_limit: int) -> str:
     """Return a summary and the first `row_limit` of `nodes`, or all if it is 0. Rich needs seconds for 12,000 rows."""
     from sheafmesh.runtime.monitoring.health import PROBLEMS
 
-    counts = Counter(problem for node in nodes for problem in node.problems or ["healthy"])
-    summary = ", ".join(f"{counts[name]:,} {name}" for name in ("healthy", *PROBLEMS) if counts[name])
+    counts = Counter(problem for node in nodes for problem in node.problems or [_describe_health(node)])
+    summary = ", ".join(
+        f"{counts[name]:,} {name}" for name in ("healthy", "without a score", *PROBLEMS) if counts[name]
+    )
     rows = [
         ("node", "round", "score", "mesh gain", "links up", "model", "problems"),
         *map(_format_row, nodes[: row_limit or None]),
@@ -32,6 +34,11 @@ def format_fleet_table(nodes: Sequence["NodeHealth"], row_limit: int) -> str:
 def format_gain(gain: Mapping[str, float] | None) -> str:
     """Return a status's `mesh_gain` with its margin."""
     return "-" if gain is None else f"{gain['points']:+.1f} +/-{gain['margin']:.0f}"
+
+
+def _describe_health(node: "NodeHealth") -> str:
+    """Nothing is known about the answers of a node without a score, so it does not count as healthy."""
+    return "without a score" if node.score is None else "healthy"
 
 
 def _format_row(node: "NodeHealth") -> tuple[str, ...]:

@@ -1,10 +1,36 @@
 """TLS for the HTTP API: the contexts of a node and of its clients."""
 
+import logging
 import ssl
 from pathlib import Path
 
 from sheafmesh.config import InputError, NodeConfig
 from sheafmesh.runtime.keys import read_private_file
+
+_logger = logging.getLogger(__name__)
+
+
+class ServerCertificate:
+    """The context for a node's next connection. It follows the `tls` files, so a renewal needs no restart."""
+
+    def __init__(self, config: NodeConfig) -> None:
+        """Raise `InputError` if the files are unusable."""
+        self._config = config
+        self._paths = [Path(config.tls.certificate_file), Path(config.tls.key_file)] if config.tls else []
+        self._change_times: list[int] = []
+        self._context = create_server_context(config)
+
+    def get_context(self) -> ssl.SSLContext | None:
+        """Return None without a `tls` table. While the files are unusable, as during a renewal, keep the last one."""
+        try:
+            if (change_times := [path.stat().st_ctime_ns for path in self._paths]) != self._change_times:
+                self._change_times = change_times
+                self._context = create_server_context(self._config)
+        except OSError:
+            self._change_times = []
+        except InputError as error:
+            _logger.error("node %s keeps its previous certificate: %s", self._config.id, error)
+        return self._context
 
 
 def create_server_context(config: NodeConfig) -> ssl.SSLContext | None:

@@ -13,7 +13,6 @@ import os
 import time
 from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from typing import TypeVar
 
 from sheafmesh.config import InputError, NodeConfig, Peer, validate_peers
@@ -27,7 +26,7 @@ from sheafmesh.node.learner import JobResult
 from sheafmesh.node.limits import verify_budget
 from sheafmesh.runtime.daemon.model_archive import ModelArchive
 from sheafmesh.runtime.daemon.udp import DatagramSocket
-from sheafmesh.runtime.fleet.revocations import REVOCATIONS_FILENAME, decode_revocations, write_revocations
+from sheafmesh.runtime.fleet.revocations import read_revocations, write_revocations
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import CorruptStorageError, StorageError
 from sheafmesh.storage.schema import Manifest
@@ -73,8 +72,8 @@ class NodeDriver:
             self._apply_peers(store.load_peers(config.peers))
         except ValueError as error:
             raise InputError(f"node {config.id}: {error}") from error
-        self._load_revocations()
-        self._stored_revocation_count = self._submitted_revocation_count = len(self.node.revocations)
+        read_revocations(config, lambda items: self.node.revocations.add_revocations(items, time.monotonic()))
+        self._stored_revocation_count = self._submitted_revocation_count = 0  # Either copy may lack some.
         if store.manifest.sample_count:
             self.node.add_samples(samples, store.manifest.sample_count)
 
@@ -191,18 +190,10 @@ class NodeDriver:
         self.udp_socket.set_addresses(peer.address for peer in (*peers, *self.config.candidates))
         self.node.set_peers(peers, time.monotonic())
 
-    def _load_revocations(self) -> None:
-        path = Path(self.config.data_directory, REVOCATIONS_FILENAME)
-        try:
-            if path.exists():
-                self.node.revocations.add_revocations(decode_revocations(path.read_bytes()), time.monotonic())
-        except (OSError, ValueError) as error:
-            logger.error("%s is unusable, so the node learns the revocations from its neighbours: %s", path, error)
-
     async def _store_revocations(self) -> None:
         revocations = self.node.revocations.list_revocations()
         if len(revocations) > self._stored_revocation_count:
-            await self.run_on_storage_thread(write_revocations, Path(self.config.data_directory), revocations)
+            await self.run_on_storage_thread(write_revocations, self.config, revocations)
             self._stored_revocation_count = len(revocations)
 
     async def _store_revocations_or_log(self) -> None:

@@ -1,7 +1,8 @@
 """A fleet directory: the definition, the authority, the registry of issued keys, and one directory per node.
 
 Invariants: nothing is written until every node's configuration is valid. A key is replaced only on request, and
-the key that it replaces is revoked first. The operator's `fleet.toml` is never rewritten.
+the key that it replaces is revoked first. The operator's `fleet.toml` is never rewritten. A node's
+files get no key that the operator's files lack, so a node with an earlier release reads those of an unchanged fleet.
 """
 
 import hashlib
@@ -34,18 +35,27 @@ ROOT_CERTIFICATE_FILENAME = "ca.crt"
 ISSUED_TLS_FILES = TlsFiles(certificate_file="tls.crt", key_file="tls.key")
 
 
-class Registry(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
-    """Each enrolled node's current public key, and all revoked keys. It outlives the node directories."""
+class Registry(msgspec.Struct, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
+    """Each enrolled node's current public key, all revoked keys, and the ids that have left the inventory.
+
+    It outlives the node directories.
+    """
 
     revoked_keys: list[str] = []
     issued_keys: dict[str, str] = {}
+    removed_ids: list[str] = []
+
+    def list_retired_ids(self) -> set[str]:
+        """Return the nodes that are revoked or have left the inventory."""
+        revoked_keys = set(self.revoked_keys)
+        return {*self.removed_ids, *(node_id for node_id, key in self.issued_keys.items() if key in revoked_keys)}
 
 
 @dataclass(frozen=True)
 class EnrollmentResult:
     """The configurations written, the ids that got a new key, and the inventory's ids that are revoked.
 
-    `changes` has each effect on the models of enrolled nodes, and the ids that it concerns.
+    `changes` has each effect on enrolled nodes, and the ids that it concerns.
     """
 
     configs: list[NodeConfig]
@@ -95,6 +105,12 @@ def enroll_nodes(
     configs = [_validate_node_table(table, fleet, inventory) for table in tables]
     issued_ids = [node_id for node_id in node_ids if node_id not in registry.issued_keys or node_id in reissued_ids]
     changes = describe_changes(directory / "nodes", configs)
+    removed_ids = sorted(registry.issued_keys.keys() - inventory.nodes.keys())
+    if newly_removed_ids := sorted(set(removed_ids) - registry.list_retired_ids()):
+        changes["Removed from the inventory and from `status --fleet`. A key is valid until --revoke."] = (
+            newly_removed_ids
+        )
+    registry.removed_ids = removed_ids
     result = EnrollmentResult(configs, issued_ids, sorted(excluded_ids & inventory.nodes.keys()), changes)
     if is_dry_run:
         return result
@@ -103,14 +119,21 @@ def enroll_nodes(
     if revoked_keys := [bytes.fromhex(key) for key in registry.revoked_keys]:
         revocations = [Revocation(key, authority.sign_revocation(key)) for key in revoked_keys]
         replace_file(directory / REVOCATIONS_FILENAME, encode_revocations(revocations))
+    fleet_table = read_toml(directory / FLEET_FILENAME) | {"revoked_keys": fleet.revoked_keys}
     for table, config in zip(tables, configs, strict=True):
         node_directory = directory / "nodes" / config.id
-        _write_node_files(node_directory, table, config)
+        _write_node_files(node_directory, table, fleet_table, config)
         if config.id not in registry.issued_keys or config.id in reissued_ids:
             registry.issued_keys[config.id] = _issue_key(node_directory, config, authority)
     _write_toml(directory / REGISTRY_FILENAME, registry)
     _issue_certificates(directory, CertificateAuthority(fleet.name, authority.seed), inventory, configs, issued_ids)
     return result
+
+
+def read_registry(directory: Path) -> Registry:
+    """Return the registry of a fleet directory. It is empty before the first enrolment."""
+    path = directory / REGISTRY_FILENAME
+    return convert_table(read_toml(path), Registry, path) if path.exists() else Registry()
 
 
 def _load_authority(directory: Path, fleet: FleetDefinition) -> Authority:
@@ -122,11 +145,10 @@ def _load_authority(directory: Path, fleet: FleetDefinition) -> Authority:
 
 def _load_registry(directory: Path, fleet: FleetDefinition, revoked_ids: Sequence[str]) -> Registry:
     """Return the registry, with the fleet's `revoked_keys` and the keys of `revoked_ids` revoked."""
-    path = directory / REGISTRY_FILENAME
-    registry = convert_table(read_toml(path), Registry, path) if path.exists() else Registry()
+    registry = read_registry(directory)
     for node_id in revoked_ids:
         if node_id not in registry.issued_keys:
-            raise InputError(f"node {node_id!r} has no key in {path}")
+            raise InputError(f"node {node_id!r} has no key in {directory / REGISTRY_FILENAME}")
     revoked_keys = {*registry.revoked_keys, *fleet.revoked_keys, *(registry.issued_keys[i] for i in revoked_ids)}
     return replace(registry, revoked_keys=sorted(revoked_keys))
 
@@ -173,15 +195,17 @@ def _validate_node_table(table: dict[str, Any], fleet: FleetDefinition, inventor
     return config
 
 
-def _write_node_files(node_directory: Path, table: dict[str, Any], config: NodeConfig) -> None:
+def _write_node_files(
+    node_directory: Path, table: dict[str, Any], fleet_table: dict[str, Any], config: NodeConfig
+) -> None:
     """Write all but the identity. The directory is self-contained, so it can be copied to the node's machine."""
     node_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    encoders = dict(config.fleet.encoders)
+    encoders = dict(fleet_table["encoders"])
     for sensor, encoder in config.fleet.encoders.items():
         if encoder.pretrained_weights is not None:
             filename = _copy_weights(Path(encoder.pretrained_weights), node_directory, sensor)
-            encoders[sensor] = replace(encoder, pretrained_weights=filename)
-    _write_toml(node_directory / FLEET_FILENAME, replace(config.fleet, encoders=encoders))
+            encoders[sensor] = encoders[sensor] | {"pretrained_weights": filename}
+    _write_toml(node_directory / FLEET_FILENAME, fleet_table | {"encoders": encoders})
     _write_toml(node_directory / NODE_FILENAME, table)
     if config.token_file == TOKEN_FILENAME and not (node_directory / TOKEN_FILENAME).exists():
         write_private_file(node_directory / TOKEN_FILENAME, secrets.token_urlsafe().encode())

@@ -1,17 +1,20 @@
-"""`revocations.json`: the file that `enroll` writes, the body of `/v1/revocations`, and a node's durable copy."""
+"""`revocations.json`: the file that `enroll` writes, the body of `/v1/revocations`, and a node's durable copies."""
 
-from collections.abc import Iterable
+import logging
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import Annotated
 
 import msgspec
 
-from sheafmesh.config import InputError, Section
+from sheafmesh.config import InputError, NodeConfig, Section
 from sheafmesh.mesh.revocation import Revocation
 from sheafmesh.storage.errors import StorageError
 from sheafmesh.storage.files import replace_file, sync_path
 
 REVOCATIONS_FILENAME = "revocations.json"
+
+_logger = logging.getLogger(__name__)
 
 
 class _Record(Section, frozen=True, kw_only=True):
@@ -38,10 +41,26 @@ def decode_revocations(content: bytes) -> list[Revocation]:
     return [Revocation(bytes.fromhex(record.public_key), bytes.fromhex(record.signature)) for record in records]
 
 
-def write_revocations(directory: Path, revocations: Iterable[Revocation]) -> None:
-    """Replace the file in `directory` durably, or raise `StorageError`."""
-    try:
-        replace_file(directory / REVOCATIONS_FILENAME, encode_revocations(revocations))
-        sync_path(directory)
-    except OSError as error:
-        raise StorageError(f"cannot write {directory / REVOCATIONS_FILENAME}: {error.strerror}") from error
+def read_revocations(config: NodeConfig, add_revocations: Callable[[list[Revocation]], object]) -> None:
+    """Pass each of the node's copies to `add_revocations`, which may raise `ValueError`. Log an unusable one."""
+    for path in filter(Path.exists, _list_copy_paths(config)):
+        try:
+            add_revocations(decode_revocations(path.read_bytes()))
+        except (OSError, ValueError) as error:
+            _logger.error("%s is unusable; the other copy and the neighbours supply the revocations: %s", path, error)
+
+
+def write_revocations(config: NodeConfig, revocations: Sequence[Revocation]) -> None:
+    """Replace the node's copies durably, or raise `StorageError`."""
+    for path in _list_copy_paths(config):
+        try:
+            replace_file(path, encode_revocations(revocations))
+            sync_path(path.parent)
+        except OSError as error:
+            raise StorageError(f"cannot write {path}: {error.strerror}") from error
+
+
+def _list_copy_paths(config: NodeConfig) -> list[Path]:
+    """One copy survives a restore or a wipe of the data directory, and the other a redeployed configuration."""
+    identity_path = Path(config.identity_file)
+    return [Path(config.data_directory, REVOCATIONS_FILENAME), identity_path.with_suffix(f".{REVOCATIONS_FILENAME}")]

@@ -48,18 +48,18 @@ def open_listening_socket(http_address: str) -> socket.socket:
 
 
 class HttpListener:
-    """Gives each connection a protocol from `create_protocol`, behind TLS if there is a `tls_context`."""
+    """Gives each connection a protocol from `create_protocol`, behind TLS if `get_tls_context` returns a context."""
 
     def __init__(
         self,
         listening_socket: socket.socket,
         create_protocol: Callable[[], asyncio.Protocol],
-        tls_context: ssl.SSLContext | None,
+        get_tls_context: Callable[[], ssl.SSLContext | None],
         limits: ConnectionLimits,
     ) -> None:
         self._socket = listening_socket
         self._create_protocol = create_protocol
-        self._tls_context = tls_context
+        self._get_tls_context = get_tls_context
         self._limits = limits
         # By descriptor. A closed connection stays until its descriptor is reused or `_list_idle_times` runs.
         self._connections: dict[int, socket.socket] = {}
@@ -96,7 +96,7 @@ class HttpListener:
 
     async def _open_connection(self, connection: socket.socket) -> None:
         try:
-            await self._loop.connect_accepted_socket(self._create_protocol, connection, ssl=self._tls_context)
+            await self._loop.connect_accepted_socket(self._create_protocol, connection, ssl=self._get_tls_context())
         except OSError:
             connection.close()
 

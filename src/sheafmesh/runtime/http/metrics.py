@@ -65,8 +65,11 @@ class NodeMetrics(Collector):
             if value is not None:
                 yield GaugeMetricFamily(f"sheafmesh_{name}", description, value)
         links, encoders = status.links, status.encoders.items()
+        link_states = {link.peer_id: link.is_up for link in links}
+        if not links and self._driver.config.candidates:
+            link_states[""] = False  # A bus without links needs a series, or no alert on the maximum covers it.
         for name, description, label, values in (
-            ("link_up", "1 if the peer was heard recently.", "peer", {link.peer_id: link.is_up for link in links}),
+            ("link_up", "1 if the peer was heard recently.", "peer", link_states),
             ("sheaf_weight", "Coupling weight.", "peer", {link.peer_id: link.sheaf_weight for link in links}),
             ("encoder_in_sync", "1 if the encoder is caught up.", "sensor", {s: e.is_in_sync for s, e in encoders}),
             ("encoder_term", "Term of the encoder's sequencer.", "sensor", {s: e.term for s, e in encoders}),

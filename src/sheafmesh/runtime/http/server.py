@@ -2,7 +2,6 @@
 
 import asyncio
 import socket
-import ssl
 from collections.abc import AsyncIterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import asynccontextmanager, closing
@@ -17,7 +16,7 @@ from sheafmesh.runtime.http.listener import ConnectionLimits, HttpListener, open
 from sheafmesh.runtime.http.metrics import NodeMetrics
 from sheafmesh.runtime.http.middleware import RequestGuard
 from sheafmesh.runtime.http.predictions import PredictionService
-from sheafmesh.runtime.tls import create_server_context
+from sheafmesh.runtime.tls import ServerCertificate
 
 SHUTDOWN_TIMEOUT_SECONDS = 2.0
 
@@ -26,10 +25,10 @@ SHUTDOWN_TIMEOUT_SECONDS = 2.0
 async def serve_http(driver: NodeDriver, token: str | None) -> AsyncIterator[None]:
     """Serve the node's API on a new thread for the duration of the context. If that thread fails, the node stops."""
     stop_request: Future[None] = Future()
-    tls_context = create_server_context(driver.config)
+    certificate = ServerCertificate(driver.config)
     with open_listening_socket(driver.config.http_address) as listening_socket, ThreadPoolExecutor(1, "http") as thread:
         server = asyncio.get_running_loop().run_in_executor(
-            thread, uvloop.run, _run_server(driver, token, listening_socket, tls_context, stop_request)
+            thread, uvloop.run, _run_server(driver, token, listening_socket, certificate, stop_request)
         )
         server.add_done_callback(lambda _: driver.request_stop())
         try:
@@ -43,7 +42,7 @@ async def _run_server(
     driver: NodeDriver,
     token: str | None,
     listening_socket: socket.socket,
-    tls_context: ssl.SSLContext | None,
+    certificate: ServerCertificate,
     stop_request: Future[None],
 ) -> None:
     guard, service = RequestGuard(token, NodeMetrics(driver)), PredictionService(driver)
@@ -54,7 +53,7 @@ async def _run_server(
     assert runner.server is not None
     try:
         endpoint = PredictionEndpoint(driver.config.tasks, service, guard, runner.server)
-        listener = HttpListener(listening_socket, endpoint.create_protocol, tls_context, ConnectionLimits())
+        listener = HttpListener(listening_socket, endpoint.create_protocol, certificate.get_context, ConnectionLimits())
         with closing(endpoint), closing(listener):
             await asyncio.wrap_future(stop_request)
     finally:

@@ -1,5 +1,6 @@
 """Finds what is wrong with each node, from the statuses of the whole fleet."""
 
+import math
 import statistics
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping, Sequence
@@ -43,9 +44,11 @@ class NodeHealth:
 def assess_fleet(results: Sequence[PollResult], limits: HealthLimits) -> list[NodeHealth]:
     """Return every node's health: by its most severe problem, and then by ascending score."""
     statuses = {result.id: result.status for result in results if result.status is not None}
-    fleet = _FleetView(statuses)
+    fleet = _FleetView(statuses, len(results))
     nodes = [
-        fleet.assess_silent_node(result) if result.status is None else fleet.assess_node(result.status, limits)
+        fleet.assess_silent_node(result)
+        if result.status is None
+        else fleet.assess_node(result.status, result.is_ready, limits)
         for result in results
     ]
 
@@ -59,7 +62,8 @@ def assess_fleet(results: Sequence[PollResult], limits: HealthLimits) -> list[No
 class _FleetView:
     """The figures of the whole fleet with which one node is compared."""
 
-    def __init__(self, statuses: Mapping[str, Status]) -> None:
+    def __init__(self, statuses: Mapping[str, Status], node_count: int) -> None:
+        self._node_count = node_count
         heard = {(i, link["peer_id"]) for i, status in statuses.items() for link in status["links"] if link["is_up"]}
         self._listener_counts = Counter(peer_id for _, peer_id in heard)
         graph = nx.empty_graph(statuses)
@@ -72,7 +76,7 @@ class _FleetView:
         scores = defaultdict(list)
         for status in statuses.values():
             if status["held_out_score"] is not None:
-                scores[frozenset(status["tasks"])].append(status["held_out_score"])
+                scores[frozenset(status["tasks"])].append(_get_score_and_margin(status))
         self._median_scores = {tasks: statistics.median_high(values) for tasks, values in scores.items()}
 
     def assess_silent_node(self, result: PollResult) -> NodeHealth:
@@ -81,8 +85,8 @@ class _FleetView:
             return NodeHealth(result.id, {"no answer": f"heard by {count} of its peers, but {result.error}"})
         return NodeHealth(result.id, {"down": result.error})
 
-    def assess_node(self, status: Status, limits: HealthLimits) -> NodeHealth:
-        problems = dict(self._find_problems(status, limits))
+    def assess_node(self, status: Status, is_ready: bool, limits: HealthLimits) -> NodeHealth:
+        problems = dict(self._find_problems(status, is_ready, limits))
         links = [link["is_up"] for link in status["links"]]
         is_pinned = status.get("pinned_round") is not None
         return NodeHealth(
@@ -96,11 +100,13 @@ class _FleetView:
             "pinned" if is_pinned else "previous" if status.get("rollout") else "latest",
         )
 
-    def _find_problems(self, status: Status, limits: HealthLimits) -> Iterator[tuple[str, str]]:
+    def _find_problems(self, status: Status, is_ready: bool, limits: HealthLimits) -> Iterator[tuple[str, str]]:
         if not status["is_ready"]:
             yield "not ready", "catching up" if status.get("is_catching_up") else "no model yet"
+        elif not is_ready:
+            yield "not ready", "a task has no model"
         size = self._component_sizes[status["id"]]
-        if status["links"] and (size == 1 or status["id"] not in self._main_component):
+        if self._node_count > 1 and (size == 1 or status["id"] not in self._main_component):
             yield "cut off", "alone" if size == 1 else f"in a component of {size} nodes"
         if status["round"] is not None and (lag := self._median_round - status["round"]) > limits.max_round_lag:
             yield "late", f"{lag} rounds behind the fleet"
@@ -108,9 +114,14 @@ class _FleetView:
             yield "late", f"in {late_fraction:.0%} of its recent rounds"
         if sensors := [sensor for sensor, encoder in status["encoders"].items() if not encoder["is_in_sync"]]:
             yield "behind", "+".join(sensors)
-        if (score := status["held_out_score"]) is not None:
-            median_score = self._median_scores[frozenset(status["tasks"])]
-            if median_score - score > max(limits.max_score_deficit_points, status.get("held_out_score_margin") or 0):
+        if status["held_out_score"] is not None:
+            score, margin = _get_score_and_margin(status)
+            median_score, median_margin = self._median_scores[frozenset(status["tasks"])]
+            if median_score - score > max(limits.max_score_deficit_points, math.hypot(margin, median_margin)):
                 yield "scoring badly", f"the median for its tasks is {median_score:.0f}"
         if (gain := status.get("mesh_gain")) and gain["points"] < -gain["margin"]:
             yield "better alone", f"by {-gain['points']:.0f} points"
+
+
+def _get_score_and_margin(status: Status) -> tuple[float, float]:
+    return status["held_out_score"], status.get("held_out_score_margin") or 0.0

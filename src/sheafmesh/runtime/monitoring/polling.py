@@ -6,6 +6,7 @@ import ssl
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cache
+from http import HTTPStatus
 from pathlib import Path
 from typing import Any
 
@@ -14,7 +15,7 @@ import msgspec
 import uvloop
 
 from sheafmesh.config import InputError, Peer, convert_table, parse_address, read_toml
-from sheafmesh.runtime.fleet.enrollment import NODE_FILENAME, ROOT_CERTIFICATE_FILENAME
+from sheafmesh.runtime.fleet.enrollment import NODE_FILENAME, ROOT_CERTIFICATE_FILENAME, read_registry
 from sheafmesh.runtime.keys import load_token
 from sheafmesh.runtime.tls import create_client_context
 
@@ -33,11 +34,15 @@ class Endpoint(msgspec.Struct, frozen=True):
 
 @dataclass(frozen=True)
 class PollResult:
-    """The body of the node's `GET /v1/status`, or else the reason why there is none."""
+    """The body of the node's `GET /v1/status`, or else the reason why there is none.
+
+    `is_ready` is the answer of `GET /v2/health/ready`.
+    """
 
     id: str
     status: dict[str, Any] | None
     error: str = ""
+    is_ready: bool = False
 
 
 class _NodeFile(msgspec.Struct):
@@ -51,7 +56,7 @@ class _NodeFile(msgspec.Struct):
 
 
 def list_endpoints(directory: Path) -> list[Endpoint]:
-    """Return the nodes of `directory`, or raise `InputError`."""
+    """Return the nodes of `directory` that are not retired, or raise `InputError`."""
     if (path := directory / CLUSTER_FILENAME).exists():
         try:
             return msgspec.json.decode(path.read_bytes(), type=list[Endpoint])
@@ -60,6 +65,8 @@ def list_endpoints(directory: Path) -> list[Endpoint]:
     paths = sorted(directory.glob(f"nodes/*/{NODE_FILENAME}"))
     if not paths:
         raise InputError(f"{directory} has neither nodes/*/{NODE_FILENAME} from `enroll` nor {CLUSTER_FILENAME}")
+    retired_ids = read_registry(directory).list_retired_ids()
+    paths = [path for path in paths if path.parent.name not in retired_ids]
     nodes = [convert_table(read_toml(path), _NodeFile, path) for path in paths]
     mesh_addresses = {peer.id: peer.address for node in nodes for peer in node.peers}
     root_path = directory / ROOT_CERTIFICATE_FILENAME
@@ -83,7 +90,8 @@ def poll_endpoints(endpoints: Sequence[Endpoint], timeout_seconds: float) -> lis
         return [await _poll_endpoint(session, endpoint) for endpoint in pending]
 
     async def poll_all() -> list[list[PollResult]]:
-        task_count = min(MAX_CONCURRENT_REQUESTS, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2)
+        # A socket closes in a later loop iteration, when its task has already opened the next one.
+        task_count = min(MAX_CONCURRENT_REQUESTS, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 3)
         connector, timeout = aiohttp.TCPConnector(limit=0, force_close=True), aiohttp.ClientTimeout(timeout_seconds)
         async with aiohttp.ClientSession(connector=connector, timeout=timeout) as session:
             return await asyncio.gather(*(poll_pending(session) for _ in range(task_count)))
@@ -98,6 +106,8 @@ async def _poll_endpoint(session: aiohttp.ClientSession, endpoint: Endpoint) -> 
         async with session.get(url, headers=headers, ssl=context, allow_redirects=False) as response:
             response.raise_for_status()
             status = msgspec.json.decode(await response.read(), type=dict[str, Any])
+        async with session.get(f"{endpoint.url}/v2/health/ready", ssl=context, allow_redirects=False) as response:
+            is_ready = response.status == HTTPStatus.OK
     except TimeoutError:
         return PollResult(endpoint.id, None, f"{endpoint.url} timed out")
     except aiohttp.ClientResponseError as error:
@@ -106,7 +116,7 @@ async def _poll_endpoint(session: aiohttp.ClientSession, endpoint: Endpoint) -> 
         return PollResult(endpoint.id, None, f"{endpoint.url}: {error.__cause__ or error}")
     if status.get("id") != endpoint.id:
         return PollResult(endpoint.id, None, f"{endpoint.url} is node {status.get('id')!r:.60}")
-    return PollResult(endpoint.id, status)
+    return PollResult(endpoint.id, status, is_ready=is_ready)
 
 
 @cache

@@ -145,6 +145,7 @@ def test_simulate_scores_the_mesh_and_all_references_with_the_tasks_metrics(writ
     report = json.loads((tmp_path / "run" / "report.json").read_text())
     assert {"beam", "top_1", "weather", "weather.balanced_accuracy"} <= report["metrics"].keys()
     assert min(report["metrics"]["weather"].values()) > 75
+    assert min(report["metrics"]["beam"].values()) > 40, report["metrics"]["beam"]
     points = report["metrics"]["points"]
     for system in ("local", "central"):
         assert report["score"][system] == max(points[f"product_{system}"], points[f"plain_{system}"])

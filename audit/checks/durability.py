@@ -26,7 +26,7 @@ def is_on_disk(history: History, node_id: str, write_time: float, read_time: flo
 def check_rollback(history: History) -> Result:
     """A reply's round is at least that of every reply that arrived before its request, and is not in the future.
 
-    A wipe or a restore excuses nothing, since the node then takes its round from correct clocks.
+    A wipe or a restore exempts nothing, since the node then takes its round from correct clocks.
     """
     result, fleet = Result(), history.fleet
     for node_id in history.nodes:

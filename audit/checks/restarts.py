@@ -49,7 +49,7 @@ def _check_restarts(history: History, kind: str) -> Result:
 
 
 def _check_answers(result: Result, record: Record, min_round: int) -> None:
-    """Each start answers and commits, and a round names one model and never falls. Only a full disk excuses a stall."""
+    """Each start answers and commits, and a round names one model and never falls. Only a full disk exempts a stall."""
     last_round, last_signature = min_round - 1, math.nan
     for start in record["starts"]:
         location, commit_rounds = f"{record['node']}, {start['name']}", 0.0

@@ -297,7 +297,7 @@ def test_restart_may_catch_up_only_if_the_disk_is_outdated(records, is_paused, v
     assert len(CLIENT_CHECKS["availability"](History(records)).violations) == violation_count
 
 
-def test_restore_excuses_only_the_samples_after_the_backup(records):
+def test_restore_exempts_only_the_samples_after_the_backup(records):
     select_records(records, "event", "b", 20.5, 20.5)[0].update(action="restore", backup_time=3.0)
     violations = CLIENT_CHECKS["lost_sample"](History(records)).violations
     assert len(violations) == 1
@@ -314,7 +314,7 @@ def test_start_without_the_log_must_lose_nothing(records, name, round_number, sa
     assert len(FLEET_CHECKS["bad_start"](History(records)).violations) == violation_count
 
 
-def test_full_disk_excuses_a_stall_but_no_failed_prediction(records):
+def test_full_disk_exempts_a_stall_but_no_failed_prediction(records):
     records += [create_record("event", 4, node="a", action="fill_disk")]
     records += [create_record("event", 8, node="a", action="free_disk")]
     for record in select_records(records, "status", "a", 4, 8):

@@ -1,15 +1,15 @@
-"""Refusals are excused during a catch-up from an empty or outdated disk, and for at most the bound."""
+"""Refusals are exempt during a catch-up from an empty or outdated disk, and for at most the bound."""
 
 import pytest
 
-from tests.report.support import SyntheticRun, count_run_violations, create_status
+from tests.report.support import SyntheticRun, count_run_violations, create_event, create_status
 
 ROUND_COUNT = 80
 START_ROUND = 20
 
 
-def count_unexcused_refusals(directory, checkpoint_round, failed_rounds, in_sync_round=None):
-    synthetic = SyntheticRun(directory, round_count=ROUND_COUNT)
+def count_refusal_violations(directory, checkpoint_round, failed_rounds, in_sync_round=None, events=()):
+    synthetic = SyntheticRun(directory, round_count=ROUND_COUNT, event=events)
     recorder, node_id = synthetic.recorder, synthetic.ids[0]
     recorder.record_process_event(node_id, 19.0, "exit")
     recorder.record_disk(node_id, START_ROUND, checkpoint_round, [], is_disk_kept=False)
@@ -26,13 +26,30 @@ def test_refusals_after_the_bound_are_found(tmp_path, checkpoint_round):
     def list_failed_rounds(bound_rounds):
         return range(START_ROUND, START_ROUND + bound_rounds + 3)
 
-    assert count_unexcused_refusals(tmp_path, checkpoint_round, list_failed_rounds) == 3
+    assert count_refusal_violations(tmp_path, checkpoint_round, list_failed_rounds) == 3
 
 
-def test_current_disk_excuses_only_the_first_round(tmp_path):
-    assert count_unexcused_refusals(tmp_path, 18, lambda _: range(START_ROUND, START_ROUND + 3)) == 2
+def test_a_heal_does_not_renew_the_bound(tmp_path):
+    def list_failed_rounds(bound_rounds):
+        return range(START_ROUND, START_ROUND + bound_rounds + 3)
+
+    events = [create_event("partition", 10, START_ROUND + 5)]
+    assert count_refusal_violations(tmp_path, None, list_failed_rounds, events=events) == 3
+
+
+def test_a_much_later_clock_step_does_not_make_a_disk_outdated(tmp_path):
+    events = [create_event("clock_step", 60, 61, ["b"], factor=3600)]
+    assert count_refusal_violations(tmp_path, 18, lambda _: [21, 22], events=events) == 2
+
+
+def test_being_in_sync_for_one_round_ends_the_catch_up(tmp_path):
+    assert count_refusal_violations(tmp_path, None, lambda _: [21, 22, 50, 51], in_sync_round=27) == 2
+
+
+def test_current_disk_exempts_only_the_first_round(tmp_path):
+    assert count_refusal_violations(tmp_path, 18, lambda _: range(START_ROUND, START_ROUND + 3)) == 2
 
 
 @pytest.mark.parametrize(("in_sync_round", "expected_count"), [(None, 0), (30, 2)])
-def test_second_period_of_refusals_is_excused_only_before_the_node_was_in_sync(tmp_path, in_sync_round, expected_count):
-    assert count_unexcused_refusals(tmp_path, None, lambda _: [21, 22, 50, 51], in_sync_round) == expected_count
+def test_second_period_of_refusals_is_exempt_only_before_the_node_was_in_sync(tmp_path, in_sync_round, expected_count):
+    assert count_refusal_violations(tmp_path, None, lambda _: [21, 22, 50, 51], in_sync_round) == expected_count

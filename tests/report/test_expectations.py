@@ -50,7 +50,7 @@ def test_rounds_to_score_is_the_round_from_which_the_score_stays_at_the_target(t
         ([create_event("surge", 11, 16, factor=2)], 3, "failed", 16),
     ],
 )
-def test_a_dip_after_the_deadline_fails_unless_excused(
+def test_a_dip_after_the_deadline_fails_unless_exempt(
     tmp_path, events, recovery_rounds, expected_verdict, expected_rounds
 ):
     expect = {"min_gap_closed": 0.9, "deadline_round": 10, "recovery_rounds": recovery_rounds}
@@ -107,7 +107,7 @@ def test_disagreement_from_shard_summaries_equals_its_definition(node_count, tol
 
 
 @pytest.mark.parametrize(("bad_round", "expected"), [(11, "passed"), (12, "failed"), (15, "passed"), (20, "failed")])
-def test_disagreement_is_judged_at_the_first_unexcused_round_and_the_last(tmp_path, bad_round, expected):
+def test_disagreement_is_evaluated_at_the_first_evaluated_round_and_the_last(tmp_path, bad_round, expected):
     expect = {"max_disagreement": 0.05, "recovery_rounds": 3}
     synthetic = SyntheticRun(tmp_path, event=[create_event("partition", 4, 8)], expect=expect)
     synthetic.add_models(get_disagreement=lambda number: 0.06 if number == bad_round else 0.04)
@@ -115,7 +115,7 @@ def test_disagreement_is_judged_at_the_first_unexcused_round_and_the_last(tmp_pa
 
 
 @pytest.mark.parametrize(("extra_rounds", "expected"), [(0, "passed"), (1, "failed")])
-def test_reconvergence_is_judged_exactly_at_the_bound(tmp_path, extra_rounds, expected):
+def test_reconvergence_is_evaluated_exactly_at_the_bound(tmp_path, extra_rounds, expected):
     synthetic = SyntheticRun(tmp_path, event=[create_event("partition", 4, 8)], round_count=LONG_RUN_ROUNDS)
     agreement_round = 9 + synthetic.schedule.heals[0].bound_rounds + extra_rounds
     report = synthetic.add_models(get_disagreement=lambda number: 0.5 * (number < agreement_round)).build_report()
@@ -129,7 +129,17 @@ def test_agreement_before_joining_nodes_serve_does_not_count(tmp_path):
     assert [heal.heal_rounds for heal in report.heals] == [6]
 
 
-def test_a_heal_that_another_cut_interrupts_is_not_judged_but_the_later_one_is(tmp_path):
+@pytest.mark.parametrize(("disagreement_rounds", "expected_rounds"), [(range(9, 11), 17), (range(26, 28), 19)])
+def test_agreement_while_the_healed_nodes_are_down_again_does_not_count(tmp_path, disagreement_rounds, expected_rounds):
+    synthetic = SyntheticRun(tmp_path, event=[create_event("partition", 4, 8)], round_count=60)
+    for node_id in synthetic.ids[:10]:
+        synthetic.recorder.record_process_event(node_id, 10.5, "exit")
+        synthetic.recorder.record_process_event(node_id, 25.0, "start")
+    synthetic.add_models(get_disagreement=lambda number: 0.5 * (number < 11 or number in disagreement_rounds))
+    assert [heal.heal_rounds for heal in synthetic.build_report().heals] == [expected_rounds]
+
+
+def test_a_heal_that_another_cut_interrupts_has_no_verdict_but_the_later_one_is(tmp_path):
     events = [create_event("partition", 4, 8), create_event("wipe", 10, 11)]
     synthetic = SyntheticRun(tmp_path, event=events, round_count=LONG_RUN_ROUNDS)
     report = synthetic.add_models(get_disagreement=lambda _: 0.5).build_report()

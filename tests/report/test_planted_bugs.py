@@ -13,7 +13,7 @@ from sheafmesh.node.core import Node
 from sheafmesh.node.exchange import Exchange
 from sheafmesh.node.ledger import UpdateLedger
 from sheafmesh.storage.store import Store
-from sheafmesh.testbed.checkers.reconvergence import judge_heals
+from sheafmesh.testbed.checkers.reconvergence import evaluate_heals
 from sheafmesh.testbed.checkers.run import Run
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.scenario import parse_scenario
@@ -227,7 +227,7 @@ def test_reconvergence_fails_if_a_link_that_was_down_never_carries_encoders_agai
             send(transport, peer_id, frame, priority, expiry_time, now, tag)
 
     assert count_violations(PARTITION, round_count=30) == {}
-    assert [heal.verdict for heal in judge_heals(Run([tmp_path]))] == ["passed"]
+    assert [heal.verdict for heal in evaluate_heals(Run([tmp_path]))] == ["passed"]
     wrap_method(Transport, "send_frame", drop_across_areas)
     assert count_violations(PARTITION, round_count=30) == {"reconvergence": 1}
 
@@ -265,4 +265,4 @@ def test_a_wiped_node_that_is_not_ready_is_not_scored_and_delays_agreement(count
     count_violations(create_event("wipe", 4, 5), round_count=20)
     run = Run([tmp_path])
     assert [score.round for score in run.observations.scores if score.node == 0] == [1, 2, 3, 4, 17, 18, 19, 20]
-    assert judge_heals(run)[0].heal_rounds > 10
+    assert evaluate_heals(run)[0].heal_rounds > 10

@@ -90,7 +90,7 @@ def test_overlapping_requests_may_be_answered_in_either_order(tmp_path, due_time
     ("due_time", "expected_count"), [(0.9, 0), (1.0, 1), (4.8, 1), (4.99, 0), (5.5, 0), (6.98, 0), (7.0, 1)]
 )
 @pytest.mark.parametrize("kinds", [("exit", "start"), ("pause", "resume")])
-def test_a_failed_request_is_excused_only_while_down_and_for_one_round(tmp_path, kinds, due_time, expected_count):
+def test_a_failed_request_is_exempt_only_while_down_and_for_one_round(tmp_path, kinds, due_time, expected_count):
     synthetic = SyntheticRun(tmp_path)
     synthetic.recorder.record_disk(synthetic.ids[0], 6.0, 4, [], is_disk_kept=True)
     for time, kind in zip((5.0, 6.0), kinds, strict=True):

@@ -65,7 +65,7 @@ def test_weights_and_reset_rounds():
         ([create_event("wipe", 16, 17), create_event("one_way", 16, 24)], True, [30]),
     ],
 )
-def test_only_data_changes_and_isolated_wiped_nodes_are_excused(tmp_path, events, is_ready, expected_rounds):
+def test_only_data_changes_and_isolated_wiped_nodes_are_exempt(tmp_path, events, is_ready, expected_rounds):
     run = SyntheticRun(tmp_path, round_count=30, event=events)
     for round_number in run.schedule.scored_rounds:
         for index in range(20):

@@ -27,7 +27,8 @@ LOG_SEEDS = (0, 1, 2, 3, 4, 5, 173, 4043, 6449, 6712, 1244, 9059)
 def is_single_modality_pair(scenario):
     has_brief_events = all(event.round_range[1] < 12 for event in scenario.events)
     is_one_sensor = len({group.sensor_sets for group in scenario.groups}) == 1
-    return scenario.node_count == 2 and is_one_sensor and has_brief_events
+    sends_sums = scenario.groups[0].sample_count_range[0] > 400
+    return scenario.node_count == 2 and sends_sums and is_one_sensor and has_brief_events
 
 
 def list_failure_kinds():
@@ -44,7 +45,8 @@ def run_events(monkeypatch):
     """Return a function that lists the failures and limits of two nodes under the given events alone."""
 
     def run_with_events(*events):
-        groups = [{"name": name, "node_count": 1, "sensor_sets": ["radar"], "packet_loss": 0} for name in "ab"]
+        group = {"node_count": 1, "sensor_sets": ["radar"], "packet_loss": 0, "sample_count_range": [500, 500]}
+        groups = [group | {"name": name} for name in "ab"]
         keys = {"round_count": 44, "parameter_count": MIN_PARAMETER_COUNT, "group": groups, "event": list(events)}
         monkeypatch.setattr(fault_search, "draw_scenario", lambda seed: parse_scenario(keys))
         monkeypatch.setattr(fault_search, "inject_faults", lambda simulation: [])
@@ -60,9 +62,11 @@ def run_events(monkeypatch):
 )
 def test_fault_schedule_breaks_no_promise(monkeypatch, engine, seed):
     monkeypatch.setattr(fault_schedule, "SAMPLE_COUNT_RANGES", ((8, 24),))  # The workload under which seeds failed.
-    result = run_seed(seed, engine)
-    assert not result.failures, result.format_failures()
-    assert result.coverage["served_rounds"] > 0
+    # Even seeds first failed with privacy off, under which these small holders send sums.
+    for overrides in [[], ["encoder.privacy=off"]] if seed % 2 == 0 else [[]]:
+        result = run_seed(seed, engine, overrides)
+        assert not result.failures, result.format_failures()
+        assert result.coverage["served_rounds"] > 0
 
 
 def test_fault_schedule_with_enough_labels_for_projections_breaks_no_promise():

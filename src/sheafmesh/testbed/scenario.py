@@ -123,7 +123,7 @@ class Event(Section, frozen=True, kw_only=True):
 
 
 class Expectations(Section, frozen=True, kw_only=True):
-    """The `[expect]` table. A condition that is None is not judged."""
+    """The `[expect]` table. A condition that is None is not evaluated."""
 
     min_gap_closed: Finite | None = None
     min_group_gap_closed: Finite | None = None

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from sheafmesh.node.readiness import READINESS
+from sheafmesh.testbed.checkers.catch_up import STATED_TIMEOUT_ROUNDS
 from sheafmesh.testbed.checkers.run import STARTUP_ROUNDS, Run
 from sheafmesh.testbed.record.format import FAILURE_BIN, SLOTS_PER_ROUND, Finding, Stall
 
@@ -16,10 +16,10 @@ def check_availability(run: Run) -> Iterable[Finding]:
     """Find each unprovoked exit, and each node and round with a failed request or without training."""
     details: dict[tuple[int, int], str] = {}
     for stall in run.observations.stalls:
-        if _is_unexcused(run, stall):
+        if _is_stall_violation(run, stall):
             duration = stall.end_time - stall.start_time
             details[math.floor(stall.end_time), stall.node] = f"did not train and commit for {duration:.1f} rounds"
-    for node, slot, _, _ in run.judged_requests[run.judged_requests[:, 2] == FAILURE_BIN].tolist():
+    for node, slot, _, _ in run.evaluated_requests[run.evaluated_requests[:, 2] == FAILURE_BIN].tolist():
         if not _is_first_commit_blocked(run, node, slot / SLOTS_PER_ROUND):
             details[slot // SLOTS_PER_ROUND, node] = FAILED_REQUEST_DETAIL
     for (round_number, node), detail in details.items():
@@ -37,8 +37,7 @@ def _is_first_commit_blocked(run: Run, node: int, time: float) -> bool:
     full_intervals = run.deployment.plan.full_disk_intervals.get(node)
     if not full_intervals:
         return False
-    starts = (event.time for event in run.observations.process_events if (event.node, event.kind) == (node, "start"))
-    boot_time = max((start for start in starts if start <= time), default=-math.inf)
+    boot_time = max((start for start in run.start_times[node] if start <= time), default=-math.inf)
     nodes, slots, latency_bins, _ = run.tables["requests"].T
     answer_times = slots[(nodes == node) & (latency_bins != FAILURE_BIN)] / SLOTS_PER_ROUND
     has_answered = ((boot_time < answer_times) & (answer_times < time)).any()
@@ -50,13 +49,13 @@ def _is_first_commit_blocked(run: Run, node: int, time: float) -> bool:
     )
 
 
-def _is_unexcused(run: Run, stall: Stall) -> bool:
+def _is_stall_violation(run: Run, stall: Stall) -> bool:
     """A node cannot commit while it is down or while the testbed keeps its disk full.
 
-    Its first commit on an empty or outdated disk waits for a neighbour's time, at most for the readiness timeout.
+    Its first commit on an empty or outdated disk waits for a neighbour's time, at most for the stated timeout.
     """
     boot_times = run.outdated_boots.get(stall.node, ())
-    if any(0 <= stall.end_time - time <= READINESS.timeout_rounds + 2 * STARTUP_ROUNDS for time in boot_times):
+    if any(0 <= stall.end_time - time <= STATED_TIMEOUT_ROUNDS + 2 * STARTUP_ROUNDS for time in boot_times):
         return False
     full_intervals = run.deployment.plan.full_disk_intervals.get(stall.node, ())
     if any(start < stall.end_time and stall.start_time < end + STARTUP_ROUNDS for start, end in full_intervals):

@@ -2,22 +2,27 @@
 
 import math
 from collections.abc import Sequence
+from itertools import pairwise
 
 from sheafmesh.testbed.plan import Interval, Plan
-from sheafmesh.testbed.record.format import FAILURE_BIN, SLOTS_PER_ROUND, DiskState, IntTable
+from sheafmesh.testbed.record.format import DiskState
 
 # A plain restart comes sooner than this after the start of its last durable round.
 MAX_CURRENT_DISK_AGE_ROUNDS = 3.0
+# The readiness timeout that docs/guarantees.md states. It is not imported: a node must not set its own limit.
+STATED_TIMEOUT_ROUNDS = 6.0
 
 
 def list_outdated_boots(disks: Sequence[DiskState], start_times: Sequence[float], plan: Plan, node: int) -> list[float]:
     """Return the `start_times` of `node` with a disk that is empty or outdated by any clock that the node may follow.
 
-    Other nodes' wrong clocks count too: mesh time may have followed a slow one before the start, or a fast one after.
+    Other nodes' wrong clocks count too: mesh time may have followed one before the start, or while the node waits for a
+    neighbour's time.
     """
     scenario, outdated_times = plan.city.scenario, []
-    lead_seconds = sum(abs(event.factor or 0.0) for event in scenario.events if event.kind == "clock_step")
+    steps = [event for event in scenario.events if event.kind == "clock_step"]
     for time in start_times:
+        lead_seconds = sum(abs(step.factor or 0.0) for step in steps if step.start_time <= time + STATED_TIMEOUT_ROUNDS)
         stored_round = next((disk.checkpoint_round for disk in reversed(disks) if disk.time <= time), None)
         offsets_seconds = (0.0, plan.get_clock_offset_seconds(node, time), lead_seconds)
         clock_times = [time + offset / scenario.round_seconds for offset in offsets_seconds]
@@ -32,25 +37,25 @@ def list_outdated_boots(disks: Sequence[DiskState], start_times: Sequence[float]
 
 def list_catch_up_intervals(
     boot_times: Sequence[float],
-    restart_times: Sequence[float],
-    requests: IntTable,
+    start_times: Sequence[float],
+    refusal_times: Sequence[float],
     in_sync_times: Sequence[float],
     bound_rounds: int,
 ) -> list[Interval]:
-    """Return the rounds with a failed request of one node that its catch-up excuses.
+    """Return the rounds among one node's `refusal_times` that a catch-up exempts.
 
     A catch-up lasts from one of `boot_times` until the node reports that it is in sync. Before that, the node may serve
-    after its timeout and stop again when it reaches the fleet. It may refuse requests in `bound_rounds` rounds, counted
-    anew from each of `restart_times`.
+    after its timeout and refuse again when it reaches the fleet. Each of `start_times` within a catch-up allows
+    `bound_rounds` rounds of refusals in total, until the next start. Heals and resumptions allow none.
     """
-    failure_times = requests[requests[:, 2] == FAILURE_BIN, 1] / SLOTS_PER_ROUND
-    failed_rounds = sorted({math.floor(time) for time in failure_times.tolist()})
+    refused_rounds = {math.floor(time) for time in refusal_times}
     intervals: list[Interval] = []
     for boot_time in boot_times:
         end_time = min(
-            (time for time in in_sync_times if time > boot_time + 1 and time not in failed_rounds), default=math.inf
+            (time for time in in_sync_times if time > boot_time + 1 and time not in refused_rounds), default=math.inf
         )
-        for start_time in (boot_time, *(time for time in restart_times if boot_time < time < end_time)):
-            rounds = [number for number in failed_rounds if start_time - 1 < number <= end_time][:bound_rounds]
-            intervals += [(max(number, start_time), number + 1) for number in rounds]
+        starts = [time for time in start_times if boot_time <= time < end_time]
+        for start_time, next_time in pairwise([*starts, end_time]):
+            rounds = sorted({math.floor(time) for time in refusal_times if start_time <= time < next_time})
+            intervals += [(max(number, start_time), number + 1) for number in rounds[:bound_rounds]]
     return intervals

@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 from typing import Literal
 
+import numpy as np
 from msgspec import Struct
 
 from sheafmesh.testbed.checkers.run import Run
@@ -19,7 +20,7 @@ HealVerdict = Literal["passed", "failed", "not judged"]
 
 
 class HealOutcome(Struct, frozen=True, kw_only=True):
-    """`heal_rounds` counts from the heal to the first probe with all nodes ready and all encoders in agreement.
+    """`heal_rounds` counts from the heal to the probe by which all nodes were seen ready and in agreement.
 
     `bound_ratio` is `bound_rounds` over `least_rounds`, the time that the links and the budget allow.
     """
@@ -47,27 +48,47 @@ def compute_disagreements(run: Run) -> dict[int, dict[str, float]]:
     return disagreements
 
 
-def judge_heals(run: Run) -> list[HealOutcome]:
+def evaluate_heals(run: Run) -> list[HealOutcome]:
     """Return the outcome of each heal."""
     worst = {round_number: max(values.values()) for round_number, values in compute_disagreements(run).items()}
-    return [_judge_heal(run, heal, worst) for heal in run.schedule.heals]
+    return [_evaluate_heal(run, heal, worst) for heal in run.schedule.heals]
 
 
 def check_reconvergence(run: Run) -> Iterable[Finding]:
     """Find each heal after which an encoder's disagreement is above the threshold when the bound has passed."""
-    for outcome in judge_heals(run):
+    for outcome in evaluate_heals(run):
         if outcome.verdict == "failed":
             yield Finding("reconvergence", outcome.round, -1, f"after the {outcome.kind}, {outcome.reason}")
 
 
-def _judge_heal(run: Run, heal: Heal, worst: dict[int, float]) -> HealOutcome:
+def _find_agreed_round(run: Run, heal: Heal, worst: dict[int, float]) -> int | None:
+    """Return the first round by which consecutive probes in agreement have included every node of the heal.
+
+    Those are the event's targets and the nodes that ran when it ended. A node that is down or not ready is not probed.
+    """
+    event, city = heal.event, run.deployment.city
+    is_cut = event.kind in ("partition", "one_way")
+    rounds = [number for number in worst if number >= event.end_time + (0 if is_cut else RESTART_ROUNDS)]
+    nodes = [
+        node
+        for node in run.up_intervals
+        if city.is_target(event, node, event.end_time) or run.is_up(node, event.end_time)
+    ]
+    is_probed = np.array([run.is_serving(node, np.array(rounds, float), 0.0) for node in nodes], bool)
+    is_seen = np.zeros(len(nodes), bool)
+    for number, column in zip(rounds, is_probed.reshape(len(nodes), len(rounds)).T, strict=True):
+        if worst[number] > run.deployment.fleet.disagreement_threshold:
+            is_seen[:] = False
+        elif not run.observations.totals.get(f"unready_nodes.{number}"):
+            is_seen |= column
+            if is_seen.all():
+                return number
+    return None
+
+
+def _evaluate_heal(run: Run, heal: Heal, worst: dict[int, float]) -> HealOutcome:
     threshold, heal_round = run.deployment.fleet.disagreement_threshold, heal.event.end_time
-    first_round = heal_round + (0 if heal.event.kind in ("partition", "one_way") else RESTART_ROUNDS)
-    # A node that is still catching up has no copy in the probes either.
-    complete_rounds = (number for number in worst if not run.observations.totals.get(f"unready_nodes.{number}"))
-    agreed_round = next(
-        (number for number in complete_rounds if number >= first_round and worst[number] <= threshold), None
-    )
+    agreed_round = _find_agreed_round(run, heal, worst)
     bound_round = heal_round + (heal.bound_rounds or 0)
     # The bound holds for a fleet that stays connected. A later cut has a heal and a bound of its own.
     next_cut_round = min(
@@ -78,8 +99,16 @@ def _judge_heal(run: Run, heal: Heal, worst: dict[int, float]) -> HealOutcome:
         ),
         default=math.inf,
     )
-    # A shard that was down at the bound leaves a gap, so the first probe from then on counts.
-    value = next((value for number, value in worst.items() if bound_round <= number <= next_cut_round), None)
+    # The first conclusive probe from the bound on counts. Agreement is inconclusive while a healed node is missing.
+    value = next(
+        (
+            value
+            for number, value in worst.items()
+            if bound_round <= number <= next_cut_round
+            and (value > threshold or (agreed_round is not None and number >= agreed_round))
+        ),
+        None,
+    )
     verdict: HealVerdict = "not judged"
     if heal.bound_rounds is None:
         value, reason = None, "the links do not connect the whole fleet"

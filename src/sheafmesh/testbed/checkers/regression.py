@@ -35,7 +35,7 @@ def find_regressions(
     weights: Mapping[int, float] | None = None,
     reset_rounds: Mapping[int, Iterable[int]] | None = None,
 ) -> list[Regression]:
-    """Return the regressions of one group, from `points[round][node]` of its ready, unexcused nodes.
+    """Return the regressions of one group, from `points[round][node]` of its ready, non-exempt nodes.
 
     A node's baseline at round t is the mean of its last `BASELINE_SCORE_COUNT` scores up to t. The loss at round r is
     the largest, over t < r, of the mean of (baseline at t - score at r) over the nodes that are scored at r. All nodes
@@ -75,7 +75,7 @@ def check_regression(run: Run) -> Iterator[Finding]:
     periodic_rounds = set(run.schedule.periodic_rounds)
     for score in (score for score in run.observations.scores if score.round in periodic_rounds):
         is_changing = any(start < score.round < end for start, end in data_changes.get(score.node, ()))
-        if not is_changing and not disk_losses.is_excused(score.node, score.round):
+        if not is_changing and not disk_losses.is_exempt(score.node, score.round):
             group_name = run.deployment.city.nodes[score.node].group.name
             points[group_name][score.round][score.node] = score.metrics["points"]
     reset_rounds = {node: [end for _, end in intervals] for node, intervals in data_changes.items()}
@@ -109,12 +109,12 @@ class _DiskLosses:
             if action.kind in (ActionKind.WIPE, ActionKind.RESTORE_DISK):
                 self._loss_times[action.node_index].append(action.time)
 
-    def is_excused(self, node: int, round_number: int) -> bool:
+    def is_exempt(self, node: int, round_number: int) -> bool:
         """Return whether the node lost its disk and could not recover at some time in the last rounds."""
         loss_time = self._get_loss_time(node, round_number)
         times = np.linspace(round_number - LINK_DETECTION_ROUNDS, round_number, 2 * LINK_DETECTION_ROUNDS + 1).tolist()
         return loss_time > -math.inf and any(
-            time > loss_time and self._is_up(node, time) and not self._can_recover(node, loss_time, time)
+            time > loss_time and self._run.is_up(node, time) and not self._can_recover(node, loss_time, time)
             for time in times
         )
 
@@ -124,7 +124,7 @@ class _DiskLosses:
         for current in queue:
             for peer in set(city.get_neighbors(current, time)) - reached:
                 is_two_way = links.is_reachable(current, peer, time) and links.is_reachable(peer, current, time)
-                if is_two_way and self._is_up(peer, time):
+                if is_two_way and self._run.is_up(peer, time):
                     reached.add(peer)
                     queue.append(peer)
                     if self._get_disk_start_time(peer, time) < loss_time:
@@ -140,6 +140,3 @@ class _DiskLosses:
         """Return when the node first ran with the disk that it has at `time`."""
         loss_time = self._get_loss_time(node, time)
         return min((start for start, _ in self._run.up_intervals[node] if start > loss_time), default=math.inf)
-
-    def _is_up(self, node: int, time: float) -> bool:
-        return any(start <= time < end for start, end in self._run.up_intervals.get(node, ()))

@@ -53,36 +53,45 @@ class Run:
         return dict(intervals)
 
     @cached_property
-    def outdated_boots(self) -> dict[int, list[float]]:
-        """The times of the starts with an empty or outdated disk, for each node that has one."""
-        disks: defaultdict[int, list[DiskState]] = defaultdict(list)
+    def start_times(self) -> dict[int, list[float]]:
+        """The times at which each node's process started."""
         start_times: defaultdict[int, list[float]] = defaultdict(list)
-        for disk in self.observations.disks:
-            disks[disk.node].append(disk)
         for event in self.observations.process_events:
             if event.kind == "start":
                 start_times[event.node].append(event.time)
+        return dict(start_times)
+
+    @cached_property
+    def outdated_boots(self) -> dict[int, list[float]]:
+        """The times of the starts with an empty or outdated disk, for each node that has one."""
+        disks: defaultdict[int, list[DiskState]] = defaultdict(list)
+        for disk in self.observations.disks:
+            disks[disk.node].append(disk)
         plan = self.deployment.plan
-        boots = {node: list_outdated_boots(disks[node], times, plan, node) for node, times in start_times.items()}
+        boots = {node: list_outdated_boots(disks[node], times, plan, node) for node, times in self.start_times.items()}
         return {node: times for node, times in boots.items() if times}
 
     @cached_property
     def catch_up_intervals(self) -> dict[int, list[tuple[float, float]]]:
-        """For each node, when it may refuse requests. Its own restarts and every heal start the bound anew."""
-        requests, statuses = split_by_column(self.tables["requests"], 0), self.tables["status"]
+        """For each node, when it may refuse requests."""
+        requests, statuses = self.tables["requests"], self.tables["status"]
+        failures = split_by_column(requests[requests[:, 2] == FAILURE_BIN], 0)
         in_sync_rows = split_by_column(statuses[statuses[:, 3] == 1], 1)
-        heal_times = [heal.event.end_time for heal in self.schedule.heals]
-        return {
-            node: list_catch_up_intervals(
-                boot_times,
-                [*heal_times, *(start for start, _ in self.up_intervals[node])],
-                requests[node],
+        intervals = {}
+        for node in self.outdated_boots.keys() & failures.keys():
+            times = (failures[node][:, 1] / SLOTS_PER_ROUND).tolist()
+            intervals[node] = list_catch_up_intervals(
+                self.outdated_boots[node],
+                self.start_times[node],
+                [time for time in times if self.is_up(node, time)],
                 in_sync_rows.get(node, statuses[:0])[:, 0].tolist(),
                 self.schedule.catch_up_bound_rounds,
             )
-            for node, boot_times in self.outdated_boots.items()
-            if node in requests
-        }
+        return intervals
+
+    def is_up(self, node: int, time: float) -> bool:
+        """Return whether the node's process exists at `time` and is not paused."""
+        return any(start <= time < end for start, end in self.up_intervals.get(node, ()))
 
     def is_serving(self, node: int, start_times: NDArray[np.float64], duration_rounds: float) -> NDArray[np.bool_]:
         """Return whether the node is up, and past its first round, throughout each of the intervals.
@@ -96,16 +105,16 @@ class Run:
         return is_serving
 
     @cached_property
-    def judged_requests(self) -> IntTable:
+    def evaluated_requests(self) -> IntTable:
         """The request rows that were due at a serving node, except refusals in a catch-up or without samples."""
-        judged = [self.tables["requests"][:0]]
+        evaluated = [self.tables["requests"][:0]]
         for node, rows in split_by_column(self.tables["requests"], 0).items():
             times = rows[:, 1] / SLOTS_PER_ROUND
-            is_judged = self.is_serving(node, times, 1 / SLOTS_PER_ROUND)
+            is_evaluated = self.is_serving(node, times, 1 / SLOTS_PER_ROUND)
             for start, end in (*self.catch_up_intervals.get(node, ()), (-math.inf, self._get_first_model_time(node))):
-                is_judged &= (rows[:, 2] != FAILURE_BIN) | (times < start) | (times >= end)
-            judged.append(rows[is_judged])
-        return np.concatenate(judged)
+                is_evaluated &= (rows[:, 2] != FAILURE_BIN) | (times < start) | (times >= end)
+            evaluated.append(rows[is_evaluated])
+        return np.concatenate(evaluated)
 
     def _get_first_model_time(self, node: int) -> float:
         """Return when a node that starts without samples has had a round for its first one; for others, 0."""

@@ -46,7 +46,7 @@ class Scorer:
                 number for number in self._observer.schedule.probed_rounds if number > first_time
             ):
                 datagrams = list(self._receive_captures(round_number))
-                # Readiness is read first, so that a node which catches up meanwhile is not judged on its old model.
+                # Readiness is read first, so that a node which catches up meanwhile is not scored on its old model.
                 ready_ids = {node_ids[index] for index in self._node_indices if shard.table["is_ready"][index]}
                 checkpoints = dict(self._load_checkpoints(round_number))
                 is_late = shard.get_time() - round_number > LATE_SNAPSHOT_ROUNDS

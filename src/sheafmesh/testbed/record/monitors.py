@@ -73,7 +73,7 @@ class ProgressMonitor:
         self._changes: dict[tuple[int, str], tuple[int | None, float]] = {}
 
     def check_status(self, node: int, time: float, status: NodeStatus | None) -> list[Stall]:
-        """Return the stall that this status extends, if any. The checker excuses those of a node that was down."""
+        """Return the stall that this status extends, if any. The checker exempts those of a node that was down."""
         values = {name: status.counters.get(name, 0) for name in PROGRESS_COUNTERS} if status else {}
         progress_time = time
         for name in PROGRESS_COUNTERS:

@@ -45,6 +45,7 @@ class Recorder:
         self._progress = ProgressMonitor()
         self._link_indices: dict[tuple[str, str], int] = {}
         self._counters: dict[int, dict[str, int]] = {}
+        self._sync_flags: dict[int, bool] = {}
         self._resources: dict[int, tuple[int, float, float, int]] = {}
         self._sent_bytes: Counter[tuple[int, int]] = Counter()
         self._request_counts: Counter[tuple[int, int, int]] = Counter()
@@ -98,9 +99,11 @@ class Recorder:
         self.block.sequencers.extend(
             (round_number, node, sensor) for sensor, encoder in status.encoders.items() if encoder.sequencer == node_id
         )
-        if round_number % STATUS_TABLE_INTERVAL_ROUNDS in (0, STATUS_TABLE_INTERVAL_ROUNDS - 1):
+        is_in_sync = all(encoder.is_in_sync for encoder in status.encoders.values())
+        is_periodic = round_number % STATUS_TABLE_INTERVAL_ROUNDS in (0, STATUS_TABLE_INTERVAL_ROUNDS - 1)
+        if is_periodic or self._sync_flags.get(node) != is_in_sync:
+            self._sync_flags[node] = is_in_sync
             score = -1 if status.held_out_score is None else round(status.held_out_score)
-            is_in_sync = all(encoder.is_in_sync for encoder in status.encoders.values())
             self._rows["status"].add((round_number, node, score, int(is_in_sync)))
 
     def record_applied_updates(self, node_id: str, time: float, updates: Iterable[AppliedUpdate]) -> None:

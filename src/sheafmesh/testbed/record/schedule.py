@@ -24,7 +24,7 @@ MAX_FINELY_PROBED_NODE_COUNT = 2_000
 FINE_PROBE_ROUND_COUNT = 20
 
 HEALING_KINDS = ("partition", "one_way", "power_cut", "wipe", "join", "restore_disk")
-UNEXCUSED_KINDS = ("replay", "bad_labels", "surge")
+NON_EXEMPTING_KINDS = ("replay", "bad_labels", "surge")
 
 
 class Heal(NamedTuple):
@@ -37,7 +37,7 @@ class Heal(NamedTuple):
     diameter_hops: int | None
     bound_rounds: int | None
     least_rounds: float | None
-    first_unexcused_round: int | None
+    first_evaluated_round: int | None
 
 
 class Schedule:
@@ -63,13 +63,13 @@ class Schedule:
         turn = self._capture_turns.get(math.floor(time))
         return turn is not None and (self._deployment.city.index_by_id[node_id] - turn) % self._capture_stride == 0
 
-    def is_excused(self, round_number: int) -> bool:
-        """Return whether an event, or the recovery after it, excuses the scores of that round."""
+    def is_exempt(self, round_number: int) -> bool:
+        """Return whether an event, or the recovery after it, exempts the scores of that round."""
         recovery_rounds = self._scenario.expect.recovery_rounds
         return any(
             event.start_time <= round_number < event.end_time + recovery_rounds
             for event in self._scenario.events
-            if event.kind not in UNEXCUSED_KINDS
+            if event.kind not in NON_EXEMPTING_KINDS
         )
 
     @cached_property
@@ -105,8 +105,8 @@ class Schedule:
         rounds = set(self.scored_rounds)
         for heal in self.heals:
             heal_round = heal.event.end_time
-            if heal.first_unexcused_round is not None:
-                rounds.add(heal.first_unexcused_round)
+            if heal.first_evaluated_round is not None:
+                rounds.add(heal.first_evaluated_round)
             if heal.bound_rounds is not None:
                 rounds.add(heal_round + heal.bound_rounds)
             if self._scenario.node_count <= MAX_FINELY_PROBED_NODE_COUNT:
@@ -124,20 +124,20 @@ class Schedule:
 
     def _build_heal(self, event: Event) -> Heal:
         later_rounds = range(event.end_time, self._scenario.round_count + 1)
-        first_unexcused_round = next((number for number in later_rounds if not self.is_excused(number)), None)
+        first_evaluated_round = next((number for number in later_rounds if not self.is_exempt(number)), None)
         graph = self._build_graph(event.end_time)
         diameter_hops = _estimate_diameter(graph)
         if diameter_hops is None:
-            return Heal(event, None, None, None, first_unexcused_round)
+            return Heal(event, None, None, None, first_evaluated_round)
         fleet, traversal = self._deployment.fleet, TraversalModel(self._deployment.city, graph, event.end_time)
         layouts = get_layouts(fleet)
         least_rounds = compute_least_transfer_rounds(fleet, layouts)
         waiting_rounds = traversal.compute_waiting_rounds(list_transfer_rounds(fleet, layouts))
         least_waiting_rounds = traversal.compute_waiting_rounds([least_rounds])
         if waiting_rounds is None or least_waiting_rounds is None:
-            return Heal(event, diameter_hops, None, None, first_unexcused_round)
+            return Heal(event, diameter_hops, None, None, first_evaluated_round)
         bound_rounds = compute_reconvergence_bound_rounds(fleet, layouts, diameter_hops, waiting_rounds)
-        return Heal(event, diameter_hops, bound_rounds, least_rounds + least_waiting_rounds, first_unexcused_round)
+        return Heal(event, diameter_hops, bound_rounds, least_rounds + least_waiting_rounds, first_evaluated_round)
 
     def _build_graph(self, time: float) -> "nx.Graph[int]":
         city = self._deployment.city

@@ -7,11 +7,11 @@ import msgspec
 import numpy as np
 
 from sheafmesh.testbed.checkers import find_violations
-from sheafmesh.testbed.checkers.reconvergence import compute_disagreements, judge_heals
+from sheafmesh.testbed.checkers.reconvergence import compute_disagreements, evaluate_heals
 from sheafmesh.testbed.checkers.run import Run
 from sheafmesh.testbed.plan import ActionKind
 from sheafmesh.testbed.record.format import Finding
-from sheafmesh.testbed.report.expectations import find_rounds_to_score, find_rounds_to_target, judge_expectations
+from sheafmesh.testbed.report.expectations import evaluate_expectations, find_rounds_to_score, find_rounds_to_target
 from sheafmesh.testbed.report.measurements import (
     Latency,
     compute_ratio,
@@ -53,7 +53,7 @@ def build_report(run: Run, references: References, target_score: float | None = 
     latencies, traffic, counters = measure_group_latency(run), measure_traffic(run), list_totals(run, "counter.")
     violations = find_violations(run)
     examples = {kind: _list_examples(run, findings) for kind, findings in violations.items() if findings}
-    expectations = judge_expectations(run, score_sets, disagreements, latencies)
+    expectations = evaluate_expectations(run, score_sets, disagreements, latencies)
     failures = [
         *_list_record_failures(run),
         *(_describe_violation(kind, len(violations[kind]), listed[0]) for kind, listed in examples.items()),
@@ -95,7 +95,7 @@ def build_report(run: Run, references: References, target_score: float | None = 
         violation_examples=examples,
         coverage=_measure_coverage(run),
         expectations=expectations,
-        heals=judge_heals(run),
+        heals=evaluate_heals(run),
         metrics=last_scores.compute_detailed_means(),
         groups=_build_groups(run, last_scores, latencies),
         counters=counters,
@@ -169,7 +169,7 @@ def _measure_coverage(run: Run) -> dict[str, int]:
         "reporting_node_rounds": count_node_rounds("reported"),
         "inspected_disks": len(run.observations.disks),
         "acknowledged_samples": int((run.tables["acknowledged"][:, 3] - run.tables["acknowledged"][:, 2]).sum()),
-        "judged_requests": int(run.judged_requests[:, 3].sum()),
+        "judged_requests": int(run.evaluated_requests[:, 3].sum()),
         "ready_scores": len(run.observations.scores),
         "restarts": sum(event.kind == "start" for event in run.observations.process_events) - len(run.up_intervals),
     }
@@ -206,5 +206,5 @@ def _build_curve_point(
         group_scores={name: (group.compute_means() or {}).get("mesh") for name, group in groups.items()},
         mesh_metrics={name: values["mesh"] for name, values in scores.compute_detailed_means().items()},
         unscored_node_count=round(sum(run.schedule.scored_weights.values()) - sum(n.weight for n in scores.nodes)),
-        is_excused=run.schedule.is_excused(round_number),
+        is_exempt=run.schedule.is_exempt(round_number),
     )

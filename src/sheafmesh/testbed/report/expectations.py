@@ -30,7 +30,7 @@ Measurement = tuple[float | None, str]
 
 
 class ExpectationOutcome(Struct, frozen=True):
-    """`value` is the worst one among the judged rounds and groups. An inconclusive condition fails the run."""
+    """`value` is the worst one among the evaluated rounds and groups. An inconclusive condition fails the run."""
 
     key: str
     limit: float
@@ -39,7 +39,7 @@ class ExpectationOutcome(Struct, frozen=True):
     message: str
 
 
-def judge_expectations(
+def evaluate_expectations(
     run: Run,
     score_sets: Mapping[int, ScoreSet],
     disagreements: Mapping[int, Mapping[str, float]],
@@ -48,43 +48,43 @@ def judge_expectations(
     """Return the outcome of each condition that the scenario sets."""
     expect = run.scenario.expect
     deadline_round = run.scenario.round_count if expect.deadline_round is None else expect.deadline_round
-    judged_sets = {
+    evaluated_sets = {
         number: scores
         for number, scores in score_sets.items()
-        if number >= deadline_round and not run.schedule.is_excused(number)
+        if number >= deadline_round and not run.schedule.is_exempt(number)
     }
 
     def measure_rounds(measure: Callable[[ScoreSet], Measurement]) -> list[Measurement]:
         measurements = {
             number: measure(scores) if scores.nodes else (None, "no node was scored")
-            for number, scores in judged_sets.items()
+            for number, scores in evaluated_sets.items()
         }
         return [(value, f"round {number}: {text}") for number, (value, text) in measurements.items()]
 
     is_timed = run.manifest.mode == "cluster" and run.manifest.speed == 1
-    all_excused = "every scored round from the deadline on is excused"
+    all_exempt = "every scored round from the deadline on is exempt"
     conditions = (
-        ("min_gap_closed", measure_rounds(_measure_gap), all_excused),
-        ("min_group_gap_closed", measure_rounds(_measure_group_gap), all_excused),
-        ("max_worst_decile_harm", measure_rounds(_measure_harm), all_excused),
+        ("min_gap_closed", measure_rounds(_measure_gap), all_exempt),
+        ("min_group_gap_closed", measure_rounds(_measure_group_gap), all_exempt),
+        ("max_worst_decile_harm", measure_rounds(_measure_harm), all_exempt),
         ("max_disagreement", _measure_disagreement(run, disagreements), ""),
         ("max_p99_ms", _measure_latency(run, latencies) if is_timed else [], "it needs a cluster at speed 1"),
     )
     return [
-        _judge_condition(key, limit, measurements, skip_reason)
+        _evaluate_condition(key, limit, measurements, skip_reason)
         for key, measurements, skip_reason in conditions
         if (limit := getattr(expect, key)) is not None
     ]
 
 
 def find_rounds_to_target(run: Run, score_sets: Mapping[int, ScoreSet]) -> int | None:
-    """Return the first scored round from which the gap closed stays at the target, excused rounds aside."""
+    """Return the first scored round from which the gap closed stays at the target, exempt rounds aside."""
     first_round = None
     for round_number in sorted(score_sets, reverse=True):
         gap_closed = score_sets[round_number].compute_gap_closed()
         if gap_closed is not None and gap_closed >= TARGET_GAP_CLOSED:
             first_round = round_number
-        elif not run.schedule.is_excused(round_number):
+        elif not run.schedule.is_exempt(round_number):
             break
     return first_round
 
@@ -100,7 +100,9 @@ def find_rounds_to_score(score_sets: Mapping[int, ScoreSet], target_score: float
     return first_round
 
 
-def _judge_condition(key: str, limit: float, measurements: list[Measurement], skip_reason: str) -> ExpectationOutcome:
+def _evaluate_condition(
+    key: str, limit: float, measurements: list[Measurement], skip_reason: str
+) -> ExpectationOutcome:
     sentence, value_format = _CONDITION_TEXTS[key]
     condition = f"{sentence.format(value_format.format(limit))} ({key})"
     if not measurements:
@@ -135,7 +137,7 @@ def _measure_harm(scores: ScoreSet) -> Measurement:
 
 
 def _measure_disagreement(run: Run, disagreements: Mapping[int, Mapping[str, float]]) -> list[Measurement]:
-    rounds = {heal.first_unexcused_round for heal in run.schedule.heals if heal.first_unexcused_round is not None}
+    rounds = {heal.first_evaluated_round for heal in run.schedule.heals if heal.first_evaluated_round is not None}
     measurements: list[Measurement] = []
     for number in sorted(rounds | {run.scenario.round_count}):
         values = disagreements.get(number, {})

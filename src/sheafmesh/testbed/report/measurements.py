@@ -21,7 +21,7 @@ class RoundTraffic(Struct, frozen=True):
 
 
 class Latency(Struct, frozen=True):
-    """Quantiles of the judged requests, rounded up by at most 4.4%. A simulation has counts only."""
+    """Quantiles of the evaluated requests, rounded up by at most 4.4%. A simulation has counts only."""
 
     request_count: int
     failure_count: int
@@ -44,13 +44,13 @@ def measure_group_latency(run: Run) -> dict[str, Latency]:
     """Return the latency of each group that got requests."""
     groups = run.scenario.groups
     group_indices = np.repeat(np.arange(len(groups)), [group.node_count for group in groups])
-    requests = np.column_stack([run.judged_requests, group_indices[run.judged_requests[:, 0]]])
+    requests = np.column_stack([run.evaluated_requests, group_indices[run.evaluated_requests[:, 0]]])
     return {groups[index].name: _summarize_requests(run, rows) for index, rows in split_by_column(requests, -1).items()}
 
 
 def measure_round_latency(run: Run) -> dict[int, Latency]:
     """Return the whole fleet's latency in each round with requests."""
-    requests = np.column_stack([run.judged_requests, run.judged_requests[:, 1] // SLOTS_PER_ROUND])
+    requests = np.column_stack([run.evaluated_requests, run.evaluated_requests[:, 1] // SLOTS_PER_ROUND])
     return {number: _summarize_requests(run, rows) for number, rows in split_by_column(requests, -1).items()}
 
 

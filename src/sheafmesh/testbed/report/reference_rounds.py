@@ -30,7 +30,7 @@ def list_reference_rounds(deployment: Deployment, schedule: Schedule) -> list[in
             rounds.add(
                 max((number for number in scored_rounds if number <= event.start_time), default=scored_rounds[0])
             )
-            # Recovery is concave, so interpolation would understate the references at the first unexcused round.
+            # Recovery is concave, so interpolation would understate the references at the first non-exempt round.
             for time in (event.end_time, event.end_time + scenario.expect.recovery_rounds):
                 rounds.add(min((number for number in scored_rounds if number >= time), default=scored_rounds[-1]))
     if not schedule.scored_weights or not any(group.sample_rate_per_round for group in scenario.groups):

@@ -31,7 +31,7 @@ class CurvePoint(Struct, frozen=True, kw_only=True):
     group_scores: dict[str, float | None]
     mesh_metrics: dict[str, float]
     unscored_node_count: int
-    is_excused: bool
+    is_exempt: bool = msgspec.field(name="is_excused")
 
 
 class GroupResult(Struct, frozen=True, kw_only=True):

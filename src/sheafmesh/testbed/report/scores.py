@@ -11,7 +11,7 @@ from sheafmesh.testbed.checkers.run import Run
 
 SYSTEMS = ("mesh", "local", "central")
 MIN_CONCLUSIVE_GAP_POINTS = 5.0
-WORST_SHARE = 0.1
+WORST_FRACTION = 0.1
 
 Metrics = Mapping[str, float]
 # By round, then node index, then "local", "central" or one trainer's reference, such as "plain_local".
@@ -70,7 +70,7 @@ class ScoreSet:
         harms = np.array([node.metrics["local"]["points"] - node.metrics["mesh"]["points"] for node in self.nodes])
         order = np.argsort(-harms)
         weights = np.array([node.weight for node in self.nodes])[order]
-        worst_weight = math.ceil(round(WORST_SHARE * weights.sum(), 6))
+        worst_weight = math.ceil(round(WORST_FRACTION * weights.sum(), 6))
         return float(np.average(harms[order], weights=np.diff(weights.cumsum().clip(max=worst_weight), prepend=0)))
 
     def split_groups(self) -> dict[str, "ScoreSet"]:

@@ -9,13 +9,12 @@ import math
 import random
 from collections.abc import Sequence
 from functools import partial
-from itertools import pairwise
-from typing import Any, get_args
+from itertools import pairwise, product
+from typing import Any, NamedTuple, get_args
 
 from sheafmesh.testbed.checkers.run import Run
 from sheafmesh.testbed.city import City
 from sheafmesh.testbed.links import LinkModel
-from sheafmesh.testbed.plan import Interval
 from sheafmesh.testbed.scenario import SENSORS, EventKind, Scenario, parse_scenario
 from sheafmesh.testbed.seeding import derive_seed
 from sheafmesh.testbed.simulator.host import CrashPoint
@@ -28,12 +27,20 @@ LONG_FAULT_ROUNDS = 96
 LONG_RUN_PROBABILITY = 0.03
 PARAMETER_COUNTS = (MIN_PARAMETER_COUNT, MIN_PARAMETER_COUNT, 6_000, 24_000)
 QUIET_ROUNDS = 20
-# A head with few labels sends no projection, so some fleets have more.
-SAMPLE_COUNT_RANGES = ((8, 24), (8, 24), (8, 24), (24, 96))
+# A node with few labels sends no projection and no sum, and one with under about 430 stops sending sums.
+SAMPLE_COUNT_RANGES = ((8, 24), (16, 600), (450, 600), (24, 96))
 CLOCK_STEPS_SECONDS = (-3600, 3600, -25, 25, -4, 4)
 
 _NETWORK_KINDS = ("partition", "one_way")
 _EVENT_KINDS = [kind for kind in get_args(EventKind) if kind not in ("drift", "surge")]
+
+
+class Fault(NamedTuple):
+    """A fault of one node, of the link between two `nodes`, or of every link if `nodes` is empty."""
+
+    start_time: float
+    end_time: float
+    nodes: frozenset[int]
 
 
 def get_stable_time(scenario: Scenario) -> int:
@@ -72,8 +79,8 @@ def draw_scenario(seed: int) -> Scenario:
     )
 
 
-def inject_faults(simulation: Simulation) -> list[Interval]:
-    """Add what a scenario file cannot express: enumerated crashes, and link faults, whose intervals it returns."""
+def inject_faults(simulation: Simulation) -> list[Fault]:
+    """Add what a scenario file cannot express: enumerated crashes, and link faults, which it returns."""
     rng = random.Random(derive_seed(simulation.deployment.scenario.seed, "injected faults"))
     stable_time = get_stable_time(simulation.deployment.scenario)
     simulation.links = links = _ErraticLinks(simulation.deployment.city, rng)
@@ -82,32 +89,36 @@ def inject_faults(simulation: Simulation) -> list[Interval]:
         simulation.schedule_call(rng.uniform(0, stable_time - 2), host.index, partial(host.arm_crash, point))
     for host in simulation.hosts.values():
         simulation.schedule_call(stable_time - 1, host.index, partial(host.arm_crash, None))
-    return links.list_fault_intervals()
+    return links.list_faults()
 
 
-def list_fault_intervals(run: Run) -> list[Interval]:
+def list_faults(run: Run) -> list[Fault]:
     """Return when a node was down or paused, a disk was full, or a cut was in force that heals later.
 
     The bound makes no allowance for the other events: replay, bad labels, bus moves, and a wrong clock after its boot.
     """
-    intervals = [interval for full in run.deployment.plan.full_disk_intervals.values() for interval in full]
-    for up_intervals in run.up_intervals.values():
-        intervals += [(end, start) for (_, end), (start, _) in pairwise([(-math.inf, -math.inf), *up_intervals])]
+    faults = []
+    for node, up_intervals in run.up_intervals.items():
+        intervals = [(end, start) for (_, end), (start, _) in pairwise([(-math.inf, -math.inf), *up_intervals])]
+        intervals += run.deployment.plan.full_disk_intervals.get(node, ())
+        faults += [Fault(start, end, frozenset({node})) for start, end in intervals]
     for event in run.scenario.events:
         if event.kind in _NETWORK_KINDS:
-            is_permanent = event.end_time > run.scenario.round_count
-            intervals.append((event.start_time, event.start_time if is_permanent else event.end_time))
-    return intervals
+            end_time = event.start_time if event.end_time > run.scenario.round_count else event.end_time
+            targets = set(run.deployment.city.list_targets(event))
+            pairs = product(targets, set(range(run.scenario.node_count)) - targets)
+            faults += [Fault(event.start_time, end_time, frozenset(pair)) for pair in pairs]
+    return faults
 
 
-def list_quiet_times(scenario: Scenario, faults: Sequence[Interval], bound_rounds: int) -> list[float]:
+def list_quiet_times(scenario: Scenario, faults: Sequence[Fault], bound_rounds: int) -> list[float]:
     """Return the stable time, and the end of each fault that `bound_rounds` without a fault follow."""
-    end_times = {max(0.0, end) for _, end in faults} | {get_stable_time(scenario)}
+    end_times = {max(0.0, end) for _, end, _ in faults} | {get_stable_time(scenario)}
     return sorted(
         time
         for time in end_times
         if time == get_stable_time(scenario)
-        or not any(start < time + bound_rounds and end > time for start, end in faults)
+        or not any(start < time + bound_rounds and end > time for start, end, _ in faults)
     )
 
 
@@ -124,10 +135,11 @@ class _ErraticLinks(LinkModel):
             start_time = rng.uniform(-1, self._stable_time)
             self._outages.append((tuple(rng.sample(rng.choice(city.edges), 2)), start_time, rng.expovariate(1 / 5)))
 
-    def list_fault_intervals(self) -> list[Interval]:
+    def list_faults(self) -> list[Fault]:
         """Return when datagrams are lost or delayed. Duplication is not a fault for the reconvergence bound."""
-        intervals = [(start, min(start + length, self._stable_time)) for _, start, length in self._outages]
-        return intervals + ([(-math.inf, self._stable_time)] if self._loss or self._delay else [])
+        end_time = self._stable_time
+        faults = [Fault(start, min(start + length, end_time), frozenset(link)) for link, start, length in self._outages]
+        return faults + ([Fault(-math.inf, end_time, frozenset())] if self._loss or self._delay else [])
 
     def transmit_datagram(self, sender: int, receiver: int, datagram_bytes: int, time: float) -> tuple[float, ...]:
         arrival_times, rng = super().transmit_datagram(sender, receiver, datagram_bytes, time), self._rng

@@ -1,6 +1,7 @@
-"""Runs one random fault schedule, and judges it by the report's checkers and by the invariants."""
+"""Runs one random fault schedule, and evaluates it by the report's checkers and by the invariants."""
 
 import tempfile
+from collections.abc import Sequence
 from math import inf
 from pathlib import Path
 
@@ -10,13 +11,13 @@ from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
 from sheafmesh.testbed.checkers import find_violations
 from sheafmesh.testbed.checkers.run import Run
 from sheafmesh.testbed.deployment import Deployment
-from sheafmesh.testbed.plan import Interval
 from sheafmesh.testbed.simulator.fault_limits import find_limit
 from sheafmesh.testbed.simulator.fault_schedule import (
     FAULT_ROUNDS,
+    Fault,
     draw_scenario,
     inject_faults,
-    list_fault_intervals,
+    list_faults,
     list_quiet_times,
 )
 from sheafmesh.testbed.simulator.host import CrashPoint
@@ -61,12 +62,10 @@ class _FaultObserver(RecordingObserver):
         return self._captured_round <= time < self._captured_round + 1
 
 
-def run_seed(seed: int, engine: str) -> SeedResult:
-    """Simulate the seed's schedule under `encoder.sync=engine`."""
+def run_seed(seed: int, engine: str, overrides: Sequence[str] = ()) -> SeedResult:
+    """Simulate the seed's schedule under `encoder.sync=engine`, with default settings except for `overrides`."""
     result = SeedResult(seed)
-    # With privacy on, holders with few samples send no sums, so even seeds turn it off.
-    overrides = [f"encoder.sync={engine}", *(["encoder.privacy=off"] if seed % 2 == 0 else [])]
-    deployment = Deployment(draw_scenario(seed), overrides)
+    deployment = Deployment(draw_scenario(seed), [f"encoder.sync={engine}", *overrides])
     result.coverage.update(f"event.{event.kind}" for event in deployment.scenario.events)
     with tempfile.TemporaryDirectory() as directory:
         output_directory = Path(directory)
@@ -81,11 +80,11 @@ def run_seed(seed: int, engine: str) -> SeedResult:
         result.failures += serving.failures
         result.coverage["served_rounds"] = serving.served_round_count
         run = Run([output_directory])
-        _judge_run(run, link_faults + list_fault_intervals(run), log, result)
+        _check_run(run, link_faults + list_faults(run), log, result)
     return result
 
 
-def _judge_run(run: Run, faults: list[Interval], log: LogInvariants | None, result: SeedResult) -> None:
+def _check_run(run: Run, faults: list[Fault], log: LogInvariants | None, result: SeedResult) -> None:
     result.coverage.update({name: int(total) for name, total in run.observations.totals.items()})
     if log is not None:
         fleet, diameter_hops = run.deployment.fleet, run.scenario.node_count - 1

@@ -18,11 +18,11 @@ import networkx as nx
 from sheafmesh.mesh.wire import FrameType, open_captured_datagram
 from sheafmesh.model.state import TrainingResult
 from sheafmesh.node.definition import compute_encoder_digests, get_log_ids
-from sheafmesh.node.readiness import READINESS
 from sheafmesh.sync.engine import EncoderStatus
 from sheafmesh.sync.log.entry import Entry
 from sheafmesh.sync.log.messages import Chunk, Kind, decode_messages, decode_sum
 from sheafmesh.sync.outer import weigh_update
+from sheafmesh.testbed.checkers.catch_up import STATED_TIMEOUT_ROUNDS
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.links import LinkModel
 from sheafmesh.testbed.record.format import ProcessEventKind
@@ -86,7 +86,7 @@ class LogInvariants(Observer):
             if status.encoders[sensor].entry_index == 0:
                 # A node keeps its latest update from the initial weights for a log's first entry. No next
                 # job replaces it while the first commit waits for a neighbour's time.
-                credit.time += READINESS.timeout_rounds
+                credit.time += STATED_TIMEOUT_ROUNDS
                 if replaced_credit := self._initial_credits.get((host.index, sensor)):
                     replaced_credit.weight = 0
                 self._initial_credits[host.index, sensor] = credit

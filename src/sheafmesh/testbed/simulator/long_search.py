@@ -1,4 +1,4 @@
-"""Runs one schedule of long faults with real training, and judges it by the report's checkers, with no exceptions."""
+"""Runs one schedule of long faults with real training, and applies the report's checkers with no exceptions."""
 
 import tempfile
 import time
@@ -62,7 +62,7 @@ def draw_scenario(seed: int) -> Scenario:
 
 
 def run_seed(seed: int, overrides: Sequence[str] = (), has_faults: bool = True) -> SeedResult:
-    """Simulate and judge the seed's schedule, or without `has_faults` its fleet alone, as a control."""
+    """Simulate and evaluate the seed's schedule, or without `has_faults` its fleet alone, as a control."""
     schedule = draw_schedule(seed)
     if not has_faults:
         round_count = min(schedule.round_count, CONTROL_ROUNDS)
@@ -71,7 +71,7 @@ def run_seed(seed: int, overrides: Sequence[str] = (), has_faults: bool = True) 
 
 
 def run_schedule(schedule: LongSchedule, overrides: Sequence[str] = ()) -> SeedResult:
-    """Simulate and judge `schedule`."""
+    """Simulate and evaluate `schedule`."""
     result, start_seconds = SeedResult(schedule.seed), time.process_time()
     result.coverage.update(f"episode.{name}" for name in schedule.episodes)
     deployment = Deployment(schedule.build_scenario(), overrides)

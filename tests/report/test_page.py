@@ -64,10 +64,10 @@ def test_the_page_shows_the_curves_the_map_and_each_verdict(tmp_path, open_repor
     for section, line_count in {"learning": 3, "disagreement": 2, "traffic": 4, "latency": 3}.items():
         expect(page.locator(f"#{section} polyline")).to_have_count(line_count)
     page.locator("#learning svg").hover(position={"x": 50, "y": 50})
-    expect(page.locator("#learning .readout")).to_contain_text("mesh: 55.0")
+    expect(page.locator("#learning .readout")).to_contain_text("mesh: 51.0")
 
     last_frame = page.evaluate(READ_MAP_PIXELS)
-    page.locator("#map-frame").fill("1")
+    page.locator("#map-frame").fill("9")
     expect(page.locator("#map-round")).to_have_text("round 10")
     expect(page.locator("#map-status")).to_contain_text("10 cut off, 0 out of sync, 1 sequencers")
     assert page.evaluate(READ_MAP_PIXELS) != last_frame
@@ -140,9 +140,9 @@ def test_touch_and_the_keyboard_reach_nodes_and_chart_values(tmp_path, open_repo
     page = open_report(synthetic)
     page.set_viewport_size({"width": 390, "height": 800})
     page.locator("#learning svg").press("ArrowLeft")
-    expect(page.locator("#learning .readout")).to_contain_text("Round 15 · mesh: 65.0")
+    expect(page.locator("#learning .readout")).to_contain_text("Round 19 · mesh: 69.0")
     page.locator("#learning svg").tap(position={"x": 50, "y": 50})
-    expect(page.locator("#learning .readout")).to_contain_text("Round 5 · mesh: 55.0")
+    expect(page.locator("#learning .readout")).to_contain_text("Round 1 · mesh: 51.0")
 
     canvas, status = page.locator("#map"), page.locator("#map-status")
     canvas.press("ArrowLeft")

@@ -161,11 +161,11 @@ def test_rollback_is_a_limit_only_below_what_the_lost_disk_reported(run_events, 
 def test_holder_that_stays_one_entry_behind_is_found(run_events, monkeypatch):
     start_replay, previous_chains = Holder.start_replay, {}
 
-    def replay_previous_chain(holder, time):
+    def replay_previous_chain(holder):
         previous_chain, previous_chains[holder] = previous_chains.get(holder), holder._follower.chain
         if holder._node_id != "a-0" or holder._state.position.arrival_time < 12:
-            return start_replay(holder, time)
-        return holder._weights.start_replay(previous_chain, time)
+            return start_replay(holder)
+        return holder._weights.start_replay(previous_chain)
 
     monkeypatch.setattr(Holder, "start_replay", replay_previous_chain)
     assert run_events(create_event("partition", 2, 4)) == {"reconvergence"}

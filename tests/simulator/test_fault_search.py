@@ -3,9 +3,11 @@
 import dataclasses
 import itertools
 import math
+from functools import partial
 
 import pytest
 
+from sheafmesh.config import FleetDefinition
 from sheafmesh.node import core
 from sheafmesh.node.core import Node
 from sheafmesh.node.rounds import RoundCounter
@@ -13,6 +15,7 @@ from sheafmesh.sync.log import chain
 from sheafmesh.sync.log.holder import Holder
 from sheafmesh.sync.log.relay import Relay
 from sheafmesh.sync.log.sums import Accumulator
+from sheafmesh.testbed import deployment
 from sheafmesh.testbed.scenario import parse_scenario
 from sheafmesh.testbed.simulator import fault_schedule, fault_search
 from sheafmesh.testbed.simulator.fault_schedule import draw_scenario
@@ -167,5 +170,7 @@ def test_holder_that_stays_one_entry_behind_is_found(run_events, monkeypatch):
             return start_replay(holder)
         return holder._weights.start_replay(previous_chain)
 
+    # One entry moves a trained encoder by less than the default threshold.
+    monkeypatch.setattr(deployment, "FleetDefinition", partial(FleetDefinition, disagreement_threshold=1e-4))
     monkeypatch.setattr(Holder, "start_replay", replay_previous_chain)
     assert run_events(create_event("partition", 2, 4)) == {"reconvergence"}

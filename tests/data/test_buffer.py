@@ -5,10 +5,13 @@ from msgspec.structs import replace
 from sheafmesh.config import Settings, StorageSettings
 from sheafmesh.data import buffer as buffer_module
 from sheafmesh.data.buffer import SampleBuffer
-from sheafmesh.data.duplicates import compute_sketches, estimate_cluster_count
+from sheafmesh.data.duplicates import MAX_CONSTANT_REPEATS
+from sheafmesh.data.loading import load_training_samples
+from sheafmesh.storage.memory import MemoryStore
+from sheafmesh.storage.ragged import get_lengths, pad_readings
 from sheafmesh.storage.types import SampleBatch
 from tests.data.support import build_batch, build_config
-from tests.support import CONFIG, create_samples
+from tests.support import BEAM_COUNT, CONFIG, create_samples
 
 
 def fill_buffer(config, *readings):
@@ -51,19 +54,47 @@ def test_mixed_dtypes_and_missing_readings_keep_their_values():
     np.testing.assert_array_equal(buffer.samples.inputs["position"][2:], position)
 
 
-def test_variable_lengths_are_padded_and_padding_does_not_hide_a_duplicate():
+def test_variable_lengths_are_ragged_and_padding_does_not_hide_a_repeat():
     short, long = np.ones((1, 2, 3), np.int8), np.full((2, 40, 3), np.nan)
     long[0, :2], long[1] = 1, 2
-    readings = fill_buffer(build_config((-1, 3)), short, long).samples.inputs["sensor"]
+    buffer = fill_buffer(build_config((-1, 3)), short, long)
 
-    np.testing.assert_array_equal(readings, long)
+    assert get_lengths(buffer.samples.inputs["sensor"]).tolist() == [2, 2, 40]
+    np.testing.assert_array_equal(pad_readings(buffer.samples.inputs["sensor"]), long[[0, 0, 1]])
+    assert buffer.count_distinct_samples("sensor") == 2
 
 
-def test_duplicates_and_unusable_rows_are_dropped():
+def test_unusable_rows_are_dropped_and_repeats_count_once():
     rows = np.array([[1, 2], [3, 4], [1, 2], [np.nan, 0], [1e13, 0]])
     buffer = fill_buffer(build_config((2,)), rows, np.array([[3, 4], [5, 6]], np.uint8))
 
-    np.testing.assert_array_equal(buffer.samples.inputs["sensor"], [[1, 2], [3, 4], [5, 6]])
+    np.testing.assert_array_equal(buffer.samples.inputs["sensor"], [[1, 2], [3, 4], [1, 2], [3, 4], [5, 6]])
+    assert buffer.count_distinct_samples("sensor") == 3
+
+
+@pytest.mark.parametrize("is_reloaded", [False, True])
+def test_repeats_keep_their_label_frequencies_but_constant_ones_displace_nothing(is_reloaded):
+    config, readings = build_config((1,)), np.repeat([0, 0, 1], [900, 400, 20_000])[:, None]
+    batch = build_batch(readings)
+    batch.labels["beam"][900:1300] = np.roll(batch.labels["beam"][0], 1)
+    if is_reloaded:
+        store = MemoryStore()
+        store.add_samples(list(map(str, range(len(batch)))), batch)
+        batch = load_training_samples(config, store)
+    buffer = SampleBuffer(config)
+    buffer.add_samples(batch)
+
+    is_first_reading = buffer.samples.inputs["sensor"][:, 0] == 0
+    assert buffer.samples.labels["beam"][is_first_reading, :2].sum(axis=0).tolist() == [900, 400]
+    assert np.count_nonzero(~is_first_reading) == MAX_CONSTANT_REPEATS
+    assert buffer.count_distinct_samples("sensor") == 2
+
+
+def test_discrete_readings_have_distinct_row_digests():
+    batch = build_batch(np.random.default_rng(0).integers(8, size=(1000, 1)))
+    buffer = SampleBuffer(build_config((1,)))
+    buffer.add_samples(batch)
+    assert len(np.unique(buffer.row_digests)) == 1000
 
 
 @pytest.mark.parametrize("shape", [(2,), (8, 32)])
@@ -98,22 +129,19 @@ def test_replacement_drops_all_earlier_rows(row_count):
     np.testing.assert_array_equal(buffer.samples.inputs["sensor"], readings[:row_count])
 
 
-def test_one_long_reading_limits_the_rows_only_while_it_is_buffered():
+def test_replacement_counts_the_deleted_and_relabelled_rows():
+    readings = np.arange(10).reshape(5, 2)
+    buffer, replacement = fill_buffer(build_config((2,)), readings), build_batch(readings[1:], is_replacement=True)
+    replacement.labels["beam"][0] = 1 / BEAM_COUNT
+    buffer.add_samples(replacement)
+    assert buffer.withdrawn_row_count == 2
+
+
+def test_long_reading_takes_only_its_own_bytes():
     config = replace(build_config((-1, 1)), settings=Settings(storage=StorageSettings(buffer_limit_bytes=20_000)))
     short = np.arange(100, dtype=np.float32).reshape(50, 2, 1)
-    buffer = fill_buffer(config, np.ones((1, 1000, 1), np.float32), short[:3])
-    assert buffer.samples.inputs["sensor"].shape == (4, 1000, 1)
+    assert len(fill_buffer(config, short, np.ones((1, 1000, 1), np.float32)).samples) == 51
 
-    for rows in (slice(3, 4), slice(4, None)):
-        buffer.add_samples(build_batch(short[rows]))
-    np.testing.assert_array_equal(buffer.samples.inputs["sensor"][:, :2], short)
-    assert buffer.samples.inputs["sensor"].shape[1] < 4
-
-
-def test_noisy_frames_of_a_scene_count_once_unless_their_labels_differ():
-    rng, scenes = np.random.default_rng(0), np.arange(500) % 5
-    frames = rng.standard_normal((5, 256))[scenes] + 0.2 * rng.standard_normal((500, 256))
-    sketches = compute_sketches(frames, np.ones(500, np.bool_))
-
-    assert estimate_cluster_count(sketches, 256, np.eye(5)[scenes]) == 5
-    assert estimate_cluster_count(sketches, 256, rng.standard_normal((500, 5))) == 500
+    buffer = fill_buffer(config, short, np.ones((1, 4800, 1), np.float32))
+    row_bytes = [row.nbytes + 4 * BEAM_COUNT for row in buffer.samples.inputs["sensor"]]
+    assert 20_000 - row_bytes[0] < sum(row_bytes) <= 20_000

@@ -190,8 +190,8 @@ def test_few_rows_show_a_rotation_after_a_reload_only_if_they_arrived_after_the_
     model, initial_row_count, is_rotated, is_replacement
 ):
     samples, trainer, private = render_history((SITE, 100), (TURNED_SITE, 2)), Trainer(CONFIG, 0), {}
-    for row_count in (initial_row_count, len(samples)):
-        trainer.add_samples(samples.select_rows(slice(row_count)))
+    for rows in (slice(initial_row_count), slice(initial_row_count, None)):
+        trainer.add_samples(samples.select_rows(rows))
         private = trainer.train_round(model.encoders, private, None).model.private
 
     trainer = trainer if is_replacement else Trainer(CONFIG, 0)

@@ -10,7 +10,7 @@ GROWTH_FACTOR = 1.25
 class Column:
     """Appends rows and drops the oldest in amortised constant time. It never writes to a row that `values` returned.
 
-    The dtype and the length of axis 1 widen to hold every row; NaN pads the shorter rows.
+    The dtype widens to hold every row.
     """
 
     def __init__(self, row_shape: tuple[int, ...], dtype: type[np.generic] = np.float32) -> None:
@@ -22,47 +22,25 @@ class Column:
         """The rows, oldest first."""
         return self._array[self._start : self._stop]
 
-    def compute_row_bytes(self, rows: Readings) -> int:
-        """Return the size of a row after `append_rows(rows)`."""
-        return self._allocate_array(rows, 1).nbytes
+    def get_dtype(self, rows: Readings) -> np.dtype[np.generic]:
+        """Return the dtype after `append_rows(rows)`."""
+        return np.result_type(self.values if self._stop > self._start else rows, rows)
 
     def drop_rows(self, row_count: int) -> None:
         """Remove the oldest `row_count` rows."""
         self._start += row_count
-
-    def trim_padding(self) -> None:
-        """Shorten axis 1 to the longest row, if that saves over half of it. The next append frees the memory."""
-        values = self.values
-        if len(values) and values.dtype.kind == "f":
-            while values.shape[1] > 1 and np.isnan(values[:, values.shape[1] // 2 :]).all():
-                values = values[:, : values.shape[1] // 2]
-            if values.shape != self.values.shape:
-                self._array, self._start, self._stop = values, 0, len(values)
+        if row_count and self._array.dtype.hasobject:  # The copy releases the dropped rows of a ragged array.
+            self._array, self._start, self._stop = self.values.copy(), 0, len(self.values)
 
     def append_rows(self, rows: Readings) -> None:
         """Append `rows`, which the caller must not write to afterwards."""
-        old = self.values
+        old, dtype = self.values, self.get_dtype(rows)
         if not len(old):
             self._array, self._start, self._stop = rows, 0, len(rows)
             return
-        template = self._allocate_array(rows, 0)
-        has_same_format = (template.dtype, template.shape[1:]) == (old.dtype, old.shape[1:])
-        if not has_same_format or self._stop + len(rows) > len(self._array):
-            self._array = self._allocate_array(rows, int(GROWTH_FACTOR * (len(old) + len(rows))))
-            self._start = self._stop = 0
-            self._write_rows(old)
-        self._write_rows(rows)
-
-    def _allocate_array(self, rows: Readings, row_count: int) -> Readings:
-        """Return an uninitialised array whose format holds both the present rows and `rows`."""
-        old = self.values if self._stop > self._start else rows
-        dtype = np.result_type(old, rows) if old.shape[1:] == rows.shape[1:] else np.result_type(old, rows, np.float16)
-        return np.empty((row_count, *map(max, old.shape[1:], rows.shape[1:])), dtype)
-
-    def _write_rows(self, rows: Readings) -> None:
-        target = self._array[self._stop : self._stop + len(rows)]
-        if target.shape != rows.shape:
-            target[:, rows.shape[1] :] = np.nan
-            target = target[:, : rows.shape[1]]
-        target[...] = rows
+        if dtype != old.dtype or self._stop + len(rows) > len(self._array):
+            self._array = np.empty((int(GROWTH_FACTOR * (len(old) + len(rows))), *old.shape[1:]), dtype)
+            self._start, self._stop = 0, len(old)
+            self._array[: len(old)] = old
+        self._array[self._stop : self._stop + len(rows)] = rows
         self._stop += len(rows)

@@ -1,103 +1,149 @@
-"""Finds equal and nearly equal readings, through a short random projection of each (a count sketch)."""
+"""Decides which readings are repeats of one scene. journal/sample-buffer.md has the measurements."""
 
-import hashlib
-import math
-from collections.abc import Iterable
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
-from sheafmesh.storage.types import Readings
+from sheafmesh.data.sketches import DIGEST_SKETCH_SIZE
+
+Matrix = NDArray[np.float64]
+Digests = NDArray[np.uint64]
+
+# A reading that always has the same labels, such as that of a parked vehicle, keeps this many rows.
+MAX_CONSTANT_REPEATS = 256
+_CONTEXT_ROW_COUNT = 32
 
 
 @dataclass(frozen=True)
-class SketchParameters:
-    """See journal/sample-buffer.md."""
+class ClusterParameters:
+    """The constants of `estimate_cluster_count`."""
 
-    size: int = 32
     # Readings are near-duplicates within this fraction of the RMS distance of all readings from their median.
     near_duplicate_radius: float = 0.03
-    # A row's `k` nearest rows are repeats of one scene if the next one is `min_gap_ratio` times as far as the last,
-    # that ratio to the power `k` reaches `min_gap_odds`, which rules out chance, and their labels' mean squared
-    # distance from its own is below `max_label_variance_fraction` of all rows'.
+    # A row's `k` nearest rows are isolated if, after `k * straggler_fraction` more, the next is `min_gap_ratio` times
+    # as far as the last, and that ratio to the power `k` reaches `min_gap_odds`, which rules out chance.
     min_gap_ratio: float = 1.5
     min_gap_odds: float = 50.0
+    straggler_fraction: float = 1 / 8
+    # Isolated rows are one scene if their labels vary by less than this fraction of all labels' variance,
     max_label_variance_fraction: float = 0.1
+    # or if their principal components vary by less than this multiple of the white noise's variance.
+    max_noise_ratio: float = 2.0
+    min_other_fraction: float = 0.05
+    min_noise_dimension_count: int = 16
     max_probe_rows: int = 256
-    chunk_value_count: int = 2**17
 
 
-PARAMETERS = SketchParameters()
+PARAMETERS = ClusterParameters()
 
 
-def compute_sketches(readings: Readings, is_usable: NDArray[np.bool_]) -> NDArray[np.float64]:
-    """Return (rows, size) projections, NaN where not `is_usable`. They depend on neither dtype nor padding."""
-    value_count, size = math.prod(readings.shape[1:]), PARAMETERS.size
-    weights = _draw_weights(value_count)
-    chunk_row_count = max(PARAMETERS.chunk_value_count // max(value_count, size), 1)
-    products = np.zeros((min(chunk_row_count, len(readings)), -(-value_count // size) * size))
-    sketches = np.empty((len(readings), size))
-    for start in range(0, len(readings), chunk_row_count):
-        chunk = readings[start : start + chunk_row_count]
-        chunk_products = products[: len(chunk)]
-        np.multiply(chunk.reshape(len(chunk), value_count), weights, out=chunk_products[:, :value_count])
-        if readings.dtype.kind == "f":
-            np.copyto(chunk_products, 0, where=~np.isfinite(chunk_products))
-        sketches[start : start + len(chunk)] = chunk_products.reshape(len(chunk), -1, size).sum(axis=1)
-    sketches[~is_usable] = np.nan
-    return sketches
+def find_informative_rows(reading_digests: Digests, sample_digests: Digests) -> NDArray[np.bool_]:
+    """Return False for the rows after the first `MAX_CONSTANT_REPEATS` of a reading whose labels never differ.
+
+    Leaving those out changes no reading's label frequencies, and keeps them from displacing all other rows.
+    """
+    order = np.argsort(reading_digests, kind="stable")
+    _, starts, groups = np.unique(reading_digests[order], return_index=True, return_inverse=True)
+    label_change_counts = np.bincount(groups, sample_digests[order] != sample_digests[order[starts[groups]]])
+    is_kept = np.empty(len(order), np.bool_)
+    is_kept[order] = (np.arange(len(order)) - starts[groups] < MAX_CONSTANT_REPEATS) | (label_change_counts[groups] > 0)
+    return is_kept
 
 
-def compute_row_digests(arrays: Iterable[Readings]) -> NDArray[np.uint64]:
-    """Return a digest of each row of the float `arrays` together."""
-    rows = np.concatenate([array.reshape(len(array), math.prod(array.shape[1:])) for array in arrays], axis=1)
-    rows = np.where(np.isnan(rows), np.nan, rows + 0.0)  # One bit pattern each for NaN and for zero.
-    return np.frombuffer(b"".join(hashlib.blake2b(row.data, digest_size=8).digest() for row in rows), "<u8")
+def separate_equal_digests(digests: Digests) -> Digests:
+    """Return `digests`, in which a value that occurs several times is replaced by a hash of the preceding values."""
+    _, inverse, counts = np.unique(digests, return_inverse=True, return_counts=True)
+    if len(counts) == len(digests):
+        return digests
+    windows = sliding_window_view(np.pad(digests, (_CONTEXT_ROW_COUNT - 1, 0)), _CONTEXT_ROW_COUNT)
+    weights = np.random.default_rng(0).integers(2**64, size=_CONTEXT_ROW_COUNT, dtype=np.uint64)
+    return np.where(counts[inverse] > 1, windows @ weights, digests)
 
 
-def estimate_cluster_count(sketches: NDArray[np.float64], value_count: int, label_sketches: NDArray[np.float64]) -> int:
-    """Return the sum over rows of 1 / (the row's near-duplicates, itself included), estimated from some of the rows.
+def estimate_cluster_count(sketches: Matrix, labels: Matrix) -> int:
+    """Return the sum over rows of 1 / (the rows of the same scene), estimated from some of the rows.
 
-    Frames of a static scene, which differ by sensor noise, are near-duplicates too. A reading has `value_count` values.
+    `sketches` and `labels` are finite, and noise that is white in the readings is white in `sketches`.
     """
     if not len(sketches):
         return 0
     deviations = sketches - np.median(sketches, axis=0)
+    probes = np.random.default_rng(0).permutation(len(sketches))[: PARAMETERS.max_probe_rows]
+    labels = labels - labels[0]  # Equal labels then have a variance of exactly 0.
+    sizes = np.maximum(_count_near_duplicates(deviations, probes), _count_repeats(deviations, labels, probes, 0))
+    signal, noise_variance = _remove_white_noise(deviations)
+    if signal.size:
+        # A small vehicle is below the noise too, so the frames of any fixed sensor have one large cluster: its
+        # background. The clusters are static scenes only if most of the other rows are in clusters as well.
+        noisy_sizes = _count_repeats(signal, labels, probes, noise_variance)
+        other_fraction, single_fraction = 1 - noisy_sizes.max() / len(sketches), np.mean(noisy_sizes == 1)
+        if other_fraction - single_fraction > max(single_fraction, PARAMETERS.min_other_fraction):
+            sizes = np.maximum(sizes, noisy_sizes)
+    return max(round(len(sketches) * float(np.mean(1 / sizes))), 1)
+
+
+def _compute_squared_distances(points: Matrix, probes: NDArray[np.intp]) -> Matrix:
+    distances, squared_norms = -2 * points[probes] @ points.T, np.square(points).sum(axis=1)
+    distances += squared_norms
+    distances += squared_norms[probes, None]
+    return np.maximum(distances, 0, out=distances)
+
+
+def _count_near_duplicates(deviations: Matrix, probes: NDArray[np.intp]) -> NDArray[np.intp]:
+    # Fewer, denser sums keep most of a sparse reading's values from being zero in nearly all rows.
+    size = min(deviations.shape[1], DIGEST_SKETCH_SIZE)
+    deviations = np.stack([deviations[:, start::size].sum(axis=1) for start in range(size)], axis=1)
     # A quantile is the unit, so that neither outliers nor a feature's units set the radius.
-    units = np.quantile(np.abs(deviations), 0.68, axis=0)
+    units = np.quantile(np.abs(deviations[probes]), 0.68, axis=0)
     units = np.where(units > 0, units, np.abs(deviations).max(axis=0))
     points = deviations[:, units > 0] / units[units > 0]
-    squared_norms = np.square(points).sum(axis=1)
-    squared_radius = PARAMETERS.near_duplicate_radius**2 * points.shape[1]
-    probes = np.random.default_rng(0).permutation(len(points))[: PARAMETERS.max_probe_rows]
-    neighbor_counts = [
-        np.count_nonzero(squared_norms + squared_norms[row] - 2 * (points @ points[row]) <= squared_radius)
-        for row in probes
-    ]
-    # These distances are in the readings' own units, since `units` would magnify the noise of constant values.
-    gains = np.bincount(np.arange(value_count) % PARAMETERS.size, np.square(_draw_weights(value_count))) ** 0.5
-    repeat_counts = _count_repeats(deviations[:, : len(gains)] / gains, label_sketches, probes)
-    cluster_sizes = np.maximum(neighbor_counts, repeat_counts)
-    return max(round(len(points) * float(np.mean(1 / cluster_sizes))), 1)
+    is_near = _compute_squared_distances(points, probes) <= PARAMETERS.near_duplicate_radius**2 * points.shape[1]
+    return np.asarray(is_near.sum(axis=1).clip(min=1))
 
 
-def _draw_weights(value_count: int) -> NDArray[np.float64]:
-    return np.random.default_rng(0).standard_normal(value_count)
+def _remove_white_noise(deviations: Matrix) -> tuple[Matrix, float]:
+    """Return the principal components above the Marchenko-Pastur edge, and the noise's variance in them together."""
+    rank = min(len(deviations) - 1, deviations.shape[1])
+    if rank < PARAMETERS.min_noise_dimension_count:
+        return deviations[:, :0], 0
+    centred, long_side = deviations - deviations.mean(axis=0), max(len(deviations) - 1, deviations.shape[1])
+    eigenvalues, directions = np.linalg.eigh(centred.T @ centred / long_side)
+    aspect_ratio = rank / long_side
+    noise_variance = float(np.median(eigenvalues[-rank:])) / (1 - aspect_ratio / 3)
+    is_signal = eigenvalues > noise_variance * (1 + aspect_ratio**0.5) ** 2
+    return centred @ directions[:, is_signal], noise_variance * int(is_signal.sum())
 
 
-def _count_repeats(points: NDArray[np.float64], labels: NDArray[np.float64], probes: NDArray[np.intp]) -> list[int]:
-    """Return the size of the largest isolated cluster with equal labels around each probe row, or 1 if it has none."""
-    squared_norms, counts = np.square(points).sum(axis=1), []
-    odds_ratios = PARAMETERS.min_gap_odds ** (1 / np.arange(1, len(points) - 1))
-    min_squared_ratios = np.square(odds_ratios.clip(min=PARAMETERS.min_gap_ratio))
-    for row in probes:
-        squared_distances = squared_norms + squared_norms[row] - 2 * (points @ points[row])
-        ordered, count = np.sort(squared_distances)[1:], 1
-        if len(gaps := np.flatnonzero(ordered[1:] > min_squared_ratios * ordered[:-1])):
-            label_distances = np.square(labels - labels[row]).sum(axis=1)
-            max_distance = PARAMETERS.max_label_variance_fraction * label_distances.mean()
-            clusters = (label_distances[squared_distances <= ordered[gap]] for gap in gaps[::-1])
-            count = next((len(cluster) for cluster in clusters if cluster.mean() < max_distance), 1)
-        counts.append(count)
-    return counts
+def _count_repeats(points: Matrix, labels: Matrix, probes: NDArray[np.intp], noise_variance: float) -> NDArray[np.intp]:
+    """Return the row count of the largest scene that contains each probe row, or 1 if there is none."""
+    sizes, max_label_variance = (
+        np.ones(len(points), np.intp),
+        PARAMETERS.max_label_variance_fraction * labels.var(axis=0).sum(),
+    )
+    refused_clusters = set()
+    # Two noisy readings of one scene have a mean squared distance of twice `noise_variance`.
+    for index, members in _find_isolated_clusters(_compute_squared_distances(points, probes), 2 * noise_variance):
+        if len(members) > sizes[probes[index]] and (key := hash(members.tobytes())) not in refused_clusters:
+            is_noise = points[members].var(axis=0).sum() < PARAMETERS.max_noise_ratio * noise_variance
+            if is_noise or labels[members].var(axis=0).sum() < max_label_variance:
+                sizes[members] = np.maximum(sizes[members], len(members))
+            else:
+                refused_clusters.add(key)
+    return sizes[probes]
+
+
+def _find_isolated_clusters(distances: Matrix, min_distance: float) -> Iterator[tuple[int, NDArray[np.intp]]]:
+    """Yield the index of a probe and the rows inside each gap in its squared `distances`, from the outermost gap on."""
+    ordered, ranks = np.sort(distances, axis=1), np.arange(1, distances.shape[1] - 1)
+    next_ranks = np.minimum(ranks + 1 + (PARAMETERS.straggler_fraction * ranks).astype(np.intp), len(ranks) + 1)
+    min_ratios = np.maximum(PARAMETERS.min_gap_odds ** (1 / ranks), PARAMETERS.min_gap_ratio)
+    is_gap = ordered[:, next_ranks] > np.square(min_ratios) * np.maximum(ordered[:, ranks], min_distance)
+    for index in np.flatnonzero(is_gap.any(axis=1)).tolist():
+        runs = np.flatnonzero(np.diff(is_gap[index], prepend=False, append=False)).reshape(-1, 2)
+        for start, stop in runs[::-1]:
+            edge = ordered[index, ranks[start] : next_ranks[stop - 1] + 1]
+            radius = edge[np.argmax(np.diff(edge) / np.maximum(edge[1:], np.finfo(float).tiny))]
+            yield index, np.flatnonzero(distances[index] <= radius)

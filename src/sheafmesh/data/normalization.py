@@ -2,17 +2,28 @@
 
 import math
 from collections.abc import Mapping, Sequence
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 
 import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch import Tensor, nn
 
 from sheafmesh.config import VARIABLE_LENGTH, NodeConfig
 from sheafmesh.data import frames
-from sheafmesh.data.readings import find_usable_readings, has_variable_length
+from sheafmesh.data.readings import find_usable_readings, has_variable_length, matches_input_shape
 from sheafmesh.data.stage import LINEAR_LIMIT, Frame, InputStage, get_state_key, normalize_values
+from sheafmesh.storage.ragged import (
+    MAX_PADDING_RATIO,
+    build_ragged,
+    get_lengths,
+    group_by_length,
+    is_ragged,
+    pad_readings,
+    split_readings,
+)
 from sheafmesh.storage.types import FloatArray, Readings, SampleBatch
+from sheafmesh.tasks.isolation import isolate_failures
 
 # The statistics come from evenly spaced rows with this many values in all, but from at least `MIN_STATISTICS_ROWS`.
 MAX_STATISTICS_VALUES = 2**16
@@ -39,10 +50,8 @@ def fit_input_states(
 def _fit_state(
     config: NodeConfig, sensor: str, readings: Readings, state: FloatArray | None, encoder: nn.Module
 ) -> FloatArray | None:
-    inputs = _adapt_readings(
-        InputStage(config, sensor), _select_readings(readings, has_variable_length(config, sensor))
-    )
     input_shape = config.fleet.encoders[sensor].input_shape
+    inputs = _sample_inputs(InputStage(config, sensor), readings, has_variable_length(config, sensor), input_shape)
     feature_axes = frames.list_feature_axes(input_shape)
     values = _thin_values(inputs.numpy(), feature_axes).astype(np.float64)
     values = values[find_usable_readings(values, input_shape[0] == VARIABLE_LENGTH)]
@@ -61,31 +70,41 @@ def _fit_state(
     return state if _has_scaled_input(encoder, normalize_values(probe, torch.tensor(state)), is_default=True) else None
 
 
-def count_statistics_rows(readings: Readings) -> int:
-    """Return about how many of `readings` the statistics come from."""
-    return max(MAX_STATISTICS_VALUES // math.prod(readings.shape[1:]), MIN_STATISTICS_ROWS)
+def _sample_inputs(
+    stage: InputStage, readings: Readings, is_variable_length: bool, input_shape: Sequence[int]
+) -> Tensor:
+    """Return evenly spaced usable rows after the adapter, without those on which it raises an exception."""
+    value_count = (
+        sum(row.size for row in readings) / max(len(readings), 1)
+        if is_ragged(readings)
+        else math.prod(readings.shape[1:])
+    )
+    value_count = max(value_count, abs(math.prod(input_shape)))
+    row_count = max(int(MAX_STATISTICS_VALUES / value_count), MIN_STATISTICS_ROWS)
+    rows = np.arange(len(readings))[:: max(len(readings) // row_count, 1)]
+    if not find_usable_readings(readings[rows], is_variable_length).all():
+        rows = np.flatnonzero(find_usable_readings(readings, is_variable_length))
+        rows = rows[:: max(len(rows) // row_count, 1)]
 
+    def adapt_rows(indices: NDArray[np.intp]) -> Readings:
+        with torch.no_grad():
+            values = stage.adapt_readings(torch.from_numpy(pad_readings(readings[indices]))).numpy()
+        if not matches_input_shape(values.shape, (len(indices), *input_shape)):
+            raise ValueError(f"the adapter returned shape {values.shape}")
+        return values
 
-def _select_readings(readings: Readings, is_variable_length: bool) -> Readings:
-    """Return a copy of evenly spaced usable rows."""
-    row_count = count_statistics_rows(readings)
-    selected = readings[:: max(len(readings) // row_count, 1)]
-    if find_usable_readings(selected, is_variable_length).all():
-        return selected.copy()
-    rows = np.flatnonzero(find_usable_readings(readings, is_variable_length))
-    return readings[rows[:: max(len(rows) // row_count, 1)]]
-
-
-def _adapt_readings(stage: InputStage, readings: Readings) -> Tensor:
-    """Return the adapted rows, without those on which the adapter, the user's code, raises an exception."""
-    with torch.no_grad():
-        with suppress(Exception):
-            return stage.adapt_readings(torch.from_numpy(readings))
-        rows = []
-        for row in readings:
-            with suppress(Exception):
-                rows.append(stage.adapt_readings(torch.from_numpy(row[None])))
-    return torch.cat(rows) if rows else torch.empty(0, 1)
+    groups = [rows[group] for group in group_by_length(get_lengths(readings[rows]))]
+    chunk_count = 1 + int(len(rows) * value_count) // (4 * MAX_STATISTICS_VALUES)
+    chunks = [chunk for group in groups for chunk in np.array_split(group, chunk_count)]
+    parts = [values for chunk in chunks for _, values in isolate_failures(adapt_rows, chunk, lambda *_: None)]
+    if not parts:
+        return torch.empty(0, 1)
+    if input_shape[0] != VARIABLE_LENGTH:
+        return torch.from_numpy(np.concatenate(parts))
+    # Thinning the long rows bounds the padding, and their weight in the statistics.
+    unpadded = np.concatenate(list(map(split_readings, parts)))
+    max_length = MAX_PADDING_RATIO * max(int(np.median(get_lengths(unpadded))), 1)
+    return torch.from_numpy(pad_readings(build_ragged([row[:: len(row) // (max_length + 1) + 1] for row in unpadded])))
 
 
 def _thin_values(values: Readings, feature_axes: Sequence[int]) -> Readings:

@@ -2,7 +2,8 @@
 
 Readings are a real array with one row per sample. A value means the same in every dtype, so arrays keep the dtype in
 which they arrived. A row that holds a NaN is missing; an integer array with missing rows becomes the smallest float
-dtype that holds its values exactly. Readings of variable length are padded with NaN along axis 1.
+dtype that holds its values exactly. Readings of variable length are ragged (`storage/ragged.py`), or padded with
+NaN along axis 1.
 """
 
 from collections.abc import Mapping, Sequence
@@ -11,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sheafmesh.config import VARIABLE_LENGTH, NodeConfig
+from sheafmesh.storage.ragged import is_ragged, iterate_dense_groups
 from sheafmesh.storage.types import FloatArray, Readings, SampleBatch
 
 # A larger value could overflow float32 in an encoder, and then spoil the gradient of every row of its batch.
@@ -21,7 +23,7 @@ MAX_IMAGE_CHANNELS = 4
 
 
 def has_variable_length(config: NodeConfig, sensor: str) -> bool:
-    """Return whether the node's readings of `sensor` are padded along axis 1."""
+    """Return whether the node's readings of `sensor` differ in length."""
     return config.get_input_shape(sensor)[0] == VARIABLE_LENGTH
 
 
@@ -39,6 +41,12 @@ def matches_input_shape(row_shape: Sequence[int], input_shape: Sequence[int]) ->
     )
 
 
+def matches_readings(readings: Readings, input_shape: Sequence[int]) -> bool:
+    """Return whether each row of the dense or ragged `readings` has `input_shape`."""
+    shapes = {row.shape for row in readings} if is_ragged(readings) else {readings.shape[1:]}
+    return all(matches_input_shape(shape, input_shape) for shape in shapes)
+
+
 def create_example_readings(input_shape: Sequence[int], row_count: int) -> FloatArray:
     """Return zeros of shape (row_count, *input_shape), with `EXAMPLE_LENGTH` for a variable length."""
     row_shape = [EXAMPLE_LENGTH if size == VARIABLE_LENGTH else size for size in input_shape]
@@ -47,6 +55,11 @@ def create_example_readings(input_shape: Sequence[int], row_count: int) -> Float
 
 def find_usable_readings(readings: Readings, is_variable_length: bool = False) -> NDArray[np.bool_]:
     """Return whether each row is present and has no value beyond `MAX_READING_MAGNITUDE`."""
+    if is_ragged(readings):
+        is_usable = np.zeros(len(readings), np.bool_)
+        for indices, group in iterate_dense_groups({"": readings}):
+            is_usable[indices] = find_usable_readings(group[""], is_variable_length=True)
+        return is_usable
     if readings.dtype.kind != "f" and readings.dtype.itemsize <= 4:
         return np.ones(len(readings), np.bool_)
     if not readings.size:

@@ -38,6 +38,32 @@ def add_costs(costs: Iterable[Cost]) -> Cost:
     return Cost(*map(sum, zip(*costs, strict=True)))
 
 
+def _count_recurrent_flops(inputs: Tensor, input_weights: Tensor, hidden_weights: Tensor, *_: object) -> int:
+    return 2 * inputs.shape[:-1].numel() * (input_weights.numel() + hidden_weights.numel())
+
+
+def _count_attention_flops(query: Tensor, key: Tensor, value: Tensor, *_: object) -> int:
+    return 2 * query.shape[:-1].numel() * key.shape[-2] * (key.shape[-1] + value.shape[-1])
+
+
+def _count_bilinear_flops(first: Tensor, weights: Tensor, *_: object) -> int:
+    return 2 * first.shape[:-1].numel() * weights.numel()
+
+
+def _count_distance_flops(first: Tensor, second: Tensor, *_: object) -> int:
+    return 2 * first.numel() * second.shape[-2]
+
+
+# The CPU kernels with products that PyTorch's `flop_registry` lacks.
+_FUSED_KERNEL_FORMULAS: dict[object, Callable[..., int]] = {
+    torch.ops.aten.mkldnn_rnn_layer: _count_recurrent_flops,
+    torch.ops.aten._scaled_dot_product_flash_attention_for_cpu: _count_attention_flops,
+    torch.ops.aten._trilinear: _count_bilinear_flops,
+    torch.ops.aten._cdist_forward: _count_distance_flops,
+    torch.ops.aten._euclidean_dist: _count_distance_flops,
+}
+
+
 class _OperatorCounter(TorchDispatchMode):  # type: ignore[no-untyped-call]
     """`FlopCounterMode` counts no bytes, and imports TorchDynamo, which takes 2 s and 70 MiB."""
 
@@ -51,6 +77,8 @@ class _OperatorCounter(TorchDispatchMode):  # type: ignore[no-untyped-call]
         result = func(*args, **(kwargs or {}))
         if formula := flop_registry.get(func.overloadpacket):
             self.flop_count += formula(*args, **(kwargs or {}), out_val=result)
+        elif formula := _FUSED_KERNEL_FORMULAS.get(func.overloadpacket):
+            self.flop_count += formula(*args)
         if not func.is_view:
             self.byte_count += sum(leaf.nbytes for leaf in tree_leaves(result) if isinstance(leaf, Tensor))
         return result

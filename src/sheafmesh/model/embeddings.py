@@ -86,8 +86,11 @@ class _SensorEmbeddings:
 
     def _compute_rows(self, rows: SensorRows, weights: FloatArray, indices: RowIndices, chunk: RowIndices) -> None:
         self.values[chunk], self.is_present[chunk], self.versions[chunk] = 0, False, self._version
-        parts = isolate_failures(partial(_embed_rows, rows, weights), indices[chunk], rows.add_failure)
-        for part, values in parts:
+        embed_rows = partial(_embed_rows, rows, weights)
+        batches = rows.split_chunks(indices[chunk], rows.cost)
+        for part, values in (
+            item for batch in batches for item in isolate_failures(embed_rows, batch, rows.add_failure)
+        ):
             is_finite = np.isfinite(values).all(axis=1)
             positions = indices.searchsorted(part[is_finite])
             self.values[positions], self.is_present[positions] = values[is_finite], True

@@ -2,17 +2,16 @@
 
 import logging
 import threading
-from collections.abc import Callable, Iterator
-from typing import TypeVar
 
 import numpy as np
 
 from sheafmesh.model.parameters import LIMITS
 from sheafmesh.model.state import RowIndices
+from sheafmesh.tasks.isolation import isolate_failures
+
+__all__ = ["EncoderError", "FailedRows", "isolate_failures"]
 
 _logger = logging.getLogger(__name__)
-
-ResultT = TypeVar("ResultT")
 
 
 class EncoderError(ValueError):
@@ -61,23 +60,3 @@ class FailedRows:
                 *(self._node_id, self._sensor, len(reasons), self._sensor, reasons[0]),
             )
         return len(reasons)
-
-
-def isolate_failures(
-    function: Callable[[RowIndices], ResultT], rows: RowIndices, on_failure: Callable[[RowIndices, str], None]
-) -> Iterator[tuple[RowIndices, ResultT]]:
-    """Yield the results of `function` for the parts of `rows` on which it raises nothing, found by bisection."""
-    if not len(rows):
-        return
-    try:
-        result = function(rows)
-    except Exception as error:  # An encoder is the user's code.
-        reason = f"{type(error).__name__}: {error}"
-    else:
-        yield rows, result
-        return
-    if len(rows) == 1:
-        on_failure(rows, reason)
-        return
-    for half in np.array_split(rows, 2):
-        yield from isolate_failures(function, half, on_failure)

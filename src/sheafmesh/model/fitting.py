@@ -4,19 +4,15 @@ import math
 from collections.abc import Mapping
 
 import numpy as np
-import torch
 
 from sheafmesh.config import NodeConfig
-from sheafmesh.data.normalization import count_statistics_rows, fit_input_states
-from sheafmesh.data.readings import find_usable_rows
-from sheafmesh.data.stage import InputStage
+from sheafmesh.data.normalization import fit_input_states
 from sheafmesh.model.embeddings import EmbeddingCache
 from sheafmesh.model.encoders import get_encoder
-from sheafmesh.model.failures import isolate_failures
 from sheafmesh.model.heads import HeadFit, fit_task_head
 from sheafmesh.model.rows import SensorRows
 from sheafmesh.model.scheduling import NominalScheduler
-from sheafmesh.storage.types import FloatArray, Readings, SampleBatch
+from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks import get_tasks
 from sheafmesh.tasks.features import TaskFeatures
 
@@ -34,18 +30,7 @@ def fit_input_stages(
     for encoder in encoders.values():
         if encoder.module.training:  # Any weights do, but the pass must be in evaluation mode.
             encoder.bind(encoder.prototype.initial_weights)
-    inputs = {sensor: _select_adaptable_readings(config, sensor, samples) for sensor in config.adapters}
-    samples = SampleBatch({**samples.inputs, **inputs}, samples.labels)
     return fit_input_states(config, samples, private, {name: encoder.module for name, encoder in encoders.items()})
-
-
-def _select_adaptable_readings(config: NodeConfig, sensor: str, samples: SampleBatch) -> Readings:
-    """Return some of the readings on which the sensor's adapter, which is the user's code, raises no exception."""
-    readings, stage = samples.inputs[sensor], InputStage(config, sensor)
-    indices = np.flatnonzero(find_usable_rows(config, samples, sensor))
-    indices = indices[:: max(len(indices) // count_statistics_rows(readings), 1)]
-    parts = isolate_failures(lambda rows: stage(torch.from_numpy(readings[rows])), indices, lambda rows, reason: None)
-    return readings.take(np.concatenate([indices[:0], *(rows for rows, _ in parts)]), axis=0)
 
 
 def load_sensor_rows(config: NodeConfig, samples: SampleBatch) -> dict[str, SensorRows]:

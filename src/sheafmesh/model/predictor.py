@@ -3,20 +3,22 @@
 import threading
 from collections.abc import Callable, Mapping
 from concurrent.futures import Executor
+from functools import lru_cache, partial
 
 import numpy as np
 import torch
 from torch import Tensor
 
 from sheafmesh.config import FleetDefinition, NodeConfig
-from sheafmesh.data.readings import matches_input_shape
+from sheafmesh.data.readings import matches_readings
 from sheafmesh.model.acceleration import ProgramCache, are_readings_complete
 from sheafmesh.model.cost import Cost, add_costs
-from sheafmesh.model.encoders import Encoder, get_encoder, get_prototype
+from sheafmesh.model.encoders import Encoder, get_encoder
 from sheafmesh.model.failures import EncoderError
 from sheafmesh.model.network import NodeModel
-from sheafmesh.model.rows import get_length_factor
+from sheafmesh.model.rows import get_row_cost
 from sheafmesh.model.state import ModelState
+from sheafmesh.storage.ragged import is_ragged, iterate_dense_groups
 from sheafmesh.storage.types import FloatArray, Readings
 
 
@@ -39,7 +41,7 @@ class Predictor:
         """With an `executor`, which records programs, `predict` is faster for one thread's many small calls."""
         self._config = config
         self._programs = ProgramCache(self._get_module, executor) if executor else None
-        self._costs = {sensor: get_prototype(config.fleet, sensor).cost for sensor in config.sensors}
+        self._get_cost = lru_cache(partial(get_row_cost, config))
         self._executor = executor
         self._thread = _ThreadState()
         self._delegate: Predictor | None = None
@@ -85,12 +87,8 @@ class Predictor:
         )
 
     def get_row_cost(self, inputs: Mapping[str, Readings]) -> Cost:
-        """Return the cost of one row of `inputs`."""
-        costs = [
-            self._costs[sensor].scale_rows(get_length_factor(self._config, sensor, readings))
-            for sensor, readings in inputs.items()
-        ]
-        return add_costs(costs)
+        """Return the cost of one row of the dense `inputs`."""
+        return add_costs(self._get_cost(sensor, readings.shape[1]) for sensor, readings in inputs.items())
 
     def _get_module(self, model: ModelState, inputs: Mapping[str, Readings], tasks: tuple[str, ...]) -> NodeModel:
         self._validate_inputs(inputs)
@@ -109,6 +107,10 @@ class Predictor:
     def _run_chunks(
         self, function: Callable[[dict[str, Tensor], bool], dict[str, Tensor]], inputs: Mapping[str, Readings]
     ) -> dict[str, FloatArray]:
+        if any(map(is_ragged, inputs.values())):
+            groups = [(indices, self._run_chunks(function, group)) for indices, group in iterate_dense_groups(inputs)]
+            order = np.argsort(np.concatenate([indices for indices, _ in groups]))
+            return {name: np.concatenate([outputs[name] for _, outputs in groups])[order] for name in groups[0][1]}
         row_count, chunk_rows = len(next(iter(inputs.values()))), self.get_row_cost(inputs).get_chunk_rows()
         is_complete = are_readings_complete(inputs)
         try:
@@ -132,7 +134,7 @@ class Predictor:
         row_shape = next(iter(inputs.values())).shape[:1]
         for sensor, readings in inputs.items():
             expected_shape = (*row_shape, *self._config.get_input_shape(sensor))
-            if not matches_input_shape(readings.shape, expected_shape):
+            if readings.shape[:1] != row_shape or not matches_readings(readings, expected_shape[1:]):
                 raise ValueError(f"input {sensor!r} must have shape {expected_shape}, got {readings.shape}")
 
 

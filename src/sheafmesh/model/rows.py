@@ -1,26 +1,30 @@
 """A node's samples as its encoders take them: through the input stages and the frozen layers."""
 
-from collections.abc import Mapping, Sequence
+import math
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from typing import NamedTuple
+from functools import cached_property, lru_cache
+from typing import NamedTuple, cast
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
-from torch import Tensor
+from torch import Tensor, nn
 
 from sheafmesh.config import VARIABLE_LENGTH, NodeConfig
-from sheafmesh.data.readings import find_usable_rows
+from sheafmesh.data.adapters import MAX_CACHED_ADAPTERS, get_adapter
+from sheafmesh.data.readings import EXAMPLE_LENGTH, create_example_readings, find_usable_rows
 from sheafmesh.data.stage import InputStage, get_state_key
 from sheafmesh.model.augmentation import is_color_image
-from sheafmesh.model.cost import BACKWARD_COST_RATIO, Cost, add_costs
+from sheafmesh.model.cost import BACKWARD_COST_RATIO, Cost, add_costs, measure_cost
 from sheafmesh.model.encoders import Encoder, get_encoder, get_prototype
 from sheafmesh.model.failures import FailedRows
 from sheafmesh.model.objective import TaskTargets, prepare_targets
 from sheafmesh.model.parameters import LIMITS, STEPS
 from sheafmesh.model.prototype import PROBE_LENGTH
 from sheafmesh.model.state import RowIndices
-from sheafmesh.storage.types import FloatArray, Readings, SampleBatch
+from sheafmesh.storage.ragged import get_lengths, group_by_length, pad_readings
+from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks import find_labelled_rows, get_tasks
 
 # The participation ratio of the rows' squared errors is a third of the rows for one Gaussian target.
@@ -51,10 +55,18 @@ class SensorRows:
         self._readings = samples.inputs.get(sensor, np.empty((0, 1), np.float32))
         self._stage = InputStage(config, sensor, self.state)
         self._prototype = get_prototype(config.fleet, sensor)
-        length_factor = get_length_factor(config, sensor, self._readings)
+        self.lengths = get_lengths(self._readings) if sensor in samples.inputs else np.zeros(len(samples), np.intp)
+        self._mean_length = max(float(self.lengths.sum(where=self.is_usable)) / max(self.is_usable.sum(), 1), 1)
+        self._stage_cost, length_factor = _get_stage_cost(config, sensor, self._mean_length)
         self.cost = self._prototype.resumed_cost.scale_rows(length_factor)
-        self.uncached_cost = self._prototype.cost.scale_rows(length_factor)
+        self.uncached_cost = add_costs([self._prototype.cost.scale_rows(length_factor), self._stage_cost])
         self.tail_cost = self._prototype.tail_cost.scale_rows(length_factor)
+        # The results of an adapter are cached unless they are larger than the readings, or of variable length.
+        adapted_size = math.prod(config.fleet.encoders[sensor].input_shape)
+        reading_size = self._mean_length * math.prod(config.get_input_shape(sensor)[1:])
+        self._is_cached = self._prototype.split is not None or (
+            sensor in config.adapters and 0 < adapted_size <= reading_size
+        )
         self.is_fine_tuned = self._prototype.tuning_split is not None
         # Pretrained layers know clean images, and an encoder that takes raw readings may need their exact values.
         is_new = self._prototype.split is None and all(slot.anchor is None for slot in self._prototype.weight_map.slots)
@@ -73,18 +85,37 @@ class SensorRows:
 
     def count_flops(self, indices: RowIndices) -> float:
         """Return the cost of a forward pass on the rows at `indices`, with the features that are cached now."""
-        missing_count = len(self._list_uncached_rows(indices)) if self._prototype.split else 0
-        return len(indices) * self.cost.flops + missing_count * (self.uncached_cost.flops - self.cost.flops)
+        missing_count = len(self._list_uncached_rows(indices)) if self._is_cached else len(indices)
+        flops = len(indices) * self.cost.flops + missing_count * (self.uncached_cost.flops - self.cost.flops)
+        return flops * float(self.get_relative_lengths(indices).mean()) if len(indices) else 0.0
+
+    def get_relative_lengths(self, indices: RowIndices) -> NDArray[np.float64]:
+        """Return the cost of each row at `indices`, in units of the mean row's, which the `Cost` attributes hold."""
+        return np.maximum(self.lengths[indices], 1) / self._mean_length
+
+    def split_chunks(self, indices: RowIndices, cost: Cost) -> Iterator[RowIndices]:
+        """Partition `indices` into rows of similar length that fit in one pass, if the mean row has `cost`."""
+        for group in group_by_length(self.lengths[indices]):
+            chunk_rows = cost.scale_rows(self.get_relative_lengths(indices[group]).max()).get_chunk_rows()
+            for start in range(0, len(group), chunk_rows):
+                yield indices[group[start : start + chunk_rows]]
+
+    def load_inputs(self, indices: RowIndices) -> Tensor:
+        """Return the usable rows at `indices` after the input stage, padded to the longest of them."""
+        if self._is_cached and self._prototype.split is None:
+            return self.load_features(indices)
+        return self._run_stage(indices)
 
     def load_features(self, indices: RowIndices) -> Tensor:
         """Return what `Encoder.resume_pass` takes for the usable rows at `indices`."""
-        if self._prototype.split is None:
-            return self._compute_features(indices)
-        missing, chunk_rows = self._list_uncached_rows(indices), self.uncached_cost.get_chunk_rows()
+        if not self._is_cached:
+            return self._run_stage(indices)
         computed: dict[int, Tensor] = {}
-        for start in range(0, len(missing), chunk_rows):
-            rows = missing[start : start + chunk_rows]
-            features = self._compute_features(np.array(rows) - self.first_row)
+        missing = np.array(self._list_uncached_rows(indices), np.intp) - self.first_row
+        for chunk in self.split_chunks(missing, self.uncached_cost):
+            with torch.no_grad():
+                features = self.get_encoder().compute_frozen_features(self._run_stage(chunk))
+            rows = (chunk + self.first_row).tolist()
             computed.update(zip(rows, features, strict=True))
             if (len(self._features) + len(rows)) * features[0].nbytes <= LIMITS.frozen_feature_bytes:
                 self._features.update((row, computed[row]) for row in rows)
@@ -125,10 +156,13 @@ class SensorRows:
     def _list_uncached_rows(self, indices: RowIndices) -> list[int]:
         return [row for row in (indices + self.first_row).tolist() if row not in self._features]
 
-    def _compute_features(self, indices: RowIndices) -> Tensor:
+    def _run_stage(self, indices: RowIndices) -> Tensor:
+        readings = torch.from_numpy(pad_readings(self._readings[indices]))
         with torch.no_grad():
-            inputs: Tensor = self._stage(torch.from_numpy(self._readings[indices]))
-            return self.get_encoder().compute_frozen_features(inputs) if self._prototype.split else inputs
+            if self._stage.adapter is None:
+                return cast(Tensor, self._stage(readings))
+            chunk_rows = self._stage_cost.scale_rows(readings.shape[1] / self._mean_length).get_chunk_rows()
+            return torch.cat([self._stage(chunk) for chunk in torch.split(readings, chunk_rows)])
 
 
 class SensorBatch(NamedTuple):
@@ -193,11 +227,26 @@ class TrainingSet:
         is_fine_tuned = max(self.sensors.values(), key=lambda rows: rows.cost.flops).is_fine_tuned
         return max(int(row_count), LIMITS.min_fine_tuning_rows if is_fine_tuned else LIMITS.min_step_rows)
 
+    @cached_property
+    def length_groups(self) -> list[tuple[RowIndices, float]]:
+        """`indices` in groups of similar cost, each with the cost of its rows relative to the mean row's."""
+        flops = sum(rows.cost.flops * rows.get_relative_lengths(self.indices) for rows in self.sensors.values())
+        costs = np.asarray(flops / self.get_cost().flops)
+        groups = group_by_length(np.ceil(flops).astype(np.intp))
+        if len(groups) <= 1:
+            return [(self.indices, 1.0)]
+        return [(self.indices[group], max(float(costs[group].mean()), 1.0)) for group in groups]
+
     def draw_indices(self, max_row_count: int, rng: np.random.Generator) -> RowIndices:
-        """Return `self.indices`, or `max_row_count` of them drawn without replacement."""
-        if len(self.indices) <= max_row_count:
-            return self.indices
-        return rng.choice(self.indices, max_row_count, replace=False)
+        """Return `self.indices`, or some of them drawn without replacement, that cost `max_row_count` rows at most.
+
+        A batch is padded to its longest row, so all its rows come from one of `length_groups`.
+        """
+        groups = self.length_groups
+        probabilities = [len(indices) / max(len(self.indices), 1) for indices, _ in groups]
+        indices, relative_cost = groups[rng.choice(len(groups), p=probabilities) if len(groups) > 1 else 0]
+        row_count = max(int(max_row_count / relative_cost), min(max_row_count, LIMITS.min_fine_tuning_rows))
+        return indices if len(indices) <= row_count else rng.choice(indices, row_count, replace=False)
 
     def draw_extra_indices(self, indices: RowIndices, rng: np.random.Generator) -> RowIndices:
         """Return further rows for a step, whose pretrained layers' results are known from recent steps.
@@ -241,7 +290,22 @@ class TrainingSet:
         return Batch(sensors, sensor_indices, torch.from_numpy(is_present[:, sensor_indices]), targets)
 
 
-def get_length_factor(config: NodeConfig, sensor: str, readings: Readings) -> float:
-    """Return how many times as long as the prototype's probe the rows of `readings` are."""
-    is_variable = config.fleet.encoders[sensor].input_shape[0] == VARIABLE_LENGTH
-    return max(readings.shape[1], 1) / PROBE_LENGTH if is_variable else 1.0
+def get_row_cost(config: NodeConfig, sensor: str, length: float) -> Cost:
+    """Return the cost of the adapter and the whole encoder, for a reading of `length` along axis 0."""
+    stage_cost, length_factor = _get_stage_cost(config, sensor, length)
+    return add_costs([get_prototype(config.fleet, sensor).cost.scale_rows(length_factor), stage_cost])
+
+
+def _get_stage_cost(config: NodeConfig, sensor: str, length: float) -> tuple[Cost, float]:
+    """Return the adapter's cost for a reading of `length`, and how many times as long as the encoder's probe it is."""
+    cost, length, shape = Cost(0, 0), max(length, 1), config.get_input_shape(sensor)
+    if (adapter := get_adapter(config, sensor)) is not None:
+        cost = _measure_adapter(adapter, shape).scale_rows(
+            length / EXAMPLE_LENGTH if shape[0] == VARIABLE_LENGTH else 1
+        )
+    return cost, length / PROBE_LENGTH if config.fleet.encoders[sensor].input_shape[0] == VARIABLE_LENGTH else 1.0
+
+
+@lru_cache(MAX_CACHED_ADAPTERS)
+def _measure_adapter(adapter: nn.Module, input_shape: tuple[int, ...]) -> Cost:
+    return measure_cost(adapter, torch.from_numpy(create_example_readings(input_shape, 2)).double())

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from sheafmesh.storage.types import Readings
 
 MAX_PADDING_RATIO = 4  # Of the padded size of a group of rows to their real size.
+_CHUNK_ELEMENT_COUNT = 2**18
 
 
 def is_ragged(readings: Readings) -> bool:
@@ -66,5 +67,8 @@ def group_by_length(lengths: NDArray[np.intp]) -> list[NDArray[np.intp]]:
 def iterate_dense_groups(inputs: Mapping[str, Readings]) -> Iterator[tuple[NDArray[np.intp], dict[str, Readings]]]:
     """Yield the indices of each group of rows with similar lengths, and each sensor's dense readings for them."""
     lengths = [get_lengths(rows) if is_ragged(rows) else np.zeros(len(rows), np.intp) for rows in inputs.values()]
-    for indices in group_by_length(np.sum(lengths, axis=0)):
-        yield indices, {sensor: pad_readings(readings[indices]) for sensor, readings in inputs.items()}
+    total_lengths = np.sum(lengths, axis=0)
+    for group in group_by_length(total_lengths):
+        chunk_count = len(group) * total_lengths[group].max() // _CHUNK_ELEMENT_COUNT + 1
+        for indices in np.array_split(group, min(chunk_count, len(group))):
+            yield indices, {sensor: pad_readings(readings[indices]) for sensor, readings in inputs.items()}

@@ -11,6 +11,7 @@ from sheafmesh.tasks.base import Task
 from sheafmesh.tasks.beam.task import BeamTask
 from sheafmesh.tasks.blockage import BlockageTask
 from sheafmesh.tasks.classification import ClassificationTask
+from sheafmesh.tasks.guard import GuardedTask
 from sheafmesh.tasks.regression import RegressionTask
 
 BUILT_IN_TASKS: dict[str, type[Any]] = {
@@ -24,14 +25,26 @@ _unbound_tasks: dict[tuple[str, bytes], Task] = {}  # One entry for each distinc
 
 
 def get_tasks(config: NodeConfig) -> dict[str, Task]:
-    """Return the node's tasks by name, in the order of `config.tasks`. A factory is called once per process."""
+    """Return the node's tasks by name, in the order of `config.tasks`. A factory is called once per process.
+
+    A user's task is a `GuardedTask`. Raise `InputError` if a definition is unusable.
+    """
     tasks = {}
     for name in config.tasks:
         key = (name, msgspec.msgpack.encode(config.fleet.tasks[name]))
         if key not in _unbound_tasks:
             _unbound_tasks[key] = create_task(name, config.fleet.tasks[name])
-        tasks[name] = _unbound_tasks[key].bind_node(config)
+        tasks[name] = _bind_task(name, _unbound_tasks[key], config)
     return tasks
+
+
+def _bind_task(name: str, task: Task, config: NodeConfig) -> Task:
+    if type(task) in BUILT_IN_TASKS.values():
+        return task.bind_node(config)
+    try:
+        return GuardedTask(name, task.bind_node(config))
+    except Exception as error:  # The task is the user's code.
+        raise InputError(f"tasks.{name}: bind_node failed for node {config.id}: {error}") from error
 
 
 def create_task(name: str, definition: TaskDefinition) -> Task:

@@ -1,0 +1,68 @@
+"""Short summaries of readings: random projections (count sketches), and digests."""
+
+import hashlib
+import math
+from collections.abc import Iterable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from sheafmesh.storage.ragged import is_ragged, iterate_dense_groups
+from sheafmesh.storage.types import Readings
+
+DIGEST_SKETCH_SIZE = 32
+SIMILARITY_SKETCH_SIZE = 128
+_CHUNK_VALUE_COUNT = 2**17
+
+
+def compute_sketches(readings: Readings, size: int = DIGEST_SKETCH_SIZE) -> NDArray[np.float64]:
+    """Return (rows, size) projections, in which NaN counts as 0. They depend on neither dtype nor padding."""
+    sketches = np.empty((len(readings), size))
+    if is_ragged(readings):
+        for indices, group in iterate_dense_groups({"": readings}):
+            sketches[indices] = compute_sketches(group[""], size)
+        return sketches
+    value_count = math.prod(readings.shape[1:])
+    weights, chunk_row_count = _draw_weights(value_count), max(_CHUNK_VALUE_COUNT // max(value_count, size), 1)
+    products = np.zeros((min(chunk_row_count, len(readings)), -(-value_count // size) * size))
+    for start in range(0, len(readings), chunk_row_count):
+        chunk = readings[start : start + chunk_row_count]
+        chunk_products = products[: len(chunk)]
+        np.multiply(chunk.reshape(len(chunk), value_count), weights, out=chunk_products[:, :value_count])
+        if readings.dtype.kind == "f":
+            np.copyto(chunk_products, 0, where=~np.isfinite(chunk_products))
+        sketches[start : start + len(chunk)] = chunk_products.reshape(len(chunk), -1, size).sum(axis=1)
+    return sketches
+
+
+def compute_similarity_sketches(readings: Readings) -> NDArray[np.float64]:
+    """Return up to `SIMILARITY_SKETCH_SIZE` values per row, in the readings' units, that are close for close readings.
+
+    Those of a ragged array are quantiles of each column, since the order and the count of a scene's points vary.
+    """
+    if is_ragged(readings):
+        return np.stack([_compute_quantiles(row) for row in readings])
+    value_count = math.prod(readings.shape[1:])
+    gains = np.bincount(np.arange(value_count) % SIMILARITY_SKETCH_SIZE, np.square(_draw_weights(value_count))) ** 0.5
+    return np.asarray(compute_sketches(readings, len(gains)) / gains)
+
+
+def compute_row_digests(arrays: Iterable[Readings]) -> NDArray[np.uint64]:
+    """Return a digest of each row of the float `arrays` together."""
+    rows = np.concatenate([array.reshape(len(array), math.prod(array.shape[1:])) for array in arrays], axis=1)
+    rows = np.where(np.isnan(rows), np.nan, rows + 0.0)  # One bit pattern each for NaN and for zero.
+    return np.frombuffer(b"".join(hashlib.blake2b(row.data, digest_size=8).digest() for row in rows), "<u8")
+
+
+def _draw_weights(value_count: int) -> NDArray[np.float64]:
+    return np.random.default_rng(0).standard_normal(value_count)
+
+
+def _compute_quantiles(reading: Readings) -> NDArray[np.float64]:
+    columns = reading.reshape(len(reading), math.prod(reading.shape[1:]))
+    columns = columns[:, :: -(-columns.shape[1] // SIMILARITY_SKETCH_SIZE)]
+    ordered = np.sort(columns[~np.isnan(columns).any(axis=1)], axis=0).astype(np.float64)
+    count = SIMILARITY_SKETCH_SIZE // columns.shape[1]
+    if not len(ordered):
+        return np.zeros(count * columns.shape[1])
+    return ordered[(2 * np.arange(count) + 1) * len(ordered) // (2 * count)].ravel()

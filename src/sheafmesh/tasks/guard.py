@@ -1,0 +1,201 @@
+"""Runs a user's task so that an exception or a value that is not finite costs only the rows that cause it."""
+
+import logging
+import math
+from collections.abc import Callable
+from typing import TYPE_CHECKING, Any, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from sheafmesh.storage.types import FloatArray
+from sheafmesh.tasks.base import SCORE_METRIC, Calibration, CorrectedLabels, LabelHistory, Metrics, Task
+from sheafmesh.tasks.drift.reports import RotationPrior
+from sheafmesh.tasks.isolation import describe_error, isolate_failures
+from sheafmesh.tasks.stalk import LabelCode, LabelStalk, Matrix
+
+if TYPE_CHECKING:
+    from torch import Tensor
+
+ResultT = TypeVar("ResultT")
+
+# The square of a larger target would overflow float32 in a sum over rows.
+MAX_TARGET_MAGNITUDE = 1e12
+# Metrics that fail on each of this many single rows fail on all, so no bisection follows.
+METRIC_PROBE_COUNT = 16
+
+_logger = logging.getLogger(__name__)
+_logged_hooks: set[tuple[str, type[Task], str]] = set()
+
+
+class GuardedTask(Task):
+    """A failed row has NaN targets or predictions, and no part in the metrics. Another failed hook has its default.
+
+    Only `convert_labels` raises an exception, which is a `ValueError`. Each hook's first failure is logged.
+    """
+
+    def __init__(self, name: str, task: Task) -> None:
+        self.output_size, self.output_name = task.output_size, task.output_name
+        self.depends_on_antenna = task.depends_on_antenna
+        self._name, self._task, self._label_size = name, task, task.label_size
+
+    @property
+    def label_size(self) -> int:
+        return self._label_size
+
+    def convert_labels(self, array: NDArray[Any]) -> FloatArray:
+        try:
+            return np.asarray(self._task.convert_labels(array), np.float32)
+        except ValueError:
+            raise
+        except Exception as error:
+            raise ValueError(f"convert_labels raised {describe_error(error)}") from error
+
+    def compute_targets(self, labels: FloatArray) -> FloatArray:
+        targets = self._map_rows("compute_targets", self._task.compute_targets, labels)
+        if (is_too_large := np.abs(targets) > MAX_TARGET_MAGNITUDE).any():
+            self._log_failure("compute_targets", f"a target is {targets[is_too_large][0]}")
+            targets[is_too_large] = np.nan
+        return targets
+
+    def convert_outputs(self, outputs: "Tensor") -> "Tensor":
+        import torch
+
+        if torch.compiler.is_compiling() or torch.jit.is_tracing():  # type: ignore[attr-defined,no-untyped-call]
+            return self._task.convert_outputs(outputs)
+
+        def convert_rows(rows: FloatArray) -> Any:
+            return self._task.convert_outputs(torch.from_numpy(rows)).detach().reshape(len(rows), self.output_size)
+
+        return torch.from_numpy(self._map_rows("convert_outputs", convert_rows, outputs.detach().numpy()))
+
+    def compute_metrics(self, predictions: FloatArray, labels: FloatArray) -> Metrics:
+        def score_rows(rows: NDArray[np.intp]) -> Metrics:
+            result = self._task.compute_metrics(predictions[rows], labels[rows])
+            metrics = {str(name): float(value) for name, value in result.items()}
+            _check_finite(metrics.get(SCORE_METRIC, 0))
+            return {name: value for name, value in metrics.items() if math.isfinite(value)}
+
+        def try_rows(rows: NDArray[np.intp]) -> Metrics | None:
+            return self.call_hook("compute_metrics", lambda: score_rows(rows), None) if len(rows) else None
+
+        rows = np.flatnonzero(np.isfinite(predictions).all(axis=1))
+        if (metrics := try_rows(rows)) is not None:
+            return metrics
+        if all(try_rows(row[None]) is None for row in rows[:: max(len(rows) // METRIC_PROBE_COUNT, 1)]):
+            return {}
+        with np.errstate(all="ignore"):
+            parts = [part for part, _ in isolate_failures(score_rows, rows, lambda *_: None)]
+        return try_rows(np.concatenate([rows[:0], *parts])) or {}
+
+    def count_scored_rows(self, predictions: FloatArray, labels: FloatArray) -> int:
+        def count_rows() -> int:
+            return max(int(self._task.count_scored_rows(predictions.copy(), labels.copy())), 0)
+
+        return self.call_hook("count_scored_rows", count_rows, len(labels))
+
+    def calibrate_outputs(self, held_out_outputs: FloatArray, labels: FloatArray) -> Calibration:
+        def calibrate() -> Calibration:
+            result = self._task.calibrate_outputs(held_out_outputs.copy(), labels.copy())
+            return Calibration(*(_check_finite(values, held_out_outputs.shape[1:]) for values in result))
+
+        return self.call_hook("calibrate_outputs", calibrate, Calibration())
+
+    def smooth_targets(self, targets: FloatArray) -> FloatArray:
+        def smooth() -> FloatArray:
+            return _check_finite(self._task.smooth_targets(targets.copy()), targets.shape)
+
+        return self.call_hook("smooth_targets", smooth, targets)
+
+    def get_feature_scales(self, embedding_size: int) -> FloatArray:
+        def get_scales() -> FloatArray:
+            return _check_finite(self._task.get_feature_scales(embedding_size), (embedding_size,))
+
+        return self.call_hook("get_feature_scales", get_scales, super().get_feature_scales(embedding_size))
+
+    def correct_labels(self, history: LabelHistory, prior: RotationPrior) -> CorrectedLabels:
+        def correct() -> CorrectedLabels:
+            result = CorrectedLabels(*self._task.correct_labels(history, prior))
+            _check_finite(result.rotation_probability)
+            _check_finite(result.labels[np.isfinite(history.labels)])
+            return result._replace(labels=result.labels.astype(np.float32, copy=False))
+
+        return self.call_hook("correct_labels", correct, CorrectedLabels(history.labels))
+
+    def create_label_stalk(self) -> LabelStalk | None:
+        stalk = self.call_hook("create_label_stalk", self._task.create_label_stalk, None)
+        return None if stalk is None else _GuardedStalk(self, stalk)
+
+    def call_hook(self, hook: str, function: Callable[[], ResultT], default: ResultT) -> ResultT:
+        """Return the result of `function`, which calls the user's `hook`, or `default` if it raises an exception."""
+        try:
+            with np.errstate(all="ignore"):
+                return function()
+        except Exception as error:
+            self._log_failure(hook, describe_error(error))
+            return default
+
+    def _map_rows(self, hook: str, function: Callable[[FloatArray], Any], values: FloatArray) -> FloatArray:
+        """Return `function` of the rows of `values`, with NaN for each row on which it raises an exception."""
+
+        def map_part(rows: NDArray[np.intp]) -> FloatArray:
+            return np.asarray(function(values[rows])).astype(np.float32).reshape(len(rows), -1)
+
+        def log_failure(rows: NDArray[np.intp], reason: str) -> None:
+            self._log_failure(hook, f"{reason}, for the row {values[rows[0]].tolist()!s:.80}")
+
+        with np.errstate(all="ignore"):
+            parts = list(isolate_failures(map_part, np.arange(len(values)), log_failure))
+        results = np.full((len(values), parts[0][1].shape[1] if parts else self.output_size), np.nan, np.float32)
+        for rows, part in parts:
+            if part.shape[1] == results.shape[1]:
+                results[rows] = part
+        return results
+
+    def _log_failure(self, hook: str, reason: str) -> None:
+        if (key := (self._name, type(self._task), hook)) not in _logged_hooks:
+            _logged_hooks.add(key)
+            _logger.error("task %s: %s failed, and is skipped wherever it does: %s", self._name, hook, reason)
+
+
+class _GuardedStalk:
+    """A failed method returns what it would for labels that have nothing to share."""
+
+    def __init__(self, task: GuardedTask, stalk: LabelStalk) -> None:
+        self._task, self._stalk = task, stalk
+
+    def align_section(self, received: Matrix, section: Matrix | None) -> Matrix | None:
+        return self._compute_matrix("align_section", received, section)
+
+    def compute_contribution(self, labels: FloatArray) -> Matrix | None:
+        return self._compute_matrix("compute_contribution", labels)
+
+    def compute_harmonics(self, labels: FloatArray, count: int) -> Matrix | None:
+        return self._compute_matrix("compute_harmonics", labels, count)
+
+    def encode_labels(self, labels: FloatArray, section: Matrix | None) -> list[LabelCode]:
+        def encode() -> list[LabelCode]:
+            codes = list(self._stalk.encode_labels(labels, section))
+            for code in codes:
+                _check_finite(code.codes, (len(labels),))
+                _check_finite(code.centres)
+            return codes
+
+        return self._task.call_hook("encode_labels", encode, [])
+
+    def _compute_matrix(self, hook: str, *arguments: object) -> Matrix | None:
+        def compute() -> Matrix | None:
+            matrix: Matrix | None = getattr(self._stalk, hook)(*arguments)
+            if matrix is not None:
+                _check_finite(matrix)
+            return matrix
+
+        return self._task.call_hook(hook, compute, None)
+
+
+def _check_finite(values: Any, shape: tuple[int, ...] | None = None) -> FloatArray:
+    """Return `values` as float32, broadcast to `shape`. Raise `ValueError` if one is not finite."""
+    array = np.asarray(values, np.float32)
+    if not np.isfinite(array).all():
+        raise ValueError(f"its result contains {array[~np.isfinite(array)][0]}")
+    return array if shape is None else np.broadcast_to(array, shape).copy()

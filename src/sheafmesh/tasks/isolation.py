@@ -1,0 +1,35 @@
+"""Finds the rows on which a user's task, adapter or encoder raises an exception."""
+
+from collections.abc import Callable, Iterator
+from typing import TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+ResultT = TypeVar("ResultT")
+RowIndices = NDArray[np.intp]
+
+
+def describe_error(error: Exception) -> str:
+    """Return the type and the message of `error`."""
+    return f"{type(error).__name__}: {error}"
+
+
+def isolate_failures(
+    function: Callable[[RowIndices], ResultT], rows: RowIndices, on_failure: Callable[[RowIndices, str], None]
+) -> Iterator[tuple[RowIndices, ResultT]]:
+    """Yield the results of `function` for the parts of `rows` on which it raises nothing, found by bisection."""
+    if not len(rows):
+        return
+    try:
+        result = function(rows)
+    except Exception as error:
+        reason = describe_error(error)
+    else:
+        yield rows, result
+        return
+    if len(rows) == 1:
+        on_failure(rows, reason)
+        return
+    for half in np.array_split(rows, 2):
+        yield from isolate_failures(function, half, on_failure)

@@ -181,3 +181,29 @@ def test_the_map_works_with_12000_nodes(tmp_path, open_report):
     assert len(pictures) == 3
     page.locator("#map-search").fill(synthetic.ids[-1])
     expect(page.locator("#map-status")).to_contain_text(synthetic.ids[-1])
+
+
+def test_the_loss_of_weak_nodes_is_announced_and_does_not_raise_the_curve(tmp_path, open_report):
+    synthetic = SyntheticRun(tmp_path, event=[create_event("power_cut", 9, 11)])
+    block = synthetic.add_models(lambda _, index: 40.0 if index < 10 else 80.0).recorder.block
+    block.scores[:] = [score for score in block.scores if score.round != 10 or score.node >= 10]
+    page = open_report(synthetic)
+    expect(page.locator("#learning .absences")).to_contain_text("At most 10 not serving, in round 10")
+    assert page.evaluate("data.score_curve.map((point) => point.mesh)") == [60.0] * 20
+    page.locator("#events button").click()
+    expect(page.locator("#map-round")).to_have_text("round 11")
+
+
+def test_a_failed_card_shows_the_figure_that_failed(tmp_path, open_report):
+    conditions = {"min_gap_closed": 0.9, "deadline_round": 10, "max_worst_decile_harm": 1.0}
+    page = open_report(SyntheticRun(tmp_path, expect=conditions).add_models(lambda number, _: 35.0 + 2.25 * number))
+    expect(page.locator(".figure.failed > strong")).to_have_text(["25%"])
+    expect(page.locator(".figure", has_text="Worst tenth").locator("strong")).to_have_text("30.0 above")
+
+
+def test_no_cell_of_a_failed_run_lies_outside_a_phone_screen(tmp_path, open_report):
+    synthetic = SyntheticRun(tmp_path, event=[create_event("partition", 3, 4)], expect={"min_gap_closed": 0.9})
+    page = open_report(synthetic.add_models(lambda number, _: 90.0 - number, lambda _: 0.5))
+    page.set_viewport_size({"width": 390, "height": 800})
+    expect(page.locator("#verdict")).to_have_text("failed")
+    assert max(page.locator("td").evaluate_all("cells => cells.map((c) => c.getBoundingClientRect().right)")) <= 390

@@ -35,11 +35,12 @@ class NodeState(IntFlag):
 def build_city_map(run: Run, score_sets: Mapping[int, ScoreSet]) -> dict[str, Any]:
     """Return the map's data. Per-node values of a frame are base64 byte arrays, to keep large fleets' pages small.
 
-    Each event has a frame at its last instant. A frame between two scored rounds shows the scores of the earlier one.
+    A frame shows the end of its round, and each event has one for its last round. A frame between two scored
+    rounds shows the scores of the earlier one.
     """
     city, corners = run.deployment.city, _arrange_areas(run.scenario)
     rounds = run.schedule.scored_rounds
-    event_rounds = [min(event.end_time, run.scenario.round_count) for event in run.scenario.events]
+    event_rounds = [min(event.round_range[1], run.scenario.round_count) for event in run.scenario.events]
     frame_rounds = sorted({*rounds[:: -math.ceil(len(rounds) / MAX_SCORED_FRAME_COUNT)], *event_rounds})
 
     def get_scores(round_number: int) -> ScoreSet:
@@ -84,7 +85,7 @@ def _arrange_areas(scenario: Scenario) -> dict[str, tuple[float, float]]:
 
 
 def _build_frame(run: Run, round_number: int, scores: ScoreSet) -> dict[str, Any]:
-    city = run.deployment.city
+    city, end_time = run.deployment.city, min(round_number + 1, run.scenario.round_count)
     held_out_scores = np.full(len(city.nodes), NO_SCORE, np.uint8)
     states = np.zeros(len(city.nodes), np.uint8)
     statuses = run.tables["status"][run.tables["status"][:, 0] <= round_number]
@@ -92,10 +93,10 @@ def _build_frame(run: Run, round_number: int, scores: ScoreSet) -> dict[str, Any
     held_out_scores[nodes] = np.where(node_scores < 0, NO_SCORE, node_scores)
     states[nodes] = np.where(is_in_sync, 0, NodeState.OUT_OF_SYNC)
     for node in city.nodes:
-        if not any(start < round_number <= end for start, end in run.up_intervals.get(node.index, ())):
+        if not any(start < end_time <= end for start, end in run.up_intervals.get(node.index, ())):
             states[node.index] |= NodeState.DOWN.value
     events = run.scenario.events
-    event_indices = [index for index, event in enumerate(events) if event.start_time < round_number <= event.end_time]
+    event_indices = [index for index, event in enumerate(events) if event.start_time < end_time <= event.end_time]
     cut_links: set[tuple[int, int]] = set()
     for event in (events[index] for index in event_indices if events[index].kind in ("partition", "one_way")):
         targets = {node.index for node in city.nodes if city.is_target(event, node.index, round_number)}

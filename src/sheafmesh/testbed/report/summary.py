@@ -63,7 +63,7 @@ def _list_figures(report: Report) -> list[tuple[str, str]]:
     violations = ", ".join(f"{kind} {count:,}" for kind, count in report.violations.items() if count)
     figures = [
         ("rounds to 90% of the gap", str(report.rounds_to_target or "not reached")),
-        ("worst decile's harm", _format_number(report.worst_decile_harm, ".1f") + " points"),
+        ("worst tenth of the nodes", _describe_harm(report.worst_decile_harm)),
         ("final disagreement", _format_number(report.curve[-1].disagreement, ".3f")),
         ("most bytes in a round", f"{report.max_round_bytes:,} of {report.budget_bytes:,}"),
     ]
@@ -83,6 +83,10 @@ def _list_figures(report: Report) -> list[tuple[str, str]]:
         )
         figures.append(("per node", f"{report.memory_mib_per_node:.0f} MiB; a round: {cpu} CPU s, {disk} B written"))
     return [*figures, ("violations", violations or f"none of {len(report.violations)} kinds")]
+
+
+def _describe_harm(points: float | None) -> str:
+    return "-" if points is None else f"{abs(points):.1f} points {'below' if points > 0 else 'above'} local"
 
 
 def _format_number(value: float | None, specification: str) -> str:

@@ -45,7 +45,7 @@ function drawEventBands(svg, { events, roundCount }, scaleX, width) {
 }
 
 // Lets a pointer or the arrow keys move a cursor over the first series' rounds, and shows their values in `readout`.
-function bindCursor(svg, readout, series, { events, digits }, scaleX) {
+function bindCursor(svg, readout, series, { events, digits, notes }, scaleX) {
   const cursor = createSvgElement("line", { class: "cursor", x1: -1, x2: -1, y1: 0, y2: CHART_HEIGHT - CHART_MARGIN.bottom });
   svg.append(cursor);
   const rounds = series[0].points.map((point) => point[0]);
@@ -57,7 +57,7 @@ function bindCursor(svg, readout, series, { events, digits }, scaleX) {
     const lines = values.filter((pair) => pair[1] !== undefined).map(([k, v]) => `${k}: ${formatNumber(v, digits)}`);
     const active = events.filter(({ round_range: [low, high] }) => low <= round && round <= high);
     for (const name of ["x1", "x2"]) cursor.setAttribute(name, scaleX(round));
-    readout.textContent = [`Round ${round}`, ...lines, ...active.map(({ kind }) => formatName(kind))].join(" · ");
+    readout.textContent = [`Round ${round}`, ...lines, notes?.[round], ...active.map(({ kind }) => formatName(kind))].filter(Boolean).join(" · ");
   };
   svg.onpointermove = svg.onpointerdown = (event) => {
     const x = event.clientX - svg.getBoundingClientRect().left;
@@ -103,7 +103,7 @@ function drawChart(width, readout, series, options) {
 }
 
 // Appends a chart that follows its section's width, or hides the section if nothing was measured.
-// `options.limit` is a horizontal line: {label, value}.
+// `options.limit` is a horizontal line: {label, value}. `options.notes` has text for the readout, by round.
 function appendChart(sectionId, allSeries, options) {
   const series = allSeries
     .map((one) => ({ ...one, points: one.points.filter(([round, value]) => round >= 0 && !isMissing(value)) }))

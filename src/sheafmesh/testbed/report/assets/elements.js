@@ -59,9 +59,11 @@ function createLegendItem(color, label) {
   return createElement("span", "", swatch, label);
 }
 
-// A heading that starts with "#" is numeric.
+// A heading that starts with "#" is numeric. On a narrow screen, each cell shows its `data-label`.
 function createRow(tag, headings, cells) {
-  return createElement("tr", "", ...cells.map((cell, i) => createElement(tag, headings[i][0] === "#" ? "number" : "", cell)));
+  const elements = cells.map((cell, index) => createElement(tag, headings[index][0] === "#" ? "number" : "", cell));
+  elements.forEach((element, index) => (element.dataset.label = headings[index].replace("#", "")));
+  return createElement("tr", "", ...elements);
 }
 
 // The table scrolls in its own box, which the keyboard can reach.

@@ -32,25 +32,42 @@ function renderHeader() {
   getElement("notes").append(...report.notes.map((note) => createElement("li", "", note)));
 }
 
-function renderFigures() {
+// A card is [label, value, detail, verdict]. One that stands for several checks shows the figure of the first that failed.
+function listCards() {
   const { mesh, local, central } = report.score;
-  const violationCount = Object.values(report.violations).reduce((a, b) => a + b);
-  const verdicts = Object.fromEntries(report.expectations.map(({ key, verdict }) => [key, verdict]));
-  const judgeCount = (count) => (count ? "failed" : "passed");
-  const disagreementVerdict = report.violations.reconvergence ? "failed" : verdicts.max_disagreement;
-  const gapVerdict = verdicts.min_group_gap_closed === "failed" ? "failed" : verdicts.min_gap_closed;
-  const scoreDetail = `local ${formatNumber(local, 1)}, central ${formatNumber(central, 1)}`;
-  const figures = [
-    ["Mesh score", formatNumber(mesh, 1), scoreDetail, report.violations.regression ? "failed" : undefined],
-    ["Gap closed", formatShare(report.gap_closed), "from local to central", gapVerdict],
+  const { violations } = report;
+  const violationCount = Object.values(violations).reduce((a, b) => a + b);
+  const getVerdict = (count) => (count ? "failed" : "passed");
+  const describeViolations = (label, kind, detail) => violations[kind] > 0 && [label, formatNumber(violations[kind]), detail, "failed"];
+  const describeFailure = (label, key, format) => {
+    const { verdict, value, limit } = report.expectations.find((outcome) => outcome.key === key) ?? {};
+    if (verdict === "inconclusive") return [label, format(null), `the limit is ${format(limit)}`, verdict];
+    return verdict === "failed" && [label, format(value), `at worst; the limit is ${format(limit)}`, verdict];
+  };
+  const harm = report.worst_decile_harm;
+  const formatHarm = (points) => (isMissing(points) ? "–" : `${formatNumber(Math.abs(points), 1)} ${points > 0 ? "below" : "above"}`);
+  const formatDisagreement = (value) => formatNumber(value, 3);
+  const formatLatency = (value) => formatNumber(value, 1, " ms");
+  return [
+    describeViolations("Score regressions", "regression", "groups and rounds over 2 points down") ||
+      ["Mesh score", formatNumber(mesh, 1), `local ${formatNumber(local, 1)}, central ${formatNumber(central, 1)}`],
+    describeFailure("Gap closed", "min_gap_closed", formatShare) ||
+      describeFailure("Gap closed by a group", "min_group_gap_closed", formatShare) ||
+      ["Gap closed", formatShare(report.gap_closed), "from local to central"],
     ["Rounds to target", formatNumber(report.rounds_to_target), report.rounds_to_target ? "90% of the gap" : "90% not reached"],
-    ["Harm to the worst tenth", formatNumber(report.worst_decile_harm, 1), "points below local", verdicts.max_worst_decile_harm],
-    ["Disagreement", formatNumber(report.curve.at(-1).disagreement, 3), "worst encoder, last round", disagreementVerdict],
-    ["Most bytes in a round", formatNumber(report.max_round_bytes), `of ${formatNumber(report.budget_bytes)}`, judgeCount(report.violations.budget)],
-    ["Prediction p99", formatNumber(report.p99_ms, 1, " ms"), "worst group", verdicts.max_p99_ms],
-    ["Violations", formatNumber(violationCount), `in ${Object.keys(report.violations).length} checks`, judgeCount(violationCount)],
+    describeFailure("Worst tenth against local", "max_worst_decile_harm", formatHarm) ||
+      ["Worst tenth against local", formatHarm(harm), "points, last round"],
+    describeViolations("Heals past the bound", "reconvergence", "encoders that still disagreed") ||
+      describeFailure("Disagreement", "max_disagreement", formatDisagreement) ||
+      ["Disagreement", formatDisagreement(report.curve.at(-1).disagreement), "worst encoder, last round"],
+    ["Most bytes in a round", formatNumber(report.max_round_bytes), `of ${formatNumber(report.budget_bytes)}`, getVerdict(violations.budget)],
+    describeFailure("Prediction p99", "max_p99_ms", formatLatency) || ["Prediction p99", formatLatency(report.p99_ms), "worst group"],
+    ["Violations", formatNumber(violationCount), `in ${Object.keys(violations).length} checks`, getVerdict(violationCount)],
   ];
-  for (const [label, value, detail, verdict] of figures) {
+}
+
+function renderFigures() {
+  for (const [label, value, detail, verdict] of listCards()) {
     const parts = [createElement("span", "", label), createElement("strong", "", value), createElement("span", "", detail)];
     const hasFailed = verdict === "failed" || verdict === "inconclusive";
     getElement("figures").append(createElement("div", hasFailed ? "figure failed" : "figure", ...parts, hasFailed ? createBadge(verdict) : ""));
@@ -68,11 +85,18 @@ function renderCharts() {
   const listRows = (byRound) => Object.entries(byRound).map(([round, row]) => ({ ...row, round: Number(round) }));
 
   const scores = [
-    createSeries("mesh", PALETTE[0], report.curve, "score"),
-    { ...createSeries("central", PALETTE[2], report.curve, "central"), isDashed: true },
-    { ...createSeries("local", PALETTE[1], report.curve, "local"), isDashed: true },
+    createSeries("mesh", PALETTE[0], data.score_curve, "mesh"),
+    { ...createSeries("central", PALETTE[2], data.score_curve, "central"), isDashed: true },
+    { ...createSeries("local", PALETTE[1], data.score_curve, "local"), isDashed: true },
   ];
-  appendChart("learning", scores, { ...common, digits: 1 });
+  const absences = report.curve.filter((point) => point.unscored_node_count > 0);
+  const notes = Object.fromEntries(absences.map((point) => [point.round, `${formatNumber(point.unscored_node_count)} not serving`]));
+  appendChart("learning", scores, { ...common, digits: 1, notes });
+  if (absences.length) {
+    const peak = absences.reduce((a, b) => (b.unscored_node_count > a.unscored_node_count ? b : a));
+    const text = `At most ${notes[peak.round]}, in round ${peak.round}. Such a node counts with its last score, if it has one.`;
+    getElement("learning").append(createElement("p", "muted absences", text));
+  }
 
   const sensors = [...new Set(Object.values(report.disagreement_by_round).flatMap(Object.keys))].sort();
   const disagreementRows = listRows(report.disagreement_by_round);

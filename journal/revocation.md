@@ -34,3 +34,9 @@ is durable, since a full disk must not keep a stolen key valid. A damaged file i
 **Left open.** A node that returns accepts the revoked key until it hears an informed neighbour, and a part of the mesh whose
 only path was the revoked node never hears. Refusing all links until a signed, recent "nothing new" arrives would close both,
 but needs an authority that is always online. `fleet.toml` and a second `POST` cover these cases.
+
+**A restored data directory.** The only copy lay in the data directory, so a restore from before the revocation readmitted the key
+until an informed neighbour was heard, and for good if the revoked node was the only one up. Waiting for such a neighbour before
+any link would stop a cut-off pair from training together. A second copy now lies beside the identity file, which a restore or a
+wipe of the data directory does not touch; the first copy survives a redeployed configuration. The node enforces their union and
+rewrites both at each start. A restore of the whole machine still loses both.

@@ -15,17 +15,19 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python -m audit", description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
     run = commands.add_parser("run", help="deploy a fleet, apply faults, record a history and check it")
-    run.add_argument("--round-seconds", type=float, default=1.25, help="raise it on a slow or busy machine")
+    changes = commands.add_parser("changes", help="as run, with faults during pins, deletions and rollouts")
+    for command in (run, changes):
+        command.add_argument("--round-seconds", type=float, default=1.25, help="raise it on a slow or busy machine")
     attach = commands.add_parser("attach", help="record a history against a running cluster and check it")
     attach.add_argument("cluster_directory", type=Path, help="the cluster's --output")
     attach.add_argument("--last-round", type=int, required=True, help="at least 30 s before the cluster's end")
-    for command in (run, attach):
+    for command in (run, changes, attach):
         command.add_argument("--output", type=Path, required=True, help="the directory for the history")
         command.add_argument("--seed", type=int, default=0)
     check = commands.add_parser("check", help="check the recorded histories of one fleet")
     check.add_argument("directories", type=Path, nargs="+")
     arguments = parser.parse_args()
-    if arguments.command == "run" and arguments.output.exists():
+    if arguments.command in ("run", "changes") and arguments.output.exists():
         parser.error(f"--output {arguments.output} already exists")
     return arguments
 
@@ -50,10 +52,14 @@ def run_command() -> int:
     if arguments.command == "check":
         return report_history(arguments.directories)
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # Unwind, so that no node outlives the audit.
-    if arguments.command == "run":
-        from audit.schedule import run_schedule  # Imports PyTorch, which the other commands do not need.
+    if arguments.command != "attach":
+        from audit.changes import ChangeSchedule  # Imports PyTorch, which the other commands do not need.
+        from audit.schedule import Schedule, run_schedule
 
-        run_schedule(arguments.output.resolve(), arguments.seed, arguments.round_seconds)
+        schedule_type = Schedule if arguments.command == "run" else ChangeSchedule
+        run_schedule(
+            schedule_type, arguments.command, arguments.output.resolve(), arguments.seed, arguments.round_seconds
+        )
     else:
         from audit.attach import attach_to_cluster
 

@@ -72,7 +72,7 @@ def find_free_ports(port_count: int) -> list[int]:
 class Fleet:
     """Each method that makes a node unavailable records its event first; each that ends a fault records it last."""
 
-    def __init__(self, directory: Path, recorder: Recorder, seed: int, round_seconds: float) -> None:
+    def __init__(self, directory: Path, recorder: Recorder, seed: int, round_seconds: float, mode: str) -> None:
         self.directory, self.recorder, self.round_seconds = directory, recorder, round_seconds
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         ports = dict(zip(INVENTORY, find_free_ports(len(INVENTORY)), strict=True))
@@ -83,7 +83,7 @@ class Fleet:
         }
         configurations = {node_id: load_configuration(target.directory) for node_id, target in self.targets.items()}
         self.definition = configurations["relay"][1]
-        record_fleet(recorder, self.definition, list(self.targets.values()), mode="run")
+        record_fleet(recorder, self.definition, list(self.targets.values()), mode)
         for target in self.targets.values():
             self._ingest_initial_batch(target)
         self.links: list[Link] = [

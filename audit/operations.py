@@ -4,6 +4,7 @@ import json
 import shutil
 import signal
 import time
+from pathlib import Path
 
 from audit.clients import send_request
 from audit.fleet import Fleet, run_command
@@ -44,14 +45,21 @@ def probe_sample_corrections(fleet: Fleet, node_id: str) -> None:
         fleet.recorder.write_record("correction", name=name, expected=expected, **operation)
 
 
-def probe_revocation(fleet: Fleet) -> None:
-    """Hand a revocation to one node and kill it, while a neighbour of the revoked node is down."""
+def probe_revocation(fleet: Fleet, backup: tuple[Path, float] | None = None) -> None:
+    """Hand a revocation to one node and kill it, while a neighbour of the revoked node is down.
+
+    With `backup`, that node is cut off until its disk has been restored, so no neighbour can remind it.
+    """
     directory = fleet.directory.with_name("revocation")  # `enroll` would replace the proxies' addresses.
     shutil.copytree(fleet.directory, directory, ignore=shutil.ignore_patterns("data", "copies"))
     run_command("enroll", directory, directory / "inventory.csv", "--revoke", REVOKED_ID)
     fleet.stop_nodes(signal.SIGKILL, STOPPED_ID)
+    fleet.proxy.blocked_links = frozenset(link for link in fleet.links if backup and INFORMED_ID in link)
     send_request(fleet.targets[INFORMED_ID], "POST", "/v1/revocations", (directory / "revocations.json").read_bytes())
     fleet.stop_nodes(signal.SIGKILL, INFORMED_ID)
+    if backup:
+        fleet.replace_disk(INFORMED_ID, *backup)
+    fleet.proxy.blocked_links = frozenset()
     fleet.start_nodes(INFORMED_ID)
     fleet.start_nodes(STOPPED_ID)
     time.sleep(REVOCATION_ROUNDS * fleet.round_seconds)

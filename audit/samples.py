@@ -47,9 +47,9 @@ class SampleSource:
         """Return the rows from which all prediction requests are drawn, with their labels. None is ingested."""
         return self._render_rows(QUERY_ROW_COUNT, self.create_generator(self.node_id, "queries"))
 
-    def create_test_set(self) -> Arrays:
-        """Return the rows on which the node is scored in every round. None is ingested."""
-        return self._render_rows(TEST_ROW_COUNT, self.create_generator(self.node_id, "test"))
+    def create_test_set(self, name: str = "test") -> Arrays:
+        """Return the rows on which the node is scored in every round, or as many others for another `name`."""
+        return self._render_rows(TEST_ROW_COUNT, self.create_generator(self.node_id, name))
 
     def _render_rows(self, row_count: int, generator: np.random.Generator) -> Arrays:
         latents = generator.uniform(size=(row_count, 2))

@@ -46,9 +46,7 @@ class Schedule:
     def apply_faults(self) -> None:
         fleet = self._fleet
         self._wait_for_agreement("boot")
-        fleet.stop_nodes(signal.SIGTERM, self._restored_id)
-        backup = fleet.copy_node(self._restored_id, "backup"), time.time()
-        fleet.start_nodes(self._restored_id)
+        backup = self._back_up_node(self._restored_id, "backup")
         self._wait_for_agreement("backup")
         self._partition_fleet()
         self._block_one_direction()
@@ -66,10 +64,24 @@ class Schedule:
         probe.send_malformed_messages()
         operations.probe_revocation(fleet)
 
-    def record_exports(self) -> None:
+    def probe_stopped_nodes(self) -> None:
+        """Evaluate the exports, and start copies of single nodes under other conditions."""
+        fleet = self._fleet
         for directories, copy_time, future in self._exports:
             for directory, round_number in zip(directories, future.result(), strict=True):
-                record_export(self._fleet.recorder, self._fleet.targets, directory, round_number, copy_time)
+                record_export(fleet.recorder, fleet.targets, directory, round_number, copy_time)
+        isolated.probe_http_with_token(fleet, FULL_NODE_ID)
+        isolated.probe_wrong_clocks(fleet, FULL_NODE_ID)
+        operations.probe_sample_corrections(fleet, FULL_NODE_ID)
+        reconfiguration.probe_sensor_changes(fleet)
+        reconfiguration.probe_model_changes(fleet, fleet.directory / "copies" / "last" / FULL_NODE_ID / "model.pt2")
+        full_disk.probe_full_disk_starts(fleet, FULL_NODE_ID)
+
+    def _back_up_node(self, node_id: str, copy_name: str) -> tuple[Path, float]:
+        self._fleet.stop_nodes(signal.SIGTERM, node_id)
+        backup = self._fleet.copy_node(node_id, copy_name), time.time()
+        self._fleet.start_nodes(node_id)
+        return backup
 
     def _partition_fleet(self) -> None:
         """Cut one bridge, and kill a node during the cut. After the heal, send bad input until the bound."""
@@ -214,12 +226,14 @@ class Schedule:
         return all(len(sensor_hashes) == 1 for sensor_hashes in hashes.values())
 
 
-def run_schedule(output_directory: Path, seed: int, round_seconds: float) -> None:
+def run_schedule(
+    schedule_type: type[Schedule], mode: str, output_directory: Path, seed: int, round_seconds: float
+) -> None:
     """Deploy the fleet in `output_directory`, and record its history under the fault schedule."""
     recorder = Recorder(output_directory)
-    fleet = Fleet(output_directory / "fleet", recorder, seed, round_seconds)
+    fleet = Fleet(output_directory / "fleet", recorder, seed, round_seconds, mode)
     try:
-        schedule = Schedule(fleet, seed)
+        schedule = schedule_type(fleet, seed)
         workload = Workload([fleet.targets[node_id] for node_id in schedule.node_order], recorder, round_seconds)
         try:
             fleet.start_nodes(*NODE_IDS)
@@ -227,15 +241,9 @@ def run_schedule(output_directory: Path, seed: int, round_seconds: float) -> Non
         finally:
             workload.stop_clients()
         fleet.stop_nodes(signal.SIGTERM, *NODE_IDS)
-        schedule.record_exports()
         for target in fleet.targets.values():
             record_resumed_rounds(recorder, target)
-        isolated.probe_http_with_token(fleet, FULL_NODE_ID)
-        isolated.probe_wrong_clocks(fleet, FULL_NODE_ID)
-        operations.probe_sample_corrections(fleet, FULL_NODE_ID)
-        reconfiguration.probe_sensor_changes(fleet)
-        reconfiguration.probe_model_changes(fleet, fleet.directory / "copies" / "last" / FULL_NODE_ID / "model.pt2")
-        full_disk.probe_full_disk_starts(fleet, FULL_NODE_ID)
+        schedule.probe_stopped_nodes()
     finally:
         fleet.release_resources()
         recorder.sync_file()

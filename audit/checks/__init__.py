@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from audit.checks import answers, availability, durability, exchanges, network, refusals, regression, restarts
+from audit.checks import answers, availability, changes, durability, exchanges, network, refusals, regression, restarts
 from audit.checks.result import Result
 from audit.history import History
 
@@ -45,8 +45,22 @@ FLEET_CHECKS: dict[str, Check] = {
     "full_disk_start": restarts.check_full_disk_start,
     "encoder_versions": refusals.check_encoder_versions,
 }
+# `python -m audit changes` has these, and the fleet's checks that need no probe of `run` and no unbroken log.
+CHANGE_CHECKS: dict[str, Check] = {"pin": changes.check_pin, "promotion": changes.check_promotion}
+_SHARED_CHECK_NAMES = (
+    "sample_correction",
+    "revocation",
+    "exit_status",
+    "group_regression",
+    "node_regression",
+    "budget",
+)
+CHECKS_BY_MODE = {
+    "attach": CLIENT_CHECKS,
+    "run": CLIENT_CHECKS | FLEET_CHECKS,
+    "changes": CLIENT_CHECKS | CHANGE_CHECKS | {name: FLEET_CHECKS[name] for name in _SHARED_CHECK_NAMES},
+}
 
 
 def run_checks(history: History) -> dict[str, Result]:
-    checks = CLIENT_CHECKS | FLEET_CHECKS if history.fleet["mode"] == "run" else CLIENT_CHECKS
-    return {name: check(history) for name, check in checks.items()}
+    return {name: check(history) for name, check in CHECKS_BY_MODE[history.fleet["mode"]].items()}

@@ -13,9 +13,15 @@ BASELINE_ROUND_OFFSETS = (0, 5, 10)  # A report's baseline is the mean of three 
 
 
 def _get_scores(history: History, node_id: str) -> dict[int, float]:
-    """Return the node's mean score over its tasks, for each round in which it answered. The lowest answer counts."""
+    """Return the node's mean score over its tasks, for each round in which it answered. The lowest answer counts.
+
+    An `exemption` covers a node that the audit gave wrong labels, or told to serve a worse encoder.
+    """
     scores: dict[int, float] = {}
+    exemptions = history.get_records("exemption", node_id)
     for record in history.get_replies("score", node_id):
+        if any(item["time"] < record["end_time"] and record["time"] < item["end_time"] for item in exemptions):
+            continue
         round_number, score = record["reply"]["round"], float(np.mean(list(record["reply"]["scores"].values())))
         scores[round_number] = min(score, scores.get(round_number, math.inf))
     return scores

@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 
 from audit.attach import has_running_node
-from audit.checks import CLIENT_CHECKS, FLEET_CHECKS, run_checks
+from audit.checks import CHANGE_CHECKS, CLIENT_CHECKS, FLEET_CHECKS, run_checks
 from audit.history import History, load_history
 from audit.samples import INITIAL_ROW_COUNT, QUERY_ROW_COUNT, extract_needles
 
@@ -353,3 +353,37 @@ def test_attach_waits_while_the_node_list_is_missing_or_holds_only_exited_proces
     for pid, is_running in ((None, False), (exited_process.pid, False), (os.getpid(), True)):
         nodes_path.write_text(json.dumps([{"id": "a", "pid": pid}]))
         assert has_running_node(nodes_path) == is_running
+
+
+def create_change_records(records):
+    """Add a pin of node a from round 3 to round 6, and a promotion."""
+    for answer in select_records(records, "predict", "a", 3, 6):
+        answer["reply"]["signatures"] = [0.0] * QUERY_ROW_COUNT
+    times = {"pin": 3, "unpin": 6, "promotion": 8}
+    return records + [create_operation("change", "a", t, {}, name=name, first_time=t) for name, t in times.items()]
+
+
+@pytest.mark.parametrize(
+    ("check", "kind", "time_range", "fields", "reply_fields"),
+    [
+        ("pin", "predict", (5, 6), {}, {"signatures": [0.01] * QUERY_ROW_COUNT}),
+        ("pin", "status", (12, 13), {}, {"pinned_round": 2}),
+        ("pin", "change", (6, 6), {"status": None}, {}),
+        ("promotion", "status", (29, 30), {}, {"rollout": {"previous_round": 2}}),
+    ],
+)
+def test_change_that_does_not_hold_is_found(records, check, kind, time_range, fields, reply_fields):
+    records = create_change_records(records)
+    result = CHANGE_CHECKS[check](History(records))
+    assert result.observation_count and not result.violations
+    for record in select_records(records, kind, "a", *time_range):
+        record.update(fields)
+        record["reply"].update(reply_fields)
+    assert CHANGE_CHECKS[check](History(records)).violations
+
+
+@pytest.mark.parametrize(("node_id", "end_time", "is_found"), [("a", 26, False), ("a", 25, True), ("b", 26, True)])
+def test_exemption_covers_only_its_node_and_interval(records, node_id, end_time, is_found):
+    select_records(records, "score", "a", 25, 26)[0]["reply"]["scores"] = {"beam": 10.0}
+    records.append(create_record("exemption", 24, node=node_id, end_time=end_time))
+    assert bool(FLEET_CHECKS["node_regression"](History(records)).violations) == is_found

@@ -33,6 +33,12 @@ def test_every_round_up_to_30_is_scored_then_every_fifth_and_the_last(tmp_path):
     assert SyntheticRun(tmp_path, round_count=43).schedule.scored_rounds == [*range(1, 31), 35, 40, 43]
 
 
+def test_a_very_large_fleet_is_probed_only_in_every_fifth_round(tmp_path):
+    groups = [group | {"node_count": 1001} for group in TWO_GROUPS["group"]]
+    schedule = SyntheticRun(tmp_path, group=groups).schedule
+    assert [sum(schedule.is_observed(index, number) for index in range(2002)) for number in (4, 5)] == [200, 2002]
+
+
 @pytest.mark.parametrize(("target_score", "expected_rounds"), [(None, None), (60, 3), (70, 8), (79, 8), (79.5, None)])
 def test_rounds_to_score_is_the_round_from_which_the_score_stays_at_the_target(tmp_path, target_score, expected_rounds):
     synthetic = SyntheticRun(tmp_path).add_models(lambda number, _: {2: 55.0, 7: 65.0}.get(number, 79.0))

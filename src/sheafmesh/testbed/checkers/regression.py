@@ -70,6 +70,16 @@ def find_regressions(
 
 def check_regression(run: Run) -> Iterator[Finding]:
     """Find each group and periodic round in which the ready nodes are over `MAX_LOSS_POINTS` below their best."""
+    for group_name, regression in list_group_regressions(run):
+        detail = (
+            f"{regression.node_count} ready nodes of group {group_name} score {regression.loss_points:.1f} points "
+            f"below their mean of the {BASELINE_SCORE_COUNT} scored rounds up to {regression.baseline_round}"
+        )
+        yield Finding("regression", regression.round, -1, detail)
+
+
+def list_group_regressions(run: Run) -> Iterator[tuple[str, Regression]]:
+    """Yield the group's name with each regression that `check_regression` reports."""
     data_changes, disk_losses = _list_data_changes(run), _DiskLosses(run)
     points: defaultdict[str, defaultdict[int, dict[int, float]]] = defaultdict(lambda: defaultdict(dict))
     periodic_rounds = set(run.schedule.periodic_rounds)
@@ -81,11 +91,7 @@ def check_regression(run: Run) -> Iterator[Finding]:
     reset_rounds = {node: [end for _, end in intervals] for node, intervals in data_changes.items()}
     for group_name, group_points in points.items():
         for regression in find_regressions(group_points, run.schedule.scored_weights, reset_rounds):
-            detail = (
-                f"{regression.node_count} ready nodes of group {group_name} score {regression.loss_points:.1f} points "
-                f"below their mean of the {BASELINE_SCORE_COUNT} scored rounds up to {regression.baseline_round}"
-            )
-            yield Finding("regression", regression.round, -1, detail)
+            yield group_name, regression
 
 
 def _list_data_changes(run: Run) -> dict[int, list[tuple[int, int]]]:

@@ -40,11 +40,10 @@ class Scorer:
         """Observe every due round of the run."""
         shard, node_ids = self._shard, self._shard.deployment.node_ids
         first_time = 0.0 if shard.loss_time is None else shard.get_time()
+        rounds = self._observer.schedule.probed_rounds | set(self._observer.schedule.scored_rounds)
         pending: deque[Future[None]] = deque()
         with ThreadPoolExecutor(1, "evaluation", _lower_thread_priority) as executor:
-            for round_number in sorted(
-                number for number in self._observer.schedule.probed_rounds if number > first_time
-            ):
+            for round_number in sorted(number for number in rounds if number > first_time):
                 datagrams = list(self._receive_captures(round_number))
                 # Readiness is read first, so that a node which catches up meanwhile is not scored on its old model.
                 ready_ids = {node_ids[index] for index in self._node_indices if shard.table["is_ready"][index]}
@@ -66,10 +65,11 @@ class Scorer:
                 yield self._captures.recv(CAPTURE_HEADER.size + MAX_DATAGRAM_BYTES)
 
     def _load_checkpoints(self, round_number: int) -> Iterator[tuple[int, Checkpoint | None]]:
-        """Yield the checkpoint of each node that is serving. One whose database is unreadable has none."""
+        """Yield the checkpoint of each serving node that is due. One whose database is unreadable has none."""
         for index in self._node_indices:
             row = self._shard.table[index]
-            if row["process_id"] and not row["is_paused"] and row["start_time"] <= round_number - START_GRACE_ROUNDS:
+            is_started = row["process_id"] and row["start_time"] <= round_number - START_GRACE_ROUNDS
+            if is_started and not row["is_paused"] and self._observer.schedule.is_observed(index, round_number):
                 checkpoint = None
                 with suppress(StorageError), open_reader(self._shard.get_data_directory(index)) as reader:
                     checkpoint = reader.load_checkpoint()

@@ -55,7 +55,9 @@ class ModelObserver:
                 continue
             if round_number in self.schedule.scored_rounds and node.index in self.schedule.scored_weights:
                 self._score_node(round_number, node.index, model)
-            for sensor, weights in model.encoders.items() if model else ():
+            if model is None or round_number not in self.schedule.probed_rounds:
+                continue
+            for sensor, weights in model.encoders.items():
                 if not self._get_probes(sensor):
                     continue
                 key = (sensor, zlib.crc32(np.ascontiguousarray(weights).data))

@@ -19,7 +19,7 @@ SCORE_INTERVAL_ROUNDS = 5
 MAX_SCORED_NODE_COUNT = 200
 MIN_SCORED_NODES_PER_GROUP = 8
 CAPTURED_NODES_PER_PERIODIC_ROUND = 20
-# After a heal, fleets up to this size are probed in every round of this window.
+# Fleets up to this size are probed in every scored round, and in every round of this window after a heal.
 MAX_FINELY_PROBED_NODE_COUNT = 2_000
 FINE_PROBE_ROUND_COUNT = 20
 
@@ -102,16 +102,22 @@ class Schedule:
     @cached_property
     def probed_rounds(self) -> set[int]:
         """The rounds at which every serving encoder is probed."""
-        rounds = set(self.scored_rounds)
+        is_probed_finely = self._scenario.node_count <= MAX_FINELY_PROBED_NODE_COUNT
+        rounds = set(self.scored_rounds if is_probed_finely else self.periodic_rounds)
         for heal in self.heals:
             heal_round = heal.event.end_time
             if heal.first_evaluated_round is not None:
                 rounds.add(heal.first_evaluated_round)
             if heal.bound_rounds is not None:
                 rounds.add(heal_round + heal.bound_rounds)
-            if self._scenario.node_count <= MAX_FINELY_PROBED_NODE_COUNT:
+            if is_probed_finely:
                 rounds.update(range(heal_round, heal_round + FINE_PROBE_ROUND_COUNT + 1))
         return {round_number for round_number in rounds if round_number <= self._scenario.round_count}
+
+    def is_observed(self, index: int, round_number: int) -> bool:
+        """Return whether the node's model is probed or scored at that round."""
+        is_scored = index in self.scored_weights and round_number in self.scored_rounds
+        return is_scored or round_number in self.probed_rounds
 
     @cached_property
     def catch_up_bound_rounds(self) -> int:

@@ -11,7 +11,7 @@ import numpy as np
 
 from sheafmesh.storage.types import SampleBatch
 from sheafmesh.testbed.checkers import find_violations
-from sheafmesh.testbed.checkers.regression import BASELINE_SCORE_COUNT
+from sheafmesh.testbed.checkers.regression import BASELINE_SCORE_COUNT, list_group_regressions
 from sheafmesh.testbed.checkers.run import Run
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.scenario import Scenario
@@ -48,6 +48,7 @@ class _LongObserver(RecordingObserver):
             if index % SPARSE_SCORING_STRIDE
             and not any(-DENSE_SCORING_ROUNDS / 5 <= number - start <= DENSE_SCORING_ROUNDS for start in change_times)
         } - heal_rounds
+        schedule.scored_rounds = [number for number in schedule.periodic_rounds if number in schedule.probed_rounds]
 
     def observe_error(self, error: Exception) -> None:
         raise error
@@ -88,6 +89,7 @@ def run_schedule(schedule: LongSchedule, overrides: Sequence[str] = ()) -> SeedR
         for findings in find_violations(run).values():
             for finding in findings:
                 result.add_finding(run, finding)
+        result.worst_loss_points = max((item.loss_points for _, item in list_group_regressions(run)), default=0.0)
         if schedule.labelling_round is not None:
             _check_gain(run, schedule.labelling_round, result)
     result.coverage["served_rounds"] = serving.served_round_count

@@ -70,8 +70,9 @@ class RecordingObserver(Observer):
                 self._recorder.record_request(
                     host.id, round_number, 0.0, self._request_prediction(host, round_number), round_number
                 )
-                models.append((host.id, host.node.served.model if host.node.served else None))
-        if round_number in self._models.schedule.probed_rounds:
+                if self._models.schedule.is_observed(host.index, round_number):
+                    models.append((host.id, host.node.served.model if host.node.served else None))
+        if models:
             self._models.observe_models(round_number, models, ready_ids)
         self._recorder.flush()
 

@@ -29,6 +29,8 @@ class SeedResult:
     seed: int
     failures: list[str] = field(default_factory=list)
     coverage: Counter[str] = field(default_factory=Counter)
+    worst_loss_points: float = 0.0
+    """The largest `regression` of a group."""
 
     def add_finding(self, run: Run, finding: Finding) -> None:
         """Count a checker's finding as a failure."""
@@ -39,6 +41,7 @@ class SeedResult:
         """Return evenly spaced failures, under the options that reproduce them."""
         kinds = ", ".join(sorted({failure.partition(":")[0] for failure in self.failures}))
         title = f"seed {self.seed} has {len(self.failures)} failures ({kinds}); "
+        title += f"a group loses {self.worst_loss_points:.1f} points; " if self.worst_loss_points else ""
         title += f"reproduce them with --first-seed {self.seed} --seed-count 1"
         stride = math.ceil(len(self.failures) / MAX_PRINTED_FAILURE_COUNT) or 1
         return "\n  ".join([title, *self.failures[::stride]])
@@ -78,16 +81,19 @@ def search_seeds(
     # The longest runs start first, so that no worker is left with one at the end.
     ordered_seeds = sorted(seeds, key=lambda seed: -draw_scenario(seed).round_count)
     coverage: Counter[str] = Counter()
-    failed_seeds = []
+    failed_seeds, worst_loss_points = [], 0.0
     with multiprocessing.get_context("fork").Pool(min(arguments.workers, len(seeds))) as pool:
         for finished_count, result in enumerate(pool.imap_unordered(run_seed, ordered_seeds), 1):
             if finished_count % max(1, len(seeds) // PROGRESS_REPORT_COUNT) == 0:
                 print(f"{finished_count} of {len(seeds)} seeds finished", flush=True)
             coverage.update(result.coverage)
+            worst_loss_points = max(worst_loss_points, result.worst_loss_points)
             if result.failures:
                 failed_seeds.append(result.seed)
                 print(result.format_failures(), flush=True)
     print("coverage:", ", ".join(f"{name} {count}" for name, count in sorted(coverage.items())))
+    if worst_loss_points:
+        print(f"the largest loss of a group is {worst_loss_points:.1f} points")
     elapsed_seconds = time.monotonic() - start_seconds
     print(f"{len(failed_seeds)} of {len(seeds)} seeds failed in {elapsed_seconds:.0f} s: {sorted(failed_seeds)}")
     sys.exit(1 if failed_seeds else 0)

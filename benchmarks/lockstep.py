@@ -41,7 +41,7 @@ UNCOMPRESSED_BYTES = 10**9
 class PartialSum:
     factor: Factor
     weight: int
-    label_count: int
+    labels: LabelSummary
     contributor_count: int = 1
 
     def add(self, other: "PartialSum | None") -> "PartialSum":
@@ -51,7 +51,7 @@ class PartialSum:
         return PartialSum(
             self.factor + other.factor,
             self.weight + other.weight,
-            self.label_count + other.label_count,
+            self.labels.merge(other.labels),
             contributor_count,
         )
 
@@ -91,7 +91,7 @@ class EncoderLog:
         weighted_update = self.feedback[index].add_residual(privacy.discount_weight(update, snr), self.basis)
         delta, weight = outer.weigh_update(weighted_update)
         factor = privacy.add_noise(self.codec.project(delta, self.basis), snr, self.codec, self.basis, self.rng)
-        return PartialSum(factor, weight, LabelSummary.from_update(privacy.discount_labels(update, snr)).label_count)
+        return PartialSum(factor, weight, LabelSummary.from_update(update, snr))
 
     def append_entry(self, contributions: dict[int, PartialSum]) -> None:
         """Sum the round's contributions. Those from beyond `late_depth` count in the next entry."""
@@ -101,7 +101,7 @@ class EncoderLog:
         self.late_sum = self.sum_along_tree(late)
         codec, basis, index, encoded = self.codec, self.basis, self.basis.index + 1, b""
         if total:
-            self.progress = self.progress.advance(total.weight, total.label_count, total.weight, len(self.feedback))
+            self.progress = total.labels.advance_progress(self.progress, total.weight)
             encoded = outer.build_entry_factor(
                 codec, total.factor, total.weight, basis, self.progress, pretrained_fraction=self.pretrained_fraction
             )

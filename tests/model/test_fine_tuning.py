@@ -68,7 +68,7 @@ def run_lone_node(config, samples, round_count):
         delta, weight = outer.weigh_update(result.updates["position"])
         basis, progress = (
             codec.derive_basis(factor, index, 4000),
-            progress.advance(weight, len(samples), weight, weight),
+            progress.record_step(weight, weight, weight).record_labels(len(samples)),
         )
         factor = outer.build_entry_factor(
             codec,

@@ -63,7 +63,8 @@ def test_node_without_labels_has_no_heads_and_no_updates():
 
     result = train_one_round(config, SampleBatch(render_samples(config, 20).inputs, {}))
 
-    assert (result.model.private, result.updates, result.held_out_score) == ({}, {}, None)
+    assert (result.model.private, result.held_out_score) == ({}, None)
+    assert not any(update.label_count or update.delta.any() for update in result.updates.values())
 
 
 def test_dead_sensor_gets_no_update():

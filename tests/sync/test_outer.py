@@ -37,7 +37,7 @@ codec, factor, progress = FactorCodec({LAYOUT}), b"", Progress()
 weights, *factors = map(bytes.fromhex, sys.stdin.read().split())
 replica = Replica.create(np.frombuffer(weights, np.float32))
 for index, next_factor in enumerate(factors):
-    progress = progress.advance(400, 1000 if index < 40 else 500, 400, 400)
+    progress = progress.record_step(400, 400 if index < 40 else 200, 400).record_labels(1000)
     replica = apply_entry(replica, codec, next_factor, codec.derive_basis(factor, index, {TARGET_BYTES}), progress)
     factor = next_factor
 snapshot = decode_snapshot(encode_snapshot(replica, codec.layout), codec.layout)
@@ -58,7 +58,7 @@ def train_log(steps):
     replicas, factors, basis = [Replica.create(draw_weights(0))], [], CODEC.derive_basis(b"", 0, TARGET_BYTES)
     progress = Progress()
     for index, (optimum, label_count) in enumerate(steps, 1):
-        progress = progress.advance(400, label_count, 400, 400)
+        progress = progress.record_step(400, 400 * label_count // 1000, 400).record_labels(label_count)
         factor_sum = 400 * CODEC.project(0.3 * (optimum - replicas[-1].weights), basis)
         factors.append(build_entry_factor(CODEC, factor_sum, 400, basis, progress))
         replicas.append(apply_entry(replicas[-1], CODEC, factors[-1], basis, progress))

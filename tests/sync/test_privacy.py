@@ -12,7 +12,7 @@ from sheafmesh.sync.privacy import (
     PrivacyAccount,
     add_noise,
     compute_budget,
-    discount_labels,
+    compute_present_fraction,
     discount_weight,
 )
 
@@ -77,11 +77,11 @@ def test_every_side_of_every_matrix_gets_noise_at_the_snr():
     assert np.array_equal(add_noise(factor, inf, CODEC, BASIS, rng), factor)
 
 
-@pytest.mark.parametrize("discount", [discount_labels, discount_weight])
-def test_a_noisier_update_counts_less(discount):
+def test_a_noisier_update_counts_less():
     update = EncoderUpdate(np.zeros(1, np.float32), 50, 0.8)
-    assert 0 < discount(update, 0.1).reliability < discount(update, 2).reliability < 0.8
-    assert discount(update, inf).reliability == 0.8
+    assert 0 < discount_weight(update, 0.1).reliability < discount_weight(update, 2).reliability < 0.8
+    assert discount_weight(update, inf).reliability == 0.8
+    assert 0 < compute_present_fraction(0.1) < compute_present_fraction(2) < compute_present_fraction(inf) == 1
 
 
 def test_the_noise_seed_depends_on_the_secret_key_and_on_the_boot_id():

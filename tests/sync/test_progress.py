@@ -1,3 +1,4 @@
+import math
 import random
 
 import pytest
@@ -5,9 +6,10 @@ import pytest
 from sheafmesh.sync.progress import Progress
 
 
-def advance_steps(progress, step_count, label_count, holder_weight, stored_weight=None):
+def advance_steps(progress, step_count, label_count, holder_weight, stored_weight=None, withdrawn_weight=0):
     for _ in range(step_count):
-        progress = progress.advance(holder_weight, label_count, holder_weight, stored_weight or holder_weight)
+        progress = progress.record_step(holder_weight, holder_weight, stored_weight or holder_weight, withdrawn_weight)
+        progress = progress.record_labels(label_count)
     return progress
 
 
@@ -26,13 +28,13 @@ def test_young_branch_with_many_labels_overtakes_an_old_one_only_after_it_has_tr
 def test_one_more_step_at_a_fork_rarely_raises_the_evidence_level():
     progress, levels = TRAINED, set()
     for label_count in range(1000, 2000):
-        progress = progress.advance(100, label_count, 100, 100)
+        progress = advance_steps(progress, 1, label_count, 100)
         levels.add(progress.evidence_level)
     assert 5 <= len(levels) <= 12
 
 
 def test_branch_that_loses_labels_keeps_its_evidence_and_trains_less():
-    remainders = [advance_steps(TRAINED, 500, label_count, 96) for label_count in (30, 500, 960)]
+    remainders = [advance_steps(TRAINED, 500, count, math.isqrt(10 * count)) for count in (30, 500, 960)]
     assert {remainder.evidence for remainder in remainders} == {TRAINED.evidence}
     fractions = [remainder.training_fraction for remainder in remainders]
     assert 0 < fractions[0] < 0.03 < fractions[1] < 0.5 < fractions[2] == 1
@@ -91,3 +93,23 @@ def test_anchor_follows_a_gradual_loss_of_holders_but_not_a_flapping_link():
 
     assert count_renewals(range(100, 10, -1)) == 8
     assert count_renewals(([30] * 10 + [70] * 10) * 20) == 1
+
+
+@pytest.mark.parametrize("remaining_weight", [20, 100], ids=["deleted", "relabelled"])
+def test_withdrawn_labels_restart_the_schedule_once_and_anchor_nothing(remaining_weight):
+    corrected = advance_steps(TRAINED, 10, remaining_weight**2 // 10, remaining_weight, withdrawn_weight=80)
+    assert corrected.training_fraction == 1
+    assert corrected.step_count < 20
+    assert corrected.evidence >= TRAINED.evidence
+    after_lost_survey = advance_steps(corrected, 50, 40, remaining_weight)
+    assert advance_steps(after_lost_survey, 1, 40, remaining_weight, withdrawn_weight=80).step_count > 60
+
+
+def test_withdrawal_does_not_release_the_anchor_of_absent_holders():
+    assert advance_steps(TRAINED, 50, 20, 10, withdrawn_weight=30).training_fraction < 0.5
+
+
+def test_evidence_grows_without_steps_only_on_a_branch_that_has_trained():
+    young = advance_steps(Progress(), 5, 1000, 100)
+    assert young.record_labels(1000).evidence > young.evidence
+    assert Progress().record_labels(1000) == Progress()

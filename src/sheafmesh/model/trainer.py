@@ -64,7 +64,7 @@ class Trainer:
         """
         config, buffer, plan = self._config, self.buffer, plan or TrainingPlan()
         if not len(buffer.samples):
-            return TrainingResult(ModelState(encoders, private), {}, None)
+            return TrainingResult(ModelState(encoders, private), self._create_empty_updates(encoders), None)
         torch.default_generator.manual_seed(int(self._rng.integers(2**63)))
         self._scheduler.start_job()
         corrected, indices = self._head_trainer.start_round(
@@ -90,6 +90,7 @@ class Trainer:
                 fitted.reliability,
                 buffer.compute_fingerprint(sensor),
                 training_set.compute_trained_fraction(sensor),
+                buffer.withdrawn_row_count,
             )
             for sensor, delta in self._optimizer.take_deltas().items()
         }
@@ -102,6 +103,11 @@ class Trainer:
             sum(rows.failures.finish_round(rows.first_row) for rows in self._sensors.values()),
             fitted.scored_rows,
         )
+
+    def _create_empty_updates(self, encoders: Mapping[str, FloatArray]) -> dict[str, EncoderUpdate]:
+        """Return updates without labels, which report that all samples were deleted."""
+        count = self.buffer.withdrawn_row_count
+        return {sensor: EncoderUpdate(np.zeros_like(encoders[sensor]), 0, withdrawn_count=count) for sensor in encoders}
 
     def _load_samples(self, private: Mapping[str, FloatArray]) -> dict[str, FloatArray]:
         """Return `private` with the input stages' states for the buffered samples, and without its code heads."""

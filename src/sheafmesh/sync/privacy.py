@@ -84,9 +84,9 @@ def discount_weight(update: EncoderUpdate, snr: float) -> EncoderUpdate:
     return replace(update, reliability=update.reliability / (1 + PARAMETERS.half_weight_snr / snr))
 
 
-def discount_labels(update: EncoderUpdate, snr: float) -> EncoderUpdate:
-    """Return `update` as it is counted. A branch whose holders' budgets run out loses labels, and so is anchored."""
-    return replace(update, reliability=update.reliability / (1 + PARAMETERS.half_label_snr / snr) if snr else 0.0)
+def compute_present_fraction(snr: float) -> float:
+    """Return the fraction of a holder's labels that count as present. A branch is anchored as budgets run out."""
+    return 1 / (1 + PARAMETERS.half_label_snr / snr) if snr else 0.0
 
 
 def add_noise(factor: Factor, snr: float, codec: FactorCodec, basis: Basis, rng: np.random.Generator) -> Factor:

@@ -1,12 +1,14 @@
 from sheafmesh.testbed.simulator.simulation import create_simulation
 
+# With this many samples a holder has no privacy budget to spend, so it contributes in every round.
+UNLIMITED_SAMPLE_COUNT = 420
 
-def create_line(sensor_sets, topology="line", **keys):
+
+def create_line(sensor_sets, topology="line", sample_count=30, **keys):
     """Return a lossless simulation in which node i holds `sensor_sets[i]`."""
     group = {"name": "n", "node_count": len(sensor_sets), "sensor_sets": sensor_sets, "packet_loss": 0}
-    group |= {"sample_count_range": [30, 30]}
-    overrides = ["encoder.sync=log", "encoder.privacy=off"]  # Every holder contributes in every round.
-    return create_simulation(overrides, group=[group], topologies={"main-area": topology}, **keys)
+    group |= {"sample_count_range": [sample_count] * 2}
+    return create_simulation(["encoder.sync=log"], group=[group], topologies={"main-area": topology}, **keys)
 
 
 def get_encoder_statuses(simulation, sensor="camera"):

@@ -17,7 +17,7 @@ from sheafmesh.sync.log.messages import (
     SubtreeStatistics,
     encode_messages,
 )
-from tests.sync.log.support import create_line, get_encoder_statuses, is_agreed, run_round
+from tests.sync.log.support import UNLIMITED_SAMPLE_COUNT, create_line, get_encoder_statuses, is_agreed, run_round
 
 NAME = bytes(8)
 LOG_ID = get_log_ids(compute_encoder_digests(create_line(["camera"] * 3).deployment.fleet))["camera"]
@@ -61,7 +61,7 @@ def test_arbitrary_payloads_from_a_certified_peer_are_counted_and_harm_nothing()
 
 @pytest.mark.parametrize("corruption", ["huge", "nan"])
 def test_invalid_sum_is_refused_and_reaches_no_model(monkeypatch, caplog, corruption):
-    simulation = create_line(["camera"] * 4)
+    simulation = create_line(["camera"] * 4, sample_count=UNLIMITED_SAMPLE_COUNT)
     run_round(simulation, 6)
     bad_index = max((0, 3), key=lambda index: get_encoder_statuses(simulation)[index].depth)
     (bad_holder,) = simulation.hosts[bad_index].node._engine._holders.values()

@@ -14,7 +14,15 @@ from sheafmesh.sync.log.messages import (
     decode_messages,
 )
 from sheafmesh.sync.log.parameters import CATCH_UP
-from tests.sync.log.support import count_events, create_line, cut_link, get_encoder_statuses, is_agreed, run_round
+from tests.sync.log.support import (
+    UNLIMITED_SAMPLE_COUNT,
+    count_events,
+    create_line,
+    cut_link,
+    get_encoder_statuses,
+    is_agreed,
+    run_round,
+)
 
 KEY = (Kind.SNAPSHOT, bytes(8))
 
@@ -93,7 +101,9 @@ def set_snapshot_interval(monkeypatch, entry_count):
 
 def test_snapshot_download_outlasts_several_newer_snapshots(monkeypatch):
     set_snapshot_interval(monkeypatch, 4)
-    simulation = create_line(["camera"] * 2, parameter_count=300_000, budget_bytes=13_000)
+    simulation = create_line(
+        ["camera"] * 2, parameter_count=300_000, budget_bytes=13_000, sample_count=UNLIMITED_SAMPLE_COUNT
+    )
     simulation.run_until(-1)
     simulation.hosts[1].kill_process()
     run_round(simulation, 14)
@@ -108,7 +118,9 @@ def test_snapshot_download_outlasts_several_newer_snapshots(monkeypatch):
 
 def test_losing_side_replays_the_winner_although_both_took_snapshots(monkeypatch):
     set_snapshot_interval(monkeypatch, 12)
-    simulation = create_line(["camera"] * 4, parameter_count=150_000, budget_bytes=16_000)
+    simulation = create_line(
+        ["camera"] * 4, parameter_count=150_000, budget_bytes=16_000, sample_count=UNLIMITED_SAMPLE_COUNT
+    )
     run_round(simulation, 6)
     cut_link(simulation, 0, 1)
     run_round(simulation, 22)

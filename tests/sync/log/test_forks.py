@@ -70,6 +70,6 @@ def test_side_with_more_labels_wins_against_one_with_more_nodes():
 @pytest.mark.parametrize(("age_rounds", "is_pilot_replaced"), [(4, False), (25, True)])
 def test_district_with_more_labels_replaces_a_pilot_only_after_it_has_trained(age_rounds, is_pilot_replaced):
     simulation = create_fleet(2, 1000, ("join", "away", 0, 50 - age_rounds), ("partition", "away", 0, 50))
-    run_round(simulation, 68)
+    run_round(simulation, 62)
     assert is_agreed(simulation)
     assert ("branch_switches" in simulation.hosts[0].get_status().counters) == is_pilot_replaced

@@ -33,3 +33,9 @@ def test_one_file_on_many_holders_counts_once():
 def test_unpredictable_labels_count_less():
     summaries = [summarize_holder(1000, 1, reliability=0.05), summarize_holder(100, 2)]
     assert reduce(LabelSummary.merge, summaries).label_count == 150
+
+
+def test_spent_holder_counts_as_evidence_but_not_as_present():
+    update = EncoderUpdate(np.zeros(1, np.float32), 49)
+    assert LabelSummary.from_update(update, snr=0, has_contributed=True) == LabelSummary(49, 0, 7)
+    assert LabelSummary.from_update(update, snr=0) == LabelSummary(0, 0, 7)

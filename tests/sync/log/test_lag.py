@@ -7,7 +7,7 @@ from sheafmesh.sync.log.entry import GENESIS, Entry, EntryFields
 from sheafmesh.sync.log.lag import LagMeter, compute_fleet_lag
 from sheafmesh.sync.log.messages import SubtreeStatistics
 from sheafmesh.sync.log.state import FloodPosition
-from tests.sync.log.support import create_line, cut_link, is_agreed, run_round
+from tests.sync.log.support import UNLIMITED_SAMPLE_COUNT, create_line, cut_link, is_agreed, run_round
 
 
 def create_entry(index, term=1):
@@ -58,7 +58,9 @@ def test_fleet_lag_is_a_mean_over_all_holders_whose_peak_decays_to_zero():
 
 
 def test_recurring_outages_shorten_the_steps_of_a_long_log():
-    stable, flapping = (create_line(["camera", "radar", "camera"]) for _ in range(2))
+    stable, flapping = (
+        create_line(["camera", "radar", "camera"], sample_count=UNLIMITED_SAMPLE_COUNT) for _ in range(2)
+    )
     for start_round in range(10, 58, 12):
         run_round(flapping, start_round)
         cut_link(flapping, 1, 2)

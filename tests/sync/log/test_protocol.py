@@ -7,7 +7,15 @@ import pytest
 from sheafmesh.sync.log import builder, candidate, chain, entry, probe
 from sheafmesh.sync.log.entry import GENESIS, Entry, EntryFields
 from sheafmesh.sync.outer import Replica
-from tests.sync.log.support import count_events, create_line, cut_link, get_encoder_statuses, is_agreed, run_round
+from tests.sync.log.support import (
+    UNLIMITED_SAMPLE_COUNT,
+    count_events,
+    create_line,
+    cut_link,
+    get_encoder_statuses,
+    is_agreed,
+    run_round,
+)
 
 
 @pytest.fixture
@@ -24,7 +32,7 @@ def contributor_counts(monkeypatch):
 
 
 def test_every_holder_counts_once_in_each_entry(contributor_counts):
-    simulation = create_line(["camera"] * 6)
+    simulation = create_line(["camera"] * 6, sample_count=UNLIMITED_SAMPLE_COUNT)
     run_round(simulation, 12)
     assert contributor_counts[-4:] == [6] * 4
     assert is_agreed(simulation)
@@ -167,7 +175,7 @@ def test_oldest_new_log_wins_and_an_established_one_wins_by_weight():
 
 def test_distant_holders_stop_contributing_once_enough_are_on_time(monkeypatch, contributor_counts):
     monkeypatch.setattr(entry, "SUMS", dataclasses.replace(entry.SUMS, sufficient_contributor_count=3))
-    simulation = create_line(["camera"] * 24, round_seconds=1.5)
+    simulation = create_line(["camera"] * 24, round_seconds=1.5, sample_count=UNLIMITED_SAMPLE_COUNT)
     run_round(simulation, 20)
     depths = sorted(status.depth for status in get_encoder_statuses(simulation).values())
     assert depths[-1] >= 11
@@ -197,7 +205,7 @@ def test_sequencer_role_moves_where_most_holders_are_beyond_the_horizon(monkeypa
 
 
 def test_lost_announcement_on_a_line_is_repaired_before_the_next_hello():
-    simulation = create_line(["camera", "radar", "camera"])
+    simulation = create_line(["camera", "radar", "camera"], sample_count=UNLIMITED_SAMPLE_COUNT)
     run_round(simulation, 12)
     sequencer_index, other_index = sorted((0, 2), key=lambda index: get_encoder_statuses(simulation)[index].depth)
     simulation.blocked_links.add((sequencer_index, 1))

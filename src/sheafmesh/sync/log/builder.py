@@ -50,12 +50,10 @@ class EntryBuilder:
         parent, index = head.fields, head.index + 1
         factor, weight, contributor_count = b"", 0, 0
         mean_lag = compute_fleet_lag(parent, statistics)
-        progress, support = parent.progress, parent.support + 1
         if total is not None:
             weight, contributor_count = total.weight, total.contributor_count
-            labels = statistics.labels
-            progress = progress.advance(weight, labels.label_count, labels.holder_weight, labels.stored_weight)
-            support += round(progress.training_fraction * labels.label_count)
+        progress = statistics.labels.advance_progress(parent.progress, weight)
+        support = parent.support + 1 + round(progress.training_fraction * statistics.labels.label_count)
         max_rate = compute_max_rate(mean_lag / FRACTION_UNITS, progress.step_count)
         if total is not None:
             basis = self._store.get_basis(head)

@@ -15,11 +15,13 @@ from sheafmesh.model.state import EncoderUpdate
 from sheafmesh.sync.engine import SyncContext
 from sheafmesh.sync.feedback import ErrorFeedback
 from sheafmesh.sync.log.entry import GENESIS, Entry
+from sheafmesh.sync.log.labels import LabelSummary
 from sheafmesh.sync.log.parameters import SUMS
 from sheafmesh.sync.log.route import is_beyond_horizon
 from sheafmesh.sync.log.state import FloodPosition
 from sheafmesh.sync.log.store import ObjectStore
 from sheafmesh.sync.log.sums import Accumulator, Part
+from sheafmesh.sync.log.withdrawals import WithdrawalCounter
 from sheafmesh.sync.outer import weigh_update
 from sheafmesh.sync.privacy import PrivacyAccount, compute_budget, discount_weight
 
@@ -47,19 +49,27 @@ class Contributor:
         self._stored_exposure: float | None = _EXPOSURE_RECORD.unpack(record)[0] if record else None
         self._has_had_peers = record is not None or context.port.has_peers()
         self._account = PrivacyAccount(self._stored_exposure or 0.0)
+        self._withdrawals = WithdrawalCounter(sensor, context.records)
         self.private_log_key = f"{sensor}/private/log"
         self.is_log_private = self._is_private_record_stored = self.private_log_key in context.records
 
     def compute_snr(self, update: EncoderUpdate, base: Entry) -> float:
         """Return the signal-to-noise ratio at which `update` may be contributed. It is 0 if it may not."""
         self._has_had_peers |= self._port.has_peers()
+        if not update.label_count:
+            return 0.0
         if not (self._is_protected and self._has_had_peers):
             return inf
         return self._account.compute_snr(update, self._store.get_basis(base))
 
+    def summarize_labels(self, update: EncoderUpdate, base: Entry) -> LabelSummary:
+        """Return the holder's part of the survey. Call it once for each update."""
+        snr, withdrawn_weight = self.compute_snr(update, base), self._withdrawals.record_update(update)
+        return LabelSummary.from_update(update, snr, self._account.exposure > 0, withdrawn_weight)
+
     def take_records(self) -> dict[str, bytes | None]:
         """Return the changed records. The account's exists only if the node has ever had a peer."""
-        records: dict[str, bytes | None] = {}
+        records = self._withdrawals.take_records()
         if self.is_log_private and not self._is_private_record_stored:
             self._is_private_record_stored, records[self.private_log_key] = True, b"1"
         exposure = self._account.get_reserved_exposure()

@@ -127,4 +127,8 @@ def _compute_hash(data: bytes) -> bytes:
     return hashlib.blake2b(data, digest_size=HASH_BYTES).digest()
 
 
-GENESIS = Entry.create(EntryFields())
+# Stored logs name the hash of these bytes, so they stay as they were before any field was appended.
+_GENESIS_DATA = bytes.fromhex(
+    "dc001400cf3fffffffffffffffc4080000000000000000c0000000a0c0009900000000000000009491646464c20000000000000000c400"
+)
+GENESIS = Entry(EntryFields(), _GENESIS_DATA, _compute_hash(_GENESIS_DATA))

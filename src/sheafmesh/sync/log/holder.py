@@ -18,7 +18,6 @@ from sheafmesh.sync.log.sequencer import Sequencer
 from sheafmesh.sync.log.state import Role
 from sheafmesh.sync.log.weights import HolderWeights
 from sheafmesh.sync.outer import compute_pretrained_fraction
-from sheafmesh.sync.privacy import discount_labels
 
 
 class Holder(Participant):
@@ -111,8 +110,7 @@ class Holder(Participant):
         base = weights.chain.tip
         if update is not None:
             self._sequencer.candidate.set_label_count(update.label_count)
-            snr = self._contributor.compute_snr(update, base)
-            self._labels = LabelSummary.from_update(discount_labels(update, snr))
+            self._labels = self._contributor.summarize_labels(update, base)
             self._labels_expiry_time = time + SUMS.label_lifetime_rounds
         self._follower.take_replay(weights, time)
         if base.hash in self._follower.chain.offsets and self._state.is_at_head:

@@ -7,6 +7,8 @@ import msgspec
 
 from sheafmesh.model.state import EncoderUpdate
 from sheafmesh.sync.log.entry import Count
+from sheafmesh.sync.privacy import compute_present_fraction
+from sheafmesh.sync.progress import Progress
 
 _MAX_TRACKED_SET_COUNT = 3
 
@@ -22,26 +24,32 @@ class SampleSet(msgspec.Struct, array_like=True, frozen=True):
 class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
     """`label_count` is exact without copies. Copies are detected among `largest_sets`, by labels times holders.
 
-    `holder_weight` is the sum of the square roots of the holders' label counts. `stored_weight` is that sum without
-    any discount, so it includes the holders that do not contribute.
+    A holder's weight is the square root of its label count. `label_count` covers the holders that contribute or have
+    contributed, `holder_weight` those that contribute now, and `stored_weight` all, without any discount.
+    `withdrawn_weight` is of all labels that the holders have ever deleted or relabelled.
     """
 
     label_count: Count = 0
     holder_weight: Count = 0
     stored_weight: Count = 0
     largest_sets: Annotated[tuple[SampleSet, ...], msgspec.Meta(max_length=_MAX_TRACKED_SET_COUNT)] = ()
+    withdrawn_weight: Count = 0
 
     @classmethod
-    def from_update(cls, update: EncoderUpdate) -> "LabelSummary":
-        """Return one holder's summary. Labels that its model cannot predict count less, and not at reliability 0."""
-        stored_weight = math.isqrt(update.label_count)
-        if not update.reliability:
-            return cls(stored_weight=stored_weight)
-        label_count = max(1, round(update.reliability * update.label_count))
-        sample_set = SampleSet(update.sample_fingerprint, label_count, 1)
-        return cls(
-            label_count, math.isqrt(label_count), stored_weight, (sample_set,) if update.sample_fingerprint else ()
-        )
+    def from_update(
+        cls, update: EncoderUpdate, snr: float = math.inf, has_contributed: bool = False, withdrawn_weight: int = 0
+    ) -> "LabelSummary":
+        """Return the summary of a holder that may contribute at `snr`. Unpredictable labels count less."""
+        label_count = math.ceil(update.reliability * update.label_count) if snr or has_contributed else 0
+        holder_weight = math.isqrt(math.ceil(label_count * compute_present_fraction(snr)))
+        sets = (SampleSet(update.sample_fingerprint, label_count, 1),) if update.sample_fingerprint else ()
+        return cls(label_count, holder_weight, math.isqrt(update.label_count), sets, withdrawn_weight)
+
+    def advance_progress(self, progress: Progress, weight: int) -> Progress:
+        """Return the progress after an entry with this survey, whose contributions have `weight` in all."""
+        if weight:
+            progress = progress.record_step(weight, self.holder_weight, self.stored_weight, self.withdrawn_weight)
+        return progress.record_labels(self.label_count)
 
     def merge(self, other: "LabelSummary") -> "LabelSummary":
         """Return the summary of both subtrees."""
@@ -63,4 +71,5 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
             max(0, holder_weight),
             max(0, stored_weight),
             tuple(largest_sets[:_MAX_TRACKED_SET_COUNT]),
+            self.withdrawn_weight + other.withdrawn_weight,
         )

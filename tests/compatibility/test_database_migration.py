@@ -14,7 +14,8 @@ from sheafmesh.storage.store import Store
 from sheafmesh.storage.types import SampleSelection
 
 KILLED_STATUS = 9
-MIGRATION_STATEMENT_COUNT = len(schema.MIGRATE_TO_VERSION_2) + 4  # With BEGIN, COMMIT and two for the manifest.
+# With BEGIN, COMMIT, two for the manifest, and one each to read the samples and the tombstones.
+MIGRATION_STATEMENT_COUNT = sum(map(len, schema.MIGRATIONS.values())) + 6
 
 
 def read_format_version(config):
@@ -31,9 +32,9 @@ def exit_during_migration(config, statement_count):
         if len(statements) > statement_count:
             os._exit(KILLED_STATUS)
 
-    def migrate_and_exit(store):
+    def migrate_and_exit(store, *arguments):
         store._connection.set_trace_callback(record_statement)
-        migrate_tables(store)
+        migrate_tables(store, *arguments)
         os._exit(KILLED_STATUS)
 
     Store._migrate_tables = migrate_and_exit
@@ -50,7 +51,7 @@ def test_crash_at_any_statement_leaves_a_whole_database_of_either_version(nodes,
             os._exit(0)
     assert os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]) == KILLED_STATUS
 
-    assert read_format_version(config) == (2 if statement_count == MIGRATION_STATEMENT_COUNT else 1)
+    assert read_format_version(config) == (3 if statement_count == MIGRATION_STATEMENT_COUNT else 1)
     with DiskStore(config) as store:
         assert (store.load_checkpoint().round, store.load_sample_ids()) == (expected["round"], expected["sample_ids"])
         assert store.delete_samples(SampleSelection(until=1)) == 120

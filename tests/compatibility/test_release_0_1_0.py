@@ -9,10 +9,13 @@ from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from sheafmesh.cli import app
+from sheafmesh.config import TaskDefinition
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.node.checkpoint import restore_model
+from sheafmesh.runtime.samples.batches import validate_samples
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.reader import open_reader
+from sheafmesh.storage.types import SampleSelection
 from tests.compatibility import samples
 from tests.runtime.support import NodeProcess, find_free_address, wait_until
 
@@ -69,3 +72,15 @@ def test_upgraded_fleet_and_a_wiped_node_keep_their_accuracy(nodes):
 
     for node_id, source_id in (("roof", "roof"), ("bus", "bus"), ("pole", "roof")):
         assert samples.compute_accuracy(scores[node_id], TEST_ARRAYS) >= nodes[source_id][1]["accuracy"] - 2, node_id
+
+
+@pytest.mark.parametrize("node_id", ["roof", "pole"], ids=["given ids", "derived ids"])
+def test_rows_with_a_new_task_are_the_samples_of_that_release(nodes, node_id):
+    config, expected = nodes[node_id]
+    tasks = {**config.fleet.tasks, "speed": TaskDefinition(factory="regression")}
+    config = replace(config, fleet=replace(config.fleet, tasks=tasks), tasks=tuple(tasks))
+    arrays = samples.create_node_arrays(node_id) | {"speed": np.ones(120)}
+    with DiskStore(config) as store:
+        store.delete_samples(SampleSelection(ids=expected["sample_ids"][:20]))
+        receipt = store.add_samples(*validate_samples(config, arrays))
+    assert (receipt.sample_count, receipt.extended_count, receipt.previously_deleted_count) == (100, 100, 20)

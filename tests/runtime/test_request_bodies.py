@@ -144,7 +144,7 @@ def test_any_binary_body_is_a_valid_request_or_an_input_error(edits, json_length
 @given(BYTE_EDITS)
 def test_any_sample_body_is_a_valid_batch_or_an_input_error(edits):
     with suppress(InputError):
-        sample_ids, batch = decode_samples(CONFIG, apply_edits(encode_samples(*create_samples(2)), edits))
+        sample_ids, batch, _ = decode_samples(CONFIG, apply_edits(encode_samples(*create_samples(2)), edits))
         assert len(sample_ids) == len(batch) == 2
 
 
@@ -176,6 +176,10 @@ def test_beam_labels_are_indices_or_powers(labels, expected):
         ({"position": [["1", "2"], ["3", "4"]]}, "position: expected numbers"),
         ({"position": np.array([None, {}])}, "Object arrays cannot be loaded"),
         ({"lidar": [1, 2]}, "'lidar' is not one of this node's"),
+        ({"radar:values": np.ones((4, 3)), "radar:lengths": [2, 1]}, "radar:values of shape"),
+        ({"radar:values": np.ones((4, 3)), "radar:lengths": [5, -1]}, "radar:values of shape"),
+        ({"radar:values": np.ones((3, 3)), "radar:lengths": [2, 1]}, r"radar: row 1: shape \(1, 3\)"),
+        ({"id:previous": ["a", "b"]}, "id:previous: shape"),
         ({"id": None}, "'id' is required"),
         ({"id": ["a", ""]}, "id: row 1"),
         ({"id": [b"a", b"\xff"]}, "id: not valid text"),
@@ -190,3 +194,9 @@ def test_archive_is_refused_before_it_expands_past_the_limit():
     body = encode_arrays(np.savez_compressed, radar=np.zeros(MAX_BODY_BYTES, np.uint8))
     with pytest.raises(SizeLimitError):
         decode_samples(CONFIG, body)
+
+
+def test_missing_rows_are_refused_before_they_are_padded_past_the_limit():
+    arrays = {"radar:values": np.ones((10_000, 3)), "radar:lengths": [10_000, *[0] * 999]}
+    with pytest.raises(SizeLimitError, match="radar: 1000 rows expand"):
+        decode_samples(CONFIG, encode_arrays(**arrays))

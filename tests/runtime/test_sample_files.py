@@ -1,12 +1,18 @@
+from contextlib import nullcontext
+from decimal import Decimal
+from itertools import permutations
+
 import h5py
 import numpy as np
 import pyarrow
 import pyarrow.parquet
 import pytest
 import scipy.io
+from msgspec.structs import replace
 
 from sheafmesh.config import InputError
 from sheafmesh.runtime.ingestion import read_sample_files
+from sheafmesh.storage.ragged import pad_readings
 from tests.data.support import build_config
 from tests.support import CONFIG
 
@@ -48,8 +54,23 @@ def write_matlab_7_3(path, variables):
         CSV.replace(",,,", ",NA,n/a,").replace(",", "\t").replace("-1", "\N{MINUS SIGN}1"),
         "Beam,Position Lon,note,Position Lat,ID\n3,-111.9286,a,33.4197001,7\n0,-112,,33.5,8\n1,,,,9\n",
         ',id,position,beam\n0,7,"[33.4197001, -111.9286]",3\n1,8,"[33.5, -112]",0.0\n2,9,,1\n',
+        "Beam survey, position log\n" + CSV,
+        CSV.replace("beam\n", "beam\n,deg,deg,index\n"),
+        CSV.replace("position_0,position_1", "position_lat [deg],Position long (\N{DEGREE SIGN})"),
+        CSV.replace("beam\n", "beam\n,-,-,-\n").removesuffix("\n"),
+        CSV.replace("position_0,position_1", "position[1],position[2]"),
+        CSV.replace("\n8,", "\n\ufeffid,position_0,position_1,beam\n8,"),
+        "# " + CSV + "# 10,1,2,3\n",
+        "Beam position log\n# " + CSV.replace(",,,", ",nan,nan,").replace(",", "   ").replace("\n", " \n"),
+        CSV.replace("\n", ',"two\nlines"\n', 2).replace('"two\nlines"', "note", 1),
+        CSV.replace("\n", ",beam_width\n").removesuffix("\n"),
     ],
-    ids=["plain", "title and empty rows", "decimal commas", "tabs and words", "reordered", "lists"],
+    ids=[
+        *("plain", "title and empty rows", "decimal commas", "tabs and words", "reordered", "lists"),
+        *("title with names", "unit row", "units in headings", "dashes and no line end"),
+        *("indices from 1", "concatenated", "comments"),
+        *("spaces", "cell of two lines", "no line end after an ignored column"),
+    ],
 )
 def test_csv_as_users_save_it(tmp_path, text):
     (tmp_path / "samples.CSV").write_text(text)
@@ -64,7 +85,19 @@ def test_csv_as_users_save_it(tmp_path, text):
         ("33.5", "33,5", "line 3: more cells than headings"),
         ("position_1", "position_0", "cannot tell which of the columns"),
         ("position_0,position_1", "position_range,position_angle", "--columns position=FIRST,SECOND"),
-        ("position_1", "height", r"position: shape \(3,\), expected \(3, 2\)"),
+        ("position_1", "height", r"columns \['position_0'\] hold its shape \[2\]"),
+        ("33.5", "33_5", "line 3: position_0 = '33_5' is not a number"),
+        ("33.5,", "", "line 3: 3 cells for 4 headings"),
+        ("9,,,1", "9;;;1", "line 4: 1 cells for 4 headings"),
+        ("9,,,1\n", "9,,,", "line 4 has no line end, so its last cell '' may be incomplete"),
+        ("9,,,1\n", "9,33.4", "line 4 has no line end"),
+        ("-112,0", '-112,"0', "line 3: the quote before .* is not closed in its row"),
+        ("9,,,1", '9,,,"1', "line 4: a quote is not closed before the end"),
+        ("-112,0", "-112,x", "beam: row 1: got 'x', expected a number"),
+        ("position_1", "position_2", "cannot tell which of the columns"),
+        ("position_0,position_1", "position_x,position_lon", "cannot tell which of the columns"),
+        ("beam", "beam_width", r"beam: cannot tell which of the columns \['beam_width'\]"),
+        ("beam", "beam_2", r"beam: cannot tell which of the columns \['beam_2'\]"),
         (CSV, "a,b\n1,2\n", "no header row with the columns of a sensor and a task"),
     ],
 )
@@ -87,6 +120,9 @@ def test_columns_option_maps_other_names(tmp_path, caplog):
     [
         {"position": [*POSITIONS[:2].tolist(), None]},
         {"position": POSITIONS.tolist()},
+        {"position": [[Decimal(str(value)) for value in row] for row in POSITIONS[:2].tolist()] + [[]]},
+        {"position": POSITIONS.tolist(), "id": [7.0, 8.0, 9.0]},
+        {"position": POSITIONS.tolist(), "id": [Decimal(7), Decimal(8), Decimal(9)]},
         {"position_y": [-111.9286, -112, None], "position_x": POSITIONS[:, 0]},
     ],
 )
@@ -116,7 +152,7 @@ def test_point_clouds_have_the_same_samples_and_ids_in_every_format(tmp_path):
 
     assert [file.sample_ids for file in files] == [files[0].sample_ids] * 3
     for file in files:
-        np.testing.assert_array_equal(file.batch.inputs["sensor"], PADDED_CLOUDS)
+        np.testing.assert_array_equal(pad_readings(file.batch.inputs["sensor"]), PADDED_CLOUDS)
 
 
 @pytest.mark.parametrize(
@@ -147,5 +183,90 @@ def test_workbook_is_refused_with_the_remedy(tmp_path):
 
 def test_column_of_text_is_refused_with_its_first_value(tmp_path):
     (tmp_path / "a.csv").write_text("sensor,beam\n45 km/h,1\n50 km/h,2\n")
-    with pytest.raises(InputError, match=r"sensor: expected numbers.*45 km/h"):
+    with pytest.raises(InputError, match="line 2: sensor = '45 km/h' is not a number"):
         read_file(tmp_path / "a.csv", build_config((1,)))
+
+
+@pytest.mark.parametrize("note_index", [0, 3])
+def test_two_stray_quotes_do_not_join_rows(tmp_path, note_index):
+    rows = [["position_0", "position_1", "beam"], *[["1", "2", "3"] for _ in range(3)]]
+    for row, note in zip(rows, ["note", '"light rain', 'hail of 1"', "dry"], strict=True):
+        row.insert(note_index, note)
+    (tmp_path / "a.csv").write_text("".join(",".join(row) + "\n" for row in rows))
+    with pytest.raises(InputError, match="line 2: the quote before"):
+        read_file(tmp_path / "a.csv")
+
+
+@pytest.mark.parametrize(
+    ("text", "is_ambiguous"),
+    [
+        ("sensor,beam\n0.5,1", True),
+        ("sensor,beam\n0.5,17", False),
+        ("sensor,beam\n0.5,4", False),
+        ("beam,sensor\n4,4", True),
+    ],
+)
+def test_last_cell_without_a_line_end_is_refused_if_it_may_grow(tmp_path, text, is_ambiguous):
+    (tmp_path / "a.csv").write_text(text)
+    with pytest.raises(InputError, match="line 2 has no line end") if is_ambiguous else nullcontext():
+        assert len(read_file(tmp_path / "a.csv", replace(build_config((1,)), beam_count=32)).batch) == 1
+
+
+def test_growing_file_gives_its_complete_rows_at_any_length(tmp_path):
+    for length in range(CSV.index("\n8,") + 1, len(CSV) + 1):
+        (tmp_path / "a.csv").write_text(CSV[:length])
+        (file,) = read_sample_files(CONFIG, [tmp_path / "a.csv"], is_growing=True)
+        np.testing.assert_array_equal(file.batch.inputs["position"], POSITIONS[: CSV[:length].count("\n") - 1])
+
+
+def test_long_cloud_in_a_cell_is_not_padded(tmp_path):
+    cloud = np.arange(60_000.0).reshape(-1, 3) / 7
+    (tmp_path / "a.csv").write_text(f'sensor,beam\n"{cloud.tolist()}",1\n[],2\n"[[1, 2, 3]]",3\n')
+    readings = read_file(tmp_path / "a.csv", build_config((-1, 3))).batch.inputs["sensor"]
+    assert [row.tolist() for row in readings] == [cloud.tolist(), [], [[1, 2, 3]]]
+
+
+@pytest.mark.parametrize("permutation", permutations(range(3)))
+def test_parquet_tensor_has_its_logical_order(tmp_path, permutation):
+    physical = np.arange(48.0).reshape(2, 2, 3, 4)
+    expected = physical.transpose(0, *(axis + 1 for axis in permutation)).copy()
+    rows = physical.reshape(2, -1).tolist()
+    tensor_type = pyarrow.fixed_shape_tensor(pyarrow.float64(), (2, 3, 4), permutation=permutation)
+    storage = pyarrow.array(rows, tensor_type.storage_type)
+    table = pyarrow.table({"sensor": pyarrow.ExtensionArray.from_storage(tensor_type, storage), "beam": [1, 2]})
+    pyarrow.parquet.write_table(table, tmp_path / "a.parquet")
+    readings = read_file(tmp_path / "a.parquet", build_config(expected.shape[1:])).batch.inputs["sensor"]
+    np.testing.assert_array_equal(readings, expected)
+
+
+@pytest.mark.parametrize(
+    ("columns", "expected_message"),
+    [
+        ({"position": [[1, 2], [3]]}, r"position: row 1: shape \(1,\), but another row has shape \(2,\)"),
+        ({"radar": [[[1, 2, 3], [4, 5]]] * 2}, "radar: its inner lists differ in length"),
+        ({"id": [1.0, 2.0**60]}, "id: row 1: .* expected an exact integer"),
+        ({"id": [1, None]}, "id: row 1: got nan"),
+    ],
+)
+def test_bad_parquet_is_named(tmp_path, columns, expected_message):
+    table = pyarrow.table({"position": [[1, 2], [3, 4]], "beam": [1, 2], **columns})
+    pyarrow.parquet.write_table(table, tmp_path / "a.parquet")
+    with pytest.raises(InputError, match=expected_message):
+        read_file(tmp_path / "a.parquet")
+
+
+@pytest.mark.parametrize("reading_shape", [(1,), (4,), (1, 3), (5, 3)])
+@pytest.mark.parametrize("is_variable", [False, True])
+def test_matlab_file_of_one_sample_in_nested_structs(tmp_path, reading_shape, is_variable):
+    readings = np.arange(np.prod(reading_shape)).reshape(1, *reading_shape)
+    scipy.io.savemat(tmp_path / "a.mat", {"run": {"data": {"sensor": readings, "beam": 3}, "gain": 2}})
+    config = build_config((-1, *reading_shape[1:]) if is_variable else reading_shape)
+    np.testing.assert_array_equal(pad_readings(read_file(tmp_path / "a.mat", config).batch.inputs["sensor"]), readings)
+
+
+def test_matlab_structs_with_equal_fields_must_be_chosen(tmp_path):
+    structs = {"train": {"position": POSITIONS + 1, "beam": BEAMS}, "test": {"position": POSITIONS, "beam": BEAMS}}
+    scipy.io.savemat(tmp_path / "a.mat", {"id": [7, 8, 9], **structs})
+    with pytest.raises(InputError, match="cannot tell which of the columns"):
+        read_file(tmp_path / "a.mat")
+    check_samples(read_file(tmp_path / "a.mat", columns=["position=test.position", "beam=test.beam"]))

@@ -1,12 +1,18 @@
+import asyncio
 import io
 import json
 import time
+from functools import partial
 
 import numpy as np
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestClient, TestServer
 
 from sheafmesh.runtime import client as client_module
 from sheafmesh.runtime.client import NodeClient, NodeRequestError, SampleSelection
+from sheafmesh.runtime.http import sample_routes
+from tests.data.support import build_config as build_sensor_config
 from tests.runtime.support import NodeProcess, build_config, wait_until
 
 DEGREES = np.array([33.4197, -111.9286])
@@ -91,3 +97,50 @@ def test_unusable_rows_are_counted_and_errors_name_the_row_of_the_whole_input(no
         assert (
             b'"prior_row_count":%d' % expected_count in node.send_request("POST", "/v2/models/beam/infer", *request)[1]
         )
+
+
+def test_equal_rows_in_several_requests_gain_a_new_task(tmp_path, monkeypatch):
+    monkeypatch.setattr(client_module, "REQUEST_SIZE_BYTES", 1000)
+    arrays = {"position": [[0.5, 0.5]] * 40, "beam": [3] * 40}
+    blockages = (np.arange(40)[:, None] >> np.arange(8)) % 2
+    with NodeProcess(build_config(tmp_path)) as node:
+        assert node.client.ingest(arrays)["added_count"] == 40
+        node.client.delete_samples(SampleSelection(ids=[sample["id"] for sample in node.client.list_samples()[30:]]))
+        counts = node.client.ingest(arrays | {"blockage": blockages})
+
+        assert (counts["added_count"], counts["extended_count"], counts["previously_deleted_count"]) == (0, 30, 10)
+        assert [sample["labels"]["blockage"] for sample in node.client.list_samples()] == blockages[:30].tolist()
+        wait_until(lambda: node.client.predict("blockage", {"position": [[0.5, 0.5]]}))
+
+
+def test_clouds_are_sent_and_exported_without_padding(tmp_path):
+    generator, fleet = np.random.default_rng(0), build_sensor_config((-1, 3)).fleet
+    clouds = [generator.random((length, 3), np.float32) for length in [*range(100), 100_000]]
+    with NodeProcess(build_config(tmp_path, fleet=fleet, sensors=("sensor",), tasks=("beam",))) as node:
+        assert node.client.ingest({"sensor": clouds, "beam": np.arange(101) % 4})["unusable_count"] == 1
+        assert NodeClient(node.client.url).ingest({"sensor": [np.zeros((0, 3))], "beam": [1]})["added_count"] == 1
+        body = node.send_request("GET", "/v1/samples/export")[1]
+        assert len(body) < 1.1 * sum(cloud.nbytes for cloud in clouds)
+        assert node.client.ingest(np.load(io.BytesIO(body)))["duplicate_count"] == 102
+        assert np.load(io.BytesIO(node.send_request("GET", "/v1/samples/export?limit=9")[1]))["sensor"].shape[1] == 8
+
+        node.wait_until_ready()
+        for cloud_count in (1, 1, 3):  # The second request repeats the header of the first.
+            assert len(node.client.predict("beam", {"sensor": [clouds[0], clouds[-1], clouds[1]][:cloud_count]})[1])
+        for data in ([], [[]]):
+            request = {"inputs": [{"name": "sensor", "shape": [1, 0, 3], "datatype": "FP32", "data": data}]}
+            assert b'"prior_row_count":1' in node.send_request("POST", "/v2/models/beam/infer", json.dumps(request))[1]
+
+
+def test_slow_result_is_preceded_by_spaces(monkeypatch):
+    monkeypatch.setattr(sample_routes, "KEEP_ALIVE_SECONDS", 0.001)
+
+    async def read_response():
+        result, application = asyncio.get_running_loop().create_future(), web.Application()
+        application.router.add_get("/", partial(sample_routes._stream_result, result=result))
+        async with TestClient(TestServer(application)) as client, client.get("/") as response:
+            prefix = await response.content.readexactly(3)
+            result.set_result({"deleted_count": 1})
+            return prefix + await response.content.read()
+
+    assert json.loads(asyncio.run(read_response())) == {"deleted_count": 1}

@@ -4,9 +4,9 @@ import pytest
 from sheafmesh.config import StorageSettings
 from sheafmesh.data.loading import load_training_samples
 from sheafmesh.storage import sample_writer
-from sheafmesh.storage.errors import SampleConflictError, UnknownSampleError
+from sheafmesh.storage.errors import SampleConflictError, SelectionSizeError, UnknownSampleError
 from sheafmesh.storage.memory import MemoryStore
-from sheafmesh.storage.sample_encoding import derive_sample_ids
+from sheafmesh.storage.sample_ids import derive_sample_ids
 from sheafmesh.storage.types import SampleBatch, SampleSelection
 from tests.data.support import build_batch, build_config
 from tests.support import create_samples
@@ -128,3 +128,11 @@ def test_samples_of_an_earlier_input_shape_are_kept_and_reported(caplog):
             load_training_samples(build_config((size,)), store).inputs["sensor"], np.eye(size)
         )
     assert "2 stored samples have sensor of shape (2,), not (3,)" in caplog.text
+
+
+def test_export_is_limited_by_the_real_size_of_its_samples():
+    store = store_readings(np.full((3, 10), 0.1), np.full((1, 10_000), 0.1))
+    assert len(store.export_samples(SampleSelection(), limit=3, max_bytes=1000)[0]) == 3
+    assert len(store.export_samples(SampleSelection(), offset=3, max_bytes=1000)[0]) == 1
+    with pytest.raises(SelectionSizeError, match="limit=2"):
+        store.export_samples(SampleSelection(), offset=1, max_bytes=1000)

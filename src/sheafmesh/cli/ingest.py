@@ -12,6 +12,7 @@ from sheafmesh.config import load_node_config
 
 _NOTES = {
     "unusable_count": "{} rows do not train: they have no label, or no reading without NaN and values beyond 1e12",
+    "extended_count": "{} stored samples gained the readings or labels that they lacked",
     "evicted_count": "{} of the oldest samples were evicted",
     "previously_evicted_count": "{} rows were skipped, because they were stored and evicted before",
     "previously_deleted_count": "{} rows were skipped, because they were deleted or relabelled; see --restore-deleted",
@@ -23,6 +24,7 @@ def run_ingest_command(
     paths: SampleFilesArgument,
     columns: ColumnsOption = None,
     restore_deleted: Annotated[bool, typer.Option("--restore-deleted", help="Store deleted samples again.")] = False,
+    is_growing: Annotated[bool, typer.Option("--growing", help="Skip a last CSV line without a line end.")] = False,
     url: UrlOption = None,
 ) -> None:
     """Load labelled samples into a running or a stopped node.
@@ -34,7 +36,7 @@ def run_ingest_command(
     from sheafmesh.storage.errors import StorageError
 
     config = load_node_config(config_path)
-    files = read_sample_files(config, paths, columns or ())
+    files = read_sample_files(config, paths, columns or (), is_growing)
     totals: Counter[str] = Counter()
     prefix = ""
     try:

@@ -146,8 +146,11 @@ def _build_label_arrays(
     """A value is a number, `nan`, a class name, or numbers with commas between them."""
     import numpy as np
 
+    from sheafmesh.runtime.samples.files import ArraySpecification
+    from sheafmesh.runtime.samples.files.cells import CellParser
     from sheafmesh.storage.reader import open_reader
 
+    types = ArraySpecification.from_config(config).types
     if since is not None or until is not None:
         with open_reader(config.data_directory) as reader:
             ids = reader.load_sample_ids(_build_selection(ids, since, until))
@@ -158,9 +161,7 @@ def _build_label_arrays(
         task, _, text = label.partition("=")
         if task not in config.tasks or not text:
             raise InputError(f"--label {label!r}: expected TASK=VALUE with a TASK among {', '.join(config.tasks)}")
-        try:
-            value = np.array(text.strip("[]").split(","), np.float64).squeeze()
-        except ValueError:
-            value = np.array(text)
-        arrays[task] = np.repeat(value[None], len(arrays["id"]), axis=0)
+        cell = f"[{text.strip('[]')}]" if "," in text and text not in types[task].classes else text
+        value = CellParser([1]).parse_column(task, [cell], types[task], is_only=True)
+        arrays[task] = np.repeat(value, len(arrays["id"]), axis=0)
     return arrays

@@ -18,10 +18,19 @@ from numpy.typing import ArrayLike, NDArray
 from sheafmesh.config import InputError, NodeConfig, Peer, load_node_config, parse_address
 from sheafmesh.runtime.http.tensors import JSON_LENGTH_HEADER, MAX_BATCH_ROWS, NUMPY_TYPES
 from sheafmesh.runtime.keys import load_node_token
+from sheafmesh.runtime.samples.archives import unpack_arrays, write_npz
 from sheafmesh.runtime.samples.arrays import convert_readings, convert_to_array, split_complex_values
-from sheafmesh.runtime.samples.batches import MAX_SAMPLE_ROWS, convert_samples, encode_samples
+from sheafmesh.runtime.samples.batches import (
+    MAX_SAMPLE_ROWS,
+    PREVIOUS_IDS_NAME,
+    convert_samples,
+    encode_samples,
+    validate_samples,
+)
 from sheafmesh.runtime.tls import create_pinned_context
+from sheafmesh.storage.ragged import get_lengths, is_ragged, iterate_dense_groups
 from sheafmesh.storage.reader import ALL_SAMPLES
+from sheafmesh.storage.sample_ids import derive_previous_ids, has_derived_ids
 from sheafmesh.storage.types import FloatArray, Readings, SampleBatch, SampleSelection
 from sheafmesh.tasks import get_tasks
 from sheafmesh.tasks.base import Metrics, find_labelled_rows
@@ -102,21 +111,37 @@ class NodeClient:
 
     def ingest(self, arrays: Mapping[str, ArrayLike], restore_deleted: bool = False) -> dict[str, int]:
         """Store samples durably, and return the node's counts. `arrays` are named by sensor and task, and `id`."""
+        converted = _convert_arrays(arrays)
+        if "id" not in arrays and self.config is not None:
+            # Equal rows are numbered across the whole input, of which the node sees one request at a time.
+            try:
+                return self.add_samples(*validate_samples(self.config, converted), restore_deleted)
+            except InputError as error:
+                raise NodeRequestError(str(error), http.client.BAD_REQUEST) from error
         query = urlencode({"derive_ids": "id" not in arrays, "restore_deleted": restore_deleted})
-        return self._send_rows("POST", f"/v1/samples?{query}", arrays)
+        return self._send_rows("POST", f"/v1/samples?{query}", converted)
 
-    def add_samples(self, sample_ids: Sequence[str], batch: SampleBatch, restore_deleted: bool = False) -> Any:
+    def add_samples(
+        self, sample_ids: Sequence[str], batch: SampleBatch, restore_deleted: bool = False
+    ) -> dict[str, int]:
         """Call `ingest` with the arrays of `batch`."""
-        return self.ingest({"id": sample_ids, **batch.inputs, **batch.labels}, restore_deleted)
+        arrays: dict[str, ArrayLike] = {"id": sample_ids, **batch.inputs, **batch.labels}
+        if has_derived_ids(sample_ids):
+            layouts = self._request_json("GET", "/v1/samples?limit=1").get("layouts", ())
+            if previous_ids := derive_previous_ids(sample_ids, batch, layouts):
+                arrays[PREVIOUS_IDS_NAME] = np.array(previous_ids, "S").T
+        return self.ingest(arrays, restore_deleted)
 
     def relabel_samples(self, sample_ids: Sequence[str], labels: Mapping[str, ArrayLike]) -> int:
         """Replace the labels of the tasks in `labels`, and return the number of samples that changed."""
-        return self._send_rows("PATCH", "/v1/samples", {"id": sample_ids, **labels})["changed_count"]
+        return self._send_rows("PATCH", "/v1/samples", _convert_arrays({"id": sample_ids, **labels}))["changed_count"]
 
     def delete_samples(self, selection: SampleSelection) -> int:
         """Delete the selected samples, and return their number."""
         body = _encode_selection(selection, all=selection == SampleSelection())
-        return int(self._request_json("DELETE", "/v1/samples", body)["deleted_count"])
+        if "error" in (answer := self._request_json("DELETE", "/v1/samples", body)):
+            raise NodeRequestError(f"{self.url} answered: {answer['error']}")
+        return int(answer["deleted_count"])
 
     def list_samples(self, selection: SampleSelection = ALL_SAMPLES) -> list[dict[str, Any]]:
         """Return the id, the time of arrival, the sensors and the labels of the selected samples."""
@@ -151,17 +176,21 @@ class NodeClient:
     def predict(self, task: str, inputs: Mapping[str, ArrayLike]) -> tuple[int, FloatArray]:
         """Return the last durable round that answered, and the (rows, outputs) values."""
         arrays = {name: self._convert_readings(name, values) for name, values in inputs.items()}
-        answers = []
-        for _, chunk in _split_rows(arrays, MAX_BATCH_ROWS):
-            response = self._send_request("POST", f"/v2/models/{task}/infer", *encode_inference_request(chunk))
-            answers.append(decode_inference_response(*response))
-        return answers[-1][0], np.concatenate([values for _, values in answers])
+        _count_rows(arrays)
+        path = f"/v2/models/{task}/infer"
+        row_indices, answers = [], []
+        for indices, group in iterate_dense_groups(arrays):
+            row_indices.append(indices)
+            for _, chunk in _split_rows(group, MAX_BATCH_ROWS):
+                request = encode_inference_request({name: split_complex_values(rows) for name, rows in chunk.items()})
+                answers.append(decode_inference_response(*self._send_request("POST", path, *request)))
+        return answers[-1][0], np.concatenate([values for _, values in answers])[np.concatenate(row_indices).argsort()]
 
     def evaluate(self, arrays: Mapping[str, ArrayLike]) -> dict[str, Metrics]:
         """Return each labelled task's metrics on `arrays`, which are as for `ingest`. They are not stored."""
         if self.config is None:
             raise InputError("evaluate needs the node's tasks: create the client with connect_node('node.toml')")
-        batch = convert_samples(self.config, {name: convert_to_array(name, values) for name, values in arrays.items()})
+        batch = convert_samples(self.config, _convert_arrays(arrays))
         tasks, metrics = get_tasks(self.config), {}
         for name, labels in batch.labels.items():
             if (is_labelled := find_labelled_rows(labels)).any():
@@ -172,16 +201,15 @@ class NodeClient:
     def _convert_readings(self, name: str, values: ArrayLike) -> Readings:
         array = convert_to_array(name, values)
         if self.config is None or name not in self.config.sensors:
-            return split_complex_values(array)
+            return array
         return convert_readings(name, array, self.config.get_input_shape(name))
 
-    def _send_rows(self, method: str, path: str, arrays: Mapping[str, ArrayLike]) -> dict[str, int]:
+    def _send_rows(self, method: str, path: str, arrays: Mapping[str, NDArray[Any]]) -> dict[str, int]:
         """Send the rows in as many requests as their size needs, and return the summed counts."""
-        converted: dict[str, Any] = {name: convert_to_array(name, values) for name, values in arrays.items()}
         totals: Counter[str] = Counter()
-        for start, chunk in _split_rows(converted, MAX_SAMPLE_ROWS):
+        for start, chunk in _split_rows(arrays, MAX_SAMPLE_ROWS):
             body = io.BytesIO()
-            np.savez(body, **chunk)
+            write_npz(body, chunk, max_padding_bytes=0)
             try:
                 counts = self._request_json(method, path, body.getvalue())
             except NodeRequestError as error:
@@ -219,16 +247,33 @@ class NodeClient:
         return content, dict(response.headers)
 
 
-def _split_rows(arrays: Mapping[str, NDArray[Any]], max_row_count: int) -> Iterator[tuple[int, dict[str, Any]]]:
-    """Yield the index of the first row and the arrays of each request."""
+def _convert_arrays(arrays: Mapping[str, ArrayLike]) -> dict[str, NDArray[Any]]:
+    return unpack_arrays({name: convert_to_array(name, values) for name, values in arrays.items()})
+
+
+def _count_rows(arrays: Mapping[str, NDArray[Any]]) -> int:
     row_counts = {name: len(array) if array.ndim else 0 for name, array in arrays.items()}
     row_count = min(row_counts.values(), default=0)
     if not row_count or row_count != max(row_counts.values()):
         raise InputError(f"expected arrays with the same positive number of rows, got {row_counts}")
-    row_bytes = sum(array.nbytes for array in arrays.values()) // row_count + 1
-    step = min(max(REQUEST_SIZE_BYTES // row_bytes, 1), max_row_count)
-    for start in range(0, row_count, step):
-        yield start, {name: array[start : start + step] for name, array in arrays.items()}
+    return row_count
+
+
+def _split_rows(arrays: Mapping[str, NDArray[Any]], max_row_count: int) -> Iterator[tuple[int, dict[str, Any]]]:
+    """Yield the index of the first row and the arrays of each request."""
+    row_bytes = np.zeros(_count_rows(arrays), np.int64)
+    for array in arrays.values():
+        if is_ragged(array) and get_lengths(array).any():
+            sizes = np.array([row.nbytes for row in array])
+            row_bytes += np.maximum(sizes, sizes[sizes > 0].min())  # The node pads a missing row of fixed shape.
+        else:
+            row_bytes += array.nbytes // len(array)
+    offsets, start = np.append(0, row_bytes.cumsum()), 0
+    while start < len(row_bytes):
+        stop = int(offsets.searchsorted(offsets[start] + REQUEST_SIZE_BYTES, "right")) - 1
+        stop = min(max(stop, start + 1), start + max_row_count)
+        yield start, {name: array[start:stop] for name, array in arrays.items()}
+        start = stop
 
 
 def _renumber_row(error: NodeRequestError, start: int) -> NodeRequestError:

@@ -23,10 +23,12 @@ class SampleFile(NamedTuple):
     batch: SampleBatch
 
 
-def read_sample_files(config: NodeConfig, paths: Sequence[Path], columns: Sequence[str] = ()) -> list[SampleFile]:
-    """Read and validate all files. `columns` holds the values of `--columns`."""
+def read_sample_files(
+    config: NodeConfig, paths: Sequence[Path], columns: Sequence[str] = (), is_growing: bool = False
+) -> list[SampleFile]:
+    """Read and validate all files. The other parameters are the values of `--columns` and `--growing`."""
     files = []
-    for name, arrays in read_array_files(paths, ArraySpecification.from_config(config, columns)):
+    for name, arrays in read_array_files(paths, ArraySpecification.from_config(config, columns, is_growing)):
         with prefix_input_errors(name):
             files.append(SampleFile(name, *validate_samples(config, arrays)))
     return files

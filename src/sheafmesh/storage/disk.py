@@ -6,8 +6,12 @@ written after that transaction and never synced, so it is a lower bound: a datab
 
 Only opening the database and the first commit may use the reserved space (`reserve.py`). On a full disk, that commit
 returns the write-ahead log's space to the reserve, so a start costs only the growth of the database.
+
+SQLite overwrites deleted rows with zeros, but keeps copies in the write-ahead log until that is emptied, and now and
+then in the unused middle of a page that a row has left. Only VACUUM removes those (journal/sample-deletion.md).
 """
 
+import logging
 import os
 import shutil
 import sqlite3
@@ -18,7 +22,7 @@ from pathlib import Path
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.storage import schema
-from sheafmesh.storage.errors import CorruptStorageError, DirectoryLockedError, StorageError
+from sheafmesh.storage.errors import CorruptStorageError, DirectoryLockedError, StorageError, StorageFullError
 from sheafmesh.storage.files import lock_directory, sync_path
 from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.storage.reader import connect_database, read_format_version
@@ -26,9 +30,13 @@ from sheafmesh.storage.reserve import RESERVE_BYTES, allocate_reserve, release_r
 from sheafmesh.storage.store import Store
 from sheafmesh.storage.types import Commit
 
+logger = logging.getLogger(__name__)
+
 WATERMARK_FILENAME = "node.watermark"
 WAL_CHECKPOINT_PAGES = 512
 WAL_SIZE_LIMIT_BYTES = 2 * 2**20
+# VACUUM rewrites the whole file. A larger one would delay commits, and waits until the store is opened again.
+MAX_ONLINE_VACUUM_BYTES = 64 * 2**20
 # The count and its negation: a torn write fails the comparison and is ignored.
 _WATERMARK = struct.Struct("<qq")
 
@@ -49,7 +57,10 @@ class DiskStore(Store):
                 watermark = self._open_database(cleanup)
                 self._check_manifest(f"{config.id} of fleet {config.fleet.authority_key}", watermark)
                 if self._format_version < schema.FORMAT_VERSION:
-                    self._migrate_tables()
+                    self._migrate_tables(self._format_version, (*config.sensors, *config.tasks))
+            with suppress(StorageFullError):
+                while self.continue_deletion():
+                    pass
             self._cleanup = cleanup.pop_all()
 
     def write_commit(self, commit: Commit) -> None:
@@ -61,6 +72,14 @@ class DiskStore(Store):
             super().write_commit(commit)
             self._has_committed = True
             self._reclaim_log_space()
+
+    def continue_deletion(self) -> bool:
+        """Also erase the copies of the deleted samples, once none remains."""
+        if super().continue_deletion():
+            return True
+        if self.load_manifest().needs_vacuum:
+            self._erase_deleted_content()
+        return False
 
     def close(self) -> None:
         """Close the database and release the directory."""
@@ -86,6 +105,25 @@ class DiskStore(Store):
             self._configure_database()
         return watermark
 
+    def _erase_deleted_content(self) -> None:
+        """Rewrite the file, unless that would delay a running node, and empty the write-ahead log."""
+        execute = self._connection.execute
+        try:
+            with schema.translate_errors(self._location):
+                can_vacuum = not self._has_committed or self.manifest.sample_bytes <= MAX_ONLINE_VACUUM_BYTES
+                try:
+                    if can_vacuum:
+                        execute("VACUUM")
+                finally:
+                    is_log_in_use = execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()[0]
+            if can_vacuum and not is_log_in_use:
+                with self._begin_write() as manifest:
+                    manifest.needs_vacuum = False
+        except CorruptStorageError:
+            raise
+        except StorageError as error:
+            logger.warning("copies of deleted samples may remain on the disk until the next start: %s", error)
+
     def _reclaim_log_space(self) -> None:
         """Empty the write-ahead log if the reserve needs its space, and the database has room for its pages."""
         # The commit is durable, so a failure here must not be reported as the commit's.
@@ -104,7 +142,7 @@ class DiskStore(Store):
             f"""
             PRAGMA journal_mode = WAL;
             PRAGMA synchronous = FULL;
-            PRAGMA secure_delete = OFF;
+            PRAGMA secure_delete = ON;
             PRAGMA wal_autocheckpoint = {WAL_CHECKPOINT_PAGES};
             PRAGMA journal_size_limit = {WAL_SIZE_LIMIT_BYTES};
             """

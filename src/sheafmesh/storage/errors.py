@@ -26,6 +26,13 @@ class SampleConflictError(StorageError):
         self.sample_id = sample_id
 
 
+class SelectionSizeError(StorageError):
+    """Only the first `row_count` of the selected samples fit the size limit."""
+
+    def __init__(self, row_count: int) -> None:
+        super().__init__(f"the samples exceed the size limit; use offset with limit={row_count}")
+
+
 class UnknownSampleError(StorageError):
     """No stored sample has the id."""
 

@@ -1,5 +1,6 @@
 """Verified reads of a node's database."""
 
+import math
 import os
 import sqlite3
 from collections.abc import Iterator
@@ -11,13 +12,14 @@ import msgspec
 
 from sheafmesh.config import Peer
 from sheafmesh.storage import schema
-from sheafmesh.storage.errors import CorruptStorageError, StorageError, UnknownSampleError
+from sheafmesh.storage.errors import CorruptStorageError, SelectionSizeError, StorageError, UnknownSampleError
 from sheafmesh.storage.sample_encoding import StoredSample, decode_sample, stack_samples
 from sheafmesh.storage.types import AppliedUpdate, Checkpoint, SampleBatch, SampleSelection, SampleSummary
 
 BUSY_TIMEOUT_SECONDS = 2.0
 PAGE_CACHE_KIB = 256
 ALL_SAMPLES = SampleSelection()
+NO_LIMIT = -1
 
 
 def connect_database(uri: str, first_statement: str = "") -> sqlite3.Connection:
@@ -73,26 +75,35 @@ class StoreReader:
     def load_sample_ids(self, selection: SampleSelection = ALL_SAMPLES) -> list[str]:
         """Return the ids of the selected samples, oldest first."""
         with self._begin_transaction():
-            return [sample_id for sample_id, _ in self._select_samples(selection)]
+            return [sample_id for (sample_id,) in self._select_samples("id", selection)]
 
     def load_samples(self) -> SampleBatch:
-        """Return all stored samples, oldest first. A sensor or task that no sample has is absent."""
-        return self.export_samples(ALL_SAMPLES)[1]
+        """Return all stored samples, oldest first and padded. A sensor or task that no sample has is absent."""
+        with self.read_newest_samples() as samples:
+            return stack_samples(list(samples)[::-1])
 
-    def export_samples(self, selection: SampleSelection, rows: slice = slice(None)) -> tuple[list[str], SampleBatch]:
-        """Return the ids and the content of `rows` of the selected samples."""
+    def export_samples(
+        self, selection: SampleSelection, offset: int = 0, limit: int = NO_LIMIT, max_bytes: float = math.inf
+    ) -> tuple[list[str], SampleBatch]:
+        """Return the ids and the unpadded content of a page of the selected samples. Its first may have any size."""
+        sample_ids: list[str] = []
+        samples, size_bytes = [], 0
         with self._begin_transaction() as manifest:
             self._check_sample_count(manifest)
-            sample_ids = [sample_id for sample_id, _ in self._select_samples(selection)[rows]]
-            samples = [self._load_sample(sample_id) for sample_id in sample_ids]
-        return sample_ids, stack_samples(samples)
+            for sample_id, checksum, value in self._select_samples("id, checksum, value", selection, offset, limit):
+                samples.append(decode_sample(schema.verify_row("samples", sample_id, checksum, value)))
+                if (size_bytes := size_bytes + len(value)) > max_bytes and sample_ids:
+                    raise SelectionSizeError(len(sample_ids))
+                sample_ids.append(sample_id)
+        return sample_ids, stack_samples(samples, is_padded=False)
 
-    def list_samples(self, selection: SampleSelection, rows: slice = slice(None)) -> list[SampleSummary]:
-        """Describe `rows` of the selected samples."""
+    def list_samples(self, selection: SampleSelection, offset: int = 0, limit: int = NO_LIMIT) -> list[SampleSummary]:
+        """Describe a page of the selected samples."""
         summaries = []
         with self._begin_transaction():
-            for sample_id, arrival_time in self._select_samples(selection)[rows]:
-                inputs, labels = self._load_sample(sample_id)
+            rows = self._select_samples("arrival_time, id, checksum, value", selection, offset, limit)
+            for arrival_time, sample_id, checksum, value in rows:
+                inputs, labels = decode_sample(schema.verify_row("samples", sample_id, checksum, value))
                 label_values = {name: array.decode_values() for name, array in labels.items()}
                 summaries.append(SampleSummary(sample_id, arrival_time, tuple(inputs), label_values))
         return summaries
@@ -102,7 +113,7 @@ class StoreReader:
         """Yield an iterator over the samples, newest first, which reads only as many as are taken from it."""
         with self._begin_transaction() as manifest:
             self._check_sample_count(manifest)
-            query = "SELECT id, checksum, value FROM samples ORDER BY sequence DESC"
+            query = "SELECT id, checksum, value FROM samples ORDER BY rowid DESC"
             with closing(self._connection.execute(query)) as rows:
                 yield (decode_sample(schema.verify_row("samples", *row)) for row in rows)
 
@@ -114,27 +125,28 @@ class StoreReader:
         replaced_peers, peers = msgspec.msgpack.decode(override, type=tuple[tuple[Peer, ...], tuple[Peer, ...]])
         return peers if replaced_peers == configured_peers else configured_peers
 
-    def _select_samples(self, selection: SampleSelection) -> list[tuple[str, float]]:
-        """Return ids and arrival times, oldest first. Raise `UnknownSampleError` for an id that is not stored."""
-        query = "SELECT sequence, id, arrival_time FROM samples"
-        if selection.ids is None:
-            rows = self._connection.execute(query).fetchall()
-        else:
-            rows = []
-            for sample_id in dict.fromkeys(selection.ids):
-                if (row := self._connection.execute(f"{query} WHERE id = ?", (sample_id,)).fetchone()) is None:
-                    raise UnknownSampleError(sample_id)
-                rows.append(row)
-        since, until = selection.since, selection.until
-        return [
-            (sample_id, time)
-            for _, sample_id, time in sorted(rows)
-            if (since is None or time >= since) and (until is None or time < until)
-        ]
+    def _select_samples(
+        self, columns: str, selection: SampleSelection, offset: int = 0, limit: int = NO_LIMIT
+    ) -> sqlite3.Cursor:
+        """Return `columns` of the selected samples, oldest first."""
+        condition, parameters = self._build_condition(selection)
+        query = f"SELECT {columns} FROM samples WHERE {condition} ORDER BY rowid LIMIT ? OFFSET ?"
+        return self._connection.execute(query, (*parameters, limit, offset))
 
-    def _load_sample(self, sample_id: str) -> StoredSample:
-        row = self._connection.execute("SELECT checksum, value FROM samples WHERE id = ?", (sample_id,)).fetchone()
-        return decode_sample(schema.verify_row("samples", sample_id, *(row or (None, None))))
+    def _build_condition(self, selection: SampleSelection) -> tuple[str, list[float]]:
+        """Return a WHERE clause and its parameters. Raise `UnknownSampleError` for an id that is not stored."""
+        bounds = {"arrival_time >= ?": selection.since, "arrival_time < ?": selection.until}
+        parameters = {clause: bound for clause, bound in bounds.items() if bound is not None}
+        clauses = ["1", *parameters]
+        if selection.ids is not None:
+            clauses.append(f"rowid IN ({','.join(str(self._find_rowid(key)) for key in selection.ids)})")
+        return " AND ".join(clauses), list(parameters.values())
+
+    def _find_rowid(self, sample_id: str) -> int:
+        row = self._connection.execute("SELECT rowid FROM samples WHERE id = ?", (sample_id,)).fetchone()
+        if row is None:
+            raise UnknownSampleError(sample_id)
+        return int(row[0])
 
     def _check_sample_count(self, manifest: schema.Manifest) -> None:
         row_count = self._connection.execute("SELECT count(*) FROM samples").fetchone()[0]

@@ -1,8 +1,6 @@
 """A sample as the value of a database row. Equal samples give equal bytes, whatever their dtype and padding."""
 
-import hashlib
 import math
-from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
@@ -11,6 +9,7 @@ import numpy as np
 
 from sheafmesh.storage.dtypes import FLOAT32_INDEX, STORED_DTYPES, find_dtype_indices, narrow_readings
 from sheafmesh.storage.errors import StorageError
+from sheafmesh.storage.ragged import build_ragged, is_ragged
 from sheafmesh.storage.types import FloatArray, Readings, SampleBatch
 
 
@@ -55,11 +54,16 @@ def encode_labels(labels: FloatArray) -> Iterator[StoredArray | None]:
 
 
 def _encode_readings(readings: Readings) -> Iterator[StoredArray | None]:
+    if is_ragged(readings):
+        yield from (next(_encode_readings(row[None])) for row in readings)
+        return
     has_nan = np.zeros(len(readings), np.bool_)
     if readings.dtype.kind == "f":
         has_nan = np.isnan(readings.min(axis=tuple(range(1, readings.ndim)), initial=0))
     for row, index, is_padded in zip(readings, find_dtype_indices(readings).tolist(), has_nan.tolist(), strict=True):
-        if is_padded:
+        if not row.size:
+            yield None
+        elif is_padded:
             yield _encode_padded_reading(row)
         else:
             yield StoredArray(row.shape, row.astype(STORED_DTYPES[index], copy=False).tobytes(), index)
@@ -77,7 +81,7 @@ def _encode_padded_reading(reading: Readings) -> StoredArray | None:
 
 
 def round_sample(value: bytes) -> bytes:
-    """Return the sample in float32, as format version 1 encodes it. Samples are equal if this is."""
+    """Return the sample in float32, as format version 1 encodes it."""
     return msgspec.msgpack.encode(
         [
             {name: (array.shape, array.decode_values().astype("<f4").tobytes()) for name, array in arrays.items()}
@@ -86,37 +90,36 @@ def round_sample(value: bytes) -> bytes:
     )
 
 
-def compute_sample_digest(value: bytes) -> str:
-    """Return the part of a derived id that depends on the content."""
-    return hashlib.blake2b(value, digest_size=16).hexdigest()
+def stack_samples(samples: Sequence[StoredSample], is_padded: bool = True) -> SampleBatch:
+    """Return a batch. A name that no sample has is absent. Uneven readings are padded with NaN, or else ragged."""
 
-
-def derive_sample_ids(batch: SampleBatch) -> list[str]:
-    """Return for each row a digest of its content and the count of equal rows up to it."""
-    occurrences: Counter[str] = Counter()
-    sample_ids = []
-    for digest in map(compute_sample_digest, encode_samples(batch)):
-        occurrences[digest] += 1
-        sample_ids.append(f"{digest}-{occurrences[digest]}")
-    return sample_ids
-
-
-def stack_samples(samples: Sequence[StoredSample]) -> SampleBatch:
-    """Return a batch. A name that no sample has is absent; one that some lack has NaN rows."""
-
-    def stack_columns(rows: Sequence[Mapping[str, StoredArray]]) -> Iterable[tuple[str, Readings]]:
+    def collect_columns(rows: Sequence[Mapping[str, StoredArray]]) -> Iterable[tuple[str, list[StoredArray | None]]]:
         for name in sorted({name for row in rows for name in row}):
-            yield name, _stack_arrays(name, [row.get(name) for row in rows])
+            yield name, [row.get(name) for row in rows]
 
-    inputs = {name: narrow_readings(array) for name, array in stack_columns([sample.inputs for sample in samples])}
-    return SampleBatch(inputs, dict(stack_columns([sample.labels for sample in samples])))
+    def stack_readings(name: str, arrays: Sequence[StoredArray | None]) -> Readings:
+        if is_padded or len({array and array.shape for array in arrays}) == 1:
+            return narrow_readings(_stack_arrays(name, arrays))
+        missing_row = np.empty((0, *_list_shapes(name, arrays)[0][1:]), np.uint8)
+        return build_ragged([array.decode_values() if array else missing_row for array in arrays])
+
+    return SampleBatch(
+        {name: stack_readings(name, arrays) for name, arrays in collect_columns([row.inputs for row in samples])},
+        {name: _stack_arrays(name, arrays) for name, arrays in collect_columns([row.labels for row in samples])},
+    )
+
+
+def _list_shapes(name: str, arrays: Sequence[StoredArray | None]) -> list[tuple[int, ...]]:
+    """Return the distinct shapes in ascending order, or raise if they differ beyond their first axis."""
+    shapes = sorted({array.shape for array in arrays if array})
+    if len({shape[1:] for shape in shapes}) > 1:
+        raise StorageError(f"the samples of {name} have shapes from {shapes[0]} to {shapes[-1]}; select those of one")
+    return shapes
 
 
 def _stack_arrays(name: str, arrays: Sequence[StoredArray | None]) -> Readings:
     formats = {(array.shape, array.dtype_index) for array in arrays if array}
-    shapes = sorted({shape for shape, _ in formats})
-    if len({shape[1:] for shape in shapes}) > 1:
-        raise StorageError(f"the samples of {name} have shapes from {shapes[0]} to {shapes[-1]}; select those of one")
+    shapes = _list_shapes(name, arrays)
     dtype = np.result_type(*{STORED_DTYPES[index] for _, index in formats})
     if len(formats) == 1 and all(arrays):
         data = bytearray().join(array.data for array in arrays if array)

@@ -8,14 +8,16 @@ from contextlib import contextmanager
 import msgspec
 
 from sheafmesh.storage.errors import CorruptStorageError, StorageError, StorageFullError
+from sheafmesh.storage.types import SampleLayout
 
 DATABASE_FILENAME = "node.sqlite"
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 APPLICATION_ID = 0x53484D31
 # Each transaction rewrites a few partly changed pages; this size writes 15% less than 4096 (journal/storage.md).
 PAGE_BYTES = 2048
 
 # A new database is created in version 1 and migrated, so that new and upgraded ones have the same tables.
+# Queries say `rowid`, which `sequence` names, because a damaged schema could silently make the two differ.
 # Checksums precede the large columns, so that summing them reads no overflow pages.
 CREATE_TABLES = f"""
 PRAGMA page_size = {PAGE_BYTES};
@@ -27,16 +29,18 @@ CREATE TABLE applied_updates (commit_index INTEGER PRIMARY KEY, checksum INTEGER
 CREATE TABLE samples (sequence INTEGER PRIMARY KEY, id TEXT NOT NULL UNIQUE, checksum INTEGER NOT NULL,
                       value BLOB NOT NULL);
 """
-# The statements run in one transaction and rewrite no row. Samples of version 1 are valid in version 2.
-MIGRATE_TO_VERSION_2 = (
-    "ALTER TABLE samples ADD COLUMN arrival_time REAL NOT NULL DEFAULT 0",
-    "CREATE TABLE tombstones (id_hash INTEGER, content_hash INTEGER, eviction_index INTEGER, "
-    "PRIMARY KEY (id_hash, content_hash)) WITHOUT ROWID",
-    "CREATE INDEX tombstones_by_age ON tombstones (eviction_index) WHERE eviction_index IS NOT NULL",
-    "PRAGMA user_version = 2",
-)
+# By the version that they start from. All run in one transaction and rewrite no row: older samples remain valid.
+MIGRATIONS = {
+    1: (
+        "ALTER TABLE samples ADD COLUMN arrival_time REAL NOT NULL DEFAULT 0",
+        "CREATE TABLE tombstones (id_hash INTEGER, content_hash INTEGER, eviction_index INTEGER, "
+        "PRIMARY KEY (id_hash, content_hash)) WITHOUT ROWID",
+        "CREATE INDEX tombstones_by_age ON tombstones (eviction_index) WHERE eviction_index IS NOT NULL",
+    ),
+    2: ("CREATE TABLE pending_deletions (sequence INTEGER PRIMARY KEY)", "PRAGMA user_version = 3"),
+}
 # Lets a read-only connection query version 1 as version 2.
-VIEW_AS_VERSION_2 = "CREATE TEMP VIEW samples AS SELECT *, 0.0 AS arrival_time FROM main.samples"
+VIEW_AS_VERSION_2 = "CREATE TEMP VIEW samples AS SELECT rowid AS rowid, *, 0.0 AS arrival_time FROM main.samples"
 
 
 class Manifest(msgspec.Struct):
@@ -52,6 +56,8 @@ class Manifest(msgspec.Struct):
     evicted_sample_count: int = 0
     peer_override: bytes | None = None
     has_rounded_ids: bool = False  # Version 1 stored samples here, and derived ids from their float32 values.
+    sample_layouts: list[SampleLayout] = []
+    needs_vacuum: bool = False  # Unused parts of the file may hold deleted content.
 
 
 def compute_checksum(key: str, value: bytes) -> int:

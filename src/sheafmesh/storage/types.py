@@ -27,12 +27,24 @@ class SampleBatch:
     def __len__(self) -> int:
         return max((len(array) for array in self.inputs.values()), default=0)
 
+    @property
+    def array_names(self) -> tuple[str, ...]:
+        """The sorted names of the sensors and the tasks."""
+        return tuple(sorted({*self.inputs, *self.labels}))
+
     def select_rows(self, rows: NDArray[np.intp] | list[int] | slice) -> "SampleBatch":
         """Return the samples at the indices `rows`."""
         return SampleBatch(
             {sensor: array[rows] for sensor, array in self.inputs.items()},
             {task: array[rows] for task, array in self.labels.items()},
         )
+
+
+class SampleLayout(NamedTuple):
+    """The arrays with which rows were stored. Format version 1 rounded them to float32."""
+
+    array_names: tuple[str, ...]
+    is_rounded: bool = False
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -1,5 +1,6 @@
 """The classification task: the probability of each of a fixed set of classes."""
 
+from collections.abc import Container
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any
 
@@ -9,7 +10,14 @@ from numpy.typing import NDArray
 from sheafmesh.config import check_unique
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks.base import SCORE_METRIC, Calibration, Metrics, Task
-from sheafmesh.tasks.labels import check_values, convert_indices, convert_to_matrix
+from sheafmesh.tasks.labels import (
+    BOOLEAN_WORDS,
+    MISSING_INDEX,
+    check_values,
+    convert_indices,
+    convert_to_matrix,
+    parse_number,
+)
 
 if TYPE_CHECKING:
     from torch import Tensor
@@ -39,8 +47,8 @@ class ClassificationTask(Task):
         return len(self.classes) or self.class_count
 
     def convert_labels(self, array: NDArray[Any]) -> FloatArray:
-        if array.dtype.kind in "US" and self.classes:
-            array = self._convert_names(array.astype(str))
+        if self.classes and array.shape[1:] in ((), (1,)):
+            array = self._convert_names(array)
         if array.shape[1:] != (self.output_size,):
             return convert_indices(array, self.output_size, "class")
         probabilities = convert_to_matrix(array, self.output_size)
@@ -70,10 +78,34 @@ class ClassificationTask(Task):
             "cross_entropy": float((labels * np.log(1 / predictions.clip(min=1e-12))).sum(axis=1).mean()),
         }
 
-    def _convert_names(self, names: NDArray[np.str_]) -> NDArray[np.float64]:
-        """Return each name's class index, in any letter case. An empty name is a missing label."""
-        known_indices = {"": -1} | {name.casefold(): index for index, name in enumerate(self.classes)}
-        indices = [known_indices.get(name.strip().casefold(), np.nan) for name in names.ravel().tolist()]
-        result = np.array(indices, np.float64).reshape(names.shape)
-        check_values(names, np.isnan(result), f"one of {', '.join(self.classes):.200}, or an empty string for no label")
-        return result
+    def _convert_names(self, array: NDArray[Any]) -> NDArray[Any]:
+        """Return the class index of each name or boolean. Numbers are indices, unless a class name reads otherwise."""
+        if array.dtype.kind not in "USb":
+            if self._has_misleading_name(ignored_names=BOOLEAN_WORDS):
+                is_label = ~np.isnan(convert_to_matrix(array, 1)).reshape(array.shape) & (array != MISSING_INDEX)
+                check_values(array, is_label, f"a string, as the class names {list(self.classes)!s:.80} are numbers")
+            return array
+        names, inverse = np.unique(array.astype(str), return_inverse=True)
+        indices = np.array([self._find_index(name) for name in names.tolist()], np.float64)[inverse.ravel()]
+        expected = f"one of {', '.join(self.classes):.200}, or an empty string for no label"
+        check_values(array.ravel(), np.isnan(indices), expected)
+        return indices
+
+    def _find_index(self, text: str) -> float | None:
+        """Find a class by its name in any letter case, by its name's value, such as 1.0 or true, or by its index."""
+        names, text = [name.casefold() for name in self.classes], text.strip().casefold()
+        if text in names:
+            return names.index(text)
+        value = parse_number(text)
+        if value is None or np.isnan(value):
+            return value and MISSING_INDEX
+        for index, name in enumerate(names):
+            if parse_number(name) == value and (name in BOOLEAN_WORDS) == (text in BOOLEAN_WORDS):
+                return index
+        is_index = value in range(len(names)) and not self._has_misleading_name()
+        return value if is_index or value == MISSING_INDEX else None
+
+    def _has_misleading_name(self, ignored_names: Container[str] = ()) -> bool:
+        """Return whether a class name has a numeric value other than its index, as `yes` in `["yes", "no"]`."""
+        values = [None if name.casefold() in ignored_names else parse_number(name) for name in self.classes]
+        return any(value is not None and np.isfinite(value) and value != index for index, value in enumerate(values))

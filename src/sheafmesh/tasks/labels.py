@@ -8,6 +8,9 @@ from numpy.typing import NDArray
 from sheafmesh.storage.types import FloatArray
 
 MISSING_INDEX = -1
+# In lower case. A task's class names take precedence over both.
+MISSING_WORDS = frozenset(("", "-", "na", "n/a", "#n/a", "nan", "none", "null"))
+BOOLEAN_WORDS = {"true": True, "yes": True, "false": False, "no": False}
 
 
 class LabelRowError(ValueError):
@@ -19,8 +22,23 @@ class LabelRowError(ValueError):
         self.reason = reason
 
 
+def parse_number(text: str) -> float | None:
+    """Return the value of a number, of one of `BOOLEAN_WORDS` or of one of `MISSING_WORDS`, and otherwise None."""
+    text = text.strip().casefold()
+    if text in MISSING_WORDS or text in BOOLEAN_WORDS:
+        return float(BOOLEAN_WORDS.get(text, "nan"))
+    try:
+        return None if "_" in text else float(text)
+    except ValueError:
+        return None
+
+
 def convert_to_matrix(array: NDArray[Any], column_count: int, *, allow_infinite: bool = False) -> NDArray[np.float64]:
     """Return a (rows, column_count) copy of numbers within the float32 range. One column may also be (rows,)."""
+    if array.dtype.kind == "U":
+        numbers = [parse_number(text) for text in array.ravel().tolist()]
+        check_values(array, np.reshape([number is None for number in numbers], array.shape), "a number")
+        array = np.array(numbers, np.float64).reshape(array.shape)
     if array.dtype.kind not in "biuf":
         raise ValueError(f"expected numbers, got {array.dtype} values such as {array.flat[:1].tolist()!s:.80}")
     if array.shape[1:] != (column_count,) and (array.ndim, column_count) != (1, 1):

@@ -24,7 +24,8 @@ from sheafmesh.config import (
     read_toml,
     validate_node_config,
 )
-from sheafmesh.runtime.samples.batches import convert_samples, read_npz
+from sheafmesh.runtime.samples.archives import read_npz
+from sheafmesh.runtime.samples.batches import convert_samples
 from sheafmesh.storage.types import SampleBatch
 from sheafmesh.tasks import create_task, find_labelled_rows
 from sheafmesh.tasks.beam.task import BeamTask

@@ -78,7 +78,7 @@ class Inventory:
 def read_inventory(path: Path, fleet: FleetDefinition) -> Inventory:
     """Parse an inventory, or raise an `InputError` that names the line, the column and the value."""
     try:
-        headings, rows = read_csv_table(path, _is_header, ", ".join(REQUIRED_COLUMNS))
+        headings, rows, *_ = read_csv_table(path, _is_header, ", ".join(REQUIRED_COLUMNS))
         columns = [_find_column(heading) for heading in headings]
         for column in (*REQUIRED_COLUMNS, *OPTIONAL_COLUMNS):
             if not (column in REQUIRED_COLUMNS) <= columns.count(column) <= 1:

@@ -17,7 +17,13 @@ from sheafmesh.model.failures import EncoderError
 from sheafmesh.runtime.errors import OverloadError, SizeLimitError
 from sheafmesh.runtime.http.metrics import NodeMetrics
 from sheafmesh.runtime.samples.batches import MAX_BODY_BYTES
-from sheafmesh.storage.errors import SampleConflictError, StorageError, StorageFullError, UnknownSampleError
+from sheafmesh.storage.errors import (
+    SampleConflictError,
+    SelectionSizeError,
+    StorageError,
+    StorageFullError,
+    UnknownSampleError,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -33,6 +39,7 @@ RESPONSE_ENCODINGS = ("gzip", "deflate")
 # The first matching type decides.
 _ERROR_STATUSES: Mapping[type[Exception], int] = {
     SizeLimitError: 413,
+    SelectionSizeError: 413,
     InputError: 400,
     OverloadError: 429,
     UnknownSampleError: 404,

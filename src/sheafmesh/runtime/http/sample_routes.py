@@ -3,21 +3,26 @@
 import asyncio
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Annotated, Any, TypeVar
 
+import msgspec
 from aiohttp import web
 from msgspec import Meta
 
 from sheafmesh.config import InputError, Section, convert_table
+from sheafmesh.data.loading import load_training_samples
 from sheafmesh.runtime.daemon.driver import NodeDriver
-from sheafmesh.runtime.errors import SizeLimitError
 from sheafmesh.runtime.http.middleware import build_json_response, read_body
 from sheafmesh.runtime.http.tensors import parse_json
 from sheafmesh.runtime.samples import batches
+from sheafmesh.storage.errors import StorageError
 from sheafmesh.storage.store import Store
 from sheafmesh.storage.types import SampleSelection
 
 ResultT = TypeVar("ResultT")
+# A long deletion sends a space before its JSON at this interval, so that neither end's timeout closes the connection.
+KEEP_ALIVE_SECONDS = 5.0
 
 
 class _AdditionQuery(Section, frozen=True, kw_only=True):
@@ -39,7 +44,7 @@ class _DeletionQuery(_SelectionQuery, frozen=True, kw_only=True):
 
 
 class _PageQuery(_SelectionQuery, frozen=True, kw_only=True):
-    offset: Annotated[int, Meta(ge=0)] = 0
+    offset: Annotated[int, Meta(ge=0, lt=2**63 - 1)] = 0
     limit: Annotated[int, Meta(ge=1, le=batches.MAX_SAMPLE_ROWS)] = batches.MAX_SAMPLE_ROWS
 
 
@@ -51,6 +56,19 @@ async def _read_query(request: web.Request, query_type: type[ResultT], has_json_
     if has_json_body and (body := await read_body(request)):
         table |= convert_table(parse_json(body), dict[str, Any], "request")
     return convert_table(table, query_type, "request", strict=False)
+
+
+async def _stream_result(request: web.Request, result: "asyncio.Future[Any]") -> web.StreamResponse:
+    """Answer 200, and send `result` or its error when it is done. It continues if the client disconnects."""
+    response = web.StreamResponse(headers={"Content-Type": "application/json"})
+    with suppress(ConnectionError):
+        await response.prepare(request)
+        while not result.done():
+            await response.write(b" ")
+            await asyncio.wait([result], timeout=KEEP_ALIVE_SECONDS)
+        error = result.exception()
+        await response.write_eof(msgspec.json.encode({"error": str(error)} if error else result.result()))
+    return response
 
 
 class SampleRoutes:
@@ -65,53 +83,59 @@ class SampleRoutes:
         query, body = await _read_query(request, _AdditionQuery, has_json_body=False), await read_body(request)
 
         def store_samples(store: Store) -> tuple[dict[str, int], Any]:
-            sample_ids, batch = batches.decode_samples(self._config, body, query.derive_ids)
+            sample_ids, batch, previous_ids = batches.decode_samples(self._config, body, query.derive_ids)
             settings = self._config.settings.storage
-            receipt = store.add_samples(sample_ids, batch, settings, time.time(), query.restore_deleted)
-            return batches.summarize_receipt(self._config, batch, receipt), receipt.added
+            receipt = store.add_samples(sample_ids, batch, settings, time.time(), query.restore_deleted, previous_ids)
+            samples = load_training_samples(self._config, store) if receipt.extended_count else receipt.added
+            return batches.summarize_receipt(self._config, batch, receipt), samples
 
         async with self._get_write_slot():
             return build_json_response(await self._driver.run_on_node_loop(self._driver.add_samples(store_samples)))
 
-    async def delete_samples(self, request: web.Request) -> web.Response:
+    async def delete_samples(self, request: web.Request) -> web.StreamResponse:
         query = await _read_query(request, _DeletionQuery)
         selection = query.build_selection()
         if query.all != (selection == SampleSelection()):
             raise InputError("expected either all=true, or at least one of id, since and until")
-        return await self._edit_samples("deleted_count", lambda store: store.delete_samples(selection))
+        async with self._get_write_slot():
+            deletion = asyncio.ensure_future(self._driver.run_on_node_loop(self._run_deletion(selection)))
+            if (await asyncio.wait([deletion], timeout=KEEP_ALIVE_SECONDS))[0]:
+                return build_json_response(deletion.result())
+            return await _stream_result(request, deletion)
 
     async def relabel_samples(self, request: web.Request) -> web.Response:
         body = await read_body(request)
-        return await self._edit_samples(
-            "changed_count", lambda store: store.relabel_samples(*batches.decode_labels(self._config, body))
-        )
+
+        def relabel(store: Store) -> int:
+            return store.relabel_samples(*batches.decode_labels(self._config, body))
+
+        async with self._get_write_slot():
+            count = await self._driver.run_on_node_loop(self._driver.edit_samples(relabel))
+        return build_json_response({"changed_count": count, "sample_count": self._driver.manifest.sample_count})
 
     async def list_samples(self, request: web.Request) -> web.Response:
         query = await _read_query(request, _PageQuery)
-        selection, rows = query.build_selection(), slice(query.offset, query.offset + query.limit)
-        summaries = await self._read_store(lambda store: batches.describe_samples(store.list_samples(selection, rows)))
-        return build_json_response({"samples": summaries})
+        page = query.build_selection(), query.offset, query.limit
+        summaries = await self._read_store(lambda store: batches.describe_samples(store.list_samples(*page)))
+        return build_json_response({"samples": summaries, "layouts": self._driver.manifest.sample_layouts})
 
     async def export_samples(self, request: web.Request) -> web.Response:
         query = await _read_query(request, _PageQuery)
-        selection, rows = query.build_selection(), slice(query.offset, query.offset + query.limit)
+        page = query.build_selection(), query.offset, query.limit, batches.MAX_BODY_BYTES
+        body = await self._read_store(lambda store: batches.encode_samples(*store.export_samples(*page)))
+        return web.Response(body=body, content_type="application/octet-stream")
 
-        def encode_page(store: Store) -> bytes:
-            manifest = store.load_manifest()
-            row_count = len(store.load_sample_ids(selection)[rows])
-            max_row_count = batches.MAX_BODY_BYTES * manifest.sample_count // max(manifest.sample_bytes, 1)
-            if row_count > max(max_row_count, 1):
-                raise SizeLimitError(
-                    f"{row_count} samples exceed the size limit; use offset with limit={max_row_count}"
-                )
-            return batches.encode_samples(*store.export_samples(selection, rows))
-
-        return web.Response(body=await self._read_store(encode_page), content_type="application/octet-stream")
-
-    async def _edit_samples(self, count_name: str, edit: Callable[[Store], int]) -> web.Response:
-        async with self._get_write_slot():
-            count = await self._driver.run_on_node_loop(self._driver.edit_samples(edit))
-        return build_json_response({count_name: count, "sample_count": self._driver.manifest.sample_count})
+    async def _run_deletion(self, selection: SampleSelection) -> dict[str, int]:
+        """Each step queues behind the commits that are waiting for the storage thread."""
+        deleted_count = await self._driver.read_store(lambda store: store.begin_deletion(selection))
+        try:
+            while await self._driver.read_store(lambda store: store.continue_deletion()):
+                pass
+        except StorageError as error:
+            raise type(error)(f"{error}; the next deletion or start deletes the remaining samples") from error
+        finally:
+            await self._driver.edit_samples(lambda _: deleted_count)
+        return {"deleted_count": deleted_count, "sample_count": self._driver.manifest.sample_count}
 
     async def _read_store(self, read: Callable[[Store], ResultT]) -> ResultT:
         async with self._get_write_slot():

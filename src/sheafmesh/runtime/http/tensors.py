@@ -113,7 +113,9 @@ class RequestDecoder:
         table = _build_raw_header(self._config, len(body)) if is_raw else parse_json(json_data)
         header = convert_table(table, _RequestHeader, "request")
         request = _decode_request(self._config, task, header, memoryview(body)[offset:])
-        is_binary = all(tensor.data is None and tensor.datatype == "FP32" for tensor in header.inputs)
+        is_binary = all(
+            tensor.data is None and tensor.datatype == "FP32" and all(tensor.shape) for tensor in header.inputs
+        )
         if is_binary and offset <= MAX_CACHED_HEADER_BYTES:
             if len(self._layouts) >= MAX_CACHED_HEADERS:
                 self._layouts.clear()
@@ -183,7 +185,7 @@ def _check_tensor(config: NodeConfig, tensor: _InputTensor, first_tensor: _Input
     if tensor.datatype not in NUMPY_TYPES:
         raise InputError(f"{tensor.name}: datatype {tensor.datatype!r:.80} is not one of {', '.join(NUMPY_TYPES)}")
     input_shape = list(config.get_input_shape(tensor.name))
-    if not matches_input_shape(tensor.shape[1:], input_shape) or 0 in tensor.shape:
+    if not matches_input_shape(tensor.shape[1:], input_shape) or not tensor.shape[0]:
         raise InputError(f"{tensor.name}: shape {tensor.shape!r:.80}, expected a batch axis and then {input_shape}")
     if tensor.shape[0] > MAX_BATCH_ROWS:
         raise SizeLimitError(f"{tensor.name}: {tensor.shape[0]} rows exceed the limit of {MAX_BATCH_ROWS}")
@@ -206,7 +208,7 @@ def _decode_tensor(tensor: _InputTensor, binary_data: memoryview) -> Readings:
         array = np.frombuffer(binary_data, numpy_type).copy()  # The copy is aligned and writable.
     else:
         array = _convert_json_data(tensor)
-        if array.shape not in ((value_count,), tuple(tensor.shape)):
+        if array.shape not in ((value_count,), tuple(tensor.shape)) and (array.size or value_count):
             raise InputError(f"{tensor.name}: data has shape {list(array.shape)}, but shape is {tensor.shape}")
     return array.reshape(tensor.shape)
 

@@ -1,6 +1,7 @@
-"""Converts the arrays that users supply to readings, as `data/readings.py` describes them."""
+"""Converts the arrays that users supply to readings, as `data/readings.py` and `storage/ragged.py` describe them."""
 
 from collections.abc import Sequence
+from decimal import Decimal
 from typing import Any
 
 import numpy as np
@@ -8,6 +9,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from sheafmesh.config import VARIABLE_LENGTH, InputError
 from sheafmesh.data.readings import matches_input_shape
+from sheafmesh.storage.ragged import build_ragged, get_lengths, is_ragged, pad_readings
 from sheafmesh.storage.types import Readings
 
 COMPLEX_PART_COUNT = 2
@@ -15,7 +17,7 @@ _FLOAT32_MAX = float(np.finfo(np.float32).max)
 
 
 def convert_to_array(name: str, values: ArrayLike) -> NDArray[Any]:
-    """Return `values` as one array. Rows of different lengths are padded with NaN, and None is a missing row."""
+    """Return `values` as one array, which is ragged if rows of numbers differ in length. None is a missing row."""
     try:
         array = np.asarray(values)
     except ValueError:
@@ -24,25 +26,53 @@ def convert_to_array(name: str, values: ArrayLike) -> NDArray[Any]:
 
 
 def stack_rows(name: str, rows: Sequence[Any]) -> NDArray[Any]:
-    """Stack rows that may be None or differ in the length of their first axis."""
-    if all(isinstance(row, str | None) for row in rows) and any(rows):
-        return np.array([row or "" for row in rows])
+    """Stack rows that may be None, empty, or differ in the length of their first axis."""
     arrays: dict[int, NDArray[Any]] = {}
     for index, row in enumerate(rows):
-        if row is not None and (array := convert_to_array(f"{name}: row {index}", row)).size:
-            first = next(iter(arrays.values()), array)
-            if array.dtype.kind not in "biufc" or (array.ndim, array.shape[1:]) != (first.ndim, first.shape[1:]):
-                raise InputError(f"{name}: row {index}: got {row!r:.60}, expected numbers of shape {first.shape}")
-            arrays[index] = array
-    shape = max((array.shape for array in arrays.values()), default=())
-    is_complete = len(arrays) == len(rows) and all(array.shape == shape for array in arrays.values())
-    if rows and is_complete:
+        if row is None:
+            continue
+        array = convert_to_array(f"{name}: row {index}", float(row) if isinstance(row, Decimal) else row)
+        if not array.size:
+            continue
+        first = next(iter(arrays.values()), array)
+        is_text = first.dtype.kind == "U" and not first.ndim
+        has_valid_type = array.dtype.kind in ("U" if is_text else "biufc")
+        if not has_valid_type or (array.ndim, array.shape[1:]) != (first.ndim, first.shape[1:]):
+            expected = "text" if is_text else f"numbers in equal-sized lists, of shape {first.shape}"
+            raise InputError(f"{name}: row {index}: got {row!r:.60}, expected {expected}")
+        arrays[index] = array
+    if not arrays:
+        return np.full(len(rows), np.nan)
+    if len(arrays) == len(rows) and len({array.shape for array in arrays.values()}) == 1:
         return np.stack(list(arrays.values()))
-    dtype = np.result_type(np.float16, *{array.dtype for array in arrays.values()})
-    stacked = np.full((len(rows), *shape), np.nan, dtype)
-    for index, array in arrays.items():
-        stacked[index : index + 1][(slice(None), *map(slice, array.shape))] = array
-    return stacked
+    if first.ndim:
+        missing_row = first[:0]
+        return build_ragged([arrays.get(index, missing_row) for index in range(len(rows))])
+    return np.array([arrays.get(index, "" if is_text else np.nan) for index in range(len(rows))])
+
+
+def pad_missing_rows(name: str, array: NDArray[Any]) -> NDArray[Any]:
+    """Return rows of one shape as a dense array, in which an empty row is NaN."""
+    if not is_ragged(array):
+        return array
+    lengths = get_lengths(array)
+    longest_index = lengths.argmax()
+    if len(short_indices := np.flatnonzero((lengths > 0) & (lengths < lengths[longest_index]))):
+        raise InputError(
+            f"{name}: row {short_indices[0]}: shape {array[short_indices[0]].shape}, "
+            f"but another row has shape {array[longest_index].shape}"
+        )
+    return pad_readings(array)
+
+
+def pack_rows(array: Readings) -> Readings:
+    """Return the rows of a ragged array, concatenated."""
+    return np.concatenate([row for row in array if len(row)] or [array[0]])
+
+
+def unpack_rows(values: Readings, lengths: NDArray[np.integer[Any]]) -> Readings:
+    """Return the ragged array whose rows are consecutive views of `values`."""
+    return build_ragged(np.split(values, lengths.cumsum())[:-1])
 
 
 def split_complex_values(array: NDArray[Any], axis: int = -1) -> NDArray[Any]:
@@ -51,7 +81,21 @@ def split_complex_values(array: NDArray[Any], axis: int = -1) -> NDArray[Any]:
 
 
 def convert_readings(name: str, array: NDArray[Any], input_shape: tuple[int, ...]) -> Readings:
-    """Return readings of shape (rows, *input_shape), or raise an `InputError` that names the cause."""
+    """Return readings of shape (rows, *input_shape), or raise an `InputError` that names the cause.
+
+    Ragged readings of variable length stay ragged. An empty reading is missing.
+    """
+    is_variable = input_shape[0] == VARIABLE_LENGTH
+    if is_variable and is_ragged(array):
+        return build_ragged([_convert_rows(name, row[None], input_shape, index)[0] for index, row in enumerate(array)])
+    array = pad_missing_rows(name, array)
+    is_empty = array.shape[1:] == (0,) or (0 in array.shape[1:2] and matches_input_shape(array.shape[1:], input_shape))
+    if is_empty or (array.ndim == 1 and array.dtype.kind == "f" and np.isnan(array).all()):
+        return np.full((len(array), *map(abs, input_shape)), np.nan, np.float16)
+    return _convert_rows(name, array, input_shape)
+
+
+def _convert_rows(name: str, array: NDArray[Any], input_shape: tuple[int, ...], first_row_index: int = 0) -> Readings:
     if array.dtype.kind == "c":
         if COMPLEX_PART_COUNT not in (input_shape[0], input_shape[-1]) or array.ndim != len(input_shape):
             raise InputError(
@@ -62,7 +106,7 @@ def convert_readings(name: str, array: NDArray[Any], input_shape: tuple[int, ...
         array = split_complex_values(array, -1 if is_last else 1)
     if array.ndim == 1 and input_shape == (1,):
         array = array[:, None]
-    if not matches_input_shape(array.shape[1:], input_shape) or 0 in array.shape[1:]:
+    if not matches_input_shape(array.shape[1:], input_shape):
         advice = ""
         if array.ndim == len(input_shape) + 1 > 2:
             advice = f"; [adapters.{name}] in node.toml converts another resolution or order of axes"
@@ -72,16 +116,14 @@ def convert_readings(name: str, array: NDArray[Any], input_shape: tuple[int, ...
     if array.dtype.kind != "f" or not array.size:
         return array.astype(np.uint8) if array.dtype.kind == "b" else array
     if not max(-float(array.min()), float(array.max())) <= _FLOAT32_MAX:  # Also true if there is a NaN.
-        _check_range(name, array)
+        if (is_too_large := np.abs(array) > np.float64(_FLOAT32_MAX)).any():
+            index = tuple(np.argwhere(is_too_large)[0])
+            raise InputError(
+                f"{name}: row {first_row_index + index[0]}: {array[index]} is outside the float32 range; "
+                "NaN marks missing data"
+            )
         array = _mark_missing_values(array, 2 if input_shape[0] == VARIABLE_LENGTH else 1)
     return array
-
-
-def _check_range(name: str, array: NDArray[Any]) -> None:
-    is_too_large = np.abs(array) > np.float64(_FLOAT32_MAX)
-    if is_too_large.any():
-        index = tuple(np.argwhere(is_too_large)[0])
-        raise InputError(f"{name}: row {index[0]}: {array[index]} is outside the float32 range; NaN marks missing data")
 
 
 def _mark_missing_values(array: NDArray[Any], kept_axis_count: int) -> NDArray[Any]:

@@ -4,35 +4,44 @@ import io
 import math
 import re
 import time
-import zipfile
 from collections.abc import Mapping, Sequence
 from datetime import UTC, datetime
-from typing import IO, Any
+from typing import IO, Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from sheafmesh.config import InputError, NodeConfig, check_unique
+from sheafmesh.config import VARIABLE_LENGTH, InputError, NodeConfig, check_unique
 from sheafmesh.data.readings import find_trainable_rows
 from sheafmesh.runtime.errors import SizeLimitError
-from sheafmesh.runtime.samples.arrays import convert_readings
+from sheafmesh.runtime.samples.archives import VALUES_SUFFIX, read_npz, unpack_arrays, write_npz
+from sheafmesh.runtime.samples.arrays import convert_readings, pad_missing_rows
 from sheafmesh.storage.dtypes import narrow_readings
-from sheafmesh.storage.sample_encoding import derive_sample_ids
+from sheafmesh.storage.ragged import get_lengths, is_ragged
+from sheafmesh.storage.sample_ids import derive_sample_ids
 from sheafmesh.storage.store import SampleReceipt
 from sheafmesh.storage.types import FloatArray, SampleBatch, SampleSelection, SampleSummary
 from sheafmesh.tasks import Task, get_tasks
 
 MAX_BODY_BYTES = 16 * 2**20
 MAX_SAMPLE_ROWS = 20_000
-MAX_ARRAY_COUNT = 64
 MAX_ID_LENGTH = 128
+# The (rows, layouts) result of `derive_previous_ids`, for a request that holds a part of a file.
+PREVIOUS_IDS_NAME = "id:previous"
 _AGE_UNIT_SECONDS = {"s": 1, "m": 60, "h": 3600, "d": 86400}
+
+
+class SampleRequest(NamedTuple):
+    """The validated body of a `POST /v1/samples` request."""
+
+    sample_ids: list[str]
+    batch: SampleBatch
+    previous_ids: list[list[str]] | None
 
 
 def write_samples(file: IO[bytes], sample_ids: Sequence[str], batch: SampleBatch) -> None:
     """Write samples as an `.npz` archive."""
-    arrays: dict[str, Any] = {"id": np.array(sample_ids, dtype=str), **batch.inputs, **batch.labels}
-    np.savez(file, **arrays)
+    write_npz(file, {"id": np.array(sample_ids, dtype=str), **batch.inputs, **batch.labels})
 
 
 def encode_samples(sample_ids: Sequence[str], batch: SampleBatch) -> bytes:
@@ -42,24 +51,38 @@ def encode_samples(sample_ids: Sequence[str], batch: SampleBatch) -> bytes:
     return buffer.getvalue()
 
 
-def decode_samples(config: NodeConfig, body: bytes, derives_ids: bool = False) -> tuple[list[str], SampleBatch]:
+def decode_samples(config: NodeConfig, body: bytes, derives_ids: bool = False) -> SampleRequest:
     """Parse and validate the body of a `POST /v1/samples` request, or raise `InputError`."""
-    arrays = _decode_body(body)
+    arrays = _decode_body(config, body)
     if not derives_ids:
         _check_id_array(arrays)
-    return validate_samples(config, arrays)
+    previous_ids = arrays.pop(PREVIOUS_IDS_NAME, None)
+    sample_ids, batch = validate_samples(config, arrays)
+    if previous_ids is None:
+        return SampleRequest(sample_ids, batch, None)
+    if previous_ids.ndim != 2 or len(previous_ids) != len(batch):
+        raise InputError(f"{PREVIOUS_IDS_NAME}: shape {previous_ids.shape}, expected {len(batch)} rows of ids")
+    return SampleRequest(sample_ids, batch, list(map(_convert_ids, previous_ids.T)))
 
 
 def decode_labels(config: NodeConfig, body: bytes) -> tuple[list[str], dict[str, FloatArray]]:
     """Parse and validate the body of a `PATCH /v1/samples` request, or raise `InputError`."""
-    return validate_labels(config, _decode_body(body))
+    return validate_labels(config, _decode_body(config, body))
 
 
-def _decode_body(body: bytes) -> dict[str, NDArray[Any]]:
-    arrays = read_npz(io.BytesIO(body), MAX_BODY_BYTES)
-    for name, array in arrays.items():
-        if array.ndim and len(array) > MAX_SAMPLE_ROWS:
+def _decode_body(config: NodeConfig, body: bytes) -> dict[str, NDArray[Any]]:
+    members = read_npz(io.BytesIO(body), MAX_BODY_BYTES)
+    for name, array in members.items():
+        if array.ndim and len(array) > MAX_SAMPLE_ROWS and not name.endswith(VALUES_SUFFIX):
             raise SizeLimitError(f"{name:.80}: {len(array)} rows exceed the limit of {MAX_SAMPLE_ROWS} per request")
+    arrays = unpack_arrays(members)
+    for name, array in arrays.items():
+        # In memory, a missing row of fixed shape is as large as a present one.
+        row_shape = config.get_input_shape(name) if name in config.sensors else ()
+        if row_shape[:1] != (VARIABLE_LENGTH,) and array.ndim and len(array):
+            row_size = array[get_lengths(array).argmax()].size if is_ragged(array) else 0
+            if len(array) * max(row_size, math.prod(row_shape)) > MAX_BODY_BYTES:
+                raise SizeLimitError(f"{name:.80}: {len(array)} rows expand to over {MAX_BODY_BYTES} values")
     return arrays
 
 
@@ -113,28 +136,6 @@ def _parse_time(name: str, value: float | str | None) -> float | None:
         ) from error
 
 
-def read_npz(file: IO[bytes], max_bytes: float = math.inf) -> dict[str, NDArray[Any]]:
-    """Read the arrays of an `.npz` archive that expands to at most `max_bytes`. Pickled arrays are refused."""
-    try:
-        with zipfile.ZipFile(file) as archive:
-            members = archive.infolist()
-            size_bytes = sum(member.file_size for member in members)
-            if size_bytes > max_bytes:
-                raise SizeLimitError(f"the arrays expand to {size_bytes} bytes, above the limit of {max_bytes}")
-            if len(members) > MAX_ARRAY_COUNT:
-                raise SizeLimitError(f"{len(members)} arrays exceed the limit of {MAX_ARRAY_COUNT}")
-            if any(member.compress_type not in (zipfile.ZIP_STORED, zipfile.ZIP_DEFLATED) for member in members):
-                raise ValueError("its compression method is not deflate")
-            return {
-                member.filename.removesuffix(".npy"): np.lib.format.read_array(archive.open(member), allow_pickle=False)
-                for member in members
-            }
-    except SizeLimitError:
-        raise
-    except Exception as error:  # zipfile, zlib and NumPy's header parser have no common exception type.
-        raise InputError(f"not an .npz archive of numeric or string arrays: {error!s:.200}") from error
-
-
 def validate_samples(config: NodeConfig, arrays: Mapping[str, NDArray[Any]]) -> tuple[list[str], SampleBatch]:
     """Convert named arrays to sample ids and a batch, or raise an `InputError` that names the first bad row.
 
@@ -150,11 +151,10 @@ def convert_samples(config: NodeConfig, arrays: Mapping[str, NDArray[Any]]) -> S
     _check_arrays(config, arrays)
     if not arrays.keys() & set(config.sensors):
         raise InputError(f"at least one sensor array is required: {', '.join(config.sensors)}")
-    inputs = {
-        sensor: narrow_readings(convert_readings(sensor, arrays[sensor], config.get_input_shape(sensor)))
-        for sensor in config.sensors
-        if sensor in arrays
-    }
+    inputs = {}
+    for sensor in filter(arrays.__contains__, config.sensors):
+        readings = convert_readings(sensor, arrays[sensor], config.get_input_shape(sensor))
+        inputs[sensor] = readings if is_ragged(readings) else narrow_readings(readings)
     return SampleBatch(inputs, _convert_label_arrays(config, arrays))
 
 
@@ -195,6 +195,12 @@ def _convert_label_arrays(config: NodeConfig, arrays: Mapping[str, NDArray[Any]]
 
 
 def _convert_ids(array: NDArray[Any]) -> list[str]:
+    if array.ndim == 1 and array.dtype.kind == "f":
+        is_exact = (array == array.round()) & (np.abs(array) < 2.0 ** (min(np.finfo(array.dtype).nmant, 52) + 1))
+        if not is_exact.all():
+            row_index = is_exact.argmin()
+            raise InputError(f"id: row {row_index}: got {array[row_index]}, expected an exact integer or a string")
+        array = array.astype(np.int64)
     if array.ndim != 1 or array.dtype.kind not in "iuUS" or not array.nbytes:
         raise InputError(f"id: expected one or more strings or integers, got shape {array.shape} of {array.dtype}")
     try:
@@ -210,6 +216,7 @@ def _convert_ids(array: NDArray[Any]) -> list[str]:
 
 
 def _convert_labels(name: str, task: Task, array: NDArray[Any]) -> FloatArray:
+    array = pad_missing_rows(name, array)
     try:
         labels = np.asarray(task.convert_labels(array), np.float32)
     except ValueError as error:

@@ -2,44 +2,91 @@
 
 import csv
 import io
-from collections.abc import Callable, Iterator
+import sys
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from sheafmesh.config import InputError
 
 DELIMITERS = ",;\t|"
+COMMENT_PREFIX = "# "
+
+Row = tuple[int, list[str]]
 
 
 class CsvTable(NamedTuple):
-    """The header, and the line number and the trimmed cells of each row below it."""
+    """The header, and the first line number and the trimmed cells of each row below it.
+
+    `is_terminated` is false if the file ends in its last row, without a line end or a closing quote.
+    """
 
     headings: list[str]
-    rows: list[tuple[int, list[str]]]
+    rows: list[Row]
+    delimiter: str
+    is_terminated: bool
 
 
-def read_csv_table(path: Path, is_header: Callable[[list[str]], bool], expected_columns: str) -> CsvTable:
-    """Return the table below the first row that satisfies `is_header` under one of `DELIMITERS`."""
+def read_csv_table(
+    path: Path, is_header: Callable[[list[str]], bool], expected_columns: str, skips_partial_line: bool = False
+) -> CsvTable:
+    """Return the table below the first row that satisfies `is_header` under one of `DELIMITERS`, or else spaces."""
     try:
-        text = path.read_text(encoding="utf-8-sig")
-        readers = [_read_rows(text, delimiter) for delimiter in DELIMITERS]
-        while readers:
-            for rows in list(readers):
-                if (row := next(rows, None)) is None:
-                    readers.remove(rows)
-                elif is_header(headings := row[1]):
-                    return CsvTable(headings, [row for row in rows if row[1] != headings])
+        # Each of several concatenated files may start with a byte order mark.
+        lines = io.StringIO(path.read_text(encoding="utf-8").replace("\ufeff", "")).readlines()
     except UnicodeDecodeError as error:
         raise InputError(f"save the file as UTF-8: {error}") from error
-    except csv.Error as error:
-        raise InputError(str(error)) from error
+    if skips_partial_line and lines and not lines[-1].endswith("\n"):
+        lines.pop()
+    csv.field_size_limit(sys.maxsize)
+    for delimiters in (DELIMITERS, " "):
+        readers = {delimiter: _read_rows(lines, delimiter) for delimiter in delimiters}
+        while readers:
+            for delimiter, rows in list(readers.items()):
+                if (row := next(rows, None)) is None:
+                    del readers[delimiter]
+                elif is_header(_remove_comment_prefix(row[1])):
+                    return _build_table(lines, [row, *rows], delimiter, is_header)
     raise InputError(f"no header row with the columns {expected_columns}")
 
 
-def _read_rows(text: str, delimiter: str) -> Iterator[tuple[int, list[str]]]:
-    """Yield each row that is not empty or a comment."""
-    reader = csv.reader(io.StringIO(text), delimiter=delimiter, skipinitialspace=True)
+def _build_table(
+    lines: Sequence[str], rows: list[Row], delimiter: str, is_header: Callable[[list[str]], bool]
+) -> CsvTable:
+    """`rows[0]` satisfies `is_header`. It is a title or a comment if the next row does too."""
+    while len(rows) > 1 and is_header(_remove_comment_prefix(rows[1][1])):
+        del rows[0]
+    headings = _remove_comment_prefix(rows[0][1])
+    for line_number, cells in rows:
+        # A cell that a stray quote opened holds the delimiters of a whole row. A JSON list may span lines.
+        for cell in cells:
+            if "\n" in cell and cell.count(delimiter) >= len(headings) - 1 and cell[0] + cell[-1] != "[]":
+                raise InputError(f"line {line_number}: the quote before {cell!r:.60} is not closed in its row")
+    last_line_number = rows[-1][0]
+    if next(csv.reader([*lines[last_line_number - 1 :], "\0"], **_get_dialect(delimiter)))[-1].endswith("\0"):
+        raise InputError(f"line {last_line_number}: a quote is not closed before the end of the file")
+    body = [row for row in rows[1:] if not row[1][0].startswith(COMMENT_PREFIX) and row[1] != headings]
+    is_terminated = lines[-1].endswith(("\n", '"')) or not body or body[-1][0] < len(lines)
+    return CsvTable(headings, body, delimiter, is_terminated)
+
+
+def _get_dialect(delimiter: str) -> dict[str, Any]:
+    return {"delimiter": delimiter, "skipinitialspace": True}
+
+
+def _remove_comment_prefix(cells: list[str]) -> list[str]:
+    """`numpy.savetxt` writes the header as a comment."""
+    return [cells[0].removeprefix(COMMENT_PREFIX).strip(), *cells[1:]]
+
+
+def _read_rows(lines: Sequence[str], delimiter: str) -> Iterator[Row]:
+    """Yield each row that is not empty."""
+    reader = csv.reader(lines, **_get_dialect(delimiter))
+    line_number = 1
     for row in reader:
         cells = list(map(str.strip, row))
-        if any(cells) and not cells[0].startswith("# "):
-            yield reader.line_num, cells
+        if delimiter == " " and cells[:1] == [COMMENT_PREFIX.strip()] and len(cells) > 1:
+            cells[:2] = [COMMENT_PREFIX + cells[1]]
+        if any(cells):
+            yield line_number, cells
+        line_number = reader.line_num + 1

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sheafmesh.config import InputError, check_unique, prefix_input_errors
-from sheafmesh.runtime.samples.batches import read_npz
+from sheafmesh.runtime.samples.archives import read_npz, unpack_arrays
 from sheafmesh.runtime.samples.files.columns import ArraySpecification
 from sheafmesh.runtime.samples.files.csv_file import read_csv_arrays
 from sheafmesh.runtime.samples.files.matlab import read_matlab_arrays
@@ -50,7 +50,7 @@ def read_array_files(paths: Sequence[Path], specification: ArraySpecification) -
 
 def _read_npz_arrays(path: Path, specification: ArraySpecification) -> Arrays:
     with path.open("rb") as file:
-        return _rename_arrays(read_npz(file), specification)
+        return _rename_arrays(unpack_arrays(read_npz(file)), specification)
 
 
 def _read_npy_arrays(paths: Sequence[Path], specification: ArraySpecification) -> Arrays:

@@ -1,83 +1,101 @@
-"""Maps a file's columns or variables to a node's arrays."""
+"""Maps a file's columns or variables to a node's arrays, each of which has a declared type."""
 
 import fnmatch
 import logging
 import math
-import re
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Any
+from enum import Enum, auto
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from sheafmesh.config import VARIABLE_LENGTH, InputError, NodeConfig, check_unique
-from sheafmesh.tasks import get_tasks
+from sheafmesh.runtime.samples.arrays import pad_missing_rows
+from sheafmesh.runtime.samples.files.headings import Suffix, find_suffix, order_matches, order_suffixes
+from sheafmesh.storage.ragged import build_ragged, is_ragged
+from sheafmesh.tasks import Task, get_tasks
+from sheafmesh.tasks.blockage import BlockageTask
+from sheafmesh.tasks.classification import ClassificationTask
 
 logger = logging.getLogger(__name__)
 
-# The suffixes that have an order, besides numbers.
-_COORDINATE_INDICES = {
-    **dict.fromkeys(("x", "lat", "latitude"), 0),
-    **dict.fromkeys(("y", "lon", "lng", "longitude"), 1),
-    **dict.fromkeys(("z", "alt", "altitude"), 2),
-}
+_ID_NAMES = ("id", "sample_id")
 
 
-def _split_words(text: str) -> list[str]:
-    return re.findall(r"[0-9]+|[^\W\d_]+", text.casefold())
+class ColumnKind(Enum):
+    """What the cells of a column hold."""
+
+    ID = auto()
+    READING = auto()
+    LABEL = auto()
 
 
-def _get_sort_key(text: str) -> list[tuple[int, str]]:
-    return [(int(word), "") if word.isdecimal() else (-1, word) for word in _split_words(text)]
+class ColumnType(NamedTuple):
+    """The declared type of an array. A label with `classes` is text. `horizons_seconds` may name its columns."""
+
+    kind: ColumnKind
+    row_shape: tuple[int, ...] = ()
+    classes: tuple[str, ...] = ()
+    horizons_seconds: tuple[float, ...] = ()
+
+    @classmethod
+    def from_task(cls, task: Task) -> "ColumnType":
+        """Return the type of a task's labels."""
+        classes = task.classes if isinstance(task, ClassificationTask) else ()
+        horizons = task.horizons_seconds if isinstance(task, BlockageTask) else ()
+        return cls(ColumnKind.LABEL, (task.label_size,), classes, horizons)
 
 
 @dataclass(frozen=True)
 class ArraySpecification:
-    """The shape of one row of each of a node's arrays, and the column patterns that the user gave for some."""
+    """The type of each of a node's arrays, the column patterns that the user gave for some, and `--growing`."""
 
-    row_shapes: Mapping[str, tuple[int, ...]]
+    types: Mapping[str, ColumnType]
     columns: Mapping[str, Sequence[str]] = field(default_factory=dict)
+    is_growing: bool = False
 
     @classmethod
-    def from_config(cls, config: NodeConfig, options: Iterable[str] = ()) -> "ArraySpecification":
-        """Parse `options`, the values of `--columns NAME=COLUMN,...`."""
-        row_shapes = {"id": (), **{sensor: config.get_input_shape(sensor) for sensor in config.sensors}}
-        row_shapes |= {name: (task.label_size,) for name, task in get_tasks(config).items()}
+    def from_config(
+        cls, config: NodeConfig, options: Iterable[str] = (), is_growing: bool = False
+    ) -> "ArraySpecification":
+        """Parse `options`, the values of `--columns NAME=COLUMN,...`. `NAME=` says that a file lacks that array."""
+        types = {"id": ColumnType(ColumnKind.ID)}
+        types |= {sensor: ColumnType(ColumnKind.READING, config.get_input_shape(sensor)) for sensor in config.sensors}
+        types |= {name: ColumnType.from_task(task) for name, task in get_tasks(config).items()}
         columns = {}
         for option in options:
-            name, _, patterns = (part.strip() for part in option.partition("="))
-            if name not in row_shapes or not patterns or name in columns:
-                raise InputError(
-                    f"--columns {option!r}: expected NAME=COLUMN,... once for a NAME of {list(row_shapes)}"
-                )
-            columns[name] = [pattern.strip() for pattern in patterns.split(",")]
-        return cls(row_shapes, columns)
+            name, separator, patterns = (part.strip() for part in option.partition("="))
+            if name not in types or not separator or name in columns:
+                raise InputError(f"--columns {option!r}: expected NAME=COLUMN,... once for a NAME of {list(types)}")
+            columns[name] = [pattern.strip() for pattern in patterns.split(",") if patterns]
+        return cls(types, columns, is_growing)
 
     def is_known_heading(self, heading: str) -> bool:
         """Return whether `heading` belongs to one of the arrays."""
+        name, suffix = self._find_name(heading)
         patterns = [pattern for patterns in self.columns.values() for pattern in patterns]
-        return bool(self._find_name(heading) or any(_match_pattern(pattern, [heading]) for pattern in patterns))
+        return bool(name and suffix.is_index) or any(_match_pattern(pattern, [heading]) for pattern in patterns)
 
     def group_headings(self, headings: Sequence[str]) -> dict[str, list[str]]:
         """Return the ordered headings of each array that the file has, and log those that belong to none."""
-        groups: dict[str, list[str]] = {}
-        for name, patterns in self.columns.items():
-            for pattern in patterns:
-                if not (matches := _match_pattern(pattern, headings)):
-                    raise InputError(f"--columns {name}: no column matches {pattern!r} in {list(headings)!s:.200}")
-                groups.setdefault(name, []).extend(matches)
+        groups = {
+            name: [heading for pattern in patterns for heading in _select_headings(name, pattern, headings)]
+            for name, patterns in self.columns.items()
+        }
         chosen_headings = {heading for group in groups.values() for heading in group}
         other_headings = [heading for heading in headings if heading and heading not in chosen_headings]
-        names = {heading: self._find_name(heading) for heading in other_headings}
-        for name in self.row_shapes.keys() - groups.keys():
-            if group := [heading for heading in other_headings if names[heading] == name]:
-                groups[name] = _order_headings(name, group)
+        matches = [(heading, *self._find_name(heading)) for heading in other_headings]
+        for name in self.types:
+            suffixes = [(heading, suffix) for heading, match_name, suffix in matches if match_name == name]
+            if suffixes and name not in groups:
+                groups[name] = self._order_headings(name, suffixes)
         used_headings = {heading for group in groups.values() for heading in group}
         check_unique("columns", (heading for heading in headings if heading in used_headings))
         if ignored_headings := [heading for heading in other_headings if heading not in used_headings]:
             logger.warning("note: ignored, as no sensor or task of the node: %.200s", ", ".join(ignored_headings))
-        return groups
+        return {name: group for name, group in groups.items() if group}
 
     def join_arrays(self, arrays: Mapping[str, NDArray[Any]]) -> dict[str, NDArray[Any]]:
         """Return the node's arrays, each made of one or more of `arrays`."""
@@ -86,47 +104,56 @@ class ArraySpecification:
 
     def join_columns(self, name: str, columns: Sequence[NDArray[Any]]) -> NDArray[Any]:
         """Return `columns` side by side. Flat rows get the array's shape, if they have its number of values."""
-        array = columns[0]
+        array, shape = columns[0], self.types[name].row_shape
         if len(columns) > 1:
-            if len({column.shape for column in columns}) > 1:
-                raise InputError(f"{name}: its columns have the shapes {[column.shape for column in columns]!s:.200}")
+            shapes = [[row.shape for row in column] if is_ragged(column) else column.shape for column in columns]
+            if shapes.count(shapes[0]) < len(shapes):
+                raise InputError(f"{name}: its columns have different shapes: {shapes!s:.200}")
+            if is_ragged(array):
+                return build_ragged([np.stack(rows, axis=-1) for rows in zip(*columns, strict=True)])
             array = np.stack(columns, axis=-1)
-        shape = self.row_shapes[name]
-        if array.ndim != 2 or len(shape) < 2:
-            return array
-        length, remainder = divmod(array.shape[1], math.prod(shape[1:]))
-        return (
-            array if remainder or shape[0] not in (length, VARIABLE_LENGTH) else array.reshape(-1, length, *shape[1:])
-        )
+        if is_ragged(array) and shape[:1] == (VARIABLE_LENGTH,):
+            return build_ragged([_reshape_flat_rows(row[None], shape)[0] for row in array])
+        return _reshape_flat_rows(pad_missing_rows(name, array), shape)
 
-    def _find_name(self, heading: str) -> str | None:
-        """Return the longest name that `heading` starts with, in any letter case and punctuation."""
-        words = _split_words(heading)
-        if words in (["id"], ["sample", "id"]):
-            return "id"
-        names = [
-            name for name in self.row_shapes if name != "id" and words[: len(_split_words(name))] == _split_words(name)
-        ]
-        return max(names, key=len, default=None)
+    def _find_name(self, heading: str) -> tuple[str | None, Suffix]:
+        """Return the name that leaves the shortest suffix of `heading`, and that suffix."""
+        if any((suffix := find_suffix(name, heading)) and not suffix.words for name in _ID_NAMES):
+            return "id", Suffix("")
+        matches = [(name, suffix) for name in self.types if name != "id" and (suffix := find_suffix(name, heading))]
+        return min(matches, key=lambda match: len(match[1].text), default=(None, Suffix("")))
+
+    def _order_headings(self, name: str, suffixes: Sequence[tuple[str, Suffix]]) -> list[str]:
+        """Sort by suffix, so that the order of the columns in the file does not matter."""
+        column_type = self.types[name]
+        indexed = [(heading, suffix) for heading, suffix in suffixes if suffix.is_index]
+        order = order_suffixes([suffix for _, suffix in indexed], column_type.row_shape, column_type.horizons_seconds)
+        if not order:
+            raise InputError(
+                f"{name}: cannot tell which of the columns {[heading for heading, _ in suffixes]!s:.200} hold its "
+                f"shape {list(column_type.row_shape)}, and in which order; name them {name} or {name}_0, {name}_1, "
+                f"..., pass --columns {name}=FIRST,SECOND,..., or pass --columns {name}= if none does"
+            )
+        return [indexed[index][0] for index in order]
+
+
+def _reshape_flat_rows(array: NDArray[Any], shape: tuple[int, ...]) -> NDArray[Any]:
+    if array.ndim != 2 or len(shape) < 2:
+        return array
+    length, remainder = divmod(array.shape[1], math.prod(shape[1:]))
+    is_other_size = remainder or shape[0] not in (length, VARIABLE_LENGTH)
+    return array if is_other_size else array.reshape(len(array), length, *shape[1:])
 
 
 def _match_pattern(pattern: str, headings: Sequence[str]) -> list[str]:
-    """Return the heading `pattern`, or else those that match its wildcards, with their numbers in ascending order."""
+    """Return the heading `pattern`, or else those that match its wildcards."""
     matches = [heading for heading in headings if heading.casefold() == pattern.casefold()]
-    matches = matches or [heading for heading in headings if fnmatch.fnmatch(heading.casefold(), pattern.casefold())]
-    return sorted(matches, key=_get_sort_key)
+    return matches or [heading for heading in headings if fnmatch.fnmatch(heading.casefold(), pattern.casefold())]
 
 
-def _order_headings(name: str, headings: Sequence[str]) -> list[str]:
-    """Sort by suffix, so that the order of the columns in the file does not matter."""
-    indices = {}
-    for heading in headings:
-        suffix = _split_words(heading)[len(_split_words(name)) :]
-        indices[heading] = [int(word) if word.isdecimal() else _COORDINATE_INDICES.get(word, -1) for word in suffix]
-    has_order = all(index and min(index) >= 0 for index in indices.values())
-    if len(headings) > 1 and (not has_order or len(set(map(tuple, indices.values()))) < len(headings)):
-        raise InputError(
-            f"{name}: cannot tell which of the columns {list(headings)!s:.200} it consists of, and in which order; "
-            f"number them ({name}_0, {name}_1, ...) or pass --columns {name}=FIRST,SECOND,..."
-        )
-    return sorted(headings, key=indices.__getitem__)
+def _select_headings(name: str, pattern: str, headings: Sequence[str]) -> list[str]:
+    if not (matches := [pattern] if pattern in headings else _match_pattern(pattern, headings)):
+        raise InputError(f"--columns {name}: no column matches {pattern!r} in {list(headings)!s:.200}")
+    if (ordered := order_matches(matches)) is None:
+        raise InputError(f"--columns {name}: the order of {matches!s:.200} is ambiguous; list them one by one")
+    return ordered

@@ -1,107 +1,103 @@
 """Sample arrays from a CSV file."""
 
-import json
+import logging
 import re
-import unicodedata
-from collections.abc import Sequence
-from itertools import zip_longest
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
-import numpy as np
 from numpy.typing import NDArray
 
 from sheafmesh.config import InputError
-from sheafmesh.runtime.samples.arrays import stack_rows
-from sheafmesh.runtime.samples.csv_tables import read_csv_table
-from sheafmesh.runtime.samples.files.columns import ArraySpecification
+from sheafmesh.runtime.samples.csv_tables import CsvTable, Row, read_csv_table
+from sheafmesh.runtime.samples.files.cells import CellParser
+from sheafmesh.runtime.samples.files.columns import ArraySpecification, ColumnKind, ColumnType
+from sheafmesh.tasks.labels import BOOLEAN_WORDS, MISSING_WORDS
 
-_MISSING_WORDS = frozenset(("", "-", "na", "n/a", "#n/a", "nan", "none", "null"))
-_TOTAL_WORDS = frozenset(("total", "totals", "grand total", "sum"))
-_BOOLEAN_WORDS = {"true": 1.0, "yes": 1.0, "false": 0.0, "no": 0.0}
-_DECIMAL_COMMA = re.compile(r"[-+]?[0-9]*,[0-9]+(e[-+]?[0-9]+)?")
-_THOUSANDS_COMMA = re.compile(r"[-+]?[1-9][0-9]{0,2},[0-9]{3}")
+logger = logging.getLogger(__name__)
+
+_SUMMARY_WORDS = frozenset(("total", "totals", "subtotal", "grand total", "sum", "average", "mean"))
+_NUMBER_START = re.compile(r"\W*\d")
+_DELIMITED_NUMBER = re.compile(r"[,;\t|]\s*[-+.]?\d")
 
 
 def read_csv_arrays(path: Path, specification: ArraySpecification) -> dict[str, NDArray[Any]]:
     """Return the node's arrays that the table has. An empty cell is NaN."""
-    names = ", ".join(name for name in specification.row_shapes if name != "id")
-    headings, rows = read_csv_table(
+    names = ", ".join(name for name in specification.types if name != "id")
+    table = read_csv_table(
         path,
         lambda cells: sum(map(specification.is_known_heading, cells)) >= 2,
         f"of a sensor and a task ({names}), as NAME or NAME_0, NAME_1, ...; --columns maps other headings",
+        specification.is_growing,
     )
-    rows = [row for row in rows if not _is_footer(row[1])]
-    if not rows:
-        raise InputError("there are no rows below the header")
-    groups = specification.group_headings(headings)
-    for line_number, cells in rows:
-        if len(cells) > len(headings) and any(cells[len(headings) :]):
-            raise InputError(f"line {line_number}: more cells than headings, at {cells[len(headings) :]!s:.80}")
-    columns = dict(zip(headings, zip_longest(*(cells for _, cells in rows), fillvalue=""), strict=False))
-    parser = _ColumnParser([line_number for line_number, _ in rows])
-    arrays = {}
+    groups = specification.group_headings(table.headings)
+    indices = {heading: index for index, heading in enumerate(table.headings)}
+    types = {indices[heading]: specification.types[name] for name, group in groups.items() for heading in group}
+    rows = _select_sample_rows(table, types)
+    parser, arrays = CellParser([line_number for line_number, _ in rows]), {}
     for name, group in groups.items():
-        cell_columns = [columns.get(heading, ("",) * len(rows)) for heading in group]
-        if name == "id":
-            values = [np.array(cells) for cells in cell_columns]
-        else:
-            values = [parser.parse_column(*column, len(group) == 1) for column in zip(group, cell_columns, strict=True)]
-        arrays[name] = specification.join_columns(name, values)
+        column_type, is_only = specification.types[name], len(group) == 1
+        cells = ((heading, [row[indices[heading]] for _, row in rows]) for heading in group)
+        columns = [parser.parse_column(heading, column, column_type, is_only) for heading, column in cells]
+        arrays[name] = specification.join_columns(name, columns)
     parser.check_decimal_separator()
     return arrays
 
 
+def _select_sample_rows(table: CsvTable, types: Mapping[int, ColumnType]) -> list[Row]:
+    """Return the rows without units, totals and footers, or raise if one is incomplete. `types` is by column index."""
+    rows, skipped_rows = list(table.rows), []
+    if rows and _is_unit_row(rows[0][1], types):
+        skipped_rows.append(rows.pop(0))
+    while rows and _is_footer(rows[-1][1]):
+        skipped_rows.append(rows.pop())
+    summary_words = _SUMMARY_WORDS - {name.casefold() for name in (types[0].classes if 0 in types else ())}
+    skipped_rows += [row for row in rows if row[1][0].casefold().rstrip(":") in summary_words]
+    if skipped_lines := {line_number for line_number, _ in skipped_rows}:
+        logger.warning("note: ignored, as units, totals or footers: lines %.200s", sorted(skipped_lines))
+    rows = [row for row in rows if row[0] not in skipped_lines]
+    if not rows:
+        raise InputError("there are no rows below the header")
+    # Between spaces an empty cell leaves no trace, so any absent cell may have shifted the others.
+    headings = [heading for heading in table.headings if heading] if table.delimiter == " " else table.headings
+    used_count = len(headings) if table.delimiter == " " else max(types, default=0) + 1
+    line_number, cells = rows[-1]
+    is_open = not table.is_terminated and rows[-1] is table.rows[-1]
+    if is_open and (len(cells) < used_count or not _is_last_cell_complete(cells, types)):
+        raise InputError(
+            f"line {line_number} has no line end, so its last cell {cells[-1]!r:.80} may be incomplete; add a "
+            "line end if the file is complete, or pass ingest --growing to skip that line"
+        )
+    for line_number, cells in rows:
+        if len(cells) > len(headings) and any(cells[len(headings) :]):
+            raise InputError(f"line {line_number}: more cells than headings, at {cells[len(headings) :]!s:.80}")
+        if len(cells) < used_count:
+            raise InputError(f"line {line_number}: {len(cells)} cells for {len(headings)} headings: {cells!s:.80}")
+    return rows
+
+
+def _is_last_cell_complete(cells: Sequence[str], types: Mapping[int, ColumnType]) -> bool:
+    """Return whether the last cell is ignored, or is a valid label that no other one starts with."""
+    if (column_type := types.get(len(cells) - 1)) is None:
+        return True
+    labels, cell = {*BOOLEAN_WORDS, *map(str.casefold, column_type.classes)}, cells[-1].casefold()
+    if column_type.horizons_seconds:
+        labels |= {"0", "1"}
+    elif column_type.kind is ColumnKind.LABEL and sum(other is column_type for other in types.values()) == 1:
+        labels |= {str(index) for index in range(column_type.row_shape[0]) if column_type.row_shape != (1,)}
+    return cell.endswith("]") or [label for label in labels if label.startswith(cell)] == [cell]
+
+
+def _is_unit_row(cells: Sequence[str], types: Mapping[int, ColumnType]) -> bool:
+    """Return whether a row has no number in any column that is read, and a word for a reading or only dashes."""
+    words = {index: cells[index].casefold() for index in types if index < len(cells)}
+    has_word = any(
+        types[index].kind is ColumnKind.READING and word not in MISSING_WORDS | {*BOOLEAN_WORDS, "[]", "inf", "-inf"}
+        for index, word in words.items()
+    )
+    return not any(map(_NUMBER_START.match, words.values())) and (has_word or {*words.values()} <= {"", "-"})
+
+
 def _is_footer(cells: Sequence[str]) -> bool:
-    """Return whether a row is a spreadsheet's total, or a line of text without a delimiter."""
-    return cells[0].casefold().rstrip(":") in _TOTAL_WORDS or (len(cells) == 1 and not cells[0][0].isdigit())
-
-
-class _ColumnParser:
-    """Parses columns of numbers, of JSON lists or of class names, and checks that commas in numbers are decimal."""
-
-    def __init__(self, line_numbers: Sequence[int]) -> None:
-        self._line_numbers = line_numbers
-        self._first_comma_cell: str | None = None
-        self._has_decimal_comma = self._has_decimal_point = False
-
-    def parse_column(self, heading: str, cells: Sequence[str], allows_text: bool) -> NDArray[Any]:
-        try:
-            values = np.fromiter(map(float, cells), np.float64, len(cells))
-            self._has_decimal_point = self._has_decimal_point or any("." in cell for cell in cells)
-            return values
-        except ValueError:
-            parsed = [self._parse_cell(heading, index, cell) for index, cell in enumerate(cells)]
-        text_indices = [index for index, value in enumerate(parsed) if isinstance(value, str)]
-        if allows_text and text_indices and all(isinstance(value, str | None) for value in parsed):
-            return np.array([value or "" for value in parsed])
-        if text_indices:
-            raise InputError(f"{self._describe_cell(heading, text_indices[0], cells[text_indices[0]])} is not a number")
-        if any(isinstance(value, list) for value in parsed):
-            return stack_rows(heading, parsed)
-        return np.array(parsed, np.float64)
-
-    def check_decimal_separator(self) -> None:
-        if self._first_comma_cell and (self._has_decimal_point or not self._has_decimal_comma):
-            raise InputError(
-                f"{self._first_comma_cell} may have a decimal or a thousands separator; "
-                "write all numbers with decimal points and without thousands separators"
-            )
-
-    def _parse_cell(self, heading: str, index: int, cell: str) -> Any:
-        text = unicodedata.normalize("NFKC", cell).casefold().replace("\N{MINUS SIGN}", "-")
-        if text in _MISSING_WORDS or text in _BOOLEAN_WORDS:
-            return _BOOLEAN_WORDS.get(text)
-        if _DECIMAL_COMMA.fullmatch(text):
-            self._first_comma_cell = self._first_comma_cell or self._describe_cell(heading, index, cell)
-            self._has_decimal_comma |= not _THOUSANDS_COMMA.fullmatch(text)
-            return float(text.replace(",", "."))
-        try:
-            value = json.loads(text.replace("nan", "NaN")) if text.startswith("[") else float(text)
-        except (ValueError, RecursionError):
-            return cell
-        self._has_decimal_point |= "." in text
-        return value
-
-    def _describe_cell(self, heading: str, index: int, cell: str) -> str:
-        return f"line {self._line_numbers[index]}: {heading} = {cell!r:.80}"
+    """Return whether a row is a line of text, and not a row with another delimiter."""
+    return len(cells) == 1 and not _NUMBER_START.match(cells[0]) and not _DELIMITED_NUMBER.search(cells[0])

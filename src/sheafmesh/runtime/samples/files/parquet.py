@@ -3,11 +3,13 @@
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 from numpy.typing import NDArray
 
 from sheafmesh.config import InputError
-from sheafmesh.runtime.samples.arrays import convert_to_array
-from sheafmesh.runtime.samples.files.columns import ArraySpecification
+from sheafmesh.runtime.samples.arrays import convert_to_array, unpack_rows
+from sheafmesh.runtime.samples.files.columns import ArraySpecification, ColumnKind, ColumnType
+from sheafmesh.storage.ragged import build_ragged, is_ragged
 
 
 def read_parquet_arrays(path: Path, specification: ArraySpecification) -> dict[str, NDArray[Any]]:
@@ -21,21 +23,48 @@ def read_parquet_arrays(path: Path, specification: ArraySpecification) -> dict[s
             table = parquet_file.read(list({heading for group in groups.values() for heading in group}))
         except (pyarrow.ArrowException, OSError) as error:
             raise InputError(f"not a Parquet file: {error!s:.200}") from error
-    return {
-        name: specification.join_columns(name, [_convert_column(key, table[key].combine_chunks()) for key in group])
-        for name, group in groups.items()
-    }
+    arrays = {}
+    for name, group in groups.items():
+        columns = [_convert_column(key, table[key].combine_chunks(), specification.types[name]) for key in group]
+        arrays[name] = specification.join_columns(name, columns)
+    return arrays
 
 
-def _convert_column(name: str, column: Any) -> NDArray[Any]:
-    """Nested lists of equal lengths are reshaped, without a Python object for each."""
-    column = getattr(column, "storage", column)  # An extension type, such as a tensor, wraps a list.
-    values, shape = column, [len(column)]
-    while hasattr(values, "value_lengths"):
-        lengths = values.value_lengths().unique()
-        if values.null_count or len(lengths) != 1:
-            return convert_to_array(name, column.to_numpy(zero_copy_only=False))
-        values = values.flatten()
-        shape.append(lengths[0].as_py())
-    array = convert_to_array(name, values.to_numpy(zero_copy_only=False))
-    return array.reshape(*shape, *array.shape[1:])
+def _convert_column(heading: str, column: Any, column_type: ColumnType) -> NDArray[Any]:
+    import pyarrow
+
+    if isinstance(column.type, pyarrow.FixedShapeTensorType):
+        return _convert_tensors(_convert_values(heading, column.storage), column.type.shape, column.type.permutation)
+    if pyarrow.types.is_dictionary(column.type):
+        column = column.dictionary_decode()
+    # NumPy would turn booleans with nulls into class indices, and round large decimal ids.
+    is_class_name = pyarrow.types.is_boolean(column.type) and column_type.classes
+    if is_class_name or (pyarrow.types.is_decimal(column.type) and column_type.kind is ColumnKind.ID):
+        column = column.cast(pyarrow.string())
+    return _convert_values(heading, getattr(column, "storage", column))
+
+
+def _convert_tensors(rows: NDArray[Any], shape: list[int], permutation: list[int] | None) -> NDArray[Any]:
+    """Flat rows are stored in the physical `shape`. Logical axis i is physical axis `permutation[i]`."""
+    axes = permutation or list(range(len(shape)))
+    if rows.ndim == 2:
+        return rows.reshape(len(rows), *shape).transpose(0, *(axis + 1 for axis in axes))
+    if not is_ragged(rows):
+        return rows
+    missing_row = np.empty(shape, np.uint8).transpose(axes)[:0]
+    return build_ragged([row.reshape(shape).transpose(axes) if len(row) else missing_row for row in rows])
+
+
+def _convert_values(heading: str, column: Any) -> NDArray[Any]:
+    """Convert scalars or nested lists, without a Python object for each inner list."""
+    if not hasattr(column, "value_lengths"):
+        return convert_to_array(heading, column.to_numpy(zero_copy_only=False))
+    lengths = column.value_lengths().fill_null(0).to_numpy()
+    values = _convert_values(heading, column.flatten())
+    if is_ragged(values):
+        raise InputError(f"{heading}: its inner lists differ in length: {sorted(set(map(len, values)))!s:.80}")
+    if not lengths.any():
+        return np.full(len(lengths), np.nan)
+    if (lengths == lengths[0]).all():
+        return values.reshape(len(lengths), lengths[0], *values.shape[1:])
+    return unpack_rows(values, lengths)

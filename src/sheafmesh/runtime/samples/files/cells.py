@@ -1,0 +1,86 @@
+"""Converts columns of text to arrays of their declared type."""
+
+import json
+import re
+import unicodedata
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from sheafmesh.config import InputError
+from sheafmesh.runtime.samples.arrays import stack_rows
+from sheafmesh.runtime.samples.files.columns import ColumnKind, ColumnType
+from sheafmesh.tasks.labels import BOOLEAN_WORDS, MISSING_WORDS
+
+_DECIMAL_COMMA = re.compile(r"[-+]?[0-9]*,[0-9]+(e[-+]?[0-9]+)?")
+_THOUSANDS_COMMA = re.compile(r"[-+]?[1-9][0-9]{0,2},[0-9]{3}")
+
+
+class CellParser:
+    """Parses the columns of one table, and checks that commas in its numbers are decimal."""
+
+    def __init__(self, line_numbers: Sequence[int]) -> None:
+        self._line_numbers = line_numbers
+        self._first_comma_cell: str | None = None
+        self._has_decimal_comma = self._has_decimal_point = False
+
+    def parse_column(self, heading: str, cells: Sequence[str], column_type: ColumnType, is_only: bool) -> NDArray[Any]:
+        """Return numbers or lists of them. Ids are text, and so are labels in one column that the task must parse.
+
+        `is_only` says whether the column is the whole array.
+        """
+        allows_text = is_only and column_type.kind is ColumnKind.LABEL
+        has_names = allows_text and column_type.classes and not any(cell.startswith("[") for cell in cells)
+        if has_names or column_type.kind is ColumnKind.ID:
+            return np.array(cells)
+        text = "".join(cells)
+        try:
+            if "_" not in text:  # Python reads 1_0 as 10.
+                values = np.fromiter(map(float, cells), np.float64, len(cells))
+                self._has_decimal_point |= "." in text
+                return values
+        except ValueError:
+            pass
+        parsed = [self._parse_cell(heading, index, cell) for index, cell in enumerate(cells)]
+        has_lists = any(isinstance(value, np.ndarray) for value in parsed)
+        if allows_text and not has_lists and any(isinstance(value, str | bool) for value in parsed):
+            return np.array(cells)
+        if (index := next((index for index, value in enumerate(parsed) if isinstance(value, str)), None)) is not None:
+            raise InputError(f"{self._describe_cell(heading, index, cells[index])} is not a number")
+        return stack_rows(heading, parsed) if has_lists else np.array(parsed, np.float64)
+
+    def check_decimal_separator(self) -> None:
+        """Raise unless the numbers of all parsed columns can be read in only one way."""
+        if self._first_comma_cell and (self._has_decimal_point or not self._has_decimal_comma):
+            raise InputError(
+                f"{self._first_comma_cell} may have a decimal or a thousands separator; "
+                "write all numbers with decimal points and without thousands separators"
+            )
+
+    def _parse_cell(self, heading: str, index: int, cell: str) -> Any:
+        """Return None, a boolean, a number, a list, or `cell` if it is none of these."""
+        text = unicodedata.normalize("NFKC", cell).casefold().replace("\N{MINUS SIGN}", "-")
+        if text in MISSING_WORDS or text in BOOLEAN_WORDS:
+            return BOOLEAN_WORDS.get(text)
+        if _DECIMAL_COMMA.fullmatch(text):
+            self._first_comma_cell = self._first_comma_cell or self._describe_cell(heading, index, cell)
+            self._has_decimal_comma |= not _THOUSANDS_COMMA.fullmatch(text)
+            return float(text.replace(",", "."))
+        try:
+            if text.startswith("["):
+                return _parse_list(text)
+            value = float(text.replace("_", "?"))
+        except (ValueError, TypeError, OverflowError, RecursionError):
+            return cell
+        self._has_decimal_point |= "." in text
+        return value
+
+    def _describe_cell(self, heading: str, index: int, cell: str) -> str:
+        return f"line {self._line_numbers[index]}: {heading} = {cell!r:.80}"
+
+
+def _parse_list(text: str) -> NDArray[np.float64]:
+    """Parse a JSON list of numbers, in which Python's `nan` and `None` are missing values too."""
+    return np.array(json.loads(re.sub(r"\b(nan|none)\b", "null", text)), np.float64)

@@ -1,0 +1,111 @@
+"""The grammar of column headings, and the order of the columns of one array."""
+
+import math
+import re
+from collections.abc import Sequence
+from itertools import product
+from typing import NamedTuple
+
+from sheafmesh.config import VARIABLE_LENGTH
+
+_AXES = {
+    **{word: ("xyz", index) for index, word in enumerate("xyz")},
+    **dict.fromkeys(("lat", "latitude"), ("geodetic", 0)),
+    **dict.fromkeys(("lon", "lng", "long", "longitude"), ("geodetic", 1)),
+    **dict.fromkeys(("alt", "altitude"), ("geodetic", 2)),
+}
+_WORD = re.compile(r"[0-9]+|[^\W\d_]+")
+_UNIT = re.compile(r"\s*[\[(]([^\[\]()]*)[\])]$")
+_DURATION = re.compile(r"[\s_\[(]*([0-9]*\.?[0-9]+)[\s_]*(s|ms|)[\])]?")
+# A hyphen is a sign only at the start of a heading or after another separator.
+_SIGNED_NUMBER = re.compile(r"((?:(?<![^\W_])[-+])?[0-9]+(?:\.[0-9]+)?)")
+_UNSIGNED_INTEGER = re.compile(r"([0-9]+)")
+
+
+class Suffix(NamedTuple):
+    """The text after an array's name in a heading, without a unit in brackets."""
+
+    text: str
+
+    @property
+    def words(self) -> list[str]:
+        return _WORD.findall(self.text)
+
+    @property
+    def is_index(self) -> bool:
+        """Whether it is empty or can select one value. Any other suffix, as in `beam_width`, names another quantity."""
+        return _are_index_words(self.words) or bool(_DURATION.fullmatch(self.text))
+
+
+def _are_index_words(words: Sequence[str]) -> bool:
+    return all(word.isdecimal() or word in _AXES for word in words)
+
+
+def find_suffix(name: str, heading: str) -> Suffix | None:
+    """Return the rest of `heading` if it starts with the words of `name`, in any letter case and punctuation."""
+    words = _WORD.findall(name.casefold())
+    boundary = "(?![0-9])" if words[-1].isdecimal() else r"(?![^\W\d_])"
+    match = re.match(r"[\W_]*" + r"[\W_]*".join(words) + boundary, heading.casefold())
+    if match is None:
+        return None
+    text = heading.casefold()[match.end() :]
+    unit = _UNIT.search(text)
+    if unit and not (Suffix(unit[0]).words and Suffix(unit[0]).is_index):
+        text = text[: unit.start()]
+    return Suffix(text)
+
+
+def order_suffixes(suffixes: Sequence[Suffix], shape: tuple[int, ...], horizons: Sequence[float]) -> list[int] | None:
+    """Return the indices of `suffixes` in row-major order, or None unless they name each value of `shape` once."""
+    if len(suffixes) == 1 and not suffixes[0].words:
+        return [0]
+    seconds = [_parse_seconds(suffix) for suffix in suffixes]
+    if sorted(seconds) == list(horizons):
+        return sorted(range(len(seconds)), key=seconds.__getitem__)
+    if not all(_are_index_words(suffix.words) and not _has_sign(suffix) for suffix in suffixes):
+        return None
+    if len({len(suffix.words) for suffix in suffixes}) > 1:
+        return None
+    axes = [_number_words(words) for words in zip(*(suffix.words for suffix in suffixes), strict=True)]
+    extents, indices = tuple(max(axis) + 1 for axis in axes), list(zip(*axes, strict=True))
+    if math.prod(extents) != len(suffixes) or sorted(indices) != list(product(*map(range, extents))):
+        return None
+    if shape[:1] == (VARIABLE_LENGTH,):
+        shape = (len(suffixes) // math.prod(shape[1:]), *shape[1:])
+    is_flat = min(len(extents), len(shape)) <= 1 and math.prod(shape) == len(suffixes)
+    return sorted(range(len(indices)), key=indices.__getitem__) if axes and (is_flat or extents == shape) else None
+
+
+def _parse_seconds(suffix: Suffix) -> float:
+    match = _DURATION.fullmatch(suffix.text)
+    return float(match[1] + "e-3" * (match[2] == "ms")) if match else math.inf
+
+
+def _has_sign(suffix: Suffix) -> bool:
+    return re.search(r"[\W_]-[0-9]", suffix.text) is not None
+
+
+def _number_words(words: Sequence[str]) -> list[int]:
+    """Return indices from 0 for numbers from 0 or 1, or for the coordinates of one system. Otherwise all are -1."""
+    if all(word.isdecimal() for word in words):
+        first_index = min(*map(int, words), 1)
+        return [int(word) - first_index for word in words]
+    if all(word in _AXES and _AXES[word][0] == _AXES.get(words[0], ("",))[0] for word in words):
+        return [_AXES[word][1] for word in words]
+    return [-1] * len(words)
+
+
+def order_matches(headings: Sequence[str]) -> list[str] | None:
+    """Return the matches of a wildcard in ascending order, or None if that is ambiguous.
+
+    `-` and `.` may be separators or parts of numbers. If the two readings differ, the order in the file decides.
+    """
+    orders, has_same_text = [], True
+    for pattern in (_SIGNED_NUMBER, _UNSIGNED_INTEGER):
+        parts = {heading: pattern.split(heading.casefold()) for heading in headings}
+        keys = {heading: (texts[::2], list(map(float, texts[1::2]))) for heading, texts in parts.items()}
+        has_same_text &= len({tuple(texts) for texts, _ in keys.values()}) == 1
+        orders.append(sorted(headings, key=keys.__getitem__))
+    if list(headings) in orders:
+        return list(headings)
+    return orders[0] if has_same_text and orders[0] == orders[1] else None

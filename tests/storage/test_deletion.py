@@ -1,0 +1,91 @@
+import hashlib
+import sqlite3
+import zlib
+from contextlib import closing
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from sheafmesh.storage import disk, sample_writer, schema
+from sheafmesh.storage.disk import DiskStore
+from sheafmesh.storage.ragged import build_ragged
+from sheafmesh.storage.sample_encoding import round_sample
+from sheafmesh.storage.sample_ids import derive_sample_ids
+from sheafmesh.storage.types import Commit, SampleBatch, SampleSelection
+from tests.data.support import build_batch, build_config
+
+GENERATOR = np.random.default_rng(0)
+# Uneven sizes make SQLite rebuild pages, which leaves copies of rows that `secure_delete` does not erase.
+READINGS = build_ragged([GENERATOR.random(GENERATOR.integers(2, 30)) for _ in range(3000)])
+DELETED_INDICES = GENERATOR.permutation(3000)[:2400]
+BATCH = build_batch(READINGS)
+SAMPLE_IDS = np.arange(3000).astype(str)
+
+
+@pytest.fixture
+def config(tmp_path):
+    return replace(build_config((-1,)), data_directory=str(tmp_path))
+
+
+def count_readings_on_disk(directory, indices):
+    content = b"".join(path.read_bytes() for path in directory.iterdir() if not path.name.endswith("-shm"))
+    return sum(READINGS[index][:2].tobytes() in content for index in indices)
+
+
+@pytest.mark.parametrize("is_large", [False, True])
+def test_no_file_holds_a_deleted_reading(config, tmp_path, monkeypatch, is_large):
+    if is_large:
+        monkeypatch.setattr(disk, "MAX_ONLINE_VACUUM_BYTES", 0)
+    with DiskStore(config) as store:
+        store.write_commit(Commit(1, {}, ()))
+        store.add_samples(SAMPLE_IDS.tolist(), BATCH)
+        for indices in np.split(DELETED_INDICES, 24):
+            store.delete_samples(SampleSelection(ids=SAMPLE_IDS[indices].tolist()))
+        assert count_readings_on_disk(tmp_path, DELETED_INDICES) <= (10 if is_large else 0)
+    with DiskStore(config) as store:
+        assert count_readings_on_disk(tmp_path, DELETED_INDICES) == 0
+        assert len(store.load_sample_ids()) == 600
+
+
+def test_commits_run_during_a_deletion_and_a_start_finishes_it(config, monkeypatch):
+    monkeypatch.setattr(sample_writer, "DELETION_STEP_ROW_COUNT", 100)
+    with DiskStore(config) as store:
+        store.add_samples(SAMPLE_IDS.tolist(), BATCH)
+        assert store.begin_deletion(SampleSelection()) == 3000
+        store.write_commit(Commit(1, {}, ()))
+        assert store.continue_deletion()
+        assert store.add_samples(["new"], build_batch([[1.0]])).sample_count == 2801
+    with DiskStore(config) as store:
+        assert (store.load_checkpoint().round, store.load_sample_ids()) == (1, ["new"])
+        assert store.add_samples(SAMPLE_IDS.tolist(), BATCH).previously_deleted_count == 3000
+
+
+def delete_as_format_version_2(store, path, row_count):
+    """Leave the oldest samples in free pages, and the tables and the manifest as that version had them."""
+    with closing(sqlite3.connect(path)) as connection, connection:
+        connection.execute("PRAGMA secure_delete = OFF")
+        rows = connection.execute("SELECT id, value FROM samples ORDER BY sequence LIMIT ?", (row_count,)).fetchall()
+        for sample_id, value in rows:
+            id_hash = int.from_bytes(hashlib.blake2b(sample_id.encode(), digest_size=8).digest(), signed=True)
+            connection.execute("INSERT INTO tombstones VALUES (?, ?, NULL)", (id_hash, zlib.crc32(round_sample(value))))
+            connection.execute("DELETE FROM samples WHERE id = ?", (sample_id,))
+        connection.executescript("DROP TABLE pending_deletions; PRAGMA user_version = 2")
+    with store._begin_write() as manifest:
+        manifest.sample_count -= row_count
+        manifest.sample_bytes -= sum(len(value) for _, value in rows)
+        manifest.sample_layouts = []
+
+
+@pytest.mark.parametrize("deleted_count", [2000, 3000])
+def test_deletions_of_format_version_2_are_erased_and_remembered(config, tmp_path, deleted_count):
+    with DiskStore(config) as store:
+        store.add_samples(derive_sample_ids(BATCH), BATCH)
+        delete_as_format_version_2(store, tmp_path / schema.DATABASE_FILENAME, deleted_count)
+    assert count_readings_on_disk(tmp_path, range(deleted_count)) > deleted_count / 2
+
+    with DiskStore(config) as store:
+        assert count_readings_on_disk(tmp_path, range(deleted_count)) == 0
+        batch = SampleBatch(BATCH.inputs, {**BATCH.labels, "speed": np.ones((3000, 1), np.float32)})
+        receipt = store.add_samples(derive_sample_ids(batch), batch)
+    assert (receipt.previously_deleted_count, receipt.extended_count) == (deleted_count, 3000 - deleted_count)

@@ -1,0 +1,72 @@
+"""Which rows count as a sample that is or was stored."""
+
+import numpy as np
+import pytest
+
+from sheafmesh.storage.errors import SampleConflictError
+from sheafmesh.storage.memory import MemoryStore
+from sheafmesh.storage.sample_ids import derive_sample_ids
+from sheafmesh.storage.types import SampleBatch, SampleSelection
+from tests.data.support import build_batch
+from tests.support import create_samples
+
+GIVEN_IDS, FULL_BATCH = create_samples(6)
+
+
+def select_arrays(*names):
+    parts = FULL_BATCH.inputs, FULL_BATCH.labels
+    return SampleBatch(*({name: part[name] for name in names if name in part} for part in parts))
+
+
+@pytest.fixture(params=[derive_sample_ids, lambda _: GIVEN_IDS], ids=["derived ids", "given ids"])
+def add_batch(request):
+    return lambda store, batch, **options: store.add_samples(request.param(batch), batch, **options)
+
+
+def test_correction_below_the_resolution_of_float32_is_other_content():
+    store, positions = MemoryStore(), np.array([[412345.10, 3712345.01]])
+    store.add_samples(["a"], build_batch(positions))
+    with pytest.raises(SampleConflictError):
+        store.add_samples(["a"], build_batch(positions + 0.001))
+    store.delete_samples(SampleSelection())
+    assert store.add_samples(["a"], build_batch(positions)).previously_deleted_count == 1
+    assert store.add_samples(["a"], build_batch(positions + 0.001)).sample_count == 1
+
+
+@pytest.mark.parametrize("new_names", [["blockage"], ["radar"], ["blockage", "radar"]])
+def test_rows_with_more_arrays_extend_their_samples(add_batch, new_names):
+    store, old_batch = MemoryStore(), select_arrays("position", "beam")
+    new_batch = select_arrays("position", "beam", *new_names)
+    add_batch(store, old_batch)
+    sample_ids, corrected_beam = store.load_sample_ids(), np.full((1, 4), 0.5, np.float32)
+    store.delete_samples(SampleSelection(ids=sample_ids[:2]))
+    store.relabel_samples(sample_ids[2:3], {"beam": corrected_beam})
+    receipts = [add_batch(store, batch) for batch in (new_batch, new_batch, old_batch)]
+
+    assert [(item.sample_count, item.extended_count) for item in receipts] == [(4, 4), (4, 0), (4, 0)]
+    stored = store.load_samples()
+    np.testing.assert_array_equal(stored.labels["beam"][:1], corrected_beam)
+    for name in new_names:
+        expected = (new_batch.inputs | new_batch.labels)[name][2:]
+        np.testing.assert_array_equal((stored.inputs | stored.labels)[name], expected)
+    store.delete_samples(SampleSelection())
+    assert store.load_manifest().sample_bytes == 0
+    assert [add_batch(store, batch).previously_deleted_count for batch in (new_batch, old_batch)] == [6, 6]
+    assert add_batch(store, new_batch, restores_deleted=True).sample_count == 6
+
+
+def test_corrected_label_of_the_new_task_is_stored_after_a_deletion(add_batch):
+    store = MemoryStore()
+    add_batch(store, select_arrays("position", "beam"))
+    add_batch(store, FULL_BATCH)
+    store.delete_samples(SampleSelection())
+    labels = {**FULL_BATCH.labels, "blockage": 1 - FULL_BATCH.labels["blockage"]}
+    assert add_batch(store, SampleBatch(FULL_BATCH.inputs, labels)).sample_count == 6
+
+
+def test_removed_label_does_not_return(add_batch):
+    store = MemoryStore()
+    add_batch(store, FULL_BATCH)
+    store.relabel_samples(store.load_sample_ids(), {"blockage": np.full((6, 8), np.nan, np.float32)})
+    assert add_batch(store, FULL_BATCH).previously_deleted_count == 6
+    assert list(store.load_samples().labels) == ["beam"]

@@ -8,9 +8,14 @@ from sheafmesh.config import load_node_config
 
 
 @pytest.fixture
-def nodes(tmp_path):
-    """Each node's configuration, and what release 0.1.0 read from its data directory."""
-    with tarfile.open(Path(__file__).with_name("release-0.1.0.tar.xz")) as archive:
+def release():
+    return "0.1.0"
+
+
+@pytest.fixture
+def nodes(tmp_path, release):
+    """Each node's configuration, and what `release` read from its data directory."""
+    with tarfile.open(Path(__file__).with_name(f"release-{release}.tar.xz")) as archive:
         archive.extractall(tmp_path, filter="data")
     return {
         directory.name: (

@@ -1,6 +1,6 @@
 """Trains a fleet of three nodes with the installed release, and archives it: python create_fleet.py ARCHIVE.tar.xz
 
-`release-0.1.0.tar.xz` is the result for release 0.1.0. The node `bus` is killed, so it keeps a write-ahead log.
+`release-VERSION.tar.xz` is the result for each release. The node `bus` is killed, so it keeps a write-ahead log.
 The archive holds no keys: the authority's seed is 32 zero bytes.
 """
 

@@ -1,6 +1,6 @@
 """Simulate scenarios over several seeds and print one Markdown row per run.
 
-    python benchmarks/targets.py runs/targets district islands city-1000 --seeds 101 102 103
+    python -m benchmarks.targets runs/targets scenarios/{district,city-1000}.toml --round-count 40
 
 A run whose `report.json` is already in the output directory is not repeated.
 """
@@ -14,15 +14,20 @@ from concurrent.futures import ThreadPoolExecutor
 from itertools import product
 from pathlib import Path
 
-SCENARIO_DIRECTORY = Path(__file__).parent.parent / "scenarios"
+from benchmarks.cluster_scale import write_short_scenario
+
 # The score is compared from the last scored round before a heal to this many rounds after it.
 HEAL_WINDOW_ROUNDS = 25
 
 
-def run_scenario(name, seed, arguments):
+def run_scenario(path, seed, arguments):
+    name = f"{path.absolute().parent.name}-{path.stem}"
     directory = arguments.output_directory / f"{name}-{seed}"
     if not (directory / "report.json").exists():
-        command = [sys.executable, "-m", "sheafmesh", "simulate", SCENARIO_DIRECTORY / f"{name}.toml"]
+        if arguments.round_count:
+            directory.mkdir(parents=True, exist_ok=True)
+            path = write_short_scenario(path, arguments.round_count, directory)
+        command = [sys.executable, "-m", "sheafmesh", "simulate", path]
         command += ["--output", directory, "--seed", str(seed), "--workers", str(arguments.workers)]
         command += [f"--set={override}" for override in arguments.set]
         result = subprocess.run(command, capture_output=True, text=True, check=False)
@@ -64,8 +69,9 @@ def describe_run(report):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=Path)
-    parser.add_argument("scenarios", nargs="+", help="names of files in scenarios/")
-    parser.add_argument("--seeds", type=int, nargs="+", default=[101, 102, 103])
+    parser.add_argument("scenarios", type=Path, nargs="+")
+    parser.add_argument("--round-count", type=int, help="run only the first rounds, without the expectations")
+    parser.add_argument("--seeds", type=int, nargs="+", default=[201, 202, 203])
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     parser.add_argument("--workers", type=int, default=1, help="processes per run")
     parser.add_argument("--cores", type=int, default=len(os.sched_getaffinity(0)))

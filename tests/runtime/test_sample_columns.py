@@ -131,6 +131,13 @@ def test_suffixes_that_do_not_match_the_shape_are_refused(text):
         group_headings(text.split())
 
 
+@pytest.mark.parametrize(
+    "unit", ["[m]", "(km/h)", "[m/s^2]", "(m/s²)", "(°C)", "[dBm]", "(%)", "[-]", "(µs)", "[Mbit/s]"]
+)
+def test_unit_is_no_part_of_a_heading(unit):
+    assert group_headings([f"beam {unit}", "beam (std)"]) == {"beam": [f"beam {unit}"]}
+
+
 def test_columns_that_only_start_with_a_name_are_ignored():
     headings = ["position_accuracy", "position_x", "position_y", "beam", "beam_width", "blockage_source"]
     assert group_headings(headings, ["blockage="]) == {"position": ["position_x", "position_y"], "beam": ["beam"]}

@@ -8,6 +8,7 @@ import pyarrow
 import pyarrow.parquet
 import pytest
 import scipy.io
+import scipy.sparse
 from msgspec.structs import replace
 
 from sheafmesh.config import InputError
@@ -98,6 +99,8 @@ def test_csv_as_users_save_it(tmp_path, text):
         ("position_0,position_1", "position_x,position_lon", "cannot tell which of the columns"),
         ("beam", "beam_width", r"beam: cannot tell which of the columns \['beam_width'\]"),
         ("beam", "beam_2", r"beam: cannot tell which of the columns \['beam_2'\]"),
+        ("beam", "beam (width)", r"beam: cannot tell which of the columns \['beam \(width\)'\]"),
+        (CSV, "position_0;position_1;beam\n1.200;950;3\n", "line 2: '1.200' may have a decimal or a thousands"),
         (CSV, "a,b\n1,2\n", "no header row with the columns of a sensor and a task"),
     ],
 )
@@ -245,6 +248,7 @@ def test_parquet_tensor_has_its_logical_order(tmp_path, permutation):
         ({"position": [[1, 2], [3]]}, r"position: row 1: shape \(1,\), but another row has shape \(2,\)"),
         ({"radar": [[[1, 2, 3], [4, 5]]] * 2}, "radar: its inner lists differ in length"),
         ({"id": [1.0, 2.0**60]}, "id: row 1: .* expected an exact integer"),
+        ({"position": pyarrow.array([[("x", 1)]] * 2, pyarrow.map_("str", "i1"))}, "position: "),
         ({"id": [1, None]}, "id: row 1: got nan"),
     ],
 )
@@ -262,6 +266,12 @@ def test_matlab_file_of_one_sample_in_nested_structs(tmp_path, reading_shape, is
     scipy.io.savemat(tmp_path / "a.mat", {"run": {"data": {"sensor": readings, "beam": 3}, "gain": 2}})
     config = build_config((-1, *reading_shape[1:]) if is_variable else reading_shape)
     np.testing.assert_array_equal(pad_readings(read_file(tmp_path / "a.mat", config).batch.inputs["sensor"]), readings)
+
+
+def test_sparse_matlab_variable_is_refused_with_the_remedy(tmp_path):
+    scipy.io.savemat(tmp_path / "a.mat", {"position": POSITIONS, "beam": scipy.sparse.eye(3, 4).tocsc()})
+    with pytest.raises(InputError, match=r"save full\(beam\)"):
+        read_file(tmp_path / "a.mat")
 
 
 def test_matlab_structs_with_equal_fields_must_be_chosen(tmp_path):

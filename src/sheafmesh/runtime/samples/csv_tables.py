@@ -5,7 +5,7 @@ import io
 import sys
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from sheafmesh.config import InputError
 
@@ -63,15 +63,11 @@ def _build_table(
             if "\n" in cell and cell.count(delimiter) >= len(headings) - 1 and cell[0] + cell[-1] != "[]":
                 raise InputError(f"line {line_number}: the quote before {cell!r:.60} is not closed in its row")
     last_line_number = rows[-1][0]
-    if next(csv.reader([*lines[last_line_number - 1 :], "\0"], **_get_dialect(delimiter)))[-1].endswith("\0"):
+    if [*_read_rows([*lines[last_line_number - 1 :], "end"], delimiter)][-1][1] != ["end"]:  # A quote absorbs it.
         raise InputError(f"line {last_line_number}: a quote is not closed before the end of the file")
     body = [row for row in rows[1:] if not row[1][0].startswith(COMMENT_PREFIX) and row[1] != headings]
     is_terminated = lines[-1].endswith(("\n", '"')) or not body or body[-1][0] < len(lines)
     return CsvTable(headings, body, delimiter, is_terminated)
-
-
-def _get_dialect(delimiter: str) -> dict[str, Any]:
-    return {"delimiter": delimiter, "skipinitialspace": True}
 
 
 def _remove_comment_prefix(cells: list[str]) -> list[str]:
@@ -81,7 +77,7 @@ def _remove_comment_prefix(cells: list[str]) -> list[str]:
 
 def _read_rows(lines: Sequence[str], delimiter: str) -> Iterator[Row]:
     """Yield each row that is not empty."""
-    reader = csv.reader(lines, **_get_dialect(delimiter))
+    reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True)
     line_number = 1
     for row in reader:
         cells = list(map(str.strip, row))

@@ -48,7 +48,8 @@ class CellParser:
         if allows_text and not has_lists and any(isinstance(value, str | bool) for value in parsed):
             return np.array(cells)
         if (index := next((index for index, value in enumerate(parsed) if isinstance(value, str)), None)) is not None:
-            raise InputError(f"{self._describe_cell(heading, index, cells[index])} is not a number")
+            cell = self._describe_cell(heading, index, cells[index])
+            raise InputError(f"{cell} is not a number or a JSON list of numbers")
         return stack_rows(heading, parsed) if has_lists else np.array(parsed, np.float64)
 
     def check_decimal_separator(self) -> None:

@@ -18,6 +18,7 @@ logger = logging.getLogger(__name__)
 
 _SUMMARY_WORDS = frozenset(("total", "totals", "subtotal", "grand total", "sum", "average", "mean"))
 _NUMBER_START = re.compile(r"\W*\d")
+_THOUSANDS_POINT = re.compile(r"[-+]?[1-9][0-9]{0,2}\.[0-9]{3}")
 _DELIMITED_NUMBER = re.compile(r"[,;\t|]\s*[-+.]?\d")
 
 
@@ -41,7 +42,20 @@ def read_csv_arrays(path: Path, specification: ArraySpecification) -> dict[str, 
         columns = [parser.parse_column(heading, column, column_type, is_only) for heading, column in cells]
         arrays[name] = specification.join_columns(name, columns)
     parser.check_decimal_separator()
+    if table.delimiter == ";":
+        _check_decimal_points(rows, [index for index in types if types[index].kind is not ColumnKind.ID])
     return arrays
+
+
+def _check_decimal_points(rows: Sequence[Row], indices: Sequence[int]) -> None:
+    """Raise if each point may separate thousands, as it does where spreadsheets write semicolons."""
+    message = None
+    for line_number, cell in ((line, cells[index]) for line, cells in rows for index in indices if "." in cells[index]):
+        if not _THOUSANDS_POINT.fullmatch(cell):
+            return
+        message = message or f"line {line_number}: {cell!r} may have a decimal or a thousands separator"
+    if message:
+        raise InputError(f"{message}; save the file with commas between cells and without thousands separators")
 
 
 def _select_sample_rows(table: CsvTable, types: Mapping[int, ColumnType]) -> list[Row]:

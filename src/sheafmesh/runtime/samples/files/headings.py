@@ -15,7 +15,11 @@ _AXES = {
     **dict.fromkeys(("alt", "altitude"), ("geodetic", 2)),
 }
 _WORD = re.compile(r"[0-9]+|[^\W\d_]+")
-_UNIT = re.compile(r"\s*[\[(]([^\[\]()]*)[\])]$")
+# Other words in brackets, as in `speed (limit)`, may name another quantity.
+_UNIT = re.compile(
+    r"\s*[\[(](?:[\s/*^\d]*(?:[kmgcuμn]?(?:m|s|w|v|hz|bps|bit)|db[mwi]?|h|c|ft|[km]ph|kmh|deg(?:rees?)?|rad(?:ians?)?"
+    r"|met(?:er|re)s?|sec(?:onds?)?|px|index|°c?|[-%])(?![a-z]))+[\d²^]*[\])]$"
+)
 _DURATION = re.compile(r"[\s_\[(]*([0-9]*\.?[0-9]+)[\s_]*(s|ms|)[\])]?")
 # A hyphen is a sign only at the start of a heading or after another separator.
 _SIGNED_NUMBER = re.compile(r"((?:(?<![^\W_])[-+])?[0-9]+(?:\.[0-9]+)?)")
@@ -49,10 +53,7 @@ def find_suffix(name: str, heading: str) -> Suffix | None:
     if match is None:
         return None
     text = heading.casefold()[match.end() :]
-    unit = _UNIT.search(text)
-    if unit and not (Suffix(unit[0]).words and Suffix(unit[0]).is_index):
-        text = text[: unit.start()]
-    return Suffix(text)
+    return Suffix(text if _DURATION.fullmatch(text) else _UNIT.sub("", text))
 
 
 def order_suffixes(suffixes: Sequence[Suffix], shape: tuple[int, ...], horizons: Sequence[float]) -> list[int] | None:
@@ -62,6 +63,8 @@ def order_suffixes(suffixes: Sequence[Suffix], shape: tuple[int, ...], horizons:
     seconds = [_parse_seconds(suffix) for suffix in suffixes]
     if sorted(seconds) == list(horizons):
         return sorted(range(len(seconds)), key=seconds.__getitem__)
+    if len(suffixes) == 1 and suffixes[0].words != ["0"]:
+        return None
     if not all(_are_index_words(suffix.words) and not _has_sign(suffix) for suffix in suffixes):
         return None
     if len({len(suffix.words) for suffix in suffixes}) > 1:

@@ -15,6 +15,7 @@ from sheafmesh.runtime.samples.files.columns import ArraySpecification, ColumnKi
 def read_matlab_arrays(path: Path, specification: ArraySpecification) -> dict[str, NDArray[Any]]:
     """Return the node's arrays that the file has as variables or as fields of structs. A cell holds one row."""
     import pymatreader
+    import scipy.sparse
 
     path.open("rb").close()  # Raises the usual errors for a path that cannot be read.
     try:
@@ -24,6 +25,8 @@ def read_matlab_arrays(path: Path, specification: ArraySpecification) -> dict[st
     headings = [_choose_heading(keys, specification) for keys, _ in fields]
     variables = {heading: value for heading, (_, value) in zip(headings, fields, strict=True)}
     groups = specification.group_headings(headings)
+    if sparse_keys := [key for keys in groups.values() for key in keys if scipy.sparse.issparse(variables[key])]:
+        raise InputError(f"{sparse_keys[0]} is a sparse matrix; save full({sparse_keys[0]})")
     shapes = {name: specification.types[name].row_shape if len(keys) == 1 else () for name, keys in groups.items()}
     # The library removes the axes of size 1, so a file with one sample has no axis of rows.
     is_one_sample = any(

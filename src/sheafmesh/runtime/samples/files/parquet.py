@@ -57,7 +57,7 @@ def _convert_tensors(rows: NDArray[Any], shape: list[int], permutation: list[int
 
 def _convert_values(heading: str, column: Any) -> NDArray[Any]:
     """Convert scalars or nested lists, without a Python object for each inner list."""
-    if not hasattr(column, "value_lengths"):
+    if not hasattr(column.type, "value_field"):
         return convert_to_array(heading, column.to_numpy(zero_copy_only=False))
     lengths = column.value_lengths().fill_null(0).to_numpy()
     values = _convert_values(heading, column.flatten())

@@ -18,5 +18,8 @@ from sheafmesh.testbed.simulator.seed_search import create_parser, search_seeds
 if __name__ == "__main__":
     parser = create_parser(__doc__)
     parser.add_argument("--engine", choices=("log", "gossip", "none"), default="log")
+    parser.add_argument("--no-operations", action="store_true", help="draw no rollouts, pins or other changes")
     arguments = parser.parse_args()
-    search_seeds(arguments, partial(run_seed, engine=arguments.engine), draw_scenario)
+    search_seeds(
+        arguments, partial(run_seed, engine=arguments.engine, has_operations=not arguments.no_operations), draw_scenario
+    )

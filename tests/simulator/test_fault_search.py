@@ -36,7 +36,7 @@ def is_single_modality_pair(scenario):
 
 def list_failure_kinds():
     seed = next(seed for seed in itertools.count() if is_single_modality_pair(draw_scenario(seed)))
-    return {failure.partition(":")[0] for failure in run_seed(seed, "log").failures}
+    return {failure.partition(":")[0] for failure in run_seed(seed, "log", has_operations=False).failures}
 
 
 def create_event(kind, first_round, last_round, **keys):
@@ -52,8 +52,8 @@ def run_events(monkeypatch):
         groups = [group | {"name": name} for name in "ab"]
         keys = {"round_count": 44, "parameter_count": MIN_PARAMETER_COUNT, "group": groups, "event": list(events)}
         monkeypatch.setattr(fault_search, "draw_scenario", lambda seed: parse_scenario(keys))
-        monkeypatch.setattr(fault_search, "inject_faults", lambda simulation: [])
-        result = run_seed(0, "log")
+        monkeypatch.setattr(fault_search, "inject_faults", lambda simulation, scenario: [])
+        result = run_seed(0, "log", has_operations=False)
         limits = {name for name in result.coverage if name.startswith("limit.")}
         return limits | {failure.partition(":")[0] for failure in result.failures}
 
@@ -67,14 +67,14 @@ def test_fault_schedule_breaks_no_promise(monkeypatch, engine, seed):
     monkeypatch.setattr(fault_schedule, "SAMPLE_COUNT_RANGES", ((8, 24),))  # The workload under which seeds failed.
     # Even seeds first failed with privacy off, under which these small holders send sums.
     for overrides in [[], ["encoder.privacy=off"]] if seed % 2 == 0 else [[]]:
-        result = run_seed(seed, engine, overrides)
+        result = run_seed(seed, engine, overrides, has_operations=False)
         assert not result.failures, result.format_failures()
         assert result.coverage["served_rounds"] > 0
 
 
 def test_fault_schedule_with_enough_labels_for_projections_breaks_no_promise():
     assert draw_scenario(2).groups[0].sample_count_range == (24, 96)
-    result = run_seed(2, "log")
+    result = run_seed(2, "log", has_operations=False)
     assert not result.failures, result.format_failures()
 
 

@@ -13,7 +13,7 @@ import numpy as np
 from sheafmesh.testbed.checkers.run import Run
 from sheafmesh.testbed.links import LinkModel
 from sheafmesh.testbed.plan import ActionKind
-from sheafmesh.testbed.record.format import Finding
+from sheafmesh.testbed.record.format import Finding, NodeScore
 
 MAX_LOSS_POINTS = 2.0
 BASELINE_SCORE_COUNT = 3
@@ -34,6 +34,7 @@ def find_regressions(
     points: Mapping[int, Mapping[int, float]],
     weights: Mapping[int, float] | None = None,
     reset_rounds: Mapping[int, Iterable[int]] | None = None,
+    max_loss_points: float = MAX_LOSS_POINTS,
 ) -> list[Regression]:
     """Return the regressions of one group, from `points[round][node]` of its ready, non-exempt nodes.
 
@@ -57,7 +58,7 @@ def find_regressions(
         is_compared = np.isfinite(losses).any(axis=0)
         if is_compared.any():
             mean_losses = np.nan_to_num(losses) @ node_weights / node_weights[is_compared].sum()
-            if (loss_points := float(mean_losses.max())) > MAX_LOSS_POINTS:
+            if (loss_points := float(mean_losses.max())) > max_loss_points:
                 baseline_round = rounds[int(mean_losses.argmax())]
                 regressions.append(Regression(round_number, baseline_round, loss_points, int(is_compared.sum())))
         for column, history in enumerate(histories):
@@ -80,18 +81,26 @@ def check_regression(run: Run) -> Iterator[Finding]:
 
 def list_group_regressions(run: Run) -> Iterator[tuple[str, Regression]]:
     """Yield the group's name with each regression that `check_regression` reports."""
-    data_changes, disk_losses = _list_data_changes(run), _DiskLosses(run)
-    points: defaultdict[str, defaultdict[int, dict[int, float]]] = defaultdict(lambda: defaultdict(dict))
     periodic_rounds = set(run.schedule.periodic_rounds)
-    for score in (score for score in run.observations.scores if score.round in periodic_rounds):
-        is_changing = any(start < score.round < end for start, end in data_changes.get(score.node, ()))
-        if not is_changing and not disk_losses.is_exempt(score.node, score.round):
-            group_name = run.deployment.city.nodes[score.node].group.name
-            points[group_name][score.round][score.node] = score.metrics["points"]
-    reset_rounds = {node: [end for _, end in intervals] for node, intervals in data_changes.items()}
+    scores, reset_rounds = select_scores(run, (s for s in run.observations.scores if s.round in periodic_rounds))
+    points: defaultdict[str, defaultdict[int, dict[int, float]]] = defaultdict(lambda: defaultdict(dict))
+    for score in scores:
+        points[run.deployment.city.nodes[score.node].group.name][score.round][score.node] = score.metrics["points"]
     for group_name, group_points in points.items():
         for regression in find_regressions(group_points, run.schedule.scored_weights, reset_rounds):
             yield group_name, regression
+
+
+def select_scores(run: Run, scores: Iterable[NodeScore]) -> tuple[list[NodeScore], dict[int, list[int]]]:
+    """Return the `scores` that no data change or lost disk exempts, and the `reset_rounds` of `find_regressions`."""
+    data_changes, disk_losses = _list_data_changes(run), _DiskLosses(run)
+    selected = [
+        score
+        for score in scores
+        if not any(start < score.round < end for start, end in data_changes.get(score.node, ()))
+        and not disk_losses.is_exempt(score.node, score.round)
+    ]
+    return selected, {node: [end for _, end in intervals] for node, intervals in data_changes.items()}
 
 
 def _list_data_changes(run: Run) -> dict[int, list[tuple[int, int]]]:

@@ -62,7 +62,7 @@ class ModelObserver:
                     continue
                 key = (sensor, zlib.crc32(np.ascontiguousarray(weights).data))
                 if key not in known_outputs:
-                    known_outputs[key] = self._run_probes(sensor, weights)
+                    known_outputs[key] = self._run_probes(node.index, sensor, model, weights)
                 outputs[sensor, node.group.name].append(known_outputs[key])
         for capture_round, index in [key for key in self._captures if key[0] <= round_number]:
             self._search_captures(capture_round, index, None)
@@ -89,8 +89,8 @@ class ModelObserver:
             self._test_set_bytes += sum(array.nbytes for array in (*samples.inputs.values(), *samples.labels.values()))
         return samples
 
-    def _run_probes(self, sensor: str, weights: FloatArray) -> FloatArray:
-        fleet = self._deployment.fleet
+    def _run_probes(self, index: int, sensor: str, model: ModelState, weights: FloatArray) -> FloatArray:
+        fleet = (model.config or self._deployment.build_node_config(index)).fleet
         return np.concatenate([encode_readings(fleet, sensor, weights, inputs) for inputs in self._get_probes(sensor)])
 
     def _search_captures(self, round_number: int, index: int, model: ModelState | None) -> None:

@@ -79,11 +79,11 @@ def draw_scenario(seed: int) -> Scenario:
     )
 
 
-def inject_faults(simulation: Simulation) -> list[Fault]:
+def inject_faults(simulation: Simulation, scenario: Scenario) -> list[Fault]:
     """Add what a scenario file cannot express: enumerated crashes, and link faults, which it returns."""
-    rng = random.Random(derive_seed(simulation.deployment.scenario.seed, "injected faults"))
-    stable_time = get_stable_time(simulation.deployment.scenario)
-    simulation.links = links = _ErraticLinks(simulation.deployment.city, rng)
+    rng = random.Random(derive_seed(scenario.seed, "injected faults"))
+    stable_time = get_stable_time(scenario)
+    simulation.links = links = _ErraticLinks(City(scenario), rng)
     for _ in range(rng.choice((0, 1, 3, 8))):
         host, point = rng.choice(list(simulation.hosts.values())), rng.choice(list(CrashPoint))
         simulation.schedule_call(rng.uniform(0, stable_time - 2), host.index, partial(host.arm_crash, point))

@@ -11,6 +11,7 @@ from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
 from sheafmesh.testbed.checkers import find_violations
 from sheafmesh.testbed.checkers.run import Run
 from sheafmesh.testbed.deployment import Deployment
+from sheafmesh.testbed.simulator.answer_invariants import check_answers
 from sheafmesh.testbed.simulator.fault_limits import find_limit
 from sheafmesh.testbed.simulator.fault_schedule import (
     FAULT_ROUNDS,
@@ -23,6 +24,8 @@ from sheafmesh.testbed.simulator.fault_schedule import (
 from sheafmesh.testbed.simulator.host import CrashPoint
 from sheafmesh.testbed.simulator.log_invariants import LogInvariants
 from sheafmesh.testbed.simulator.observer import combine_observers
+from sheafmesh.testbed.simulator.operation_schedule import OperatedDeployment, Operations, draw_operations
+from sheafmesh.testbed.simulator.operator_client import Operator
 from sheafmesh.testbed.simulator.recording import RecordingObserver
 from sheafmesh.testbed.simulator.runner import start_record
 from sheafmesh.testbed.simulator.seed_search import SeedResult, run_to_end
@@ -32,14 +35,14 @@ from sheafmesh.testbed.simulator.timing import ErraticTiming
 
 
 class _FaultObserver(RecordingObserver):
-    """Raises a node's errors. To keep a seed cheap it scores nothing, and searches one round for leaks."""
+    """Raises a node's errors. It scores every round and, to keep a seed cheap, searches only one for leaks."""
 
     def __init__(self, deployment: Deployment, output_directory: Path, result: SeedResult) -> None:
         super().__init__(deployment, output_directory)
         self._result = result
         self._has_clock_steps = any(event.kind == "clock_step" for event in deployment.scenario.events)
         schedule = self._models.schedule
-        schedule.scored_weights, schedule.scored_rounds = {}, schedule.periodic_rounds
+        schedule.scored_rounds = list(range(1, deployment.scenario.round_count + 1))
         fault_rounds = [number for number in schedule.periodic_rounds if number <= FAULT_ROUNDS]
         self._captured_round = fault_rounds[result.seed % len(fault_rounds)] - 1
 
@@ -62,25 +65,35 @@ class _FaultObserver(RecordingObserver):
         return self._captured_round <= time < self._captured_round + 1
 
 
-def run_seed(seed: int, engine: str, overrides: Sequence[str] = ()) -> SeedResult:
+def run_seed(seed: int, engine: str, overrides: Sequence[str] = (), has_operations: bool = True) -> SeedResult:
     """Simulate the seed's schedule under `encoder.sync=engine`, with default settings except for `overrides`."""
     result = SeedResult(seed)
-    deployment = Deployment(draw_scenario(seed), [f"encoder.sync={engine}", *overrides])
-    result.coverage.update(f"event.{event.kind}" for event in deployment.scenario.events)
+    scenario = draw_scenario(seed)
+    # Under gossip, neighbours with different encoders cannot link, so there are no rollouts.
+    operations = draw_operations(scenario) if has_operations and engine == "log" else Operations()
+    deployment = OperatedDeployment(scenario, [f"encoder.sync={engine}", *overrides], operations)
+    result.coverage.update(f"operation.{kind}" for kind in operations.list_kinds())
+    result.coverage.update(f"event.{event.kind}" for event in scenario.events)
     with tempfile.TemporaryDirectory() as directory:
         output_directory = Path(directory)
         start_record(deployment, "fault-schedule", output_directory)
         recording, serving = _FaultObserver(deployment, output_directory, result), ServingInvariants()
-        log = LogInvariants(deployment) if engine == "log" else None
-        observer = combine_observers(recording, serving, *([log] if log else []))
+        log = LogInvariants(deployment, deployment.list_fleets()) if engine == "log" else None
+        operator = Operator(deployment)
+        observer = combine_observers(recording, serving, operator, *([log] if log else []))
         simulation = Simulation(deployment, observer, timing=ErraticTiming(deployment.scenario.parameter_count))
-        link_faults = inject_faults(simulation)
+        link_faults = inject_faults(simulation, scenario)
+        operator.schedule_operations(simulation)
         if not run_to_end(simulation, recording, result):
             return result
-        result.failures += serving.failures
+        result.failures += serving.failures + operator.failures
         result.coverage["served_rounds"] = serving.served_round_count
         run = Run([output_directory])
-        _check_run(run, link_faults + list_faults(run), log, result)
+        _check_run(
+            run, link_faults + list_faults(run) + operations.list_faults(operator.acknowledgement_times), log, result
+        )
+        for finding in check_answers(run, operations, operator.acknowledgement_times):
+            result.add_finding(run, finding)
     return result
 
 
@@ -91,8 +104,8 @@ def _check_run(run: Run, faults: list[Fault], log: LogInvariants | None, result:
         bound_rounds = compute_reconvergence_bound_rounds(fleet, get_layouts(fleet), diameter_hops)
         log.check_convergence(list_quiet_times(run.scenario, faults, bound_rounds), bound_rounds)
         result.failures += log.failures
-    for findings in find_violations(run).values():
-        for finding in findings:
+    for kind, findings in find_violations(run).items():
+        for finding in findings if kind != "regression" else ():  # `check_answers` takes its place.
             if limit := find_limit(run, finding, faults, log):
                 result.coverage[f"limit.{limit}"] = 1
             else:

@@ -12,9 +12,12 @@ from enum import StrEnum
 from functools import partial
 from typing import Protocol
 
+from sheafmesh.data.loading import load_training_samples
+from sheafmesh.mesh.revocation import Revocation
 from sheafmesh.node.core import JobResult, Node
 from sheafmesh.node.status import NodeStatus
 from sheafmesh.storage.memory import MemoryStore
+from sheafmesh.storage.store import Store
 from sheafmesh.storage.types import Commit, SampleBatch
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.seeding import derive_seed
@@ -26,6 +29,8 @@ MAX_WALL_CLOCK_ERROR_ROUNDS = 0.002
 SOCKET_BUFFER_DATAGRAMS = 256
 MIN_UPDATE_BYTES = 256
 MAX_TIMERS_PER_INSTANT = 1000
+# Above the numbers of a scenario's own samples.
+FIRST_EXTRA_SAMPLE_NUMBER = 10**9
 
 
 class CrashPoint(StrEnum):
@@ -86,6 +91,7 @@ class Host:
         self.is_disk_full = False
         self.clock_offset_seconds = 0.0
         """An error of the wall clock beyond the plan's, for tests."""
+        self._revocations: list[Revocation] = []
         self._is_disk_kept = True
         self._next_sample_round = 0
         self._pending_commit: Commit | None = None
@@ -109,9 +115,11 @@ class Host:
         wall_time = time + self._rng.uniform(-1, 1) * MAX_WALL_CLOCK_ERROR_ROUNDS
         unix_time = deployment.fleet.epoch_unix_seconds + wall_time * deployment.fleet.round_seconds
         unix_time += self.clock_offset_seconds + deployment.plan.get_clock_offset_seconds(self.index, time)
+        self.config = deployment.build_node_config(self.index)
         config = deployment.build_node_config(self.index, deployment.build_peers(self.index, time, format_address))
         identity, checkpoint = deployment.get_identity(self.index), self.store.load_checkpoint()
         self.node = Node(config, identity, checkpoint, self._rng.randbytes(8), self._read_clock(), unix_time)
+        self.node.revocations.add_revocations(self._revocations, self._now)
         self._environment.observer.observe_process_event(self, time, "start")
         if len(stored_samples := self.store.load_samples()):
             self.node.add_samples(stored_samples)
@@ -185,11 +193,33 @@ class Host:
         added = self.store.add_samples([str(number) for number in numbers], batch, self.config.settings.storage).added
         self._run_step(lambda node: node.add_samples(added))
 
-    def receive_datagram(self, data: bytes) -> None:
+    def edit_samples(self, edit: Callable[[Store], int]) -> None:
+        """Call `edit`, which returns the number of samples that it changed, and replace the node's samples."""
+        if edit(self.store):
+            batch, sample_count = (
+                load_training_samples(self.config, self.store),
+                self.store.load_manifest().sample_count,
+            )
+            self._run_step(lambda node: node.add_samples(batch, sample_count))
+
+    def add_revocation(self, revocation: Revocation) -> None:
+        """Give the running node a revocation. Like those that it learns from peers, it outlives the disk's content."""
+
+        def enforce_revocation(node: Node) -> None:
+            node.revocations.add_revocations([revocation], self._now)
+
+        self._run_step(enforce_revocation)
+
+    def send_request(self, handle_request: Callable[[Node], None]) -> None:
+        """Run an API request's handler in the process. The request is lost if the node is down or paused."""
+        if not self.is_paused:
+            self._run_step(handle_request)
+
+    def receive_datagram(self, data: bytes, source_address: str | None = None) -> None:
         """Deliver a datagram to the socket."""
 
         def deliver_datagram(node: Node) -> None:
-            node.receive_datagram(data, self._now)
+            node.receive_datagram(data, self._now, source_address)
             self._check_crash(CrashPoint.AFTER_RECEIVE)
             if len(data) >= MIN_UPDATE_BYTES:
                 self._check_crash(CrashPoint.AFTER_UPDATE)
@@ -225,6 +255,8 @@ class Host:
 
     def _drain_outputs(self, node: Node) -> None:
         environment, now = self._environment, self._now
+        if len(node.revocations) > len(self._revocations) and not self.is_disk_full:
+            self._revocations = node.revocations.list_revocations()
         while datagrams := node.datagrams_to_send(now):
             for data, address in datagrams:
                 self._check_crash(CrashPoint.BEFORE_SEND)
@@ -265,6 +297,7 @@ class Host:
         self._check_crash(CrashPoint.BEFORE_WRITE)
         if self.is_disk_full:
             node.fail_commit("database or disk is full", self._now)
+            self._environment.observer.observe_failed_commit(self)
             return
         self._store_commit(commit)
         self._check_crash(CrashPoint.AFTER_WRITE)

@@ -15,6 +15,7 @@ from itertools import product
 
 import networkx as nx
 
+from sheafmesh.config import FleetDefinition
 from sheafmesh.mesh.wire import FrameType, open_captured_datagram
 from sheafmesh.model.state import TrainingResult
 from sheafmesh.node.definition import compute_encoder_digests, get_log_ids
@@ -46,11 +47,12 @@ class _Credit:
 class LogInvariants(Observer):
     """Collects violations in `failures`. It must observe the whole fleet."""
 
-    def __init__(self, deployment: Deployment) -> None:
+    def __init__(self, deployment: Deployment, fleets: Sequence[FleetDefinition]) -> None:
+        """`fleets` lists every definition that a node has during the run."""
         self.failures: list[str] = []
         self._deployment = deployment
-        log_ids = get_log_ids(compute_encoder_digests(deployment.fleet))
-        self._sensors = {log_id: sensor for sensor, log_id in log_ids.items()}
+        log_ids = [get_log_ids(compute_encoder_digests(fleet)) for fleet in fleets]
+        self._sensors = {log_id: sensor for fleet_ids in log_ids for sensor, log_id in fleet_ids.items()}
         self._weight_digests: dict[tuple[str, str | None], tuple[bytes, str]] = {}
         self._trained_entries: defaultdict[int, set[tuple[str, str | None]]] = defaultdict(set)
         self._credits: defaultdict[tuple[int, str], deque[_Credit]] = defaultdict(deque)
@@ -118,7 +120,7 @@ class LogInvariants(Observer):
         windows = [*((time, time + bound_rounds) for time in quiet_times), (end_time - FINAL_ROUND_COUNT, end_time)]
         nodes = self._deployment.city.nodes
         cases = [(window, part) for window in windows for part in list_components(self._deployment, window[0])]
-        for (window, component), sensor in product(cases, self._sensors.values()):
+        for (window, component), sensor in product(cases, self._deployment.fleet.encoders):
             holder_ids = {nodes[index].id for index in component if sensor in nodes[index].sensors}
             servers: defaultdict[tuple[str | None, str | None], set[str]] = defaultdict(set)
             for time, node_id, status in self._served[sensor]:

@@ -15,7 +15,7 @@ from sheafmesh.testbed.checkers.regression import BASELINE_SCORE_COUNT, list_gro
 from sheafmesh.testbed.checkers.run import Run
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.scenario import Scenario
-from sheafmesh.testbed.simulator.host import Host
+from sheafmesh.testbed.simulator.host import FIRST_EXTRA_SAMPLE_NUMBER, Host
 from sheafmesh.testbed.simulator.long_schedule import SCHEDULE, LongSchedule, draw_schedule
 from sheafmesh.testbed.simulator.observer import combine_observers
 from sheafmesh.testbed.simulator.recording import RecordingObserver
@@ -29,8 +29,6 @@ DENSE_SCORING_ROUNDS = 100
 SPARSE_SCORING_STRIDE = 20
 CONTROL_ROUNDS = 100
 MIN_GAIN_POINTS = 1.0
-# Above the numbers of a scenario's own samples.
-FIRST_EXTRA_SAMPLE_NUMBER = 10**9
 
 
 class _LongObserver(RecordingObserver):

@@ -39,6 +39,9 @@ class Observer:
     def observe_commit(self, host: Host, time: float, commit: Commit) -> None:
         """A commit became durable."""
 
+    def observe_failed_commit(self, host: Host) -> None:
+        """A commit could not be written."""
+
     def observe_served_round(self, host: Host, time: float) -> None:
         """A node has begun to report the round that it committed."""
 

@@ -24,7 +24,7 @@ from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.links import LinkModel
 from sheafmesh.testbed.plan import BOOT_TIME, ActionKind
 from sheafmesh.testbed.scenario import parse_scenario
-from sheafmesh.testbed.simulator.host import CrashPoint, Host
+from sheafmesh.testbed.simulator.host import CrashPoint, Host, format_address
 from sheafmesh.testbed.simulator.observer import Observer
 from sheafmesh.testbed.simulator.timing import Timing
 from sheafmesh.testbed.sizing import MIN_PARAMETER_COUNT
@@ -104,7 +104,7 @@ class Simulation:
     def schedule_arrival(self, datagram: Datagram) -> None:
         """Deliver a datagram to one of this shard's hosts at its arrival time."""
         arrival_time, sender, sequence, receiver, data = datagram
-        deliver: Callable[[], None] = partial(self.hosts[receiver].receive_datagram, data)
+        deliver: Callable[[], None] = partial(self.hosts[receiver].receive_datagram, data, format_address(sender))
         heapq.heappush(self._queue, (arrival_time, sender, sequence, deliver))
 
     def apply_action(self, kind: ActionKind, index: int) -> None:

@@ -55,14 +55,14 @@ class ModelObserver:
                 continue
             if round_number in self.schedule.scored_rounds and node.index in self.schedule.scored_weights:
                 self._score_node(round_number, node.index, model)
-            if model is None or round_number not in self.schedule.probed_rounds:
+            if model is None or model.config is not None or round_number not in self.schedule.probed_rounds:
                 continue
             for sensor, weights in model.encoders.items():
                 if not self._get_probes(sensor):
                     continue
                 key = (sensor, zlib.crc32(np.ascontiguousarray(weights).data))
                 if key not in known_outputs:
-                    known_outputs[key] = self._run_probes(node.index, sensor, model, weights)
+                    known_outputs[key] = self._run_probes(node.index, sensor, weights)
                 outputs[sensor, node.group.name].append(known_outputs[key])
         for capture_round, index in [key for key in self._captures if key[0] <= round_number]:
             self._search_captures(capture_round, index, None)
@@ -89,8 +89,8 @@ class ModelObserver:
             self._test_set_bytes += sum(array.nbytes for array in (*samples.inputs.values(), *samples.labels.values()))
         return samples
 
-    def _run_probes(self, index: int, sensor: str, model: ModelState, weights: FloatArray) -> FloatArray:
-        fleet = (model.config or self._deployment.build_node_config(index)).fleet
+    def _run_probes(self, index: int, sensor: str, weights: FloatArray) -> FloatArray:
+        fleet = self._deployment.build_node_config(index).fleet
         return np.concatenate([encode_readings(fleet, sensor, weights, inputs) for inputs in self._get_probes(sensor)])
 
     def _search_captures(self, round_number: int, index: int, model: ModelState | None) -> None:

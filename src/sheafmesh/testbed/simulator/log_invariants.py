@@ -69,8 +69,11 @@ class LogInvariants(Observer):
             return
         for sensor, weights in host.node.served.model.encoders.items():
             self._served[sensor].append((time, host.id, status.encoders[sensor]))
+            if host.node.served.model.config is not None:
+                continue  # A pinned or retained model is not the log's.
             entry_hash, digest = status.encoders[sensor].entry_hash, hashlib.sha256(weights.tobytes()).digest()
-            expected_digest, other_id = self._weight_digests.setdefault((sensor, entry_hash), (digest, host.id))
+            key = (status.encoder_digests[sensor], entry_hash)
+            expected_digest, other_id = self._weight_digests.setdefault(key, (digest, host.id))
             if digest != expected_digest:
                 self._add_failure("replica", time, f"{host.id} and {other_id} differ at {sensor} entry {entry_hash}")
 

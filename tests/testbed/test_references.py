@@ -108,4 +108,4 @@ def test_the_better_trainer_counts_and_a_weak_plain_one_is_trained_once(
     assert {nodes[0][system]["points"] for nodes in results.values() for system in ("local", "central")} == {
         expected_points
     }
-    assert ("plain_local" in results[5][0], "plain_local" in results[20][0]) == (is_plain_in_all_rounds, True)
+    assert ("plain_local" in results[1][0], "plain_local" in results[20][0]) == (is_plain_in_all_rounds, True)

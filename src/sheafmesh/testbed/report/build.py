@@ -116,7 +116,10 @@ def _list_record_failures(run: Run) -> list[str]:
     if absent := sorted(planned - set(run.up_intervals)):
         failures.append(f"{len(absent)} nodes never started, among them {run.deployment.node_ids[absent[0]]}")
     last_round = run.scenario.round_count
-    if not any(probe.round == last_round for probe in run.observations.probes):
+    observations = run.observations
+    if last_round not in {probe.round for probe in observations.probes} | {
+        score.round for score in observations.scores
+    }:
         failures.append(f"no model was observed at round {last_round}: the run did not finish, or no node served")
     return failures
 

@@ -134,6 +134,8 @@ class OperatedDeployment(Deployment):
 
     def build_node_config(self, index: int, peers: tuple[Peer, ...] = ()) -> NodeConfig:
         config = replace(super().build_node_config(index, peers), fleet=self.fleets.get(index, self.fleet))
+        if self.operations.discovering_nodes:
+            config = replace(config, max_guest_links=len(self.operations.discovering_nodes))
         if index not in self.operations.discovering_nodes:
             return config
         others = [(other, node_id) for other, node_id in enumerate(self.node_ids) if other != index]

@@ -13,7 +13,7 @@ from sheafmesh.testbed.scenes import INPUT_SHAPES
 from tests.model.support import CNN, build_config, build_position_config, render_samples, train_model
 from tests.model.test_frozen import Encoder
 
-WIDE_RADAR = EncoderDefinition(input_shape=INPUT_SHAPES["radar"], arguments={"hidden_sizes": [300, 300]})
+WIDE_RADAR = EncoderDefinition(input_shape=INPUT_SHAPES["radar"], arguments={"hidden_sizes": [400, 400]})
 
 
 @pytest.fixture
@@ -68,7 +68,7 @@ def test_rare_format_gets_no_program(executor):
     assert repeat_prediction(Predictor(config, executor), executor, model, "beam", inputs, CALLS_BEFORE_RECORDING - 1)
 
 
-def test_users_own_module_gets_no_program(executor):
+def test_module_that_branches_on_its_inputs_gets_no_program(executor):
     config = build_position_config(Encoder, structure="branch")
     model, inputs = train_model(config, render_samples(config, 20), 1), render_samples(config, 1, seed=1).inputs
 

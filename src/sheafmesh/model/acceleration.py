@@ -15,18 +15,16 @@ from torch import Tensor
 from sheafmesh.data.readings import MAX_READING_MAGNITUDE
 from sheafmesh.model.cost import Cost
 from sheafmesh.model.network import NodeModel
-from sheafmesh.model.program import Program
+from sheafmesh.model.program import PackedWeights, Program
 from sheafmesh.model.state import ModelState
 from sheafmesh.storage.types import FloatArray, Readings
 
 # Recording and checking a program takes about as long as this many calls of the module.
 CALLS_BEFORE_RECORDING = 8
 # A program keeps all its activations. In a pass with more of them, the module's overhead is negligible.
-_MAX_ACTIVATION_BYTES = 2**20
+_MAX_ACTIVATION_BYTES = 2**21
 _MAX_FORMAT_COUNT = 32
 _TOLERANCE = 1e-4
-# Other packages' code may keep state or read values where no operator shows it.
-_RECORDABLE_PACKAGES = ("torch.nn.modules.", "sheafmesh.")
 
 _logger = logging.getLogger(__name__)
 
@@ -41,13 +39,14 @@ class ProgramCache:
         self._load_module, self._executor = load_module, executor
         self._model: ModelState | None = None
         self._programs: dict[Hashable, Future[Program | None]] = {}
+        self._packed_weights: PackedWeights = {}
         self._call_counts: Counter[Hashable] = Counter()
         self._previous_call_counts: Counter[Hashable] = Counter()
 
     def run_program(self, model: ModelState, task: str, inputs: Mapping[str, Readings]) -> FloatArray | None:
         """Return the module's result to rounding error, or None if there is no program for these inputs."""
         if model is not self._model:
-            self._model, self._programs = model, {}
+            self._model, self._programs, self._packed_weights = model, {}, {}
             self._previous_call_counts, self._call_counts = self._call_counts, Counter()
         key = _get_format(task, inputs)
         if (future := self._programs.get(key)) is None:
@@ -55,18 +54,21 @@ class ProgramCache:
         self._call_counts[key] += 1
         return program.run_steps(inputs) if future.done() and (program := future.result()) else None
 
-    def record_call(self, model: ModelState, task: str, inputs: Mapping[str, Readings], cost: Cost) -> None:
+    def record_call(self, model: ModelState, task: str, inputs: Mapping[str, Readings], row_cost: Cost) -> None:
         """Count a call that the module has answered, and start a recording once its format is frequent."""
         key = _get_format(task, inputs)
         has_capacity = key in self._call_counts or len(self._call_counts) < _MAX_FORMAT_COUNT
-        if key in self._programs or not has_capacity or not 0 < cost.activation_bytes <= _MAX_ACTIVATION_BYTES:
+        activation_bytes = row_cost.activation_bytes * _round_rows(next(iter(inputs.values())))
+        if key in self._programs or not has_capacity or activation_bytes > _MAX_ACTIVATION_BYTES:
             return
         self._call_counts[key] += 1
         if max(self._call_counts[key], self._previous_call_counts[key]) >= CALLS_BEFORE_RECORDING:
             rows = {name: np.resize(item, (_round_rows(item), *item.shape[1:])) for name, item in inputs.items()}
-            self._programs[key] = self._executor.submit(self._record_program, model, task, rows)
+            self._programs[key] = self._executor.submit(self._record_program, model, task, rows, self._packed_weights)
 
-    def _record_program(self, model: ModelState, task: str, inputs: Mapping[str, Readings]) -> Program | None:
+    def _record_program(
+        self, model: ModelState, task: str, inputs: Mapping[str, Readings], packed_weights: PackedWeights
+    ) -> Program | None:
         """Record on random values, and return the program if it gives the module's result for `inputs`."""
         is_complete, generator = are_readings_complete(inputs), np.random.default_rng(0)
 
@@ -75,10 +77,9 @@ class ProgramCache:
             return outputs
 
         try:
-            if not _is_recordable(module := self._load_module(model, inputs, (task,))):
-                return None
+            module = self._load_module(model, inputs, (task,))
             examples = {name: (2 * generator.random(item.shape)).astype(item.dtype) for name, item in inputs.items()}
-            program = Program(run_module, examples)
+            program = Program(run_module, examples, packed_weights)
             with torch.no_grad():
                 expected = run_module({name: torch.from_numpy(item.copy()) for name, item in inputs.items()}).numpy()
             if np.allclose(program.run_steps(inputs), expected, _TOLERANCE, _TOLERANCE):
@@ -104,11 +105,5 @@ def _get_format(task: str, inputs: Mapping[str, Readings]) -> Hashable:
 
 
 def _round_rows(readings: Readings) -> int:
-    """Return the row count of the program for `readings`, a power of two."""
-    return 1 << (len(readings) - 1).bit_length()
-
-
-def _is_recordable(module: NodeModel) -> bool:
-    layers = list(module.modules())
-    hooks = [hook for layer in layers for hook in (*layer._forward_hooks.values(), *layer._forward_pre_hooks.values())]
-    return all(part.__module__.startswith(_RECORDABLE_PACKAGES) for part in [*layers, *hooks, *module.tasks.values()])
+    """Return the row count of the program for `readings`, a power of four, so that a model needs few programs."""
+    return 1 << ((len(readings) - 1).bit_length() + 1 & ~1)

@@ -1,7 +1,7 @@
 """NumPy equivalents of frequent ATen operators, as calls whose arguments are all bound in advance.
 
 A builder takes the operator's result array and then its arguments, with arrays in place of tensors. The result may be
-the first argument. For a few rows such a call takes a tenth of the time of PyTorch's, and keeps the GIL.
+the first argument. A builder returns no step for a case that it leaves to PyTorch.
 """
 
 from collections.abc import Callable, Sequence
@@ -9,13 +9,11 @@ from functools import partial
 from typing import Any
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 Array = NDArray[Any]
 Steps = list[Callable[[], object]]
-
-# A product with a few rows reads a block of this many weights from memory once, and then from the cache.
-_BLOCK_WEIGHT_COUNT = 2**15
 
 
 def _build_ufunc(ufunc: np.ufunc, result: Array, *operands: Array | float) -> Steps:
@@ -73,13 +71,7 @@ def _build_softmax(result: Array, values: Array, axis: int, _half_to_float: bool
 
 
 def _build_product(result: Array, rows: Array, matrix: Array) -> Steps:
-    """BLAS copies a large matrix before it multiplies several rows, but not a small block of it."""
-    column_count = _BLOCK_WEIGHT_COUNT // len(matrix)
-    if len(rows) == 1 or not 0 < column_count < matrix.shape[1]:
-        return [partial(np.matmul, rows, matrix, result)]
-    end = matrix.shape[1] - matrix.shape[1] % column_count
-    blocks, results = (item[:, :end].reshape(len(item), -1, column_count).swapaxes(0, 1) for item in (matrix, result))
-    return [partial(np.matmul, rows, blocks, results), partial(np.matmul, rows, matrix[:, end:], result[:, end:])]
+    return [partial(np.matmul, rows, matrix, result)]
 
 
 def _build_linear(result: Array, bias: Array, rows: Array, matrix: Array, beta: float = 1, alpha: float = 1) -> Steps:
@@ -100,6 +92,25 @@ def _build_padding(result: Array, values: Array, widths: Sequence[int], _value: 
     starts = [0] * (values.ndim - len(widths) // 2) + list(widths[-2::-2])
     inner = tuple(slice(start, start + size) for start, size in zip(starts, values.shape, strict=True))
     return build_copy(result, result.copy()) + build_copy(result[inner], values)
+
+
+def _build_convolution(result: Array, images: Array, filters: Array, bias: Array | None, *options: Any) -> Steps:
+    """Copy each window of the padded images to a column, and multiply. Only for plain convolutions over two axes."""
+    strides, padding, dilation, is_transposed, _, group_count = options
+    if len(strides) != 2 or len(padding) != 2 or max(dilation) > 1 or is_transposed or group_count > 1:
+        return []
+    padded = np.pad(images, [(0, 0), (0, 0), *zip(padding, padding, strict=True)])
+    interior = padded[:, :, padding[0] :, padding[1] :][:, :, : images.shape[2], : images.shape[3]]
+    windows = sliding_window_view(padded, filters.shape[2:], (2, 3))[:, :, :: strides[0], :: strides[1]]
+    windows = windows.transpose(0, 1, 4, 5, 2, 3)
+    columns, product = windows.copy(), np.empty(result.shape, result.dtype)
+    matrices = [item.reshape(len(item), -1, result[0, 0].size) for item in (columns, product)]
+    return [
+        *build_copy(interior, images),
+        *build_copy(columns, windows),
+        partial(np.matmul, filters.reshape(len(filters), -1), *matrices),
+        *_build_ufunc(np.add, result, product, 0 if bias is None else bias[:, None, None]),
+    ]
 
 
 _UFUNCS: dict[str, np.ufunc] = {
@@ -129,10 +140,9 @@ KERNEL_BUILDERS: dict[str, Callable[..., Steps]] = {
     "sum": partial(_build_reduction, np.add),
     "amax": partial(_build_reduction, np.maximum),
     "_softmax": _build_softmax,
-    "mm": _build_product,
+    **dict.fromkeys(("mv", "mm", "bmm"), _build_product),
     "addmm": _build_linear,
-    "mv": lambda result, first, second: [partial(np.matmul, first, second, result)],
-    "bmm": lambda result, first, second: [partial(np.matmul, first, second, result)],
+    "convolution": _build_convolution,
     "cat": _build_concatenation,
     "stack": lambda result, parts, axis=0: _build_concatenation(result, [np.expand_dims(p, axis) for p in parts], axis),
     "constant_pad_nd": _build_padding,

@@ -69,7 +69,7 @@ class Predictor:
             return values
         values = self._run_chunks(self._get_module(model, inputs, (task,)), inputs)[task]
         if self._programs:
-            self._programs.record_call(model, task, inputs, self.get_row_cost(inputs).scale_rows(len(values)))
+            self._programs.record_call(model, task, inputs, self.get_row_cost(inputs))
         return values
 
     def predict_tasks(self, model: ModelState, inputs: Mapping[str, Readings]) -> dict[str, FloatArray]:

@@ -4,7 +4,7 @@ The buffers are the tensors of the recorded pass. So a view costs nothing, nor d
 depend on the inputs. An operator without a NumPy kernel runs in PyTorch. journal/serving.md has the alternatives.
 """
 
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Hashable, Iterator, Mapping
 from contextlib import suppress
 from functools import partial
 from typing import Any
@@ -12,12 +12,19 @@ from typing import Any
 import numpy as np
 import torch
 from torch import Tag, Tensor
+from torch.overrides import TorchFunctionMode
 from torch.utils._python_dispatch import TorchDispatchMode
 
 from sheafmesh.model.kernels import KERNEL_BUILDERS, Steps, build_copy
 from sheafmesh.storage.types import FloatArray, Readings
 
 _VALUE_DEPENDENT_TAGS = frozenset({Tag.data_dependent_output, Tag.dynamic_output_shape})
+# These hand a tensor's values to other code without an operator.
+_EXPORT_METHODS = frozenset({"numpy", "tolist", "data_ptr", "untyped_storage", "__array__", "__dlpack__"})
+_MIN_PACKED_WEIGHT_COUNT = 2**17
+
+# By a weight's address and strides: the weight and its copy in oneDNN's layout. The programs of one model share it.
+PackedWeights = dict[Hashable, tuple[Tensor, Tensor]]
 
 
 class Program:
@@ -26,10 +33,15 @@ class Program:
     Rows must be independent. The constructor raises `ValueError` if the operators depend on the inputs' values.
     """
 
-    def __init__(self, function: Callable[[dict[str, Tensor]], Tensor], examples: Mapping[str, Readings]) -> None:
+    def __init__(
+        self,
+        function: Callable[[dict[str, Tensor]], Tensor],
+        examples: Mapping[str, Readings],
+        packed_weights: PackedWeights,
+    ) -> None:
         self._inputs = {name: readings.copy() for name, readings in examples.items()}
         tensors = {name: torch.from_numpy(readings) for name, readings in self._inputs.items()}
-        with torch.no_grad(), _Recorder(list(tensors.values())) as recorder:
+        with torch.no_grad(), _Recorder(list(tensors.values()), packed_weights) as recorder, _ExportGuard():
             outputs = function(tensors)
         self._outputs, self._steps = outputs.numpy(), recorder.steps
 
@@ -43,12 +55,20 @@ class Program:
         return self._outputs[: len(readings)].copy()
 
 
+class _ExportGuard(TorchFunctionMode):
+    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        if func.__name__ in _EXPORT_METHODS:
+            raise ValueError(f"the result of Tensor.{func.__name__} may select a code path by the inputs' values")
+        return func(*args, **(kwargs or {}))
+
+
 class _Recorder(TorchDispatchMode):  # type: ignore[no-untyped-call]
     """A tensor is a *variable* if its storage holds an input or the result of an operator on a variable."""
 
-    def __init__(self, inputs: list[Tensor]) -> None:
+    def __init__(self, inputs: list[Tensor], packed_weights: PackedWeights) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
         self.steps: Steps = []
+        self._packed_weights = packed_weights
         self._variables = {_get_address(tensor): tensor for tensor in inputs}  # The reference keeps an address unique.
 
     @classmethod
@@ -72,15 +92,36 @@ class _Recorder(TorchDispatchMode):  # type: ignore[no-untyped-call]
         results = {_get_address(tensor): tensor for tensor in _list_tensors(result)}
         if is_mutable or not results.keys() <= addresses:
             self._variables |= results
-            self.steps += _build_steps(func, args, kwargs, result)
+            self.steps += self._build_packed_product(func, args, kwargs, result) or _build_steps(
+                func, args, kwargs, result
+            )
         return result
+
+    def _build_packed_product(self, operator: Any, args: Any, kwargs: dict[str, Any], result: Any) -> Steps:
+        """For several rows, BLAS copies a linear layer's weights in each call. oneDNN reads its own copy once."""
+        if operator is not torch.ops.aten.addmm.default or kwargs or not torch._C._has_mkldnn:
+            return []
+        bias, rows, matrix = map(Tensor.detach, args)
+        is_large = len(rows) > 1 and matrix.numel() >= _MIN_PACKED_WEIGHT_COUNT and matrix.dtype is torch.float32
+        if not is_large or bias.ndim != 1 or {_get_address(bias), _get_address(matrix)} & self._variables.keys():
+            return []
+        if (key := (matrix.data_ptr(), matrix.shape, matrix.stride())) not in self._packed_weights:
+            self._packed_weights[key] = (
+                matrix,
+                torch.ops.mkldnn._reorder_linear_weight(matrix.T.contiguous(), len(rows)),
+            )
+        arguments: Any = rows, self._packed_weights[key][1], bias.contiguous(), "none", [], ""
+        return [
+            partial(_run_operator, partial(torch.ops.mkldnn._linear_pointwise.default, *arguments), [result.detach()])
+        ]
 
 
 def _build_steps(operator: Any, args: Any, kwargs: dict[str, Any], result: Any) -> Steps:
     """Tensors are detached, since binding other weights changes the data of a module's parameter objects."""
     if builder := KERNEL_BUILDERS.get(operator.overloadpacket.__name__.removesuffix("_")):
         with suppress(TypeError):  # The overload has other arguments than the builder, or NumPy lacks a dtype.
-            return builder(*_map_tensors(lambda tensor: tensor.detach().numpy(), [result, *args]), **kwargs)
+            if steps := builder(*_map_tensors(lambda tensor: tensor.detach().numpy(), [result, *args]), **kwargs):
+                return steps
     targets = [tensor.detach() for tensor in _list_tensors(result)]
     options = {name: _map_tensors(Tensor.detach, value) for name, value in kwargs.items()}
     return [partial(_run_operator, partial(operator, *_map_tensors(Tensor.detach, args), **options), targets)]

@@ -1,7 +1,8 @@
-"""Prediction latency of one real node, through tritonclient, open loop and timed from when each request was due.
+"""Prediction latency of one real node, open loop and timed from when each request was due.
 
     python benchmarks/prediction_latency.py --parameter-count 100000
     python benchmarks/prediction_latency.py --parameter-count 5000000 --saturation-rates 1000 2000 4000
+    python benchmarks/prediction_latency.py --no-faults --client encoded --saturation-rates 10000 20000
 
 The measured node holds all four sensors and both tasks, trains on 2,000 samples and has two neighbours, each its own
 `sheafmesh node` process. A request is one row of all four sensors. An error counts as infinite latency, except a
@@ -21,12 +22,12 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import numpy as np
-from latency_study.client import run_client
+from latency_study.client import SENDERS, run_client
 from latency_study.nodes import create_nodes
 
 from sheafmesh.storage.reader import open_reader
 
-MAX_RATE_PER_CLIENT_HZ = 1500
+CLIENT_START_SECONDS = 5
 # Of a long first phase, which only ages the log, this many rounds are checked. All other phases are checked whole.
 FIRST_PHASE_CHECKED_ROUNDS = 8
 
@@ -52,11 +53,13 @@ def count_wrong_answers(config, checkpoints, inputs, outcomes, round_stride):
 
 def measure_phase(name, node, inputs, rate_hz, round_count, options, pool, action=None, round_stride=1):
     """Print one table row. `action` runs one second into the phase."""
-    client_count = math.ceil(rate_hz / MAX_RATE_PER_CLIENT_HZ)
+    client_count = math.ceil(rate_hz / SENDERS[options.client].max_rate_hz)
     duration_seconds = round_count * options.round_seconds
-    start_time = time.monotonic() + 1.5
+    start_time = time.monotonic() + CLIENT_START_SECONDS
     arguments = (node.config.http_address, inputs, rate_hz / client_count, start_time, duration_seconds)
-    futures = [pool.submit(run_client, *arguments, [options.seed, index]) for index in range(client_count)]
+    futures = [
+        pool.submit(run_client, options.client, *arguments, [options.seed, index]) for index in range(client_count)
+    ]
     first_status, checkpoints, is_last_poll = node.client.get_status(), {}, False
     with open_reader(node.config.data_directory) as reader:
         while not is_last_poll:
@@ -133,6 +136,7 @@ def parse_options():
     parser.add_argument("--parameter-count", type=int, default=100_000)
     parser.add_argument("--rate-hz", type=int, default=500)
     parser.add_argument("--saturation-rates", type=int, nargs="*", default=[], help="further rates, one phase each")
+    parser.add_argument("--client", choices=SENDERS, default="triton")
     parser.add_argument("--round-seconds", type=float, default=10.0)
     parser.add_argument("--phase-rounds", type=int, default=3)
     parser.add_argument("--first-phase-rounds", type=int, help="default: --phase-rounds")

@@ -11,12 +11,12 @@ import asyncio
 import re
 import time
 from collections.abc import Collection
+from email.utils import formatdate
 from functools import lru_cache
 from http.client import responses
 from typing import NamedTuple, cast
 
 from aiohttp import web
-from aiohttp.helpers import rfc822_formatted_time
 
 from sheafmesh.runtime.http.middleware import RESPONSE_ENCODINGS, SMALL_BODY_BYTES, Reply, RequestGuard
 from sheafmesh.runtime.http.predictions import PredictionService
@@ -81,6 +81,13 @@ class PredictionEndpoint:
         return _Head(task, int(length), headers.get(JSON_LENGTH_HEADER.lower())) if is_plain else None
 
 
+@lru_cache(MAX_CACHED_HEADS)
+def _encode_head(status: int, body_bytes: int, unix_seconds: int, *headers: tuple[str, str]) -> bytes:
+    fields = [("Date", formatdate(unix_seconds, usegmt=True)), *headers, ("Content-Length", body_bytes)]
+    lines = [f"HTTP/1.1 {status} {responses[status]}", *(f"{name}: {value}" for name, value in fields), "", ""]
+    return "\r\n".join(lines).encode()
+
+
 class _PredictionConnection(asyncio.Protocol):
     """At most one request is in progress, and `_buffer` starts at the first byte of the next."""
 
@@ -134,10 +141,7 @@ class _PredictionConnection(asyncio.Protocol):
         self._start_time = None
         if self._transport.is_closing():
             return
-        headers = {"Date": rfc822_formatted_time(), **headers}
-        fields = "".join([f"{name}: {value}\r\n" for name, value in headers.items()])
-        head = f"HTTP/1.1 {status} {responses[status]}\r\n{fields}Content-Length: {len(body)}\r\n\r\n"
-        self._transport.write(head.encode() + body)
+        self._transport.write(_encode_head(status, len(body), int(time.time()), *headers.items()) + body)
         if self._buffer:
             self._transport.resume_reading()
             self._delegate_to_aiohttp()

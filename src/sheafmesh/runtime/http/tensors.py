@@ -4,6 +4,7 @@ import json
 import math
 import struct
 from collections.abc import Mapping
+from functools import lru_cache
 from typing import Annotated, Any, Literal, NamedTuple
 
 import msgspec
@@ -28,6 +29,9 @@ NUMPY_TYPES = {
     **{f"INT{bits}": f"<i{bits // 8}" for bits in (8, 16, 32, 64)},
     **{f"UINT{bits}": f"<u{bits // 8}" for bits in (8, 16, 32, 64)},
 }
+_FP32 = np.dtype(NUMPY_TYPES["FP32"])
+# The last byte of a float32 holds its sign and most of its exponent. With one of these, the value is a usable reading.
+_USABLE_HIGH_BYTES = bytes(byte for byte in range(256) if byte & 0x7F < struct.pack("<f", MAX_READING_MAGNITUDE)[3])
 
 NonNegativeInt = Annotated[int, msgspec.Meta(ge=0)]
 
@@ -62,7 +66,7 @@ class _RequestHeader(msgspec.Struct):
     parameters: _Parameters = _Parameters()
 
 
-class InferenceRequest(NamedTuple):
+class InferenceRequest(msgspec.Struct, frozen=True):
     """A validated request. `inputs[sensor]` is (row_count, *input_shape), with no infinite value."""
 
     id: str | None
@@ -73,13 +77,14 @@ class InferenceRequest(NamedTuple):
     is_binary_output: bool
     class_count: int
     missing_row_count: int
+    input_format: str = ""  # Equal for requests whose `inputs` can be concatenated.
 
 
 class _BinaryLayout(NamedTuple):
-    """A valid JSON header whose tensors are all binary FP32: its request without inputs, and their value ranges."""
+    """A valid JSON header whose tensors are all binary FP32: its request without inputs, and each tensor's layout."""
 
     request: InferenceRequest
-    tensors: list[tuple[str, slice, list[int]]]
+    tensors: list[tuple[str, int, list[int]]]
 
 
 def parse_json(data: bytes) -> Any:
@@ -101,14 +106,14 @@ class RequestDecoder:
 
     def decode_request(self, task: str, body: bytes, json_length: str | None) -> InferenceRequest:
         """Parse a request body, whose `JSON_LENGTH_HEADER` is `json_length`, or raise `InputError`."""
-        offset = _parse_json_length(body, json_length)
+        offset = _parse_json_length(len(body), json_length)
         json_data = body[:offset]
         key = (task, json_data, len(body))
-        if (layout := self._layouts.get(key)) is not None:
-            values = np.frombuffer(body[offset:], "<f4")  # The copy aligns the values.
-            if np.vdot(values, values) < MAX_READING_MAGNITUDE**2:
-                inputs = {sensor: values[indices].reshape(shape) for sensor, indices, shape in layout.tensors}
-                return layout.request._replace(inputs=inputs)
+        # Unlike a NumPy reduction, this check of the values keeps the GIL.
+        if (layout := self._layouts.get(key)) and not body[offset + 3 :: 4].translate(None, _USABLE_HIGH_BYTES):
+            data = body[offset:]  # The copy aligns the values.
+            inputs = {sensor: np.ndarray(shape, _FP32, data, start) for sensor, start, shape in layout.tensors}
+            return msgspec.structs.replace(layout.request, inputs=inputs)
         is_raw = json_length is not None and offset == 0
         table = _build_raw_header(self._config, len(body)) if is_raw else parse_json(json_data)
         header = convert_table(table, _RequestHeader, "request")
@@ -144,16 +149,16 @@ def _build_raw_header(config: NodeConfig, size_bytes: int) -> dict[str, Any]:
 def _build_layout(request: InferenceRequest, header: _RequestHeader) -> _BinaryLayout:
     tensors, start = [], 0
     for tensor in header.inputs:
-        end = start + math.prod(tensor.shape)
-        tensors.append((tensor.name, slice(start, end), tensor.shape))
-        start = end
-    return _BinaryLayout(request._replace(inputs={}, missing_row_count=0), tensors)
+        tensors.append((tensor.name, start, tensor.shape))
+        start += _FP32.itemsize * math.prod(tensor.shape)
+    return _BinaryLayout(msgspec.structs.replace(request, inputs={}, missing_row_count=0), tensors)
 
 
-def _parse_json_length(body: bytes, json_length: str | None) -> int:
-    offset = len(body) if json_length is None else convert_table(json_length, int, JSON_LENGTH_HEADER, strict=False)
-    if not 0 <= offset <= len(body):
-        raise InputError(f"{JSON_LENGTH_HEADER} = {offset}: the body has {len(body)} bytes")
+@lru_cache(MAX_CACHED_HEADERS)
+def _parse_json_length(body_bytes: int, json_length: str | None) -> int:
+    offset = body_bytes if json_length is None else convert_table(json_length, int, JSON_LENGTH_HEADER, strict=False)
+    if not 0 <= offset <= body_bytes:
+        raise InputError(f"{JSON_LENGTH_HEADER} = {offset}: the body has {body_bytes} bytes")
     return offset
 
 
@@ -176,7 +181,10 @@ def _decode_request(config: NodeConfig, task: str, header: _RequestHeader, binar
     is_binary = header.parameters.binary_data_output if is_binary is None else is_binary
     row_count, class_count = header.inputs[0].shape[0], output.parameters.classification
     missing_row_count = row_count - int(np.count_nonzero(find_rows_with_readings(config, inputs)))
-    return InferenceRequest(header.id, task, output_name, inputs, row_count, is_binary, class_count, missing_row_count)
+    input_format = repr([(sensor, rows.shape[1:], rows.dtype.str) for sensor, rows in inputs.items()])
+    return InferenceRequest(
+        header.id, task, output_name, inputs, row_count, is_binary, class_count, missing_row_count, input_format
+    )
 
 
 def _check_tensor(config: NodeConfig, tensor: _InputTensor, first_tensor: _InputTensor) -> None:
@@ -235,7 +243,7 @@ def encode_inference_response(
         output.update(datatype="BYTES", shape=indices.shape)
         binary_data = b"".join(struct.pack("<I", len(label)) + label.encode() for label in labels)
     else:
-        binary_data = values.astype("<f4", copy=False).tobytes()
+        binary_data = values.astype(_FP32, copy=False).tobytes()
     if request.is_binary_output:
         output["parameters"] = {"binary_data_size": len(binary_data)}
     else:

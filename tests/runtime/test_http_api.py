@@ -2,6 +2,7 @@ import asyncio
 import gzip
 import json
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -9,6 +10,7 @@ import tritonclient.http as triton
 from prometheus_client.parser import text_string_to_metric_families
 from tritonclient.utils import InferenceServerException, np_to_triton_dtype
 
+from sheafmesh.model.state import ModelState
 from sheafmesh.runtime.client import encode_inference_request, encode_samples
 from sheafmesh.runtime.http import admission, batching
 from sheafmesh.runtime.http.tensors import InferenceRequest
@@ -195,3 +197,20 @@ def test_a_server_with_an_untrained_model_is_not_ready_and_takes_raw_binary_requ
 def test_a_raw_binary_request_is_ambiguous_with_two_sensors(node):
     status, body = node.send_request("POST", INFER_PATH, POSITIONS.tobytes(), RAW_HEADERS)
     assert status == 400 and b"radar, position" in body
+
+
+@pytest.mark.parametrize(("is_short_of_cpu", "expected_pass_count"), [(False, 3), (True, 1)])
+def test_requests_wait_for_each_other_only_while_training_is_short_of_cpu(is_short_of_cpu, expected_pass_count):
+    request = InferenceRequest(None, "beam", "scores", {"position": np.ones((1, 2), np.float32)}, 1, True, 0, 0)
+    model, results = ModelState({}, {}), asyncio.Queue()
+
+    async def send_requests():
+        batcher = batching.PredictionBatcher(CONFIG, lambda: is_short_of_cpu)
+        for _ in range(3):
+            batcher.submit_request(model, request, results.put_nowait)
+            await asyncio.sleep(0)
+        return [await results.get() for _ in range(3)]
+
+    with mock.patch.object(batching.Predictor, "predict", return_value=np.zeros((3, 4))) as predict:
+        assert [values.shape for values in asyncio.run(send_requests())] == [(1, 4)] * 3
+    assert predict.call_count == expected_pass_count

@@ -24,6 +24,7 @@ from sheafmesh.model.scheduling import ThreadScheduler
 from sheafmesh.node.core import Node
 from sheafmesh.node.learner import JobResult
 from sheafmesh.node.limits import verify_budget
+from sheafmesh.runtime.daemon.core_lease import lease_core
 from sheafmesh.runtime.daemon.model_archive import ModelArchive
 from sheafmesh.runtime.daemon.udp import DatagramSocket
 from sheafmesh.runtime.fleet.revocations import read_revocations, write_revocations
@@ -36,6 +37,7 @@ from sheafmesh.storage.types import Commit, SampleBatch
 logger = logging.getLogger(__name__)
 
 BOOT_ID_BYTES = 8
+LEASE_TIMEOUT_ROUNDS = 0.4
 TIMER_RESOLUTION_SECONDS = 0.001
 # A stopping node abandons a round whose training takes longer. The next start repeats it from the last commit.
 STOP_TIMEOUT_SECONDS = 2.0
@@ -54,6 +56,7 @@ class NodeDriver:
         self.stopped: asyncio.Future[None] = self._loop.create_future()
         self._training_executor = ThreadPoolExecutor(1, "training")
         self._scheduler = ThreadScheduler(config.fleet.round_seconds)
+        self.is_short_of_cpu = False  # Whether the latest job had to start without a core lease.
         self._job_task: asyncio.Task[None] | None = None
         self._storage_executor = ThreadPoolExecutor(1, "storage")
         self._tasks: set[asyncio.Task[None]] = set()
@@ -265,9 +268,14 @@ class NodeDriver:
             self._timer = self._loop.call_later(max(delay_seconds, 0), self._call_or_fail, self._handle_timer)
 
     async def _run_job(self, job: Callable[[], JobResult]) -> None:
-        result = await self._loop.run_in_executor(self._training_executor, job)
+        result = await self._loop.run_in_executor(self._training_executor, self._train_on_leased_core, job)
         self.node.finish_job(result, time.monotonic())
         self._drain_node()
+
+    def _train_on_leased_core(self, job: Callable[[], JobResult]) -> JobResult:
+        with lease_core(LEASE_TIMEOUT_ROUNDS * self.config.fleet.round_seconds) as is_held:
+            self.is_short_of_cpu = not is_held
+            return job()
 
     async def _write_commit(self, commit: Commit) -> None:
         try:

@@ -1,17 +1,18 @@
 """Prediction requests that arrive in one event loop iteration share one forward pass.
 
 A forward pass of a few rows is bound by reading the weights and by call overhead, so its cost grows slowly with the row
-count. No request waits for a batch to fill: batches form only while the loop is busy.
+count. Batches form only while the loop is busy, unless the machine is short of CPU time for training. Then requests
+wait for each other, which bounds the passes per second, and those that exceed the admission limit are refused.
 """
 
 import asyncio
 import os
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
-from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from sheafmesh.config import NodeConfig
@@ -27,11 +28,13 @@ MAX_PENDING_LARGE_REQUESTS = 16
 # A request with more rows or more work runs on its own thread, so that it does not delay small requests.
 MAX_INLINE_ROWS = 16
 MAX_INLINE_FLOPS = 2.5e8
+BATCH_DELAY_SECONDS = 0.1
 
 ResultCallback = Callable[[FloatArray | BaseException], None]
 
 
-class _PendingRequest(NamedTuple):
+class _PendingRequest(msgspec.Struct):
+    group_key: Hashable
     model: ModelState
     request: InferenceRequest
     callback: ResultCallback
@@ -40,13 +43,16 @@ class _PendingRequest(NamedTuple):
 class PredictionBatcher:
     """Runs predictions for the running event loop."""
 
-    def __init__(self, config: NodeConfig) -> None:
+    def __init__(self, config: NodeConfig, is_short_of_cpu: Callable[[], bool] = lambda: False) -> None:
+        self._is_short_of_cpu = is_short_of_cpu
         self._loop = asyncio.get_running_loop()
         self._predictor = Predictor(config)
         self._inline_predictor = Predictor(config, ThreadPoolExecutor(1, "recording", os.nice, (BACKGROUND_NICENESS,)))
         self._admission = AdmissionLimit(time.monotonic(), time.thread_time())
         self._pending: list[_PendingRequest] = []
         self._first_refusal_cpu_time: float | None = None
+        self._last_key: Hashable = None
+        self._last_row_flops = 0.0
         self._large_request_count = 0
         self._executor = ThreadPoolExecutor(1, "prediction")
 
@@ -58,14 +64,18 @@ class PredictionBatcher:
 
     def submit_request(self, model: ModelState, request: InferenceRequest, callback: ResultCallback) -> None:
         """Call `callback` later with the (row_count, outputs) values, or with the error of the forward pass."""
-        predictor, inputs = self._predictor.select_predictor(model, request.inputs)
-        flops = request.row_count * predictor.get_row_cost(inputs).flops
-        if request.row_count > MAX_INLINE_ROWS or flops > MAX_INLINE_FLOPS:
+        key = (id(model), request.task, request.input_format)
+        if key != self._last_key:
+            predictor, inputs = self._predictor.select_predictor(model, request.inputs)
+            self._last_key, self._last_row_flops = key, predictor.get_row_cost(inputs).flops
+        if request.row_count > MAX_INLINE_ROWS or request.row_count * self._last_row_flops > MAX_INLINE_FLOPS:
             self._submit_to_thread(model, request, callback)
             return
-        if not self._pending:
+        if not self._pending and self._is_short_of_cpu():
+            self._loop.call_later(BATCH_DELAY_SECONDS, self._run_pending_requests)
+        elif not self._pending:
             self._loop.call_soon(self._run_pending_requests)
-        self._pending.append(_PendingRequest(model, request, callback))
+        self._pending.append(_PendingRequest(key, model, request, callback))
 
     def _submit_to_thread(self, model: ModelState, request: InferenceRequest, callback: ResultCallback) -> None:
         if self._large_request_count >= MAX_PENDING_LARGE_REQUESTS:
@@ -83,17 +93,16 @@ class PredictionBatcher:
     def _run_pending_requests(self) -> None:
         refusal_seconds = time.thread_time() - self._first_refusal_cpu_time if self._first_refusal_cpu_time else 0.0
         batch, self._pending, self._first_refusal_cpu_time = self._pending, [], None
-        groups: dict[object, list[_PendingRequest]] = {}
+        groups: dict[Hashable, list[_PendingRequest]] = {}
         for pending in batch:
-            formats = [(sensor, rows.shape[1:], rows.dtype) for sensor, rows in pending.request.inputs.items()]
-            groups.setdefault((id(pending.model), pending.request.task, *formats), []).append(pending)
+            groups.setdefault(pending.group_key, []).append(pending)
         for group in groups.values():
             self._run_group(group)
         self._admission.record_batch(len(batch), time.monotonic(), time.thread_time(), refusal_seconds)
 
     def _run_group(self, group: list[_PendingRequest]) -> None:
         """Answer requests that have the same model and task, and readings of the same sensors and format."""
-        model, request, _ = group[0]
+        model, request = group[0].model, group[0].request
         inputs = request.inputs
         if len(group) > 1:
             inputs = {sensor: np.concatenate([item.request.inputs[sensor] for item in group]) for sensor in inputs}

@@ -21,7 +21,7 @@ class PredictionService:
     def __init__(self, driver: NodeDriver) -> None:
         self._node = driver.node
         self._decoder = tensors.RequestDecoder(driver.config)
-        self._batcher = PredictionBatcher(driver.config)
+        self._batcher = PredictionBatcher(driver.config, lambda: driver.is_short_of_cpu)
 
     def get_served_model(self, task: str) -> ServedModel:
         """Return the durable model, or raise a 503 error if it has no head for `task`."""

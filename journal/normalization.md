@@ -47,6 +47,42 @@ base station divided by 20, which is what a user can do by hand, 51.3. With one 
 other sites go from 51.4 to 51.0. One node alone, 500 samples of the example in `docs/deployment.md`, top-1: scaled
 89.2, degrees 89.1, UTM 89.4, dBm 89.3, x / 1,000 with y * 1,000 88.6.
 
+## Format version 3
+
+Both changes below alter what an encoder receives, so fleets of version 2 keep the rules above. A stored state alone
+would not do: a wiped node must choose the frame that the shared encoder was trained in.
+
+**The identity.** A feature left the identity if its half-range was under 1/16, and then took all others along. The
+heights of real bounding boxes have half-ranges from 0.026 to 0.08, so of four sites one kept the identity and three
+standardised. The limit now applies to all values together. A single feature leaves only under 1/256, and alone.
+`deepsense-sites`, simulated, round 40, seeds 1 to 6:
+
+| boxes | frame | top-1 | top-3 |
+| --- | --- | --- | --- |
+| fractions of the image | none | 54.0 | 83.7 |
+| | version 2 | 52.4 | 80.7 |
+| | each feature, on every node | 53.6 | 81.2 |
+| | **version 3** | 54.2 | 83.9 |
+| pixels | version 3, which standardises each feature on every node | 53.8 | 81.7 |
+| | one offset and scale, forced | 54.6 | 82.8 |
+
+The forced frame was not adopted, since it would shrink the small features of a table with mixed units.
+
+**Coordinates.** Across one straight drive of 70 m the deviation was 0.14 m, beyond the ratio of 64 within which
+coordinates shared a scale. A GPS error of 3 m became 21 deviations. Features in degrees, and those in UTM or ECEF
+metres, now share theirs at any ratio. That was not enough: the rounded offset lies up to one scale beside the road, and
+the encoder then learns the lateral coordinate as a bias.
+
+| frame | one drive along an axis | a diagonal one | `reading_formats deepsense degrees`, seeds 1 to 8 | ray-traced city, lockstep, round 20, seeds 1 to 4 |
+| --- | --- | --- | --- | --- |
+| version 2 | 6 | | | |
+| a shared scale, rounded | 34 to 49 | 40 to 66 | 48.8 | 59.3 |
+| not rounded | 78 to 86 | 57 to 88 | 48.9 | |
+| **not rounded, and twice the deviation (chosen)** | 92 to 100 | 83 to 96 | 48.9 | 59.9 |
+
+The single drives are one node with the linear head, tested on drives 2 and 3 m to either side, at four to six origins.
+Rounding's earlier gain of 1.1 did not repeat. Local metres near zero are still not recognised as coordinates.
+
 ## Open: another unit for each feature
 
 North in degrees with east in millimetres scores 47.2 against 54.0, and the city's mixed case loses 3.4. A node cannot

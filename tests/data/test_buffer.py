@@ -145,3 +145,18 @@ def test_long_reading_takes_only_its_own_bytes():
     buffer = fill_buffer(config, short, np.ones((1, 4800, 1), np.float32))
     row_bytes = [row.nbytes + 4 * BEAM_COUNT for row in buffer.samples.inputs["sensor"]]
     assert 20_000 - row_bytes[0] < sum(row_bytes) <= 20_000
+
+
+def test_rows_without_the_large_sensor_are_loaded_and_buffered_within_the_byte_limit():
+    config = replace(CONFIG, settings=Settings(storage=StorageSettings(buffer_limit_bytes=2_000)))
+    store, (sample_ids, samples) = MemoryStore(), create_samples(200)
+    store.add_samples(
+        sample_ids[:199],
+        SampleBatch({"position": samples.inputs["position"][:199]}, samples.select_rows(slice(199)).labels),
+    )
+    store.add_samples(sample_ids[199:], samples.select_rows([199]))
+    loaded, buffer = load_training_samples(config, store), SampleBuffer(config)
+    buffer.add_samples(SampleBatch({"position": samples.inputs["position"]}, samples.labels))
+
+    for batch in (loaded, buffer.samples):
+        assert 1_900 < sum(array.nbytes for array in (*batch.inputs.values(), *batch.labels.values())) <= 2_000

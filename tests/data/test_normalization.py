@@ -1,3 +1,5 @@
+from functools import partial
+
 import numpy as np
 import pytest
 import torch
@@ -36,13 +38,18 @@ def normalize_readings(readings, config=None):
 
 
 def assert_standardized(normalized, standard):
-    """`normalized` is `standard` but for the rounding of a frame: a factor of up to 2, and a shift of up to 1."""
+    """`normalized` is `standard` but for the wider scale of coordinates, a factor of 2, and a shift of up to 1."""
     axes = tuple(range(standard.ndim - 1))
     factor = np.nanstd(normalized, axes) / np.nanstd(standard, axes)
     shifts = normalized - factor * standard
     assert ((factor > 0.45) & (factor < 1.1)).all()
     assert np.nanmax(np.abs(shifts)) < 1.1
     assert np.nanstd(shifts, axes).max() < 1e-4
+
+
+def build_versioned_config(input_shape, format_version):
+    config = build_config(input_shape)
+    return replace(config, fleet=replace(config.fleet, format_version=format_version))
 
 
 def draw_normal(*shape):
@@ -91,14 +98,59 @@ def test_state_follows_new_samples_but_not_noise():
     assert fit_state(np.full((3, 2), np.nan), state) is state
 
 
-def test_nodes_of_a_site_share_a_frame_and_keep_it_at_a_rounding_boundary():
+def test_version_2_nodes_of_a_site_share_a_frame_and_keep_it_at_a_rounding_boundary():
+    fit_old_state = partial(fit_state, config=build_versioned_config((2,), 2))
     readings = np.array([413_696, 3_698_176]) + 12 * draw_normal(200, 2)
-    np.testing.assert_array_equal(fit_state(readings[:100]), fit_state(readings[100:]))
+    np.testing.assert_array_equal(fit_old_state(readings[:100]), fit_old_state(readings[100:]))
 
     readings += 16 - (readings.mean(axis=0) - [413_696, 3_698_176])
-    state = fit_state(readings - 1)
-    assert not np.array_equal(fit_state(readings + 1), state)
-    assert fit_state(readings + 1, state) is state
+    state = fit_old_state(readings - 1)
+    assert not np.array_equal(fit_old_state(readings + 1), state)
+    assert fit_old_state(readings + 1, state) is state
+
+
+def draw_boxes(height_range):
+    """Return (x, y, width, height) as fractions of the image, with a marker of -1 in rows without a vehicle."""
+    boxes = np.random.default_rng(0).uniform((0, 0.2, 0.1, 0.08), (1, 0.3, 0.2, 0.08 + height_range), (500, 4))
+    boxes[::20] = -1
+    return boxes
+
+
+@pytest.mark.parametrize("height_range", [0.02, 0.05, 0.3])
+@pytest.mark.parametrize("row_count", [10, 40, 500])
+def test_sites_whose_features_differ_in_range_all_use_the_identity(height_range, row_count):
+    assert fit_state(draw_boxes(height_range)[:row_count], config=build_versioned_config((4,), 3)) is None
+
+
+def test_tiny_feature_leaves_the_others_unchanged():
+    readings = draw_normal(500, 3) * [1, 0.2, 1e-5]
+    normalized = normalize_readings(readings, build_versioned_config((3,), 3))
+
+    np.testing.assert_allclose(normalized[:, :2], readings[:, :2], rtol=1e-6)
+    assert normalized[:, 2].std() == pytest.approx(1, abs=0.05)
+
+
+def test_version_2_fleet_keeps_the_frame_that_its_encoder_was_trained_in():
+    boxes, config = draw_boxes(0.05), build_versioned_config((4,), 2)
+    state = fit_state(boxes, config=config)
+
+    assert state[2].max() < 0.5 and state[0, 0] == pytest.approx(0.5, abs=0.1)
+    assert fit_state(boxes[:400], state, config=config) is state
+
+
+@pytest.mark.parametrize(
+    ("origin", "unit"),
+    [(DEGREES, 1e-5), ([-0.02, 51.5], 1e-5), ([4.1e5, 3.7e6], 1), ([*DEGREES, 80], [1e-5, 1e-5, 1])],
+    ids=["degrees", "near the prime meridian", "utm", "with altitude"],
+)
+def test_gps_error_across_one_straight_drive_is_a_small_change(origin, unit):
+    metres = 0.05 * draw_normal(65, len(origin))
+    metres[:, 0] = np.linspace(-35, 35, 65)
+    config = build_versioned_config((len(origin),), 3)
+    state, metres[:, 1] = fit_state(origin + unit * metres, config=config), 3
+    normalized = InputStage(config, "sensor", state)(torch.from_numpy(origin + unit * metres))
+
+    assert normalized[:, 0].std() > 0.4 and normalized[:, 1].abs().max() < 0.1
 
 
 def test_point_clouds_are_normalised_without_their_padding():

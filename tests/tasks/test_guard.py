@@ -1,3 +1,5 @@
+import sys
+
 import numpy as np
 import pytest
 import torch
@@ -29,6 +31,8 @@ class FragileTask(Task):
             return values
         if self.failure == "exception":
             raise ZeroDivisionError("no echo")
+        if self.failure == "exit":
+            sys.exit("no echo")
         return np.where(is_bad, float(self.failure), values)
 
     def compute_targets(self, labels):
@@ -64,7 +68,7 @@ def test_failing_hook_leaves_both_tasks_trained_and_scored(hook, failure):
     assert isinstance(get_tasks(config)["distance"], GuardedTask)
 
 
-@pytest.mark.parametrize("failure", ["exception", "nan", "inf"])
+@pytest.mark.parametrize("failure", ["exception", "exit", "nan", "inf"])
 def test_only_the_failing_rows_are_lost(failure, caplog):
     labels = np.array([[1], [BAD_LABEL], [4], [3]], np.float32)
     targets = GuardedTask(f"targets-{failure}", FragileTask("compute_targets", failure)).compute_targets(labels)

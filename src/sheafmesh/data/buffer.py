@@ -10,8 +10,13 @@ from numpy.typing import NDArray
 from sheafmesh.config import VARIABLE_LENGTH, NodeConfig
 from sheafmesh.data.column import Column
 from sheafmesh.data.duplicates import Digests, estimate_cluster_count, find_informative_rows, separate_equal_digests
-from sheafmesh.data.readings import create_example_readings, find_trainable_rows, find_usable_rows, matches_readings
-from sheafmesh.data.sketches import compute_row_digests, compute_similarity_sketches, compute_sketches
+from sheafmesh.data.readings import find_usable_readings, matches_readings
+from sheafmesh.data.sketches import (
+    DIGEST_SKETCH_SIZE,
+    compute_row_digests,
+    compute_similarity_sketches,
+    compute_sketches,
+)
 from sheafmesh.storage.ragged import is_ragged, split_readings
 from sheafmesh.storage.types import FloatArray, Readings, SampleBatch
 from sheafmesh.tasks import find_labelled_rows, get_tasks
@@ -55,28 +60,29 @@ class SampleBuffer:
 
     def add_samples(self, batch: SampleBatch) -> None:
         """Append the trainable rows of `batch`. Raise `ValueError` for a wrong shape."""
-        config, is_replacement = self._config, batch.is_replacement
-        batch = SampleBatch(
-            {sensor: self._get_readings(sensor, batch) for sensor in config.sensors},
-            {task: self._get_labels(task, batch) for task in config.tasks},
-        )
-        sketches = {
-            sensor: np.where(find_usable_rows(config, batch, sensor)[:, None], compute_sketches(readings), np.nan)
-            for sensor, readings in batch.inputs.items()
-        }
+        config, is_replacement, row_count = self._config, batch.is_replacement, len(batch)
+        is_complete = batch.inputs.keys() >= set(config.sensors)
+        inputs = {sensor: self._get_readings(sensor, batch) for sensor in config.sensors}
+        labels = {task: self._get_labels(task, batch) for task in config.tasks}
+        sketches = {sensor: np.full((row_count, DIGEST_SKETCH_SIZE), np.nan) for sensor in config.sensors}
+        for sensor in inputs.keys() & batch.inputs.keys():
+            is_usable = find_usable_readings(inputs[sensor])[:, None]
+            np.copyto(sketches[sensor], compute_sketches(inputs[sensor]), where=is_usable)
         reading_digests = compute_row_digests(sketches.values())
-        sample_digests = reading_digests ^ compute_row_digests(batch.labels.values())
+        sample_digests = reading_digests ^ compute_row_digests(labels.values())
         if is_replacement:
             withdrawn = Counter(self._sample_digests.values.tolist()) - Counter(sample_digests.tolist())
             self.withdrawn_row_count += withdrawn.total()
             self._drop_rows(len(self.samples))
-        rows = np.flatnonzero(find_trainable_rows(config, batch))
+        has_reading = np.any([~np.isnan(values[:, 0]) for values in sketches.values()], axis=0)
+        rows = np.flatnonzero(has_reading & np.any(list(map(find_labelled_rows, labels.values())), axis=0))
+        batch = SampleBatch(inputs, labels)
         rows = rows[self._find_informative_rows(reading_digests[rows], sample_digests[rows])]
         if len(rows):
             rows = self._evict_rows(batch, rows)
             self._sample_digests.append_rows(sample_digests[rows])
             self._reading_digests.append_rows(reading_digests[rows])
-            batch = batch if len(rows) == len(batch) else batch.select_rows(rows)
+            batch = batch if len(rows) == row_count and is_complete else batch.select_rows(rows)
             self._append_rows(batch, {sensor: values[rows] for sensor, values in sketches.items()})
         if len(rows) or is_replacement:
             self._publish_samples()
@@ -100,7 +106,7 @@ class SampleBuffer:
     def _get_readings(self, sensor: str, batch: SampleBatch) -> Readings:
         shape, readings = self._config.get_input_shape(sensor), batch.inputs.get(sensor)
         if readings is None:
-            readings = np.full((len(batch), *create_example_readings(shape, 0).shape[1:]), np.nan, np.float16)
+            readings = np.broadcast_to(np.float16("nan"), (len(batch), *map(abs, shape)))
         if len(readings) != len(batch) or not matches_readings(readings, shape):
             raise ValueError(f"samples of {sensor!r} must have shape {(len(batch), *shape)}, got {readings.shape}")
         return split_readings(readings) if shape[0] == VARIABLE_LENGTH else readings

@@ -8,7 +8,7 @@ has as few estimated values as the readings permit. It is the first of these in 
 3. an offset and a scale for each feature.
 
 A feature is an element of a vector, a column of a sequence or a point cloud, or a channel of an image.
-See journal/normalization.md.
+A trained encoder must keep its frames, so the rules follow the fleet's `format_version`. See journal/normalization.md.
 """
 
 import math
@@ -38,6 +38,9 @@ class FrameParameters:
     """Magnitudes and amplitudes are in units of the frame's scale."""
 
     identity_test: ScaleTest = ScaleTest(min_amplitude=1 / 16, error_rate=1e-5)
+    # While all values together pass `identity_test`, a single feature needs only this. A limit within the spread of
+    # ordinary features, such as the height of a bounding box, would put the sites of one fleet on both sides of it.
+    identity_feature_test: ScaleTest = ScaleTest(min_amplitude=1 / 256, error_rate=1e-5)
     pooled_test: ScaleTest = ScaleTest(min_amplitude=1 / 4, error_rate=1e-2)
     # A feature also fails if its RMS is above `max_magnitude * (1 + magnitude_prior_count / value count)`.
     max_magnitude: float = 4.0
@@ -49,10 +52,15 @@ class FrameParameters:
     outlier_ratio: float = 8.0
     # Features whose deviations are within `same_unit_ratio` may be coordinates in one unit, so they share the largest
     # as their scale. In case they are not, no scale exceeds `max_shrinkage` of the feature's own deviations,
-    # unless its mean is `min_coordinate_deviations` from zero, as in degrees or UTM.
+    # unless its mean is `min_coordinate_deviations` from zero, as in degrees or UTM. A drive may be straight, so such a
+    # coordinate shares its scale at any ratio with the other features in degrees, or the others in metres.
     same_unit_ratio: float = 64.0
     max_shrinkage: float = 4.0
     min_coordinate_deviations: float = 1000.0
+    coordinate_scale_factor: float = 2.0
+    max_degrees: float = 360.0
+    max_degree_deviation: float = 0.01
+    metre_range: tuple[float, float] = (1e5, 1e7)
     max_channel_count: int = 16
     max_element_feature_count: int = 32
     # A frame is kept while its offset (in scales) and the logarithm of its scale are this close to the estimate.
@@ -86,21 +94,25 @@ class Statistics(NamedTuple):
     def estimate_frame(self) -> Frame:
         """Return the frame that centres and scales each feature. A constant feature's scale is its magnitude."""
         deviation = np.sqrt(self.variance * self.value_count / np.maximum(self.value_count - 1, 1))
-        ordered = np.sort(deviation, axis=None)
+        ordered, is_coordinate = np.sort(deviation, axis=None), self.find_world_coordinates()
         shared_deviation = ordered[ordered.searchsorted(PARAMETERS.same_unit_ratio * deviation, "right") - 1]
-        max_deviation = np.where(self.find_world_coordinates(), np.inf, PARAMETERS.max_shrinkage * deviation)
-        deviation = np.minimum(shared_deviation, max_deviation)
+        for has_unit in _find_coordinate_units(np.abs(self.mean), deviation):
+            largest = deviation.max(where=has_unit, initial=0)
+            shared_deviation = np.maximum(shared_deviation, largest * (has_unit & is_coordinate))
+        deviation = np.minimum(shared_deviation, np.where(is_coordinate, np.inf, PARAMETERS.max_shrinkage * deviation))
         scale = np.where(self.maximum > self.minimum, deviation, np.maximum(np.abs(self.mean), 1))
         return Frame(self.mean, np.maximum(scale, np.finfo(np.float32).tiny))
 
-    def build_frame(self) -> Frame:
-        """Return `estimate_frame`, with world coordinates rounded so that the nodes of a site tend to agree.
+    def build_frame(self, format_version: int) -> Frame:
+        """Return `estimate_frame`, with a wider scale for world coordinates, so that a GPS error is a small change.
 
-        Their scale is rounded up to a power of 2, and their offset to a multiple of twice that.
+        Before version 3, their scale is rounded up to a power of 2, and their offset to a multiple of twice that.
         """
-        (offset, scale), is_rounded = self.estimate_frame(), self.find_world_coordinates()
-        scale = np.where(is_rounded, np.exp2(np.ceil(np.log2(scale))), scale)
-        return Frame(np.where(is_rounded, 2 * scale * np.round(offset / (2 * scale)), offset), scale)
+        (offset, scale), is_coordinate = self.estimate_frame(), self.find_world_coordinates()
+        if format_version >= 3:
+            return Frame(offset, np.where(is_coordinate, PARAMETERS.coordinate_scale_factor * scale, scale))
+        scale = np.where(is_coordinate, np.exp2(np.ceil(np.log2(scale))), scale)
+        return Frame(np.where(is_coordinate, 2 * scale * np.round(offset / (2 * scale)), offset), scale)
 
     def find_failed_features(self, frame: Frame, test: ScaleTest) -> NDArray[np.bool_]:
         """Return which features are too large in `frame`, or vary too little against 1 and against their own mean."""
@@ -115,6 +127,16 @@ class Statistics(NamedTuple):
 
 
 IDENTITY = Frame(np.zeros(()), np.ones(()))
+
+
+def _find_coordinate_units(magnitude: Float64Array, deviation: Float64Array) -> list[NDArray[np.bool_]]:
+    """Return which features may be degrees, and which may be the metres of UTM or ECEF."""
+    max_deviation = np.minimum(magnitude / PARAMETERS.same_unit_ratio, PARAMETERS.max_degree_deviation)
+    min_metres, max_metres = PARAMETERS.metre_range
+    return [
+        (magnitude <= PARAMETERS.max_degrees) & (deviation <= max_deviation),
+        (min_metres <= magnitude) & (magnitude <= max_metres),
+    ]
 
 
 def list_feature_axes(input_shape: Sequence[int]) -> tuple[int, ...]:
@@ -164,31 +186,35 @@ def is_well_scaled(statistics: Statistics) -> bool:
     return not statistics.pool_features().find_failed_features(IDENTITY, PARAMETERS.identity_test).any()
 
 
-def choose_frame(statistics: Statistics) -> Frame:
+def choose_frame(statistics: Statistics, format_version: int) -> Frame:
     """Return the frame with the fewest estimated values in which the features are well scaled."""
-    own_frame = statistics.build_frame()
-    candidates = [(statistics.pool_features().build_frame(), PARAMETERS.pooled_test)]
-    if is_well_scaled(statistics):
-        candidates.insert(0, (IDENTITY, PARAMETERS.identity_test))
-    for frame, test in candidates:
+    own_frame, max_fraction = statistics.build_frame(format_version), PARAMETERS.max_failed_fraction
+    candidates = [(statistics.pool_features().build_frame(format_version), PARAMETERS.pooled_test, max_fraction)]
+    if is_well_scaled(statistics) and format_version >= 3:
+        candidates.insert(0, (IDENTITY, PARAMETERS.identity_feature_test, 1))
+    elif is_well_scaled(statistics):
+        candidates.insert(0, (IDENTITY, PARAMETERS.identity_test, max_fraction))
+    for frame, test, fraction in candidates:
         is_failed = statistics.find_failed_features(frame, test)
-        if is_failed.mean() <= PARAMETERS.max_failed_fraction:
+        if is_failed.mean() <= fraction:
             return Frame(*(np.where(is_failed, own, shared) for own, shared in zip(own_frame, frame, strict=True)))
     return own_frame
 
 
-def is_frame_current(frame: Frame, statistics: Statistics) -> bool:
+def is_frame_current(frame: Frame, statistics: Statistics, format_version: int) -> bool:
     """Return whether each feature of `frame` is near one of its estimates, so that noise causes no change of frame."""
     if frame.offset.shape != statistics.mean.shape:
         return False
-    tolerance, estimate = PARAMETERS.hysteresis, statistics.estimate_frame()
+    tolerance = PARAMETERS.hysteresis
+    estimate = statistics.build_frame(format_version) if format_version >= 3 else statistics.estimate_frame()
     is_near = [
         (np.abs(frame.offset - offset) <= tolerance * scale) & (np.abs(np.log(frame.scale / scale)) <= tolerance)
-        for offset, scale in (choose_frame(statistics), estimate)
+        for offset, scale in (choose_frame(statistics, format_version), estimate)
     ]
-    is_near_rounding = (
-        statistics.find_world_coordinates()
-        & (np.abs(frame.offset - estimate.offset) <= (1 + tolerance) * frame.scale)
-        & (np.abs(np.log(frame.scale / estimate.scale) - math.log(2) / 2) <= math.log(2) / 2 + tolerance)
-    )
-    return bool(np.any([*is_near, is_near_rounding], axis=0).all())
+    if format_version < 3:  # Any rounding of the estimate is current.
+        is_near.append(
+            statistics.find_world_coordinates()
+            & (np.abs(frame.offset - estimate.offset) <= (1 + tolerance) * frame.scale)
+            & (np.abs(np.log(frame.scale / estimate.scale) - math.log(2) / 2) <= math.log(2) / 2 + tolerance)
+        )
+    return bool(np.any(is_near, axis=0).all())

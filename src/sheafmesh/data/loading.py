@@ -2,7 +2,9 @@
 
 import logging
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
+from functools import partial
+from itertools import compress, takewhile
 
 import numpy as np
 
@@ -42,55 +44,64 @@ def load_training_samples(config: NodeConfig, store: StoreReader) -> SampleBatch
                 mismatch_counts[name, arrays[name].shape, shapes[name]] += 1
         return selected
 
-    limit_bytes = config.settings.storage.buffer_limit_bytes
+    ragged_shapes = {sensor: shape for sensor, shape in input_shapes.items() if shape[0] == VARIABLE_LENGTH}
     with store.read_newest_samples() as stored_samples:
-        samples = _take_samples(
-            (
-                StoredSample(select_arrays(inputs, input_shapes), select_arrays(labels, label_shapes))
-                for inputs, labels in stored_samples
-            ),
-            limit_bytes,
-        )[::-1]
+        selected = (
+            StoredSample(select_arrays(inputs, input_shapes), select_arrays(labels, label_shapes))
+            for inputs, labels in stored_samples
+        )
+        samples = _take_samples(selected, partial(_Capacity, config, ragged_shapes))[::-1]
     for (name, shape, expected_shape), count in mismatch_counts.items():
         message = "%d stored samples have %s of shape %s, not %s: those arrays are kept but not used for training"
         logger.warning(message, count, name, shape, expected_shape)
-    ragged_inputs = {}
-    for sensor, shape in input_shapes.items():
-        if shape[0] == VARIABLE_LENGTH:
-            missing = np.empty((0, *shape[1:]), np.float16)
-            arrays = [sample.inputs.get(sensor) for sample in samples]
-            ragged_inputs[sensor] = build_ragged([array.decode_values() if array else missing for array in arrays])
-    fixed_sensors = input_shapes.keys() - ragged_inputs.keys()
     batch = stack_samples(
         [
-            StoredSample({name: inputs[name] for name in inputs.keys() & fixed_sensors}, labels)
+            StoredSample({name: array for name, array in inputs.items() if name not in ragged_shapes}, labels)
             for inputs, labels in samples
         ]
     )
+    ragged_inputs = {}
+    for sensor, shape in ragged_shapes.items():
+        missing, arrays = np.empty((0, *shape[1:]), np.float16), [sample.inputs.get(sensor) for sample in samples]
+        ragged_inputs[sensor] = build_ragged([array.decode_values() if array else missing for array in arrays])
     return SampleBatch({**batch.inputs, **ragged_inputs}, batch.labels, is_replacement=True)
 
 
-def _take_samples(samples: Iterable[StoredSample], limit_bytes: int) -> list[StoredSample]:
-    """Return the first samples with a reading and a label that are within the limits, without uninformative repeats."""
+class _Capacity:
+    """Adds up the size of a batch, in which an array of fixed shape takes its bytes in every row, even if missing."""
+
+    def __init__(self, config: NodeConfig, ragged_names: Collection[str]) -> None:
+        self._limit_bytes, self._ragged_names = config.settings.storage.buffer_limit_bytes, ragged_names
+        self._row_count = self._ragged_bytes = 0
+        self._row_bytes: Counter[str] = Counter()
+
+    def reserve_row(self, sample: StoredSample) -> bool:
+        """Add `sample`, and return whether the batch is still within the limits."""
+        for name, array in (sample.inputs | sample.labels).items():
+            if name in self._ragged_names:
+                self._ragged_bytes += len(array.data)
+            else:
+                self._row_bytes[name] = max(self._row_bytes[name], len(array.data))
+        self._row_count += 1
+        byte_count = self._row_count * self._row_bytes.total() + self._ragged_bytes
+        return self._row_count == 1 or (self._row_count <= MAX_LOADED_ROWS and byte_count <= self._limit_bytes)
+
+
+def _take_samples(samples: Iterable[StoredSample], create_capacity: Callable[[], _Capacity]) -> list[StoredSample]:
+    """Return the first samples with a reading and a label that fit, without uninformative repeats."""
     taken: list[StoredSample] = []
     distinct_samples: dict[frozenset[tuple[str, StoredArray]], StoredSample] = {}
     repeat_counts: Counter[int] = Counter()  # By the `id` of the one object that stands for all equal samples.
-    row_count = byte_count = 0
+    capacity = create_capacity()
     for sample in samples:
         if sample.inputs and sample.labels:
-            taken.append(distinct_samples.setdefault(frozenset((sample.inputs | sample.labels).items()), sample))
-            repeat_counts[id(taken[-1])] += 1
-            if repeat_counts[id(taken[-1])] <= MAX_CONSTANT_REPEATS:
-                row_count, byte_count = row_count + 1, byte_count + _count_bytes(sample)
-                if row_count >= MAX_LOADED_ROWS or byte_count >= limit_bytes:
-                    break
+            sample = distinct_samples.setdefault(frozenset((sample.inputs | sample.labels).items()), sample)
+            repeat_counts[id(sample)] += 1
+            if repeat_counts[id(sample)] <= MAX_CONSTANT_REPEATS and not capacity.reserve_row(sample):
+                break
+            taken.append(sample)
     reading_hashes = {id(sample): hash(frozenset(sample.inputs.items())) for sample in distinct_samples.values()}
     sample_ids = list(map(id, taken))
     reading_digests = np.array([reading_hashes[key] for key in sample_ids], np.int64).view(np.uint64)
-    rows = np.flatnonzero(find_informative_rows(reading_digests, np.array(sample_ids, np.uint64)))
-    taken = [taken[row] for row in rows[:MAX_LOADED_ROWS]]
-    return taken[: np.searchsorted(np.cumsum(list(map(_count_bytes, taken))), limit_bytes) + 1]
-
-
-def _count_bytes(sample: StoredSample) -> int:
-    return sum(len(array.data) for arrays in sample for array in arrays.values())
+    is_informative = find_informative_rows(reading_digests, np.array(sample_ids, np.uint64))
+    return list(takewhile(create_capacity().reserve_row, compress(taken, is_informative)))

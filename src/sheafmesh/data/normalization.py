@@ -58,9 +58,10 @@ def _fit_state(
     if not len(values):
         return state
     statistics = frames.compute_statistics(values, feature_axes)
-    if state is not None and frames.is_frame_current(Frame.decode_state(state), statistics):
+    version = config.fleet.format_version
+    if state is not None and frames.is_frame_current(Frame.decode_state(state), statistics, version):
         return state
-    frame = frames.choose_frame(statistics)
+    frame = frames.choose_frame(statistics, version)
     if (frame.scale == 1).all() and not frame.offset.any() and np.nanmax(np.abs(values)) <= LINEAR_LIMIT:
         return None
     state = frame.encode_state()

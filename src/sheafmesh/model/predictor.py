@@ -123,6 +123,8 @@ class Predictor:
             raise EncoderError(f"the encoders of {', '.join(inputs)} raised {type(error).__name__}: {error}") from error
         outputs = {name: np.concatenate([chunk[name].numpy() for chunk in chunks]) for name in chunks[0]}
         for values in outputs.values():
+            if len(values) != row_count:
+                raise EncoderError(f"the encoders of {', '.join(inputs)} gave {len(values)} rows for {row_count}")
             if not np.isfinite(values).all():
                 row = int(np.isfinite(values).all(axis=1).argmin())
                 raise EncoderError(f"the encoders of {', '.join(inputs)} gave NaN or infinity for row {row}")

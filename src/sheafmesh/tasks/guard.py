@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks.base import SCORE_METRIC, Calibration, CorrectedLabels, LabelHistory, Metrics, Task
 from sheafmesh.tasks.drift.reports import RotationPrior
-from sheafmesh.tasks.isolation import describe_error, isolate_failures
+from sheafmesh.tasks.isolation import USER_ERRORS, describe_error, isolate_failures
 from sheafmesh.tasks.stalk import LabelCode, LabelStalk, Matrix
 
 if TYPE_CHECKING:
@@ -48,7 +48,7 @@ class GuardedTask(Task):
             return np.asarray(self._task.convert_labels(array), np.float32)
         except ValueError:
             raise
-        except Exception as error:
+        except USER_ERRORS as error:
             raise ValueError(f"convert_labels raised {describe_error(error)}") from error
 
     def compute_targets(self, labels: FloatArray) -> FloatArray:
@@ -131,7 +131,7 @@ class GuardedTask(Task):
         try:
             with np.errstate(all="ignore"):
                 return function()
-        except Exception as error:
+        except USER_ERRORS as error:
             self._log_failure(hook, describe_error(error))
             return default
 

@@ -8,9 +8,10 @@ from numpy.typing import NDArray
 
 ResultT = TypeVar("ResultT")
 RowIndices = NDArray[np.intp]
+USER_ERRORS = (Exception, SystemExit)
 
 
-def describe_error(error: Exception) -> str:
+def describe_error(error: BaseException) -> str:
     """Return the type and the message of `error`."""
     return f"{type(error).__name__}: {error}"
 
@@ -23,7 +24,7 @@ def isolate_failures(
         return
     try:
         result = function(rows)
-    except Exception as error:
+    except USER_ERRORS as error:
         reason = describe_error(error)
     else:
         yield rows, result

@@ -6,7 +6,7 @@
 Each site in turn has few labels, drawn at random from its training rows, and the others have all theirs. `codebooks`
 tests on a third of the drives, with each site's beams in the recorded order, cyclically shifted or permuted. `sensors`
 tests on the last rows, and the other sites lack the tested sensor. `off` is the same node without the sheaf, on the
-same encoders, and `linear` the same without its code head. Scores are top-1 accuracy in percent.
+same encoders, and `linear` the same with its linear head alone. Scores are top-1 accuracy in percent.
 """
 
 import argparse
@@ -22,12 +22,14 @@ from datasets.__main__ import list_deepsense_sites, select_rows
 from sheaf_study.simulation import print_table, run_jobs, simulate_fleet
 
 from sheafmesh.model.code_head import CODE_KEY_PREFIX
+from sheafmesh.model.kernel_head import KERNEL_KEY_PREFIX
 from sheafmesh.model.state import ModelState
 from sheafmesh.testbed import deepsense
 from sheafmesh.testbed.scenario import parse_scenario
 
 DATASETS_DIRECTORY = Path(__file__).parent / "datasets"
 ROUND_COUNT = 15
+NONLINEAR_PREFIXES = (CODE_KEY_PREFIX, KERNEL_KEY_PREFIX)
 SENSOR_LABEL_COUNT = 20
 OTHER_SENSORS = {"box": "position", "position": "box", "mask": "position"}
 CODEBOOKS = {
@@ -56,7 +58,7 @@ def score_poor_site(model: str, sites: dict[str, tuple[Arrays, Arrays]], sensors
         keys = {"seed": seed, "dataset": name, "round_count": ROUND_COUNT, "mean_degree": 2, "group": groups}
         node = simulate_fleet(parse_scenario(keys))[1][0]
         uncoupled = node.fit_uncoupled_model()
-        private = {key: array for key, array in uncoupled.private.items() if not key.startswith(CODE_KEY_PREFIX)}
+        private = {key: array for key, array in uncoupled.private.items() if not key.startswith(NONLINEAR_PREFIXES)}
         return [node.score_model(item)["top_1"] for item in (ModelState(uncoupled.encoders, private), uncoupled, None)]
 
 

@@ -13,16 +13,14 @@ import numpy as np
 import torch
 
 from sheafmesh.config import NodeConfig
-from sheafmesh.model.code_head import CODE_KEY_PREFIX
 from sheafmesh.model.heads import HeadCoupler, fit_task_head
 from sheafmesh.model.predictor import Predictor
-from sheafmesh.model.served_head import fit_served_head
-from sheafmesh.model.state import ModelState
+from sheafmesh.model.state import ModelState, TrainingPlan
+from sheafmesh.model.trainer import Trainer
 from sheafmesh.node.core import JobResult, Node
 from sheafmesh.sheaf.coupling import Sheaf
 from sheafmesh.storage.types import SampleBatch
-from sheafmesh.tasks import find_labelled_rows, get_tasks
-from sheafmesh.tasks.features import TaskFeatures
+from sheafmesh.tasks import get_tasks
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.scenario import Scenario
 from sheafmesh.testbed.scoring import score_model
@@ -64,13 +62,9 @@ class StudyNode:
 
     def fit_uncoupled_model(self, coupler: HeadCoupler | None = None) -> ModelState:
         """Return the model that `sheaf.mode=off` serves on the same encoders, so a difference has no training noise."""
-        private = {key: array for key, array in self.model.private.items() if not key.startswith(CODE_KEY_PREFIX)}
-        features = self.compute_features(self.samples)
-        for task, labels in self.samples.labels.items():
-            rows = find_labelled_rows(labels).nonzero()[0]
-            head = fit_served_head(self.config, task, TaskFeatures(rows, features[rows]), self.samples, coupler)
-            private |= head.encode_arrays(task)
-        return ModelState(self.model.encoders, private)
+        trainer, model = Trainer(self.config, 0), self.model
+        trainer.add_samples(self.samples)
+        return trainer.train_round(model.encoders, model.private, coupler, TrainingPlan(is_frozen=True)).model
 
 
 def simulate_fleet(

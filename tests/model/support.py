@@ -5,6 +5,8 @@ from torch import nn
 
 from sheafmesh.config import EncoderDefinition, FleetDefinition, NodeConfig
 from sheafmesh.model.encoders import create_initial_weights
+from sheafmesh.model.kernel_head import KERNEL_KEY_PREFIX
+from sheafmesh.model.state import ModelState
 from sheafmesh.model.trainer import Trainer
 from sheafmesh.testbed import scenes
 
@@ -48,6 +50,12 @@ def create_encoders(config):
 
 def train_model(config, samples, round_count):
     return run_rounds(create_trainer(config, samples), create_encoders(config), round_count)[-1].model
+
+
+def remove_kernel_heads(model):
+    """Return the model with its linear heads alone, which shows what the encoders have learned."""
+    private = {key: array for key, array in model.private.items() if not key.startswith(KERNEL_KEY_PREFIX)}
+    return ModelState(model.encoders, private)
 
 
 def build_position_config(factory, *, round_seconds=10.0, **arguments):

@@ -11,7 +11,14 @@ from torch.nn.utils import parametrizations
 from sheafmesh.model.export import export_model
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.testbed.scoring import score_model
-from tests.model.support import build_position_config, create_encoders, create_trainer, render_samples, run_rounds
+from tests.model.support import (
+    build_position_config,
+    create_encoders,
+    create_trainer,
+    remove_kernel_heads,
+    render_samples,
+    run_rounds,
+)
 
 
 class Recurrent(nn.LSTM):
@@ -56,9 +63,7 @@ def test_layer_trains_serves_and_exports(layer, tmp_path):
     export_model(config, model, tmp_path / "model.pt2")
     exported = torch.export.load(tmp_path / "model.pt2").module()({"position": torch.from_numpy(inputs["position"])})
 
-    assert (
-        score_model(config, model, test_samples).points
-        > score_model(config, results[0].model, test_samples).points + 10
-    )
+    before, after = (score_model(config, remove_kernel_heads(results[i].model), test_samples).points for i in (0, -1))
+    assert after > before + 10
     np.testing.assert_allclose(outputs, expected, atol=1e-5)
     np.testing.assert_allclose(exported["beam"], expected, atol=1e-4)

@@ -13,6 +13,7 @@ from tests.model.support import (
     build_position_config,
     create_encoders,
     create_trainer,
+    remove_kernel_heads,
     render_samples,
     run_rounds,
     train_model,
@@ -87,7 +88,7 @@ def test_encoder_whose_step_takes_several_rounds_still_learns():
     results = run_rounds(create_trainer(config, samples), create_encoders(config), 400)
 
     assert sum(training_row_counts) * 3 == pytest.approx(400 * 40, rel=0.1)
-    before, after = (score_model(config, results[index].model, test_samples).points for index in (0, -1))
+    before, after = (score_model(config, remove_kernel_heads(results[i].model), test_samples).points for i in (0, -1))
     assert after > before + 10
 
 

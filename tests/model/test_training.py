@@ -7,7 +7,7 @@ from sheafmesh.model.state import ModelState
 from sheafmesh.model.trainer import Trainer
 from sheafmesh.storage.types import SampleBatch
 from sheafmesh.testbed.scoring import score_model
-from tests.model.support import build_config, create_encoders, render_samples, train_model
+from tests.model.support import build_config, create_encoders, remove_kernel_heads, render_samples, train_model
 
 
 def train_one_round(config, samples, encoders=None, private=None):
@@ -32,7 +32,8 @@ def test_training_improves_both_tasks():
     config = build_config()
     samples, test_samples = render_samples(config, 600), render_samples(config, 1000, seed=1)
 
-    before, after = (score_model(config, train_model(config, samples, count), test_samples) for count in (1, 60))
+    models = (remove_kernel_heads(train_model(config, samples, count)) for count in (1, 60))
+    before, after = (score_model(config, model, test_samples) for model in models)
 
     assert after.beam > before.beam + 10
     assert after.blockage > before.blockage + 5

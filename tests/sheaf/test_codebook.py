@@ -7,6 +7,7 @@ import torch
 from sheafmesh.model.code_head import load_code_head
 from sheafmesh.model.encoders import create_initial_weights
 from sheafmesh.model.export import export_model
+from sheafmesh.model.kernel_head import SHARED
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.served_head import fit_served_head
 from sheafmesh.model.trainer import Trainer
@@ -56,7 +57,9 @@ def compute_section(**options):
 
 
 def predict_beams(samples, features, section, test_inputs, test_features, sensors=("position",)):
-    task_features = TaskFeatures(np.arange(len(features)), features)
+    task_features = {
+        SHARED: TaskFeatures(np.arange(len(features)), features, features[:, None, None, :-1].repeat(1, 1, 3, 1))
+    }
     private = fit_served_head(CONFIG, "beam", task_features, samples, FixedCoupler(section)).encode_arrays("beam")
     outputs = scale_task_features(get_tasks(CONFIG)["beam"], test_features) @ torch.tensor(private["beam"]).T
     inputs = {sensor: torch.tensor(values) for sensor, values in test_inputs.items()}

@@ -24,7 +24,7 @@ from sheafmesh.tasks.drift.tracking import estimate_correction
 from sheafmesh.testbed import scenes
 from sheafmesh.testbed.samples import concatenate_batches
 from sheafmesh.testbed.scoring import score_model
-from tests.model.support import SITE, build_config, create_encoders, render_samples, train_model
+from tests.model.support import SITE, build_config, create_encoders, remove_kernel_heads, render_samples, train_model
 
 CONFIG = build_config(("position",), ("beam", "blockage"))
 CONFIG.fleet.tasks["blockage"] = TaskDefinition(arguments={"drift_correction": True})
@@ -63,7 +63,7 @@ def score_at_site(model, site):
 def score_heads(model, samples, site):
     fits = fit_heads(CONFIG, model.encoders, model.private["fusion"], samples)
     heads = {task: fit.head for task, fit in fits.items()}
-    return score_at_site(ModelState(model.encoders, {**model.private, **heads}), site)
+    return score_at_site(remove_kernel_heads(ModelState(model.encoders, {**model.private, **heads})), site)
 
 
 @pytest.mark.parametrize("is_permuted", [False, True])
@@ -101,7 +101,7 @@ def test_round_with_an_estimate_encodes_the_samples_once(model):
     trainer.add_samples(render_history((SITE, 90), (TURNED_SITE, 10)))
 
     with mock.patch.object(embeddings, "_embed_rows", side_effect=embeddings._embed_rows) as spy:
-        result = trainer.train_round(model.encoders, model.private, None)
+        result = trainer.train_round(model.encoders, remove_kernel_heads(model).private, None)
 
     assert spy.call_count == 1
     assert score_at_site(result.model, TURNED_SITE).beam > 60
@@ -174,7 +174,7 @@ def test_one_new_label_is_enough_only_with_a_report_for_its_row(model):
     scores = np.array([[score_history(seed, row) for row in (None, 50, 100)] for seed in range(1, 10)])
 
     assert scores[:, :2].max() < 15
-    assert scores[:, 2].mean() > 40
+    assert np.median(scores[:, 2]) > 60
 
 
 def test_single_label_is_not_reported(model):
@@ -407,7 +407,7 @@ def test_neighbor_with_a_rotation_corroborates_one_new_label(
 ):
     scores = [score_after_exchange(model, neighbor_site, label_count, arrival_round, seed) for seed in range(1, 10)]
 
-    assert np.mean(scores) > 40 if is_followed else max(scores) < 15
+    assert min(np.mean(scores), np.median(scores)) > 40 if is_followed else max(scores) < 15
 
 
 def score_after_exchange(model, neighbor_site, label_count, arrival_round, seed):

@@ -11,9 +11,12 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
+from sheafmesh.config import NodeConfig
+from sheafmesh.data.readings import has_variable_length
 from sheafmesh.model.failures import isolate_failures
 from sheafmesh.model.fusion import fuse_embeddings, stack_embeddings
 from sheafmesh.model.heads import solve_ridge
+from sheafmesh.model.layers import LAYER_COUNT, find_last_layer, run_encoder, sketch_rows
 from sheafmesh.model.parameters import LIMITS
 from sheafmesh.model.rows import SensorRows
 from sheafmesh.model.scheduling import Scheduler
@@ -26,10 +29,11 @@ _PENDING = -1
 
 
 class _SensorEmbeddings:
-    """One sensor's unit embeddings of the samples at `indices`, which are zero where `is_present` is false."""
+    """One sensor's layers (`layers.py`) of the samples at `indices`. An embedding is a unit vector, or 0 if absent."""
 
-    def __init__(self, embedding_size: int) -> None:
-        self.values = np.zeros((0, embedding_size), np.float32)
+    def __init__(self, embedding_size: int, is_variable_length: bool) -> None:
+        self.values = np.zeros((0, LAYER_COUNT, embedding_size), np.float32)
+        self._is_variable_length = is_variable_length
         self.is_present = np.zeros(0, np.bool_)
         self.versions = np.zeros(0, np.intp)  # That of the weights behind each embedding.
         self._row_numbers = np.zeros(0, np.intp)
@@ -44,7 +48,7 @@ class _SensorEmbeddings:
             return
         known_numbers = self._row_numbers if rows.state is self._state else row_numbers[:0]
         _, new, old = np.intersect1d(row_numbers, known_numbers, assume_unique=True, return_indices=True)
-        values = np.zeros((len(indices), self.values.shape[1]), np.float32)
+        values = np.zeros((len(indices), *self.values.shape[1:]), np.float32)
         is_present, versions = np.zeros(len(indices), np.bool_), np.full(len(indices), _PENDING)
         values[new], is_present[new], versions[new] = self.values[old], self.is_present[old], self.versions[old]
         versions[~rows.is_usable[indices]] = self._version
@@ -75,7 +79,8 @@ class _SensorEmbeddings:
             chunk = due[start : start + chunk_rows]
             scheduler.record_work(rows.count_flops(indices[chunk]))
             self._compute_rows(rows, weights, indices, chunk)
-            if not is_serving and np.vecdot(old_values[chunk], self.values[chunk]).mean() < LIMITS.min_embedding_cosine:
+            cosines = np.vecdot(old_values[chunk, 0], self.values[chunk, 0])
+            if not is_serving and cosines.mean() < LIMITS.min_embedding_cosine:
                 deadline = late_deadline
             if scheduler.get_time() >= deadline:
                 break
@@ -85,28 +90,35 @@ class _SensorEmbeddings:
             self._move_outdated_rows(old_values[is_pair], self.values[is_pair], is_outdated)
 
     def _compute_rows(self, rows: SensorRows, weights: FloatArray, indices: RowIndices, chunk: RowIndices) -> None:
-        self.values[chunk], self.is_present[chunk], self.versions[chunk] = 0, False, self._version
+        self.values[chunk, :-1], self.is_present[chunk], self.versions[chunk] = 0, False, self._version
         embed_rows = partial(_embed_rows, rows, weights)
         batches = rows.split_chunks(indices[chunk], rows.cost)
         for part, values in (
             item for batch in batches for item in isolate_failures(embed_rows, batch, rows.add_failure)
         ):
-            is_finite = np.isfinite(values).all(axis=1)
+            is_finite = np.isfinite(values).all(axis=(1, 2))
             positions = indices.searchsorted(part[is_finite])
-            self.values[positions], self.is_present[positions] = values[is_finite], True
+            self.values[positions, :-1], self.is_present[positions] = values[is_finite], True
+            unsketched = positions[~self.values[positions, -1].any(axis=1)]
+            if len(unsketched) and not self._is_variable_length:
+                sketches = sketch_rows(rows.load_inputs(indices[unsketched]), values.shape[2])
+                self.values[unsketched, -1] = sketches.numpy()
             rows.add_failure(part[~is_finite], "the outputs are not finite")
 
     def _move_outdated_rows(self, old: FloatArray, new: FloatArray, is_outdated: NDArray[np.bool_]) -> None:
-        change, _ = solve_ridge(torch.from_numpy(old), torch.from_numpy(new - old), RIDGE)
+        change, _ = solve_ridge(torch.from_numpy(old[:, 0]), torch.from_numpy(new - old).flatten(1), RIDGE)
         outdated = torch.from_numpy(self.values[is_outdated])
-        self.values[is_outdated] = stack_embeddings([outdated + outdated @ change.T])[:, 0].numpy()
+        outdated += (outdated[:, 0] @ change.T).view_as(outdated)
+        outdated[:, 0] = stack_embeddings([outdated[:, 0]])[:, 0]
+        self.values[is_outdated] = outdated.numpy()
 
 
 class EmbeddingCache:
     """The embeddings of each task's newest labelled rows. It belongs to the thread that fits the heads."""
 
-    def __init__(self, sensors: tuple[str, ...], embedding_size: int) -> None:
-        self._sensors = {sensor: _SensorEmbeddings(embedding_size) for sensor in sensors}
+    def __init__(self, config: NodeConfig) -> None:
+        size = config.fleet.embedding_size
+        self._sensors = {name: _SensorEmbeddings(size, has_variable_length(config, name)) for name in config.sensors}
 
     def compute_task_features(
         self,
@@ -129,14 +141,14 @@ class EmbeddingCache:
         parts = self._sensors.values()
         is_present = np.stack([part.is_present for part in parts], axis=1)
         is_complete = is_present.any(axis=1) & np.all([part.versions != _PENDING for part in parts], axis=0)
-        values = np.stack([part.values for part in parts], axis=1)
-        features = fuse_embeddings(torch.from_numpy(values), torch.from_numpy(is_present), torch.tensor(fusion))
-        task_rows = {task: rows[is_complete[indices.searchsorted(rows)]] for task, rows in task_rows.items()}
-        return {
-            task: TaskFeatures(rows, features[torch.from_numpy(indices.searchsorted(rows))])
-            for task, rows in task_rows.items()
-            if len(rows)
-        }
+        layers = torch.from_numpy(np.stack([part.values for part in parts], axis=1))
+        features = fuse_embeddings(layers[:, :, 0], torch.from_numpy(is_present), torch.tensor(fusion))
+        result = {}
+        for task, rows in task_rows.items():
+            if len(rows := rows[is_complete[indices.searchsorted(rows)]]):
+                positions = slice(None) if len(rows) == len(indices) else torch.from_numpy(indices.searchsorted(rows))
+                result[task] = TaskFeatures(rows, features[positions], layers[positions])
+        return result
 
 
 def select_head_rows(sensors: Mapping[str, SensorRows], labels: Mapping[str, FloatArray]) -> dict[str, RowIndices]:
@@ -150,5 +162,6 @@ def _embed_rows(rows: SensorRows, weights: FloatArray, indices: RowIndices) -> F
     encoder = rows.get_encoder()
     encoder.bind(weights)
     with torch.no_grad():
-        outputs = encoder.resume_pass(rows.load_features(indices), len(indices))
-    return stack_embeddings([outputs])[:, 0].numpy()
+        run = partial(encoder.resume_pass, rows.load_features(indices), len(indices))
+        outputs, hidden = run_encoder(run, find_last_layer(encoder.module))
+    return torch.cat([stack_embeddings([outputs]), hidden[:, None]], dim=1).numpy()

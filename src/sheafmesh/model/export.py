@@ -4,12 +4,10 @@ import io
 from pathlib import Path
 
 import torch
-from torch import nn
 
 from sheafmesh.config import VARIABLE_LENGTH, NodeConfig
 from sheafmesh.data.readings import create_example_readings
-from sheafmesh.model.encoders import Encoder, get_prototype
-from sheafmesh.model.network import NodeModel
+from sheafmesh.model.network import NodeModel, copy_encoder
 from sheafmesh.model.state import ModelState
 
 
@@ -21,7 +19,7 @@ def export_model(config: NodeConfig, model: ModelState, output_path: Path) -> No
     config = model.config or config
     if not any(task in model.private for task in config.tasks):
         raise ValueError(f"the model has no head for {' or '.join(config.tasks)}; it needs labelled samples")
-    encoders = {sensor: _copy_encoder(config, model, sensor) for sensor in config.sensors}
+    encoders = {sensor: copy_encoder(config, sensor, model.get_weights(sensor)) for sensor in config.sensors}
     module = NodeModel(config, encoders, model.private, config.tasks).eval().requires_grad_(False)
     shapes = {sensor: config.get_input_shape(sensor) for sensor in config.sensors}
     example = {sensor: torch.from_numpy(create_example_readings(shape, 2)).double() for sensor, shape in shapes.items()}
@@ -40,14 +38,6 @@ def export_model(config: NodeConfig, model: ModelState, output_path: Path) -> No
         output_path.write_bytes(content.getvalue())
     except OSError as error:
         raise ValueError(f"cannot write {output_path}: {error.strerror}") from error
-
-
-def _copy_encoder(config: NodeConfig, model: ModelState, sensor: str) -> nn.Module:
-    encoder = Encoder(get_prototype(config.fleet, sensor))
-    encoder.bind(model.get_weights(sensor))
-    for parameter in encoder.parameters:
-        parameter.data = parameter.data.clone(memory_format=torch.contiguous_format)
-    return encoder.module
 
 
 def _remove_dtype_assertions(program: torch.export.ExportedProgram) -> None:

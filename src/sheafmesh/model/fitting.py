@@ -46,7 +46,7 @@ def fit_heads(
     tasks = get_tasks(config)
     return {
         name: fit_task_head(tasks[name], features, samples.labels[name][rows])
-        for name, (rows, features) in compute_task_features(config, encoders, fusion, samples).items()
+        for name, (rows, features, _) in compute_task_features(config, encoders, fusion, samples).items()
     }
 
 
@@ -61,6 +61,6 @@ def compute_task_features(
 
     `sensors` is the result of `load_sensor_rows`, for a caller that reuses it.
     """
-    cache = EmbeddingCache(config.sensors, config.fleet.embedding_size)
+    cache = EmbeddingCache(config)
     sensors = sensors or load_sensor_rows(config, samples)
     return cache.compute_task_features(sensors, samples.labels, encoders, fusion, NominalScheduler(math.inf))

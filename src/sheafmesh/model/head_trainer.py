@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from sheafmesh.config import NodeConfig
 from sheafmesh.model import validation
 from sheafmesh.model.heads import HeadCoupler, HeadFit
+from sheafmesh.model.kernel_head import SHARED, STEPPED
 from sheafmesh.model.served_head import ServedHead, fit_served_head
 from sheafmesh.model.validation import ScoredRows, TaskScore, UnseenRows
 from sheafmesh.storage.types import FloatArray, SampleBatch
@@ -53,6 +54,7 @@ class HeadTrainer:
         self._row_digests = np.zeros(0, np.uint64)
         self._is_held_out = self._is_untrained = np.zeros(0, np.bool_)
         self._first_arrival = self._origin_row = 0
+        self.age_rounds = 0  # Since the start, or since the latest edit of the samples.
 
     def start_round(
         self,
@@ -67,6 +69,7 @@ class HeadTrainer:
         `first_row` is the first sample's number in order of arrival, and `private` is empty until the node has a model.
         """
         rows, previous_rows = range(first_row, first_row + len(samples)), self._drift.rows
+        self.age_rounds = self.age_rounds + 1 if first_row < previous_rows.stop else 0
         if first_row >= previous_rows.stop:  # All rows were replaced. Hold out the same ones as after a restart.
             self._origin_row = first_row
         if not previous_rows or not private:
@@ -85,7 +88,13 @@ class HeadTrainer:
         self._is_untrained = self._is_held_out | (np.arange(len(samples)) >= trained_row_count)
         return tracking.correct_samples(self._drift, samples), np.flatnonzero(~self._is_untrained)
 
-    def fit_heads(self, task_features: Mapping[str, TaskFeatures], coupler: HeadCoupler | None) -> HeadResult:
+    def fit_heads(
+        self,
+        task_features: Mapping[str, TaskFeatures],
+        stepped_features: Mapping[str, TaskFeatures],
+        coupler: HeadCoupler | None,
+        private: Mapping[str, FloatArray],
+    ) -> HeadResult:
         """Fit a head for each task of `task_features`, which come from encoders that predate this round's training."""
         self._drift = tracking.update_correction(
             self._drift, self._tasks, task_features, self._samples, self._is_untrained
@@ -96,7 +105,14 @@ class HeadTrainer:
         fits, scores, scored_rows = {}, {}, {}
         for name, features in task_features.items():
             rows, scorer = features.rows, self._scorers[name]
-            head = fit_served_head(self._config, name, features, samples, coupler)
+            sources, stepped = {SHARED: features}, stepped_features.get(name)
+            if (
+                stepped
+                and np.array_equal(stepped.rows, rows)
+                and stepped.find_readings().equal(features.find_readings())
+            ):
+                sources[STEPPED] = stepped
+            head = fit_served_head(self._config, name, sources, samples, coupler, private, self.age_rounds)
             fits[name], heads = head.fit, heads | head.encode_arrays(name)
             inputs = _ScoringInputs(head, rows + self._drift.rows.start)
             scorer.predict_arrivals(inputs, int(rows.searchsorted(self._first_arrival)), self._drift.round_count)
@@ -145,7 +161,7 @@ class _Scorer:
                 round_count + parameters.max_arrival_age_rounds, round_count * parameters.max_arrival_growth
             )
             last_row_number = numbers[0] + (numbers[first_index] - numbers[0]) * parameters.max_arrival_growth
-            rows = self._predict_block(inputs, slice(first_index, len(numbers)))
+            rows = self._predict_block(inputs, slice(first_index, len(numbers)), has_trained=True)
             self._arrivals.append(_Arrival(rows, last_round, last_row_number))
         self._arrivals = [
             item for item in self._arrivals if round_count <= item.last_round and numbers[-1] <= item.last_row_number
@@ -167,8 +183,9 @@ class _Scorer:
             self._warn_on_fall(score)
         return score
 
-    def _predict_block(self, inputs: _ScoringInputs, block: slice) -> UnseenRows:
-        predictions = self._task.convert_outputs(torch.from_numpy(inputs.head.predict_without_block(block))).numpy()
+    def _predict_block(self, inputs: _ScoringInputs, block: slice, has_trained: bool = False) -> UnseenRows:
+        outputs = inputs.head.predict_without_block(block, has_trained)
+        predictions = self._task.convert_outputs(torch.from_numpy(outputs)).numpy()
         return UnseenRows(
             inputs.row_numbers[block], validation.compute_distances(block, len(inputs.row_numbers)), predictions
         )

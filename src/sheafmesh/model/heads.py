@@ -102,7 +102,7 @@ def solve_ridge(features: Tensor, targets: Tensor, ridge: float) -> tuple[Tensor
 
     A row whose features are all zero has no effect, so problems of different sizes can be padded.
     """
-    gram = features.mT @ features + ridge * torch.eye(features.shape[-1])
+    gram = features.mT @ features + ridge * torch.eye(features.shape[-1], dtype=features.dtype)
     projected = features @ torch.linalg.inv(gram)
     head = targets.mT @ projected
     leverage = (projected * features).sum(dim=-1, keepdim=True)

@@ -4,7 +4,10 @@ Serving runs it and export traces it. Training runs the same parts one by one, s
 """
 
 from collections.abc import Collection, Mapping
+from functools import partial
+from typing import Any
 
+import numpy as np
 import torch
 from torch import Tensor, nn
 from torch.nn import functional
@@ -13,7 +16,10 @@ from sheafmesh.config import NodeConfig
 from sheafmesh.data.readings import MAX_READING_MAGNITUDE, has_variable_length
 from sheafmesh.data.stage import InputStage, get_state_key
 from sheafmesh.model.code_head import load_code_head
+from sheafmesh.model.encoders import Encoder, get_prototype
 from sheafmesh.model.fusion import FUSION_KEY, fuse_embeddings, stack_embeddings
+from sheafmesh.model.kernel_head import STEPPED_KEY_PREFIX, load_kernel_heads
+from sheafmesh.model.layers import find_last_layer, run_encoder, sketch_readings
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks import get_tasks
 from sheafmesh.tasks.features import scale_task_features
@@ -23,6 +29,7 @@ class NodeModel(nn.Module):
     """Maps the readings of `encoders`' sensors to the predictions of each of `tasks` that has a head in `private`."""
 
     fusion: Tensor
+    kernel_heads: Any  # For each task, a list with a head for each source.
 
     def __init__(
         self,
@@ -43,32 +50,81 @@ class NodeModel(nn.Module):
             for name, task in self.tasks.items()
         )
         self.code_heads = nn.ModuleList(load_code_head(config, name, self.sensors, private) for name in self.tasks)
+        self.kernel_heads = nn.ModuleList(
+            load_kernel_heads(task, name, self.sensors, private) for name, task in self.tasks.items()
+        )
+        self.stepped_encoders = nn.ModuleList(
+            copy_encoder(config, sensor, private[STEPPED_KEY_PREFIX + sensor].astype(np.float32))
+            for sensor in (encoders if any(len(heads) > 1 for heads in self.kernel_heads) else ())
+        )
+        self._last_layers = {encoder: find_last_layer(encoder) for encoder in (*self.encoders, *self.stepped_encoders)}
 
     def forward(self, inputs: dict[str, Tensor], is_complete: bool = False) -> dict[str, Tensor]:
         """Return the predictions for readings of any real dtype. One with a NaN or a huge value counts as missing.
 
         A caller that knows that none is missing saves half the operators with `is_complete`.
         """
-        features = self.compute_features(inputs, is_complete)
-        parts = zip(self.tasks.items(), self.heads.parameters(), self.code_heads, strict=True)
-        return {
-            name: task.convert_outputs(code_head(functional.linear(features, head), inputs))
-            for (name, task), head, code_head in parts
-        }
+        outputs = self.compute_outputs(inputs, is_complete)
+        return {name: task.convert_outputs(outputs[name]) for name, task in self.tasks.items()}
+
+    def compute_outputs(self, inputs: dict[str, Tensor], is_complete: bool = False) -> dict[str, Tensor]:
+        """Return each task's outputs before `Task.convert_outputs`."""
+        values, is_present = self._run_stages(inputs, is_complete)
+        sketches = None
+        if any(map(len, self.kernel_heads)):
+            parts = zip(values, self.variable_length_flags, strict=True)
+            sketches = [sketch_readings(rows, flag, self.fusion.shape[1] - 1) for rows, flag in parts]
+        # An encoder may write to its input.
+        copies = [rows.clone() for rows in values[: len(self.stepped_encoders)]]
+        sources = [self._run_encoders(self.encoders, values, is_present, sketches)]
+        sources += [self._run_encoders(self.stepped_encoders, copies, is_present, sketches)] if copies else []
+        outputs = {}
+        for name, head, kernel_heads, code_head in zip(
+            self.tasks, self.heads.parameters(), self.kernel_heads, self.code_heads, strict=True
+        ):
+            result = functional.linear(sources[0][0], head)
+            for kernel_head, (features, layers) in zip(kernel_heads, sources, strict=False):
+                result = result + kernel_head(features, layers, is_present)
+            outputs[name] = code_head(result, inputs)
+        return outputs
 
     def compute_features(self, inputs: dict[str, Tensor], is_complete: bool = False) -> Tensor:
         """Return the fused features, (rows, embedding + 1). An encoder's NaN reaches them."""
-        outputs, presence = [], []
-        parts = zip(self.sensors, self.variable_length_flags, self.stages, self.encoders, strict=True)
-        for sensor, is_variable_length, stage, encoder in parts:
-            values = stage(inputs[sensor])
-            if is_complete:
-                outputs.append(encoder(values))
-                continue
-            presence.append(is_present := _find_present_rows(inputs[sensor], is_variable_length))
-            values = values.where(is_present.view(-1, *[1] * (values.ndim - 1)), 0)
-            outputs.append(encoder(values).where(is_present.unsqueeze(1), 0))
-        return fuse_embeddings(stack_embeddings(outputs), torch.stack(presence, 1) if presence else None, self.fusion)
+        return self._run_encoders(self.encoders, *self._run_stages(inputs, is_complete), None)[0]
+
+    def _run_stages(self, inputs: dict[str, Tensor], is_complete: bool) -> tuple[list[Tensor], Tensor | None]:
+        """Return each encoder's inputs, which are 0 for a missing reading, and (rows, sensors) of the present ones."""
+        values = [stage(inputs[sensor]) for sensor, stage in zip(self.sensors, self.stages, strict=True)]
+        if is_complete:
+            return values, None
+        presence = list(map(_find_present_rows, map(inputs.__getitem__, self.sensors), self.variable_length_flags))
+        parts = zip(values, presence, strict=True)
+        return [rows.where(mask.view(-1, *[1] * (rows.ndim - 1)), 0) for rows, mask in parts], torch.stack(presence, 1)
+
+    def _run_encoders(
+        self, encoders: nn.ModuleList, values: list[Tensor], is_present: Tensor | None, sketches: list[Tensor] | None
+    ) -> tuple[Tensor, Tensor | None]:
+        """Return the fused features and, given the readings' `sketches`, the (rows, sensors, layers, size)."""
+        parts = [
+            run_encoder(partial(encoder, rows), self._last_layers[encoder]) if sketches else (encoder(rows), rows)
+            for encoder, rows in zip(encoders, values, strict=True)
+        ]
+        embeddings = stack_embeddings([outputs for outputs, _ in parts])
+        embeddings = embeddings if is_present is None else embeddings.where(is_present.unsqueeze(2), 0)
+        features = fuse_embeddings(embeddings, is_present, self.fusion)
+        if not sketches:
+            return features, None
+        hidden = torch.stack([hidden for _, hidden in parts], dim=1)
+        return features, torch.stack([embeddings, hidden, torch.stack(sketches, dim=1)], dim=2)
+
+
+def copy_encoder(config: NodeConfig, sensor: str, weights: FloatArray) -> nn.Module:
+    """Return a module of its own for `weights`."""
+    encoder = Encoder(get_prototype(config.fleet, sensor))
+    encoder.bind(weights)
+    for parameter in encoder.parameters:
+        parameter.data = parameter.data.clone(memory_format=torch.contiguous_format)
+    return encoder.module
 
 
 def _find_present_rows(readings: Tensor, is_variable_length: bool) -> Tensor:

@@ -14,10 +14,12 @@ from sheafmesh.model.fitting import create_initial_fusion, fit_input_stages
 from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.head_trainer import HeadTrainer
 from sheafmesh.model.heads import HeadCoupler
+from sheafmesh.model.kernel_head import KERNEL_KEY_PREFIX, STEPPED_KEY_PREFIX
 from sheafmesh.model.parameters import STEPS
 from sheafmesh.model.rows import SensorRows, TrainingSet
 from sheafmesh.model.scheduling import NominalScheduler, Scheduler
 from sheafmesh.model.state import EncoderUpdate, ModelState, TrainingPlan, TrainingResult
+from sheafmesh.model.stepped import SteppedEncoders
 from sheafmesh.model.steps import LocalOptimizer
 from sheafmesh.storage.types import FloatArray, SampleBatch
 
@@ -37,7 +39,8 @@ class Trainer:
         self._head_trainer = HeadTrainer(config)
         self._rng = np.random.default_rng(seed)
         self._optimizer = LocalOptimizer(self._rng)
-        self._embeddings = EmbeddingCache(config.sensors, config.fleet.embedding_size)
+        self._embeddings = EmbeddingCache(config)
+        self._stepped = SteppedEncoders(config)
         self._sensors: dict[str, SensorRows] = {}
         self._loaded_samples: SampleBatch | None = None
         self._input_states: dict[str, FloatArray] = {}
@@ -64,7 +67,7 @@ class Trainer:
         """
         config, buffer, plan = self._config, self.buffer, plan or TrainingPlan()
         if not len(buffer.samples):
-            return TrainingResult(ModelState(encoders, private), self._create_empty_updates(encoders), None)
+            return TrainingResult(ModelState(encoders, {}), self._create_empty_updates(encoders), None)
         torch.default_generator.manual_seed(int(self._rng.integers(2**63)))
         self._scheduler.start_job()
         corrected, indices = self._head_trainer.start_round(
@@ -82,7 +85,14 @@ class Trainer:
         task_features = self._embeddings.compute_task_features(
             self._sensors, buffer.samples.labels, weights, fusion, self._scheduler, is_serving
         )
-        fitted = self._head_trainer.fit_heads(task_features, coupler)
+        deltas = self._optimizer.take_deltas()
+        self._stepped.record_steps(weights, {**weights, **plan.encoders}, deltas, self._head_trainer.age_rounds)
+        stepped_weights = self._stepped.compute_weights(private)
+        stepped_features = self._stepped.compute_task_features(
+            self._sensors, buffer.samples.labels, stepped_weights, fusion, self._scheduler
+        )
+        fitted = self._head_trainer.fit_heads(task_features, stepped_features, coupler, private)
+        fitted_private |= stepped_weights if stepped_features else {}
         updates = {
             sensor: EncoderUpdate(
                 delta,
@@ -92,7 +102,7 @@ class Trainer:
                 training_set.compute_trained_fraction(sensor),
                 buffer.withdrawn_row_count,
             )
-            for sensor, delta in self._optimizer.take_deltas().items()
+            for sensor, delta in deltas.items()
         }
         return TrainingResult(
             ModelState(encoders, {**fitted_private, FUSION_KEY: fusion, **fitted.heads} if fitted.heads else private),
@@ -110,7 +120,7 @@ class Trainer:
         return {sensor: EncoderUpdate(np.zeros_like(encoders[sensor]), 0, withdrawn_count=count) for sensor in encoders}
 
     def _load_samples(self, private: Mapping[str, FloatArray]) -> dict[str, FloatArray]:
-        """Return `private` with the input stages' states for the buffered samples, and without its code heads."""
+        """Return `private` with the input stages' states for the buffered samples, and without its heads."""
         config, samples, first_row = self._config, self.buffer.samples, self.buffer.dropped_row_count
         state_keys = {get_state_key(sensor) for sensor in config.sensors}
         if samples is not self._loaded_samples:
@@ -120,5 +130,8 @@ class Trainer:
                 sensor: SensorRows(config, sensor, samples, self._input_states, first_row, self._sensors.get(sensor))
                 for sensor in config.sensors
             }
-        kept_keys = private.keys() - state_keys - {key for key in private if key.startswith(CODE_KEY_PREFIX)}
+        prefixes = (CODE_KEY_PREFIX, KERNEL_KEY_PREFIX, STEPPED_KEY_PREFIX)
+        kept_keys = (
+            private.keys() - state_keys - {key for key in private if key in config.tasks or key.startswith(prefixes)}
+        )
         return {key: values for key, values in private.items() if key in kept_keys} | self._input_states

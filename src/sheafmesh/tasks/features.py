@@ -16,10 +16,18 @@ OTHER_TASK_FEATURE_SCALE = 0.2
 
 
 class TaskFeatures(NamedTuple):
-    """The ascending indices of the samples that a task's head is fitted on, and their fused features."""
+    """The ascending indices of the samples that a task's head is fitted on, and their fused features.
+
+    `layers` are the kernel's inputs, (rows, sensors, layers, embedding), which are 0 for a missing reading.
+    """
 
     rows: NDArray[np.intp]
     values: "Tensor"
+    layers: "Tensor"
+
+    def find_readings(self) -> "Tensor":
+        """Return whether each row has a reading of each sensor."""
+        return self.layers[:, :, 0].any(dim=2)
 
 
 def scale_task_features(task: Task, features: "Tensor") -> "Tensor":

@@ -11,12 +11,12 @@ import torch
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.model.encoders import create_initial_weights
-from sheafmesh.model.fitting import compute_task_features, create_initial_fusion, fit_input_stages, load_sensor_rows
+from sheafmesh.model.fitting import create_initial_fusion, load_sensor_rows
 from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.gradients import compute_gradients
-from sheafmesh.model.rows import SensorRows, TrainingSet
-from sheafmesh.model.served_head import fit_served_head
-from sheafmesh.model.state import ModelState
+from sheafmesh.model.rows import TrainingSet
+from sheafmesh.model.state import ModelState, TrainingPlan
+from sheafmesh.model.trainer import Trainer
 from sheafmesh.storage.types import FloatArray, SampleBatch
 
 # Gradient noise regularises a small fleet, so a step takes only as many nodes as give this many steps per epoch.
@@ -40,6 +40,7 @@ AVERAGING_EXPONENT = 4
 MIN_RATE_FACTOR = 0.3
 FUSION_LEARNING_RATE = 0.02
 FUSION_DECAY = 0.01
+HEAD_ROUND_COUNT = 8
 
 
 @dataclass(frozen=True)
@@ -49,14 +50,19 @@ class PooledModel:
     encoders: dict[str, FloatArray]
     fusions: Sequence[FloatArray]
 
-    def fit_node_model(self, node_index: int, config: NodeConfig, samples: SampleBatch) -> ModelState:
-        """Return the model of one node, with input stages and heads fitted on its `samples`."""
-        private = fit_input_stages(config, samples, {})
-        private[FUSION_KEY] = fusion = self.fusions[node_index]
-        sensors = {sensor: SensorRows(config, sensor, samples, private) for sensor in config.sensors}
-        for name, features in compute_task_features(config, self.encoders, fusion, samples, sensors).items():
-            private |= fit_served_head(config, name, features, samples).encode_arrays(name)
-        return ModelState(self.encoders, private)
+    def fit_node_model(
+        self, node_index: int, config: NodeConfig, samples: SampleBatch, round_count: int = HEAD_ROUND_COUNT
+    ) -> ModelState:
+        """Return the model that a node with these encoders serves after `round_count` rounds on its `samples`.
+
+        Without rounds, the heads are fitted once with no local steps, which is enough to rank checkpoints.
+        """
+        trainer, encoders = Trainer(config, node_index), {sensor: self.encoders[sensor] for sensor in config.sensors}
+        trainer.add_samples(samples)
+        model = ModelState(encoders, {FUSION_KEY: self.fusions[node_index]})
+        for _ in range(max(round_count, 1)):
+            model = trainer.train_round(encoders, model.private, None, TrainingPlan(is_frozen=not round_count)).model
+        return model
 
 
 class _AdamW:

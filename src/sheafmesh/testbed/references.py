@@ -27,7 +27,6 @@ import torch
 
 from sheafmesh.config import InputError, NodeConfig
 from sheafmesh.model.fitting import compute_task_features
-from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks import get_tasks
@@ -212,15 +211,15 @@ class _Selector:
         indices = create_rng(self.job.seed, "validation").permutation(self._scored_indices)[:MAX_VALIDATION_NODES]
         return {index: self.job.nodes[index].evaluation.render_folds() for index in indices.tolist()}
 
-    def offer_candidate(self, candidate: Candidate) -> float:
-        """Validate `candidate`, and return its mean points."""
+    def offer_candidate(self, candidate: Candidate, refined: Candidate | None = None) -> float:
+        """Validate `candidate`, and return its mean points. If it wins, its costlier `refined` form is tested."""
         points = [
             [self._score_node(candidate, index, validation)["points"] for validation, _ in folds]
             for index, folds in self._folds.items()
         ]
         for fold, fold_points in enumerate(np.mean(points, axis=0).tolist()):
             if fold not in self._best or fold_points > self._best[fold][0]:
-                self._best[fold] = (fold_points, candidate)
+                self._best[fold] = (fold_points, refined or candidate)
         self.advance_progress()
         return float(np.mean(points))
 
@@ -257,23 +256,25 @@ def _train_product(job: _Job, selector: _Selector) -> None:
         node = nodes[index]
         if node.pre_drift_row_count is None:
             return node.samples
-        fusion = model.fit_node_model(index, node.config, node.samples).private[FUSION_KEY]
-        task_features = compute_task_features(node.config, model.encoders, fusion, node.samples)
+        task_features = compute_task_features(node.config, model.encoders, model.fusions[index], node.samples)
         prior = RotationPrior({node.pre_drift_row_count: 1.0} if job.system == "central" else {})
         return estimate_correction(get_tasks(node.config), task_features, node.samples, prior).relabel_samples(
             node.samples
         )
 
-    def predict_tasks(model: pooled.PooledModel, index: int, samples: SampleBatch) -> dict[str, FloatArray]:
+    def predict_tasks(
+        model: pooled.PooledModel, round_count: int, index: int, samples: SampleBatch
+    ) -> dict[str, FloatArray]:
         config = nodes[index].config
-        node_model = model.fit_node_model(index, config, correct_samples(model, index))
+        node_model = model.fit_node_model(index, config, correct_samples(model, index), round_count)
         return Predictor(config).predict_tasks(node_model, samples.inputs)
 
     def train_best_model(batches: Sequence[SampleBatch], decay_epochs: float) -> pooled.PooledModel:
         extra_count = MAX_EXTRA_CHECKPOINTS if job.system == "central" else 0
         points: list[float] = []
         for model in pooled.train_pooled([node.config for node in nodes], batches, decay_epochs, job.seed, extra_count):
-            points.append(selector.offer_candidate(partial(predict_tasks, model)))
+            candidates = (partial(predict_tasks, model, count) for count in (0, pooled.HEAD_ROUND_COUNT))
+            points.append(selector.offer_candidate(*candidates))
             if len(points) == 1 or points[-1] > max(points[:-1]):
                 best_model = model
             if len(points) >= pooled.CHECKPOINT_COUNT and points[-1] - points[-1 - GAIN_WINDOW] < MIN_GAIN_POINTS:

@@ -162,7 +162,7 @@ def estimate_correction(
     """Correct the labels of the rows in `task_features`. After a rotation, the task's older labels are removed."""
     labels, rotation_probability = {}, 0.0
     is_held_out = np.zeros(len(samples), np.bool_) if is_held_out is None else is_held_out
-    for name, (rows, features) in task_features.items():
+    for name, (rows, features, _) in task_features.items():
         if len(rows) < PARAMETERS.min_row_count:
             continue
         task, original = tasks[name], samples.labels[name][rows]

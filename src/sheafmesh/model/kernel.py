@@ -1,0 +1,145 @@
+"""A Gaussian kernel on the layers of `layers.py`, and the tuning of its hyperparameters.
+
+For layer l of sensor s, d_ls is the squared distance between two rows over its mean. With the linear head's features x,
+
+    k = x . x' + sum_l a_l exp(-mean_s g_ls d_ls).
+
+The a, the g and the ridge minimise the logarithm of the leave-one-out error, under a log-normal prior. The Gaussian
+part then becomes features by Nystrom's method, which is exact while every row is an inducing point.
+"""
+
+import math
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import torch
+from torch import Tensor
+
+from sheafmesh.model.layers import LAYER_COUNT
+from sheafmesh.storage.types import FloatArray
+from sheafmesh.tasks.features import RIDGE
+
+
+@dataclass(frozen=True)
+class KernelParameters:
+    """journal/kernel-head.md has the effect of each."""
+
+    amplitudes: tuple[float, ...] = (1.0, 0.3, 0.1)  # The prior's a, by layer.
+    max_centre_count: int = 192  # Inducing points, and rows for the tuning.
+    jitter: float = 1e-3
+    prior_precision: float = 2.0
+    learning_rate: float = 0.15
+    moment_rates: tuple[float, float] = (0.4, 0.1)
+    # After n rounds on the same samples, the tuning has taken this many times sqrt(n) steps.
+    first_step_count: int = 8
+    # The kernel's weight rises from 0 to 1 while it raises the explained variance by 1 to 2 times this fraction.
+    min_variance_gain: float = 0.03
+    retry_interval_rounds: int = 32  # At most, for a kernel of weight 0.
+
+
+PARAMETERS = KernelParameters()
+
+
+class Kernel(NamedTuple):
+    """`frames` are offsets and scales, (sensors, 2, layers, size). `centres` are (sensors, centres, layers, size)."""
+
+    frames: Tensor
+    centres: Tensor
+    amplitudes: Tensor
+
+    def evaluate_rows(self, layers: Tensor) -> Tensor:
+        """Return the Gaussian part between the (rows, sensors, layers, size) `layers` and each centre."""
+        return self.evaluate_scaled_rows((layers - self.frames[:, 0]) * self.frames[:, 1])
+
+    def evaluate_scaled_rows(self, scaled: Tensor) -> Tensor:
+        """Like `evaluate_rows`, for rows in the frame of the centres."""
+        rows, centres = scaled.permute(2, 0, 1, 3).flatten(2), self.centres.permute(2, 1, 0, 3).flatten(2)
+        offsets = self.amplitudes.log()[:, None, None] - centres.square().sum(dim=2)[:, None]
+        return (rows @ (2 * centres).mT + offsets - (rows * rows).sum(dim=2, keepdim=True)).exp().sum(dim=0)
+
+
+class KernelFeatures(NamedTuple):
+    """`values` are `kernel.evaluate_rows` times `whitening`. `tuning` is the state for the next round."""
+
+    kernel: Kernel
+    whitening: Tensor
+    values: Tensor
+    ridge: float
+    tuning: FloatArray
+
+
+def count_tuning_steps(age_rounds: int, is_served: bool) -> int | None:
+    """Return the steps that are due after `age_rounds` on the same samples, or None if no fit is due."""
+    if is_served:
+        before, after = (int(PARAMETERS.first_step_count * math.sqrt(age)) for age in (age_rounds, age_rounds + 1))
+        return after - before
+    is_due = age_rounds.bit_count() <= 1 or age_rounds % PARAMETERS.retry_interval_rounds == 0
+    return PARAMETERS.first_step_count if is_due else None
+
+
+def compute_kernel_features(
+    features: Tensor,
+    layers: Tensor,
+    embedding_scales: FloatArray,
+    targets: Tensor,
+    tuning: FloatArray | None,
+    step_count: int,
+) -> KernelFeatures:
+    """Take `step_count` steps from the state `tuning`, and return the kernel's features of all rows."""
+    scales = torch.ones(layers.shape[2:]).index_put((torch.tensor(0),), torch.from_numpy(embedding_scales))
+    offsets = layers.mean(dim=0)
+    variances = ((layers - offsets).square_().mean(dim=0) * scales.square()).sum(dim=2, keepdim=True)
+    is_varying = variances > 1e-10 * offsets.square().sum(dim=2, keepdim=True) + 1e-30  # Beyond rounding errors.
+    scales = torch.where(is_varying, scales * (2 * variances).rsqrt(), 0)
+    shape = (3, layers.shape[1] + 1, LAYER_COUNT + 1)
+    state = torch.tensor(tuning) if tuning is not None and tuning.shape == shape else torch.zeros(shape)
+    if step_count:
+        newest = slice(-PARAMETERS.max_centre_count, None)
+        rows = ((layers[newest] - offsets) * scales).permute(2, 1, 0, 3)
+        problem = features[newest] @ features[newest].T, torch.cdist(rows, rows).square(), targets[newest]
+        for _ in range(step_count):
+            state = _take_step(state, _compute_gradient(state[0], *problem))
+    widths, amplitudes, ridge = _decode_ratios(state[0])
+    frames = torch.stack([offsets, scales * widths.sqrt()[..., None]], dim=1)
+    indices = torch.linspace(0, len(layers) - 1, min(len(layers), PARAMETERS.max_centre_count)).round().long()
+    centres = ((layers[indices] - offsets) * frames[:, 1]).half().float()  # They are stored in float16.
+    kernel = Kernel(frames, centres.transpose(0, 1), amplitudes)
+    identity = torch.eye(len(centres))
+    factor = torch.linalg.cholesky_ex(kernel.evaluate_scaled_rows(centres) + PARAMETERS.jitter * identity).L
+    whitening = torch.linalg.solve_triangular(factor, identity, upper=False).T
+    return KernelFeatures(kernel, whitening, kernel.evaluate_rows(layers) @ whitening, float(ridge), state.numpy())
+
+
+def _decode_ratios(log_ratios: Tensor) -> tuple[Tensor, Tensor, Tensor]:
+    """Return g / sensors, a and the ridge. `log_ratios` has a row for each sensor's g, and one for the others."""
+    ratios = log_ratios.exp()
+    amplitudes = torch.tensor(PARAMETERS.amplitudes) * ratios[-1, :-1]
+    return ratios[:-1, :-1] / (len(ratios) - 1), amplitudes, RIDGE * ratios[-1, -1]
+
+
+def _compute_gradient(log_ratios: Tensor, gram: Tensor, distances: Tensor, targets: Tensor) -> Tensor:
+    """Return the gradient of rows * log(squared leave-one-out error) and the prior. Autograd takes twice as long."""
+    widths, amplitudes, ridge = _decode_ratios(log_ratios)
+    flat_distances = distances.flatten(2)
+    gaussians = (amplitudes.log()[:, None, None] - widths.T[:, None] @ flat_distances).exp_()
+    matrix = gram + gaussians.sum(dim=0).view_as(gram)
+    matrix.diagonal().add_(ridge)
+    inverse = torch.linalg.inv_ex(matrix).inverse
+    dual, diagonal = inverse @ targets, inverse.diagonal()[:, None]
+    residuals = dual / diagonal
+    errors = residuals.square().sum(dim=1, keepdim=True)
+    slopes = inverse @ (errors / diagonal * inverse - residuals / diagonal @ dual.T)  # Half of d error / d matrix.
+    weighted = gaussians.mul_(slopes.flatten())
+    gradient = torch.zeros_like(log_ratios)
+    gradient[:-1, :-1] = -widths * (weighted @ flat_distances.mT)[:, 0].T
+    gradient[-1, :-1], gradient[-1, -1] = weighted.sum(dim=(1, 2)), ridge * slopes.trace()
+    gradient *= 2 * len(targets) / (errors.sum() + 1e-9)
+    return gradient.nan_to_num_(0, 0, 0) + PARAMETERS.prior_precision * log_ratios
+
+
+def _take_step(state: Tensor, gradient: Tensor) -> Tensor:
+    """Take a step of Adam. `state` is the log ratios to the prior's values, and the gradient's two moments."""
+    log_ratios, momentum, squares = state
+    momentum = momentum.lerp(gradient, PARAMETERS.moment_rates[0])
+    squares = squares.lerp(gradient.square(), PARAMETERS.moment_rates[1]) if squares.any() else gradient.square()
+    return torch.stack([log_ratios - PARAMETERS.learning_rate * momentum / (squares.sqrt() + 1), momentum, squares])

@@ -1,0 +1,139 @@
+"""Kernel heads: ridge regression on the linear head's features and those of `kernel.py`, around the sheaf's pull.
+
+A task has one on the shared encoders, and may have one on the stepped weights, which include the node's own local
+steps. Each is stored as a correction to the linear head, which alone answers a row without the kernel's sensors.
+The centres are sketches of stored samples, so every fit chooses them anew.
+"""
+
+import itertools
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import Tensor, nn
+
+from sheafmesh.model import heads
+from sheafmesh.model.heads import HeadFit
+from sheafmesh.model.kernel import PARAMETERS, Kernel, KernelFeatures, compute_kernel_features
+from sheafmesh.storage.types import FloatArray
+from sheafmesh.tasks import Task
+from sheafmesh.tasks.features import TaskFeatures, scale_task_features
+
+KERNEL_KEY_PREFIX = "kernel/"  # In `ModelState.private`, followed by task/source/field, and then /sensor for some.
+TUNING_KEY_PREFIX = "tuning/"  # Followed by task/source.
+STEPPED_KEY_PREFIX = "stepped/"  # Followed by a sensor: the weights of the source `STEPPED`, in float16.
+SHARED, STEPPED = SOURCES = ("shared", "stepped")
+
+
+class KernelFit(NamedTuple):
+    """`fit` is for the targets less the outputs of `prior_head`, on the task's rows that are complete in `sensors`."""
+
+    sensors: Sequence[str]
+    is_complete: NDArray[np.bool_]
+    features: KernelFeatures
+    prior_head: FloatArray
+    fit: HeadFit
+
+    def predict_held_out(self, block: slice | None = None) -> FloatArray:
+        """Return the outputs for the complete rows of `block` without their labels, or for each without its own."""
+        if block is None:
+            rows, outputs = slice(None), self.fit.held_out_outputs
+        else:
+            rows = slice(self.is_complete[: block.start].sum(), self.is_complete[: block.stop].sum())
+            outputs = heads.predict_without_block(self.fit, rows)
+        return outputs + self.fit.features[rows, : self.prior_head.shape[1]] @ self.prior_head.T
+
+    def compute_weight(self, linear: HeadFit) -> float:
+        """Return the kernels' share of the outputs, from the variance that this one explains beyond `linear`."""
+        targets = linear.targets[self.is_complete]
+        linear_error = np.square(linear.held_out_outputs[self.is_complete] - targets).mean()
+        error = np.square(self.predict_held_out() - targets).mean()
+        gain = (linear_error - error) / max(targets.var(axis=0).mean() - linear_error, 1e-30)
+        return float(np.clip(np.nan_to_num(gain) / PARAMETERS.min_variance_gain - 1, 0, 1))
+
+    def encode_arrays(self, prefix: str, scale: FloatArray, added_head: FloatArray) -> dict[str, FloatArray]:
+        """Return the arrays of a `KernelHead` with the outputs of this fit, times `scale`, plus `added_head`."""
+        head, whitened = np.split(self.fit.head, [self.prior_head.shape[1]], axis=1)
+        frames, centres, amplitudes = self.features.kernel
+        arrays = {
+            "head": scale * (head + self.prior_head) + added_head,
+            "coefficients": scale * whitened @ self.features.whitening.numpy().T,
+            "amplitudes": amplitudes.numpy(),
+        }
+        for index, sensor in enumerate(self.sensors):
+            arrays |= {f"frame/{sensor}": frames[index].numpy(), f"centres/{sensor}": centres[index].half().numpy()}
+        return {prefix + name: array for name, array in arrays.items()}
+
+
+def fit_kernel_head(
+    task: Task,
+    sensors: Sequence[str],
+    features: TaskFeatures,
+    targets: FloatArray,
+    prior_head: FloatArray,
+    tuning: FloatArray | None,
+    step_count: int,
+) -> KernelFit:
+    """Fit on the rows that have the most frequent set of `sensors`. The other arguments are the linear head's."""
+    layers, is_present = features.layers, features.find_readings().numpy()
+    patterns, counts = np.unique(np.packbits(is_present, axis=1), axis=0, return_counts=True)
+    is_used = np.unpackbits(patterns[counts.argmax()], count=len(sensors)).astype(np.bool_)
+    is_complete = np.asarray(is_present[:, is_used].all(axis=1))
+    values = scale_task_features(task, features.values[rows := torch.from_numpy(is_complete)])
+    residuals = torch.from_numpy(targets[is_complete]) - values @ torch.from_numpy(prior_head).T
+    layers = layers if is_present.all() else layers[rows][:, torch.from_numpy(is_used)]
+    scales = task.get_feature_scales(layers.shape[3])
+    kernel = compute_kernel_features(values, layers, scales, residuals, tuning, step_count)
+    values = torch.cat([values, kernel.values], dim=1)
+    head, outputs = heads.solve_ridge(values.double(), residuals.double(), kernel.ridge)
+    fit = HeadFit(values.numpy(), residuals.numpy(), kernel.ridge, head.float().numpy(), outputs.float().numpy())
+    return KernelFit(list(itertools.compress(sensors, is_used)), is_complete, kernel, prior_head, fit)
+
+
+class KernelHead(nn.Module):
+    """Computes the correction that `KernelFit.encode_arrays` has stored under `prefix`."""
+
+    head: Tensor
+    coefficients: Tensor
+    amplitudes: Tensor
+    frames: Tensor
+    centres: Tensor
+
+    def __init__(self, task: Task, prefix: str, sensors: Sequence[str], private: Mapping[str, FloatArray]) -> None:
+        super().__init__()
+        own_sensors = sorted(list_kernel_sensors(prefix, private), key=sensors.index)
+        self.sensor_indices = slice(None) if len(own_sensors) == len(sensors) else list(map(sensors.index, own_sensors))
+        self.register_buffer("head", scale_task_features(task, torch.tensor(private[f"{prefix}head"])))
+        for name in ("coefficients", "amplitudes"):
+            self.register_buffer(name, torch.tensor(private[prefix + name]))
+        for name, field in (("frames", "frame"), ("centres", "centres")):
+            arrays = [private[f"{prefix}{field}/{sensor}"] for sensor in own_sensors]
+            self.register_buffer(name, torch.from_numpy(np.stack(arrays, dtype=np.float32)))
+
+    def forward(self, features: Tensor, layers: Tensor, is_present: Tensor | None) -> Tensor:
+        """Take the fused features, and the layers and the presence of the model's `sensors`."""
+        values = Kernel(self.frames, self.centres, self.amplitudes).evaluate_rows(layers[:, self.sensor_indices])
+        outputs = features @ self.head.T + values @ self.coefficients.T
+        return outputs if is_present is None else outputs.where(is_present[:, self.sensor_indices].all(1, True), 0)
+
+
+def load_kernel_heads(task: Task, name: str, sensors: Sequence[str], private: Mapping[str, FloatArray]) -> nn.Module:
+    """Return a list of the task's kernel heads in the order of `SOURCES`, or an empty one if they need more sensors."""
+    prefixes = [get_kernel_prefix(name, source) for source in SOURCES]
+    prefixes = [prefix for prefix in prefixes if list_kernel_sensors(prefix, private)]
+    is_usable = all(set(list_kernel_sensors(prefix, private)) <= set(sensors) for prefix in prefixes) and (
+        len(prefixes) < len(SOURCES) or all(STEPPED_KEY_PREFIX + sensor in private for sensor in sensors)
+    )
+    return nn.ModuleList(KernelHead(task, prefix, sensors, private) for prefix in prefixes if is_usable)
+
+
+def get_kernel_prefix(task: str, source: str) -> str:
+    """Return the start of the keys of one kernel head."""
+    return f"{KERNEL_KEY_PREFIX}{task}/{source}/"
+
+
+def list_kernel_sensors(prefix: str, private: Mapping[str, FloatArray]) -> list[str]:
+    """Return the sensors of the kernel head under `prefix`. There are none if `private` has no such head."""
+    return sorted(key.removeprefix(f"{prefix}frame/") for key in private if key.startswith(f"{prefix}frame/"))

@@ -1,0 +1,169 @@
+from dataclasses import replace
+
+import numpy as np
+import pytest
+import torch
+
+from sheafmesh.model import kernel
+from sheafmesh.model.export import export_model
+from sheafmesh.model.kernel_head import KERNEL_KEY_PREFIX, STEPPED_KEY_PREFIX
+from sheafmesh.model.predictor import Predictor
+from sheafmesh.model.state import TrainingPlan
+from sheafmesh.node.saved_model import encode_arrays
+from sheafmesh.testbed.scoring import score_model
+from tests.model.support import (
+    build_config,
+    create_encoders,
+    create_trainer,
+    remove_kernel_heads,
+    render_samples,
+    run_rounds,
+)
+
+CONFIG = build_config(("radar", "camera"), ("beam",))
+TEST_SAMPLES = render_samples(CONFIG, 500, seed=1)
+
+
+def fit_rounds(trainer, round_count, private=None, plan=None):
+    """Return the last result on encoders that never train, on which a linear head is poor."""
+    private = private or {}
+    for _ in range(round_count):
+        result = trainer.train_round(create_encoders(CONFIG), private, None, plan)
+        private = result.model.private
+    return result
+
+
+def predict_beams(model, inputs=TEST_SAMPLES.inputs):
+    return Predictor(CONFIG).predict(model, "beam", inputs)
+
+
+def list_keys(model, prefix):
+    return [key for key in model.private if key.startswith(prefix)]
+
+
+@pytest.fixture(scope="module")
+def result():
+    return fit_rounds(create_trainer(CONFIG, render_samples(CONFIG, 600)), 6)
+
+
+def test_tuning_gradient_is_that_of_the_leave_one_out_error():
+    generator = torch.Generator().manual_seed(0)
+    rows, targets, log_ratios = (torch.randn(shape, generator=generator) for shape in ((3, 2, 20, 4), (20, 3), (3, 4)))
+    distances, gram = torch.cdist(rows, rows).square() / 8, rows[0, 0] @ rows[0, 0].T
+    ratios = log_ratios.clone().requires_grad_()
+    widths, amplitudes, ridge = kernel._decode_ratios(ratios)
+    gaussians = torch.einsum("sl,lsij->lij", -widths, distances).exp()
+    matrix = gram + torch.einsum("l,lij->ij", amplitudes, gaussians) + ridge * torch.eye(20)
+    residuals = [
+        targets[row] - matrix[row, others] @ torch.linalg.solve(matrix[others][:, others], targets[others])
+        for row, others in enumerate(~torch.eye(20, dtype=torch.bool))
+    ]
+    loss = (
+        20 * torch.stack(residuals).square().sum().log() + kernel.PARAMETERS.prior_precision * ratios.square().sum() / 2
+    )
+
+    actual = kernel._compute_gradient(log_ratios, gram, distances, targets)
+
+    torch.testing.assert_close(actual, torch.autograd.grad(loss, ratios)[0], atol=0.01, rtol=0.01)
+
+
+def test_each_kernel_head_improves_on_an_untrained_encoder(result):
+    frozen = fit_rounds(create_trainer(CONFIG, render_samples(CONFIG, 600)), 6, plan=TrainingPlan(is_frozen=True))
+    models = (remove_kernel_heads(result.model), frozen.model, result.model)
+
+    linear, shared, both = (score_model(CONFIG, model, TEST_SAMPLES).beam for model in models)
+
+    assert not list_keys(frozen.model, STEPPED_KEY_PREFIX)
+    assert linear + 5 < shared < both - 2
+
+
+def test_reported_score_is_that_of_the_served_model(result):
+    score = result.task_scores["beam"]
+    assert abs(score.metrics["score"] - score_model(CONFIG, result.model, TEST_SAMPLES).beam) < score.margin
+
+
+def test_linear_head_answers_without_a_sensor_of_the_kernel(result):
+    inputs = {sensor: readings[:4].astype(np.float32) for sensor, readings in TEST_SAMPLES.inputs.items()}
+    expected = predict_beams(result.model, inputs)
+    expected[1] = predict_beams(remove_kernel_heads(result.model), {"radar": inputs["radar"]})[1]
+    inputs["camera"][1] = np.nan
+
+    np.testing.assert_allclose(predict_beams(result.model, inputs), expected, atol=1e-4)
+    np.testing.assert_allclose(predict_beams(result.model, {"radar": inputs["radar"]})[1], expected[1], atol=1e-4)
+
+
+def test_kernel_leaves_out_a_sensor_that_most_rows_lack():
+    samples = render_samples(CONFIG, 300)
+    samples.inputs["camera"][20:] = np.nan
+    model, inputs = fit_rounds(create_trainer(CONFIG, samples), 3).model, {"radar": TEST_SAMPLES.inputs["radar"]}
+
+    scores = [
+        score_model(CONFIG, item, replace(TEST_SAMPLES, inputs=inputs)).beam
+        for item in (remove_kernel_heads(model), model)
+    ]
+
+    assert scores[1] > scores[0] + 5
+
+
+def test_exported_model_includes_both_kernel_heads(result, tmp_path):
+    inputs = {sensor: readings[:5].astype(np.float32) for sensor, readings in TEST_SAMPLES.inputs.items()}
+    inputs["radar"][2] = np.nan
+    export_model(CONFIG, result.model, tmp_path / "model.pt2")
+
+    outputs = torch.export.load(tmp_path / "model.pt2").module()(
+        {key: torch.tensor(inputs[key]) for key in CONFIG.sensors}
+    )
+
+    np.testing.assert_allclose(outputs["beam"].numpy(), predict_beams(result.model, inputs), atol=1e-4)
+
+
+def test_deleted_samples_leave_the_model_in_the_next_round():
+    samples = render_samples(CONFIG, 150)
+    samples.labels["beam"][100:] = np.roll(samples.labels["beam"][100:], 11, axis=1)
+    trainer, remaining = create_trainer(CONFIG, samples), samples.select_rows(slice(100))
+    private = fit_rounds(trainer, 4).model.private
+
+    trainer.add_samples(replace(remaining, is_replacement=True))
+    model = fit_rounds(trainer, 1, private).model
+
+    assert {len(model.private[key]) for key in list_keys(model, KERNEL_KEY_PREFIX) if "centres" in key} == {100}
+    expected = score_model(CONFIG, fit_rounds(create_trainer(CONFIG, remaining), 5).model, TEST_SAMPLES).beam
+    assert score_model(CONFIG, fit_rounds(trainer, 4, model.private).model, TEST_SAMPLES).beam > expected - 3
+    trainer.add_samples(replace(samples.select_rows(slice(0)), is_replacement=True))
+    assert fit_rounds(trainer, 1, model.private).model.private == {}
+
+
+def test_frozen_refit_keeps_the_stepped_weights(result):
+    trainer = create_trainer(CONFIG, render_samples(CONFIG, 600))
+
+    model = fit_rounds(trainer, 2, result.model.private, TrainingPlan(is_frozen=True)).model
+
+    keys = list_keys(result.model, STEPPED_KEY_PREFIX)
+    assert keys and all(model.private[key] is result.model.private[key] for key in keys)
+
+
+def test_kernel_drops_out_where_the_linear_head_suffices():
+    config = build_config(("position",), ("beam",))
+    models = [
+        item.model
+        for item in run_rounds(create_trainer(config, render_samples(config, 600)), create_encoders(config), 40)
+    ]
+
+    assert list_keys(models[0], KERNEL_KEY_PREFIX)
+    assert not list_keys(models[-1], (KERNEL_KEY_PREFIX, STEPPED_KEY_PREFIX))
+
+
+def test_checkpoint_does_not_grow_with_the_samples(result):
+    larger = fit_rounds(create_trainer(CONFIG, render_samples(CONFIG, 2_000)), 2).model
+    assert len(encode_arrays(larger.private)) == len(encode_arrays(result.model.private)) < 400_000
+
+
+def test_identical_readings_give_finite_predictions():
+    samples = render_samples(CONFIG, 60)
+    inputs = {
+        sensor: readings[np.arange(60) % 2] + np.float32(1e-7) * readings for sensor, readings in samples.inputs.items()
+    }
+    model = fit_rounds(create_trainer(CONFIG, replace(samples, inputs=inputs)), 3).model
+
+    assert all(np.isfinite(array).all() for array in model.private.values())
+    assert np.isfinite(predict_beams(model)).all()

@@ -64,7 +64,9 @@ def test_request_that_breaks_the_encoder_does_not_fail_its_batch(failure):
         batcher, results = PredictionBatcher(config), []
         for rows in readings:
             batcher.submit_request(
-                model, SimpleNamespace(task="beam", inputs={"position": rows}, row_count=1), results.append
+                model,
+                SimpleNamespace(task="beam", inputs={"position": rows}, input_format="", row_count=1),
+                results.append,
             )
         await asyncio.sleep(0)
         return results

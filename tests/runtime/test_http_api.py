@@ -157,7 +157,7 @@ def test_requests_past_the_queue_limit_are_refused(node, row_count, limit):
     with open_reader(node.config.data_directory) as reader:
         model = restore_model(node.config, reader.load_checkpoint())
     request = InferenceRequest(
-        None, "beam", "scores", {"position": np.ones((row_count, 2), np.float32)}, row_count, True, 0, 0
+        None, "beam", "scores", {"position": np.ones((row_count, 2), np.float32)}, row_count, True, 0, 0, "position"
     )
 
     async def predict(batcher):
@@ -201,7 +201,9 @@ def test_a_raw_binary_request_is_ambiguous_with_two_sensors(node):
 
 @pytest.mark.parametrize(("is_short_of_cpu", "expected_pass_count"), [(False, 3), (True, 1)])
 def test_requests_wait_for_each_other_only_while_training_is_short_of_cpu(is_short_of_cpu, expected_pass_count):
-    request = InferenceRequest(None, "beam", "scores", {"position": np.ones((1, 2), np.float32)}, 1, True, 0, 0)
+    request = InferenceRequest(
+        None, "beam", "scores", {"position": np.ones((1, 2), np.float32)}, 1, True, 0, 0, "position"
+    )
     model, results = ModelState({}, {}), asyncio.Queue()
 
     async def send_requests():

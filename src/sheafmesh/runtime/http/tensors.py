@@ -77,7 +77,7 @@ class InferenceRequest(msgspec.Struct, frozen=True):
     is_binary_output: bool
     class_count: int
     missing_row_count: int
-    input_format: str = ""  # Equal for requests whose `inputs` can be concatenated.
+    input_format: str  # Equal for requests whose `inputs` can be concatenated.
 
 
 class _BinaryLayout(NamedTuple):

@@ -83,3 +83,13 @@ A small vehicle is below the noise of a sketch, so every fixed sensor has one la
 loss had another cause: the 3% radius needs dense sums, so it still uses 32. Positions (0.82) and `district` (1.00) did
 not change. On seed 3, one ray-traced radar with 24 rows counts 8. The count is repeated only when a sixteenth of the
 rows has changed.
+
+## Effect on the datasets
+
+`python benchmarks/lockstep.py SCENARIO --rounds 10 20`, points at round 20, seeds 1 to 3, with the linear head. The
+second row has this buffer and the frames of format version 3. Two near-equal designs differ by about 0.5 on one seed.
+
+| | `district` | ray-traced city | real cameras | real lidar |
+| --- | --- | --- | --- | --- |
+| release 0.2.0 | 81.0 | 59.7 | 96.1 | 30.8 |
+| now | 80.8 | 60.0 | 96.1 | 30.8 |

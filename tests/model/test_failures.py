@@ -124,3 +124,20 @@ def test_sample_that_breaks_an_adapter_is_isolated():
 
     assert "beam" in result.model.private and "position" in result.updates
     assert result.failed_reading_count == len(BAD_ROWS)
+
+
+class RowDroppingEncoder(InPlaceEncoder):
+    def forward(self, readings):
+        return super().forward(readings[readings[:, 0, 0] != BAD_VALUE])
+
+
+def test_samples_for_which_an_encoder_returns_no_row_are_isolated():
+    config = build_position_config(RowDroppingEncoder)
+    samples = render_bad_samples(config)
+
+    results = run_rounds(create_trainer(config, samples), create_encoders(config), 2)
+
+    assert sum(result.failed_reading_count for result in results) == len(BAD_ROWS)
+    assert results[-1].updates["position"].delta.any()
+    with pytest.raises(EncoderError):
+        Predictor(config).predict(results[-1].model, "beam", samples.inputs)

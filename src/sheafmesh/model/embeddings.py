@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.readings import has_variable_length
-from sheafmesh.model.failures import isolate_failures
+from sheafmesh.model.failures import EncoderError, isolate_failures
 from sheafmesh.model.fusion import fuse_embeddings, stack_embeddings
 from sheafmesh.model.heads import solve_ridge
 from sheafmesh.model.layers import LAYER_COUNT, find_last_layer, run_encoder, sketch_rows
@@ -164,4 +164,6 @@ def _embed_rows(rows: SensorRows, weights: FloatArray, indices: RowIndices) -> F
     with torch.no_grad():
         run = partial(encoder.resume_pass, rows.load_features(indices), len(indices))
         outputs, hidden = run_encoder(run, find_last_layer(encoder.module))
+    if outputs.shape != (expected_shape := (len(indices), rows.embedding_size)):
+        raise EncoderError(f"the outputs have shape {tuple(outputs.shape)}, expected {expected_shape}")
     return torch.cat([stack_embeddings([outputs]), hidden[:, None]], dim=1).numpy()

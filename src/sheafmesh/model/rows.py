@@ -47,7 +47,7 @@ class SensorRows:
         first_row: int = 0,
         previous: "SensorRows | None" = None,
     ) -> None:
-        self.first_row = first_row
+        self.first_row, self.embedding_size = first_row, config.fleet.embedding_size
         self.is_usable: NDArray[np.bool_] = find_usable_rows(config, samples, sensor)
         self.state = private.get(get_state_key(sensor))
         self.failures: FailedRows = previous.failures if previous else FailedRows(config.id, sensor)

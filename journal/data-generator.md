@@ -65,3 +65,56 @@ nodes with few labels. And a neighbour's own blockage head is already a good gue
 ## Cost
 
 Rendering 2,000 samples takes 8 ms for radar alone and 32 ms for all four sensors, on one core of an AMD EPYC.
+
+## Synthetic scenes
+
+A site's sensors face a street. Each sample is an independent scene:
+
+- The user's car drives in the far lane at 4 to 9 m/s.
+- A truck, and in 30% of scenes a second one, drives the other way in the near lane at 3 to 7 m/s.
+- The antenna is an 8-element linear array with 32 beams. It receives the line of sight and one wall reflection.
+- A truck, or the site's fixed obstacle, attenuates the line of sight by 15 dB. The reflection is then the best path.
+
+| label | shape | content |
+| --- | --- | --- |
+| `beam` | 32 | Received power per beam, linear, with a maximum of 1 |
+| `blockage` | 8 | 1 if the line of sight is cut after 0.1, 0.2, ... 0.8 s; about 34% of scenes |
+
+| sensor | shape | reading | noise |
+| --- | --- | --- | --- |
+| `camera` | 2 x 5 x 32 | Two grey frames, 0.2 s apart | Pixel noise, light level, a background per site |
+| `lidar` | 2 x 2 x 40 | Two scans of inverse depth, one plane per lane | Range noise, 10% of returns lost |
+| `radar` | 8 x 32 | A velocity-azimuth map | Bin noise, echoes that fluctuate and weaken with range |
+| `position` | 3 x 4 | Each vehicle's reported position and velocity | 0.4 m and 0.7 m/s; 10% of trucks report nothing |
+
+## Sites
+
+Each site parameter is the sum of the area's mean, a smooth field over the area (correlation length 0.35 of its width)
+and per-node noise. The table gives standard deviations. Nodes are told none of the values, and no sensor sees the
+antenna's yaw, its offset or the obstacle, so each head must learn them from labels.
+
+| parameter | mean | between areas | field | per node |
+| --- | --- | --- | --- | --- |
+| antenna yaw, rad | 0 | 0.16 | 0.11 | `yaw_noise_rad` |
+| antenna offset along the street, m | 0 | 0.8 | 0.5 | 0.1 |
+| distance to the road, m | 12 | 0.8 | 0.5 | 0.2 |
+| distance from the road to the wall, m | 9 | 1.0 | 0.7 | 0.2 |
+| wall reflectance | 0.12 | 0.02 | 0.01 | 0.005 |
+| obstacle bearing, x / y | 0 | 0.35 | 0.22 | 0.02 |
+
+Adjacent beams are about 0.06 rad apart. With `codebook_count` above 1, each node has a random vendor, and every vendor
+but the first numbers its beams in a random order. A `drift` event interpolates the six parameters toward a new draw.
+
+The generator is frozen: `tests/testbed/test_scenes.py` pins its output. After a change, measure every baseline again.
+
+## Model size
+
+`parameter_count` sets the width of four MLP encoders with two hidden layers each. The count includes both heads and the
+fusion. The readings have the same shape at every size.
+
+| `parameter_count` | embedding | inputs averaged into one | example width |
+| --- | --- | --- | --- |
+| 1,500 and up | 8 | 8 | 9 at 2,000 |
+| 5,000 and up | 16 | 4 | |
+| 12,000 and up | 32 | 2 | |
+| 30,000 and up | 48 | 1 | 78 at 0.1M, 1,006 at 5M |

@@ -82,3 +82,20 @@ seeds 0 and 1. The published mean is 44.8.
 The first sheaf gained nothing. Fifty consecutive samples predict each other, so a node's held-out loss is low and no
 neighbour can lower it, while all that is to be gained lies in beams for which the node has no label. The final sheaf
 also discounts autocorrelated rows. We report the consecutive assignment because that is what a node records.
+
+## Real processes, while listed peers exchanged whole heads
+
+That exchange is gone; [sheaf-sections.md](sheaf-sections.md) has what remains of its gain.
+
+`python benchmarks/deepsense.py DIRECTORY --splits drive --round-count 60 --round-seconds 1.6` trains real node processes
+over loopback, with no request load. A row takes 15 minutes and up to 2 cores, and runs with different `--host` loopback
+addresses can share a machine. `all labels` is one node with 60% of the drives. For `alone` and `mesh`, that data is cut into
+nodes of 50 consecutive samples, which list each other in [`shared_antenna_peer_ids`](../docs/sheaf.md).
+Figures are top-1 in percent on other drives, as the mean of seeds 101, 102 and 103.
+
+| scenario | all labels | nodes | alone | mesh | gain by seed |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 50.3 | 27 | 14.4 | 38.9 | +23.5, +29.7, +20.4 |
+| 2 | 45.3 | 36 | 13.8 | 29.6 | +15.3, +16.8, +15.3 |
+| 3 | 34.6 | 17 | 18.5 | 31.1 | +11.3, +13.8, +12.4 |
+| 8 | 44.5 | 48 | 32.7 | 42.1 | +11.0, +6.4, +10.6 |

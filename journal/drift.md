@@ -150,3 +150,48 @@ Two false alarms showed elsewhere:
   report returns, and one displaced label confirmed itself on 5 of 9 seeds beside an unchanged neighbour. The test had
   used one seed, on which it did not. With the discount of a clique of the node's degree it is 0 of 9, and the scores
   beside a turned neighbour are the same.
+
+## Evidence for a rotation
+
+The node checks an estimated rotation on the labels after it. It fits a head on the older labels, with and without the
+shift, and compares the power that the two heads' picks would have received.
+
+| case | least z-score of the gain | least labels after the turn |
+| --- | --- | --- |
+| Up to 32 labels that arrived after the node's first model | not checked | 1 |
+| A turn among the initial samples, or more labels | 1.5 | 6 |
+| An unconfirmed beam order | 2.4 | 6 |
+
+The order is confirmed if the three strongest beams are adjacent in most labels. Beam indices never confirm it.
+The node stores with its model which samples are initial and which are recent, so a restart keeps both.
+
+## Figures with linear heads
+
+```sh
+python benchmarks/drift_heads.py
+python -m benchmarks.task_study.drift DIRECTORY --round-count 48
+```
+
+The first gives the beam score of 100 simulated nodes on seeds 101 to 103, with fixed central encoders, 60 rounds after
+the drift unless stated. `alone` has no report, and in `reported` every node has one, even where nothing changed.
+`oracle` knows the new geometry of each node that has a new label.
+
+| case | uncorrected | alone | reported | oracle |
+| --- | --- | --- | --- | --- |
+| no drift, 0.05 labels a round | 88.5 | 88.5 | 88.4 | 88.5 |
+| fraction 0.2, 0.1 labels a round | 68.1 | 76.0 | 84.6 | 86.2 |
+| fraction 0.5, 0.05 labels a round | 27.4 | 56.6 | 72.3 | 76.2 |
+| fraction 1, 0.05 labels a round, 3 codebooks | 13.2 | 51.7 | 63.4 | 71.4 |
+| fraction 1, 2 labels a round | 41.9 | 82.2 | 82.2 | 81.2 |
+| fraction 1 over 61 rounds, 0.5 labels a round, 20 rounds later | 18.0 | 73.8 | 73.9 | 77.0 |
+
+The second feeds the DeepSense 6G drives of unchanged sites to a node in recorded order, on the same seeds. The beam
+correction changes no score there. The blockage correction costs 0.5 points of F1 on average, and 10 at worst.
+
+## Edits of the samples
+
+A deletion or a relabelling reloads the buffer, and all rows get new numbers. The correction was indexed by number, so it
+vanished until the next scheduled estimate, up to 8 rounds later: one deleted old sample took a node from 79 points to 1.
+Carrying the corrected labels over would keep a correction that rests on the deleted labels. So the estimate is now due in
+the round of the edit, and reports and arrival rounds follow the remaining rows by their digests. With 8 deletions, the
+lowest of 32 probes was 80.2, against 81.2 before them. That round's local steps see uncorrected labels, as after a restart.

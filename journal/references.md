@@ -126,3 +126,18 @@ and 20 points behind there, so it is now trained for earlier rounds only where i
 Giving each `central` run four threads in a phase of its own was tried on 24 nodes with 5M parameters and 8 cores. It
 took 117 s and 755 CPU s, against 91 s and 429 CPU s with one thread per run, and the score then depended on the core
 count (87.6 against 87.8). It was removed. With a warm cache the same references take 3 CPU s, the imports included.
+
+## The references on `district`, with linear heads
+
+`python benchmarks/calibration.py scenarios/district.toml 101 102 103` trains both references on 100 simulated nodes
+with 0.1M parameters. Each cell is `product`'s `local` / `central`; `plain` has 47.5 / 71.8 points on all nodes.
+
+| nodes | points | beam | blockage |
+| --- | --- | --- | --- |
+| all | 63.7 / 87.0 | 64.0 / 88.5 | 64.5 / 85.8 |
+| under 50 labels | 53.8 / 84.5 | 50.0 / 84.8 | 57.8 / 84.4 |
+| over 500 labels | 90.8 / 92.5 | 93.9 / 95.7 | 87.7 / 89.4 |
+| lidar only | 64.0 / 85.3 | 69.5 / 89.5 | 61.7 / 83.3 |
+| radar only | 55.9 / 86.1 | 55.0 / 86.6 | 56.0 / 85.7 |
+| position only | 59.2 / 80.5 | 53.2 / 78.1 | 63.5 / 82.0 |
+| a constant answer | | 16.6 | 51.3 |

@@ -146,7 +146,7 @@ def test_kernel_drops_out_where_the_linear_head_suffices():
     config = build_config(("position",), ("beam",))
     models = [
         item.model
-        for item in run_rounds(create_trainer(config, render_samples(config, 600)), create_encoders(config), 40)
+        for item in run_rounds(create_trainer(config, render_samples(config, 2_000)), create_encoders(config), 40)
     ]
 
     assert list_keys(models[0], KERNEL_KEY_PREFIX)

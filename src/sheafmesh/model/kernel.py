@@ -27,13 +27,16 @@ class KernelParameters:
     amplitudes: tuple[float, ...] = (1.0, 0.3, 0.1)  # The prior's a, by layer.
     max_centre_count: int = 192  # Inducing points, and rows for the tuning.
     jitter: float = 1e-3
-    prior_precision: float = 2.0
+    prior_precision: float = 0.7
     learning_rate: float = 0.15
     moment_rates: tuple[float, float] = (0.4, 0.1)
     # After n rounds on the same samples, the tuning has taken this many times sqrt(n) steps.
     first_step_count: int = 8
     # The kernel's weight rises from 0 to 1 while it raises the explained variance by 1 to 2 times this fraction.
     min_variance_gain: float = 0.03
+    min_explained_fraction: float = 0.25
+    # The encoders memorise a small node's rows, which hides the kernel's gain. It is credited this over the row count.
+    prior_row_count: float = 12.0
     retry_interval_rounds: int = 32  # At most, for a kernel of weight 0.
 
 

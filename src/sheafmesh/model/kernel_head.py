@@ -46,11 +46,14 @@ class KernelFit(NamedTuple):
         return outputs + self.fit.features[rows, : self.prior_head.shape[1]] @ self.prior_head.T
 
     def compute_weight(self, linear: HeadFit) -> float:
-        """Return the kernels' share of the outputs, from the variance that this one explains beyond `linear`."""
+        """Return the kernels' weight in the outputs, from the variance that this one explains beyond `linear`."""
         targets = linear.targets[self.is_complete]
-        linear_error = np.square(linear.held_out_outputs[self.is_complete] - targets).mean()
-        error = np.square(self.predict_held_out() - targets).mean()
-        gain = (linear_error - error) / max(targets.var(axis=0).mean() - linear_error, 1e-30)
+        outputs = (targets.mean(axis=0), linear.held_out_outputs[self.is_complete], self.predict_held_out())
+        variance, linear_error, error = (float(np.square(values - targets).mean()) for values in outputs)
+        gain = (linear_error - error) / max(
+            variance - linear_error, PARAMETERS.min_explained_fraction * variance, 1e-30
+        )
+        gain += PARAMETERS.prior_row_count / len(self.is_complete)
         return float(np.clip(np.nan_to_num(gain) / PARAMETERS.min_variance_gain - 1, 0, 1))
 
     def encode_arrays(self, prefix: str, scale: FloatArray, added_head: FloatArray) -> dict[str, FloatArray]:

@@ -114,13 +114,15 @@ def _store_samples(host: Host, batch: SampleBatch) -> None:
 
 
 def _check_gain(run: Run, labelling_round: int, result: SeedResult) -> None:
-    """Compare the cut-off node's last scores before its new labels with those `learning_rounds` later."""
+    """Compare the cut-off node's best score before its new labels with its last ones `learning_rounds` later.
+
+    The mean of its earlier scores would credit the new labels with what it was still learning from the old ones.
+    """
     index = run.deployment.city.index_by_id["learner-0"]
     scores = sorted((score.round, score.metrics["points"]) for score in run.observations.scores if score.node == index)
-    before, after = (
-        fmean([points for number, points in scores if number <= last_round][-BASELINE_SCORE_COUNT:])
-        for last_round in (labelling_round, labelling_round + SCHEDULE.learning_rounds)
-    )
+    before = max([points for number, points in scores if number <= labelling_round][-BASELINE_SCORE_COUNT:])
+    last_round = labelling_round + SCHEDULE.learning_rounds
+    after = fmean([points for number, points in scores if number <= last_round][-BASELINE_SCORE_COUNT:])
     if after < before + MIN_GAIN_POINTS:
         detail = f"scored {before:.1f} points before {SCHEDULE.new_label_count} new labels and {after:.1f} after them"
         result.failures.append(f"learning: in round {labelling_round}, the cut-off node {detail}")

@@ -160,3 +160,14 @@ def test_rows_without_the_large_sensor_are_loaded_and_buffered_within_the_byte_l
 
     for batch in (loaded, buffer.samples):
         assert 1_900 < sum(array.nbytes for array in (*batch.inputs.values(), *batch.labels.values())) <= 2_000
+
+
+def test_column_major_labels_give_the_same_samples():
+    buffers, (_, samples) = [], create_samples(5)
+    for order in "CF":
+        buffers.append(buffer := SampleBuffer(CONFIG))
+        buffer.add_samples(
+            SampleBatch(samples.inputs, {name: rows.copy(order) for name, rows in samples.labels.items()})
+        )
+
+    np.testing.assert_equal(*(dict(buffer.samples.labels) for buffer in buffers))

@@ -51,7 +51,7 @@ def compute_row_digests(arrays: Iterable[Readings]) -> NDArray[np.uint64]:
     """Return a digest of each row of the float `arrays` together."""
     rows = np.concatenate([array.reshape(len(array), math.prod(array.shape[1:])) for array in arrays], axis=1)
     rows = np.where(np.isnan(rows), np.nan, rows + 0.0)  # One bit pattern each for NaN and for zero.
-    return np.frombuffer(b"".join(hashlib.blake2b(row.data, digest_size=8).digest() for row in rows), "<u8")
+    return np.frombuffer(b"".join(hashlib.blake2b(row.tobytes(), digest_size=8).digest() for row in rows), "<u8")
 
 
 def _draw_weights(value_count: int) -> NDArray[np.float64]:

@@ -9,6 +9,7 @@ needs the packages onnxruntime and onnxscript. The roofline reads each byte of t
 import argparse
 import time
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from functools import partial
 
 import numpy as np
@@ -86,7 +87,9 @@ def main():
     parser.add_argument("--onnx", action="store_true")
     options = parser.parse_args()
     torch.set_num_threads(1)
-    print("| model | rows | roofline, us | module, warm / cold us | program | recording, ms | ONNX Runtime |")
+    print(
+        "| model | rows | roofline, us | module, warm / cold us | program | recording, new model: ms | ONNX Runtime |"
+    )
     for name in options.models:
         config, model, readings = train_model(name, options.sample_count)
         byte_count = sum(array.nbytes for array in [*model.encoders.values(), *model.private.values()])
@@ -97,11 +100,14 @@ def main():
                 for _ in range(CALLS_BEFORE_RECORDING):
                     accelerated.predict(model, "beam", inputs)
                 start_time = time.perf_counter()
-            recording_ms = 1e3 * (time.perf_counter() - start_time)
+            recorded_time = time.perf_counter()
+            for _ in range(10):
+                accelerated.predict(model := replace(model), "beam", inputs)
+            setup_ms = f"{1e3 * (recorded_time - start_time):.0f}, {1e2 * (time.perf_counter() - recorded_time):.0f}"
             cells = [name, row_count, round(byte_count / options.bandwidth_gb_s / 1e3)]
             cells += [measure_call(partial(item.predict, model, "beam", inputs)) for item in (plain, accelerated)]
             onnx = measure_onnx(plain._get_module(model, inputs, ("beam",)), inputs) if options.onnx else ""
-            print(f"| {' | '.join(map(str, cells))} | {recording_ms:.0f} | {onnx} |", flush=True)
+            print(f"| {' | '.join(map(str, cells))} | {setup_ms} | {onnx} |", flush=True)
 
 
 if __name__ == "__main__":

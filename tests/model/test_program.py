@@ -4,7 +4,8 @@ import torch
 from torch import nn
 from torch.nn import functional
 
-from sheafmesh.model.program import Program
+from sheafmesh.model import native
+from sheafmesh.model.program import Program, WeightStore
 
 ROW_SHAPE = (4, 6, 7)
 GENERATOR = torch.Generator().manual_seed(0)
@@ -44,13 +45,24 @@ FUNCTIONS = {
 }
 
 
-@pytest.mark.parametrize("row_count", [1, 4])
+def record_program(function, row_count, tensors, store):
+    examples = {"x": np.zeros((row_count, *ROW_SHAPE), np.float32)}
+    return Program(lambda inputs: function(inputs["x"]), examples, tensors, store)
+
+
+@pytest.fixture(autouse=True, params=["installed executor", "NumPy alone"])
+def select_executor(request, monkeypatch):
+    if request.param == "NumPy alone":
+        monkeypatch.setattr(native, "LIBRARY", None)
+
+
+@pytest.mark.parametrize("row_count", [1, 6])
 @pytest.mark.parametrize("name", FUNCTIONS)
 def test_program_repeats_the_function_on_other_inputs(name, row_count):
     function, rng = FUNCTIONS[name], np.random.default_rng(0)
-    program = Program(lambda inputs: function(inputs["x"]), {"x": np.zeros((row_count, *ROW_SHAPE), np.float32)}, {})
+    program = record_program(function, row_count, [], WeightStore([]))
 
-    inputs = [rng.standard_normal((count, *ROW_SHAPE), np.float32) for count in (row_count, 1, row_count)]
+    inputs = [rng.standard_normal((count, *ROW_SHAPE), np.float32) for count in (row_count, 1, row_count + 2)]
     outputs = [program.run_steps({"x": values}) for values in inputs]
 
     for values, actual in zip(inputs, outputs, strict=True):
@@ -62,23 +74,30 @@ def test_program_repeats_the_function_on_other_inputs(name, row_count):
     [
         lambda x: x if x.sum() > 0 else -x,
         lambda x: x[x > 0],
-        lambda x: x * max(x.tolist()[0]),
+        lambda x: x * max(x.flatten().tolist()),
         lambda x: torch.tensor(np.sin(x)),
+        lambda x: x * float(MATRIX.sum()),
     ],
 )
 def test_function_that_depends_on_the_values_is_refused(function):
     with pytest.raises(ValueError, match="by the inputs' values"):
-        Program(lambda inputs: function(inputs["x"]), {"x": np.ones((1, 3), np.float32)}, {})
+        record_program(function, 1, [MATRIX], WeightStore([MATRIX]))
 
 
-def test_program_keeps_its_weights_when_the_module_gets_others():
-    layer, values = nn.Sequential(nn.Linear(3, 3), nn.LayerNorm(3)), np.eye(3, dtype=np.float32)
-    program, expected = (
-        Program(lambda inputs: layer(inputs["x"]), {"x": values}, {}),
-        layer(torch.tensor(values)).detach(),
-    )
+def test_programs_follow_the_weights_in_their_store_and_not_the_module():
+    module = nn.Sequential(nn.Conv2d(4, 2, 1), nn.Linear(7, 40), nn.LayerNorm(40)).requires_grad_(False)
+    tensors, values = list(module.parameters()), draw_tensor(3, *ROW_SHAPE)
 
-    for parameter in layer.parameters():
-        parameter.data = torch.zeros(parameter.shape)
+    def function(x):
+        weight = module[1].weight
+        return (weight[:, 0] * 2).expand(len(x), 2, 6, 40).clone().add_(module(x) @ (weight @ weight.T).tanh() / 9)
 
-    np.testing.assert_allclose(program.run_steps({"x": values}), expected.numpy(), atol=1e-5)
+    store = WeightStore(tensors)
+    programs, expected = [record_program(function, count, tensors, store) for count in (1, 4)], function(values)
+    for _ in range(2):
+        for tensor in tensors:
+            tensor.copy_(draw_tensor(*tensor.shape))
+        for program in programs:
+            np.testing.assert_allclose(program.run_steps({"x": values.numpy()}), expected.numpy(), atol=1e-5)
+        store.load_tensors(tensors)
+        expected = function(values)

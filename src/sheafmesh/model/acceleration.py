@@ -1,109 +1,152 @@
-"""Decides which requests get a `Program`, and checks each program against the module.
+"""Decides which requests get a `Program`, and checks each program against the module for every model.
 
-A program belongs to one model and one format of request. Nothing of it outlives the model, so it cannot be stale.
+A model with the structure of the previous one keeps its programs, which get the new weights. The module answers the
+first request for each program, and the program is used only if it gives the same result.
 """
 
 import logging
 from collections import Counter
 from collections.abc import Callable, Hashable, Mapping
 from concurrent.futures import Executor, Future
+from contextlib import suppress
+from dataclasses import dataclass, field
 
 import numpy as np
-import torch
-from torch import Tensor
+from torch import Tensor, nn
 
 from sheafmesh.data.readings import MAX_READING_MAGNITUDE
 from sheafmesh.model.cost import Cost
-from sheafmesh.model.network import NodeModel
-from sheafmesh.model.program import PackedWeights, Program
+from sheafmesh.model.program import Program, WeightStore
 from sheafmesh.model.state import ModelState
 from sheafmesh.storage.types import FloatArray, Readings
 
-# Recording and checking a program takes about as long as this many calls of the module.
-CALLS_BEFORE_RECORDING = 8
+# Recording a program takes about as long as this many calls of the module.
+CALLS_BEFORE_RECORDING = 10
 # A program keeps all its activations. In a pass with more of them, the module's overhead is negligible.
 _MAX_ACTIVATION_BYTES = 2**21
-_MAX_FORMAT_COUNT = 32
+_MAX_FORMAT_COUNT = 16
+_ROW_COUNTS = (1, 4, 16)
 _TOLERANCE = 1e-4
+_BASE_ATTRIBUTES = frozenset(vars(nn.Module()))
 
 _logger = logging.getLogger(__name__)
 
+Inputs = Mapping[str, Readings]
 # Returns the calling thread's module for a model, the sensors of some inputs, and tasks.
-ModuleLoader = Callable[[ModelState, Mapping[str, Readings], tuple[str, ...]], NodeModel]
+ModuleLoader = Callable[[ModelState, Inputs, tuple[str, ...]], nn.Module]
+
+
+@dataclass
+class _Family:
+    """The programs for one format of request and one structure of module. The fields are by their row counts.
+
+    `verdicts` says whether a program has given the module's result for the current model, which `store` holds.
+    """
+
+    structure: Hashable
+    store: WeightStore
+    futures: dict[int, Future[Program | None]] = field(default_factory=dict)
+    verdicts: dict[int, bool] = field(default_factory=dict)
+
+    def run_program(self, capacity: int, inputs: Inputs) -> FloatArray | None:
+        """Return None if the recording has failed, or on any error, which the module then reports."""
+        with suppress(Exception):
+            if (program := self.futures[capacity].result()) and np.isfinite(values := program.run_steps(inputs)).all():
+                return values
+        return None
+
+    def is_reusable(self, structure: Hashable) -> bool:
+        """A recording in progress reads `store`, and a program that has failed a check is recorded again."""
+        is_recorded = all(future.done() for future in self.futures.values())
+        return structure == self.structure and is_recorded and all(self.verdicts.values())
 
 
 class ProgramCache:
-    """One thread's programs for the latest model. `executor` records them while that thread goes on with the module."""
+    """One thread's programs. `executor` records them while that thread goes on with the module."""
 
-    def __init__(self, load_module: ModuleLoader, executor: Executor) -> None:
-        self._load_module, self._executor = load_module, executor
+    def __init__(self, load_module: ModuleLoader, get_row_cost: Callable[[Inputs], Cost], executor: Executor) -> None:
+        self._load_module, self._get_row_cost, self._executor = load_module, get_row_cost, executor
         self._model: ModelState | None = None
-        self._programs: dict[Hashable, Future[Program | None]] = {}
-        self._packed_weights: PackedWeights = {}
+        self._families: dict[Hashable, _Family] = {}
+        self._previous_families: dict[Hashable, _Family] = {}
         self._call_counts: Counter[Hashable] = Counter()
-        self._previous_call_counts: Counter[Hashable] = Counter()
 
-    def run_program(self, model: ModelState, task: str, inputs: Mapping[str, Readings]) -> FloatArray | None:
-        """Return the module's result to rounding error, or None if there is no program for these inputs."""
+    def predict(self, model: ModelState, task: str, inputs: Inputs, run_module: Callable[[], FloatArray]) -> FloatArray:
+        """Return the result of `run_module` for the dense `inputs`, to rounding error, or raise its error."""
         if model is not self._model:
-            self._model, self._programs, self._packed_weights = model, {}, {}
-            self._previous_call_counts, self._call_counts = self._call_counts, Counter()
-        key = _get_format(task, inputs)
-        if (future := self._programs.get(key)) is None:
-            return None
-        self._call_counts[key] += 1
-        return program.run_steps(inputs) if future.done() and (program := future.result()) else None
+            self._model, self._previous_families, self._families = model, self._families, {}
+            self._call_counts.clear()
+        key = (task, are_readings_complete(inputs), *[(name, x.shape[1:], x.dtype) for name, x in inputs.items()])
+        if len(row_counts := set(map(len, inputs.values()))) != 1 or not (row_count := row_counts.pop()):
+            return run_module()
+        capacity = next((count for count in _ROW_COUNTS if count >= row_count), _ROW_COUNTS[-1])
+        is_checked = (family := self._families.get(key)) is not None and family.verdicts.get(capacity)
+        if family and is_checked and (values := family.run_program(capacity, inputs)) is not None:
+            return values
+        values = run_module()
+        if self._get_row_cost(inputs).activation_bytes * capacity <= _MAX_ACTIVATION_BYTES:
+            self._prepare_program(model, task, inputs, values, (key, capacity))
+        return values
 
-    def record_call(self, model: ModelState, task: str, inputs: Mapping[str, Readings], row_cost: Cost) -> None:
-        """Count a call that the module has answered, and start a recording once its format is frequent."""
-        key = _get_format(task, inputs)
-        has_capacity = key in self._call_counts or len(self._call_counts) < _MAX_FORMAT_COUNT
-        activation_bytes = row_cost.activation_bytes * _round_rows(next(iter(inputs.values())))
-        if key in self._programs or not has_capacity or activation_bytes > _MAX_ACTIVATION_BYTES:
+    def _prepare_program(
+        self, model: ModelState, task: str, inputs: Inputs, expected: FloatArray, pair: tuple[Hashable, int]
+    ) -> None:
+        """Take the next step toward a checked program: reuse the previous model's, record one, or check it."""
+        key, capacity = pair
+        if pair in self._call_counts or len(self._call_counts) < _MAX_FORMAT_COUNT:
+            self._call_counts[pair] += 1
+        is_frequent = self._call_counts[pair] >= CALLS_BEFORE_RECORDING
+        if key not in self._families and (is_frequent or key in self._previous_families):
+            module, previous = self._load_module(model, inputs, (task,)), self._previous_families.pop(key, None)
+            structure, tensors = _describe_module(module)
+            if previous and previous.is_reusable(structure):
+                previous.store.load_tensors(tensors)
+                self._families[key] = _Family(structure, previous.store, previous.futures)
+            elif is_frequent:
+                self._families[key] = _Family(structure, WeightStore(tensors))
+        if (family := self._families.get(key)) is None or capacity in family.verdicts:
             return
-        self._call_counts[key] += 1
-        if max(self._call_counts[key], self._previous_call_counts[key]) >= CALLS_BEFORE_RECORDING:
-            rows = {name: np.resize(item, (_round_rows(item), *item.shape[1:])) for name, item in inputs.items()}
-            self._programs[key] = self._executor.submit(self._record_program, model, task, rows, self._packed_weights)
+        if (future := family.futures.get(capacity)) is None and is_frequent:
+            rows = {name: np.resize(item, (capacity, *item.shape[1:])) for name, item in inputs.items()}
+            family.futures[capacity] = self._executor.submit(self._record_program, model, task, rows, family.store)
+        elif future and future.done() and (values := family.run_program(capacity, inputs)) is not None:
+            family.verdicts[capacity] = np.allclose(values, expected, _TOLERANCE, _TOLERANCE)
 
-    def _record_program(
-        self, model: ModelState, task: str, inputs: Mapping[str, Readings], packed_weights: PackedWeights
-    ) -> Program | None:
-        """Record on random values, and return the program if it gives the module's result for `inputs`."""
+    def _record_program(self, model: ModelState, task: str, inputs: Inputs, store: WeightStore) -> Program | None:
+        """Record on random values, so that the check also shows whether the program reads its inputs."""
         is_complete, generator = are_readings_complete(inputs), np.random.default_rng(0)
-
-        def run_module(tensors: dict[str, Tensor]) -> Tensor:
-            outputs: Tensor = module(tensors, is_complete)[task]
-            return outputs
-
+        examples = {name: (2 * generator.random(item.shape)).astype(item.dtype) for name, item in inputs.items()}
         try:
             module = self._load_module(model, inputs, (task,))
-            examples = {name: (2 * generator.random(item.shape)).astype(item.dtype) for name, item in inputs.items()}
-            program = Program(run_module, examples, packed_weights)
-            with torch.no_grad():
-                expected = run_module({name: torch.from_numpy(item.copy()) for name, item in inputs.items()}).numpy()
-            if np.allclose(program.run_steps(inputs), expected, _TOLERANCE, _TOLERANCE):
-                return program
-            _logger.debug("the program of task %s differs from the module by over %g", task, _TOLERANCE)
+            tensors = _describe_module(module)[1]
+            return Program(lambda rows: module(rows, is_complete)[task], examples, tensors, store)
         except Exception:  # The layers are the user's choice, and the module itself has worked.
-            _logger.debug("the module of task %s has no program", task, exc_info=True)
-        return None
+            _logger.info("predictions of task %s run without a program", task, exc_info=True)
+            return None
 
 
-def are_readings_complete(inputs: Mapping[str, Readings]) -> bool:
+def _describe_module(module: nn.Module) -> tuple[Hashable, list[Tensor]]:
+    """Return all that the operators of a pass may depend on, other than the values of the tensors, and the tensors."""
+    parts: list[object] = []
+    tensors: dict[int, Tensor] = {}
+    for layer in module.modules():
+        attributes = {name: value for name, value in vars(layer).items() if name not in _BASE_ATTRIBUTES}
+        for name, value in (attributes | layer._parameters | layer._buffers).items():
+            if isinstance(value, Tensor):
+                tensors[id(value)] = value
+                parts.append((name, value.shape, value.dtype, len(tensors)))
+            elif isinstance(value, np.ndarray):
+                parts.append((name, value.tobytes()))
+            elif isinstance(value, int | float | str | slice | list | tuple):
+                parts.append((name, repr(value)))
+        parts.append((type(layer), *layer._modules))
+    return tuple(parts), list(tensors.values())
+
+
+def are_readings_complete(inputs: Inputs) -> bool:
     """Return True only if every reading is usable. A fast sufficient condition: padding with NaN also gives False."""
     for readings in inputs.values():
         values = readings if readings.dtype.char in "fd" else readings.astype(np.float32)
         if not np.vdot(values, values) <= MAX_READING_MAGNITUDE**2:
             return False
     return True
-
-
-def _get_format(task: str, inputs: Mapping[str, Readings]) -> Hashable:
-    formats = [(name, _round_rows(item), item.shape[1:], item.dtype) for name, item in inputs.items()]
-    return (task, are_readings_complete(inputs), *formats)
-
-
-def _round_rows(readings: Readings) -> int:
-    """Return the row count of the program for `readings`, a power of four, so that a model needs few programs."""
-    return 1 << ((len(readings) - 1).bit_length() + 1 & ~1)

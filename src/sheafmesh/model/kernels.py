@@ -1,32 +1,56 @@
-"""NumPy equivalents of frequent ATen operators, as calls whose arguments are all bound in advance.
+"""Frequent ATen operators as sequences of a few NumPy functions on fixed arrays.
 
 A builder takes the operator's result array and then its arguments, with arrays in place of tensors. The result may be
 the first argument. A builder returns no step for a case that it leaves to PyTorch.
 """
 
 from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 Array = NDArray[Any]
-Steps = list[Callable[[], object]]
 
 
-def _build_ufunc(ufunc: np.ufunc, result: Array, *operands: Array | float) -> Steps:
-    """Scalars get their dtype now, and axes of length 1 are removed, which spares NumPy an iterator in most calls."""
-    dtype = np.result_type(*operands)
-    arrays = [item if isinstance(item, np.ndarray) else np.array(item, dtype) for item in operands]
-    views = [item.reshape(()) if item.size == 1 else np.broadcast_to(item, result.shape).squeeze() for item in arrays]
-    return [partial(ufunc, *views, out=result.squeeze())]
+class Step(NamedTuple):
+    """The call `function(*operands, out=result)`."""
+
+    function: Callable[..., object]
+    result: Any
+    operands: tuple[Any, ...]
 
 
-def build_copy(result: Array, values: Array) -> Steps:
-    """Cast as PyTorch does."""
-    return [partial(result.__setitem__, ..., values)]
+@dataclass(frozen=True)
+class Reduction:
+    """Reduces one non-negative `axis` with `ufunc`, and keeps it with length 1."""
+
+    ufunc: np.ufunc
+    axis: int
+
+    def __call__(self, values: Array, out: Array) -> None:
+        self.ufunc.reduce(values, self.axis, out=out, keepdims=True)
+
+
+Steps = list[Step]
+
+
+def copy_values(values: Array, out: Array) -> None:
+    """Broadcast and cast as PyTorch does."""
+    out[...] = values
+
+
+def _build_ufunc(function: Callable[..., object], result: Array, *operands: Array | float) -> Steps:
+    """A scalar gets the dtype that NumPy would give it."""
+    arrays = [item if isinstance(item, np.ndarray) else np.array(item, np.result_type(*operands)) for item in operands]
+    return [Step(function, result, tuple(arrays))]
+
+
+build_copy = partial(_build_ufunc, copy_values)
+_build_product = partial(_build_ufunc, np.matmul)
 
 
 def _build_sum(ufunc: np.ufunc, result: Array, first: Array, second: Array | float, alpha: float = 1) -> Steps:
@@ -42,7 +66,9 @@ def _build_clamp(result: Array, values: Array, low: float | None = None, high: f
 
 
 def _build_where(result: Array, condition: Array, selected: Array, other: Array) -> Steps:
-    return [*build_copy(result, other), partial(np.copyto, result, selected, "unsafe", condition)]
+    return _build_ufunc(
+        lambda *operands, out: copy_values(np.where(*operands), out), result, condition, selected, other
+    )
 
 
 def _build_lerp(result: Array, start: Array, end: Array, weight: Array | float) -> Steps:
@@ -52,11 +78,11 @@ def _build_lerp(result: Array, start: Array, end: Array, weight: Array | float) 
 
 
 def _build_reduction(ufunc: np.ufunc, result: Array, values: Array, axes: Sequence[int], keep: bool = False) -> Steps:
-    if ufunc is np.add and len(axes) == 1 and values.dtype == result.dtype:
-        vectors = np.moveaxis(values, axes[0], -1)
-        ones = np.ones(vectors.shape[-1], values.dtype)
-        return [partial(np.matmul, vectors, ones, result.squeeze(axes[0]) if keep else result)]
-    return [partial(ufunc.reduce, values, tuple(axes) or None, out=result, keepdims=keep)]
+    if len(axes) != 1 or values.dtype != result.dtype:
+        return []
+    return _build_ufunc(
+        Reduction(ufunc, axes[0] % values.ndim), result if keep else np.expand_dims(result, axes), values
+    )
 
 
 def _build_softmax(result: Array, values: Array, axis: int, _half_to_float: bool) -> Steps:
@@ -68,10 +94,6 @@ def _build_softmax(result: Array, values: Array, axis: int, _half_to_float: bool
         *_build_reduction(np.add, reduced, result, [axis], True),
         *_build_ufunc(np.divide, result, result, reduced),
     ]
-
-
-def _build_product(result: Array, rows: Array, matrix: Array) -> Steps:
-    return [partial(np.matmul, rows, matrix, result)]
 
 
 def _build_linear(result: Array, bias: Array, rows: Array, matrix: Array, beta: float = 1, alpha: float = 1) -> Steps:
@@ -108,7 +130,7 @@ def _build_convolution(result: Array, images: Array, filters: Array, bias: Array
     return [
         *build_copy(interior, images),
         *build_copy(columns, windows),
-        partial(np.matmul, filters.reshape(len(filters), -1), *matrices),
+        *_build_product(matrices[1], filters.reshape(len(filters), -1), matrices[0]),
         *_build_ufunc(np.add, result, product, 0 if bias is None else bias[:, None, None]),
     ]
 

@@ -40,7 +40,7 @@ class Predictor:
     def __init__(self, config: NodeConfig, executor: Executor | None = None) -> None:
         """With an `executor`, which records programs, `predict` is faster for one thread's many small calls."""
         self._config = config
-        self._programs = ProgramCache(self._get_module, executor) if executor else None
+        self._programs = ProgramCache(self._get_module, self.get_row_cost, executor) if executor else None
         self._get_cost = lru_cache(partial(get_row_cost, config))
         self._executor = executor
         self._thread = _ThreadState()
@@ -64,13 +64,11 @@ class Predictor:
         predictor, inputs = self.select_predictor(model, inputs)
         if predictor is not self:
             return predictor.predict(model, task, inputs)
-        values = self._programs.run_program(model, task, inputs) if self._programs else None
-        if values is not None and np.isfinite(values).all():
-            return values
-        values = self._run_chunks(self._get_module(model, inputs, (task,)), inputs)[task]
-        if self._programs:
-            self._programs.record_call(model, task, inputs, self.get_row_cost(inputs))
-        return values
+
+        def run_module() -> FloatArray:
+            return self._run_chunks(self._get_module(model, inputs, (task,)), inputs)[task]
+
+        return self._programs.predict(model, task, inputs, run_module) if self._programs else run_module()
 
     def predict_tasks(self, model: ModelState, inputs: Mapping[str, Readings]) -> dict[str, FloatArray]:
         """Return `predict` for every task that has a head, from one pass through the encoders."""

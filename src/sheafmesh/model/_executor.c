@@ -1,0 +1,128 @@
+/* Runs a table of float32 array operations in one call. native.py builds the table, and owns the arrays. */
+
+#include <math.h>
+#include <stdint.h>
+
+#if defined(__x86_64__) && defined(__GLIBC__)
+#define FOR_EACH_CPU __attribute__((target_clones("avx512f", "fma", "default")))
+#else
+#define FOR_EACH_CPU
+#endif
+#define INLINE static inline __attribute__((always_inline))
+
+enum { AXIS_COUNT = 6, LAST = AXIS_COUNT - 1, PANEL_WIDTH = 32, TILE_HEIGHT = 4 };
+enum { PRODUCT, COPY, ADD, SUBTRACT, MULTIPLY, DIVIDE, MAXIMUM, MINIMUM, COPYSIGN, POWER, ABSOLUTE, EXP, LOG1P };
+
+typedef struct {
+    int64_t address, strides[AXIS_COUNT]; /* In bytes. */
+} Operand;
+
+typedef struct {
+    int64_t opcode, shape[AXIS_COUNT];
+    Operand result, first, second;
+} Instruction;
+
+INLINE int64_t get_stride(const Operand *operand, int axis) { return operand->strides[axis] / (int64_t)sizeof(float); }
+
+/* Multiplies `height` rows by one (depth, PANEL_WIDTH) panel, and stores the first `width` columns. */
+INLINE void multiply_tile(const Instruction *item, float *result, const float *rows, const float *panel,
+                          const int height, int64_t width) {
+    float sums[TILE_HEIGHT][PANEL_WIDTH];
+    int64_t row_stride = get_stride(&item->first, LAST - 2), depth_stride = get_stride(&item->first, LAST);
+    int64_t result_stride = get_stride(&item->result, LAST - 2), column_stride = get_stride(&item->result, LAST - 1);
+    for (int row = 0; row < height; row++)
+        for (int column = 0; column < PANEL_WIDTH; column++) sums[row][column] = 0;
+    for (int64_t depth = item->shape[LAST]; depth > 0; depth--, rows += depth_stride, panel += PANEL_WIDTH)
+#pragma GCC unroll 4
+        for (int row = 0; row < height; row++)
+            for (int column = 0; column < PANEL_WIDTH; column++)
+                sums[row][column] += rows[row * row_stride] * panel[column];
+    for (int row = 0; row < height; row++)
+        for (int64_t column = 0; column < width; column++)
+            result[row * result_stride + column * column_stride] = sums[row][column];
+}
+
+/* The last three axes are rows, columns and depth. `panels` is contiguous: (panels, depth, PANEL_WIDTH). */
+FOR_EACH_CPU static void multiply_matrices(const Instruction *item, float *result, const float *rows, const float *panels) {
+    int64_t row_count = item->shape[LAST - 2], column_count = item->shape[LAST - 1];
+    for (int64_t column = 0; column < column_count; column += PANEL_WIDTH, panels += item->shape[LAST] * PANEL_WIDTH) {
+        int64_t width = column_count - column < PANEL_WIDTH ? column_count - column : PANEL_WIDTH;
+        for (int64_t row = 0; row < row_count;) {
+            float *target = result + row * get_stride(&item->result, LAST - 2) + column * get_stride(&item->result, LAST - 1);
+            const float *source = rows + row * get_stride(&item->first, LAST - 2);
+            if (row + TILE_HEIGHT <= row_count) {
+                multiply_tile(item, target, source, panels, TILE_HEIGHT, width);
+                row += TILE_HEIGHT;
+            } else {
+                multiply_tile(item, target, source, panels, 1, width);
+                row++;
+            }
+        }
+    }
+}
+
+#define LOOP(result_stride, first_stride, second_stride, expression)                 \
+    for (int64_t index = 0; index < count; index++) {                                \
+        float x = first[index * (first_stride)], y = second[index * (second_stride)]; \
+        result[index * (result_stride)] = (expression);                              \
+        (void)y;                                                                     \
+    }
+
+/* The compiler vectorises the loops with constant strides. A result stride of 0 reduces `second` into `first`. */
+#define CASE(opcode, expression)                                         \
+    case opcode:                                                         \
+        if (result_stride == 0) {                                        \
+            float x = *first;                                            \
+            for (int64_t index = 0; index < count; index++) {            \
+                float y = second[index * second_stride];                 \
+                x = (expression);                                        \
+                (void)y;                                                 \
+            }                                                            \
+            *result = x;                                                 \
+        } else if (is_contiguous && second_stride == 1) {                \
+            LOOP(1, 1, 1, expression)                                    \
+        } else if (is_contiguous && second_stride == 0) {                \
+            LOOP(1, 1, 0, expression)                                    \
+        } else {                                                         \
+            LOOP(result_stride, first_stride, second_stride, expression) \
+        }                                                                \
+        break;
+
+/* Applies an elementwise operation along the last axis. As in NumPy, MAXIMUM and MINIMUM propagate NaN. */
+FOR_EACH_CPU static void map_values(const Instruction *item, float *result, const float *first, const float *second) {
+    int64_t count = item->shape[LAST], result_stride = get_stride(&item->result, LAST);
+    int64_t first_stride = get_stride(&item->first, LAST), second_stride = get_stride(&item->second, LAST);
+    int is_contiguous = result_stride == 1 && first_stride == 1;
+    switch (item->opcode) {
+        CASE(COPY, x)
+        CASE(ADD, x + y)
+        CASE(SUBTRACT, x - y)
+        CASE(MULTIPLY, x * y)
+        CASE(DIVIDE, x / y)
+        CASE(MAXIMUM, ((x > y) | (x != x)) ? x : y)
+        CASE(MINIMUM, ((x < y) | (x != x)) ? x : y)
+        CASE(COPYSIGN, copysignf(x, y))
+        CASE(POWER, powf(x, y))
+        CASE(ABSOLUTE, fabsf(x))
+        CASE(EXP, expf(x))
+        CASE(LOG1P, log1pf(x))
+    }
+}
+
+static void run_axis(const Instruction *item, int axis, float *result, const float *first, const float *second) {
+    int inner_axis = item->opcode == PRODUCT ? LAST - 2 : LAST;
+    while (axis < inner_axis && item->shape[axis] == 1) axis++;
+    if (axis == inner_axis) {
+        (item->opcode == PRODUCT ? multiply_matrices : map_values)(item, result, first, second);
+        return;
+    }
+    for (int64_t index = 0; index < item->shape[axis]; index++)
+        run_axis(item, axis + 1, result + index * get_stride(&item->result, axis),
+                 first + index * get_stride(&item->first, axis), second + index * get_stride(&item->second, axis));
+}
+
+void run_instructions(const Instruction *items, int64_t count) {
+    for (const Instruction *item = items; item < items + count; item++)
+        run_axis(item, 0, (float *)(intptr_t)item->result.address, (const float *)(intptr_t)item->first.address,
+                 (const float *)(intptr_t)item->second.address);
+}

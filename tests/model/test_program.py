@@ -25,6 +25,7 @@ FUNCTIONS = {
     "bounds": lambda x: x.clamp(-0.5, 0.5) + x.clamp(max=0) + x.clamp_min(0.1).copysign(x) + x.tanh(),
     "selection": lambda x: x.where(x > 0, 2) + x.log().where(~x.log().isnan(), x).lerp(x, 0.3) + (x <= 1),
     "reductions": lambda x: x.sum(1) + x.sum((2, 3), True)[:, 0] + x.amax(1) + x.sum(-1, True)[:, 1] + x.mean(1),
+    "exponential": lambda x: ((40 * x).exp() + 1e-30).log() + (x.log().exp() + (x / 0).exp()),
     "softmax": lambda x: (100 * x).softmax(1) + x.softmax(-1) + x.sigmoid(),
     "products": lambda x: functional.linear(x, MATRIX, MATRIX[:, 0]) + x @ MATRIX.T + (x @ x.mT)[..., :5],
     "vector product": lambda x: x @ MATRIX[0],

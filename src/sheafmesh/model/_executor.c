@@ -2,6 +2,7 @@
 
 #include <math.h>
 #include <stdint.h>
+#include <string.h>
 
 #if defined(__x86_64__) && defined(__GLIBC__)
 #define FOR_EACH_CPU __attribute__((target_clones("avx512f", "fma", "default")))
@@ -61,6 +62,19 @@ FOR_EACH_CPU static void multiply_matrices(const Instruction *item, float *resul
     }
 }
 
+/* Unlike expf, it vectorises: e^x = 2^n e^r with |r| <= ln(2) / 2, and Taylor's series for e^r. It underflows to 0. */
+INLINE float compute_exponential(float x) {
+    const float rounder = 0x1.8p23f, ln2_high = 0x1.62e4p-1f, ln2_low = (float)(M_LN2 - 0x1.62e4p-1);
+    float shifted = x * (float)M_LOG2E + rounder, n = shifted - rounder, r = x - n * ln2_high - n * ln2_low, sum = 1, power;
+    uint32_t bits;
+#pragma GCC unroll 7
+    for (int order = 7; order > 0; order--) sum = 1 + sum * r * (1.0f / order);
+    memcpy(&bits, &shifted, sizeof bits); /* Its lowest bits are n. */
+    bits = (bits + 126) << 23;
+    memcpy(&power, &bits, sizeof power);
+    return x < -86.0f ? 0 : x > 89.0f ? INFINITY : 2 * sum * power;
+}
+
 #define LOOP(result_stride, first_stride, second_stride, expression)                 \
     for (int64_t index = 0; index < count; index++) {                                \
         float x = first[index * (first_stride)], y = second[index * (second_stride)]; \
@@ -104,7 +118,7 @@ FOR_EACH_CPU static void map_values(const Instruction *item, float *result, cons
         CASE(COPYSIGN, copysignf(x, y))
         CASE(POWER, powf(x, y))
         CASE(ABSOLUTE, fabsf(x))
-        CASE(EXP, expf(x))
+        CASE(EXP, compute_exponential(x))
         CASE(LOG1P, log1pf(x))
     }
 }

@@ -1,13 +1,13 @@
 """Decides which requests get a `Program`, and checks each program against the module for every model.
 
 A model with the structure of the previous one keeps its programs, which get the new weights. The module answers the
-first request for each program, and the program is used only if it gives the same result.
+first request, and each program is used only if it gives the same result.
 """
 
 import logging
 from collections import Counter
 from collections.abc import Callable, Hashable, Mapping
-from concurrent.futures import Executor, Future
+from concurrent.futures import Executor, Future, wait
 from contextlib import suppress
 from dataclasses import dataclass, field
 
@@ -25,7 +25,7 @@ CALLS_BEFORE_RECORDING = 10
 # A program keeps all its activations. In a pass with more of them, the module's overhead is negligible.
 _MAX_ACTIVATION_BYTES = 2**21
 _MAX_FORMAT_COUNT = 16
-_ROW_COUNTS = (1, 4, 16)
+_ROW_COUNTS = (1, 4, 8)
 _TOLERANCE = 1e-4
 _BASE_ATTRIBUTES = frozenset(vars(nn.Module()))
 
@@ -38,7 +38,7 @@ ModuleLoader = Callable[[ModelState, Inputs, tuple[str, ...]], nn.Module]
 
 @dataclass
 class _Family:
-    """The programs for one format of request and one structure of module. The fields are by their row counts.
+    """The programs for one format of request and one structure of module, by their row counts.
 
     `verdicts` says whether a program has given the module's result for the current model, which `store` holds.
     """
@@ -55,21 +55,33 @@ class _Family:
                 return values
         return None
 
+    def list_unchecked_programs(self) -> list[int]:
+        """Return the row counts of the finished recordings that have no verdict."""
+        return [count for count, future in self.futures.items() if count not in self.verdicts and future.done()]
+
+    def check_programs(self, inputs: Inputs, expected: FloatArray) -> None:
+        """Give each finished recording its verdict, from the last row of `inputs`."""
+        for capacity in self.list_unchecked_programs():
+            values = self.run_program(capacity, {name: rows[[-1] * capacity] for name, rows in inputs.items()})
+            self.verdicts[capacity] = values is not None and np.allclose(values, expected[-1], _TOLERANCE, _TOLERANCE)
+
     def is_reusable(self, structure: Hashable) -> bool:
         """A recording in progress reads `store`, and a program that has failed a check is recorded again."""
-        is_recorded = all(future.done() for future in self.futures.values())
-        return structure == self.structure and is_recorded and all(self.verdicts.values())
+        return structure == self.structure and all(
+            future.done() and (self.verdicts.get(count, True) or not future.result())
+            for count, future in self.futures.items()
+        )
 
 
 class ProgramCache:
-    """One thread's programs. `executor` records them while that thread goes on with the module."""
+    """One thread's programs. `executor` records them, so that the request that starts a recording does not wait."""
 
     def __init__(self, load_module: ModuleLoader, get_row_cost: Callable[[Inputs], Cost], executor: Executor) -> None:
         self._load_module, self._get_row_cost, self._executor = load_module, get_row_cost, executor
         self._model: ModelState | None = None
         self._families: dict[Hashable, _Family] = {}
         self._previous_families: dict[Hashable, _Family] = {}
-        self._call_counts: Counter[Hashable] = Counter()
+        self._call_counts: Counter[tuple[Hashable, int]] = Counter()
 
     def predict(self, model: ModelState, task: str, inputs: Inputs, run_module: Callable[[], FloatArray]) -> FloatArray:
         """Return the result of `run_module` for the dense `inputs`, to rounding error, or raise its error."""
@@ -80,37 +92,39 @@ class ProgramCache:
         if len(row_counts := set(map(len, inputs.values()))) != 1 or not (row_count := row_counts.pop()):
             return run_module()
         capacity = next((count for count in _ROW_COUNTS if count >= row_count), _ROW_COUNTS[-1])
-        is_checked = (family := self._families.get(key)) is not None and family.verdicts.get(capacity)
-        if family and is_checked and (values := family.run_program(capacity, inputs)) is not None:
-            return values
-        values = run_module()
-        if self._get_row_cost(inputs).activation_bytes * capacity <= _MAX_ACTIVATION_BYTES:
-            self._prepare_program(model, task, inputs, values, (key, capacity))
+        if (pair := (key, capacity)) in self._call_counts or len(self._call_counts) < _MAX_FORMAT_COUNT:
+            self._call_counts[pair] += 1
+        is_frequent, values = self._call_counts[pair] >= CALLS_BEFORE_RECORDING, None
+        if (family := self._families.get(key)) and family.verdicts.get(capacity):
+            values = family.run_program(capacity, inputs)
+        elif family and not family.verdicts:
+            wait(family.futures.values())  # Passes of the module would compete for the GIL, and delay it tenfold.
+        elif family and not family.list_unchecked_programs() and any(family.verdicts.values()):
+            values = family.run_program(max(count for count, verdict in family.verdicts.items() if verdict), inputs)
+        if values is None:
+            values = run_module()
+            if family := family or self._create_family(model, task, inputs, key, is_frequent):
+                family.check_programs(inputs, values)
+        is_due = is_frequent and family is not None and capacity not in family.futures
+        if family and is_due and self._get_row_cost(inputs).activation_bytes * capacity <= _MAX_ACTIVATION_BYTES:
+            rows = {name: item[[0] * capacity] for name, item in inputs.items()}
+            family.futures[capacity] = self._executor.submit(self._record_program, model, task, rows, family.store)
         return values
 
-    def _prepare_program(
-        self, model: ModelState, task: str, inputs: Inputs, expected: FloatArray, pair: tuple[Hashable, int]
-    ) -> None:
-        """Take the next step toward a checked program: reuse the previous model's, record one, or check it."""
-        key, capacity = pair
-        if pair in self._call_counts or len(self._call_counts) < _MAX_FORMAT_COUNT:
-            self._call_counts[pair] += 1
-        is_frequent = self._call_counts[pair] >= CALLS_BEFORE_RECORDING
-        if key not in self._families and (is_frequent or key in self._previous_families):
-            module, previous = self._load_module(model, inputs, (task,)), self._previous_families.pop(key, None)
-            structure, tensors = _describe_module(module)
-            if previous and previous.is_reusable(structure):
-                previous.store.load_tensors(tensors)
-                self._families[key] = _Family(structure, previous.store, previous.futures)
-            elif is_frequent:
-                self._families[key] = _Family(structure, WeightStore(tensors))
-        if (family := self._families.get(key)) is None or capacity in family.verdicts:
-            return
-        if (future := family.futures.get(capacity)) is None and is_frequent:
-            rows = {name: np.resize(item, (capacity, *item.shape[1:])) for name, item in inputs.items()}
-            family.futures[capacity] = self._executor.submit(self._record_program, model, task, rows, family.store)
-        elif future and future.done() and (values := family.run_program(capacity, inputs)) is not None:
-            family.verdicts[capacity] = np.allclose(values, expected, _TOLERANCE, _TOLERANCE)
+    def _create_family(
+        self, model: ModelState, task: str, inputs: Inputs, key: Hashable, is_frequent: bool
+    ) -> _Family | None:
+        """Take over the previous model's programs if they fit, or else start without any if `key` is frequent."""
+        previous = self._previous_families.pop(key, None)
+        if not (previous or is_frequent) or self._get_row_cost(inputs).activation_bytes > _MAX_ACTIVATION_BYTES:
+            return None
+        structure, tensors = _describe_module(self._load_module(model, inputs, (task,)))
+        if previous and previous.is_reusable(structure):
+            previous.store.load_tensors(tensors)
+            self._families[key] = _Family(structure, previous.store, previous.futures)
+        elif is_frequent:
+            self._families[key] = _Family(structure, WeightStore(tensors))
+        return self._families.get(key)
 
     def _record_program(self, model: ModelState, task: str, inputs: Inputs, store: WeightStore) -> Program | None:
         """Record on random values, so that the check also shows whether the program reads its inputs."""

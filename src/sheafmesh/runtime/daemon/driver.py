@@ -37,7 +37,7 @@ from sheafmesh.storage.types import Commit, SampleBatch
 logger = logging.getLogger(__name__)
 
 BOOT_ID_BYTES = 8
-LEASE_TIMEOUT_ROUNDS = 0.4
+LEASE_TIMEOUT_ROUNDS = 0.6
 TIMER_RESOLUTION_SECONDS = 0.001
 # A stopping node abandons a round whose training takes longer. The next start repeats it from the last commit.
 STOP_TIMEOUT_SECONDS = 2.0

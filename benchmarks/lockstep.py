@@ -2,9 +2,9 @@
 
 A scenario's nodes run the production `Trainer`, `FactorCodec` and outer optimizer in lockstep. Sums travel up a
 shortest-path tree and are requantised wherever two meet. The sheaf is off, and the scenario's faults are ignored
-except those that change samples. The output is one JSON line with the mean score by round.
+except those that change samples. The output is one JSON line with the mean scores by round.
 
-    python benchmarks/lockstep.py scenarios/district.toml --seed 1 --constant sync.outer._MOMENTUM=0.8
+    python benchmarks/lockstep.py scenarios/district.toml --seed 1 --constant sync.plan.PARAMETERS.step_size=0.6
 """
 
 import argparse
@@ -21,6 +21,7 @@ import networkx as nx
 import numpy as np
 import torch
 
+from sheafmesh.allocator import configure_allocator
 from sheafmesh.model.encoders import create_initial_weights, get_encoder_layout
 from sheafmesh.model.state import EncoderUpdate, ModelState, TrainingPlan
 from sheafmesh.model.trainer import Trainer
@@ -28,6 +29,7 @@ from sheafmesh.sync import outer, privacy
 from sheafmesh.sync.feedback import ErrorFeedback
 from sheafmesh.sync.log.labels import LabelSummary
 from sheafmesh.sync.lowrank import Factor, FactorCodec, needs_fine_encoding
+from sheafmesh.sync.plan import compute_step_plan
 from sheafmesh.sync.progress import Progress
 from sheafmesh.sync.snapshot import decode_snapshot, encode_snapshot
 from sheafmesh.testbed import scoring
@@ -41,7 +43,6 @@ UNCOMPRESSED_BYTES = 10**9
 class PartialSum:
     factor: Factor
     weight: int
-    labels: LabelSummary
     contributor_count: int = 1
 
     def add(self, other: "PartialSum | None") -> "PartialSum":
@@ -51,7 +52,6 @@ class PartialSum:
         return PartialSum(
             self.factor + other.factor,
             self.weight + other.weight,
-            self.labels.merge(other.labels),
             contributor_count,
         )
 
@@ -79,19 +79,20 @@ class EncoderLog:
         self.late_depth = np.quantile(holder_depths, 1 - options.late_fraction)
         self.late_sum: PartialSum | None = None
         self.snapshot = b""
-        self.progress = Progress()
+        self.progress, self.labels = Progress(), LabelSummary()
 
     def build_contribution(self, index: int, update: EncoderUpdate) -> PartialSum | None:
         """Return the holder's factor, if its privacy budget allows one."""
         snr = math.inf if self.options.no_privacy else self.accounts[index].compute_snr(update, self.basis)
-        if not snr:
+        self.labels = self.labels.merge(LabelSummary.from_update(update, snr, self.accounts[index].exposure > 0))
+        if not snr or not update.label_count:
             return None
         self.accounts[index].charge_contribution(snr, self.basis)
         self.feedback[index].compute_residual()
         weighted_update = self.feedback[index].add_residual(privacy.discount_weight(update, snr), self.basis)
         delta, weight = outer.weigh_update(weighted_update)
         factor = privacy.add_noise(self.codec.project(delta, self.basis), snr, self.codec, self.basis, self.rng)
-        return PartialSum(factor, weight, LabelSummary.from_update(update, snr))
+        return PartialSum(factor, weight)
 
     def append_entry(self, contributions: dict[int, PartialSum]) -> None:
         """Sum the round's contributions. Those from beyond `late_depth` count in the next entry."""
@@ -100,11 +101,11 @@ class EncoderLog:
         total = total.add(self.late_sum) if total else self.late_sum
         self.late_sum = self.sum_along_tree(late)
         codec, basis, index, encoded = self.codec, self.basis, self.basis.index + 1, b""
+        self.progress = self.labels.advance_progress(self.progress, total.weight if total else 0)
+        self.labels = LabelSummary()
         if total:
-            self.progress = total.labels.advance_progress(self.progress, total.weight)
-            encoded = outer.build_entry_factor(
-                codec, total.factor, total.weight, basis, self.progress, pretrained_fraction=self.pretrained_fraction
-            )
+            plan = compute_step_plan(self.progress, weight=total.weight)
+            encoded = outer.build_entry_factor(codec, total.factor, total.weight, basis, plan, self.pretrained_fraction)
         self.replica = outer.apply_entry(self.replica, codec, encoded, basis, self.progress)
         if index % self.options.snapshot_interval == 0:
             self.snapshot = encode_snapshot(self.replica, codec.layout, self.snapshot)
@@ -152,7 +153,7 @@ class Fleet:
                 trainer.add_samples(self.deployment.samples.render_round_samples(index, round_number))
             served = {sensor: self.logs[sensor].replica.served_weights for sensor in config.sensors}
             trained = {sensor: self.logs[sensor].replica.weights for sensor in config.sensors}
-            is_refining = round_number >= outer.REFINING_INDEX
+            is_refining = all(compute_step_plan(self.logs[sensor].progress).is_refining for sensor in config.sensors)
             start_seconds = time.process_time()
             result = trainer.train_round(served, self.models[index].private, None, TrainingPlan(trained, is_refining))
             self.training_seconds += time.process_time() - start_seconds
@@ -163,12 +164,15 @@ class Fleet:
         for sensor, log in self.logs.items():
             log.append_entry(contributions[sensor])
 
-    def score_nodes(self, round_number: int, sample_count: int) -> dict[int, float]:
-        points = {}
+    def score_nodes(self, round_number: int, sample_count: int) -> dict[str, float]:
+        """Return the means of `points` and of `top_1` on the test rows, over the nodes that have them."""
+        scores = []
         for index in self.scored:
-            samples = self.deployment.samples.render_validation_samples(index, round_number, sample_count)
-            points[index] = scoring.score_model(self.configs[index], self.models[index], samples).points
-        return points
+            evaluation = self.deployment.samples.get_evaluation(self.configs[index], round_number)
+            samples = evaluation.render_test_samples().select_rows(slice(sample_count))
+            scores.append(vars(scoring.score_model(self.configs[index], self.models[index], samples)))
+        values = {name: [score[name] for score in scores if name in score] for name in ("points", "top_1")}
+        return {name: round(float(np.mean(items)), 2) for name, items in values.items() if items}
 
 
 def parse_options() -> argparse.Namespace:
@@ -183,7 +187,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--scored-node-count", type=int, default=100)
     parser.add_argument("--scored-sample-count", type=int, default=500)
     parser.add_argument("--no-privacy", action="store_true", help="as with encoder.privacy=off")
-    parser.add_argument("--constant", action="append", default=[], metavar="MODULE.NAME=VALUE")
+    parser.add_argument("--constant", "-c", action="append", default=[], metavar="MODULE.NAME=VALUE")
     return parser.parse_args()
 
 
@@ -198,22 +202,17 @@ def override_constant(assignment: str) -> None:
 
 def main() -> None:
     options = parse_options()
+    configure_allocator()
     torch.set_num_threads(1)
     for assignment in options.constant:
         override_constant(assignment)
-    fleet, curve, groups = Fleet(options), {}, defaultdict(list)
+    fleet, curve = Fleet(options), {}
     for round_number in range(max(options.rounds) + 1):
         fleet.run_round(round_number)
         if round_number in options.rounds:
-            points = fleet.score_nodes(round_number, options.scored_sample_count)
-            curve[round_number] = round(float(np.mean(list(points.values()))), 2)
-    for index, value in points.items():
-        groups[fleet.deployment.city.nodes[index].group.name].append(value)
-    result = {
-        "curve": curve,
-        "groups": {name: round(float(np.mean(values)), 2) for name, values in groups.items()},
-        "training_ms": round(1000 * fleet.training_seconds / len(fleet.trainers) / (round_number + 1), 2),
-    }
+            curve[round_number] = fleet.score_nodes(round_number, options.scored_sample_count)
+    training_ms = round(1000 * fleet.training_seconds / len(fleet.trainers) / (round_number + 1), 2)
+    result = {"curve": curve, "training_ms": training_ms}
     print(json.dumps(result))
 
 

@@ -18,6 +18,7 @@ from sheafmesh.model.rows import TrainingSet
 from sheafmesh.model.state import ModelState, TrainingPlan
 from sheafmesh.sync import outer
 from sheafmesh.sync.lowrank import FactorCodec
+from sheafmesh.sync.plan import compute_step_plan
 from sheafmesh.sync.progress import Progress
 from sheafmesh.testbed.scoring import score_model
 from tests.model.support import (
@@ -75,7 +76,7 @@ def run_lone_node(config, samples, round_count):
             codec.project(delta, basis),
             weight,
             basis,
-            progress,
+            compute_step_plan(progress, weight=weight),
             pretrained_fraction=outer.compute_pretrained_fraction(weights),
         )
         replica = outer.apply_entry(replica, codec, factor, basis, progress)

@@ -13,11 +13,10 @@ from sheafmesh.sync.outer import (
     Replica,
     apply_entry,
     build_entry_factor,
-    compute_max_rate,
-    compute_rate,
     expand_exactly,
     weigh_update,
 )
+from sheafmesh.sync.plan import compute_step_plan
 from sheafmesh.sync.progress import UNITS, Progress
 from sheafmesh.sync.snapshot import decode_snapshot, encode_snapshot
 
@@ -60,7 +59,7 @@ def train_log(steps):
     for index, (optimum, label_count) in enumerate(steps, 1):
         progress = progress.record_step(400, 400 * label_count // 1000, 400).record_labels(label_count)
         factor_sum = 400 * CODEC.project(0.3 * (optimum - replicas[-1].weights), basis)
-        factors.append(build_entry_factor(CODEC, factor_sum, 400, basis, progress))
+        factors.append(build_entry_factor(CODEC, factor_sum, 400, basis, compute_step_plan(progress)))
         replicas.append(apply_entry(replicas[-1], CODEC, factors[-1], basis, progress))
         basis = CODEC.derive_basis(factors[-1], index, TARGET_BYTES)
     return replicas, factors
@@ -72,7 +71,9 @@ def minimize_distance(optimum, entry_count):
 
 def take_step(delta, weight, progress=None, weights=None):
     basis, progress = CODEC.derive_basis(b"", 0, TARGET_BYTES), progress or create_progress(weight)
-    factor = build_entry_factor(CODEC, weight * CODEC.project(delta, basis), weight, basis, progress)
+    factor = build_entry_factor(
+        CODEC, weight * CODEC.project(delta, basis), weight, basis, compute_step_plan(progress, weight=weight)
+    )
     replica = Replica.create(0 * delta if weights is None else weights)
     return apply_entry(replica, CODEC, factor, basis, progress).weights
 
@@ -110,18 +111,6 @@ def test_the_log_converges_on_a_quadratic_and_serves_a_smoother_copy():
     assert served_step < 0.5 * step
 
 
-def test_the_rate_falls_to_a_positive_floor():
-    rates = [compute_rate(100, 100, index) for index in (1, 20, 100, 10**4, 10**9)]
-    assert rates[0] == 1 > rates[1] > rates[2] > rates[3] == rates[4] > 0
-
-
-def test_lag_limits_the_rate_of_a_long_log_only_and_never_to_zero():
-    assert compute_max_rate(mean_lag=0, step_count=200) == compute_max_rate(mean_lag=10, step_count=40) == 1
-    rates = [compute_max_rate(mean_lag=10, step_count=index) for index in (41, 60, 120, 10**9)]
-    assert compute_rate(100, 100, 41) > rates[0] > rates[1] > rates[2] == rates[3] > 0
-    assert compute_max_rate(0.05, step_count=200) == pytest.approx(4 * compute_max_rate(0.1, step_count=200))
-
-
 def test_an_entry_with_a_twentieth_of_the_usual_weight_steps_a_twentieth_as_far():
     usual, small = (take_step(draw_weights(1), weight, create_progress(400, 50)) for weight in (400, 20))
     assert np.linalg.norm(small) / np.linalg.norm(usual) == pytest.approx(0.05, rel=0.1)
@@ -143,7 +132,7 @@ def test_a_larger_matrix_of_the_same_rank_takes_a_larger_step():
     basis = codec.derive_basis(b"", 0, 400)
     delta = np.random.default_rng(0).normal(0, 0.01, codec.parameter_count).astype(np.float32)
     factor = codec.decode_factor(
-        build_entry_factor(codec, codec.project(delta, basis), 1, basis, create_progress(1)), basis
+        build_entry_factor(codec, codec.project(delta, basis), 1, basis, compute_step_plan(create_progress(1))), basis
     )
     large, small = (np.linalg.norm(part[1]) for part in codec.split_factor(factor, basis.shape))
     assert basis.shape.ranks[0] == basis.shape.ranks[1]
@@ -180,7 +169,9 @@ def test_the_step_of_the_largest_fleet_at_a_high_rank_is_accepted():
     codec = FactorCodec(((250, 250), (2, 498)))
     basis = codec.derive_basis(b"", 0, 10**5)
     delta = np.random.default_rng(0).normal(0, MAX_DELTA_RMS, codec.parameter_count).astype(np.float32)
-    factor = build_entry_factor(codec, 10**5 * codec.project(delta, basis), 10**5, basis, create_progress(10**5))
+    factor = build_entry_factor(
+        codec, 10**5 * codec.project(delta, basis), 10**5, basis, compute_step_plan(create_progress(10**5))
+    )
     assert (
         np.linalg.norm(apply_entry(Replica.create(0 * delta), codec, factor, basis, create_progress(10**5)).weights) > 5
     )

@@ -1,7 +1,7 @@
 """The outer optimizer: how contributions are weighted, how their sum becomes an entry, and how replicas apply it.
 
 The sequencer turns the summed factor into a step `U` with nearly equal singular values, as Muon (Jordan et al., 2024)
-and Dion (Ahn et al., 2025) do, and chooses a weight decay `d`. Every holder then computes
+and Dion (Ahn et al., 2025) do, and a weight decay `d`; `plan.py` has their sizes. Every holder then computes
 
     momentum = b momentum + U
     weights = (1 - d) weights + d (1 - f) anchor + U + b momentum
@@ -26,7 +26,6 @@ import numpy as np
 
 from sheafmesh.model.state import EncoderLayout, EncoderUpdate, split_matrices
 from sheafmesh.storage.types import FloatArray
-from sheafmesh.sync.averaging import compute_averaging_rate
 from sheafmesh.sync.lowrank import (
     MAX_DELTA_RMS,
     Basis,
@@ -36,25 +35,16 @@ from sheafmesh.sync.lowrank import (
     get_tag,
     join_arrays,
 )
+from sheafmesh.sync.plan import StepPlan, compute_step_plan
 from sheafmesh.sync.progress import Progress
 
 MAX_CONTRIBUTION_WEIGHT = 32
 # Clipping each element makes the fleet's running statistics a Huber estimate, which one node cannot move far.
 _MAX_DELTA_ELEMENT = 0.2
-# From this entry on the rate is so low that half the local steps cost under 0.2 points.
-REFINING_INDEX = 50
 
-# At a rate of 1: the singular value of each side of a rank-1 step, and the decay in a fleet of `_REFERENCE_WEIGHT`.
-_STEP_SIZE = 0.48
-_WEIGHT_DECAY = 0.07
 _MAX_WEIGHT_DECAY = 0.125
 # Pretrained weights take small steps, so small entries restore even less of their decay (journal/learning-core.md).
 _PRETRAINED_CAPACITY_EXPONENT = 2
-_REFERENCE_WEIGHT = 400
-_WEIGHT_DECAY_EXPONENT = 0.35
-# A larger fleet's mean is less noisy, so its step is larger, up to this multiple of `_REFERENCE_WEIGHT`.
-_STEP_WEIGHT_EXPONENT = 0.12
-_MAX_STEP_WEIGHT_RATIO = 8.0
 # Below this many factor values per parameter, entries are too small to restore what the full decay would remove.
 _FULL_DECAY_VALUE_SHARE = 0.09
 # An entry's tag is an index into this table, whose values are a sixteenth of an octave apart.
@@ -67,16 +57,6 @@ _MAX_SIZE_FACTOR = 1.5
 _VECTOR_STEP_SIZE = 0.5
 # One side of a matrix's step has a norm of at most 5.2 before it is quantised.
 _MAX_STEP_NORM = 8.0
-
-_FULL_RATE_ENTRY_COUNT = 8
-_RATE_EXPONENT = 0.7
-_MIN_SCHEDULED_RATE = 0.1
-# Above this mean lag of the holders, in entries, the rate is limited by its inverse square: lags have a long tail.
-_FULL_RATE_LAG = 0.02
-_MIN_LAGGING_RATE = 0.008
-# Up to this entry no lag limits the rate, since most accuracy is gained by then. The lowest limit then falls steeply.
-_UNLIMITED_ENTRY_COUNT = 40
-_LAGGING_RATE_EXPONENT = 4.0
 
 _MOMENTUM = 0.7
 # Anchored weights return to their average at this rate. It would otherwise follow them, and lose 2 points to noise.
@@ -119,59 +99,26 @@ def weigh_update(update: EncoderUpdate) -> tuple[FloatArray, int]:
     return delta * np.float32(weight * MAX_DELTA_RMS / max(rms, MAX_DELTA_RMS)), max(1, math.ceil(weight))
 
 
-def compute_rate(weight: int, mean_weight: float, step_count: int) -> float:
-    """Return the scale of step number `step_count`, at most 1, in a log whose steps have `mean_weight` on average.
-
-    The schedule falls to a floor, since a fleet trains for ever. An entry with a fraction of the usual weight, after a
-    failover or on the small side of a partition, steps that fraction as far.
-    """
-    return min(1.0, _compute_scheduled_rate(step_count) * weight / mean_weight)
-
-
-def compute_max_rate(mean_lag: float, step_count: int) -> float:
-    """Return the highest rate of step number `step_count` at which holders that are `mean_lag` entries behind agree."""
-    if step_count <= _UNLIMITED_ENTRY_COUNT or mean_lag <= _FULL_RATE_LAG:
-        return 1.0
-    decline = float((_UNLIMITED_ENTRY_COUNT / step_count) ** _LAGGING_RATE_EXPONENT)
-    min_rate = max(_compute_scheduled_rate(_UNLIMITED_ENTRY_COUNT) * decline, _MIN_LAGGING_RATE)
-    return max((_FULL_RATE_LAG / mean_lag) ** 2, min_rate)
-
-
 def compute_pretrained_fraction(initial_weights: FloatArray) -> float:
     """Return the fraction of an encoder's weights that are pretrained. In the flat vector they start at zero."""
     return float(np.mean(initial_weights == 0))
 
 
 def build_entry_factor(
-    codec: FactorCodec,
-    factor_sum: Factor,
-    weight: int,
-    basis: Basis,
-    progress: Progress,
-    max_rate: float = 1.0,
-    pretrained_fraction: float = 0.0,
+    codec: FactorCodec, factor_sum: Factor, weight: int, basis: Basis, plan: StepPlan, pretrained_fraction: float = 0.0
 ) -> bytes:
-    """Return an entry's encoded factor, from the sum on `basis` of contributions of total `weight` >= 1.
-
-    `progress` includes this step. A fleet with fewer labels gets a stronger weight decay.
-    """
-    mean_weight = progress.mean_weight
-    rate = min(compute_rate(weight, mean_weight, progress.step_count), max_rate)
-    fleet_factor = min(mean_weight / _REFERENCE_WEIGHT, _MAX_STEP_WEIGHT_RATIO) ** _STEP_WEIGHT_EXPONENT
-    step_size = progress.training_fraction * rate * _STEP_SIZE * fleet_factor
-    vector_step_size = progress.training_fraction * _VECTOR_STEP_SIZE * min(1.0, weight / mean_weight)
+    """Return an entry's encoded factor, from the sum on `basis` of contributions of total `weight` >= 1."""
     pieces = []
     parts = codec.split_factor(factor_sum / np.float32(weight), basis.shape)
     size_factors = _compute_size_factors(codec.layout)
     for shape, size_factor, part, subspace in zip(codec.layout, size_factors, parts, basis.subspaces, strict=True):
         if min(shape) == 1:
-            pieces.append(part[0] * np.float32(vector_step_size))
+            pieces.append(part[0] * np.float32(_VECTOR_STEP_SIZE * plan.vector_rate))
         else:
             sides = part if subspace is None else _remove_core(part[0], part[1], subspace)
-            pieces += [_flatten_spectrum(side, size_factor * step_size) for side in sides]
-    decay = rate * _WEIGHT_DECAY * (_REFERENCE_WEIGHT / mean_weight) ** _WEIGHT_DECAY_EXPONENT
-    decay *= _compute_entry_capacity(codec, basis) ** (1 + _PRETRAINED_CAPACITY_EXPONENT * pretrained_fraction)
-    tag = bisect_left(_WEIGHT_DECAYS, min(decay, _MAX_WEIGHT_DECAY))
+            pieces += [_flatten_spectrum(side, size_factor * plan.step_size) for side in sides]
+    capacity = _compute_entry_capacity(codec, basis) ** (1 + _PRETRAINED_CAPACITY_EXPONENT * pretrained_fraction)
+    tag = bisect_left(_WEIGHT_DECAYS, min(capacity * plan.weight_decay, _MAX_WEIGHT_DECAY))
     return codec.encode_step(join_arrays(pieces), basis, tag)
 
 
@@ -197,7 +144,8 @@ def apply_entry(
     weights += step
     weights += np.multiply(momentum, np.float32(_MOMENTUM), out=step)
     served_weights = np.subtract(weights, replica.served_weights, out=step)
-    served_weights *= np.float32(compute_averaging_rate(progress, _compute_entry_capacity(codec, basis)))
+    plan = compute_step_plan(progress, entry_capacity=_compute_entry_capacity(codec, basis))
+    served_weights *= np.float32(plan.averaging_rate)
     served_weights += replica.served_weights
     return Replica(weights, momentum, served_weights, anchor)
 
@@ -229,10 +177,6 @@ def _decay_weights(
 
 def _compute_entry_capacity(codec: FactorCodec, basis: Basis) -> float:
     return math.sqrt(min(1.0, basis.shape.value_count / codec.parameter_count / _FULL_DECAY_VALUE_SHARE))
-
-
-def _compute_scheduled_rate(step_count: int) -> float:
-    return float(max(min(1.0, _FULL_RATE_ENTRY_COUNT / step_count) ** _RATE_EXPONENT, _MIN_SCHEDULED_RATE))
 
 
 def _validate_step(parts: list[tuple[FloatArray, ...]], codec: FactorCodec) -> None:

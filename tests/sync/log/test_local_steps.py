@@ -1,7 +1,7 @@
 from sheafmesh.model.parameters import STEPS
 from sheafmesh.model.steps import LocalOptimizer
-from sheafmesh.sync.log import engine
-from tests.sync.log.support import create_line, run_round
+from sheafmesh.sync import plan
+from tests.sync.log.support import UNLIMITED_SAMPLE_COUNT, create_line, run_round
 
 
 def test_holders_take_fewer_local_steps_once_their_log_is_long(monkeypatch):
@@ -12,7 +12,7 @@ def test_holders_take_fewer_local_steps_once_their_log_is_long(monkeypatch):
         start_round(instance, weights, fusion, samples, step_count)
 
     monkeypatch.setattr(LocalOptimizer, "start_round", record_step_count)
-    monkeypatch.setattr(engine, "REFINING_INDEX", 5)
-    run_round(create_line(["camera"] * 2), 10)
+    monkeypatch.setattr(plan, "PARAMETERS", plan.PlanParameters(learning_step_count=4))
+    run_round(create_line(["camera"] * 2, sample_count=UNLIMITED_SAMPLE_COUNT), 10)
     assert step_counts[:4] == [STEPS.step_count] * 4
     assert step_counts[-4:] == [STEPS.refining_step_count] * 4

@@ -10,7 +10,8 @@ from sheafmesh.sync.log.messages import SubtreeStatistics
 from sheafmesh.sync.log.parameters import CATCH_UP, ELECTION, ENTRIES
 from sheafmesh.sync.log.store import ObjectStore
 from sheafmesh.sync.log.sums import Part
-from sheafmesh.sync.outer import build_entry_factor, compute_max_rate
+from sheafmesh.sync.outer import build_entry_factor
+from sheafmesh.sync.plan import compute_step_plan
 from sheafmesh.sync.progress import Progress
 
 _ORIGIN_DRAW_COUNT = 1000
@@ -54,12 +55,10 @@ class EntryBuilder:
             weight, contributor_count = total.weight, total.contributor_count
         progress = statistics.labels.advance_progress(parent.progress, weight)
         support = parent.support + 1 + round(progress.training_fraction * statistics.labels.label_count)
-        max_rate = compute_max_rate(mean_lag / FRACTION_UNITS, progress.step_count)
+        plan = compute_step_plan(progress, mean_lag / FRACTION_UNITS, weight)
         if total is not None:
             basis = self._store.get_basis(head)
-            factor = build_entry_factor(
-                self._store.codec, total.values, weight, basis, progress, max_rate, self._pretrained_fraction
-            )
+            factor = build_entry_factor(self._store.codec, total.values, weight, basis, plan, self._pretrained_fraction)
         term_start_index = index if is_new_term else parent.term_start_index
         is_snapshot = self._is_snapshot_due(parent, statistics, is_new_term)
         if is_new_term:
@@ -85,7 +84,7 @@ class EntryBuilder:
             support=support,
             snapshot_index=index if is_snapshot else parent.snapshot_index,
             logged_bytes=0 if is_snapshot else parent.logged_bytes + len(factor),
-            next_factor_bytes=self._choose_factor_bytes(parent, progress, statistics, max_rate),
+            next_factor_bytes=self._choose_factor_bytes(parent, progress, statistics, plan.max_rate),
             mean_path_delay=mean_path_delay,
             mean_lag=mean_lag,
             factor=factor,

@@ -16,7 +16,7 @@ from sheafmesh.sync.log.migration import load_chain
 from sheafmesh.sync.log.parameters import SUMS
 from sheafmesh.sync.log.relay import Relay
 from sheafmesh.sync.log.store import create_codec
-from sheafmesh.sync.outer import REFINING_INDEX
+from sheafmesh.sync.plan import compute_step_plan
 
 # Within this many entries, a log has a step from all holders that contribute, and their label count.
 _SURVEY_ENTRY_COUNT = 6
@@ -111,8 +111,8 @@ class LogEngine:
         return replay_chains
 
     def get_training_plan(self) -> TrainingPlan:
-        step_counts = [item.chain.tip.fields.progress.step_count for item in self._weights.values()]
-        is_refining = min(step_counts) >= REFINING_INDEX
+        tips = [item.chain.tip for item in self._weights.values()]
+        is_refining = all(compute_step_plan(tip.fields.progress).is_refining for tip in tips)
         weights = {sensor: item.replica.weights for sensor, item in self._weights.items()}
         is_limited = self._had_peers and self._empty_context.config.settings.encoder.privacy != "off"
         evidence = {}

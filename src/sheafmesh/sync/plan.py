@@ -1,0 +1,101 @@
+"""The step plan: every size and rate of one entry, as a pure function of the log's progress.
+
+Steps have their full size for the first few entries, and then follow a power law down to a floor, since a fleet trains
+for ever. journal/outer-optimizer.md, journal/lagging-holders.md and journal/shared-encoder.md have the measurements.
+"""
+
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from sheafmesh.sync.progress import Progress
+
+
+@dataclass(frozen=True)
+class PlanParameters:
+    """Constants of the protocol. Stored logs are replayed with those of the served average, which cannot change."""
+
+    full_rate_step_count: int = 8
+    rate_exponent: float = 0.7
+    min_rate: float = 0.1
+    # Most accuracy is gained in this many steps. After them, holders take fewer local steps and lag limits the rate.
+    learning_step_count: int = 40
+    # Above this mean lag of the holders, in entries, the rate is limited by its inverse square: lags have a long tail.
+    full_rate_lag: float = 0.02
+    min_lagging_rate: float = 0.008
+
+    # At a rate of 1 in a fleet of `reference_weight`: the singular value of each side of a rank-1 step, and the decay.
+    step_size: float = 0.48
+    weight_decay: float = 0.07
+    reference_weight: int = 400
+    # A larger fleet's mean is less noisy, so its step is larger and its decay weaker, by these powers of its weight.
+    step_weight_exponent: float = 0.12
+    decay_weight_exponent: float = 0.35
+    max_weight_ratio: float = 8.0
+
+    # The served average spans the step count over a number in this range, which grows with the fleet's weight.
+    averaging_count_range: tuple[float, float] = (2.2, 4.0)
+    # A fleet with few labels then memorises rows, so after this many steps the average nearly stops. The count and the
+    # minimum grow with the evidence above `reference_label_count`, and for an encoder that is large for its entries.
+    averaged_step_count: int = 15
+    reference_label_count: int = 1000
+    min_averaging_rate_range: tuple[float, float] = (0.01, 0.03)
+
+
+PARAMETERS = PlanParameters()
+
+
+class StepPlan(NamedTuple):
+    """`step_size` and `weight_decay` include `rate`. `vector_rate` scales the step of gains and running statistics."""
+
+    rate: float
+    max_rate: float
+    step_size: float
+    vector_rate: float
+    weight_decay: float
+    averaging_rate: float
+    is_refining: bool
+
+
+def compute_step_plan(progress: Progress, lag: float = 0.0, weight: int = 0, entry_capacity: float = 1.0) -> StepPlan:
+    """Return the plan of the step that leads to `progress`, for holders that are `lag` entries behind on average.
+
+    An entry with a fraction of the usual `weight`, as after a failover, steps that fraction as far; 0 means the usual
+    one. `entry_capacity` is below 1 if entries are small for the model. `averaging_rate` is the same on every CPU.
+    """
+    step_count, mean_weight = max(1, progress.step_count), progress.mean_weight or 1.0
+    weight_fraction, fleet_size = weight / mean_weight or 1.0, mean_weight / PARAMETERS.reference_weight
+    is_refining = step_count > PARAMETERS.learning_step_count
+    max_rate = _compute_lag_limit(lag, step_count) if is_refining else 1.0
+    rate = min(_compute_scheduled_rate(step_count) * weight_fraction, max_rate)
+    fleet_factor = min(fleet_size, PARAMETERS.max_weight_ratio) ** PARAMETERS.step_weight_exponent
+    return StepPlan(
+        rate=rate,
+        max_rate=max_rate,
+        step_size=progress.training_fraction * rate * PARAMETERS.step_size * fleet_factor,
+        vector_rate=progress.training_fraction * min(1.0, weight_fraction),
+        weight_decay=rate * PARAMETERS.weight_decay / fleet_size**PARAMETERS.decay_weight_exponent,
+        averaging_rate=_compute_averaging_rate(progress, entry_capacity),
+        is_refining=is_refining,
+    )
+
+
+def _compute_scheduled_rate(step_count: int) -> float:
+    rate: float = min(1.0, PARAMETERS.full_rate_step_count / step_count) ** PARAMETERS.rate_exponent
+    return max(rate, PARAMETERS.min_rate)
+
+
+def _compute_lag_limit(lag: float, step_count: int) -> float:
+    """The lowest limit starts at the scheduled rate and falls steeply."""
+    decline = (PARAMETERS.learning_step_count / step_count) ** 4
+    lowest_limit = max(_compute_scheduled_rate(PARAMETERS.learning_step_count) * decline, PARAMETERS.min_lagging_rate)
+    return max((PARAMETERS.full_rate_lag / max(lag, PARAMETERS.full_rate_lag)) ** 2, lowest_limit)
+
+
+def _compute_averaging_rate(progress: Progress, entry_capacity: float) -> float:
+    min_count, max_count = PARAMETERS.averaging_count_range
+    count = min_count + (max_count - min_count) * min(1.0, progress.mean_weight / PARAMETERS.reference_weight)
+    scale = max(1.0, progress.evidence / PARAMETERS.reference_label_count) / entry_capacity
+    step_count = max(progress.step_count, count)
+    decline = min(1.0, scale * PARAMETERS.averaged_step_count / step_count)
+    lowest_rate, highest_rate = PARAMETERS.min_averaging_rate_range
+    return max(count / step_count * decline * decline, min(scale * lowest_rate, highest_rate))

@@ -1,0 +1,38 @@
+import pytest
+
+from sheafmesh.sync.plan import compute_step_plan
+from sheafmesh.sync.progress import UNITS, Progress
+
+
+def create_plan(step_count, lag=0.0):
+    return compute_step_plan(Progress(step_count, scaled_mean_weight=100 * UNITS), lag)
+
+
+def compute_averaging_rate(step_count, label_count, entry_capacity=1.0):
+    progress = Progress(step_count, round(UNITS * label_count**0.5), scaled_mean_weight=40 * UNITS)
+    return compute_step_plan(progress, entry_capacity=entry_capacity).averaging_rate
+
+
+def test_first_steps_are_not_averaged_and_the_average_never_stops():
+    assert compute_averaging_rate(0, 0) == compute_averaging_rate(2, 60) == 1
+    assert 0 < compute_averaging_rate(10**9, 100) < compute_averaging_rate(10**9, 10**6) < 0.05
+
+
+def test_average_slows_early_only_for_few_labels_and_a_model_that_entries_cover():
+    assert (
+        5 * compute_averaging_rate(40, 800)
+        < compute_averaging_rate(40, 10_000)
+        == compute_averaging_rate(40, 800, entry_capacity=0.2)
+    )
+
+
+def test_the_rate_falls_to_a_positive_floor():
+    rates = [create_plan(index).rate for index in (1, 20, 100, 10**4, 10**9)]
+    assert rates[0] == 1 > rates[1] > rates[2] > rates[3] == rates[4] > 0
+
+
+def test_lag_limits_the_rate_of_a_long_log_only_and_never_to_zero():
+    assert create_plan(200).max_rate == create_plan(40, lag=10).max_rate == 1
+    rates = [create_plan(index, lag=10).rate for index in (41, 60, 120, 10**9)]
+    assert create_plan(41).rate > rates[0] > rates[1] > rates[2] == rates[3] > 0
+    assert create_plan(200, lag=0.05).max_rate == pytest.approx(4 * create_plan(200, lag=0.1).max_rate)

@@ -24,7 +24,7 @@ def build_wrong_size_encoder(input_shape, embedding_size):
 def test_convolution_and_normalisation_layers_map_to_matrices():
     layout = get_encoder_layout(build_config(camera=CNN).fleet, "camera")
 
-    assert layout == ((4, 2 * 3 * 3 + 1), *[(1, 4)] * 4, (48, 4 * 5 * 32), (1, 48), (1, 48))
+    assert layout == ((4, 2 * 3 * 3 + 1), *[(1, 4)] * 4, (48, 5 * 32), (1, 48), (1, 48), (5, 4 * 5))
 
 
 def test_frozen_parameters_are_omitted_and_tied_parameters_appear_once():

@@ -13,8 +13,8 @@ from sheafmesh.config.validation import validate_fleet, validate_node_config
 
 
 def load_fleet_definition(path: Path) -> FleetDefinition:
-    """Read and validate a `fleet.toml`."""
-    return convert_fleet(read_toml(path), path)
+    """Read and validate a `fleet.toml`. One without `format_version` keeps the encoders of version 2."""
+    return convert_fleet({"format_version": 2} | read_toml(path), path)
 
 
 def load_node_config(path: Path | str) -> NodeConfig:

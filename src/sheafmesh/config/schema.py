@@ -47,7 +47,7 @@ class TaskDefinition(Section, frozen=True, kw_only=True):
 class FleetDefinition(Section, frozen=True, kw_only=True):
     """What all nodes of a fleet have in common."""
 
-    format_version: Literal[1, 2] = 2
+    format_version: Literal[1, 2, 3] = 3
     name: Name
     authority_key: str
     revoked_keys: tuple[str, ...] = ()

@@ -55,6 +55,7 @@ class Encoder:
         self.has_buffers = len(self.parameters) < len(self._slots)
         self._bound_weights: FloatArray | None = None
         self._bound_views: list[Tensor] = []
+        self._factors: tuple[Tensor, Tensor]
 
     def bind(self, weights: FloatArray, is_training: bool = False) -> None:
         """Give the module the tensors that `weights` stand for. The module never writes to `weights`."""
@@ -66,6 +67,9 @@ class Encoder:
         views = self.prototype.weight_map.get_views(array)
         for slot, layer, view in zip(self._slots, self._layers, views, strict=True):
             tensor = slot.decode_values(view)
+            if slot.factorization:
+                self._factors = tensor, self.prototype.weight_map.get_mixing_view(array)
+                tensor = slot.factorization.multiply_factors(*self._factors)
             getattr(layer, slot.name).data = tensor if slot.is_parameter else tensor.clone()
         for name, values in self.prototype.counters.items():
             self.module.get_buffer(name).data = values.clone()
@@ -104,6 +108,12 @@ class Encoder:
         for slot, view in zip(self._slots, self.prototype.weight_map.get_views(flat), strict=True):
             if not slot.is_parameter:
                 view.zero_()
+            elif slot.factorization:
+                reduced_gradient, mixing_gradient = slot.factorization.compute_gradients(
+                    next(gradients), *self._factors
+                )
+                view.copy_(reduced_gradient).mul_(slot.scale)
+                self.prototype.weight_map.get_mixing_view(flat).copy_(mixing_gradient)
             elif slot.scale == 1:
                 view.copy_(next(gradients).to_dense())
             else:

@@ -4,6 +4,7 @@
 - Any other parameter, and each buffer that training changes, is a matrix of one row.
 - A running variance is stored as its logarithm, so that no averaged or quantised update can make it negative.
 - Frozen parameters and constant buffers are not in the vector, and a tied parameter is in it once.
+- A factorised weight (`factorization.py`) is its reduced factor, and the mixing factor is the last matrix.
 
 A tensor is `anchor + scale * values`. The optimizers take steps of a fixed size in `values`, and decay them to zero. So
 `scale` makes a step proportional to the layer's weights, and a pretrained tensor is its own `anchor`: it starts at
@@ -19,8 +20,9 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 
+from sheafmesh.model.factorization import Factorization
 from sheafmesh.model.parameters import SCALES
-from sheafmesh.model.state import EncoderLayout, count_parameters, list_matrix_sizes
+from sheafmesh.model.state import EncoderLayout, count_parameters, list_matrix_sizes, split_matrices
 from sheafmesh.storage.types import FloatArray
 
 _MIN_VARIANCE = 1e-12
@@ -39,9 +41,10 @@ class Slot:
     is_variance: bool
     scale: float = 1.0
     anchor: Tensor | None = None
+    factorization: Factorization | None = None  # If there is one, `shape` is that of the reduced factor.
 
     def decode_values(self, values: Tensor) -> Tensor:
-        """Return the module's tensor. It may be `values` itself."""
+        """Return the module's tensor, or its reduced factor. It may be `values` itself."""
         if self.anchor is not None:
             values = self.anchor.add(values, alpha=self.scale)
         elif self.scale != 1:
@@ -66,6 +69,10 @@ class WeightMap:
         flat = torch.from_numpy(weights)
         return [flat.as_strided(*geometry) for geometry in self._view_geometries]
 
+    def get_mixing_view(self, weights: FloatArray) -> Tensor:
+        """Return the mixing factor in `weights`, for a map with a factorised slot."""
+        return torch.from_numpy(split_matrices(weights, self.layout)[-1])
+
     @cached_property
     def _view_geometries(self) -> list[tuple[torch.Size, tuple[int, ...], int]]:
         flat = torch.empty(count_parameters(self.layout))
@@ -75,10 +82,13 @@ class WeightMap:
         return [(view.shape, view.stride(), int(view.storage_offset())) for view in views]
 
     def read_weights(self, module: nn.Module) -> FloatArray:
-        """Return the module's current tensors as a new flat vector."""
+        """Return the module's initial tensors as a new flat vector. Factors come from PyTorch's global generator."""
         weights = np.empty(count_parameters(self.layout), np.float32)
         for slot, view in zip(self.slots, self.get_views(weights), strict=True):
-            view.copy_(slot.encode_tensor(getattr(module.get_submodule(slot.layer), slot.name)))
+            values = slot.encode_tensor(getattr(module.get_submodule(slot.layer), slot.name))
+            if slot.factorization:
+                values, self.get_mixing_view(weights)[:] = slot.factorization.draw_factors(values)
+            view.copy_(values)
         return weights
 
     def limit_statistics(self, weights: FloatArray, delta: FloatArray) -> None:
@@ -108,7 +118,9 @@ class WeightMap:
                 change /= 1 + squared_distance / SCALES.statistics_distance**2
 
 
-def assign_slots(module: nn.Module, buffer_names: Collection[str]) -> WeightMap:
+def assign_slots(
+    module: nn.Module, buffer_names: Collection[str], factorization: Factorization | None = None
+) -> WeightMap:
     """Return the map, with no scales or anchors, of the trainable parameters and of the named buffers."""
     slots: dict[int, Slot] = {}  # By tensor identity.
     shapes: list[tuple[int, int]] = []
@@ -128,13 +140,17 @@ def assign_slots(module: nn.Module, buffer_names: Collection[str]) -> WeightMap:
             row_count = len(tensor) if is_parameter and tensor.ndim >= 2 else 1
             column_count = tensor.numel() // row_count
             slot = Slot(layer_name, name, tensor.shape, len(shapes), slice(column_count), is_parameter, is_variance)
-            slots[id(tensor)] = slot
+            if factorization and (layer_name, name) == (factorization.layer, "weight"):
+                column_count = factorization.reduced_column_count
+                slot = replace(slot, shape=(row_count, column_count), columns=slice(column_count))
+                slots[id(tensor)] = replace(slot, factorization=factorization)
+            slots.setdefault(id(tensor), slot)
             bias = tensors.get("bias") if name == "weight" and tensor.ndim >= 2 else None
             if bias is not None and bias.shape == (row_count,) and id(bias) not in slots:
                 slots[id(bias)] = replace(slot, name="bias", shape=bias.shape, columns=slice(column_count, None))
                 column_count += 1
             shapes.append((row_count, column_count))
-    return WeightMap(tuple(slots.values()), tuple(shapes))
+    return WeightMap(tuple(slots.values()), (*shapes, *([factorization.mixing_shape] if factorization else [])))
 
 
 def assign_scales(module: nn.Module, weight_map: WeightMap, pretrained_layers: Collection[str]) -> WeightMap:

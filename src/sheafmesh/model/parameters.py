@@ -48,6 +48,12 @@ class StepParameters:
     step_norm: float = 0.6
     # The fraction of the steps' total movement that an update proposes. It keeps a delta's norm near 1.3.
     delta_scale: float = 0.63
+    momentum: float = 0.7
+    second_moment_decay: float = 0.95
+    spectrum_exponent: float = 0.3
+    # These fractions of the columns' mean square and of the largest squared singular value bound the gain on noise.
+    column_damping: float = 0.0025
+    spectrum_damping: float = 0.001
     fusion_learning_rate: float = 0.05
     fusion_decay: float = 0.004
     sensor_dropout: float = 0.4

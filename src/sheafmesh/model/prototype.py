@@ -14,6 +14,7 @@ from torch import Tensor, nn
 from sheafmesh.config import VARIABLE_LENGTH, EncoderDefinition
 from sheafmesh.model.cnn import select_factory
 from sheafmesh.model.cost import Cost, measure_cost
+from sheafmesh.model.factorization import find_factorization
 from sheafmesh.model.frozen import FrozenSplit, find_split, record_calls, verify_split
 from sheafmesh.model.layout import Slot, WeightMap, assign_scales, assign_slots
 from sheafmesh.model.pretraining import find_pretrained_layers, has_trained_statistics, sample_matrices
@@ -45,6 +46,12 @@ class Prototype:
     split: FrozenSplit | None = None
     tuning_split: FrozenSplit | None = None
 
+    @property
+    def is_convolutional(self) -> bool:
+        """Whether a convolution trains from random weights. Its passes then cost far more than its matrices' size."""
+        slots = self.weight_map.slots
+        return all(slot.anchor is None for slot in slots) and any(len(slot.shape) > 2 for slot in slots)
+
 
 def build_prototype(field_name: str, definition: EncoderDefinition, embedding_size: int, version: int) -> Prototype:
     """Return the prototype for a fleet of format `version`. Raise `ValueError` if the definition is unusable."""
@@ -74,8 +81,10 @@ def build_prototype(field_name: str, definition: EncoderDefinition, embedding_si
     ):
         raise ValueError(f"{field_name} must have trainable parameters, and all of them finite")
     pretrained_layers = find_pretrained_layers(module, factory_values) if version > 1 else set()
+    # A stored log of an earlier version keeps its layout, and given weights are not a product of two factors.
+    is_factorized = version > 2 and not pretrained_layers and definition.pretrained_weights is None
     try:
-        prototype = _probe_module(module, frozen_layers, pretrained_layers, inputs, version)
+        prototype = _probe_module(module, frozen_layers, pretrained_layers, inputs, version, is_factorized)
         return _add_splits(prototype, inputs, _create_probe(definition, _PROBE_ROW_COUNT + 2, PROBE_LENGTH + 1))
     except Exception as error:
         raise ValueError(f"{failure} in training mode: {error}") from error
@@ -122,7 +131,12 @@ def _list_frozen_layers(module: nn.Module) -> tuple[str, ...]:
 
 
 def _probe_module(
-    module: nn.Module, frozen_layers: tuple[str, ...], pretrained_layers: set[str], inputs: Tensor, version: int
+    module: nn.Module,
+    frozen_layers: tuple[str, ...],
+    pretrained_layers: set[str],
+    inputs: Tensor,
+    version: int,
+    is_factorized: bool,
 ) -> Prototype:
     # Each layer's statistics presume those of the layers before it, so a deep network fails while they are on their way
     # to new values: ResNet-18 fell from 65 to 26 points (journal/learning-core.md).
@@ -139,7 +153,8 @@ def _probe_module(
         weight_map = assign_slots(module, shared_names)
     else:
         shared_names = {name for name in changed_names if buffers[name].is_floating_point()}
-        weight_map = assign_scales(module, assign_slots(module, shared_names), pretrained_layers)
+        factorization = find_factorization(module, inputs) if is_factorized else None
+        weight_map = assign_scales(module, assign_slots(module, shared_names, factorization), pretrained_layers)
     counters = {name: buffers[name] for name in changed_names - shared_names}
     cost = measure_cost(module, inputs.clone())
     return Prototype(module, weight_map, weight_map.read_weights(module), frozen_layers, counters, cost, cost, cost)

@@ -20,6 +20,7 @@ from sheafmesh.model.encoders import get_prototype
 from sheafmesh.model.failures import EncoderError, isolate_failures
 from sheafmesh.model.gradients import compute_gradients, run_training_pass
 from sheafmesh.model.parameters import STEPS
+from sheafmesh.model.preconditioner import Preconditioner
 from sheafmesh.model.rows import Batch, SensorBatch, SensorRows, TrainingSet
 from sheafmesh.model.state import RowIndices
 from sheafmesh.storage.types import FloatArray
@@ -40,6 +41,7 @@ class LocalOptimizer:
         self._start_weights: dict[str, FloatArray] = {}
         self._weights: dict[str, FloatArray] = {}
         self._deltas: dict[str, FloatArray] = {}
+        self._preconditioners: dict[str, Preconditioner] = {}
         self._last_error = ""
 
     def start_round(
@@ -69,7 +71,8 @@ class LocalOptimizer:
             for rows in samples.sensors.values()
         )
         try:
-            steps, fusion_gradient = _compute_step(self._load_batch(samples, indices, extra_indices), weights, fusion)
+            batch = self._load_batch(samples, indices, extra_indices)
+            steps, fusion_gradient = self._compute_step(batch, weights, fusion) if batch else ({}, None)
         except Exception as error:  # Encoders and tasks are the user's code.
             steps, fusion_gradient = {}, None
             self._handle_failure(samples, indices, weights, error)
@@ -88,6 +91,28 @@ class LocalOptimizer:
         with self._lock:
             deltas, self._deltas = self._deltas, {}
         return deltas
+
+    def _compute_step(
+        self, batch: Batch, weights: Mapping[str, FloatArray], fusion: FloatArray
+    ) -> tuple[dict[str, FloatArray], FloatArray | None]:
+        """Return each encoder's step and the gradient of `fusion`. Raise `EncoderError` if a step is not finite."""
+        gradients, steps = compute_gradients(weights, [batch], [fusion]), {}
+        for sensor, gradient in gradients.encoders.items():
+            norm, buffer_change = float(np.linalg.norm(gradient)), gradients.buffer_changes.get(sensor)
+            if not np.isfinite(norm) or not (buffer_change is None or np.isfinite(buffer_change).all()):
+                raise EncoderError(f"the gradient or the running statistics of encoder {sensor} are not finite")
+            if norm > 0:
+                gradient /= norm
+                self._get_preconditioner(sensor).transform_gradient(gradient, self._remaining_step_count == 1)
+                gradient *= -STEPS.step_norm / np.linalg.norm(gradient)
+                steps[sensor] = gradient if buffer_change is None else np.add(gradient, buffer_change, out=gradient)
+        return steps, gradients.fusions[0]
+
+    def _get_preconditioner(self, sensor: str) -> Preconditioner:
+        if sensor not in self._preconditioners:
+            prototype = get_prototype(self._samples.config.fleet, sensor)
+            self._preconditioners[sensor] = Preconditioner(prototype.weight_map.layout, prototype.is_convolutional)
+        return self._preconditioners[sensor]
 
     def _finish_series(self) -> None:
         for sensor, delta in self._subtract_start_weights().items():
@@ -123,23 +148,6 @@ class LocalOptimizer:
         if not any(rows.failures for rows in samples.sensors.values()) and repr(error) != self._last_error:
             self._last_error = repr(error)
             _logger.error("node %s skips training steps that fail", samples.config.id, exc_info=error)
-
-
-def _compute_step(
-    batch: Batch | None, weights: Mapping[str, FloatArray], fusion: FloatArray
-) -> tuple[dict[str, FloatArray], FloatArray | None]:
-    """Return each encoder's step and the gradient of `fusion`. Raise `EncoderError` if a step is not finite."""
-    if batch is None:
-        return {}, None
-    gradients, steps = compute_gradients(weights, [batch], [fusion]), {}
-    for sensor, gradient in gradients.encoders.items():
-        norm, buffer_change = float(np.linalg.norm(gradient)), gradients.buffer_changes.get(sensor)
-        if not np.isfinite(norm) or not (buffer_change is None or np.isfinite(buffer_change).all()):
-            raise EncoderError(f"the gradient or the running statistics of encoder {sensor} are not finite")
-        if norm > 0:
-            gradient *= -STEPS.step_norm / norm
-            steps[sensor] = gradient if buffer_change is None else np.add(gradient, buffer_change, out=gradient)
-    return steps, gradients.fusions[0]
 
 
 def _verify_rows(rows: SensorRows, weights: FloatArray, indices: RowIndices) -> None:

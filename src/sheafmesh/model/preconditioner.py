@@ -1,0 +1,55 @@
+"""Turns one encoder's gradients into the directions of its local steps (journal/shared-encoder.md).
+
+Every encoder gets Nesterov momentum within a series of steps. A CNN's matrices are then conditioned, which an MLP does
+not need:
+1. Each column is divided by the root of its mean square, so that a rarely active input, such as a marker in a sparse
+   lidar grid, learns as fast as the others.
+2. The singular values are raised to a small power, since a fixed background dominates the gradient.
+"""
+
+import numpy as np
+import torch
+
+from sheafmesh.model.parameters import STEPS
+from sheafmesh.model.state import EncoderLayout, split_matrices
+from sheafmesh.storage.types import FloatArray
+
+_EPSILON = 1e-30
+
+
+class Preconditioner:
+    """Holds the momentum and the columns' second moments. One thread at a time may use it."""
+
+    def __init__(self, layout: EncoderLayout, is_convolutional: bool) -> None:
+        self._layout = layout
+        self._is_convolutional = is_convolutional
+        self._momentum: FloatArray | None = None
+        self._second_moments = [np.zeros(column_count, np.float32) for _, column_count in layout]
+
+    def transform_gradient(self, gradient: FloatArray, is_last_step: bool) -> None:
+        """Replace `gradient`, whose norm is 1, by the step's direction."""
+        momentum = gradient.copy() if self._momentum is None else STEPS.momentum * self._momentum + gradient
+        gradient += STEPS.momentum * momentum
+        self._momentum = None if is_last_step else momentum
+        for matrix, moments in zip(split_matrices(gradient, self._layout), self._second_moments, strict=True):
+            if self._is_convolutional and min(matrix.shape) > 1:
+                _equalize_columns(matrix, moments)
+                _flatten_spectrum(matrix)
+
+
+def _equalize_columns(matrix: FloatArray, moments: FloatArray) -> None:
+    """Update `moments` and `matrix` in place. The norm of `matrix` is unchanged."""
+    squares = np.einsum("ij,ij->j", matrix, matrix)
+    moments *= STEPS.second_moment_decay
+    moments += squares
+    gains = 1 / (moments + STEPS.column_damping * moments.mean() + _EPSILON)
+    matrix *= np.sqrt(gains * (squares.sum() / (squares @ gains + _EPSILON)))
+
+
+def _flatten_spectrum(matrix: FloatArray) -> None:
+    """The largest singular value is unchanged."""
+    side = torch.from_numpy(matrix if matrix.shape[0] <= matrix.shape[1] else matrix.T)
+    eigenvalues, vectors = (part.float() for part in torch.linalg.eigh((side @ side.T).double()))
+    ratios = eigenvalues.clamp(min=0) / eigenvalues[-1].clamp(min=_EPSILON)
+    gains = (ratios + STEPS.spectrum_damping) ** ((STEPS.spectrum_exponent - 1) / 2)
+    side.copy_((vectors * gains) @ vectors.T @ side)

@@ -36,3 +36,8 @@ def test_lag_limits_the_rate_of_a_long_log_only_and_never_to_zero():
     rates = [create_plan(index, lag=10).rate for index in (41, 60, 120, 10**9)]
     assert create_plan(41).rate > rates[0] > rates[1] > rates[2] == rates[3] > 0
     assert create_plan(200, lag=0.05).max_rate == pytest.approx(4 * create_plan(200, lag=0.1).max_rate)
+
+
+def test_average_follows_a_fleet_of_many_sites_whose_labels_are_not_predictable_yet():
+    few_sites, many_sites = (Progress(40, 20 * UNITS, fleet_weight=weight) for weight in (40, 120))
+    assert compute_step_plan(many_sites).averaging_rate > 5 * compute_step_plan(few_sites).averaging_rate

@@ -35,9 +35,10 @@ class PlanParameters:
     # The served average spans the step count over a number in this range, which grows with the fleet's weight.
     averaging_count_range: tuple[float, float] = (2.2, 4.0)
     # A fleet with few labels then memorises rows, so after this many steps the average nearly stops. The count and the
-    # minimum grow with the evidence above `reference_label_count`, and for an encoder that is large for its entries.
+    # minimum grow with the evidence or the squared weight of a larger fleet, and if entries are small for the encoder.
     averaged_step_count: int = 15
-    reference_label_count: int = 1000
+    small_fleet_label_count: int = 1000
+    small_fleet_weight: int = 56
     min_averaging_rate_range: tuple[float, float] = (0.01, 0.03)
 
 
@@ -94,7 +95,8 @@ def _compute_lag_limit(lag: float, step_count: int) -> float:
 def _compute_averaging_rate(progress: Progress, entry_capacity: float) -> float:
     min_count, max_count = PARAMETERS.averaging_count_range
     count = min_count + (max_count - min_count) * min(1.0, progress.mean_weight / PARAMETERS.reference_weight)
-    scale = max(1.0, progress.evidence / PARAMETERS.reference_label_count) / entry_capacity
+    size = progress.fleet_weight / PARAMETERS.small_fleet_weight
+    scale = max(1.0, progress.evidence / PARAMETERS.small_fleet_label_count, size * size) / entry_capacity
     step_count = max(progress.step_count, count)
     decline = min(1.0, scale * PARAMETERS.averaged_step_count / step_count)
     lowest_rate, highest_rate = PARAMETERS.min_averaging_rate_range

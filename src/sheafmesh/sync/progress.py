@@ -57,6 +57,7 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
     known_stored_weight: _Count = 0  # The greatest with which the branch has trained.
     anchoring: Anchoring = Anchoring()
     known_withdrawn_weight: _Count = 0  # The part of the surveys' withdrawn weight that has been subtracted.
+    fleet_weight: _Count = 0  # `known_stored_weight` for the step plan. It is 0 in the entries of release 0.2.0.
 
     @property
     def evidence(self) -> float:
@@ -119,6 +120,7 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
             scaled_mean_weight=round(UNITS * max(mean_weight, weight / PARAMETERS.max_weight_ratio)),
             last_stored_weight=stored_weight,
             known_stored_weight=known_weight,
+            fleet_weight=known_weight,
             anchoring=anchoring,
         )
 

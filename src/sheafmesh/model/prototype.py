@@ -2,6 +2,7 @@
 
 import copy
 import pkgutil
+from collections import OrderedDict
 from collections.abc import Mapping, Sequence
 from contextlib import nullcontext
 from dataclasses import dataclass, replace
@@ -93,7 +94,9 @@ def build_prototype(field_name: str, definition: EncoderDefinition, embedding_si
 def copy_module(module: nn.Module) -> nn.Module:
     """Return a copy whose parameters share the memory of the original's. Replace their `data`; never write to it."""
     shared = {id(tensor): nn.Parameter(tensor.data, tensor.requires_grad) for tensor in module.parameters()}
-    return copy.deepcopy(module, shared)
+    # Most of a generic copy's time goes to each layer's empty dictionaries of hooks.
+    hooks = [value for layer in module.modules() for value in vars(layer).values() if type(value) is OrderedDict]
+    return copy.deepcopy(module, shared | {id(value): OrderedDict() for value in hooks if not value})
 
 
 def set_training_mode(module: nn.Module, frozen_layers: tuple[str, ...]) -> None:

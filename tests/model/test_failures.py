@@ -106,18 +106,38 @@ def test_encoder_that_writes_to_its_input_changes_no_sample():
     np.testing.assert_array_equal(samples.inputs["position"], expected)
 
 
+class SqueezingEncoder(InPlaceEncoder):
+    def forward(self, readings):
+        return super().forward(readings).squeeze()
+
+
+def test_encoder_that_squeezes_its_output_predicts_one_row_as_in_a_batch():
+    config = build_position_config(SqueezingEncoder)
+    samples = render_samples(config, 100)
+    model, readings = train_model(config, samples, 2), samples.inputs["position"]
+
+    scores = Predictor(config).predict(model, "beam", {"position": readings[:1]})
+
+    np.testing.assert_allclose(scores, Predictor(config).predict(model, "beam", {"position": readings})[:1], atol=1e-4)
+
+
 class FragileAdapter(nn.Module):
-    def __init__(self, input_shape, encoder_input_shape):
+    def __init__(self, input_shape, encoder_input_shape, failure):
         super().__init__()
+        self.failure = failure
 
     def forward(self, readings):
-        if (readings[:, 0, 0] == BAD_VALUE).any():
+        if not (readings[:, 0, 0] == BAD_VALUE).any():
+            return readings
+        if self.failure == "exception":
             raise ValueError("unknown record type")
-        return readings
+        return readings[:, :1]
 
 
-def test_sample_that_breaks_an_adapter_is_isolated():
-    adapter = AdapterDefinition(input_shape=(3, 4), factory=f"{__name__}:FragileAdapter")
+@pytest.mark.parametrize("failure", ["exception", "shape"])
+def test_sample_that_breaks_an_adapter_is_isolated(failure):
+    factory = f"{__name__}:FragileAdapter"
+    adapter = AdapterDefinition(input_shape=(3, 4), factory=factory, arguments={"failure": failure})
     config = replace(build_config(("position",), ("beam",)), adapters={"position": adapter})
 
     (result,) = run_rounds(create_trainer(config, render_bad_samples(config)), create_encoders(config), 1)

@@ -80,6 +80,27 @@ def test_only_the_failing_rows_are_lost(failure, caplog):
     assert caplog.text.count(f"task metrics-{failure}: compute_metrics failed") == 1
 
 
+@pytest.mark.parametrize("row_count", [2, 3, 40])
+def test_transposed_targets_stay_with_their_rows(row_count):
+    task, labels = FragileTask("", ""), np.arange(row_count, dtype=np.float32)[:, None]
+    task.compute_targets = lambda labels: np.array([labels[:, 0], -labels[:, 0]])
+    np.testing.assert_array_equal(GuardedTask("distance", task).compute_targets(labels), np.hstack([labels, -labels]))
+
+
+@pytest.mark.parametrize(
+    "compute_targets",
+    [
+        lambda labels: np.hstack([labels, labels]) if BAD_LABEL in labels else labels,
+        lambda labels: labels[labels != BAD_LABEL],
+    ],
+    ids=["more columns", "fewer rows"],
+)
+def test_targets_of_another_shape_cost_only_their_rows(compute_targets):
+    task, labels = FragileTask("", ""), np.array([[BAD_LABEL], [1], [4], [3]], np.float32)
+    task.compute_targets = compute_targets
+    np.testing.assert_array_equal(GuardedTask("distance", task).compute_targets(labels), [[np.nan], [1], [4], [3]])
+
+
 def test_any_exception_of_convert_labels_is_a_refusal():
     task = FragileTask("convert_labels", "exception")
     task.convert_labels = lambda array: {"near": 1}[array[0]]

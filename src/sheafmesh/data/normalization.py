@@ -11,7 +11,7 @@ from torch import Tensor, nn
 
 from sheafmesh.config import VARIABLE_LENGTH, NodeConfig
 from sheafmesh.data import frames
-from sheafmesh.data.readings import find_usable_readings, has_variable_length, matches_input_shape
+from sheafmesh.data.readings import find_usable_readings, has_variable_length
 from sheafmesh.data.stage import LINEAR_LIMIT, Frame, InputStage, get_state_key, normalize_values
 from sheafmesh.storage.ragged import (
     MAX_PADDING_RATIO,
@@ -89,10 +89,7 @@ def _sample_inputs(
 
     def adapt_rows(indices: NDArray[np.intp]) -> Readings:
         with torch.no_grad():
-            values = stage.adapt_readings(torch.from_numpy(pad_readings(readings[indices]))).numpy()
-        if not matches_input_shape(values.shape, (len(indices), *input_shape)):
-            raise ValueError(f"the adapter returned shape {values.shape}")
-        return values
+            return stage.adapt_readings(torch.from_numpy(pad_readings(readings[indices]))).numpy()
 
     groups = [rows[group] for group in group_by_length(get_lengths(readings[rows]))]
     chunk_count = 1 + int(len(rows) * value_count) // (4 * MAX_STATISTICS_VALUES)

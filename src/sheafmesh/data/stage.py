@@ -9,6 +9,7 @@ from torch import Tensor, nn
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.adapters import get_adapter
+from sheafmesh.data.readings import matches_input_shape
 from sheafmesh.storage.types import FloatArray
 
 # Normalised values are exact up to this magnitude and grow logarithmically beyond it, which bounds an outlier's effect.
@@ -49,12 +50,17 @@ class InputStage(nn.Module):
     def __init__(self, config: NodeConfig, sensor: str, state: FloatArray | None = None) -> None:
         super().__init__()
         self.adapter = get_adapter(config, sensor)
+        self._encoder_input_shape = config.fleet.encoders[sensor].input_shape
         self.register_buffer("state", None if state is None else torch.tensor(state))
 
     def adapt_readings(self, readings: Tensor) -> Tensor:
         """Return the readings in the encoder's shape, in a float dtype that holds them exactly."""
         if self.adapter is not None:
             adapted: Tensor = self.adapter(readings.double())
+            if not matches_input_shape(
+                adapted.shape, expected_shape := (readings.shape[0], *self._encoder_input_shape)
+            ):
+                raise ValueError(f"the adapter returned shape {tuple(adapted.shape)}, expected {expected_shape}")
             return adapted
         return readings.double() if readings.dtype in _WIDE_DTYPES else readings.float()
 

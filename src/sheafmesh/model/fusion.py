@@ -17,8 +17,11 @@ _MIN_NORM = 1e-6
 
 
 def stack_embeddings(embeddings: Sequence[Tensor]) -> Tensor:
-    """Stack the sensors' (rows, embedding) encoder outputs as unit vectors, (rows, sensors, embedding)."""
-    return _normalize_vectors(torch.stack(list(embeddings), dim=1))
+    """Stack the sensors' (rows, embedding) encoder outputs as unit vectors, (rows, sensors, embedding).
+
+    An encoder that ends in `squeeze()` returns a single row without its axis.
+    """
+    return _normalize_vectors(torch.stack(list(map(torch.atleast_2d, embeddings)), dim=1))
 
 
 def fuse_embeddings(embeddings: Tensor, is_present: Tensor | None, fusion: Tensor) -> Tensor:

@@ -3,6 +3,8 @@
 import logging
 import math
 from collections.abc import Callable
+from functools import partial
+from statistics import mode
 from typing import TYPE_CHECKING, Any, TypeVar
 
 import numpy as np
@@ -21,8 +23,8 @@ ResultT = TypeVar("ResultT")
 
 # The square of a larger target would overflow float32 in a sum over rows.
 MAX_TARGET_MAGNITUDE = 1e12
-# Metrics that fail on each of this many single rows fail on all, so no bisection follows.
-METRIC_PROBE_COUNT = 16
+# This many single rows give the number of targets. Metrics that fail on each fail on all, so no bisection follows.
+PROBE_ROW_COUNT = 16
 
 _logger = logging.getLogger(__name__)
 _logged_hooks: set[tuple[str, type[Task], str]] = set()
@@ -52,7 +54,13 @@ class GuardedTask(Task):
             raise ValueError(f"convert_labels raised {describe_error(error)}") from error
 
     def compute_targets(self, labels: FloatArray) -> FloatArray:
-        targets = self._map_rows("compute_targets", self._task.compute_targets, labels)
+        def count_targets(row: NDArray[np.intp]) -> int:
+            return np.size(self._task.compute_targets(labels[row]))
+
+        probe_rows = _select_probe_rows(np.arange(len(labels)))
+        sizes = [self.call_hook("compute_targets", partial(count_targets, row), 0) for row in probe_rows]
+        target_size = mode([size for size in sizes if size] or [self.output_size])
+        targets = self._map_rows("compute_targets", self._task.compute_targets, labels, target_size)
         if (is_too_large := np.abs(targets) > MAX_TARGET_MAGNITUDE).any():
             self._log_failure("compute_targets", f"a target is {targets[is_too_large][0]}")
             targets[is_too_large] = np.nan
@@ -65,9 +73,11 @@ class GuardedTask(Task):
             return self._task.convert_outputs(outputs)
 
         def convert_rows(rows: FloatArray) -> Any:
-            return self._task.convert_outputs(torch.from_numpy(rows)).detach().reshape(len(rows), self.output_size)
+            return self._task.convert_outputs(torch.from_numpy(rows)).detach()
 
-        return torch.from_numpy(self._map_rows("convert_outputs", convert_rows, outputs.detach().numpy()))
+        return torch.from_numpy(
+            self._map_rows("convert_outputs", convert_rows, outputs.detach().numpy(), self.output_size)
+        )
 
     def compute_metrics(self, predictions: FloatArray, labels: FloatArray) -> Metrics:
         def score_rows(rows: NDArray[np.intp]) -> Metrics:
@@ -82,7 +92,7 @@ class GuardedTask(Task):
         rows = np.flatnonzero(np.isfinite(predictions).all(axis=1))
         if (metrics := try_rows(rows)) is not None:
             return metrics
-        if all(try_rows(row[None]) is None for row in rows[:: max(len(rows) // METRIC_PROBE_COUNT, 1)]):
+        if all(try_rows(row) is None for row in _select_probe_rows(rows)):
             return {}
         with np.errstate(all="ignore"):
             parts = [part for part, _ in isolate_failures(score_rows, rows, lambda *_: None)]
@@ -135,20 +145,23 @@ class GuardedTask(Task):
             self._log_failure(hook, describe_error(error))
             return default
 
-    def _map_rows(self, hook: str, function: Callable[[FloatArray], Any], values: FloatArray) -> FloatArray:
-        """Return `function` of the rows of `values`, with NaN for each row on which it raises an exception."""
+    def _map_rows(self, hook: str, function: Callable[[FloatArray], Any], values: FloatArray, size: int) -> FloatArray:
+        """Return `function` of the rows of `values`, with NaN for each row that does not give `size` values."""
 
         def map_part(rows: NDArray[np.intp]) -> FloatArray:
-            return np.asarray(function(values[rows])).astype(np.float32).reshape(len(rows), -1)
+            if len(rows) == size > 1:  # The shape would not reveal a transposed result.
+                return np.concatenate([map_part(row) for row in rows[:, None]])
+            result = np.asarray(function(values[rows])).astype(np.float32)
+            if len(rows) > 1 and result.shape[:1] != rows.shape:
+                raise ValueError(f"its result has shape {result.shape}, expected {(len(rows), size)}")
+            return result.reshape(len(rows), size)
 
         def log_failure(rows: NDArray[np.intp], reason: str) -> None:
             self._log_failure(hook, f"{reason}, for the row {values[rows[0]].tolist()!s:.80}")
 
+        results = np.full((len(values), size), np.nan, np.float32)
         with np.errstate(all="ignore"):
-            parts = list(isolate_failures(map_part, np.arange(len(values)), log_failure))
-        results = np.full((len(values), parts[0][1].shape[1] if parts else self.output_size), np.nan, np.float32)
-        for rows, part in parts:
-            if part.shape[1] == results.shape[1]:
+            for rows, part in isolate_failures(map_part, np.arange(len(values)), log_failure):
                 results[rows] = part
         return results
 
@@ -191,6 +204,11 @@ class _GuardedStalk:
             return matrix
 
         return self._task.call_hook(hook, compute, None)
+
+
+def _select_probe_rows(rows: NDArray[np.intp]) -> NDArray[np.intp]:
+    """Return evenly spaced `rows`, each as an array of one."""
+    return rows[:: max(len(rows) // PROBE_ROW_COUNT, 1), None]
 
 
 def _check_finite(values: Any, shape: tuple[int, ...] | None = None) -> FloatArray:

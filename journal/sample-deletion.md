@@ -21,7 +21,7 @@ Equal rows are numbered across a whole file, which the node sees one request at 
 One transaction for 1,000,000 samples stopped commits for 39 s, and the client timed out at 30 s. The first transaction now
 records the selection in `pending_deletions`, and each further one removes up to 4,096 samples or 4 MiB. With rounds of 2 s,
 the longest time without a commit is 3 s. A start finishes what a crash interrupted. Answering before the samples are gone
-would be simpler, but the answer would no longer mean that they left the disk, so the node sends spaces while it works.
+would be simpler, but the answer would no longer mean that they left the disk, so the node sends interim responses while it works (journal/input-review.md).
 
 ## Erasure
 

@@ -2,16 +2,19 @@ import asyncio
 import io
 import json
 import time
-from functools import partial
+from contextlib import nullcontext
+from unittest.mock import AsyncMock, Mock
 
 import numpy as np
 import pytest
 from aiohttp import web
-from aiohttp.test_utils import TestClient, TestServer
+from aiohttp.test_utils import TestServer
 
 from sheafmesh.runtime import client as client_module
 from sheafmesh.runtime.client import NodeClient, NodeRequestError, SampleSelection
 from sheafmesh.runtime.http import sample_routes
+from sheafmesh.runtime.http.middleware import RequestGuard
+from sheafmesh.storage.errors import StorageFullError
 from tests.data.support import build_config as build_sensor_config
 from tests.runtime.support import NodeProcess, build_config, wait_until
 
@@ -132,15 +135,29 @@ def test_clouds_are_sent_and_exported_without_padding(tmp_path):
             assert b'"prior_row_count":1' in node.send_request("POST", "/v2/models/beam/infer", json.dumps(request))[1]
 
 
-def test_slow_result_is_preceded_by_spaces(monkeypatch):
-    monkeypatch.setattr(sample_routes, "KEEP_ALIVE_SECONDS", 0.001)
+@pytest.mark.parametrize("error", [None, StorageFullError("the disk is full")])
+def test_long_deletion_keeps_its_connection_and_has_its_own_status(monkeypatch, error):
+    monkeypatch.setattr(sample_routes, "KEEP_ALIVE_SECONDS", 0.01)
+    store = Mock(begin_deletion=lambda _: 7, continue_deletion=Mock(side_effect=error, return_value=False))
 
-    async def read_response():
-        result, application = asyncio.get_running_loop().create_future(), web.Application()
-        application.router.add_get("/", partial(sample_routes._stream_result, result=result))
-        async with TestClient(TestServer(application)) as client, client.get("/") as response:
-            prefix = await response.content.readexactly(3)
-            result.set_result({"deleted_count": 1})
-            return prefix + await response.content.read()
+    async def read_store(read):
+        await asyncio.sleep(0.05)
+        return read(store)
 
-    assert json.loads(asyncio.run(read_response())) == {"deleted_count": 1}
+    driver = Mock(read_store=read_store, edit_samples=AsyncMock(), run_on_node_loop=lambda coroutine: coroutine)
+    driver.manifest.sample_count = 0
+
+    async def send_deletions():
+        application = web.Application(middlewares=[RequestGuard(None, Mock()).build_middleware()])
+        application.router.add_delete(
+            "/v1/samples", sample_routes.SampleRoutes(driver, asyncio.Semaphore).delete_samples
+        )
+        async with TestServer(application) as server:
+            reader, writer = await asyncio.open_connection(server.host, server.port)
+            writer.write(b"DELETE /v1/samples?all=true HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n")
+            assert (await reader.read()).startswith(b"HTTP/1.1 100 Continue\r\n\r\n")
+            writer.close()
+            return await asyncio.to_thread(NodeClient(str(server.make_url(""))).delete_samples, SampleSelection())
+
+    with pytest.raises(NodeRequestError, match="507: the disk is full; the next deletion") if error else nullcontext():
+        assert asyncio.run(send_deletions()) == 7

@@ -139,9 +139,7 @@ class NodeClient:
     def delete_samples(self, selection: SampleSelection) -> int:
         """Delete the selected samples, and return their number."""
         body = _encode_selection(selection, all=selection == SampleSelection())
-        if "error" in (answer := self._request_json("DELETE", "/v1/samples", body)):
-            raise NodeRequestError(f"{self.url} answered: {answer['error']}")
-        return int(answer["deleted_count"])
+        return int(self._request_json("DELETE", "/v1/samples", body)["deleted_count"])
 
     def list_samples(self, selection: SampleSelection = ALL_SAMPLES) -> list[dict[str, Any]]:
         """Return the id, the time of arrival, the sensors and the labels of the selected samples."""

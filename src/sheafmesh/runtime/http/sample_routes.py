@@ -3,11 +3,9 @@
 import asyncio
 import time
 from collections.abc import Callable
-from contextlib import suppress
 from typing import Annotated, Any, TypeVar
 
-import msgspec
-from aiohttp import web
+from aiohttp import HttpVersion11, web
 from msgspec import Meta
 
 from sheafmesh.config import InputError, Section, convert_table
@@ -21,8 +19,8 @@ from sheafmesh.storage.store import Store
 from sheafmesh.storage.types import SampleSelection
 
 ResultT = TypeVar("ResultT")
-# A long deletion sends a space before its JSON at this interval, so that neither end's timeout closes the connection.
-KEEP_ALIVE_SECONDS = 5.0
+# A long deletion sends an interim response at this interval, so that neither end's timeout closes the connection.
+KEEP_ALIVE_SECONDS = 15.0
 
 
 class _AdditionQuery(Section, frozen=True, kw_only=True):
@@ -58,19 +56,6 @@ async def _read_query(request: web.Request, query_type: type[ResultT], has_json_
     return convert_table(table, query_type, "request", strict=False)
 
 
-async def _stream_result(request: web.Request, result: "asyncio.Future[Any]") -> web.StreamResponse:
-    """Answer 200, and send `result` or its error when it is done. It continues if the client disconnects."""
-    response = web.StreamResponse(headers={"Content-Type": "application/json"})
-    with suppress(ConnectionError):
-        await response.prepare(request)
-        while not result.done():
-            await response.write(b" ")
-            await asyncio.wait([result], timeout=KEEP_ALIVE_SECONDS)
-        error = result.exception()
-        await response.write_eof(msgspec.json.encode({"error": str(error)} if error else result.result()))
-    return response
-
-
 class SampleRoutes:
     """Each request runs on the storage thread, in order with the node's commits."""
 
@@ -92,16 +77,18 @@ class SampleRoutes:
         async with self._get_write_slot():
             return build_json_response(await self._driver.run_on_node_loop(self._driver.add_samples(store_samples)))
 
-    async def delete_samples(self, request: web.Request) -> web.StreamResponse:
+    async def delete_samples(self, request: web.Request) -> web.Response:
         query = await _read_query(request, _DeletionQuery)
         selection = query.build_selection()
         if query.all != (selection == SampleSelection()):
             raise InputError("expected either all=true, or at least one of id, since and until")
         async with self._get_write_slot():
             deletion = asyncio.ensure_future(self._driver.run_on_node_loop(self._run_deletion(selection)))
-            if (await asyncio.wait([deletion], timeout=KEEP_ALIVE_SECONDS))[0]:
-                return build_json_response(deletion.result())
-            return await _stream_result(request, deletion)
+            while not (await asyncio.wait([deletion], timeout=KEEP_ALIVE_SECONDS))[0]:
+                if request.version >= HttpVersion11 and request.transport and not request.transport.is_closing():
+                    # Python's `http.client` skips only this interim status, and takes 102 as final.
+                    request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+            return build_json_response(deletion.result())
 
     async def relabel_samples(self, request: web.Request) -> web.Response:
         body = await read_body(request)

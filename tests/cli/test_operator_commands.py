@@ -215,6 +215,18 @@ def test_ingest_validates_all_files_first_and_keeps_equal_rows(run_command):
         assert reader.load_samples().labels["beam"].argmax(axis=1).tolist() == [1, 1, 2]
 
 
+def test_empty_cell_in_corrections_of_several_tasks_removes_no_label(run_command):
+    run_command("enroll fleet inventory.csv")
+    config, blockage = "fleet/nodes/roof/node.toml", f'"{[1] * 8}"'
+    Path("a.csv").write_text(f"id,position_0,position_1,beam,blockage\na,1,2,0,{blockage}\nb,3,4,1,{blockage}\n")
+    Path("labels.csv").write_text(f"id,beam,blockage\na,2,{blockage}\nb,3,\n")
+    run_command(f"ingest {config} a.csv")
+    listing = run_command(f"samples list {config}")
+
+    assert "blockage: row 1 has no label" in run_command(f"samples relabel {config} labels.csv", 2)
+    assert run_command(f"samples list {config}") == listing
+
+
 def test_samples_are_listed_relabelled_exported_and_deleted(run_command):
     run_command("enroll fleet inventory.csv")
     config = "fleet/nodes/pole/node.toml"

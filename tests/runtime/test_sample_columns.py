@@ -63,6 +63,20 @@ def test_class_names_precede_other_readings_of_a_cell(tmp_path, name, classes, v
     assert read_class_indices(tmp_path / name, classes, values) == expected_indices
 
 
+@pytest.mark.parametrize("classes", [["van", "Bus 2", "car"], ["2", "1", "10"], ["1", "2", "3"]])
+def test_one_hot_columns_follow_their_class_names(tmp_path, classes):
+    headings = ",".join(f"label_{name}" for name in reversed(classes))
+    (tmp_path / "a.csv").write_text(f"sensor,{headings}\n0,True,False,False\n0,0,1,0\n")
+    (file,) = read_sample_files(build_task_config("classification", classes=classes), [tmp_path / "a.csv"])
+    assert file.batch.labels["label"].argmax(axis=1).tolist() == [2, 1]
+
+
+def test_columns_that_may_be_class_names_or_indices_are_refused(tmp_path):
+    (tmp_path / "a.csv").write_text("sensor,label_0,label_1\n0,1,0\n")
+    with pytest.raises(InputError, match="label: cannot tell which of the columns"):
+        read_sample_files(build_task_config("classification", classes=["1", "0"]), [tmp_path / "a.csv"])
+
+
 @pytest.mark.parametrize(("classes", "true_index"), [(["yes", "no"], 0), (["no", "yes"], 1), (["clear", "blocked"], 1)])
 def test_parquet_booleans_select_the_class_that_means_them(tmp_path, classes, true_index):
     indices = read_class_indices(tmp_path / "a.parquet", classes, [True, None, False])

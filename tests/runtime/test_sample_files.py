@@ -89,6 +89,7 @@ def test_csv_as_users_save_it(tmp_path, text):
         ("position_1", "height", r"columns \['position_0'\] hold its shape \[2\]"),
         ("33.5", "33_5", "line 3: position_0 = '33_5' is not a number"),
         ("33.5,", "", "line 3: 3 cells for 4 headings"),
+        ("8,", "Average,", "line 3 starts with 'Average', so it may be a sample or a summary"),
         ("9,,,1", "9;;;1", "line 4: 1 cells for 4 headings"),
         ("9,,,1\n", "9,,,", "line 4 has no line end, so its last cell '' may be incomplete"),
         ("9,,,1\n", "9,33.4", "line 4 has no line end"),
@@ -126,6 +127,7 @@ def test_columns_option_maps_other_names(tmp_path, caplog):
         {"position": [[Decimal(str(value)) for value in row] for row in POSITIONS[:2].tolist()] + [[]]},
         {"position": POSITIONS.tolist(), "id": [7.0, 8.0, 9.0]},
         {"position": POSITIONS.tolist(), "id": [Decimal(7), Decimal(8), Decimal(9)]},
+        {"position": [{"y": y, "x": x} for x, y in POSITIONS[:2]] + [None]},
         {"position_y": [-111.9286, -112, None], "position_x": POSITIONS[:, 0]},
     ],
 )
@@ -178,6 +180,18 @@ def test_damaged_file_is_named(tmp_path, name):
         read_file(tmp_path / name)
 
 
+def test_pickled_array_is_named(tmp_path):
+    np.savez(tmp_path / "a.npz", position=POSITIONS, beam=BEAMS, settings={"gain": 2})
+    with pytest.raises(InputError, match="settings: Object arrays"):
+        read_file(tmp_path / "a.npz")
+
+
+def test_parquet_timestamps_are_ids(tmp_path):
+    columns = {"id": np.arange(3).astype("datetime64[ms]"), "position": POSITIONS.tolist(), "beam": BEAMS}
+    pyarrow.parquet.write_table(pyarrow.table(columns), tmp_path / "a.parquet")
+    assert read_file(tmp_path / "a.parquet").sample_ids == [f"1970-01-01 00:00:00.00{index}" for index in range(3)]
+
+
 def test_workbook_is_refused_with_the_remedy(tmp_path):
     (tmp_path / "a.XLSX").write_bytes(b"PK")
     with pytest.raises(InputError, match=r"a\.XLSX: .*save the sheet as CSV"):
@@ -207,11 +221,12 @@ def test_two_stray_quotes_do_not_join_rows(tmp_path, note_index):
         ("sensor,beam\n0.5,17", False),
         ("sensor,beam\n0.5,4", False),
         ("beam,sensor\n4,4", True),
+        ("sensor,beam\n0.5,07\n0.5,0", True),
     ],
 )
 def test_last_cell_without_a_line_end_is_refused_if_it_may_grow(tmp_path, text, is_ambiguous):
     (tmp_path / "a.csv").write_text(text)
-    with pytest.raises(InputError, match="line 2 has no line end") if is_ambiguous else nullcontext():
+    with pytest.raises(InputError, match="has no line end") if is_ambiguous else nullcontext():
         assert len(read_file(tmp_path / "a.csv", replace(build_config((1,)), beam_count=32)).batch) == 1
 
 

@@ -135,9 +135,23 @@ def relabel_samples(
             ((source, arrays),) = read_array_files([path], ArraySpecification.from_config(config, columns or ()))
         with prefix_input_errors(source):
             sample_ids, label_arrays = validate_labels(config, arrays)
+            if path is not None and path.suffix.lower() != ".npz" and len(label_arrays) > 1:
+                _check_labels_present(label_arrays)
         with open_node(config, url) as node:
             changed_count = node.relabel_samples(sample_ids, label_arrays)
     print(f"Changed the labels of {changed_count} of {len(sample_ids)} samples in {node.location}.")
+
+
+def _check_labels_present(label_arrays: dict[str, Any]) -> None:
+    """In a table of several tasks, an empty cell may mean that the label stays or that it is removed."""
+    import numpy as np
+
+    for task, labels in label_arrays.items():
+        for row_index in np.flatnonzero(np.isnan(labels).all(axis=1)):
+            raise InputError(
+                f"{task}: row {row_index} has no label, which would remove the stored one; "
+                "give each task a file of its own, with only the rows that change"
+            )
 
 
 def _build_label_arrays(

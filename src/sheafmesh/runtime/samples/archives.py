@@ -37,6 +37,7 @@ def write_npz(file: IO[bytes], arrays: Mapping[str, NDArray[Any]], max_padding_b
 
 def read_npz(file: IO[bytes], max_bytes: float = math.inf) -> dict[str, NDArray[Any]]:
     """Read the members of an archive that expands to at most `max_bytes`. Pickled arrays are refused."""
+    prefix = ""
     try:
         with zipfile.ZipFile(file) as archive:
             members = archive.infolist()
@@ -47,14 +48,16 @@ def read_npz(file: IO[bytes], max_bytes: float = math.inf) -> dict[str, NDArray[
                 raise SizeLimitError(f"{len(members)} arrays exceed the limit of {MAX_ARRAY_COUNT}")
             if any(member.compress_type not in (zipfile.ZIP_STORED, zipfile.ZIP_DEFLATED) for member in members):
                 raise ValueError("its compression method is not deflate")
-            return {
-                member.filename.removesuffix(".npy"): np.lib.format.read_array(archive.open(member), allow_pickle=False)
-                for member in members
-            }
+            arrays = {}
+            for member in members:
+                name = member.filename.removesuffix(".npy")
+                prefix = f"{name:.80}: "
+                arrays[name] = np.lib.format.read_array(archive.open(member), allow_pickle=False)
+            return arrays
     except SizeLimitError:
         raise
     except Exception as error:  # zipfile, zlib and NumPy's header parser have no common exception type.
-        raise InputError(f"not an .npz archive of numeric or string arrays: {error!s:.200}") from error
+        raise InputError(f"not an .npz archive of numeric or string arrays: {prefix}{error!s:.200}") from error
 
 
 def unpack_arrays(members: Mapping[str, NDArray[Any]]) -> dict[str, NDArray[Any]]:

@@ -13,7 +13,13 @@ from numpy.typing import NDArray
 
 from sheafmesh.config import VARIABLE_LENGTH, InputError, NodeConfig, check_unique
 from sheafmesh.runtime.samples.arrays import pad_missing_rows
-from sheafmesh.runtime.samples.files.headings import Suffix, find_suffix, order_matches, order_suffixes
+from sheafmesh.runtime.samples.files.headings import (
+    Suffix,
+    find_suffix,
+    order_class_suffixes,
+    order_matches,
+    order_suffixes,
+)
 from sheafmesh.storage.ragged import build_ragged, is_ragged
 from sheafmesh.tasks import Task, get_tasks
 from sheafmesh.tasks.blockage import BlockageTask
@@ -76,7 +82,8 @@ class ArraySpecification:
         """Return whether `heading` belongs to one of the arrays."""
         name, suffix = self._find_name(heading)
         patterns = [pattern for patterns in self.columns.values() for pattern in patterns]
-        return bool(name and suffix.is_index) or any(_match_pattern(pattern, [heading]) for pattern in patterns)
+        is_named = name and (suffix.is_index or suffix.text[1:] in map(str.casefold, self.types[name].classes))
+        return bool(is_named) or any(_match_pattern(pattern, [heading]) for pattern in patterns)
 
     def group_headings(self, headings: Sequence[str]) -> dict[str, list[str]]:
         """Return the ordered headings of each array that the file has, and log those that belong to none."""
@@ -128,13 +135,17 @@ class ArraySpecification:
         column_type = self.types[name]
         indexed = [(heading, suffix) for heading, suffix in suffixes if suffix.is_index]
         order = order_suffixes([suffix for _, suffix in indexed], column_type.row_shape, column_type.horizons_seconds)
-        if not order:
+        headings = [indexed[index][0] for index in order or ()]
+        if class_order := order_class_suffixes([suffix for _, suffix in suffixes], column_type.classes):
+            class_headings = [suffixes[index][0] for index in class_order]
+            headings = class_headings if headings in ([], class_headings) else []
+        if not headings:
             raise InputError(
                 f"{name}: cannot tell which of the columns {[heading for heading, _ in suffixes]!s:.200} hold its "
                 f"shape {list(column_type.row_shape)}, and in which order; name them {name} or {name}_0, {name}_1, "
                 f"..., pass --columns {name}=FIRST,SECOND,..., or pass --columns {name}= if none does"
             )
-        return [indexed[index][0] for index in order]
+        return headings
 
 
 def _reshape_flat_rows(array: NDArray[Any], shape: tuple[int, ...]) -> NDArray[Any]:

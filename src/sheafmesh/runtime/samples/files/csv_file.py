@@ -63,13 +63,17 @@ def _select_sample_rows(table: CsvTable, types: Mapping[int, ColumnType]) -> lis
     rows, skipped_rows = list(table.rows), []
     if rows and _is_unit_row(rows[0][1], types):
         skipped_rows.append(rows.pop(0))
-    while rows and _is_footer(rows[-1][1]):
-        skipped_rows.append(rows.pop())
     summary_words = _SUMMARY_WORDS - {name.casefold() for name in (types[0].classes if 0 in types else ())}
-    skipped_rows += [row for row in rows if row[1][0].casefold().rstrip(":") in summary_words]
-    if skipped_lines := {line_number for line_number, _ in skipped_rows}:
-        logger.warning("note: ignored, as units, totals or footers: lines %.200s", sorted(skipped_lines))
-    rows = [row for row in rows if row[0] not in skipped_lines]
+    summary_rows = {line: cells[0] for line, cells in rows if cells[0].casefold().rstrip(":") in summary_words}
+    while rows and (_is_footer(rows[-1][1]) or summary_rows.pop(rows[-1][0], None)):
+        skipped_rows.append(rows.pop())
+    for line_number, word in summary_rows.items():
+        raise InputError(
+            f"line {line_number} starts with {word!r}, so it may be a sample or a summary of other rows; "
+            "remove the summaries, or put another column first"
+        )
+    if skipped_rows:
+        logger.warning("note: ignored, as units, totals or footers: lines %.200s", sorted(dict(skipped_rows)))
     if not rows:
         raise InputError("there are no rows below the header")
     # Between spaces an empty cell leaves no trace, so any absent cell may have shifted the others.
@@ -77,7 +81,7 @@ def _select_sample_rows(table: CsvTable, types: Mapping[int, ColumnType]) -> lis
     used_count = len(headings) if table.delimiter == " " else max(types, default=0) + 1
     line_number, cells = rows[-1]
     is_open = not table.is_terminated and rows[-1] is table.rows[-1]
-    if is_open and (len(cells) < used_count or not _is_last_cell_complete(cells, types)):
+    if is_open and (len(cells) < used_count or not _is_last_cell_complete(rows, types)):
         raise InputError(
             f"line {line_number} has no line end, so its last cell {cells[-1]!r:.80} may be incomplete; add a "
             "line end if the file is complete, or pass ingest --growing to skip that line"
@@ -90,8 +94,9 @@ def _select_sample_rows(table: CsvTable, types: Mapping[int, ColumnType]) -> lis
     return rows
 
 
-def _is_last_cell_complete(cells: Sequence[str], types: Mapping[int, ColumnType]) -> bool:
-    """Return whether the last cell is ignored, or is a valid label that no other one starts with."""
+def _is_last_cell_complete(rows: Sequence[Row], types: Mapping[int, ColumnType]) -> bool:
+    """Return whether the last cell is ignored, or is a valid label that starts no other label or cell of its column."""
+    cells = rows[-1][1]
     if (column_type := types.get(len(cells) - 1)) is None:
         return True
     labels, cell = {*BOOLEAN_WORDS, *map(str.casefold, column_type.classes)}, cells[-1].casefold()
@@ -99,7 +104,8 @@ def _is_last_cell_complete(cells: Sequence[str], types: Mapping[int, ColumnType]
         labels |= {"0", "1"}
     elif column_type.kind is ColumnKind.LABEL and sum(other is column_type for other in types.values()) == 1:
         labels |= {str(index) for index in range(column_type.row_shape[0]) if column_type.row_shape != (1,)}
-    return cell.endswith("]") or [label for label in labels if label.startswith(cell)] == [cell]
+    spellings = labels | {text.casefold() for _, row in rows for text in row[len(cells) - 1 : len(cells)]}
+    return cell.endswith("]") or (cell in labels and sum(text.startswith(cell) for text in spellings) == 1)
 
 
 def _is_unit_row(cells: Sequence[str], types: Mapping[int, ColumnType]) -> bool:

@@ -79,6 +79,12 @@ def order_suffixes(suffixes: Sequence[Suffix], shape: tuple[int, ...], horizons:
     return sorted(range(len(indices)), key=indices.__getitem__) if axes and (is_flat or extents == shape) else None
 
 
+def order_class_suffixes(suffixes: Sequence[Suffix], classes: Sequence[str]) -> list[int] | None:
+    """Return the indices of `suffixes` in the order of `classes`, or None unless they name each class once."""
+    texts, names = [suffix.text[1:] for suffix in suffixes], [name.casefold() for name in classes]
+    return list(map(texts.index, names)) if sorted(texts) == sorted(names) else None
+
+
 def _parse_seconds(suffix: Suffix) -> float:
     match = _DURATION.fullmatch(suffix.text)
     return float(match[1] + "e-3" * (match[2] == "ms")) if match else math.inf

@@ -13,14 +13,15 @@ from sheafmesh.storage.ragged import build_ragged, is_ragged
 
 
 def read_parquet_arrays(path: Path, specification: ArraySpecification) -> dict[str, NDArray[Any]]:
-    """Return the node's arrays that the table has. A column holds scalars, or lists nested as its array's rows."""
+    """Return the node's arrays that the table has. A column or a struct's field holds scalars or nested lists."""
     import pyarrow.parquet
 
     with path.open("rb") as file:
         try:
             parquet_file = pyarrow.parquet.ParquetFile(file)
-            groups = specification.group_headings(parquet_file.schema_arrow.names)
-            table = parquet_file.read(list({heading for group in groups.values() for heading in group}))
+            fields = [part for field in parquet_file.schema_arrow for part in field.flatten()]
+            groups = specification.group_headings([field.name for field in fields])
+            table = parquet_file.read(list({heading for group in groups.values() for heading in group})).flatten()
         except (pyarrow.ArrowException, OSError) as error:
             raise InputError(f"not a Parquet file: {error!s:.200}") from error
     arrays = {}
@@ -39,7 +40,8 @@ def _convert_column(heading: str, column: Any, column_type: ColumnType) -> NDArr
         column = column.dictionary_decode()
     # NumPy would turn booleans with nulls into class indices, and round large decimal ids.
     is_class_name = pyarrow.types.is_boolean(column.type) and column_type.classes
-    if is_class_name or (pyarrow.types.is_decimal(column.type) and column_type.kind is ColumnKind.ID):
+    is_text_id = pyarrow.types.is_decimal(column.type) or pyarrow.types.is_timestamp(column.type)
+    if is_class_name or (is_text_id and column_type.kind is ColumnKind.ID):
         column = column.cast(pyarrow.string())
     return _convert_values(heading, getattr(column, "storage", column))
 

@@ -36,8 +36,9 @@ Left as they are:
 - Cells such as `[1. 2.]` and `(1, 2)` are refused. NumPy's form has rounded or omitted values, and `(1,234)` is also a
   negative number in spreadsheets. Record arrays, UTF-16, gzip and directories of Parquet files are refused too.
 - `evaluate` stops with the cause at a row on which an encoder fails. Leaving the row out would raise the score.
-- After about six rounds, a regression from one of a node's several sensors was off by up to 0.6 on a range of 2, while
-  all sensors together reached an R² of 0.99. Longer runs were not measured.
+- A node with two sensors predicts poorly from only one of them in its first rounds. For labels from -1 to 1 and one seed,
+  the RMSE is 0.5 to 0.7 in round 3, 0.06 in round 16 and 0.03 in round 101, against 0.01 from both. Before this
+  release it was 0.33 in round 4, 0.10 in round 16 and 0.04 in round 101.
 
 ## A last line without a line end
 

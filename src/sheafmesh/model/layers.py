@@ -41,7 +41,7 @@ def run_encoder(run: Callable[[], Tensor], last_layer: nn.Module | None) -> tupl
     """Return the outputs of `run`, and the sketch of the input that `last_layer` gets in it."""
     calls: list[tuple[Tensor, ...]] = []
     with last_layer.register_forward_pre_hook(lambda _, inputs: calls.append(inputs)) if last_layer else nullcontext():
-        outputs = torch.atleast_2d(run())
+        outputs = torch.atleast_2d(run())  # type: ignore[no-untyped-call]
     # A layer that is applied to each element of a reading has no fixed number of inputs.
     if len(calls) != 1 or len(calls[0]) != 1 or calls[0][0].shape[:-1] != outputs.shape[:1]:
         return outputs, torch.zeros_like(outputs)

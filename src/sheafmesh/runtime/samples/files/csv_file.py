@@ -65,7 +65,8 @@ def _select_sample_rows(table: CsvTable, types: Mapping[int, ColumnType]) -> lis
         skipped_rows.append(rows.pop(0))
     summary_words = _SUMMARY_WORDS - {name.casefold() for name in (types[0].classes if 0 in types else ())}
     summary_rows = {line: cells[0] for line, cells in rows if cells[0].casefold().rstrip(":") in summary_words}
-    while rows and (_is_footer(rows[-1][1]) or summary_rows.pop(rows[-1][0], None)):
+    while rows and (_is_footer(rows[-1][1]) or rows[-1][0] in summary_rows):
+        summary_rows.pop(rows[-1][0], None)
         skipped_rows.append(rows.pop())
     for line_number, word in summary_rows.items():
         raise InputError(

@@ -39,6 +39,11 @@ empty frame, all unblocked, and became one row; the head then gave that frame, 3
 | cap each distinct sample | 900 of one label and 400 of another become equal. |
 | **cap a reading at 256 rows only while its labels never differ (chosen)** | No conditional frequency changes. |
 
+Keeping repeats had a cost that the long fault search found. A node that had stored its 19 samples 400 times fell from 37
+to 14 points, with no fault (`long_faults.py --no-faults`, seed 84): each row's twin made the leave-one-out error zero, and
+the kernel was tuned to memorise. A file that is stored twice differs from recurring readings by its order, so the buffer
+drops any run of 8 samples, most of them distinct, that it already has in that order. Shuffled copies are not recognised.
+
 Held-out blocks start at the least digest of a window, which equal digests never are. A repeated reading's digest is
 therefore a hash of the 32 digests up to it.
 

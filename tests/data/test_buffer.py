@@ -171,3 +171,17 @@ def test_column_major_labels_give_the_same_samples():
         )
 
     np.testing.assert_equal(*(dict(buffer.samples.labels) for buffer in buffers))
+
+
+@pytest.mark.parametrize("batch_count", [1, 3])
+def test_samples_that_are_stored_again_in_the_same_order_train_once(batch_count):
+    readings = np.array([1, 2, 0, 3, 4, 0, 5, 6, 7, 8, 9])[:, None]
+    buffer = fill_buffer(build_config((1,)), *np.split(np.tile(readings, (3, 1)), batch_count))
+
+    np.testing.assert_array_equal(buffer.samples.inputs["sensor"], readings)
+
+
+def test_discrete_readings_in_random_order_all_train():
+    readings = np.random.default_rng(0).integers(8, size=(800, 1))
+
+    assert len(fill_buffer(build_config((1,)), readings).samples) == len(readings)

@@ -15,6 +15,8 @@ Digests = NDArray[np.uint64]
 # A reading that always has the same labels, such as that of a parked vehicle, keeps this many rows.
 MAX_CONSTANT_REPEATS = 256
 _CONTEXT_ROW_COUNT = 32
+# A run of this many samples, most of them distinct, does not recur in the same order unless it is stored again.
+_REPLAY_ROW_COUNT = 8
 
 
 @dataclass(frozen=True)
@@ -43,14 +45,28 @@ PARAMETERS = ClusterParameters()
 def find_informative_rows(reading_digests: Digests, sample_digests: Digests) -> NDArray[np.bool_]:
     """Return False for the rows after the first `MAX_CONSTANT_REPEATS` of a reading whose labels never differ.
 
-    Leaving those out changes no reading's label frequencies, and keeps them from displacing all other rows.
+    Leaving those out changes no reading's label frequencies, and keeps them from displacing all other rows. Replayed
+    rows are left out too: they are no new observations, and would make every leave-one-out error zero.
     """
     order = np.argsort(reading_digests, kind="stable")
     _, starts, groups = np.unique(reading_digests[order], return_index=True, return_inverse=True)
     label_change_counts = np.bincount(groups, sample_digests[order] != sample_digests[order[starts[groups]]])
     is_kept = np.empty(len(order), np.bool_)
     is_kept[order] = (np.arange(len(order)) - starts[groups] < MAX_CONSTANT_REPEATS) | (label_change_counts[groups] > 0)
-    return is_kept
+    return is_kept & ~_find_replayed_rows(sample_digests)
+
+
+def _find_replayed_rows(digests: Digests) -> NDArray[np.bool_]:
+    if len(digests) <= _REPLAY_ROW_COUNT:
+        return np.zeros(len(digests), np.bool_)
+    runs = sliding_window_view(digests, _REPLAY_ROW_COUNT)
+    is_replay = 2 * np.count_nonzero(np.diff(np.sort(runs)), axis=1) >= _REPLAY_ROW_COUNT
+    is_replay[np.unique(_hash_windows(runs), return_index=True)[1]] = False
+    return np.convolve(is_replay, np.ones(_REPLAY_ROW_COUNT)) > 0
+
+
+def _hash_windows(windows: Digests) -> Digests:
+    return windows @ np.random.default_rng(0).integers(2**64, size=windows.shape[1], dtype=np.uint64)
 
 
 def separate_equal_digests(digests: Digests) -> Digests:
@@ -59,8 +75,7 @@ def separate_equal_digests(digests: Digests) -> Digests:
     if len(counts) == len(digests):
         return digests
     windows = sliding_window_view(np.pad(digests, (_CONTEXT_ROW_COUNT - 1, 0)), _CONTEXT_ROW_COUNT)
-    weights = np.random.default_rng(0).integers(2**64, size=_CONTEXT_ROW_COUNT, dtype=np.uint64)
-    return np.where(counts[inverse] > 1, windows @ weights, digests)
+    return np.where(counts[inverse] > 1, _hash_windows(windows), digests)
 
 
 def estimate_cluster_count(sketches: Matrix, labels: Matrix) -> int:

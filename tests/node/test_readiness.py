@@ -1,6 +1,7 @@
 """A node with an empty or outdated disk answers only after it has caught up with the peers that it can reach."""
 
 import pytest
+from msgspec.structs import replace
 
 from sheafmesh.node import checkpoint
 from sheafmesh.node.readiness import READINESS
@@ -274,3 +275,46 @@ def test_samples_that_arrive_during_the_first_job_are_fitted_before_the_node_is_
     wait_until_ready(simulation, [host], 0.2)
     counters = host.get_status().counters
     assert (host.node.served.round, counters["trained_rounds"], counters["commits"]) == (6, 2, 1)
+
+
+def discover_links(simulation, index, **fields):
+    """Restart a node with its neighbours as candidates, and with the configuration `fields`."""
+    deployment, host = simulation.deployment, simulation.hosts[index]
+    build_config = deployment.build_node_config
+
+    def build_changed_config(node_index, *arguments):
+        config = build_config(node_index, *arguments)
+        return (
+            replace(config, **({"peers": (), "candidates": config.peers} | fields)) if node_index == index else config
+        )
+
+    deployment.build_node_config = build_changed_config
+    host.kill_process()
+    host.start_process()
+
+
+def test_wiped_nodes_that_reach_only_each_other_as_candidates_are_not_in_sync():
+    simulation = create_line(["radar"] * 4)
+    for index in (2, 3):
+        discover_links(simulation, index)
+    simulation.run_until(20)
+    simulation.hosts[1].kill_process()
+
+    hosts = wipe_hosts(simulation, (2, 3))
+    models = list_served_models(simulation, hosts[1], 40)
+    assert models[-1] is not None
+    assert not any(model and model.is_in_sync for model in [*models, hosts[0].node.served])
+
+    simulation.hosts[1].start_process()
+    simulation.run_until(60)
+    assert all(host.node.served.is_in_sync for host in hosts)
+
+
+def test_wiped_node_that_expects_guests_catches_up_with_them():
+    simulation = create_line(["radar"] * 2)
+    discover_links(simulation, 0)
+    discover_links(simulation, 1, candidates=(), max_guest_links=4)
+    simulation.run_until(25)
+    entry_index = get_entry_index(simulation.hosts[0])
+
+    assert wait_until_ready(simulation, wipe_hosts(simulation, [1]), 13)[0] >= entry_index

@@ -1,19 +1,13 @@
 """A fleet changes its encoders node by node, in the simulator."""
 
-import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from sheafmesh.config import EncoderDefinition
-from sheafmesh.node.checkpoint import PREVIOUS_MODEL_RECORD, PREVIOUS_RECORDS, restore_model
-from sheafmesh.node.definition import compute_encoder_digests, describe_model, get_log_ids
-from sheafmesh.node.previous_model import Comparison, Estimate
-from sheafmesh.node.reports import Gain
-from sheafmesh.node.rollout import ROLLOUT, Rollout
-from sheafmesh.node.saved_model import SavedModel
+from sheafmesh.node.checkpoint import RETAINED_RECORDS, decode_selection, restore_model
+from sheafmesh.node.selection import SELECTION, Source
 from sheafmesh.testbed.simulator.simulation import create_simulation
-from tests.support import CONFIG
 
 TRAINED_ROUND = 30
 
@@ -40,11 +34,22 @@ class Fleet:
         self.simulation.run_until(TRAINED_ROUND + 0.99)
 
     def restart_node(self, host, **encoders):
+        self.change_encoders(host, **encoders)
+        self.run_rounds(1)
+
+    def change_encoders(self, host, **encoders):
         self._changes[host.index] = encoders
         host.config = self.simulation.deployment.build_node_config(host.index)
         host.kill_process()
         host.start_process()
-        self.run_rounds(1)
+
+    def list_served_sources(self, host, round_count):
+        """Return what `host` serves after each of the next rounds; it is empty while the node refuses."""
+        sources = []
+        for _ in range(round_count):
+            self.simulation.run_until(self.simulation.time + 1)
+            sources.append(host.get_status().served_sources)
+        return sources
 
     def run_rounds(self, round_count):
         """Every node serves what its disk holds after each round."""
@@ -53,6 +58,7 @@ class Fleet:
             for host in self.hosts:
                 served, checkpoint = host.node.served, host.store.load_checkpoint()
                 assert served.round == checkpoint.round
+                assert served.sources == decode_selection(checkpoint.records).sources
                 restored = restore_model(host.config, checkpoint)
                 np.testing.assert_equal(dict(restored.encoders), dict(served.model.encoders))
                 np.testing.assert_equal(dict(restored.private), dict(served.model.private))
@@ -97,7 +103,7 @@ def test_better_encoder_replaces_the_old_one_on_all_nodes_despite_restarts(fleet
     for host in fleet.hosts:
         assert len(host.node.served.model.encoders["radar"]) not in old_sizes
         assert host.node.served.is_in_sync
-        assert not host.store.load_checkpoint().records.keys() & set(PREVIOUS_RECORDS)
+        assert not host.store.load_checkpoint().records.keys() & set(RETAINED_RECORDS)
 
 
 def test_worse_encoder_never_serves_and_undoing_the_change_resumes_the_old_log(fleet):
@@ -132,25 +138,64 @@ def test_new_samples_compare_the_models_too():
 
     for rollout in fleet.get_rollouts():
         assert rollout.arrival_gain < -5
-        assert rollout.arrival_row_count >= ROLLOUT.min_row_count
+        assert rollout.arrival_row_count >= SELECTION.min_rollout_row_count
 
 
-@pytest.mark.parametrize(
-    ("held_out", "arrivals", "is_switched"),
-    [
-        (Gain(1, 200), Gain(0, 0), True),
-        (Gain(-5, 200), Gain(1, 200), True),
-        (Gain(-5, 200), Gain(20, 10), False),
-        (Gain(-0.5, 200), Gain(-0.5, 200), False),
-    ],
-)
-def test_either_estimate_ends_a_rollout_if_it_has_enough_rows(held_out, arrivals, is_switched):
-    digests = compute_encoder_digests(CONFIG.fleet)
-    saved = SavedModel(round=1, definition=describe_model(CONFIG, digests | {"radar": "0"}), encoders=b"", private=b"")
-    rollout = Rollout(CONFIG, digests, get_log_ids(digests), {PREVIOUS_MODEL_RECORD: msgspec.msgpack.encode(saved)})
-    comparison = Comparison(None, (Estimate(held_out, 5), Estimate(arrivals, 5)), has_readings=True, record=b"")
-    for _ in range(ROLLOUT.passed_round_count):
-        assert rollout.saved is not None
-        rollout.finish_round(comparison, [], is_ready=True, is_in_sync=True)
+def test_promotion_survives_a_kill_before_the_new_encoder_is_ready(fleet):
+    host, smaller = fleet.hosts[3], replace(fleet.encoders["radar"], arguments={"hidden_sizes": [4]})
+    fleet.restart_node(host, radar=smaller)
+    host.node.finish_rollout()
+    fleet.run_rounds(1)
+    assert not host.node.has_pending_request
+    assert host.get_status().rollout
 
-    assert (rollout.saved is None) == is_switched
+    fleet.restart_node(host, radar=smaller)
+
+    fleet.finish_rollouts(10)
+
+
+def test_disk_from_before_a_finished_rollout_never_serves_its_old_encoder(fleet):
+    host, larger = fleet.hosts[3], replace(fleet.encoders["radar"], arguments={"hidden_sizes": [96, 96]})
+    image = host.store.copy_image()
+    for item in fleet.hosts:
+        fleet.restart_node(item, radar=larger)
+    fleet.finish_rollouts(150)
+
+    host.replace_disk(image)
+    host.start_process()
+    sources = fleet.list_served_sources(host, 3)
+    host.kill_process()
+    host.start_process()
+    sources += fleet.list_served_sources(host, 12)
+
+    assert set(sources) == {(), (Source.SHARED,)}
+    assert host.node.served.is_in_sync
+
+
+def test_slow_restart_into_a_rollout_serves_the_retained_encoder_after_the_catch_up(fleet):
+    narrow = replace(fleet.encoders["radar"], arguments={"hidden_sizes": [1]})
+    fleet.hosts[1].kill_process()
+    for host in (fleet.hosts[0], *fleet.hosts[2:]):
+        fleet.change_encoders(host, radar=narrow)
+    fleet.simulation.run_until(fleet.simulation.time + 8)
+    fleet.change_encoders(fleet.hosts[1], radar=narrow)
+
+    sources = fleet.list_served_sources(fleet.hosts[1], 12)
+
+    assert (sources[0], sources[-1]) == ((), (Source.RETAINED,))
+
+
+@pytest.mark.parametrize("is_changed", [False, True], ids=["old_definition", "new_definition"])
+def test_node_that_is_wiped_during_a_rollout_does_not_serve_an_untrained_encoder(fleet, is_changed):
+    wiped, narrow = fleet.hosts[3], replace(fleet.encoders["radar"], arguments={"hidden_sizes": [1]})
+    for host in fleet.hosts[: 3 + is_changed]:
+        fleet.restart_node(host, radar=narrow)
+    wiped.replace_disk()
+    wiped.start_process()
+
+    assert set(fleet.list_served_sources(wiped, 14)) == {()}
+    assert wiped.get_status().is_catching_up
+
+    for host in fleet.hosts:
+        fleet.change_encoders(host)
+    assert fleet.list_served_sources(wiped, 15)[-1] == (Source.SHARED,)

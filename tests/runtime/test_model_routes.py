@@ -6,10 +6,13 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from sheafmesh.config import AdapterDefinition, InputError
 from sheafmesh.model.predictor import Predictor
+from sheafmesh.node.checkpoint import decode_selection
 from sheafmesh.runtime.client import NodeRequestError
 from sheafmesh.runtime.daemon.model_archive import ModelArchive, select_rounds
-from sheafmesh.runtime.evaluation import load_durable_model
+from sheafmesh.runtime.evaluation import load_durable_model, load_validation_samples
+from sheafmesh.storage.reader import open_reader
 from sheafmesh.storage.types import SampleBatch
 from tests.runtime.support import NodeProcess, build_config, wait_until
 from tests.support import create_samples
@@ -55,7 +58,7 @@ def test_earlier_model_serves_under_advancing_rounds_through_a_kill_and_a_new_en
     wait_until(lambda: compute_accuracy(predict_beams(node)[1]) < 0.5)
 
     assert node.client.pin_model(saved["round"]) == saved["round"]
-    wait_for_status(node, pinned_round=saved["round"])
+    assert node.client.get_status()["pinned_round"] == saved["round"]
     first_round, scores = predict_beams(node)
     assert compute_accuracy(scores) > 0.8
 
@@ -81,13 +84,63 @@ def test_bad_requests_change_nothing(node):
     assert node.client.list_models()["pinned_round"] is None
 
 
-def test_damaged_pin_is_reported_and_never_served(node):
+def test_acknowledged_pin_is_the_durable_model_after_a_kill(node):
+    pinned_round = node.client.pin_model()
+    scores = predict_beams(node)[1]
+    node.kill_process()
+
+    with open_reader(node.config.data_directory) as reader:
+        assert decode_selection(reader.load_checkpoint().records).pinned_round == pinned_round
+    durable_scores = Predictor(node.config).predict(load_durable_model(node.config)[1], "beam", TEST_SAMPLES.inputs)
+    np.testing.assert_allclose(durable_scores, scores, atol=1e-5)
+
+
+def test_pinned_model_does_not_serve_behind_another_adapter(node):
+    (saved, *_) = wait_until(lambda: node.client.list_models()["models"])
     node.client.pin_model()
-    path = Path(node.config.data_directory, "pinned.model")
-    path.write_bytes(path.read_bytes()[:-1] + b"x")
+    node.kill_process()
+    adapter = AdapterDefinition(input_shape=node.config.get_input_shape("position"), arguments={"offset": -10.0})
+    node.config = replace(node.config, adapters={"position": adapter})
+    node.start_process()
+    wait_until(lambda: node.client.get_status()["counters"].get("commits"))
+
+    with pytest.raises(NodeRequestError, match="503"):
+        predict_beams(node)
+    with pytest.raises(ValueError, match=r"adapters\.position has changed"):
+        load_durable_model(node.config)
+    node.client.remove_pin()
+    node.wait_until_ready()
+    with pytest.raises(NodeRequestError, match=r"400.*adapters\.position has changed"):
+        node.client.pin_model(saved["round"])
+
+
+def test_damaged_pin_of_an_earlier_release_is_reported(tmp_path):
+    config = build_config(tmp_path)
+    path = Path(config.data_directory, "pinned.model")
+    path.parent.mkdir(exist_ok=True)
+    path.write_bytes(b"not a model")
 
     with pytest.raises(ValueError, match=r"damaged; delete .*pinned\.model"):
-        ModelArchive(node.config).load_pin()
+        ModelArchive(config).load_legacy_pin()
+
+
+def test_validation_file_gives_the_status_score(tmp_path):
+    labels = TEST_SAMPLES.labels["beam"].copy()
+    labels[100:] = labels[100:, ::-1]
+    np.savez(path := tmp_path / "validation.npz", **TEST_SAMPLES.inputs, beam=labels)
+    with NodeProcess(build_config(tmp_path, validation_file=str(path))) as node:
+        node.train_model()
+        score = node.client.get_status()["task_scores"]["beam"]
+
+    assert score["row_count"] == 200
+    assert 40 < score["metrics"]["top_1"] < 60
+
+
+def test_validation_file_without_labels_is_refused(tmp_path):
+    np.savez(path := tmp_path / "validation.npz", **TEST_SAMPLES.inputs)
+
+    with pytest.raises(InputError, match=r"validation_file.*label"):
+        load_validation_samples(build_config(tmp_path), str(path))
 
 
 def test_added_sensor_is_ignored_until_the_rollout_ends(tmp_path):

@@ -109,7 +109,7 @@ def test_commit_that_omits_the_encoders_is_found(monkeypatch):
 
     def take_partial_commit(node, now):
         commit = take_commit(node, now)
-        records = {key: value for key, value in commit.records.items() if "/" not in key} if commit else None
+        records = {key: value for key, value in commit.records.items() if "encoder/" not in key} if commit else None
         return commit and dataclasses.replace(commit, records=records)
 
     monkeypatch.setattr(Node, "take_commit", take_partial_commit)

@@ -26,3 +26,4 @@ def run_export_command(
     except (StorageError, ValueError) as error:
         raise InputError(f"cannot export node {config.id}: {error}") from error
     print(f"Wrote round {round_number} of node {config.id} to {output_path}.")
+    print("It holds the private heads and sketches of stored samples, such as positions. Protect it like the samples.")

@@ -53,7 +53,7 @@ def pin_model(
     """Serve one model until `models unpin`. The node keeps training, and its round keeps advancing."""
     with report_errors():
         pinned_round = _connect_node(config_path, url).pin_model(round_number)
-    print(f"Pinned the model of round {pinned_round}. It serves from the next round.")
+    print(f"Pinned the model of round {pinned_round}.")
 
 
 @app.command("unpin")
@@ -61,7 +61,7 @@ def remove_pin(config_path: ConfigArgument, url: UrlOption = None) -> None:
     """Serve the latest model again."""
     with report_errors():
         _connect_node(config_path, url).remove_pin()
-    print("The latest model serves from the next round.")
+    print("The node is unpinned.")
 
 
 @app.command("promote")

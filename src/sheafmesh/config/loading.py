@@ -39,6 +39,7 @@ def load_node_config(path: Path | str) -> NodeConfig:
         data_directory=str(directory / config.data_directory),
         identity_file=str(directory / config.identity_file),
         token_file=None if config.token_file is None else str(directory / config.token_file),
+        validation_file=None if config.validation_file is None else str(directory / config.validation_file),
     )
 
 

@@ -6,6 +6,7 @@ from msgspec import Meta, Struct, field
 
 # As the first size of an `input_shape`: each reading has its own number of points or time steps.
 VARIABLE_LENGTH = -1
+DEFAULT_GUEST_LINK_COUNT = 4
 
 PositiveInt = Annotated[int, Meta(gt=0)]
 PositiveFloat = Annotated[float, Meta(gt=0)]
@@ -138,7 +139,8 @@ class NodeConfig(Section, frozen=True, kw_only=True):
     peers: tuple[Peer, ...] = ()
     candidates: tuple[Peer, ...] = ()
     max_candidate_links: PositiveInt = 3
-    max_guest_links: Annotated[int, Meta(ge=0)] = 4
+    # None is `DEFAULT_GUEST_LINK_COUNT`. A node that sets it expects guests, and waits for them when it catches up.
+    max_guest_links: Annotated[int, Meta(ge=0)] | None = None
     # Peers whose labels come from this node's own antenna array. The sheaf then pulls harder on the beam head.
     # They receive what any peer does (journal/sheaf-sections.md).
     shared_antenna_peer_ids: tuple[Name, ...] = ()
@@ -147,6 +149,8 @@ class NodeConfig(Section, frozen=True, kw_only=True):
     data_directory: str = "data"
     identity_file: str = "identity.key"
     token_file: str | None = None
+    # Labelled samples that never train. They give the status's scores and decide which model serves.
+    validation_file: str | None = None
     tls: TlsFiles | None = None
     adapters: dict[Name, AdapterDefinition] = {}
     settings: Settings = field(default_factory=Settings)

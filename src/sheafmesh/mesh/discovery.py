@@ -16,6 +16,7 @@ from dataclasses import dataclass
 from math import inf
 
 from sheafmesh.config import NodeConfig
+from sheafmesh.config.schema import DEFAULT_GUEST_LINK_COUNT
 from sheafmesh.mesh.links import LINK_TIMEOUT_ROUNDS, Link, LinkRole, LinkTable
 
 _logger = logging.getLogger(__name__)
@@ -44,7 +45,8 @@ class Discovery:
         self._config = config
         self._table = link_table
         self._max_link_count = max_link_count
-        self._slot_counts = {LinkRole.CANDIDATE: config.max_candidate_links, LinkRole.GUEST: config.max_guest_links}
+        guest_count = DEFAULT_GUEST_LINK_COUNT if config.max_guest_links is None else config.max_guest_links
+        self._slot_counts = {LinkRole.CANDIDATE: config.max_candidate_links, LinkRole.GUEST: guest_count}
         self._request_order = deque(candidate.id for candidate in config.candidates)
         self._next_request_seconds = -inf
         self._activation_seconds: dict[str, float] = {}

@@ -20,6 +20,7 @@ from sheafmesh.model.encoders import Encoder, get_prototype
 from sheafmesh.model.fusion import FUSION_KEY, fuse_embeddings, stack_embeddings
 from sheafmesh.model.kernel_head import STEPPED_KEY_PREFIX, load_kernel_heads
 from sheafmesh.model.layers import find_last_layer, run_encoder, sketch_readings
+from sheafmesh.model.state import ModelState
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks import get_tasks
 from sheafmesh.tasks.features import scale_task_features
@@ -37,8 +38,13 @@ class NodeModel(nn.Module):
         encoders: Mapping[str, nn.Module],
         private: Mapping[str, FloatArray],
         tasks: Collection[str],
+        blend: ModelState | None = None,
     ) -> None:
         super().__init__()
+        self.blend: NodeModel | None = None
+        if blend and any(task in blend.private for task in tasks):
+            copies = {sensor: copy_encoder(config, sensor, blend.encoders[sensor]) for sensor in encoders}
+            self.blend = NodeModel(config, copies, blend.private, tasks)
         self.sensors = list(encoders)
         self.tasks = {name: task for name, task in get_tasks(config).items() if name in tasks and name in private}
         self.variable_length_flags = [has_variable_length(config, sensor) for sensor in encoders]
@@ -64,7 +70,11 @@ class NodeModel(nn.Module):
 
         A caller that knows that none is missing saves half the operators with `is_complete`.
         """
+        blended = {}
+        if self.blend is not None:  # An encoder may write to its input.
+            blended = self.blend.compute_outputs({name: rows.clone() for name, rows in inputs.items()}, is_complete)
         outputs = self.compute_outputs(inputs, is_complete)
+        outputs |= {name: (outputs[name] + blended[name]) / 2 for name in outputs.keys() & blended.keys()}
         return {name: task.convert_outputs(outputs[name]) for name, task in self.tasks.items()}
 
     def compute_outputs(self, inputs: dict[str, Tensor], is_complete: bool = False) -> dict[str, Tensor]:

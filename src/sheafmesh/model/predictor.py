@@ -99,7 +99,7 @@ class Predictor:
             thread.encoders[sensor].bind(model.get_weights(sensor))
         if (sensors, tasks) not in thread.modules:
             encoders = {sensor: thread.encoders[sensor].module for sensor in sensors}
-            thread.modules[sensors, tasks] = NodeModel(self._config, encoders, model.private, tasks)
+            thread.modules[sensors, tasks] = NodeModel(self._config, encoders, model.private, tasks, model.blend)
         return thread.modules[sensors, tasks]
 
     def _run_chunks(

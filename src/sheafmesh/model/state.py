@@ -14,7 +14,6 @@ from sheafmesh.storage.types import FloatArray
 # An encoder's weights are one flat vector: the row-major concatenation of matrices of these (rows, columns) shapes.
 EncoderLayout = tuple[tuple[int, int], ...]
 RowIndices = NDArray[np.intp]
-COPY_KEY_PREFIX = "copy/"  # In `ModelState.private`, followed by a sensor: the weights that replace its shared encoder.
 
 
 def list_matrix_sizes(layout: EncoderLayout) -> list[int]:
@@ -50,8 +49,8 @@ class ModelState:
     blend: "ModelState | None" = None
 
     def get_weights(self, sensor: str) -> FloatArray:
-        """Return the weights on which the heads are fitted: the sensor's private copy, or else its shared encoder."""
-        return self.private.get(COPY_KEY_PREFIX + sensor, self.encoders[sensor])
+        """Return the weights on which the heads are fitted."""
+        return self.encoders[sensor]
 
 
 @dataclass(frozen=True)

@@ -60,7 +60,6 @@ class Trainer:
     ) -> TrainingResult:
         """Fit heads for `encoders`, given the previous round's `private` parameters, which may be empty.
 
-        A copy in `private` replaces its sensor's encoder.
         The updates are changes to `plan.encoders`, or to `encoders` for a sensor that is not in it. A sensor has none
         if no series of steps has ended since the last round. `neighbor_reports` are the neighbours'
         `TrainingResult.rotation_report`. Unless `is_serving`, good heads matter more than a timely round.
@@ -75,7 +74,7 @@ class Trainer:
         )
         fitted_private = self._load_samples(private)
         training_set = TrainingSet(config, self._sensors, corrected.labels, indices)
-        weights = {sensor: ModelState(encoders, private).get_weights(sensor) for sensor in encoders}
+        weights = dict(encoders)
         fusion = private.get(FUSION_KEY, create_initial_fusion(config))
         if not plan.is_frozen:
             step_count = STEPS.refining_step_count if plan.is_refining else STEPS.step_count

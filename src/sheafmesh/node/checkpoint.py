@@ -1,11 +1,14 @@
 """The records of a node's checkpoint, and the served model that they describe.
 
-An engine's record is stored under the digest of its encoder, so the logs of two versions of an encoder never mix.
+An engine's record and a LOCAL encoder are stored under the digest of their definition, so two versions never mix.
 """
 
+import dataclasses
 from collections.abc import Mapping
+from typing import NamedTuple
 
 import msgspec
+import numpy as np
 import safetensors.numpy
 from msgspec.structs import replace
 
@@ -22,7 +25,15 @@ from sheafmesh.node.definition import (
     list_usable_sensors,
 )
 from sheafmesh.node.engines import ENGINES
-from sheafmesh.node.saved_model import SavedModel, decode_saved_model, encode_arrays, select_private
+from sheafmesh.node.saved_model import (
+    PinnedModel,
+    SavedModel,
+    decode_saved_model,
+    encode_arrays,
+    select_private,
+    split_legacy_copies,
+)
+from sheafmesh.node.selection import Selection, Source
 from sheafmesh.storage.types import Checkpoint, FloatArray
 
 OWNER_RECORD = "owner"
@@ -33,14 +44,40 @@ SHEAF_RECORD = "sheaf"
 MARKS_RECORD = "marks"
 MESH_ROUND_RECORD = "mesh_round"
 READINESS_RECORD = "readiness"
+OUTDATED_RECORD = "outdated"
+SELECTION_RECORD = "selection"
 PINNED_RECORD = "pinned"
-# The model that serves during a rollout: as it was at the start, its sheaf, and its latest definition and heads.
-PREVIOUS_MODEL_RECORD = "previous/model"
-PREVIOUS_SHEAF_RECORD = "previous/sheaf"
-PREVIOUS_PRIVATE_RECORD = "previous/private"
-PREVIOUS_RECORDS = (PREVIOUS_MODEL_RECORD, PREVIOUS_SHEAF_RECORD, PREVIOUS_PRIVATE_RECORD)
+LOCAL_STATE_RECORD = "local_state"
+# The RETAINED candidate as it was frozen, its sheaf, and its latest definition and heads.
+RETAINED_MODEL_RECORD = "previous/model"
+RETAINED_SHEAF_RECORD = "previous/sheaf"
+RETAINED_PRIVATE_RECORD = "previous/private"
+RETAINED_RECORDS = (RETAINED_MODEL_RECORD, RETAINED_SHEAF_RECORD, RETAINED_PRIVATE_RECORD)
 GAINS_RECORD = "gains"
 _ENGINE_RECORD_PREFIX = "encoder/"
+_LOCAL_RECORD_PREFIX = "local/"
+
+
+class LocalEncoder(NamedTuple):
+    """A LOCAL encoder's weights, and the evidence at which its log replaces it, or 0 if the log has that."""
+
+    weights: bytes
+    evidence: float
+
+    @classmethod
+    def create(cls, weights: FloatArray, evidence: float) -> "LocalEncoder":
+        return cls(weights.astype("<f4").tobytes(), evidence)
+
+    def decode_weights(self) -> FloatArray:
+        return np.frombuffer(self.weights, "<f4").copy()
+
+
+class LocalState(NamedTuple):
+    """LOCAL's encoded heads, its remaining updates, and a checksum of the labels that have earned those."""
+
+    private: bytes = encode_arrays({})
+    due_update_count: float = 0.0
+    label_checksum: int | None = None
 
 
 def get_initial_weights(config: NodeConfig) -> dict[str, FloatArray]:
@@ -51,38 +88,42 @@ def get_initial_weights(config: NodeConfig) -> dict[str, FloatArray]:
 def convert_records(config: NodeConfig, digests: Mapping[str, str], checkpoint: Checkpoint) -> dict[str, bytes]:
     """Return the checkpoint's records as they apply to `config`, whose fleet has the encoders `digests`.
 
-    If the node has a new encoder, the model that it served becomes the previous model. Raise `ValueError` if the
+    If the node has a new encoder, the model that it served is retained and a rollout opens. Raise `ValueError` if the
     checkpoint belongs to another node or fleet.
     """
     _verify_owner(config, checkpoint)
     records = dict(checkpoint.records)
     if DEFINITION_RECORD not in records:
         records = _convert_legacy_records(config, digests, records)
-    stored = msgspec.msgpack.decode(records[DEFINITION_RECORD], type=ModelDefinition)
+    stored = decode_definition(records)
+    if SELECTION_RECORD not in records:
+        records |= _convert_legacy_selection(stored, records)
     new_sensors = [sensor for sensor in config.sensors if stored.digests.get(sensor) != digests[sensor]]
-    previous = decode_previous_model(records)
-    is_compared = config.settings.encoder.rollout == "compared"
-    if previous and not (is_compared and list_usable_sensors(config, previous.definition)):
-        records, previous = {key: value for key, value in records.items() if key not in PREVIOUS_RECORDS}, None
-    if new_sensors and is_compared and previous is None and decode_arrays(records, PRIVATE_RECORD):
-        records |= _save_previous_model(config, stored, checkpoint.round, records)
+    selection, is_compared = decode_selection(records), config.settings.encoder.rollout == "compared"
+    retained = decode_retained_model(records).definition if selection.is_rollout_open else None
+    if retained and not (is_compared and list_usable_sensors(config, retained)):
+        retained = None
+    if retained is None and (selection.is_rollout_open or stored != describe_model(config, digests)):
+        records = {key: value for key, value in records.items() if key not in RETAINED_RECORDS}
+        selection = replace(selection, is_rollout_open=False, blend_round_count=0)
+    if new_sensors and is_compared and retained is None and list_usable_sensors(config, stored):
+        records |= _retain_trained_model(config, stored, checkpoint.round, records)
     if any(sensor in stored.digests for sensor in new_sensors):
         # These are in the space of the replaced encoder.
-        records = {key: value for key, value in records.items() if key not in (PRIVATE_RECORD, SHEAF_RECORD)}
+        replaced_keys = (PRIVATE_RECORD, SHEAF_RECORD, LOCAL_STATE_RECORD)
+        records = {key: value for key, value in records.items() if key not in replaced_keys}
         records[SENSORS_RECORD] = msgspec.json.encode([name for name in stored.digests if name not in new_sensors])
     if new_sensors:
-        # The logs of the last configuration and of the previous model remain, so that the change can be undone.
-        kept = {
-            *digests.values(),
-            *stored.digests.values(),
-            *(previous.definition if previous else stored).digests.values(),
-        }
+        is_open = RETAINED_MODEL_RECORD in records
+        selection = replace(selection, is_rollout_open=is_open, is_promoted=False, passed_round_count=0)
+        # The encoders of the last configuration and of the retained model remain, so that the change can be undone.
+        kept = {*digests.values(), *stored.digests.values(), *(retained or stored).digests.values()}
         records = {
             key: value
             for key, value in records.items()
-            if not key.startswith(_ENGINE_RECORD_PREFIX) or key.split("/")[1] in kept
+            if not key.startswith((_ENGINE_RECORD_PREFIX, _LOCAL_RECORD_PREFIX)) or key.split("/")[1] in kept
         }
-    return records
+    return records | {SELECTION_RECORD: msgspec.msgpack.encode(selection)}
 
 
 def encode_configuration(config: NodeConfig, digests: Mapping[str, str]) -> dict[str, bytes]:
@@ -98,6 +139,36 @@ def list_changes(old: Mapping[str, bytes], new: Mapping[str, bytes]) -> dict[str
     """Return the records of a commit that turns `old` into `new`."""
     deletions: dict[str, bytes | None] = dict.fromkeys(key for key in old if key not in new)
     return deletions | {key: value for key, value in new.items() if old.get(key) != value}
+
+
+def decode_definition(records: Mapping[str, bytes]) -> ModelDefinition:
+    """Return the definition of the model that the node trained at its last commit."""
+    return msgspec.msgpack.decode(records[DEFINITION_RECORD], type=ModelDefinition)
+
+
+def decode_selection(records: Mapping[str, bytes]) -> Selection:
+    """Return the choice of the last commit. An empty disk has the default."""
+    record = records.get(SELECTION_RECORD)
+    return msgspec.msgpack.decode(record, type=Selection) if record else Selection()
+
+
+def select_selection_records(records: Mapping[str, bytes], digests: Mapping[str, str]) -> dict[str, bytes]:
+    """Return the choice and the records of the candidates other than SHARED."""
+    keys = (SELECTION_RECORD, PINNED_RECORD, GAINS_RECORD, LOCAL_STATE_RECORD, *RETAINED_RECORDS)
+    return {key: records[key] for key in (*keys, *map(get_local_key, digests.values())) if key in records}
+
+
+def list_private_sensors(records: Mapping[str, bytes], digests: Mapping[str, str]) -> tuple[str, ...]:
+    """Return the sensors of `digests` for which the model that `records` name has other weights than the log."""
+    sources = decode_selection(records).sources
+    if sources == (Source.LOCAL,):
+        return tuple(sensor for sensor, digest in digests.items() if get_local_key(digest) in records)
+    return () if Source.SHARED in sources else tuple(digests)
+
+
+def get_local_key(digest: str) -> str:
+    """Return the key of the `LocalEncoder` for the encoder with `digest`."""
+    return _LOCAL_RECORD_PREFIX + digest
 
 
 def decode_sensors(records: Mapping[str, bytes]) -> tuple[str, ...]:
@@ -133,7 +204,7 @@ def decode_arrays(records: Mapping[str, bytes], key: str) -> dict[str, FloatArra
 
 def has_model(records: Mapping[str, bytes]) -> bool:
     """Return whether the round of `records` names a model."""
-    return bool(decode_arrays(records, PRIVATE_RECORD)) or PREVIOUS_MODEL_RECORD in records or PINNED_RECORD in records
+    return bool(decode_arrays(records, PRIVATE_RECORD)) or RETAINED_MODEL_RECORD in records or PINNED_RECORD in records
 
 
 def decode_private(config: NodeConfig, records: Mapping[str, bytes]) -> dict[str, FloatArray]:
@@ -142,29 +213,66 @@ def decode_private(config: NodeConfig, records: Mapping[str, bytes]) -> dict[str
     return select_private(config, decode_sensors(records), private) if private else {}
 
 
-def decode_previous_model(records: Mapping[str, bytes]) -> SavedModel | None:
-    """Return the model that serves until the trained one is as good, if there is one."""
-    if PREVIOUS_MODEL_RECORD not in records:
-        return None
-    saved = decode_saved_model(records[PREVIOUS_MODEL_RECORD])
-    if PREVIOUS_PRIVATE_RECORD not in records:
+def decode_local_state(records: Mapping[str, bytes]) -> LocalState:
+    """Return the stored state of LOCAL, or that of one that has not trained."""
+    record = records.get(LOCAL_STATE_RECORD)
+    return msgspec.msgpack.decode(record, type=LocalState) if record else LocalState()
+
+
+def decode_local_model(
+    config: NodeConfig, digests: Mapping[str, str], records: Mapping[str, bytes]
+) -> tuple[dict[str, LocalEncoder], dict[str, FloatArray]]:
+    """Return the stored LOCAL encoders by sensor, and the heads. Its other sensors use the shared encoders."""
+    encoders = {
+        sensor: msgspec.msgpack.decode(record, type=LocalEncoder)
+        for sensor in config.sensors
+        if (record := records.get(get_local_key(digests[sensor])))
+    }
+    private = safetensors.numpy.load(decode_local_state(records).private)
+    return encoders, select_private(config, decode_sensors(records), private) if private else {}
+
+
+def encode_retained_model(saved: SavedModel, sheaf_state: bytes) -> dict[str, bytes]:
+    """Return the records of a new RETAINED candidate."""
+    return {RETAINED_MODEL_RECORD: msgspec.msgpack.encode(saved), RETAINED_SHEAF_RECORD: sheaf_state}
+
+
+def decode_retained_model(records: Mapping[str, bytes]) -> SavedModel:
+    """Return the RETAINED candidate, which must exist, with its latest heads."""
+    saved = decode_saved_model(records[RETAINED_MODEL_RECORD])
+    if RETAINED_PRIVATE_RECORD not in records:
         return saved
-    definition, private = msgspec.msgpack.decode(records[PREVIOUS_PRIVATE_RECORD], type=tuple[ModelDefinition, bytes])
+    definition, private = msgspec.msgpack.decode(records[RETAINED_PRIVATE_RECORD], type=tuple[ModelDefinition, bytes])
     return replace(saved, definition=definition, private=private)
 
 
 def restore_model(config: NodeConfig, checkpoint: Checkpoint) -> ModelState | None:
-    """Return the model that the node served in the checkpoint's round, or None if it had no trained heads."""
+    """Return the model that the checkpoint's selection names, or None if it has no trained heads.
+
+    Raise `ValueError` if it cannot take the readings that `config` describes.
+    """
     digests = compute_encoder_digests(config.fleet)
     records = convert_records(config, digests, checkpoint)
-    if PINNED_RECORD in records:
-        return decode_saved_model(records[PINNED_RECORD]).restore_state(config)
-    if previous := decode_previous_model(records):
-        return previous.restore_state(config)
+    return restore_selected_model(config, digests, records, _restore_encoders(config, digests, records))
+
+
+def restore_selected_model(
+    config: NodeConfig, digests: Mapping[str, str], records: Mapping[str, bytes], encoders: Mapping[str, FloatArray]
+) -> ModelState | None:
+    """Return `restore_model`, given the converted `records` and the engine's `encoders`."""
+    sources, stored = decode_selection(records).sources, decode_definition(records)
+    if sources == (Source.PINNED,):
+        return PinnedModel.restore(config, records[PINNED_RECORD]).model
+    if any(stored.adapters.get(name) != config.adapters.get(name) for name in stored.digests if name in config.sensors):
+        raise ValueError("the stored model has other adapters; run the node once with the new ones")
+    retained = decode_retained_model(records).restore_state(config) if Source.RETAINED in sources else None
+    if retained and len(sources) == 1:
+        return retained if retained.private else None
     if (sensors := decode_sensors(records)) != config.sensors:
-        raise ValueError(f"round {checkpoint.round} has sensors {list(sensors)}; run the node once with the new ones")
-    private = decode_private(config, records)
-    return ModelState(_restore_encoders(config, digests, records), private) if private else None
+        raise ValueError(f"the stored model has sensors {list(sensors)}; run the node once with the new ones")
+    model = _restore_trained_model(config, digests, records, encoders)
+    blend = dataclasses.replace(retained, config=None) if retained else None
+    return dataclasses.replace(model, blend=blend) if model.private else None
 
 
 def _restore_encoders(
@@ -175,20 +283,49 @@ def _restore_encoders(
     )
 
 
-def _save_previous_model(
+def _restore_trained_model(
+    config: NodeConfig, digests: Mapping[str, str], records: Mapping[str, bytes], encoders: Mapping[str, FloatArray]
+) -> ModelState:
+    if decode_selection(records).trained_source is Source.SHARED:
+        return ModelState(encoders, decode_private(config, records))
+    local_encoders, private = decode_local_model(config, digests, records)
+    return ModelState({**encoders, **{name: item.decode_weights() for name, item in local_encoders.items()}}, private)
+
+
+def _retain_trained_model(
     config: NodeConfig, definition: ModelDefinition, round_number: int, records: Mapping[str, bytes]
 ) -> dict[str, bytes]:
-    """Return the records of a previous model that equals the stored one, or none if its readings cannot arrive."""
-    if not list_usable_sensors(config, definition):
-        return {}
+    """Return the records that make the stored model of `definition` the RETAINED candidate, if it has heads."""
     applied = apply_definition(config, definition)
-    saved = SavedModel(
-        round=round_number,
-        definition=replace(describe_model(applied, definition.digests), tasks=definition.tasks),
-        encoders=encode_arrays(_restore_encoders(applied, definition.digests, records)),
-        private=encode_arrays(decode_private(applied, records)),
+    encoders = _restore_encoders(applied, definition.digests, records)
+    model = _restore_trained_model(applied, definition.digests, records, encoders)
+    applied_definition = replace(describe_model(applied, definition.digests), tasks=definition.tasks)
+    # The sheaf's sections are in the space of the shared encoders.
+    sheaf_state = records.get(SHEAF_RECORD, b"") if decode_selection(records).trained_source is Source.SHARED else b""
+    saved = SavedModel.create(round_number, applied_definition, model)
+    return encode_retained_model(saved, sheaf_state) if model.private else {}
+
+
+def _convert_legacy_selection(definition: ModelDefinition, records: Mapping[str, bytes]) -> dict[str, bytes]:
+    """Earlier releases stored no choice, which followed from the records present, and kept copies among the heads."""
+    copies, private = split_legacy_copies(decode_arrays(records, PRIVATE_RECORD))
+    selection = Selection(
+        trained_source=Source.LOCAL if copies else Source.SHARED,
+        pinned_round=decode_saved_model(records[PINNED_RECORD]).round if PINNED_RECORD in records else None,
+        is_rollout_open=RETAINED_MODEL_RECORD in records,
     )
-    return {PREVIOUS_MODEL_RECORD: msgspec.msgpack.encode(saved), PREVIOUS_SHEAF_RECORD: records.get(SHEAF_RECORD, b"")}
+    changes = {SELECTION_RECORD: msgspec.msgpack.encode(selection), PRIVATE_RECORD: encode_arrays(private)}
+    for sensor, copy in copies.items():
+        changes[get_local_key(definition.digests[sensor])] = msgspec.msgpack.encode(LocalEncoder.create(*copy))
+        changes[LOCAL_STATE_RECORD] = msgspec.msgpack.encode(LocalState(encode_arrays(private)))
+    if selection.is_rollout_open:
+        saved = decode_retained_model(records)
+        copies, private = split_legacy_copies(safetensors.numpy.load(saved.private))
+        encoders = safetensors.numpy.load(saved.encoders) | {sensor: copy.weights for sensor, copy in copies.items()}
+        saved = SavedModel.create(saved.round, saved.definition, ModelState(encoders, private))
+        changes[RETAINED_MODEL_RECORD] = msgspec.msgpack.encode(saved)
+        changes[RETAINED_PRIVATE_RECORD] = msgspec.msgpack.encode((saved.definition, saved.private))
+    return changes
 
 
 def _describe_owner(config: NodeConfig) -> dict[str, str]:

@@ -12,12 +12,13 @@ Invariants:
 - The committed round never decreases and names one model, whatever the clock does.
 - A commit holds a round's heads together with the encoders that they were fitted to and the high-water marks.
 - Nothing in a round waits for a peer, except that a first commit may wait for a neighbour's time.
-- The trained model is not served while `Readiness.is_catching_up`, or during a `Rollout`. The node
-  trains, commits and relays meanwhile.
+- The model that a commit's `Selection` names is served only if `Readiness` allows it. The node trains, commits and
+  relays meanwhile.
 """
 
 import logging
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import replace
 from enum import Enum, auto
 from functools import partial
@@ -34,22 +35,27 @@ from sheafmesh.mesh.refusals import RefusalError, RefusalLog
 from sheafmesh.mesh.transport import Transport
 from sheafmesh.mesh.wire import FrameType
 from sheafmesh.model.scheduling import Scheduler
-from sheafmesh.model.state import COPY_KEY_PREFIX, ModelState
-from sheafmesh.model.validation import compute_mean_margin
+from sheafmesh.model.validation import compute_mean_margin, compute_mean_score
 from sheafmesh.node import checkpoint as records
-from sheafmesh.node.definition import compute_encoder_digests, compute_fleet_digest, get_layouts, get_log_ids
+from sheafmesh.node.definition import (
+    compute_encoder_digests,
+    compute_fleet_digest,
+    describe_model,
+    get_layouts,
+    get_log_ids,
+)
 from sheafmesh.node.engines import ENGINES
 from sheafmesh.node.exchange import Exchange
 from sheafmesh.node.lateness import LatenessMonitor
 from sheafmesh.node.learner import JobInput, JobResult, Learner
 from sheafmesh.node.ledger import UpdateLedger
 from sheafmesh.node.limits import compute_max_link_count, verify_budget
-from sheafmesh.node.previous_model import PreviousModel
 from sheafmesh.node.readiness import READINESS, Readiness
 from sheafmesh.node.reports import ReportTable
-from sheafmesh.node.rollout import Rollout
 from sheafmesh.node.rounds import RoundCounter
 from sheafmesh.node.saved_model import PinnedModel
+from sheafmesh.node.selection import MeshState, Source
+from sheafmesh.node.selector import Selector
 from sheafmesh.node.status import LinkStatus, NodeStatus, ServedModel
 from sheafmesh.storage.types import Checkpoint, Commit, SampleBatch
 from sheafmesh.sync.engine import SyncContext
@@ -95,7 +101,7 @@ class Node:
         wall_time = (unix_time - fleet.epoch_unix_seconds) / fleet.round_seconds
         self._clock = MeshClock(fleet.round_seconds, wall_time, records.decode_mesh_round(stored), now)
         private = records.decode_private(config, stored)
-        self._rollout = Rollout(config, digests, log_ids, stored)
+        self._selector = Selector(config, digests, stored)
         had_model = checkpoint is not None and records.has_model(checkpoint.records)
         self._rounds = RoundCounter(self._clock, checkpoint.round if checkpoint else None, had_model)
         link_table = LinkTable(fleet, compute_fleet_digest(config, digests), identity, boot_id, config.candidates)
@@ -119,9 +125,7 @@ class Node:
         self._reports = ReportTable(log_ids, READINESS.timeout_rounds)
         self._readiness = Readiness(config, stored, self._reports, self._engine, self._transport, self._clock, now)
         self._learner = Learner(config, private, stored.get(records.SHEAF_RECORD), seed, scheduler)
-        self._previous: PreviousModel | None = None
-        if saved := self._rollout.saved:
-            self._previous = PreviousModel(config, saved, stored[records.PREVIOUS_SHEAF_RECORD], self._learner.buffer)
+        self._readiness.rollout_evidence = self._selector.rollout_evidence
 
         self._phase = _Phase.IDLE
         self._new_samples: list[SampleBatch] = []
@@ -134,21 +138,18 @@ class Node:
         self._committed_result: JobResult | None = None
         self._committed_at = now
         self._lateness = LatenessMonitor(config.id, fleet.round_seconds)
-        self._committing_pin: PinnedModel | None = None
-        self._pin_record = stored.get(records.PINNED_RECORD)
-        self.pinned: PinnedModel | None = None
         self.served: ServedModel | None = None
         # The disk may be an old copy, so the stored model is served only if no later round can exist yet.
-        has_model = (
-            private and not (self._previous or self._pin_record) and records.decode_sensors(stored) == config.sensors
-        )
-        if checkpoint and checkpoint.round == floor(wall_time) and has_model:
+        is_unchanged = had_model and records.decode_definition(stored) == describe_model(config, digests)
+        is_unchanged = is_unchanged and records.decode_sensors(stored) == config.sensors
+        if checkpoint and checkpoint.round == floor(wall_time) and is_unchanged:
             # An engine's first round gives its stored weights, and the engine keeps the replay for the next round.
-            model = ModelState(self._engine.start_training(wall_time)(), private)
+            encoders = self._engine.start_training(wall_time)()
             self._engine.finish_training({}, wall_time)
             self._rounds.resume_after(checkpoint.round)
-            if not self._readiness.is_catching_up:
-                self.served = ServedModel(checkpoint.round, model, is_in_sync=False)
+            with suppress(ValueError):  # `Selector` has logged why the pinned model cannot serve.
+                if self._may_serve() and (model := records.restore_selected_model(config, digests, stored, encoders)):
+                    self.served = self._selector.create_served_model(checkpoint.round, model, is_log_in_sync=False)
 
     def add_samples(self, batch: SampleBatch, stored_count: int | None = None) -> None:
         """Use durable samples from the next round on. A node's first samples are trained on at once.
@@ -167,14 +168,22 @@ class Node:
             if peer.id not in known_ids:
                 self._transport.request_hello(peer.id, now)
 
+    def set_validation_samples(self, batch: SampleBatch) -> None:
+        """Score and select the candidates on `batch`, which is never trained on. Call it before the first job."""
+        self._selector.trainer.set_validation_samples(batch)
+
     def finish_rollout(self) -> bool:
-        """Serve the new encoders as soon as they are ready, whatever they score. Return whether there are any."""
-        self._rollout.force_switch()
-        return self._rollout.saved is not None
+        """Request that the new encoders serve once ready, whatever they score. Return whether there are any."""
+        return self._selector.request_promotion()
 
     def set_pinned_model(self, pinned: PinnedModel | None) -> None:
-        """Let the following commits name `pinned`, or the latest model for None. Call it again after each start."""
-        self.pinned = pinned
+        """Request that `pinned` serves, or the selected model for None."""
+        self._selector.request_pin(pinned)
+
+    @property
+    def has_pending_request(self) -> bool:
+        """Whether a pin or a promotion awaits the next commit. It is durable after that, or dropped if that fails."""
+        return self._selector.has_pending_request
 
     def receive_datagram(self, data: bytes, now: float, source_address: str | None = None) -> None:
         """Process a datagram, or count and log its refusal. Without `source_address`, no link follows its peer."""
@@ -241,7 +250,7 @@ class Node:
             self._exchange.take_projections(),
             self._engine.get_training_plan,
             self.served is not None and not self._readiness.is_catching_up,
-            self._previous,
+            self._selector.prepare_training(),
         )
         return partial(self._learner.run_round, job)
 
@@ -268,13 +277,11 @@ class Node:
         self._uncommitted_records |= self._result.records
         self._uncommitted_records[records.MARKS_RECORD] = self._ledger.encode_marks(current_round)
         self._uncommitted_records[records.MESH_ROUND_RECORD] = records.encode_mesh_round(mesh_round)
-        self._advance_rollout(now)
-        self._committing_pin = self.pinned
-        if (pin_record := self.pinned.record if self.pinned else None) != self._pin_record:
-            self._uncommitted_records[records.PINNED_RECORD] = self._pin_record = pin_record
-        self._uncommitted_records[records.READINESS_RECORD] = self._readiness.finish_round(now)
+        self._readiness.finish_round(self._result.get_candidates().observation.evidence, now)
+        selection_changes = self._select_candidate(now)
+        self._uncommitted_records |= self._readiness.encode_records()
         round_number = self._rounds.claim_round(mesh_round)
-        self._commit = Commit(round_number, dict(self._uncommitted_records), self._ledger.take_updates())
+        self._commit = Commit(round_number, self._uncommitted_records | selection_changes, self._ledger.take_updates())
         self._phase = _Phase.COMMITTING
         return self._commit
 
@@ -289,16 +296,21 @@ class Node:
         self._exchange.count_event("commits")
         self._phase = _Phase.IDLE
         self._committed_result, self._committed_at = result, now
-        has_model = bool(self._committing_pin or result.comparison or result.training.model.private)
-        self._rounds.record_commit(self._commit.round, has_model)
+        self._selector.finish_commit(is_durable=True)
+        self._readiness.rollout_evidence = self._selector.rollout_evidence
+        model = self._selector.get_model()
+        self._rounds.record_commit(self._commit.round, model is not None)
         self._uncommitted_records.clear()
-        self.served = self._select_served_model(result)
+        is_in_sync = all(status.is_in_sync for status in self._readiness.get_encoder_statuses().values())
+        served = self._selector.create_served_model(self._commit.round, model, is_in_sync) if model else None
+        self.served = served if self._may_serve() else None
         self._exchange.send_projections(result.round, result.projections)
 
     def fail_commit(self, reason: str, now: float) -> None:
         """Keep serving the last durable round; the next commit includes this one's changes."""
         _logger.error("node %s could not commit round %d: %s", self._config.id, self._commit.round, reason)
         self._exchange.count_event("failed_commits")
+        self._selector.finish_commit(is_durable=False)
         self._ledger.requeue_updates(self._commit.applied_updates)
         self._phase = _Phase.IDLE
 
@@ -306,9 +318,8 @@ class Node:
         """Return what the node reports about itself."""
         result, table, outbox = self._committed_result, self._transport.link_table, self._transport.outbox
         link_weights = result.link_weights if result else {}
-        training = result and (result.comparison.previous if result.comparison else result.training)
-        task_scores = dict(training.task_scores) if training else {}
-        served_private = self.served.model.private if self.served else {}
+        task_scores = dict(self._selector.get_task_scores())
+        private_sensors = self.served.private_sensors if self.served else ()
         return NodeStatus(
             id=self._config.id,
             round=self._rounds.durable_round if result or self.served else None,
@@ -318,7 +329,7 @@ class Node:
             sensors=self._config.sensors,
             tasks=self._config.tasks,
             sample_count=self._sample_count,
-            held_out_score=training.held_out_score if training else None,
+            held_out_score=compute_mean_score(task_scores.values()),
             held_out_score_margin=compute_mean_margin(task_scores.values(), len(self._config.tasks)),
             task_scores=task_scores,
             budget_bytes=self._config.fleet.budget_bytes,
@@ -333,14 +344,15 @@ class Node:
                 for peer_id, link in table.links.items()
             ),
             encoders={
-                sensor: structs.replace(status, is_private=COPY_KEY_PREFIX + sensor in served_private)
+                sensor: structs.replace(status, is_private=sensor in private_sensors)
                 for sensor, status in self._readiness.get_encoder_statuses().items()
             },
             encoder_digests=self._digests,
-            rollout=self._rollout.get_status(),
-            pinned_round=self.served.pinned_round if self.served else None,
+            served_sources=self.served.sources if self.served else (),
+            rollout=self._selector.get_rollout_status(),
+            pinned_round=self._selector.selection.pinned_round,
             late_round_fraction=self._lateness.late_fraction,
-            mesh_gain=result.mesh_gain if result else None,
+            mesh_gain=self._selector.get_mesh_gain(),
             refusals=dict(self._refusals.counts),
             counters={
                 **self._exchange.counters,
@@ -349,35 +361,24 @@ class Node:
             },
         )
 
-    def _select_served_model(self, result: JobResult) -> ServedModel | None:
-        """Return the model that the last commit names, if it may be served."""
-        round_number, training = self._commit.round, result.training
-        if pinned := self._committing_pin:
-            return ServedModel(round_number, pinned.model, is_in_sync=False, pinned_round=pinned.round)
-        if result.comparison:
-            previous = result.comparison.previous
-            return ServedModel(round_number, previous.model, is_in_sync=False, score=previous.held_out_score)
-        if not training.model.private or self._readiness.is_catching_up:
-            return None
-        statuses = self._readiness.get_encoder_statuses().values()
-        is_in_sync = all(status.is_in_sync for status in statuses)
-        return ServedModel(round_number, training.model, is_in_sync, training.held_out_score)
+    def _may_serve(self) -> bool:
+        """Frozen candidates do not depend on the log, so they wait for a catch-up only on an outdated disk."""
+        is_frozen = self._selector.selection.sources in ((Source.RETAINED,), (Source.PINNED,))
+        return not self._readiness.is_catching_up or (is_frozen and not self._readiness.is_disk_outdated)
 
-    def _advance_rollout(self, now: float) -> None:
-        """Decide which model the round's commit names. The result keeps its comparison if that is the previous one."""
-        if (comparison := self._result.comparison) is None:
-            return
+    def _select_candidate(self, now: float) -> dict[str, bytes | None]:
+        """Decide which model the round's commit names, and return the record changes for that."""
         reports = list(self._reports.get_recent_reports(self._clock.get_time(now)).values())
         is_in_sync = all(item.is_in_sync or item.entry_index is None for item in self._engine.get_status().values())
-        is_ready = not self._readiness.is_catching_up
-        self._uncommitted_records |= self._rollout.finish_round(comparison, reports, is_ready, is_in_sync)
-        if self._rollout.saved is None:
+        mesh = MeshState(self._readiness.is_catching_up, is_in_sync, self._readiness.has_missed_rollout(now))
+        changes = self._selector.prepare_commit(self._result.get_candidates(), mesh, reports)
+        if self._selector.is_rollout_ending:
             self._readiness.verify_provisional_encoders()
-            self._previous, self._result = None, replace(self._result, comparison=None)
+        return changes
 
     def _encode_report(self, now: float) -> bytes:
         reports = self._reports.get_recent_reports(self._clock.get_time(now))
-        return self._readiness.encode_report(self._rollout.pool_gains(list(reports.values())), now)
+        return self._readiness.encode_report(self._selector.gain_pool.pool_gains(list(reports.values())), now)
 
     def _update_readiness(self, now: float) -> None:
         """Pass on news that neighbours may be waiting for, and stop serving if the node has turned out to be behind."""
@@ -388,7 +389,7 @@ class Node:
             )
             for peer_id in self._transport.get_live_peers(now):
                 self._transport.send_frame(peer_id, frame, Priority.CONTROL, expiry_time, now)
-        if self.served and self.served.model.config is None and self._readiness.is_catching_up:
+        if self.served and not self._may_serve():
             self.served = None
 
     def _advance_time(self, now: float) -> float:

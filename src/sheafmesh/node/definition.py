@@ -90,13 +90,19 @@ def describe_model(config: NodeConfig, digests: Mapping[str, str]) -> ModelDefin
     )
 
 
+def has_same_input(config: NodeConfig, definition: ModelDefinition, sensor: str) -> bool:
+    """Return whether the node's adapter suits the sensor's encoder in `definition`, in place of the one there."""
+    return config.fleet.encoders[sensor].input_shape == definition.encoders[sensor].input_shape
+
+
 def list_usable_sensors(config: NodeConfig, definition: ModelDefinition) -> tuple[str, ...]:
-    """Return the sensors of `definition` that the node still has, with readings of the same shape."""
+    """Return the sensors of `definition` that the node still has, and whose readings an adapter can pass on."""
     return tuple(
         sensor
         for sensor, encoder in definition.encoders.items()
         if sensor in config.sensors
-        and config.get_input_shape(sensor) == (definition.adapters.get(sensor) or encoder).input_shape
+        if has_same_input(config, definition, sensor)
+        or config.get_input_shape(sensor) == (definition.adapters.get(sensor) or encoder).input_shape
     )
 
 
@@ -115,7 +121,11 @@ def apply_definition(config: NodeConfig, definition: ModelDefinition) -> NodeCon
         seed=definition.seed,
         format_version=definition.format_version,
     )
-    adapters = {sensor: item for sensor, item in definition.adapters.items() if sensor in sensors}
+    adapters = {
+        sensor: adapter
+        for sensor in sensors
+        if (adapter := (config if has_same_input(config, definition, sensor) else definition).adapters.get(sensor))
+    }
     applied = replace(config, fleet=fleet, sensors=sensors, adapters=adapters)
     for sensor in sensors:
         try:

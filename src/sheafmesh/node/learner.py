@@ -9,12 +9,11 @@ from sheafmesh.model.scheduling import Scheduler
 from sheafmesh.model.state import TrainingPlan, TrainingResult
 from sheafmesh.model.trainer import Trainer
 from sheafmesh.node import checkpoint
+from sheafmesh.node.candidates import RoundCandidates, SharedRound
 from sheafmesh.node.engines import STALKS
-from sheafmesh.node.previous_model import Comparison, PreviousModel
-from sheafmesh.node.private_model import PrivateModel, remove_copies
+from sheafmesh.node.local_model import LabelCoupler
 from sheafmesh.node.saved_model import encode_arrays
-from sheafmesh.node.solo_baseline import SoloBaseline
-from sheafmesh.node.status import MeshGain
+from sheafmesh.node.selection import Candidate, Source
 from sheafmesh.sheaf.coupling import Sheaf
 from sheafmesh.storage.types import FloatArray, SampleBatch
 
@@ -32,20 +31,23 @@ class JobInput:
     projections: Mapping[str, bytes]
     get_training_plan: Callable[[], TrainingPlan]
     is_serving: bool = True
-    previous: PreviousModel | None = None
+    train_candidates: Callable[[SharedRound, SampleBuffer], RoundCandidates] | None = None
 
 
 @dataclass(frozen=True)
 class JobResult:
-    """What a round returns to the event loop."""
+    """What a round returns to the event loop. `training` is the SHARED candidate's."""
 
     round: int
     training: TrainingResult
     records: Mapping[str, bytes]
     projections: Mapping[str, bytes]
     link_weights: Mapping[str, float]
-    comparison: Comparison | None = None
-    mesh_gain: MeshGain | None = None
+    fitted: RoundCandidates | None = None
+
+    def get_candidates(self) -> RoundCandidates:
+        """Return `fitted`, or SHARED alone if the job had no other candidates."""
+        return self.fitted or RoundCandidates({Source.SHARED: Candidate(Source.SHARED, self.training.model)})
 
 
 class Learner:
@@ -61,16 +63,8 @@ class Learner:
     ) -> None:
         self._trainer = Trainer(config, seed, scheduler)
         self._sheaf = Sheaf(config, STALKS[config.settings.sheaf.mode], sheaf_state, seed, private)
-        self._private: Mapping[str, FloatArray] = remove_copies(private)
-        self._private_model = PrivateModel(config, private, self._trainer.buffer, seed)
-        # A simulated node has no scheduler. Its report compares it with the exact reference instead.
-        self._baseline = SoloBaseline(config, self._trainer.buffer) if scheduler else None
+        self._private: Mapping[str, FloatArray] = private
         self._sheaf_budget_bytes = int(SHEAF_BUDGET_SHARE * config.fleet.budget_bytes)
-
-    @property
-    def buffer(self) -> SampleBuffer:
-        """The samples of the latest job."""
-        return self._trainer.buffer
 
     def run_round(self, job: JobInput) -> JobResult:
         """Train for one round."""
@@ -80,17 +74,14 @@ class Learner:
         neighbor_reports = self._sheaf.get_rotation_reports()
         encoders = job.get_encoders()
         plan = job.get_training_plan()
-        for sensor, retired in plan.retired_logs.items():
-            self._private_model.adopt_encoder(sensor, encoders[sensor], retired.evidence)
-            encoders = {**encoders, sensor: retired.initial_weights}
-        shared = self._trainer.train_round(encoders, self._private, self._sheaf, plan, neighbor_reports, job.is_serving)
-        self._private = shared.model.private
-        training = self._private_model.train_round(shared, plan.evidence, self._sheaf.label_sections)
+        initial_weights = {sensor: retired.initial_weights for sensor, retired in plan.retired_logs.items()}
+        training = self._trainer.train_round(
+            {**encoders, **initial_weights}, self._private, self._sheaf, plan, neighbor_reports, job.is_serving
+        )
+        self._private = training.model.private
         projections = self._sheaf.build_messages(self._sheaf_budget_bytes, training.rotation_report)
-        records = {
-            checkpoint.PRIVATE_RECORD: encode_arrays(training.model.private),
-            checkpoint.SHEAF_RECORD: self._sheaf.encode_state(),
-        }
-        comparison = job.previous.compare_round(job.round, training) if job.previous else None
-        gain = self._baseline.estimate_gain(training) if self._baseline else None
-        return JobResult(job.round, training, records, projections, self._sheaf.get_link_weights(), comparison, gain)
+        sheaf_state, coupler = self._sheaf.encode_state(), LabelCoupler(self._sheaf.label_sections)
+        records = {checkpoint.PRIVATE_RECORD: encode_arrays(self._private), checkpoint.SHEAF_RECORD: sheaf_state}
+        shared = SharedRound(job.round, training, encoders, plan, coupler, sheaf_state, job.is_serving)
+        fitted = job.train_candidates(shared, self._trainer.buffer) if job.train_candidates else None
+        return JobResult(job.round, training, records, projections, self._sheaf.get_link_weights(), fitted)

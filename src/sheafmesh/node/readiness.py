@@ -10,10 +10,14 @@ a verified encoder OUTDATED, and one that the disk lacks EMPTY. The node is read
     EMPTY        timeout                                                      PROVISIONAL
     PROVISIONAL  behind a verified holder, or reached by one out of sync      EMPTY
     PROVISIONAL  in sync with a log that has many holders and many entries    VERIFIED
-    PROVISIONAL  it replaces the previous model in a rollout                  VERIFIED
+    PROVISIONAL  it replaces the RETAINED candidate in a rollout              VERIFIED
 
 The timeout runs only while no holder with a better disk is reachable, and ends no download from a reachable peer. A
 PROVISIONAL encoder is served but never reported as in sync: the fleet's log may lie behind a link that is down.
+
+A new log is untrained at first. So while an encoder is being replaced and no holder serves its log, a node with an
+outdated disk stays EMPTY until that log or its own RETAINED candidate has the evidence of the other holders' RETAINED.
+A node without one also waits for the reconvergence bound, and for as long as a neighbour has another version.
 """
 
 import logging
@@ -27,10 +31,11 @@ from msgspec.structs import replace
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.mesh.clock import MeshClock
+from sheafmesh.mesh.links import LinkRole
 from sheafmesh.mesh.transport import Transport
 from sheafmesh.node import checkpoint
 from sheafmesh.node.definition import get_layouts
-from sheafmesh.node.reports import MAX_RADIUS_HOPS, Gain, ReportTable, Subject
+from sheafmesh.node.reports import MAX_RADIUS_HOPS, Claim, Gain, ReportTable, Subject
 from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
 from sheafmesh.sync.engine import EncoderStatus, SyncEngine
 
@@ -55,6 +60,8 @@ class ReadinessParameters:
     min_fleet_holder_count: int = 16
     min_fleet_entry_count: int = 64
     """A provisional log with this many holders and entries is the fleet's, even if some peers never start."""
+    min_evidence_fraction: float = 0.9
+    """During a rollout, an outdated disk needs an encoder with this fraction of the other holders' evidence."""
     min_fitted_fraction: float = 0.9
     """A node becomes ready only with heads that were fitted on this fraction of its stored samples."""
 
@@ -75,7 +82,11 @@ _WAITING_STATES = (EncoderState.OUTDATED, EncoderState.EMPTY)
 
 
 class Readiness:
-    """One incarnation's readiness. `now` is monotonic seconds, which stay valid when the mesh clock steps."""
+    """One incarnation's readiness. `now` is monotonic seconds, which stay valid when the mesh clock steps.
+
+    `is_disk_outdated` lasts from a start without a current disk until the round after the catch-up. The node keeps
+    `rollout_evidence` equal to `Selector.rollout_evidence`.
+    """
 
     def __init__(
         self,
@@ -106,6 +117,9 @@ class Readiness:
         self._was_clock_confirmed = False
         self._boot_states = self._compute_boot_states()
         self._states = dict(self._boot_states)
+        self._was_disk_outdated = checkpoint.OUTDATED_RECORD in records
+        self.is_disk_outdated = self._was_disk_outdated or not self._is_disk_current()
+        self.rollout_evidence: Mapping[str, int] = {}
 
     @property
     def is_catching_up(self) -> bool:
@@ -131,17 +145,29 @@ class Readiness:
             return b""
         # A verified holder is out of sync from its sequencer's failure until the next election, and still has the log.
         can_be_reached = bool(self._transport.get_live_peers(now))
-        indices = {
-            Subject(sensor, status.is_in_sync): status.entry_index or 0
+        time = self._clock.get_time(now)
+        values = {
+            Subject(sensor, Claim(status.is_in_sync)): status.entry_index or 0
             for sensor, status in self.get_encoder_statuses().items()
-            if status.is_in_sync
-            or self._states[sensor] is EncoderState.OUTDATED
-            or (self._states[sensor] is EncoderState.VERIFIED and can_be_reached)
+            if self._states[sensor] is EncoderState.OUTDATED
+            or (self._states[sensor] is EncoderState.VERIFIED and (status.is_in_sync or can_be_reached))
+            if sensor not in self.rollout_evidence
         }
-        return self._reports.encode_report(self._compute_radius(now), indices, gains, self._clock.get_time(now))
+        evidence = dict.fromkeys(self._reports.list_replaced_sensors(time), 0)
+        evidence |= {} if self.is_disk_outdated else self.rollout_evidence
+        values |= {Subject(sensor, Claim.REPLACEMENT): value for sensor, value in evidence.items()}
+        return self._reports.encode_report(self._compute_radius(now), values, gains, time)
+
+    def has_missed_rollout(self, now: float) -> bool:
+        """Return whether the disk is outdated, and other holders serve the new encoders or better RETAINED ones."""
+        attested = self._reports.list_live_subjects(self._clock.get_time(now))
+        return self.is_disk_outdated and all(
+            Subject(sensor) in attested or evidence < self._get_required_evidence(sensor, now)
+            for sensor, evidence in self.rollout_evidence.items()
+        )
 
     def verify_provisional_encoders(self) -> None:
-        """Take note that the encoders are as good as the previous ones, so that serving never pauses for them."""
+        """Take note that the encoders are as good as the retained ones, so that serving never pauses for them."""
         for sensor, state in self._states.items():
             if state is EncoderState.PROVISIONAL:
                 self._set_state(sensor, EncoderState.VERIFIED)
@@ -158,7 +184,7 @@ class Readiness:
             self._connected_seconds = now
         time, radius_hops = self._clock.get_time(now), self._compute_radius(now)
         attested = self._reports.list_live_subjects(time)
-        is_fleet_connected = radius_hops == MAX_RADIUS_HOPS and self._has_peers()
+        is_fleet_connected = radius_hops == MAX_RADIUS_HOPS and bool(self._transport.link_table.get_expected_ids())
         self._evidence_seconds = {
             sensor: self._evidence_seconds.get(sensor, now)
             for sensor in sensors
@@ -170,13 +196,37 @@ class Readiness:
         (announced_hops, announced), self._announced_evidence = self._announced_evidence, (radius_hops, attested)
         return radius_hops > announced_hops or not set(attested) <= set(announced)
 
-    def finish_round(self, now: float) -> bytes:
-        """Advance the states for the encoders that are about to be committed, and return the states' record."""
+    def finish_round(self, log_evidence: Mapping[str, int], now: float) -> None:
+        """Advance the states for the encoders that are about to be committed, which have `log_evidence`."""
         self.observe_mesh(now)
+        self.is_disk_outdated &= self.is_catching_up
         statuses = self._engine.get_status()
         for sensor in self._list_unverified_sensors():
-            self._set_state(sensor, self._compute_next_state(sensor, statuses[sensor], now))
-        return msgspec.msgpack.encode({sensor: self._states[sensor] for sensor in self._list_unverified_sensors()})
+            if not self._is_awaiting_replacement(sensor, log_evidence.get(sensor, 0), now):
+                self._set_state(sensor, self._compute_next_state(sensor, statuses[sensor], now))
+
+    def encode_records(self) -> dict[str, bytes | None]:
+        """Return the durable form of the states."""
+        states = {sensor: self._states[sensor] for sensor in self._list_unverified_sensors()}
+        return {
+            checkpoint.READINESS_RECORD: msgspec.msgpack.encode(states),
+            checkpoint.OUTDATED_RECORD: b"1" if self.is_disk_outdated and self.is_catching_up else None,
+        }
+
+    def _is_awaiting_replacement(self, sensor: str, log_evidence: int, now: float) -> bool:
+        time, is_compared = self._clock.get_time(now), self._config.settings.encoder.rollout == "compared"
+        is_waiting = is_compared and self.is_disk_outdated and self._states[sensor] is EncoderState.EMPTY
+        if not is_waiting or self._reports.get_live_attestation(Subject(sensor), time):
+            return False
+        is_replaced = self._reports.get_live_attestation(Subject(sensor, Claim.REPLACEMENT), time) is not None
+        is_blocked = sensor in self._reports.list_replaced_sensors(time)
+        if not self.rollout_evidence and (is_blocked or (is_replaced and now < self._outdated_deadline)):
+            return True
+        return max(self.rollout_evidence.get(sensor, 0), log_evidence) < self._get_required_evidence(sensor, now)
+
+    def _get_required_evidence(self, sensor: str, now: float) -> float:
+        attestation = self._reports.get_live_attestation(Subject(sensor, Claim.REPLACEMENT), self._clock.get_time(now))
+        return READINESS.min_evidence_fraction * attestation.value if attestation else 0.0
 
     def _compute_next_state(self, sensor: str, status: EncoderStatus, now: float) -> EncoderState:
         state = self._states[sensor]
@@ -192,7 +242,9 @@ class Readiness:
         if is_overdue or (has_evidence and self._is_caught_up(sensor, status, now)):
             return EncoderState.VERIFIED
         attested = self._reports.list_live_subjects(self._clock.get_time(now))
-        if Subject(sensor) in attested or (state is EncoderState.EMPTY and Subject(sensor, False) in attested):
+        if Subject(sensor) in attested or (
+            state is EncoderState.EMPTY and Subject(sensor, Claim.UNVERIFIED) in attested
+        ):
             return state
         waiting_since = self._boot_seconds if status.is_in_sync else self._connected_seconds
         if now < waiting_since + self._timeout_seconds and self._has_peers():
@@ -203,14 +255,14 @@ class Readiness:
         """An outdated holder has not announced its log yet, so it cannot be compared with this node's."""
         if Subject(sensor) in attested:
             return not self._is_caught_up(sensor, self._engine.get_status()[sensor], now)
-        return Subject(sensor, is_verified=False) in attested
+        return Subject(sensor, Claim.UNVERIFIED) in attested
 
     def _is_caught_up(self, sensor: str, status: EncoderStatus, now: float) -> bool:
         time = self._clock.get_time(now)
         attestation = self._reports.get_live_attestation(Subject(sensor), time)
         if attestation is None and self._states[sensor] is not EncoderState.OUTDATED:
-            attestation = self._reports.get_live_attestation(Subject(sensor, is_verified=False), time)
-        min_index = attestation.entry_index - READINESS.max_lag_entries if attestation else 0
+            attestation = self._reports.get_live_attestation(Subject(sensor, Claim.UNVERIFIED), time)
+        min_index = attestation.value - READINESS.max_lag_entries if attestation else 0
         return status.is_in_sync and (status.entry_index or 0) >= min_index
 
     def _is_disk_current(self) -> bool:
@@ -236,6 +288,7 @@ class Readiness:
 
     def _revise_boot_states(self, now: float) -> None:
         """Judge the disk again by the confirmed clock. An outdated encoder is served after the timeout in any case."""
+        self.is_disk_outdated = self._was_disk_outdated or not self._is_disk_current()
         is_timed_out = now >= self._boot_seconds + self._timeout_seconds
         for sensor, state in self._compute_boot_states().items():
             if state is not self._boot_states[sensor] and not (state is EncoderState.OUTDATED and is_timed_out):
@@ -252,10 +305,14 @@ class Readiness:
         return [sensor for sensor, state in self._states.items() if state is not EncoderState.VERIFIED]
 
     def _has_peers(self) -> bool:
-        return bool(self._transport.link_table.get_expected_ids())
+        return bool(self._transport.link_table.get_expected_ids() or self._config.max_guest_links)
 
     def _compute_radius(self, now: float) -> int:
-        return self._reports.compute_radius(self._transport.link_table.get_expected_ids(), self._clock.get_time(now))
+        """A node without peers may reach the fleet through any of its candidates. A guest is not expected to stay."""
+        links = self._transport.link_table.links
+        expected_ids = [peer_id for peer_id, link in links.items() if link.role is LinkRole.PEER]
+        expected_ids = expected_ids or [candidate.id for candidate in self._config.candidates] or list(links)
+        return self._reports.compute_radius(expected_ids, self._clock.get_time(now))
 
 
 def _decode_states(records: Mapping[str, bytes], sensors: list[str]) -> dict[str, EncoderState]:

@@ -6,6 +6,9 @@ Each hello carries a `Report` with three things:
   entry index. Every node passes on the latest one, so it crosses relays and nodes that are catching up. Its round
   stops advancing when no such holder can be reached. A holder that has the log but is not in sync, since its disk is
   outdated or its sequencer has failed, makes an *unverified* attestation, which travels separately.
+  A *replacement* attestation says that the log is part of an unfinished change of encoders, so that its weights may be
+  untrained. Its value is the evidence of the encoder that a holder serves meanwhile, or 0 from a node whose neighbour
+  has another version of the encoder.
 - The *connected radius*: 0 at a node with a link that is down, and otherwise one more than the least of its
   neighbours'. It reaches `MAX_RADIUS_HOPS` only if no link within that distance is down, however slowly it spreads.
   A link to a peer that does not know all of the node's logs counts as down.
@@ -13,6 +16,7 @@ Each hello carries a `Report` with three things:
 """
 
 from collections.abc import Iterable, Mapping
+from enum import IntEnum
 from math import floor, inf
 from typing import Annotated, NamedTuple
 
@@ -42,25 +46,33 @@ class Gain(NamedTuple):
 
 
 class Report(msgspec.Struct, array_like=True, frozen=True, omit_defaults=True):
-    """`attestations` has an unverified and a verified round and entry index for each log that the sender knows."""
+    """`attestations` has a round and a value of each `Claim`, for each log that the sender knows."""
 
     radius_hops: _Count
-    attestations: dict[int, tuple[_EncodedAttestation, _EncodedAttestation]]
+    attestations: dict[int, tuple[_EncodedAttestation, _EncodedAttestation, _EncodedAttestation]]
     gains: dict[int, Gain] = {}
+
+
+class Claim(IntEnum):
+    """The kind of an attestation, and its index in a report."""
+
+    UNVERIFIED = 0
+    VERIFIED = 1
+    REPLACEMENT = 2
 
 
 class Subject(NamedTuple):
     """What an attestation is about."""
 
     sensor: str
-    is_verified: bool = True
+    claim: Claim = Claim.VERIFIED
 
 
 class Attestation(NamedTuple):
-    """A holder served `entry_index` in `round`."""
+    """In `round`, a holder had the entry index `value`, or that evidence for `Claim.REPLACEMENT`."""
 
     round: int
-    entry_index: int
+    value: int
 
 
 _decode_report = msgspec.msgpack.Decoder(Report).decode
@@ -71,7 +83,7 @@ class ReportTable:
 
     def __init__(self, log_ids: Mapping[str, int], recent_rounds: float) -> None:
         self._log_ids = log_ids
-        self._subjects = sorted(Subject(sensor, flag) for sensor in log_ids for flag in (False, True))
+        self._subjects = sorted(Subject(sensor, claim) for sensor in log_ids for claim in Claim)
         self._recent_rounds = recent_rounds
         self._reports: dict[str, tuple[Report, float]] = {}
         self._live_times: dict[Subject, float] = {}
@@ -83,8 +95,8 @@ class ReportTable:
         is_complete = all(log_id in report.attestations for log_id in self._log_ids.values())
         self._reports[peer_id] = (report if is_complete else replace(report, radius_hops=_DOWN_RADIUS_HOPS), time)
         for subject in self._subjects:
-            item = report.attestations.get(self._log_ids[subject.sensor], (None, None))[subject.is_verified]
-            if item is None:
+            items = report.attestations.get(self._log_ids[subject.sensor])
+            if items is None or (item := items[subject.claim]) is None:
                 continue
             # The sender's clock may already be in the next round.
             age_rounds = (floor(time) + 1 - item[0]) % _ROUND_MODULUS - 1
@@ -120,16 +132,26 @@ class ReportTable:
         peer_ids = self._reports[peer_id][0].attestations.keys() if peer_id in self._reports else own_ids
         return not (own_ids <= peer_ids or own_ids >= peer_ids)
 
+    def list_replaced_sensors(self, time: float) -> set[str]:
+        """Return the sensors whose log is unknown to a live peer that `has_other_encoder`."""
+        return {
+            sensor
+            for peer_id, report in self.get_recent_reports(time).items()
+            if self.has_other_encoder(peer_id)
+            for sensor, log_id in self._log_ids.items()
+            if log_id not in report.attestations
+        }
+
     def encode_report(
-        self, radius_hops: int, own_indices: Mapping[Subject, int], gains: Mapping[int, Gain], time: float
+        self, radius_hops: int, own_values: Mapping[Subject, int], gains: Mapping[int, Gain], time: float
     ) -> bytes:
-        """Return this node's report. `own_indices` has the entry index of each encoder that it attests itself."""
-        own = {subject: Attestation(floor(time), index) for subject, index in own_indices.items()}
+        """Return this node's report. `own_values` has what the node attests itself."""
+        own = {subject: Attestation(floor(time), value) for subject, value in own_values.items()}
         latest = self._attestations | own
         items = [
-            (item.round % _ROUND_MODULUS, item.entry_index) if item and time - item.round < _MAX_AGE_ROUNDS else None
+            (item.round % _ROUND_MODULUS, item.value) if item and time - item.round < _MAX_AGE_ROUNDS else None
             for item in map(latest.get, self._subjects)
         ]
-        log_ids = [self._log_ids[subject.sensor] for subject in self._subjects[::2]]
-        attestations = dict(zip(log_ids, zip(items[::2], items[1::2], strict=True), strict=True))
+        log_ids = [self._log_ids[subject.sensor] for subject in self._subjects[::3]]
+        attestations = dict(zip(log_ids, zip(items[::3], items[1::3], items[2::3], strict=True), strict=True))
         return msgspec.msgpack.encode(Report(radius_hops, attestations, dict(gains)))

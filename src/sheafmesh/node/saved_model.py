@@ -1,6 +1,7 @@
 """A complete model together with its definition, so that it can be served under a later configuration."""
 
 from collections.abc import Mapping, Sequence
+from dataclasses import replace
 from typing import NamedTuple
 
 import msgspec
@@ -24,16 +25,33 @@ class SavedModel(msgspec.Struct, frozen=True, kw_only=True):
     encoders: bytes
     private: bytes
     score: float | None = None
+    blend: "SavedModel | None" = None
+
+    @classmethod
+    def create(
+        cls, round_number: int, definition: ModelDefinition, model: ModelState, score: float | None = None
+    ) -> "SavedModel":
+        """Return the durable form of `model`."""
+        return cls(
+            round=round_number,
+            definition=definition,
+            encoders=encode_arrays(model.encoders),
+            private=encode_arrays(model.private),
+            score=score,
+            blend=cls.create(round_number, definition, model.blend) if model.blend else None,
+        )
 
     def restore_state(self, config: NodeConfig) -> ModelState:
         """Return the part of the model that a node with `config` can serve. Raise `ValueError` if there is none."""
         applied = apply_definition(config, self.definition)
-        encoders = safetensors.numpy.load(self.encoders)
-        private = select_private(applied, list(self.definition.digests), safetensors.numpy.load(self.private))
+        copies, private = split_legacy_copies(safetensors.numpy.load(self.private))
+        encoders = safetensors.numpy.load(self.encoders) | {sensor: copy.weights for sensor, copy in copies.items()}
+        private = select_private(applied, list(self.definition.digests), private)
         for name, task in self.definition.tasks.items():
             if config.fleet.tasks.get(name) != task:
                 private.pop(name, None)
-        return ModelState({sensor: encoders[sensor] for sensor in applied.sensors}, private, applied)
+        blend = replace(self.blend.restore_state(config), config=None) if self.blend else None
+        return ModelState({sensor: encoders[sensor] for sensor in applied.sensors}, private, applied, blend)
 
 
 class PinnedModel(NamedTuple):
@@ -45,22 +63,41 @@ class PinnedModel(NamedTuple):
 
     @classmethod
     def restore(cls, config: NodeConfig, record: bytes) -> "PinnedModel":
-        """Raise `ValueError` if a node with `config` cannot serve the model."""
+        """Raise `ValueError` if a node with `config` cannot serve the model.
+
+        Another adapter may mean other readings or other units. Which one is unknown, and a pin refits nothing.
+        """
         saved = decode_saved_model(record)
-        return cls(saved.round, saved.restore_state(config), record)
+        model = saved.restore_state(config)
+        for sensor in model.encoders:
+            if (model.config or config).adapters.get(sensor) != saved.definition.adapters.get(sensor):
+                raise ValueError(f"adapters.{sensor} has changed since round {saved.round}, whose model is pinned")
+        return cls(saved.round, model, record)
+
+
+class LegacyCopy(NamedTuple):
+    """A private encoder that an earlier release kept among the heads, and the evidence at which the log replaces it."""
+
+    weights: FloatArray
+    evidence: float
 
 
 def save_model(config: NodeConfig, served: ServedModel) -> SavedModel:
     """Return the durable form of the model that a node with `config` serves."""
     config = served.model.config or config
     digests = {sensor: compute_encoder_digest(config.fleet, sensor) for sensor in config.sensors}
-    return SavedModel(
-        round=served.round if served.pinned_round is None else served.pinned_round,
-        definition=describe_model(config, digests),
-        encoders=encode_arrays(served.model.encoders),
-        private=encode_arrays(served.model.private),
-        score=served.score,
-    )
+    round_number = served.round if served.pinned_round is None else served.pinned_round
+    return SavedModel.create(round_number, describe_model(config, digests), served.model, served.score)
+
+
+def split_legacy_copies(private: dict[str, FloatArray]) -> tuple[dict[str, LegacyCopy], dict[str, FloatArray]]:
+    """Return the private encoders in `private` by sensor, and the other arrays."""
+    copies = {
+        sensor: LegacyCopy(weights, float(private[f"schedule/{sensor}"][0]))
+        for key, weights in private.items()
+        if (sensor := key.removeprefix("copy/")) != key
+    }
+    return copies, {key: array for key, array in private.items() if not key.startswith(("copy/", "schedule/"))}
 
 
 def decode_saved_model(record: bytes) -> SavedModel:
@@ -81,6 +118,7 @@ def select_private(config: NodeConfig, sensors: Sequence[str], private: dict[str
         private = private | {FUSION_KEY: np.array([rows.get(sensor, new_row) for sensor in config.sensors])}
     for name, task in get_tasks(config).items():
         # A head for another number of labels would give wrong answers until labels of the new size arrive.
-        if name in private and len(private[name]) != task.compute_targets(np.eye(1, task.label_size, dtype="f4")).size:
+        targets = task.compute_targets(np.eye(1, task.label_size, dtype="f4"))
+        if name in private and not np.isnan(targets).all() and len(private[name]) != targets.size:
             del private[name]
     return private

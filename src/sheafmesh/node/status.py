@@ -6,18 +6,25 @@ from msgspec import Struct
 
 from sheafmesh.model.state import ModelState
 from sheafmesh.model.validation import TaskScore
+from sheafmesh.node.selection import Source
 from sheafmesh.sync.engine import EncoderStatus
 
 
 @dataclass(frozen=True)
 class ServedModel:
-    """The model of the latest durable round. It is immutable, so any thread may read it."""
+    """The model of the latest durable round. It is immutable, so any thread may read it.
+
+    `is_in_sync` only if it is the SHARED candidate alone, and every encoder is in sync with its log.
+    For `private_sensors`, it does not have the log's weights.
+    """
 
     round: int
     model: ModelState
     is_in_sync: bool
     score: float | None = None
     pinned_round: int | None = None
+    sources: tuple[Source, ...] = (Source.SHARED,)
+    private_sensors: tuple[str, ...] = ()
 
 
 class LinkStatus(Struct, frozen=True, kw_only=True):
@@ -72,6 +79,7 @@ class NodeStatus(Struct, frozen=True, kw_only=True):
     held_out_score_margin: float | None = None
     task_scores: dict[str, TaskScore] = {}
     encoder_digests: dict[str, str] = {}
+    served_sources: tuple[Source, ...] = ()
     rollout: RolloutStatus | None = None
     pinned_round: int | None = None
     late_round_fraction: float = 0.0

@@ -225,10 +225,13 @@ class NodeClient:
     def _send_request(
         self, method: str, path: str, body: bytes | None, headers: Mapping[str, str]
     ) -> tuple[bytes, dict[str, str]]:
+        # A pin or a promotion is answered after the next commit, which is less than two rounds away.
+        wait_seconds = 2 * self.config.fleet.round_seconds if self.config and path.startswith("/v1/models/") else 0
+        timeout_seconds = REQUEST_TIMEOUT_SECONDS + wait_seconds
         connection = (
-            http.client.HTTPSConnection(self._url.netloc, timeout=REQUEST_TIMEOUT_SECONDS, context=self._tls_context)
+            http.client.HTTPSConnection(self._url.netloc, timeout=timeout_seconds, context=self._tls_context)
             if self._url.scheme == "https"
-            else http.client.HTTPConnection(self._url.netloc, timeout=REQUEST_TIMEOUT_SECONDS)
+            else http.client.HTTPConnection(self._url.netloc, timeout=timeout_seconds)
         )
         try:
             connection.request(method, self._url.path.rstrip("/") + path, body, {**self._headers, **headers})

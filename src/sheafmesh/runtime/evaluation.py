@@ -1,14 +1,16 @@
 """Scores a node's durable model on labelled samples."""
 
 from collections.abc import Sequence
+from pathlib import Path
 
 import numpy as np
 from msgspec import Struct
 
-from sheafmesh.config import NodeConfig
+from sheafmesh.config import InputError, NodeConfig, prefix_input_errors
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.state import ModelState
 from sheafmesh.node.checkpoint import restore_model
+from sheafmesh.runtime.ingestion import read_sample_files
 from sheafmesh.storage.reader import open_reader
 from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks import SCORE_METRIC, Metrics, find_labelled_rows, get_tasks
@@ -41,6 +43,15 @@ def load_durable_model(config: NodeConfig) -> tuple[int, ModelState]:
     if checkpoint is None or (model := restore_model(config, checkpoint)) is None:
         raise ValueError("it has no trained model yet; ingest samples and let it run for a round")
     return checkpoint.round, model
+
+
+def load_validation_samples(config: NodeConfig, path: str) -> SampleBatch:
+    """Return the samples of the node's `validation_file`. Raise `InputError` unless it is one set with labels."""
+    with prefix_input_errors("validation_file"):
+        files = read_sample_files(config, [Path(path)])
+        if len(files) != 1 or not any(find_labelled_rows(labels).any() for labels in files[0].batch.labels.values()):
+            raise InputError(f"{path} must be one set of samples with labels for {' or '.join(config.tasks)}")
+    return files[0].batch
 
 
 def evaluate_node(config: NodeConfig, sample_sets: Sequence[tuple[list[str], SampleBatch]]) -> Evaluation:

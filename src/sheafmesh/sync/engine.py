@@ -65,7 +65,7 @@ class EncoderStatus(Struct, frozen=True, kw_only=True):
     term: int | None = None
     entry_index: int | None = None
     entry_hash: str | None = None
-    is_private: bool = False  # The node follows the log, but serves a private copy. The node sets this field.
+    is_private: bool = False  # The node follows the log, but serves other weights. The node sets this field.
     depth: int | None = None
     holder_count: int | None = None  # The recent mean on the branch that the node follows.
 

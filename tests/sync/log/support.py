@@ -27,11 +27,16 @@ def run_round(simulation, round_number):
     simulation.run_until(round_number + 0.99)
 
 
+def get_log_weights(host, sensor="camera"):
+    """Return the shared encoder of the last commit, also if the node serves another candidate."""
+    return host.node._committed_result.training.model.encoders[sensor]
+
+
 def is_agreed(simulation, sensor="camera"):
     statuses = get_encoder_statuses(simulation, sensor)
     if not all(status.is_in_sync and simulation.hosts[index].node.served for index, status in statuses.items()):
         return False
-    weights = {simulation.hosts[index].node.served.model.encoders[sensor].tobytes() for index in statuses}
+    weights = {get_log_weights(simulation.hosts[index], sensor).tobytes() for index in statuses}
     return len(weights) == len({status.sequencer for status in statuses.values()}) == 1
 
 

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from sheafmesh.testbed.simulator.simulation import create_simulation
-from tests.sync.log.support import is_agreed, run_round
+from tests.sync.log.support import get_log_weights, is_agreed, run_round
 
 TRAINED_ROUND = 30
 
@@ -25,7 +25,7 @@ def create_fleet(away_node_count, away_label_count, *events, home_label_count=40
 
 def get_weights_after(simulation, round_number, index=0):
     run_round(simulation, round_number)
-    return simulation.hosts[index].node.served.model.encoders["camera"]
+    return get_log_weights(simulation.hosts[index])
 
 
 def compute_distance(weights, reference):

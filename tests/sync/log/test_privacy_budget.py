@@ -3,7 +3,7 @@
 import numpy as np
 
 from sheafmesh.testbed.simulator.simulation import create_simulation
-from tests.sync.log.support import is_agreed, run_round
+from tests.sync.log.support import get_log_weights, is_agreed, run_round
 
 
 def create_fleet(*sample_counts):
@@ -15,11 +15,11 @@ def create_fleet(*sample_counts):
 
 
 def measure_movement(simulation, first_round, last_round, index=0):
-    """Return how far the node's served weights move between the two rounds, over their norm."""
+    """Return how far the node's shared weights move between the two rounds, over their norm."""
     weights = []
     for round_number in (first_round, last_round):
         run_round(simulation, round_number)
-        weights.append(simulation.hosts[index].node.served.model.encoders["camera"])
+        weights.append(get_log_weights(simulation.hosts[index]))
     return np.linalg.norm(weights[1] - weights[0]) / np.linalg.norm(weights[0])
 
 

@@ -21,12 +21,14 @@ from sheafmesh.data.loading import load_training_samples
 from sheafmesh.mesh.identity import Identity
 from sheafmesh.mesh.revocation import Revocation
 from sheafmesh.model.scheduling import ThreadScheduler
+from sheafmesh.node.checkpoint import SELECTION_RECORD
 from sheafmesh.node.core import Node
 from sheafmesh.node.learner import JobResult
 from sheafmesh.node.limits import verify_budget
 from sheafmesh.runtime.daemon.core_lease import lease_core
 from sheafmesh.runtime.daemon.model_archive import ModelArchive
 from sheafmesh.runtime.daemon.udp import DatagramSocket
+from sheafmesh.runtime.evaluation import load_validation_samples
 from sheafmesh.runtime.fleet.revocations import read_revocations, write_revocations
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import CorruptStorageError, StorageError
@@ -63,6 +65,7 @@ class NodeDriver:
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline = math.inf
         self._archive = ModelArchive(config)
+        self._request_outcome: asyncio.Future[str | None] | None = None
         checkpoint = store.load_checkpoint()
         samples = load_training_samples(config, store)
         try:
@@ -71,7 +74,10 @@ class NodeDriver:
             boot_id = os.urandom(BOOT_ID_BYTES)
             logger.info("node %s boots, and sends nothing for one round", config.id)
             self.node = Node(config, identity, checkpoint, boot_id, time.monotonic(), time.time(), self._scheduler)
-            self.node.set_pinned_model(self._archive.load_pin())
+            if checkpoint and SELECTION_RECORD not in checkpoint.records:
+                self.node.set_pinned_model(self._archive.load_legacy_pin())
+            if config.validation_file is not None:
+                self.node.set_validation_samples(load_validation_samples(config, config.validation_file))
             self._apply_peers(store.load_peers(config.peers))
         except ValueError as error:
             raise InputError(f"node {config.id}: {error}") from error
@@ -163,18 +169,25 @@ class NodeDriver:
     async def list_models(self) -> dict[str, object]:
         """Return the saved models, and the round of the pinned one."""
         models = await self.run_on_storage_thread(self._archive.list_models)
-        return {"models": models, "pinned_round": self.node.pinned.round if self.node.pinned else None}
+        return {"models": models, "pinned_round": self.node.get_status(time.monotonic()).pinned_round}
 
     async def pin_model(self, round_number: int | None) -> int:
         """Pin the model of `round_number`, or the served one, durably. Return its round, or raise `InputError`."""
-        pinned = await self.run_on_storage_thread(self._archive.pin_model, round_number, self.node.served)
+        pinned = await self.run_on_storage_thread(self._archive.load_model, round_number, self.node.served)
         self.node.set_pinned_model(pinned)
+        await self._wait_for_request_commit()
         return pinned.round
 
     async def remove_pin(self) -> None:
-        """Return to the latest model, durably."""
-        await self.run_on_storage_thread(self._archive.remove_pin)
+        """Return to the selected model, durably."""
         self.node.set_pinned_model(None)
+        await self._wait_for_request_commit()
+
+    async def finish_rollout(self) -> bool:
+        """Promote the new encoders, durably. Return whether a rollout was open."""
+        if is_open := self.node.finish_rollout():
+            await self._wait_for_request_commit()
+        return is_open
 
     async def run_on_node_loop(self, coroutine: Coroutine[None, None, ResultT]) -> ResultT:
         """Run `coroutine` on the driver's event loop. This is the only method that another loop may call."""
@@ -187,6 +200,15 @@ class NodeDriver:
         except CorruptStorageError as error:
             self._stop_with_error(error)
             raise
+
+    async def _wait_for_request_commit(self) -> None:
+        """Raise `StorageError` if the commit with the node's pending request fails, or the node stops before it."""
+        outcome = self._request_outcome = self._loop.create_future()
+        await asyncio.wait([outcome, self.stopped], return_when=asyncio.FIRST_COMPLETED)
+        if not outcome.done():
+            raise StorageError("the node is stopping; check its status after the next start")
+        if (reason := outcome.result()) is not None:
+            raise StorageError(f"the change was not made: {reason}")
 
     def _apply_peers(self, peers: tuple[Peer, ...]) -> None:
         self.peers = peers
@@ -278,13 +300,17 @@ class NodeDriver:
             return job()
 
     async def _write_commit(self, commit: Commit) -> None:
+        reason = None
         try:
             await self.run_on_storage_thread(self._store.write_commit, commit)
         except StorageError as error:
-            self.node.fail_commit(str(error), time.monotonic())
+            self.node.fail_commit(reason := str(error), time.monotonic())
         else:
             self.node.finish_commit(time.monotonic())
             self._submitted_revocation_count = self._stored_revocation_count
+        if self._request_outcome and not self.node.has_pending_request:
+            self._request_outcome.set_result(reason)
+            self._request_outcome = None
         self._drain_node()
         await self._archive_model()
 

@@ -1,4 +1,4 @@
-"""A node's earlier models and its pinned one, as files in its data directory. Only the storage thread uses them."""
+"""A node's earlier models, as files in its data directory. Only the storage thread writes them."""
 
 import zlib
 from pathlib import Path
@@ -12,7 +12,8 @@ from sheafmesh.node.status import ServedModel
 from sheafmesh.storage.errors import StorageError
 from sheafmesh.storage.files import replace_file, sync_path
 
-PINNED_FILENAME = "pinned.model"
+# Earlier releases kept a pin in this file. Their checkpoint had the pin only from the next commit on.
+LEGACY_PIN_FILENAME = "pinned.model"
 _CHECKSUM_BYTES = 4
 
 
@@ -55,6 +56,7 @@ class ModelArchive:
         count = min(max(LIMITS.max_total_bytes // len(record), LIMITS.min_model_count), LIMITS.max_model_count)
         for round_number in set(rounds) - set(select_rounds(rounds, count)):
             self._get_path(round_number).unlink()
+        (self._directory / LEGACY_PIN_FILENAME).unlink(missing_ok=True)  # A commit has replaced it by now.
 
     def list_models(self) -> list[ArchiveEntry]:
         """Return the saved models, oldest first. A damaged file is left out."""
@@ -66,8 +68,8 @@ class ModelArchive:
             if (record := _read_file(path := self._get_path(path_round))) is not None
         ]
 
-    def pin_model(self, round_number: int | None, served: ServedModel | None) -> PinnedModel:
-        """Pin the model of `round_number`, or `served` for None. Raise `InputError` if it cannot serve."""
+    def load_model(self, round_number: int | None, served: ServedModel | None) -> PinnedModel:
+        """Return the model of `round_number`, or `served` for None. Raise `InputError` if it cannot serve."""
         rounds = self._list_rounds()
         if served is not None and round_number in (None, served.round):
             saved: SavedModel = save_model(self._config, served)
@@ -84,20 +86,11 @@ class ModelArchive:
         for task in self._config.tasks:
             if served is not None and task in served.model.private and task not in pinned.model.private:
                 raise InputError(f"round = {saved.round}: that model has no head for the task {task}")
-        self._write_file(self._directory / PINNED_FILENAME, pinned.record)
         return pinned
 
-    def remove_pin(self) -> None:
-        """Delete the pinned model, if there is one."""
-        try:
-            (self._directory / PINNED_FILENAME).unlink(missing_ok=True)
-            sync_path(self._directory)
-        except OSError as error:
-            raise StorageError(f"cannot delete {PINNED_FILENAME}: {error.strerror}") from error
-
-    def load_pin(self) -> PinnedModel | None:
-        """Return the pinned model, if there is one. Raise `ValueError` if it cannot serve."""
-        if not (path := self._directory / PINNED_FILENAME).exists():
+    def load_legacy_pin(self) -> PinnedModel | None:
+        """Return the model that an earlier release had pinned, if any. Raise `ValueError` if it cannot serve."""
+        if not (path := self._directory / LEGACY_PIN_FILENAME).exists():
             return None
         try:
             if (record := _read_file(path)) is None:

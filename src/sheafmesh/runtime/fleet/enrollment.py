@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from sheafmesh import config as configuration
 from sheafmesh.config import FleetDefinition, InputError, NodeConfig, TlsFiles, convert_table, format_toml, read_toml
+from sheafmesh.config.schema import DEFAULT_GUEST_LINK_COUNT
 from sheafmesh.mesh.identity import KEY_BYTES, Authority
 from sheafmesh.mesh.revocation import Revocation
 from sheafmesh.runtime.fleet.certificates import CertificateAuthority
@@ -175,6 +176,8 @@ def _build_node_table(
         "candidates": candidates and [peer for peer in candidates if peer.id not in excluded_ids],
     }
     table |= {key: value for key, value in inventory_values.items() if value is not None}
+    if not node.neighbours and not candidates and node_id in inventory.candidate_ids:
+        table.setdefault("max_guest_links", DEFAULT_GUEST_LINK_COUNT)  # Nothing else tells the node that it has links.
     http_host, _ = configuration.parse_address(str(table["http_address"]), f"line {node.line_number}: http_address")
     if not configuration.is_loopback_host(http_host):
         table.setdefault("token_file", TOKEN_FILENAME)

@@ -2,6 +2,7 @@
 
 import re
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -52,6 +53,11 @@ class Inventory:
 
     nodes: dict[str, InventoryNode]
     ignored_columns: list[str]
+
+    @cached_property
+    def candidate_ids(self) -> set[str]:
+        """The nodes that some node has among its candidates."""
+        return {node_id for node in self.nodes.values() for node_id in node.candidates or ()}
 
     def list_peers(self, node_id: str) -> list[Peer]:
         """Return a node's neighbours, sorted by id."""

@@ -18,11 +18,12 @@ class _PinRequest(Section, frozen=True, kw_only=True):
 
 
 class ModelRoutes:
-    """A pin is durable when it is answered, and serves from the next committed round."""
+    """A change is answered after the next commit, which makes it durable. It takes no write slot while it waits."""
 
     def __init__(self, driver: NodeDriver, get_write_slot: Callable[[], asyncio.Semaphore]) -> None:
         self._driver = driver
         self._get_write_slot = get_write_slot
+        self._change_lock = asyncio.Lock()
 
     async def list_models(self, request: web.Request) -> web.Response:
         async with self._get_write_slot():
@@ -31,19 +32,18 @@ class ModelRoutes:
     async def pin_model(self, request: web.Request) -> web.Response:
         body = await read_body(request)
         query = convert_table(tensors.parse_json(body) if body else {}, _PinRequest, "request")
-        async with self._get_write_slot():
+        async with self._change_lock:
             pinned_round = await self._driver.run_on_node_loop(self._driver.pin_model(query.round))
         return build_json_response({"pinned_round": pinned_round})
 
     async def remove_pin(self, request: web.Request) -> web.Response:
-        async with self._get_write_slot():
+        async with self._change_lock:
             await self._driver.run_on_node_loop(self._driver.remove_pin())
         return build_json_response({"pinned_round": None})
 
     async def finish_rollout(self, request: web.Request) -> web.Response:
-        if not await self._driver.run_on_node_loop(self._finish_rollout()):
+        async with self._change_lock:
+            is_open = await self._driver.run_on_node_loop(self._driver.finish_rollout())
+        if not is_open:
             raise web.HTTPConflict(text="the node has no rollout in progress")
         return build_json_response({})
-
-    async def _finish_rollout(self) -> bool:
-        return self._driver.node.finish_rollout()

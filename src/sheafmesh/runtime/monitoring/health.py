@@ -88,7 +88,7 @@ class _FleetView:
     def assess_node(self, status: Status, is_ready: bool, limits: HealthLimits) -> NodeHealth:
         problems = dict(self._find_problems(status, is_ready, limits))
         links = [link["is_up"] for link in status["links"]]
-        is_pinned = status.get("pinned_round") is not None
+        is_pinned, is_local = status.get("pinned_round") is not None, "local" in status.get("served_sources", ())
         return NodeHealth(
             status["id"],
             problems,
@@ -97,7 +97,7 @@ class _FleetView:
             sum(links),
             len(links),
             status.get("mesh_gain"),
-            "pinned" if is_pinned else "previous" if status.get("rollout") else "latest",
+            "pinned" if is_pinned else "previous" if status.get("rollout") else "local" if is_local else "latest",
         )
 
     def _find_problems(self, status: Status, is_ready: bool, limits: HealthLimits) -> Iterator[tuple[str, str]]:

@@ -9,7 +9,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 
 from sheafmesh.model.state import ModelState
-from sheafmesh.node.checkpoint import restore_model
+from sheafmesh.node.checkpoint import decode_definition, list_private_sensors, restore_model
 from sheafmesh.storage.errors import StorageError
 from sheafmesh.storage.reader import open_reader
 from sheafmesh.storage.types import Checkpoint
@@ -88,13 +88,17 @@ class Scorer:
         for datagram in datagrams:
             sender, receiver, time = CAPTURE_HEADER.unpack_from(datagram)
             self._observer.capture_datagram(node_ids[sender], node_ids[receiver], datagram[CAPTURE_HEADER.size :], time)
-        models = ((node_ids[index], self._restore_model(index, state)) for index, state in checkpoints.items())
+        models = ((node_ids[index], *self._restore_model(index, state)) for index, state in checkpoints.items())
         self._observer.observe_models(round_number, models, ready_ids)
         self._recorder.add_total("late_snapshots", is_late)
         self._recorder.flush()
 
-    def _restore_model(self, index: int, checkpoint: Checkpoint | None) -> ModelState | None:
-        return restore_model(self._shard.deployment.build_node_config(index), checkpoint) if checkpoint else None
+    def _restore_model(self, index: int, checkpoint: Checkpoint | None) -> tuple[ModelState | None, tuple[str, ...]]:
+        if checkpoint is None:
+            return None, ()
+        config = self._shard.deployment.build_node_config(index)
+        private_sensors = list_private_sensors(checkpoint.records, decode_definition(checkpoint.records).digests)
+        return restore_model(config, checkpoint), private_sensors
 
 
 def _lower_thread_priority() -> None:

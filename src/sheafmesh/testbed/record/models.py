@@ -41,12 +41,18 @@ class ModelObserver:
         self._captures[int(time) + 1, indices[sender_id]].append((indices[receiver_id], data))
 
     def observe_models(
-        self, round_number: int, models: Iterable[tuple[str, ModelState | None]], ready_ids: Container[str]
+        self,
+        round_number: int,
+        models: Iterable[tuple[str, ModelState | None, Container[str]]],
+        ready_ids: Container[str],
     ) -> None:
-        """Observe running nodes' models, once for each due round. Only those of `ready_ids` are scored and probed."""
+        """Observe running nodes' models, once for each due round. Only those of `ready_ids` are scored and probed.
+
+        Each model comes with the sensors for which it declares other weights than the shared ones. They get no probe.
+        """
         outputs: defaultdict[tuple[str, str], list[FloatArray]] = defaultdict(list)
         known_outputs: dict[tuple[str, int], FloatArray] = {}
-        for node_id, model in models:
+        for node_id, model, private_sensors in models:
             node = self._deployment.city.nodes[self._recorder.node_indices[node_id]]
             self._search_captures(round_number, node.index, model)
             if node_id not in ready_ids:
@@ -55,10 +61,10 @@ class ModelObserver:
                 continue
             if round_number in self.schedule.scored_rounds and node.index in self.schedule.scored_weights:
                 self._score_node(round_number, node.index, model)
-            if model is None or model.config is not None or round_number not in self.schedule.probed_rounds:
+            if model is None or round_number not in self.schedule.probed_rounds:
                 continue
             for sensor, weights in model.encoders.items():
-                if not self._get_probes(sensor):
+                if sensor in private_sensors or not self._get_probes(sensor):
                     continue
                 key = (sensor, zlib.crc32(np.ascontiguousarray(weights).data))
                 if key not in known_outputs:

@@ -19,6 +19,7 @@ from sheafmesh.config import FleetDefinition
 from sheafmesh.mesh.wire import FrameType, open_captured_datagram
 from sheafmesh.model.state import TrainingResult
 from sheafmesh.node.definition import compute_encoder_digests, get_log_ids
+from sheafmesh.node.status import NodeStatus
 from sheafmesh.sync.engine import EncoderStatus
 from sheafmesh.sync.log.entry import Entry
 from sheafmesh.sync.log.messages import Chunk, Kind, decode_messages, decode_sum
@@ -67,15 +68,18 @@ class LogInvariants(Observer):
         status = host.get_status()
         if status is None or host.node is None or host.node.served is None:
             return
-        for sensor, weights in host.node.served.model.encoders.items():
-            self._served[sensor].append((time, host.id, status.encoders[sensor]))
-            if host.node.served.model.config is not None:
-                continue  # A pinned or retained model is not the log's.
-            entry_hash, digest = status.encoders[sensor].entry_hash, hashlib.sha256(weights.tobytes()).digest()
-            key = (status.encoder_digests[sensor], entry_hash)
-            expected_digest, other_id = self._weight_digests.setdefault(key, (digest, host.id))
-            if digest != expected_digest:
-                self._add_failure("replica", time, f"{host.id} and {other_id} differ at {sensor} entry {entry_hash}")
+        served = host.node.served
+        for sensor, encoder in status.encoders.items():
+            self._served[sensor].append((time, host.id, encoder))
+            if sensor not in served.private_sensors:
+                self._check_replica(host, time, sensor, status, served.model.encoders[sensor].tobytes())
+
+    def _check_replica(self, host: Host, time: float, sensor: str, status: NodeStatus, weights: bytes) -> None:
+        entry_hash, digest = status.encoders[sensor].entry_hash, hashlib.sha256(weights).digest()
+        key = (status.encoder_digests[sensor], entry_hash)
+        expected_digest, other_id = self._weight_digests.setdefault(key, (digest, host.id))
+        if digest != expected_digest:
+            self._add_failure("replica", time, f"{host.id} and {other_id} differ at {sensor} entry {entry_hash}")
 
     def observe_process_event(self, host: Host, time: float, kind: ProcessEventKind) -> None:
         if kind == "start":
@@ -84,6 +88,9 @@ class LogInvariants(Observer):
     def observe_training(self, host: Host, time: float, result: TrainingResult) -> None:
         status = host.get_status()
         assert status is not None
+        for sensor in (sensor for sensor, encoder in status.encoders.items() if encoder.is_private):
+            weights = result.model.encoders[sensor].tobytes()
+            self._check_replica(host, time, sensor, status, weights)
         for sensor, update in result.updates.items():
             entry = (sensor, status.encoders[sensor].entry_hash)
             self._first_training_times.setdefault(entry[1], time)

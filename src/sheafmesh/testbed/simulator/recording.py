@@ -71,7 +71,8 @@ class RecordingObserver(Observer):
                     host.id, round_number, 0.0, self._request_prediction(host, round_number), round_number
                 )
                 if self._models.schedule.is_observed(host.index, round_number):
-                    models.append((host.id, host.node.served.model if host.node.served else None))
+                    served = host.node.served
+                    models.append((host.id, served.model, served.private_sensors) if served else (host.id, None, ()))
         if models:
             self._models.observe_models(round_number, models, ready_ids)
         self._recorder.flush()

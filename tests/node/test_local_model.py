@@ -1,21 +1,23 @@
-"""Private encoder copies: of a log that trained before the node's first peer, and of a log that nobody trains."""
-
-import re
+"""The LOCAL candidate in place of a log that trained before the node's first peer, and of one that nobody trains."""
 
 import numpy as np
 import pytest
 import torch
+from msgspec.structs import replace
 
-from benchmarks.reading_privacy.capture import ROUND_SECONDS, Case
+from benchmarks.reading_privacy.capture import ROUND_SECONDS, Case, VirtualMesh
 from benchmarks.reading_privacy.situations import create_mesh, prepare_transcript, start_without_peers
-from benchmarks.small_fleets import run_fleet
+from benchmarks.small_fleets import BEAM_COUNT, ENCODERS, draw_samples, run_fleet
+from sheafmesh.config import EncoderDefinition, FleetDefinition, NodeConfig, Peer
+from sheafmesh.mesh.identity import Authority
 from sheafmesh.model.encoders import create_initial_weights
 from sheafmesh.model.export import export_model
 from sheafmesh.model.predictor import Predictor
-from sheafmesh.model.state import ModelState
-from sheafmesh.node.checkpoint import PRIVATE_RECORD, decode_arrays, restore_model
+from sheafmesh.node.checkpoint import decode_local_model, restore_model
 from sheafmesh.node.core import Node
-from sheafmesh.node.private_model import PrivateModel, remove_copies
+from sheafmesh.node.definition import compute_encoder_digests
+from sheafmesh.node.local_model import LocalModel
+from sheafmesh.storage.types import SampleBatch
 
 SOLO_ROUND_COUNT = 12
 
@@ -36,7 +38,7 @@ def join_hub(sample_count, hub_sample_count, is_restarted=True, phase=0.0):
 
 
 def get_served_weights(mesh, name):
-    return mesh.nodes[name].served.model.get_weights("position")
+    return mesh.nodes[name].served.model.encoders["position"]
 
 
 def get_log_weights(mesh, name):
@@ -76,10 +78,11 @@ def test_private_encoder_never_reaches_the_peer_and_is_still_served_after_a_rest
     np.testing.assert_array_equal(get_served_weights(mesh, "leaf"), weights)
     assert compute_distance(weights, initial_weights) > 0.1
     assert is_private(mesh, "leaf")
-    np.testing.assert_array_equal(mesh.nodes["leaf"].served.model.encoders["position"], get_log_weights(mesh, "hub"))
+    assert not mesh.nodes["leaf"].served.is_in_sync
+    np.testing.assert_array_equal(get_log_weights(mesh, "leaf"), get_log_weights(mesh, "hub"))
     assert compute_distance(get_log_weights(mesh, "hub"), initial_weights) < 0.05  # The rounding of a snapshot.
     restored = restore_model(transcript.config, mesh._checkpoints["leaf"])
-    np.testing.assert_array_equal(restored.get_weights("position"), weights)
+    np.testing.assert_array_equal(restored.encoders["position"], weights)
 
 
 def test_private_encoder_is_deleted_when_the_shared_log_has_learned_from_more_labels():
@@ -90,9 +93,7 @@ def test_private_encoder_is_deleted_when_the_shared_log_has_learned_from_more_la
     np.testing.assert_array_equal(get_served_weights(mesh, "leaf"), get_log_weights(mesh, "hub"))
     assert mesh.nodes["leaf"].served.is_in_sync
     records = mesh._checkpoints["leaf"].records
-    assert not [
-        key for key in [*records, *decode_arrays(records, PRIVATE_RECORD)] if re.search("/private/|^copy/", key)
-    ]
+    assert not [key for key in records if "/private/" in key or key.startswith("local")]
 
 
 def test_encoder_is_shared_if_its_samples_need_no_budget():
@@ -121,7 +122,7 @@ def test_copy_changes_no_datagram(monkeypatch):
         return datagrams, is_private(mesh, "leaf")
 
     actual, has_copy = record_datagrams()
-    monkeypatch.setattr(PrivateModel, "train_round", lambda self, shared, *_: shared)
+    monkeypatch.setattr(LocalModel, "train_round", lambda *_: None)
     expected, _ = record_datagrams()
 
     assert has_copy
@@ -135,18 +136,46 @@ def test_copy_is_served_and_exported_until_a_peer_has_many_labels(tmp_path):
     mesh.run_until(17 * ROUND_SECONDS)
     model = restore_model(transcript.config, mesh._checkpoints["leaf"])
     inputs = {"position": transcript.control.inputs["position"][:20]}
-    substituted = ModelState({"position": get_served_weights(mesh, "leaf")}, remove_copies(model.private))
-    expected = Predictor(transcript.config).predict(substituted, "beam", inputs)
+    expected = Predictor(transcript.config).predict(mesh.nodes["leaf"].served.model, "beam", inputs)
 
     export_model(transcript.config, model, tmp_path / "model.pt2")
     exported = torch.export.load(tmp_path / "model.pt2").module()({"position": torch.tensor(inputs["position"])})
 
-    assert compute_distance(model.get_weights("position"), model.encoders["position"]) > 0.01
+    assert compute_distance(model.encoders["position"], get_log_weights(mesh, "leaf")) > 0.01
     np.testing.assert_array_equal(Predictor(transcript.config).predict(model, "beam", inputs), expected)
     np.testing.assert_allclose(exported["beam"], expected, atol=1e-4)
     mesh.nodes["hub"].add_samples(transcript.public.select_rows(np.arange(15, 1000)))
     mesh.run_until(35 * ROUND_SECONDS)
     assert not is_private(mesh, "leaf")
+
+
+def test_rollout_of_one_sensor_keeps_the_local_encoder_of_another():
+    authority, encoders = Authority(bytes(32)), {name: ENCODERS[name] for name in ("features", "position")}
+    fleet = FleetDefinition(name="small", authority_key=authority.public_key, epoch_unix_seconds=0, encoders=encoders)
+    fields = {"fleet": fleet, "sensors": tuple(encoders), "tasks": ("beam",), "beam_count": BEAM_COUNT}
+    configs = {
+        name: NodeConfig(id=name, peers=(Peer(id=peer, address=f"{peer}.invalid:1"),), **fields)
+        for name, peer in ("ab", "ba")
+    }
+    mesh, samples = VirtualMesh(configs, authority, 1), {}
+    for index, name in enumerate(configs):
+        batches = [draw_samples(sensor, 18, 1, index) for sensor in encoders]
+        samples[name] = SampleBatch(batches[0].inputs | batches[1].inputs, batches[0].labels)
+        mesh.start_node(name, samples[name])
+    mesh.run_until(35 * ROUND_SECONDS)
+    weights = mesh.nodes["a"].served.model.encoders["features"]
+    position = EncoderDefinition(input_shape=(2,), arguments={"hidden_sizes": [32]})
+    configs["a"] = replace(configs["a"], fleet=replace(fleet, encoders=encoders | {"position": position}))
+
+    mesh.start_node("a", samples["a"])
+    mesh.run_until(37 * ROUND_SECONDS)
+    np.testing.assert_array_equal(mesh.nodes["a"].served.model.encoders["features"], weights)
+    digests = compute_encoder_digests(configs["a"].fleet)
+    local = decode_local_model(configs["a"], digests, mesh._checkpoints["a"].records)[0]["features"].decode_weights()
+    assert compute_distance(local, weights) < compute_distance(create_initial_weights(fleet, "features"), weights) / 2
+    assert mesh.nodes["a"].finish_rollout()
+    mesh.run_until(50 * ROUND_SECONDS)
+    assert mesh.nodes["a"].served.sources == ("local",)
 
 
 def test_no_copy_starts_beside_a_peer_with_many_labels():

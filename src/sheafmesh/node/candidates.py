@@ -1,0 +1,168 @@
+"""Fits a round's LOCAL and RETAINED candidates beside SHARED, and compares them. It runs on the worker thread."""
+
+import logging
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+
+from sheafmesh.config import NodeConfig
+from sheafmesh.data.buffer import SampleBuffer
+from sheafmesh.model.encoders import get_prototype
+from sheafmesh.model.failures import EncoderError
+from sheafmesh.model.parameters import LIMITS
+from sheafmesh.model.predictor import Predictor
+from sheafmesh.model.state import TrainingPlan, TrainingResult
+from sheafmesh.model.validation import PARAMETERS as VALIDATION
+from sheafmesh.model.validation import ScoredRows, estimate_score
+from sheafmesh.node import checkpoint
+from sheafmesh.node.definition import describe_model
+from sheafmesh.node.local_model import LabelCoupler, LocalModel
+from sheafmesh.node.retained_model import RetainedModel
+from sheafmesh.node.saved_model import SavedModel
+from sheafmesh.node.selection import (
+    Candidate,
+    Comparison,
+    LocalObservation,
+    Observation,
+    RetainedObservation,
+    Selection,
+    Source,
+    compare_candidates,
+)
+from sheafmesh.storage.types import FloatArray, SampleBatch
+from sheafmesh.tasks import find_labelled_rows, get_tasks
+
+_logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class ForkParameters:
+    """A losing branch is retained only if it has trained apart from the winner. Anchored branches stay close."""
+
+    min_distance: float = 0.5
+    """Of the two branches' weights, over the norm of the loser's."""
+    min_evidence_fraction: float = 0.25
+    """A loser with less than this fraction of the winner's evidence is worse even on its own sites."""
+
+
+FORK = ForkParameters()
+
+
+class SharedRound(NamedTuple):
+    """A round of the SHARED candidate. `encoders` are the logs' weights, including those of retired logs."""
+
+    round: int
+    result: TrainingResult
+    encoders: Mapping[str, FloatArray]
+    plan: TrainingPlan
+    coupler: LabelCoupler
+    sheaf_state: bytes
+    is_serving: bool
+
+
+class RoundCandidates(NamedTuple):
+    """The candidates that a round has fitted, and their records. `baseline_gain` is SHARED's over training alone."""
+
+    candidates: Mapping[Source, Candidate]
+    observation: Observation = Observation()
+    records: Mapping[Source, Mapping[str, bytes]] = {}
+    baseline_gain: Comparison | None = None
+
+
+class CandidateTrainer:
+    """Starts from a checkpoint's converted `records`."""
+
+    def __init__(self, config: NodeConfig, digests: Mapping[str, str], records: Mapping[str, bytes]) -> None:
+        self._config, self._tasks = config, get_tasks(config)
+        self._definition = describe_model(config, digests)
+        self._local = LocalModel(config, digests, records)
+        self._retained = RetainedModel(config, records) if checkpoint.RETAINED_MODEL_RECORD in records else None
+        self._previous: SharedRound | None = None
+        self._baseline_gain: Comparison | None = None
+        self._validation: tuple[SampleBatch, Predictor] | None = None
+
+    def set_validation_samples(self, batch: SampleBatch) -> None:
+        """Score the candidates on evenly spaced rows of `batch`, as many as a round's embeddings may cost."""
+        row_flops = sum(get_prototype(self._config.fleet, sensor).cost.flops for sensor in self._config.sensors)
+        seconds = LIMITS.step_deadline_rounds * self._config.fleet.round_seconds
+        row_count = max(int(seconds * LIMITS.nominal_flops_per_second / row_flops), LIMITS.min_step_rows)
+        row_count = min(row_count, len(batch), VALIDATION.max_scored_row_count)
+        self._validation = batch.select_rows(np.arange(row_count) * len(batch) // row_count), Predictor(self._config)
+
+    def train_round(self, selection: Selection, shared: SharedRound, buffer: SampleBuffer) -> RoundCandidates:
+        """Fit the candidates that `selection`, which is the last round's, needs or may switch to."""
+        candidates = {Source.SHARED: self._create_candidate(Source.SHARED, shared.result)}
+        records: dict[Source, Mapping[str, bytes]] = {}
+        local = retained = None
+        is_local_chosen = selection.trained_source is Source.LOCAL
+        self._local.observe_logs(shared.result, shared.encoders, shared.plan, buffer, is_local_chosen)
+        if result := self._local.train_round(shared.result, shared.plan, buffer, shared.coupler, is_local_chosen):
+            candidates[Source.LOCAL] = self._create_candidate(Source.LOCAL, result)
+            records[Source.LOCAL] = self._local.encode_records(result)
+            gain = compare_candidates(self._tasks, candidates[Source.SHARED], candidates[Source.LOCAL])
+            local = LocalObservation(gain, bool(self._local.required_evidence))
+            self._baseline_gain = gain if self._local.is_baseline and gain.row_count else None
+        has_lost_fork = self._update_retained_model(selection, shared)
+        if self._retained:
+            result = self._retained.fit_heads(shared.round, buffer)
+            candidates[Source.RETAINED] = self._create_candidate(Source.RETAINED, result)
+            records[Source.RETAINED] = self._retained.encode_records()
+            # A row without the added sensors says nothing about them.
+            counts = [buffer.count_distinct_samples(sensor) for sensor in self._retained.added_sensors]
+            fraction = min([1.0, *(count / max(len(buffer.samples), 1) for count in counts)])
+            retained = self._compare_retained(
+                candidates[selection.trained_source], candidates[Source.RETAINED], fraction
+            )
+        evidence = {sensor: round(item.learned) for sensor, item in shared.plan.evidence.items()}
+        observation = Observation(evidence, local, retained, has_lost_fork)
+        return RoundCandidates(candidates, observation, records, self._baseline_gain)
+
+    def _update_retained_model(self, selection: Selection, shared: SharedRound) -> bool:
+        """Delete a RETAINED that `selection` does not use. Return whether a lost fork has made one necessary."""
+        previous, self._previous = self._previous, shared
+        if Source.RETAINED not in selection.unpinned_sources:
+            self._retained = None
+        if selection.is_rollout_open or not (previous and shared.is_serving and _has_trained_apart(previous, shared)):
+            return False
+        if self._retained is None:
+            saved = SavedModel.create(previous.round, self._definition, previous.result.model)
+            self._retained = RetainedModel(self._config, checkpoint.encode_retained_model(saved, previous.sheaf_state))
+        return True
+
+    def _compare_retained(self, trained: Candidate, retained: Candidate, row_fraction: float) -> RetainedObservation:
+        gain, arrival_gain = (compare_candidates(self._tasks, trained, retained, flag) for flag in (False, True))
+        return RetainedObservation(
+            (gain._replace(row_count=row_fraction * gain.row_count), arrival_gain),
+            has_readings=row_fraction > 0 and bool(trained.model.private),
+            is_validated=self._validation is not None and gain.row_count > 0,
+        )
+
+    def _create_candidate(self, source: Source, result: TrainingResult) -> Candidate:
+        """The validation samples replace the held-out rows of each task for which they have labels."""
+        scores, scored_rows = dict(result.task_scores), dict(result.scored_rows)
+        if self._validation:
+            batch, predictor = self._validation
+            try:
+                predictions = predictor.predict_tasks(result.model, batch.inputs)
+            except (EncoderError, ValueError) as error:
+                _logger.warning("node %s: no %s score on validation_file: %s", self._config.id, source, error)
+                predictions = {}
+            for name in predictions.keys() & batch.labels.keys():
+                rows = np.flatnonzero(find_labelled_rows(batch.labels[name]))
+                # Negative numbers never pair with those of stored samples.
+                columns = (rows - len(batch), predictions[name][rows], batch.labels[name][rows], rows >= 0)
+                if score := estimate_score(self._tasks[name], scored := ScoredRows(*columns, lag=1)):
+                    scores[name], scored_rows[name] = score, scored
+        return Candidate(source, result.model, scores, scored_rows)
+
+
+def _has_trained_apart(previous: SharedRound, shared: SharedRound) -> bool:
+    for sensor, evidence in shared.plan.evidence.items():
+        if evidence.has_lost_fork and (lost := previous.plan.evidence.get(sensor)):
+            old, new = previous.encoders[sensor], shared.encoders[sensor]
+            is_distant = np.linalg.norm(new - old) > FORK.min_distance * np.linalg.norm(old)
+            if is_distant and lost.learned > FORK.min_evidence_fraction * evidence.learned:
+                return True
+    return False

@@ -1,0 +1,163 @@
+"""The LOCAL candidate: encoders that the node trains on its own samples, without noise and without the log.
+
+It has two uses. While a log has learned from fewer labels than the node has, as when all of its holders are too small
+to contribute (`sync/privacy.py`), LOCAL replaces that sensor's encoder and trains in every round. Otherwise it replaces
+all encoders and trains in some rounds, as the node would alone. It never produces an update or a sheaf message.
+"""
+
+import zlib
+from collections.abc import Mapping
+from dataclasses import dataclass
+from math import inf
+
+import msgspec
+
+from sheafmesh.config import NodeConfig
+from sheafmesh.data.buffer import SampleBuffer
+from sheafmesh.model.encoders import get_prototype
+from sheafmesh.model.heads import HeadFit
+from sheafmesh.model.parameters import LIMITS
+from sheafmesh.model.state import TrainingPlan, TrainingResult
+from sheafmesh.model.trainer import Trainer
+from sheafmesh.node import checkpoint
+from sheafmesh.node.checkpoint import LocalEncoder, LocalState
+from sheafmesh.node.saved_model import encode_arrays
+from sheafmesh.storage.types import FloatArray
+from sheafmesh.sync.privacy import compute_budget
+from sheafmesh.tasks.stalk import Matrix
+
+
+@dataclass(frozen=True)
+class LocalParameters:
+    """journal/selection.md gives the reasons for the values."""
+
+    min_update_count: int = 20
+    rows_per_update: int = 16
+    """A set of samples earns `min_update_count` updates and one per `rows_per_update`. New rows earn their fraction."""
+    first_round_count: int = 32
+    interval_rounds: int = 8
+    """An idle LOCAL is fitted once in this many rounds, after the node's first `first_round_count`,"""
+    dominant_interval_rounds: int = 2
+    """or in this many if the node has half of a log's evidence, since the mesh then has little to add,"""
+    max_forward_round_fraction: float = 2.5e-5
+    """and never if one row's forward pass takes more than this fraction of a round at the nominal speed."""
+
+
+LOCAL = LocalParameters()
+
+
+class LabelCoupler:
+    """Reads the sheaf's label sections. Its head sections do not apply, since they rest on the shared encoders."""
+
+    def __init__(self, sections: Mapping[str, Matrix | None]) -> None:
+        self._sections = sections
+
+    def couple_head(self, task: str, fit: HeadFit, labels: FloatArray) -> FloatArray:
+        return fit.head
+
+    def couple_labels(self, task: str, labels: FloatArray) -> Matrix | None:
+        return self._sections.get(task)
+
+
+class LocalModel:
+    """Only the worker thread calls it. `required_evidence` has the sensors whose logs have less than that."""
+
+    def __init__(self, config: NodeConfig, digests: Mapping[str, str], records: Mapping[str, bytes]) -> None:
+        self._config, self._digests = config, digests
+        encoders, private = checkpoint.decode_local_model(config, digests, records)
+        self._private: Mapping[str, FloatArray] = private
+        self._weights = {sensor: item.decode_weights() for sensor, item in encoders.items()}
+        self.required_evidence = {name: item.evidence for name, item in encoders.items() if item.evidence}
+        state = checkpoint.decode_local_state(records)
+        self._due_update_count, self._label_checksum = state.due_update_count, state.label_checksum
+        row_flops = sum(get_prototype(config.fleet, sensor).cost.flops for sensor in config.sensors)
+        round_flops = config.fleet.round_seconds * LIMITS.nominal_flops_per_second
+        self._wait_round_count = LOCAL.first_round_count
+        self._is_affordable = row_flops <= LOCAL.max_forward_round_fraction * round_flops
+        self._trainer: Trainer | None = None
+        self._row_stop: int | None = None
+        self._missing_update_count = inf
+
+    @property
+    def is_baseline(self) -> bool:
+        """Whether the model is what the node would have alone. One with fewer updates would flatter the mesh."""
+        return not self.required_evidence and self._missing_update_count <= 0
+
+    def observe_logs(
+        self,
+        shared: TrainingResult,
+        encoders: Mapping[str, FloatArray],
+        plan: TrainingPlan,
+        buffer: SampleBuffer,
+        is_chosen: bool,
+    ) -> None:
+        """Compare each log's evidence with the node's labels. `encoders` are the logs' weights, retired ones too."""
+        for sensor, retired in plan.retired_logs.items():
+            self._weights[sensor], self.required_evidence[sensor] = encoders[sensor], retired.evidence
+            self._grant_updates(buffer)
+            self._private, self._due_update_count = shared.model.private, 0
+        for sensor, evidence in plan.evidence.items():
+            update, required = shared.updates.get(sensor), self.required_evidence.get(sensor, 0.0)
+            # A holder without a budget gives the log all that it would learn alone.
+            is_limited = update and compute_budget(update.trained_fraction * update.label_count) < inf
+            if update and is_limited and (required or evidence.expected < update.label_count):
+                if not required and not (is_chosen and not self.required_evidence):
+                    self._weights[sensor] = encoders[sensor]
+                    self._private = self._private if is_chosen else shared.model.private
+                    self._due_update_count = max(self._due_update_count, LOCAL.min_update_count)
+                self.required_evidence[sensor] = required = max(required, update.label_count)
+            if evidence.learned >= required:
+                self.required_evidence.pop(sensor, None)
+
+    def train_round(
+        self, shared: TrainingResult, plan: TrainingPlan, buffer: SampleBuffer, coupler: LabelCoupler, is_chosen: bool
+    ) -> TrainingResult | None:
+        """Fit the heads and take an update that is due. Return None in a round in which an idle LOCAL does neither."""
+        is_active = is_chosen or bool(self.required_evidence)
+        self._wait_round_count -= 1
+        if not is_active and (self._wait_round_count > 0 or not self._is_affordable or not plan.evidence):
+            return None
+        is_dominant = any(2 * buffer.count_distinct_samples(key) > item.learned for key, item in plan.evidence.items())
+        self._wait_round_count = LOCAL.dominant_interval_rounds if is_dominant else LOCAL.interval_rounds
+        if self._trainer is None:
+            self._trainer = Trainer(self._config, 0, buffer=buffer)
+            self._weights = checkpoint.get_initial_weights(self._config) | self._weights
+        self._grant_updates(buffer)
+        own = {sensor: self._weights[sensor] for sensor in self.required_evidence or self._config.sensors}
+        result = self._trainer.train_round(
+            {**shared.model.encoders, **own},
+            self._private,
+            coupler if is_active else None,
+            TrainingPlan(is_frozen=self._due_update_count < 1),
+        )
+        self._private = result.model.private
+        if result.updates:
+            self._due_update_count -= 1
+            self._missing_update_count -= 1
+            self._weights |= {name: own[name] + item.delta for name, item in result.updates.items() if name in own}
+        return result
+
+    def encode_records(self, result: TrainingResult) -> dict[str, bytes]:
+        """Return the records from which `result.model` is restored, and its training continues."""
+        state = LocalState(encode_arrays(result.model.private), self._due_update_count, self._label_checksum)
+        return {checkpoint.LOCAL_STATE_RECORD: msgspec.msgpack.encode(state)} | {
+            checkpoint.get_local_key(self._digests[sensor]): msgspec.msgpack.encode(
+                LocalEncoder.create(result.model.encoders[sensor], self.required_evidence.get(sensor, 0.0))
+            )
+            for sensor in self.required_evidence or self._config.sensors
+        }
+
+    def _grant_updates(self, buffer: SampleBuffer) -> None:
+        """All rows count as new after a deletion or a relabelling, so that the encoders unlearn the earlier labels."""
+        row_count = len(buffer.samples)
+        row_stop = buffer.dropped_row_count + row_count
+        if row_stop == self._row_stop or not row_count:
+            return
+        checksum = zlib.crc32(b"".join(labels.tobytes() for labels in buffer.samples.labels.values()))
+        update_count = LOCAL.min_update_count + row_count // LOCAL.rows_per_update
+        if self._row_stop is None:
+            self._missing_update_count = self._due_update_count if checksum == self._label_checksum else update_count
+            self._row_stop = row_stop if checksum == self._label_checksum else 0
+        new_fraction = (row_stop - self._row_stop) / row_count
+        self._due_update_count = min(self._due_update_count + new_fraction * update_count, update_count)
+        self._row_stop, self._label_checksum = row_stop, checksum

@@ -1,0 +1,49 @@
+"""The RETAINED candidate: the model that served before a discontinuity, with frozen encoders.
+
+Its heads are refitted in every round, so that corrected labels take effect and it is scored on the same rows as the
+other candidates. Its sheaf keeps the sections of that time, since the neighbours' new ones are in another space.
+"""
+
+from collections.abc import Mapping
+from dataclasses import replace
+
+import msgspec
+
+from sheafmesh.config import NodeConfig
+from sheafmesh.data.buffer import SampleBuffer
+from sheafmesh.model.state import TrainingPlan, TrainingResult
+from sheafmesh.model.trainer import Trainer
+from sheafmesh.node import checkpoint
+from sheafmesh.node.definition import describe_model
+from sheafmesh.node.engines import STALKS
+from sheafmesh.node.saved_model import encode_arrays
+from sheafmesh.sheaf.coupling import Sheaf
+
+
+class RetainedModel:
+    """Only the worker thread calls it. The constructor raises `ValueError` if an encoder can no longer be built."""
+
+    def __init__(self, config: NodeConfig, records: Mapping[str, bytes]) -> None:
+        saved = checkpoint.decode_retained_model(records)
+        self._records = {key: records[key] for key in checkpoint.RETAINED_RECORDS if key in records}
+        self._model = saved.restore_state(config)
+        self._config = self._model.config or config
+        self._definition = describe_model(self._config, saved.definition.digests)
+        self.added_sensors = [sensor for sensor in config.sensors if sensor not in self._config.sensors]
+        sheaf_state = records[checkpoint.RETAINED_SHEAF_RECORD]
+        self._sheaf = Sheaf(self._config, STALKS[config.settings.sheaf.mode], sheaf_state, 0, self._model.private)
+        self._trainer: Trainer | None = None
+
+    def fit_heads(self, round_number: int, buffer: SampleBuffer) -> TrainingResult:
+        """Return the model with heads for the samples in `buffer`."""
+        self._trainer = self._trainer or Trainer(self._config, 0, buffer=buffer)
+        self._sheaf.start_round(round_number, {}, {})
+        model, plan = self._model, TrainingPlan(is_frozen=True)
+        result = self._trainer.train_round(model.encoders, model.private, self._sheaf, plan)
+        self._model = replace(result.model, config=self._config)
+        return replace(result, model=self._model)
+
+    def encode_records(self) -> dict[str, bytes]:
+        """Return the records from which the latest result of `fit_heads` is restored."""
+        heads = msgspec.msgpack.encode((self._definition, encode_arrays(self._model.private)))
+        return self._records | {checkpoint.RETAINED_PRIVATE_RECORD: heads}

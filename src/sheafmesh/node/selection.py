@@ -1,0 +1,224 @@
+"""Decides which model a node serves. `Selection` is the durable record of that, and `select_candidate` its transition.
+
+    served                 condition, in order of precedence
+    PINNED                 the operator has pinned a model
+    RETAINED               a rollout is open: the new encoders have not yet scored as well as the earlier ones
+    SHARED and RETAINED    an even blend after a lost fork, for `blend_round_count` rounds or while RETAINED is better
+    LOCAL                  it scores significantly better than SHARED, or no worse and the log has less evidence
+    SHARED                 otherwise
+
+Invariants:
+- Candidates are compared only on rows on which neither has trained.
+- The choice changes only in a commit, which also holds the chosen candidates.
+- The choice says nothing about readiness, which `Readiness` decides first.
+"""
+
+import math
+from collections.abc import Mapping
+from dataclasses import dataclass
+from enum import StrEnum
+from typing import NamedTuple
+
+import numpy as np
+from msgspec import Struct
+from msgspec.structs import replace
+
+from sheafmesh.model.state import ModelState
+from sheafmesh.model.validation import PARAMETERS as VALIDATION
+from sheafmesh.model.validation import ScoredRows, TaskScore
+from sheafmesh.node.reports import Gain
+from sheafmesh.tasks import SCORE_METRIC, Task
+
+
+@dataclass(frozen=True)
+class SelectionParameters:
+    """journal/selection.md gives the reasons for the values."""
+
+    blend_round_count: int = 10
+    min_rollout_row_count: int = 100
+    passed_round_count: int = 10
+    """A rollout ends after this many consecutive rounds with a pooled gain of at least 0 on `min_rollout_row_count`."""
+    max_group_count: int = 24
+    """Of the jackknife, whose groups are runs of consecutive rows."""
+
+
+SELECTION = SelectionParameters()
+
+
+class Source(StrEnum):
+    """Where a candidate's encoders come from."""
+
+    SHARED = "shared"
+    LOCAL = "local"
+    RETAINED = "retained"
+    PINNED = "pinned"
+
+
+class Candidate(NamedTuple):
+    """A complete model: its adapters are in `model.config`, and its normalisation and heads in `model.private`."""
+
+    source: Source
+    model: ModelState
+    task_scores: Mapping[str, TaskScore] = {}
+    scored_rows: Mapping[str, ScoredRows] = {}
+
+
+class Comparison(NamedTuple):
+    """One candidate's score minus another's on `row_count` rows, and the 95% margin. The default is inconclusive."""
+
+    points: float = 0.0
+    margin: float = math.inf
+    row_count: float = 0.0
+
+
+class Selection(Struct, frozen=True, kw_only=True):
+    """The choice of one round. `trained_source` is SHARED or LOCAL, and keeps being chosen while another one serves.
+
+    `evidence` is that of each sensor's log, and during a rollout that of the log behind RETAINED.
+    """
+
+    trained_source: Source = Source.SHARED
+    pinned_round: int | None = None
+    is_rollout_open: bool = False
+    is_promoted: bool = False
+    passed_round_count: int = 0
+    blend_round_count: int = 0
+    evidence: dict[str, int] = {}
+
+    @property
+    def unpinned_sources(self) -> tuple[Source, ...]:
+        """The candidates that would serve without a pin."""
+        if self.is_rollout_open:
+            return (Source.RETAINED,)
+        return (self.trained_source, Source.RETAINED) if self.blend_round_count else (self.trained_source,)
+
+    @property
+    def sources(self) -> tuple[Source, ...]:
+        """The served candidate, or the two of a blend."""
+        return self.unpinned_sources if self.pinned_round is None else (Source.PINNED,)
+
+
+class LocalObservation(NamedTuple):
+    """`gain` is SHARED's over LOCAL. `is_log_weaker` if a log has learned from fewer labels than LOCAL."""
+
+    gain: Comparison
+    is_log_weaker: bool
+
+
+class RetainedObservation(NamedTuple):
+    """The trained candidate's gains over RETAINED, on all scored rows and on the new samples among them.
+
+    The held-out rows favour retained encoders that once trained on them. New samples have no such bias, but may never
+    arrive. `has_readings` is false until the trained candidate has heads and readings of each added sensor.
+    """
+
+    gains: tuple[Comparison, Comparison]
+    has_readings: bool
+    is_validated: bool = False
+
+
+class Observation(NamedTuple):
+    """What one round's training has found. A candidate that was not fitted in that round has no observation."""
+
+    evidence: Mapping[str, int] = {}
+    local: LocalObservation | None = None
+    retained: RetainedObservation | None = None
+    has_lost_fork: bool = False
+
+
+class MeshState(NamedTuple):
+    """What the node knows from its peers. `pooled_gains` correspond to `RetainedObservation.gains`.
+
+    `has_missed_rollout` if the node has started from an outdated disk, and other holders serve its new encoders.
+    """
+
+    is_catching_up: bool
+    is_in_sync: bool
+    has_missed_rollout: bool
+    pooled_gains: tuple[Gain, ...] = (Gain(0.0, 0.0), Gain(0.0, 0.0))
+
+
+def select_candidate(previous: Selection, observation: Observation, mesh: MeshState) -> Selection:
+    """Return the choice of a round. `previous` is the last one, with the operator's requests applied."""
+    trained_source = _select_trained_source(previous.trained_source, observation.local)
+    if (retained := observation.retained) and previous.is_rollout_open:
+        has_passed = retained.has_readings and any(list_passed_gains(retained, mesh))
+        passed_round_count = previous.passed_round_count + 1 if has_passed else 0
+        has_proved = mesh.is_in_sync and passed_round_count >= SELECTION.passed_round_count
+        is_outdated = mesh.has_missed_rollout and not _is_significantly_negative(retained.gains[0])
+        if mesh.is_catching_up or not retained.has_readings or not (previous.is_promoted or has_proved or is_outdated):
+            return replace(previous, trained_source=trained_source, passed_round_count=passed_round_count)
+    blend_round_count = SELECTION.blend_round_count if observation.has_lost_fork else previous.blend_round_count - 1
+    gain = retained.gains[0] if retained else Comparison()
+    is_extended = previous.blend_round_count > 0 and gain.points < -gain.margin / 2
+    is_blended = retained and trained_source is Source.SHARED and gain.points <= gain.margin
+    return Selection(
+        trained_source=trained_source,
+        pinned_round=previous.pinned_round,
+        blend_round_count=max(blend_round_count, int(is_extended)) if is_blended else 0,
+        evidence=dict(observation.evidence),
+    )
+
+
+def list_passed_gains(retained: RetainedObservation, mesh: MeshState) -> list[bool]:
+    """Return for each gain whether it speaks for the new encoders. A validation file overrides the neighbours."""
+    if retained.is_validated:
+        return [own.points >= 0 for own in retained.gains]
+    return [
+        pooled.points >= 0
+        and pooled.row_count >= SELECTION.min_rollout_row_count
+        and not _is_significantly_negative(own)
+        for own, pooled in zip(retained.gains, mesh.pooled_gains, strict=True)
+    ]
+
+
+def compare_candidates(
+    tasks: Mapping[str, Task], first: Candidate, second: Candidate, is_arrivals_only: bool = False
+) -> Comparison:
+    """Return the score of `first` minus that of `second`, on the rows that both have scored, as a mean over tasks."""
+    results = [
+        result
+        for name, task in tasks.items()
+        if name in first.scored_rows and name in second.scored_rows
+        if (result := _compare_rows(task, first.scored_rows[name], second.scored_rows[name], is_arrivals_only))
+    ]
+    if not results:
+        return Comparison()
+    points, margins, row_counts = zip(*results, strict=True)
+    return Comparison(sum(points) / len(results), math.hypot(*margins) / len(results), sum(row_counts) / len(results))
+
+
+def _select_trained_source(previous: Source, local: LocalObservation | None) -> Source:
+    """A served LOCAL needs half the margin, so that a gain near the threshold does not switch in every round."""
+    if local is None:
+        return Source.SHARED
+    points, margin, _ = local.gain
+    threshold = margin if local.is_log_weaker else -margin / 2 if previous is Source.LOCAL else -margin
+    return Source.LOCAL if points < threshold else Source.SHARED
+
+
+def _is_significantly_negative(gain: Comparison) -> bool:
+    return gain.points < -gain.margin
+
+
+def _compare_rows(task: Task, first: ScoredRows, second: ScoredRows, is_arrivals_only: bool) -> Comparison | None:
+    """The variance is the jackknife's, plus that of one row for each candidate on which only it is right."""
+    _, rows, other_rows = np.intersect1d(first.numbers, second.numbers, assume_unique=True, return_indices=True)
+    if is_arrivals_only:
+        is_arrival = first.is_arrival[rows] & second.is_arrival[other_rows]
+        rows, other_rows = rows[is_arrival], other_rows[is_arrival]
+    labels, pair = first.labels[rows], (first.predictions[rows], second.predictions[other_rows])
+    lag = max(first.lag, second.lag)
+    group_count = min(len(rows) // lag, SELECTION.max_group_count)
+
+    def compute_difference(is_selected: np.ndarray) -> float:
+        scores = [task.compute_metrics(item[is_selected], labels[is_selected]).get(SCORE_METRIC) for item in pair]
+        return math.nan if scores[0] is None or scores[1] is None else float(scores[0] - scores[1])
+
+    if group_count <= 1 or not math.isfinite(points := compute_difference(np.ones(len(rows), np.bool_))):
+        return None
+    groups = np.arange(len(rows)) * group_count // len(rows)
+    replicates = np.nan_to_num([compute_difference(groups != index) for index in range(group_count)])
+    trial_count = max(1, *(task.count_scored_rows(item, labels) for item in pair)) / lag
+    variance = (group_count - 1) * float(replicates.var()) + 2 * (100 / trial_count) ** 2
+    return Comparison(points, VALIDATION.margin_standard_errors * math.sqrt(variance), len(rows))

@@ -1,0 +1,175 @@
+"""Carries a node's `Selection` from commit to commit, together with the operator's requests.
+
+Invariant: `selection` is that of the last successful commit. A request takes effect with the next commit that is
+prepared, and is dropped if that commit fails.
+"""
+
+import logging
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import replace
+from functools import partial
+from typing import NamedTuple
+
+import msgspec
+from msgspec import structs
+
+from sheafmesh.config import NodeConfig
+from sheafmesh.data.buffer import SampleBuffer
+from sheafmesh.model.state import ModelState
+from sheafmesh.model.validation import TaskScore, compute_mean_score
+from sheafmesh.node import checkpoint
+from sheafmesh.node.candidates import CandidateTrainer, RoundCandidates, SharedRound
+from sheafmesh.node.definition import get_log_ids
+from sheafmesh.node.reports import Gain, Report
+from sheafmesh.node.rollout import GainPool
+from sheafmesh.node.saved_model import PinnedModel
+from sheafmesh.node.selection import MeshState, Selection, Source, list_passed_gains, select_candidate
+from sheafmesh.node.status import MeshGain, RolloutStatus, ServedModel
+
+_logger = logging.getLogger(__name__)
+
+
+class _Choice(NamedTuple):
+    """What one commit holds."""
+
+    selection: Selection
+    records: Mapping[str, bytes]
+    pinned_model: ModelState | None
+    fitted: RoundCandidates = RoundCandidates({})
+    pooled_gains: tuple[Gain, ...] = (Gain(0.0, 0.0), Gain(0.0, 0.0))
+
+
+class Selector:
+    """Starts from a checkpoint's converted `records`. It belongs to the event loop, and `trainer` to the worker."""
+
+    def __init__(self, config: NodeConfig, digests: Mapping[str, str], records: Mapping[str, bytes]) -> None:
+        self._config, self._own_digests = config, {sensor: digests[sensor] for sensor in config.sensors}
+        selection, pinned_model = checkpoint.decode_selection(records), None
+        if selection.pinned_round is not None:
+            try:
+                pinned_model = PinnedModel.restore(config, records[checkpoint.PINNED_RECORD]).model
+            except ValueError as error:
+                _logger.error("node %s answers no prediction until it is unpinned: %s", config.id, error)
+        saved = checkpoint.decode_retained_model(records) if selection.is_rollout_open else None
+        self._retained_round, retained_digests = (saved.round, saved.definition.digests) if saved else (0, digests)
+        self._new_sensors = tuple(name for name in config.sensors if retained_digests.get(name) != digests[name])
+        own_records = checkpoint.select_selection_records(records, digests)
+        self._durable = self._committing = _Choice(selection, own_records, pinned_model)
+        self._requested_pin: tuple[PinnedModel | None] | None = None
+        self._is_promotion_requested = self._is_request_committing = False
+        self.gain_pool = GainPool(get_log_ids(digests), self._new_sensors, records.get(checkpoint.GAINS_RECORD))
+        self.trainer = CandidateTrainer(config, digests, records)
+
+    @property
+    def selection(self) -> Selection:
+        return self._durable.selection
+
+    @property
+    def has_pending_request(self) -> bool:
+        """Whether a request is neither durable nor dropped yet."""
+        return self._requested_pin is not None or self._is_promotion_requested or self._is_request_committing
+
+    @property
+    def is_rollout_ending(self) -> bool:
+        """Whether the prepared commit ends a rollout."""
+        return self.selection.is_rollout_open and not self._committing.selection.is_rollout_open
+
+    @property
+    def rollout_evidence(self) -> dict[str, int]:
+        """For each sensor in an open rollout, the evidence of its RETAINED encoder, or 0 if there is none."""
+        sensors = self._new_sensors if self.selection.is_rollout_open else ()
+        return {sensor: self.selection.evidence.get(sensor, 0) for sensor in sensors}
+
+    def request_pin(self, pinned: PinnedModel | None) -> None:
+        """Pin a model, or remove the pin for None."""
+        self._requested_pin = (pinned,)
+
+    def request_promotion(self) -> bool:
+        """End the rollout once the new encoders are ready, whatever they score. Return whether one is open."""
+        self._is_promotion_requested = self.selection.is_rollout_open
+        return self._is_promotion_requested
+
+    def prepare_training(self) -> Callable[[SharedRound, SampleBuffer], RoundCandidates]:
+        """Return the function that fits a round's candidates. Those of a failed commit are kept as well."""
+        is_blend_pending = self._committing.selection.blend_round_count > self.selection.blend_round_count
+        return partial(self.trainer.train_round, (self._committing if is_blend_pending else self._durable).selection)
+
+    def prepare_commit(
+        self, fitted: RoundCandidates, mesh: MeshState, reports: Sequence[Report]
+    ) -> dict[str, bytes | None]:
+        """Choose among `fitted`, and return the record changes. `mesh.pooled_gains` is computed from `reports`."""
+        previous, pinned_model, observation = self.selection, self._durable.pinned_model, fitted.observation
+        pin_record = self._durable.records.get(checkpoint.PINNED_RECORD)
+        self._is_request_committing = self.has_pending_request
+        if self._requested_pin:
+            pinned_round, pinned_model, pin_record = self._requested_pin[0] or (None, None, None)
+            previous = structs.replace(previous, pinned_round=pinned_round)
+        # After a change has been undone, the trained model continues the retained one.
+        if self._is_promotion_requested or not self._new_sensors:
+            previous = structs.replace(previous, is_promoted=True)
+        self._requested_pin, self._is_promotion_requested = None, False
+        if self._committing.selection.blend_round_count > previous.blend_round_count:
+            observation = observation._replace(has_lost_fork=True)
+        if compared := observation.retained if previous.is_rollout_open else None:
+            mesh = mesh._replace(pooled_gains=self.gain_pool.add_own_gains(compared.gains, reports))
+        selection = select_candidate(previous, observation, mesh)
+        if compared and not selection.is_rollout_open:
+            self.gain_pool.finish_rollout(mesh.pooled_gains, list_passed_gains(compared, mesh))
+        kept = {selection.trained_source, *selection.unpinned_sources}
+        if observation.local and observation.local.is_log_weaker:
+            kept.add(Source.LOCAL)
+        optional = {checkpoint.PINNED_RECORD: pin_record, checkpoint.GAINS_RECORD: self.gain_pool.record}
+        records = {key: value for source in kept for key, value in fitted.records.get(source, {}).items()}
+        records |= {key: value for key, value in optional.items() if value}
+        records[checkpoint.SELECTION_RECORD] = msgspec.msgpack.encode(selection)
+        self._committing = _Choice(selection, records, pinned_model, fitted, mesh.pooled_gains)
+        return checkpoint.list_changes(self._durable.records, records)
+
+    def finish_commit(self, is_durable: bool) -> None:
+        """Take the outcome of the commit from `prepare_commit`."""
+        self._is_request_committing = False
+        if is_durable:
+            if (sources := self._committing.selection.sources) != self.selection.sources:
+                _logger.info("node %s selects the model: %s", self._config.id, " and ".join(sources))
+            self._durable = self._committing
+
+    def get_model(self) -> ModelState | None:
+        """Return the model that the last commit names, or None if it has no head."""
+        if self.selection.pinned_round is not None:
+            return self._durable.pinned_model
+        models = [self._durable.fitted.candidates[source].model for source in self.selection.sources]
+        model = replace(models[0], blend=replace(models[1], config=None)) if len(models) > 1 else models[0]
+        return model if model.private else None
+
+    def create_served_model(self, round_number: int, model: ModelState, is_log_in_sync: bool) -> ServedModel:
+        """Describe `model`, which the commit of `round_number` names."""
+        sources, pinned_round = self.selection.sources, self.selection.pinned_round
+        score = compute_mean_score(self.get_task_scores().values()) if pinned_round is None else None
+        is_in_sync = is_log_in_sync and sources == (Source.SHARED,)
+        private_sensors = checkpoint.list_private_sensors(self._durable.records, self._own_digests)
+        return ServedModel(round_number, model, is_in_sync, score, pinned_round, sources, private_sensors)
+
+    def get_task_scores(self) -> Mapping[str, TaskScore]:
+        """Return the scores of the candidate that serves, or that would serve without the pin."""
+        candidate = self._durable.fitted.candidates.get(self.selection.unpinned_sources[0])
+        return candidate.task_scores if candidate else {}
+
+    def get_mesh_gain(self) -> MeshGain | None:
+        """Return the trained candidate's gain over training alone, which is 0 for LOCAL."""
+        if (gain := self._durable.fitted.baseline_gain) is None:
+            return None
+        return MeshGain(points=gain.points * (self.selection.trained_source is Source.SHARED), margin=gain.margin)
+
+    def get_rollout_status(self) -> RolloutStatus | None:
+        """Return the progress of the open rollout, if there is one."""
+        if not self.selection.is_rollout_open:
+            return None
+        held_out, arrivals = self._durable.pooled_gains
+        return RolloutStatus(
+            sensors=self._new_sensors,
+            previous_round=self._retained_round,
+            gain=held_out.points if held_out.row_count else None,
+            row_count=round(held_out.row_count),
+            arrival_gain=arrivals.points if arrivals.row_count else None,
+            arrival_row_count=round(arrivals.row_count),
+        )

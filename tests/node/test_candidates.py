@@ -1,0 +1,143 @@
+"""The candidates of whole nodes in the simulator: training alone, lost forks, pins and deleted labels."""
+
+import msgspec
+import numpy as np
+import pytest
+import torch
+
+from sheafmesh.model.export import export_model
+from sheafmesh.model.predictor import Predictor
+from sheafmesh.node import local_model
+from sheafmesh.node.checkpoint import restore_model
+from sheafmesh.node.saved_model import PinnedModel, save_model
+from sheafmesh.node.selection import SELECTION, Source
+from sheafmesh.storage.types import SampleBatch
+from sheafmesh.sync.log.engine import LogEngine
+from sheafmesh.testbed.scoring import score_model
+from sheafmesh.testbed.simulator.simulation import create_simulation
+from tests.sync.log.support import is_agreed, run_round
+from tests.sync.log.test_forks import TRAINED_ROUND, create_fleet
+
+
+def create_line(*sample_counts):
+    common = {"node_count": 1, "sensor_sets": ["radar"], "task_sets": ["beam"]}
+    groups = [common | {"name": f"g{i}", "sample_count_range": [count] * 2} for i, count in enumerate(sample_counts)]
+    return create_simulation(round_count=400, group=groups, topologies={"main-area": "line"})
+
+
+def render_samples(simulation, row_count):
+    return simulation.deployment.samples.render_validation_samples(0, 0, row_count)
+
+
+@pytest.fixture
+def untrained_log(monkeypatch):
+    """No update reaches the log. The node has no peers, so label evidence does not favour LOCAL."""
+    finish_training = LogEngine.finish_training
+    monkeypatch.setattr(LogEngine, "finish_training", lambda self, _, time: finish_training(self, {}, time))
+
+
+@pytest.mark.usefixtures("untrained_log")
+@pytest.mark.parametrize(("sample_count", "validation_row_count"), [(2000, 0), (500, 1000)])
+def test_node_that_is_much_worse_in_the_mesh_serves_local_also_after_a_restart(sample_count, validation_row_count):
+    simulation = create_line(sample_count)
+    host, test_samples = simulation.hosts[0], render_samples(simulation, 1000)
+    run_round(simulation, 30)
+    if validation_row_count:
+        host.node.set_validation_samples(test_samples)
+    shared_points = score_model(host.config, host.node.served.model, test_samples).points
+
+    run_round(simulation, 70)
+    assert host.node.served.sources == (Source.LOCAL,)
+    host.kill_process()
+    host.start_process()
+    run_round(simulation, 72)
+
+    assert (host.node.served.sources, host.node.served.is_in_sync) == ((Source.LOCAL,), False)
+    assert host.get_status().encoders["radar"].is_private
+    assert score_model(host.config, host.node.served.model, test_samples).points > shared_points + 5
+
+
+def test_gain_is_reported_once_local_has_trained_and_is_positive_beside_a_rich_peer(monkeypatch):
+    monkeypatch.setattr(local_model, "LOCAL", local_model.LocalParameters(first_round_count=0, interval_rounds=1))
+    simulation = create_line(100, 3000)
+    host = simulation.hosts[0]
+    run_round(simulation, 20)
+    assert host.get_status().mesh_gain is None
+    host.node.set_validation_samples(render_samples(simulation, 1000))
+
+    run_round(simulation, 45)
+
+    gain = host.get_status().mesh_gain
+    assert gain.points > gain.margin
+    assert host.node.served.sources == (Source.SHARED,)
+
+
+@pytest.mark.usefixtures("untrained_log")
+def test_expensive_encoder_has_no_idle_local_candidate(monkeypatch):
+    monkeypatch.setattr(local_model, "LOCAL", local_model.LocalParameters(max_forward_round_fraction=1e-12))
+    simulation = create_line(2000)
+    run_round(simulation, 70)
+
+    assert simulation.hosts[0].node.served.sources == (Source.SHARED,)
+
+
+@pytest.mark.parametrize(("first_round", "is_blended"), [(0, True), (TRAINED_ROUND, False)], ids=["apart", "anchored"])
+def test_loser_blends_with_its_branch_only_if_the_winner_trained_apart(first_round, is_blended, tmp_path):
+    simulation = create_fleet(2, 300, ("partition", "away", first_round, 70))
+    host, blends = simulation.hosts[0], []
+    inputs, predictor = render_samples(simulation, 50).inputs, Predictor(host.config)
+    for round_number in range(71, 92):
+        run_round(simulation, round_number)
+        if (served := host.node.served).model.blend:
+            blends.append(served)
+            restored = restore_model(host.config, host.store.load_checkpoint())
+            np.testing.assert_equal(*(predictor.predict_tasks(model, inputs) for model in (restored, served.model)))
+            assert (served.sources, served.is_in_sync) == ((Source.SHARED, Source.RETAINED), False)
+            if len(blends) == 2:
+                host.kill_process()
+                host.start_process()
+
+    assert len(blends) == is_blended * SELECTION.blend_round_count
+    assert is_agreed(simulation)
+    assert host.node.served.is_in_sync
+    for served in blends[:1]:
+        pinned = PinnedModel.restore(host.config, msgspec.msgpack.encode(save_model(host.config, served)))
+        export_model(host.config, pinned.model, tmp_path / "model.pt2")
+        outputs = torch.export.load(tmp_path / "model.pt2").module()({"camera": torch.tensor(inputs["camera"])})
+        for name, expected in predictor.predict_tasks(served.model, inputs).items():
+            np.testing.assert_allclose(outputs[name], expected, atol=1e-4)
+            assert not np.allclose(expected, predictor.predict(served.model.blend, name, inputs), atol=1e-3)
+
+
+def test_pin_takes_effect_with_its_commit_and_is_dropped_with_a_failed_one():
+    simulation = create_line(200)
+    host = simulation.hosts[0]
+    run_round(simulation, 3)
+    pinned = PinnedModel.restore(host.config, msgspec.msgpack.encode(save_model(host.config, host.node.served)))
+
+    host.node.set_pinned_model(pinned)
+    host.is_disk_full = True
+    run_round(simulation, 4)
+    host.is_disk_full = False
+    run_round(simulation, 5)
+    assert (host.node.has_pending_request, host.node.served.sources) == (False, (Source.SHARED,))
+
+    host.node.set_pinned_model(pinned)
+    run_round(simulation, 6)
+    host.kill_process()
+    host.start_process()
+    run_round(simulation, 8)
+    assert (host.node.served.round, host.node.served.pinned_round) == (8, 3)
+    np.testing.assert_equal(dict(host.node.served.model.encoders), dict(pinned.model.encoders))
+
+
+def test_node_without_labels_serves_nothing():
+    simulation = create_line(200, 200)
+    host = simulation.hosts[0]
+    run_round(simulation, 5)
+
+    host.node.add_samples(SampleBatch({}, {}, is_replacement=True), 0)
+    run_round(simulation, 7)
+
+    assert host.node.served is None
+    assert restore_model(host.config, host.store.load_checkpoint()) is None

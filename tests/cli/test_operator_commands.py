@@ -174,16 +174,16 @@ def test_candidates_go_only_to_the_node_that_names_them(run_command):
     assert (load_config("tram").peers, load_config("pole").candidates, len(load_config("pole").peers)) == ((), (), 2)
     run_command("enroll fleet inventory.csv --revoke roof")
     assert [peer.id for peer in load_config("ferry").candidates] == ["pole"]
+    Path("inventory.csv").write_text(text + "+mast")
+    assert "line 6: candidates: 'mast' is not the id of another row" in run_command("enroll fleet inventory.csv", 2)
 
 
 def test_node_whose_only_links_are_guests_is_told_to_expect_them(run_command):
     rows = ["mast,127.0.0.1:7410,position,beam,,,,", "tram,0.0.0.0,position,beam,,,,mast"]
     text = INVENTORY.replace("uplink_kbps", "uplink_kbps,candidates") + "\n".join(rows)
     Path("inventory.csv").write_text(text)
-    run_command("enroll fleet inventory.csv")
+    assert not run_command("enroll fleet inventory.csv", returns_stderr=True)
     assert [load_config(name).max_guest_links for name in ("mast", "tram", "pole")] == [4, None, None]
-    Path("inventory.csv").write_text(text + "+mast")
-    assert "line 6: candidates: 'mast' is not the id of another row" in run_command("enroll fleet inventory.csv", 2)
 
 
 def test_revocation_lasts_until_a_reissue_and_edits_are_kept(run_command):

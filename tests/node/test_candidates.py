@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 import torch
 
+from sheafmesh.model import served_head
 from sheafmesh.model.export import export_model
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.node import local_model
@@ -32,6 +33,7 @@ def render_samples(simulation, row_count):
 @pytest.fixture
 def untrained_log(monkeypatch):
     """No update reaches the log. The node has no peers, so label evidence does not favour LOCAL."""
+    monkeypatch.setattr(served_head, "count_tuning_steps", lambda *_: None)  # A kernel head would hide the encoder.
     finish_training = LogEngine.finish_training
     monkeypatch.setattr(LogEngine, "finish_training", lambda self, _, time: finish_training(self, {}, time))
 
@@ -50,6 +52,8 @@ def test_node_that_is_much_worse_in_the_mesh_serves_local_also_after_a_restart(s
     assert host.node.served.sources == (Source.LOCAL,)
     host.kill_process()
     host.start_process()
+    if validation_row_count:
+        host.node.set_validation_samples(test_samples)
     run_round(simulation, 72)
 
     assert (host.node.served.sources, host.node.served.is_in_sync) == ((Source.LOCAL,), False)

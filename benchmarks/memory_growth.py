@@ -30,7 +30,7 @@ MAX_HISTORY_COMMIT_COUNT = 1024
 def measure_database(host: Host) -> tuple[int, int]:
     """Return the database's used bytes without its table of applied updates, and that table's percentage of its limit.
 
-    The table's size follows the node's position in the trees of sums, so it is judged by its limit and not by its
+    The table's size follows the node's position in the trees of sums, so it is checked by its limit, not by its
     trend: one update per link, stream and retained commit, with a stream for the sheaf and one for each encoder.
     """
     with contextlib.closing(sqlite3.connect(":memory:")) as connection:

@@ -114,3 +114,22 @@ Each loosened test was run against a planted bug in the behaviour that it names.
 Of 16 further bugs planted in storage, the HTTP API and the report, 7 passed the tests of their package: unsynced
 transactions, a missing record, a missing sample, the limits on large bodies and on pending writes, a changed beam count,
 and a node that never started. Each now has a test.
+
+## Exemptions that were wider than the contract
+
+| checker | before | now | test |
+| --- | --- | --- | --- |
+| `availability`, and the log's credit invariant | Imported the node's own readiness timeout, so a longer timeout loosened the check. | They state the documented 6 rounds. | |
+| Catch-up | Every heal in the fleet and every resumption granted another bound of refusals. | One bound in total for each start. | `test_a_heal_does_not_renew_the_bound` |
+| Catch-up | Its end was seen only in two of five rounds. | Every change of the sync flag is recorded. | `test_being_in_sync_for_one_round_ends_the_catch_up` |
+| Outdated disk | A clock step at any time made every restart outdated. | Only one that begins before the start's timeout ends. | `test_a_much_later_clock_step_...` |
+| `fault_within_bound` | A fault anywhere explained a late refusal. | Only one after the boot, on a path to another holder. | `test_fault_limits.py` |
+| `reconvergence` | Agreement counted while the healed nodes were down again. | Consecutive agreeing probes must have included every healed node. | `test_agreement_while_the_healed_nodes_are_down_again_...` |
+| Fault seeds | Even seeds ran without privacy, since small holders send no sums. | Default settings. Half of the fleets have nodes with up to 600 labels. | |
+
+A second period of refusals stays exempt within the one bound. A wiped node that served alone after its timeout must
+refuse again when it reaches the fleet, or it would break `regression`. A node that is killed while it catches up gets a
+new bound with its new start. The first 160 seeds passed under the narrower rules.
+
+Scoring every round up to 30 costs no extra reference training without arrivals. With them, the first training moves from
+round 5 to round 1. Above 2,000 nodes those rounds read only the 200 scored nodes.

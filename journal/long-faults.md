@@ -60,3 +60,18 @@ At 0f526cc, 13 schedules with a fault of 8,640 rounds ran, at 150 to 2,100 core-
 Seeds 40, 66, 71, 91, 139, 180 and 196 fail; the three that we read (40, 66, 71) have only `regression` findings, 16, 100 and 362
 of them. Four of the seven have a cut-off rich side. Their sizes and causes were not examined. Of 67 short schedules at about
 6f4e319, seeds 46, 98, 110, 141, 145, 181, 183, 207, 232, 241 and 256 fail `regression`. The 200 schedules have not all run.
+
+## Causes of the day-long failures
+
+At b5bdf87, 11 of 120 fleets fail without faults, and 15 of the 102 schedules of at most 500 rounds fail with them. Eight of ten
+fault-free failures that we read are blockage nodes, most of them beside a rich node that labels only beams. The day-long
+failures have two shapes:
+
+| shape | seeds | points |
+| --- | --- | --- |
+| The poor nodes' privacy budgets are spent, and the rich node trains on for thousands of rounds. Features of the task that it lacks erode. | 71, 139 | 8.7, 9.1 |
+| The rich node is cut off and trains alone. Its branch wins at the heal. | 31, 40, 66, 196 | 2.6 to 4.1 |
+
+We guessed that both end if an anchored branch's steps are summable, and scaled them by (30 / steps)^2. With the kernel
+heads and days cut to 1,000 rounds, that changed nothing: 4.8 against 5.0 points on seed 31, 2.7 against 2.9 on 66, and 5.5
+against 5.2 on 139. It was dropped.

@@ -18,7 +18,7 @@ The cases are made-up scores, and are tests in `tests/report/test_regression.py`
 
 Each node's test set is the same in every round, so sampling noise cancels.
 
-## Excuses
+## Exemptions
 
 - After `drift` or `dead_sensor`, earlier scores describe another problem. Excusing the targets for the rest of the run
   would hide later faults, so their baseline starts again when the recovery ends.

@@ -202,7 +202,7 @@ def run_stage(fleet, stage, first_scores):
 def report_load(nodes):
     """Print what happened to the requests and the samples, and return whether none was lost or failed."""
     lost_count = sum(len(node.sample_ids - {item["id"] for item in node.client.list_samples()}) for node in nodes)
-    errors = [error for node in nodes for error in node.list_unexcused_failures()]
+    errors = [error for node in nodes for error in node.list_non_exempt_failures()]
     durations = [end - start for node in nodes for start, end in node.restarts]
     print(
         f"== Samples: {sum(len(node.sample_ids) for node in nodes)} acknowledged, {lost_count} lost. "

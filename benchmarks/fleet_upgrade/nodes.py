@@ -111,7 +111,7 @@ class Node:
             except NodeRequestError as error:
                 self.failures.append((start_time, time.monotonic(), str(error)))
 
-    def list_unexcused_failures(self):
+    def list_non_exempt_failures(self):
         """Return the errors of the requests that did not overlap a restart."""
         return [
             error

@@ -185,3 +185,86 @@ At 0.1M the p99 was 6.8 ms after the second change, and was not measured again.
 - **Wrong guesses:** huge pages for the packed weights gained 5%, and `aten.mkldnn_linear` took 7 ms.
 - TorchScript and FBGEMM's float16 operators are deprecated. `torch.compile` needs a C++ compiler on the node, and ONNX Runtime a
   session for each round's weights; neither was measured. If tracing fails, the eager module answers.
+
+## Fourth design: a recorded program
+
+### Problem
+
+- The trace outlived its model, and its key omitted `CodeHead.sensor`. So it served wrong answers.
+- TorchScript and FBGEMM's float16 operators are deprecated, and training failed without the latter.
+- A prediction took twice the CPU time of 8aaee8e. The kernel heads then added a second encoder pass and 0.9 MB.
+
+### Roofline
+
+With four sensors at 0.1M parameters and both kernel heads, one row reads 1.7 MB of float32 and takes 0.86 MFLOP. That
+is 42 us at the 40 GB/s of a shared L3 cache, and 170 us at the 10 GB/s that a core of a busy host gets from memory. In
+a batch the arithmetic bounds it, at 7 us a row with two AVX-512 units at 2 GHz. At 5M a pass reads 20 MB: 0.5 to 2 ms.
+The module takes 3 ms for its 150 operators, so the cost was overhead.
+
+### Options
+
+`benchmarks/forward_pass.py --onnx`, microseconds with warm / cold caches. All figures of this design are from AMD EPYC
+virtual machines on a busy host, whose speed varied by a factor of 2 between minutes.
+
+| MLP with kernel heads | 1 row | 4 rows | 16 rows | for each new model |
+| --- | --- | --- | --- | --- |
+| the module | 2,800 / 4,400 | 4,300 / 5,100 | 5,100 / 6,200 | 10 ms |
+| ONNX Runtime | 235 / 1,100 | 330 / 1,340 | 590 / 1,700 | 35 ms, after an export of 5 to 12 s |
+| recorded operators in NumPy | 295 / 1,140 | 714 / 1,850 | 2,020 / 2,480 | 40 ms |
+| **the same steps in `_executor.c`** | 84 / 306 | 139 / 409 | 397 / 756 | 16 ms, with the weights reloaded |
+
+| one row | module | ONNX Runtime | NumPy | `_executor.c` |
+| --- | --- | --- | --- | --- |
+| MLP with the linear head | 362 | 58 | 94 | not measured |
+| CNN on 3 x 64 x 64, linear head | 832 | 136 | 182 | not measured |
+| the same with kernel heads | 4,500 | not measured | not measured | 741 |
+| 5M | 2,960 to 4,400 | 758 | 1,251 | 644 |
+
+ONNX Runtime is faster than NumPy, but its exporter needs TorchDynamo (70 MiB) and seconds for each structure, and a
+kernel head's shapes change with its samples. It would also add 100 MB of dependencies.
+
+- **The recording** is at the level of ATen, so the model is written once, in PyTorch. It needs no list of trusted
+  packages: it refuses a pass in which a value reaches Python, so users' modules get programs too.
+- **The profile that justifies C.** With NumPy the kernel heads' pass has 217 steps. Its 56 products took 300 us for one
+  row and 1,100 for 16: OpenBLAS copies the weights in each call, took this CPU for a Haswell, and gives up the GIL each
+  time. A prediction then cost 1.41 times that of 8aaee8e, and with the executor 0.91. It is optional, and has only
+  elementwise operations and one product, so the operators stay in Python.
+- **Reloading.** A recording for each model was simple, but took 0.9 of a machine's 8 cores in a fleet at 9 requests/s
+  for each node, and stalled a busy node for 80 ms in each round. Now the programs stay while the module's structure
+  and plain attributes do, and every new model's first answer comes from the module and checks them.
+- **Float16 is gone.** At 5M a pass reads twice the bytes again. In return, no copy of the model rounds its weights.
+
+| tried and dropped | result |
+| --- | --- |
+| blocks of a large matrix in OpenBLAS | 3.3 to 4.0 ms for 4 rows at 5M, against 2.9 without |
+| packed oneDNN for several rows | 0.42 ms a layer against 1.15, but a private operator; the executor does the same |
+| programs of 1, 2, 4, ... 256 rows | eight recordings for each model; now 1, 4 and 8 rows, in chunks |
+| the module answers during the first recording | both compete for the GIL, and 45 ms became 0.9 s at 500 requests/s |
+| PyTorch's convolution inside a program | 288 us for one image, against about 90 as a copy and a product |
+
+## A machine with many nodes
+
+`scenarios/city-1000-load.toml` puts 167 nodes on each 8-core machine. All get the round's entry within a second or two,
+and then 150 threads were runnable for 3 s. A training thread that is descheduled with the GIL stops its node's requests
+and datagrams for as long as the run queue takes. The mean load was only 5.4 cores.
+
+`core_lease.py` lets as many nodes train as there are cores. One machine with a sixth of the fleet, four busy nodes,
+3,500 requests/s and the linear head; one run each:
+
+| | busy nodes' p99, ms | other nodes' p99 | elections |
+| --- | --- | --- | --- |
+| cba8f12 | 2,332 | 1,117 | 111 |
+| programs in NumPy | 1,272 | 558 | 40 |
+| **and one lease for each core** | 32 | 25 | 13 |
+| one lease for two cores | 23 | 14 | 13 |
+| that, with a GIL switch interval of 5 ms | 61 | 33 | 15 |
+| that, and all threads at one priority | 61 | 45 | 9 |
+| that, and the HTTP thread below the others | 140 | 52 | 19 |
+
+Half the leases lengthen the queue for training, which is the log's time. **Wrong guess:** that requests should have the
+lower priority. It costs latency at every load, and the log needs it only under overload.
+
+So overload has a signal of its own: a node that got no lease in time. It then runs a batch only every 20 ms, and the
+admission limit refuses the excess. At three times the load, with 100 ms, that cut the late rounds from 253 to 6 of 1,060.
+A timeout of 0.4 rounds fired in ordinary bursts with the kernel heads, and gave a p99 of 636 ms against 59 at 0.7,
+on two different machines. It is 0.6.

@@ -58,7 +58,7 @@ class NodeDriver:
         self.stopped: asyncio.Future[None] = self._loop.create_future()
         self._training_executor = ThreadPoolExecutor(1, "training")
         self._scheduler = ThreadScheduler(config.fleet.round_seconds)
-        self.is_short_of_cpu = False  # Whether the latest job had to start without a core lease.
+        self.is_short_of_cpu = False  # Whether the latest job timed out waiting for a core lease.
         self._job_task: asyncio.Task[None] | None = None
         self._storage_executor = ThreadPoolExecutor(1, "storage")
         self._tasks: set[asyncio.Task[None]] = set()
@@ -295,8 +295,10 @@ class NodeDriver:
         self._drain_node()
 
     def _train_on_leased_core(self, job: Callable[[], JobResult]) -> JobResult:
-        with lease_core(LEASE_TIMEOUT_ROUNDS * self.config.fleet.round_seconds) as is_held:
-            self.is_short_of_cpu = not is_held
+        """A node that serves no model does not wait."""
+        timeout_seconds = LEASE_TIMEOUT_ROUNDS * self.config.fleet.round_seconds if self.node.served else 0.0
+        with lease_core(timeout_seconds) as is_held:
+            self.is_short_of_cpu = not is_held and timeout_seconds > 0
             return job()
 
     async def _write_commit(self, commit: Commit) -> None:

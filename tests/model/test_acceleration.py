@@ -86,7 +86,9 @@ def test_module_with_another_attribute_gets_no_earlier_program(executor, monkeyp
 
     monkeypatch.setattr(NodeModel, "__init__", initialize_with_attribute)
 
-    assert repeat_prediction(predictor, executor, replace(model), "beam", inputs, 1)
+    with mock.patch.object(WeightStore, "load_tensors") as load_tensors:
+        assert not repeat_prediction(predictor, executor, replace(model), "beam", inputs, 1)
+    load_tensors.assert_not_called()
 
 
 def test_rare_format_gets_no_program(executor):

@@ -4,7 +4,6 @@ import torch
 from torch import nn
 from torch.nn import functional
 
-from sheafmesh.model import native
 from sheafmesh.model.program import Program, WeightStore
 
 ROW_SHAPE = (4, 6, 7)
@@ -49,12 +48,6 @@ FUNCTIONS = {
 def record_program(function, row_count, tensors, store):
     examples = {"x": np.zeros((row_count, *ROW_SHAPE), np.float32)}
     return Program(lambda inputs: function(inputs["x"]), examples, tensors, store)
-
-
-@pytest.fixture(autouse=True, params=["installed executor", "NumPy alone"])
-def select_executor(request, monkeypatch):
-    if request.param == "NumPy alone":
-        monkeypatch.setattr(native, "LIBRARY", None)
 
 
 @pytest.mark.parametrize("row_count", [1, 6])

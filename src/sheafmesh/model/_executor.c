@@ -12,7 +12,7 @@
 #define INLINE static inline __attribute__((always_inline))
 
 enum { AXIS_COUNT = 6, LAST = AXIS_COUNT - 1, PANEL_WIDTH = 32, TILE_HEIGHT = 4 };
-enum { PRODUCT, COPY, ADD, SUBTRACT, MULTIPLY, DIVIDE, MAXIMUM, MINIMUM, COPYSIGN, POWER, ABSOLUTE, EXP, LOG1P };
+enum { PRODUCT = 1, COPY, ADD, SUBTRACT, MULTIPLY, DIVIDE, MAXIMUM, MINIMUM, COPYSIGN, POWER, ABSOLUTE, EXP, LOG1P };
 
 typedef struct {
     int64_t address, strides[AXIS_COUNT]; /* In bytes. */

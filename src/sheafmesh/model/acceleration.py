@@ -82,19 +82,21 @@ class ProgramCache:
         self._families: dict[Hashable, _Family] = {}
         self._previous_families: dict[Hashable, _Family] = {}
         self._call_counts: Counter[tuple[Hashable, int]] = Counter()
+        self._previous_call_counts = self._call_counts.copy()
 
     def predict(self, model: ModelState, task: str, inputs: Inputs, run_module: Callable[[], FloatArray]) -> FloatArray:
         """Return the result of `run_module` for the dense `inputs`, to rounding error, or raise its error."""
         if model is not self._model:
             self._model, self._previous_families, self._families = model, self._families, {}
-            self._call_counts.clear()
+            self._previous_call_counts, self._call_counts = self._call_counts, Counter()
         key = (task, are_readings_complete(inputs), *[(name, x.shape[1:], x.dtype) for name, x in inputs.items()])
         if len(row_counts := set(map(len, inputs.values()))) != 1 or not (row_count := row_counts.pop()):
             return run_module()
         capacity = next((count for count in _ROW_COUNTS if count >= row_count), _ROW_COUNTS[-1])
         if (pair := (key, capacity)) in self._call_counts or len(self._call_counts) < _MAX_FORMAT_COUNT:
             self._call_counts[pair] += 1
-        is_frequent, values = self._call_counts[pair] >= CALLS_BEFORE_RECORDING, None
+        call_count, values = max(self._call_counts[pair], self._previous_call_counts[pair]), None
+        is_frequent = call_count >= CALLS_BEFORE_RECORDING
         if (family := self._families.get(key)) and family.verdicts.get(capacity):
             values = family.run_program(capacity, inputs)
         elif family and not family.verdicts:

@@ -1,98 +1,56 @@
-"""Frequent ATen operators as sequences of a few NumPy functions on fixed arrays.
+"""Frequent ATen operators as steps of the native executor.
 
 A builder takes the operator's result array and then its arguments, with arrays in place of tensors. The result may be
-the first argument. A builder returns no step for a case that it leaves to PyTorch.
+the first argument. For a case that it leaves to PyTorch, a builder returns no step or raises `TypeError`.
 """
 
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
 from functools import partial
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
-from numpy.typing import NDArray
 
-Array = NDArray[Any]
-
-
-class Step(NamedTuple):
-    """The call `function(*operands, out=result)`."""
-
-    function: Callable[..., object]
-    result: Any
-    operands: tuple[Any, ...]
-
-
-@dataclass(frozen=True)
-class Reduction:
-    """Reduces one non-negative `axis` with `ufunc`, and keeps it with length 1."""
-
-    ufunc: np.ufunc
-    axis: int
-
-    def __call__(self, values: Array, out: Array) -> None:
-        self.ufunc.reduce(values, self.axis, out=out, keepdims=True)
-
+from sheafmesh.model.native import Array, Opcode, Step, build_step
 
 Steps = list[Step]
+build_copy = partial(build_step, Opcode.COPY)
+_build_product = partial(build_step, Opcode.PRODUCT)
 
 
-def copy_values(values: Array, out: Array) -> None:
-    """Broadcast and cast as PyTorch does."""
-    out[...] = values
-
-
-def _build_ufunc(function: Callable[..., object], result: Array, *operands: Array | float) -> Steps:
-    """A scalar gets the dtype that NumPy would give it."""
-    arrays = [item if isinstance(item, np.ndarray) else np.array(item, np.result_type(*operands)) for item in operands]
-    return [Step(function, result, tuple(arrays))]
-
-
-build_copy = partial(_build_ufunc, copy_values)
-_build_product = partial(_build_ufunc, np.matmul)
-
-
-def _build_sum(ufunc: np.ufunc, result: Array, first: Array, second: Array | float, alpha: float = 1) -> Steps:
+def _build_sum(opcode: Opcode, result: Array, first: Array, second: Array | float, alpha: float = 1) -> Steps:
     if alpha == 1:
-        return _build_ufunc(ufunc, result, first, second)
+        return build_step(opcode, result, first, second)
     scaled = np.empty_like(result)
-    return _build_ufunc(np.multiply, scaled, second, alpha) + _build_ufunc(ufunc, result, first, scaled)
+    return build_step(Opcode.MULTIPLY, scaled, second, alpha) + build_step(opcode, result, first, scaled)
 
 
 def _build_clamp(result: Array, values: Array, low: float | None = None, high: float | None = None) -> Steps:
-    steps = [] if low is None else _build_ufunc(np.maximum, result, values, low)
-    return steps if high is None else steps + _build_ufunc(np.minimum, result, result if steps else values, high)
-
-
-def _build_where(result: Array, condition: Array, selected: Array, other: Array) -> Steps:
-    return _build_ufunc(
-        lambda *operands, out: copy_values(np.where(*operands), out), result, condition, selected, other
-    )
+    steps = [] if low is None else build_step(Opcode.MAXIMUM, result, values, low)
+    return steps if high is None else steps + build_step(Opcode.MINIMUM, result, result if steps else values, high)
 
 
 def _build_lerp(result: Array, start: Array, end: Array, weight: Array | float) -> Steps:
     change = np.empty_like(result)
-    steps = _build_ufunc(np.subtract, change, end, start) + _build_ufunc(np.multiply, change, change, weight)
-    return steps + _build_ufunc(np.add, result, start, change)
+    steps = build_step(Opcode.SUBTRACT, change, end, start) + build_step(Opcode.MULTIPLY, change, change, weight)
+    return steps + build_step(Opcode.ADD, result, start, change)
 
 
-def _build_reduction(ufunc: np.ufunc, result: Array, values: Array, axes: Sequence[int], keep: bool = False) -> Steps:
-    if len(axes) != 1 or values.dtype != result.dtype:
+def _build_reduction(opcode: Opcode, result: Array, values: Array, axes: Sequence[int], keep: bool = False) -> Steps:
+    if len(axes) != 1 or not values.size:
         return []
-    return _build_ufunc(
-        Reduction(ufunc, axes[0] % values.ndim), result if keep else np.expand_dims(result, axes), values
-    )
+    result, (first, rest) = result if keep else np.expand_dims(result, axes), np.split(values, [1], axes[0])
+    return build_copy(result, first) + build_step(opcode, result, result, rest)
 
 
 def _build_softmax(result: Array, values: Array, axis: int, _half_to_float: bool) -> Steps:
     reduced = np.empty_like(values.take([0], axis))
     return [
-        *_build_reduction(np.maximum, reduced, values, [axis], True),
-        *_build_ufunc(np.subtract, result, values, reduced),
-        *_build_ufunc(np.exp, result, result),
-        *_build_reduction(np.add, reduced, result, [axis], True),
-        *_build_ufunc(np.divide, result, result, reduced),
+        *_build_reduction(Opcode.MAXIMUM, reduced, values, [axis], True),
+        *build_step(Opcode.SUBTRACT, result, values, reduced),
+        *build_step(Opcode.EXP, result, result),
+        *_build_reduction(Opcode.ADD, reduced, result, [axis], True),
+        *build_step(Opcode.DIVIDE, result, result, reduced),
     ]
 
 
@@ -100,8 +58,8 @@ def _build_linear(result: Array, bias: Array, rows: Array, matrix: Array, beta: 
     product = np.empty_like(result) if np.may_share_memory(result, bias) else result
     steps = _build_product(product, rows, matrix)
     if alpha != 1:
-        steps += _build_ufunc(np.multiply, product, product, alpha)
-    return steps + _build_sum(np.add, result, product, bias, beta)
+        steps += build_step(Opcode.MULTIPLY, product, product, alpha)
+    return steps + _build_sum(Opcode.ADD, result, product, bias, beta)
 
 
 def _build_concatenation(result: Array, parts: Sequence[Array], axis: int = 0) -> Steps:
@@ -131,38 +89,34 @@ def _build_convolution(result: Array, images: Array, filters: Array, bias: Array
         *build_copy(interior, images),
         *build_copy(columns, windows),
         *_build_product(matrices[1], filters.reshape(len(filters), -1), matrices[0]),
-        *_build_ufunc(np.add, result, product, 0 if bias is None else bias[:, None, None]),
+        *build_step(Opcode.ADD, result, product, 0 if bias is None else bias[:, None, None]),
     ]
 
 
-_UFUNCS: dict[str, np.ufunc] = {
-    **{name: getattr(np, name) for name in ("abs", "copysign", "exp", "isnan", "log", "log1p", "sqrt", "tanh")},
-    "mul": np.multiply,
-    "div": np.divide,
-    "neg": np.negative,
-    "pow": np.power,
-    "reciprocal": np.reciprocal,
-    "le": np.less_equal,
-    "lt": np.less,
-    "ge": np.greater_equal,
-    "gt": np.greater,
+_ELEMENTWISE_OPCODES = {
+    "abs": Opcode.ABSOLUTE,
+    "copysign": Opcode.COPYSIGN,
+    "div": Opcode.DIVIDE,
+    "exp": Opcode.EXP,
+    "log1p": Opcode.LOG1P,
+    "mul": Opcode.MULTIPLY,
+    "pow": Opcode.POWER,
 }
 
 # By the operator's name, without the underscore of an in-place form.
 KERNEL_BUILDERS: dict[str, Callable[..., Steps]] = {
-    **{name: partial(_build_ufunc, ufunc) for name, ufunc in _UFUNCS.items()},
-    "add": partial(_build_sum, np.add),
-    "sub": partial(_build_sum, np.subtract),
-    "rsqrt": lambda result, values: _build_ufunc(np.power, result, values, -0.5),
+    **{name: partial(build_step, opcode) for name, opcode in _ELEMENTWISE_OPCODES.items()},
+    "add": partial(_build_sum, Opcode.ADD),
+    "sub": partial(_build_sum, Opcode.SUBTRACT),
+    "rsqrt": lambda result, values: build_step(Opcode.POWER, result, values, -0.5),
     "relu": lambda result, values: _build_clamp(result, values, 0),
     "clamp": _build_clamp,
     "clamp_min": _build_clamp,
-    "where": _build_where,
     "lerp": _build_lerp,
-    "sum": partial(_build_reduction, np.add),
-    "amax": partial(_build_reduction, np.maximum),
+    "sum": partial(_build_reduction, Opcode.ADD),
+    "amax": partial(_build_reduction, Opcode.MAXIMUM),
     "_softmax": _build_softmax,
-    **dict.fromkeys(("mv", "mm", "bmm"), _build_product),
+    **dict.fromkeys(("mm", "bmm"), _build_product),
     "addmm": _build_linear,
     "convolution": _build_convolution,
     "cat": _build_concatenation,

@@ -1,33 +1,41 @@
-"""Replaces each run of float32 NumPy steps by one call of `_executor.c`, if the installation has compiled it.
+"""The interface of `_executor.c`, which runs a sequence of float32 array operations in one call.
 
-NumPy takes a microsecond for each step, gives up the GIL in most, and copies a product's weights in every call.
-journal/serving.md has the profile.
+journal/serving.md has the profile that calls for it. `LIBRARY` is None if the installation had no C compiler.
 """
 
 import ctypes
 from collections.abc import Callable, Hashable, Sequence
+from enum import IntEnum
 from functools import partial
 from importlib.util import find_spec
 from itertools import groupby
 from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
-from sheafmesh.model.kernels import Array, Reduction, Step, copy_values
-
-# These four mirror the declarations in `_executor.c`.
-_AXIS_COUNT, _PANEL_WIDTH, _PRODUCT = 6, 32, 0
-_ELEMENTWISE = (copy_values, np.add, np.subtract, np.multiply, np.divide, np.maximum, np.minimum, np.copysign)
-_OPCODES: dict[Any, int] = {
-    item: code for code, item in enumerate((*_ELEMENTWISE, np.power, np.abs, np.exp, np.log1p), 1)
-}
+# These mirror the declarations in `_executor.c`.
+_AXIS_COUNT, _PANEL_WIDTH = 6, 32
+Opcode = IntEnum(
+    "Opcode", "PRODUCT COPY ADD SUBTRACT MULTIPLY DIVIDE MAXIMUM MINIMUM COPYSIGN POWER ABSOLUTE EXP LOG1P"
+)
 
 _SPECIFICATION = find_spec("sheafmesh.model._executor")
 LIBRARY = ctypes.CDLL(_SPECIFICATION.origin) if _SPECIFICATION else None
 
+Array = NDArray[Any]
+Call = Callable[[], object]
 # By a constant matrix's address and layout: its panels. The call that packs them keeps the address in use.
 PanelCache = dict[Hashable, Array]
-Call = Callable[[], object]
+
+
+class Step(NamedTuple):
+    """`result = opcode(first, second)`. The arrays broadcast, and a `result` that is also `first` then accumulates."""
+
+    opcode: Opcode
+    result: Array
+    first: Array
+    second: Array
 
 
 class _Instruction(NamedTuple):
@@ -37,21 +45,30 @@ class _Instruction(NamedTuple):
     arrays: tuple[Array, ...]
 
 
-def fuse_steps(steps: list[Step], panel_cache: PanelCache) -> tuple[list[Call], list[Call]]:
+def build_step(opcode: Opcode, result: Array, *operands: Array | float) -> list[Step]:
+    """Return the step for one or two operands. Raise `TypeError` for an array that the executor cannot address."""
+    arrays = [item if isinstance(item, np.ndarray) else np.array(item, np.float32) for item in (result, *operands)]
+    for array in arrays:
+        if array.dtype != np.float32 or not array.flags.aligned or array.ndim > _AXIS_COUNT:
+            raise TypeError(
+                f"expected aligned float32 with at most {_AXIS_COUNT} axes, got {array.dtype} {array.shape}"
+            )
+    return [Step(opcode, result, arrays[1], arrays[-1])]
+
+
+def fuse_steps(steps: Sequence[Step | Call], panel_cache: PanelCache) -> tuple[list[Call], list[Call]]:
     """Return calls with the effect of `steps`, and the calls that are due when a read-only operand has changed."""
     packing: list[_Instruction] = []
-    parts = [part for step in steps for part in _translate_step(step, panel_cache, packing) or [step]]
     calls: list[Call] = []
-    for is_native, group in groupby(parts, lambda part: isinstance(part, _Instruction)):
+    for is_native, group in groupby(steps, lambda step: isinstance(step, Step)):
         items: list[Any] = list(group)
         if is_native:
-            calls.append(_bind_instructions(items))
-        else:
-            calls += [partial(item.function, *item.operands, out=item.result) for item in items]
-    packing_calls = [_bind_instructions(packing)] if packing else []
-    for call in packing_calls:
-        call()
-    return calls, packing_calls
+            items = [_bind_instructions([part for step in items for part in _encode_step(step, panel_cache, packing)])]
+        calls += items
+    if not packing:
+        return calls, []
+    (packing_call := _bind_instructions(packing))()
+    return calls, [packing_call]
 
 
 def _bind_instructions(instructions: list[_Instruction]) -> Call:
@@ -62,37 +79,21 @@ def _bind_instructions(instructions: list[_Instruction]) -> Call:
     return call
 
 
-def _translate_step(step: Step, panel_cache: PanelCache, packing: list[_Instruction]) -> list[Any]:
-    """Return no instruction for a step that NumPy must run."""
-    function, result, operands = step
-    arrays = (result, *operands)
-    if LIBRARY is None or not all(isinstance(item, np.ndarray) and _is_supported(item) for item in arrays):
-        return []
-    if function in _OPCODES:
-        return [_encode_elementwise(function, result, operands[0], operands[-1])]
-    if function is np.matmul and 2 <= min(item.ndim for item in arrays) <= result.ndim <= 3:
-        result, rows, matrix = (item if item.ndim == 3 else item[None] for item in arrays)
-        if matrix.flags.writeable:
-            panels, instructions = _encode_packing(matrix)
-            return [*instructions, _encode_product(result, rows, panels)]
-        if (key := (matrix.ctypes.data, matrix.shape, matrix.strides)) not in panel_cache:
-            panels, instructions = _encode_packing(matrix)
-            panel_cache[key] = panels
-            packing += instructions
-        return [_encode_product(result, rows, panel_cache[key])]
-    if isinstance(function, Reduction):
-        (values,), first = operands, operands[0][tuple(map(slice, result.shape))]
-        rest = values[(slice(None),) * function.axis + (slice(1, None),)]
-        initial = _encode_elementwise(copy_values, result, first, first)
-        return [initial, _encode_elementwise(function.ufunc, result, result, rest)] if rest.size else [initial]
-    return []
+def _encode_step(step: Step, panel_cache: PanelCache, packing: list[_Instruction]) -> list[_Instruction]:
+    """The instructions that copy a product's read-only matrix to panels go to `packing`, once for each matrix."""
+    if step.opcode is not Opcode.PRODUCT:
+        return [_encode_elementwise(*step)] if all(array.size for array in step[1:]) else []
+    result, rows, matrix = (item if item.ndim == 3 else item[None] for item in step[1:])
+    if matrix.flags.writeable:
+        panels, instructions = _encode_packing(matrix)
+        return [*instructions, _encode_product(result, rows, panels)]
+    if (key := (matrix.ctypes.data, matrix.shape, matrix.strides)) not in panel_cache:
+        panel_cache[key], instructions = _encode_packing(matrix)
+        packing += instructions
+    return [_encode_product(result, rows, panel_cache[key])]
 
 
-def _is_supported(array: Array) -> bool:
-    return array.dtype == np.float32 and array.flags.aligned and array.size > 0 and array.ndim <= _AXIS_COUNT
-
-
-def _encode_elementwise(function: object, *arrays: Array) -> _Instruction:
+def _encode_elementwise(opcode: Opcode, *arrays: Array) -> _Instruction:
     """Broadcast the result and both operands, and merge the axes that are contiguous in all of them."""
     shape = np.broadcast(*arrays).shape
     axes: list[tuple[int, ...]] = []
@@ -101,7 +102,7 @@ def _encode_elementwise(function: object, *arrays: Array) -> _Instruction:
             axes[-1] = (axes[-1][0] * size, *strides)
         elif size > 1:
             axes.append((size, *strides))
-    return _encode_instruction(_OPCODES[function], axes, arrays)
+    return _encode_instruction(opcode, axes, arrays)
 
 
 def _encode_product(result: Array, rows: Array, panels: Array) -> _Instruction:
@@ -112,7 +113,7 @@ def _encode_product(result: Array, rows: Array, panels: Array) -> _Instruction:
         (result.shape[2], result_strides[2], 0, 0),
         (rows.shape[2], 0, row_strides[2], 0),
     ]
-    return _encode_instruction(_PRODUCT, axes, (result, rows, panels))
+    return _encode_instruction(Opcode.PRODUCT, axes, (result, rows, panels))
 
 
 def _encode_packing(matrix: Array) -> tuple[Array, list[_Instruction]]:
@@ -123,7 +124,7 @@ def _encode_packing(matrix: Array) -> tuple[Array, list[_Instruction]]:
     full, rest = matrix[..., : column_count - rest_count], matrix[..., column_count - rest_count :]
     full = full.reshape(count, depth, full_count, _PANEL_WIDTH).swapaxes(1, 2)
     pairs = [(panels[:, :full_count], full), (panels[:, -1, :, :rest_count], rest)]
-    return panels, [_encode_elementwise(copy_values, target, source, source) for target, source in pairs if source.size]
+    return panels, [_encode_elementwise(Opcode.COPY, target, source, source) for target, source in pairs if source.size]
 
 
 def _encode_instruction(opcode: int, axes: Sequence[tuple[int, ...]], arrays: tuple[Array, ...]) -> _Instruction:

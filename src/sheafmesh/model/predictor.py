@@ -15,6 +15,7 @@ from sheafmesh.model.acceleration import ProgramCache, are_readings_complete
 from sheafmesh.model.cost import Cost, add_costs
 from sheafmesh.model.encoders import Encoder, get_encoder
 from sheafmesh.model.failures import EncoderError
+from sheafmesh.model.native import LIBRARY
 from sheafmesh.model.network import NodeModel
 from sheafmesh.model.rows import get_row_cost
 from sheafmesh.model.state import ModelState
@@ -40,7 +41,7 @@ class Predictor:
     def __init__(self, config: NodeConfig, executor: Executor | None = None) -> None:
         """With an `executor`, which records programs, `predict` is faster for one thread's many small calls."""
         self._config = config
-        self._programs = ProgramCache(self._get_module, self.get_row_cost, executor) if executor else None
+        self._programs = ProgramCache(self._get_module, self.get_row_cost, executor) if executor and LIBRARY else None
         self._get_cost = lru_cache(partial(get_row_cost, config))
         self._executor = executor
         self._thread = _ThreadState()

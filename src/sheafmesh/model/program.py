@@ -4,7 +4,7 @@ The buffers are the tensors of the recorded pass, so a view costs nothing. An op
 runs once for each model. One without a kernel runs in PyTorch. journal/serving.md has the alternatives.
 """
 
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import Any
@@ -15,8 +15,8 @@ from torch import Tag, Tensor
 from torch.overrides import TorchFunctionMode
 from torch.utils._python_dispatch import TorchDispatchMode
 
-from sheafmesh.model.kernels import KERNEL_BUILDERS, Array, Step, Steps, build_copy
-from sheafmesh.model.native import Call, PanelCache, fuse_steps
+from sheafmesh.model.kernels import KERNEL_BUILDERS, build_copy
+from sheafmesh.model.native import Array, Call, PanelCache, Step, fuse_steps
 from sheafmesh.storage.types import FloatArray, Readings
 
 _VALUE_DEPENDENT_TAGS = frozenset({Tag.data_dependent_output, Tag.dynamic_output_shape})
@@ -32,7 +32,6 @@ class WeightStore:
         self.panel_cache: PanelCache = {}
         self.update_calls: list[Call] = []
 
-    @np.errstate(all="ignore")
     def load_tensors(self, tensors: list[Tensor]) -> None:
         """Give all programs other weights of the same shapes."""
         with torch.no_grad():
@@ -64,7 +63,6 @@ class Program:
         weight_calls, constant_packing_calls = fuse_steps(recorder.weight_steps, {})
         store.update_calls += constant_packing_calls + weight_calls + packing_calls
 
-    @np.errstate(all="ignore")
     def run_steps(self, inputs: Mapping[str, Readings]) -> FloatArray:
         """Return the function's result for `inputs`, as a new array. One thread may call it at a time."""
         row_count, chunks = len(next(iter(inputs.values()))), []
@@ -90,8 +88,8 @@ class _Recorder(TorchDispatchMode):  # type: ignore[no-untyped-call]
 
     def __init__(self, inputs: list[Tensor], weights_by_id: dict[int, Tensor]) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
-        self.input_steps: Steps = []
-        self.weight_steps: Steps = []
+        self.input_steps: list[Step | Call] = []
+        self.weight_steps: list[Step | Call] = []
         self._weights_by_id = weights_by_id
         self._input_dependent = _index_tensors(inputs)
         self._weight_dependent = _index_tensors(list(weights_by_id.values()))
@@ -126,7 +124,9 @@ class _Recorder(TorchDispatchMode):  # type: ignore[no-untyped-call]
         return result
 
 
-def _build_steps(operator: Any, args: Any, kwargs: Any, result: Any, variables: Mapping[int, Tensor]) -> Steps:
+def _build_steps(
+    operator: Any, args: Any, kwargs: Any, result: Any, variables: Mapping[int, Tensor]
+) -> Sequence[Step | Call]:
     def convert_tensor(tensor: Tensor) -> Array:
         array: Array = tensor.detach().numpy()
         if _get_address(tensor) not in variables:
@@ -134,15 +134,15 @@ def _build_steps(operator: Any, args: Any, kwargs: Any, result: Any, variables: 
         return array
 
     if builder := KERNEL_BUILDERS.get(operator.overloadpacket.__name__.removesuffix("_")):
-        with suppress(TypeError):  # The overload has other arguments than the builder, or NumPy lacks a dtype.
+        with suppress(TypeError):  # The overload has other arguments than the builder, or other dtypes.
             if steps := builder(*_map_tensors(convert_tensor, [result, *args]), **kwargs):
                 return steps
     args, kwargs, result = _map_tensors(Tensor.detach, [args, kwargs, result])
-    return [Step(_run_operator, list(_list_tensors(result)), (partial(operator, *args, **kwargs),))]
+    return [partial(_run_operator, partial(operator, *args, **kwargs), list(_list_tensors(result)))]
 
 
-def _run_operator(operator: Callable[[], Any], out: list[Tensor]) -> None:
-    for target, values in zip(out, _list_tensors(operator()), strict=True):
+def _run_operator(operator: Callable[[], Any], targets: list[Tensor]) -> None:
+    for target, values in zip(targets, _list_tensors(operator()), strict=True):
         target.copy_(values)
 
 

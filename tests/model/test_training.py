@@ -44,7 +44,7 @@ def test_one_round_refits_the_heads_after_the_encoders_change():
     samples, test_samples = render_samples(config, 300), render_samples(config, 1000, seed=1)
     first, second = train_model(config, samples, 30), train_model(build_config(seed=1), samples, 30)
 
-    stale = ModelState(second.encoders, first.private)
+    stale = remove_kernel_heads(ModelState(second.encoders, first.private))
     refitted = train_one_round(config, samples, second.encoders, first.private).model
 
     expected_points = score_model(config, second, test_samples).points

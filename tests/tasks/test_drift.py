@@ -9,6 +9,7 @@ from sheafmesh.data import buffer as sample_buffer
 from sheafmesh.model import embeddings
 from sheafmesh.model.fitting import compute_task_features, create_initial_fusion, fit_heads
 from sheafmesh.model.head_trainer import ARRIVALS_KEY, MIN_GROUPED_ROW_COUNT
+from sheafmesh.model.kernel_head import SOURCES
 from sheafmesh.model.state import ModelState, TrainingPlan
 from sheafmesh.model.trainer import Trainer
 from sheafmesh.node.learner import JobInput, Learner
@@ -101,9 +102,9 @@ def test_round_with_an_estimate_encodes_the_samples_once(model):
     trainer.add_samples(render_history((SITE, 90), (TURNED_SITE, 10)))
 
     with mock.patch.object(embeddings, "_embed_rows", side_effect=embeddings._embed_rows) as spy:
-        result = trainer.train_round(model.encoders, remove_kernel_heads(model).private, None)
+        result = trainer.train_round(model.encoders, model.private, None)
 
-    assert spy.call_count == 1
+    assert spy.call_count == len(SOURCES)  # Once on the shared weights, and once on the stepped ones.
     assert score_at_site(result.model, TURNED_SITE).beam > 60
 
 

@@ -31,9 +31,9 @@ _PENDING = -1
 class _SensorEmbeddings:
     """One sensor's layers (`layers.py`) of the samples at `indices`. An embedding is a unit vector, or 0 if absent."""
 
-    def __init__(self, embedding_size: int, is_variable_length: bool) -> None:
+    def __init__(self, embedding_size: int, is_variable_length: bool, records_failures: bool) -> None:
         self.values = np.zeros((0, LAYER_COUNT, embedding_size), np.float32)
-        self._is_variable_length = is_variable_length
+        self._is_variable_length, self._records_failures = is_variable_length, records_failures
         self.is_present = np.zeros(0, np.bool_)
         self.versions = np.zeros(0, np.intp)  # That of the weights behind each embedding.
         self._row_numbers = np.zeros(0, np.intp)
@@ -92,10 +92,9 @@ class _SensorEmbeddings:
     def _compute_rows(self, rows: SensorRows, weights: FloatArray, indices: RowIndices, chunk: RowIndices) -> None:
         self.values[chunk, :-1], self.is_present[chunk], self.versions[chunk] = 0, False, self._version
         embed_rows = partial(_embed_rows, rows, weights)
+        add_failure = rows.add_failure if self._records_failures else lambda *_: None
         batches = rows.split_chunks(indices[chunk], rows.cost)
-        for part, values in (
-            item for batch in batches for item in isolate_failures(embed_rows, batch, rows.add_failure)
-        ):
+        for part, values in (item for batch in batches for item in isolate_failures(embed_rows, batch, add_failure)):
             is_finite = np.isfinite(values).all(axis=(1, 2))
             positions = indices.searchsorted(part[is_finite])
             self.values[positions, :-1], self.is_present[positions] = values[is_finite], True
@@ -103,7 +102,7 @@ class _SensorEmbeddings:
             if len(unsketched) and not self._is_variable_length:
                 sketches = sketch_rows(rows.load_inputs(indices[unsketched]), values.shape[2])
                 self.values[unsketched, -1] = sketches.numpy()
-            rows.add_failure(part[~is_finite], "the outputs are not finite")
+            add_failure(part[~is_finite], "the outputs are not finite")
 
     def _move_outdated_rows(self, old: FloatArray, new: FloatArray, is_outdated: NDArray[np.bool_]) -> None:
         change, _ = solve_ridge(torch.from_numpy(old[:, 0]), torch.from_numpy(new - old).flatten(1), RIDGE)
@@ -116,9 +115,14 @@ class _SensorEmbeddings:
 class EmbeddingCache:
     """The embeddings of each task's newest labelled rows. It belongs to the thread that fits the heads."""
 
-    def __init__(self, config: NodeConfig) -> None:
-        size = config.fleet.embedding_size
-        self._sensors = {name: _SensorEmbeddings(size, has_variable_length(config, name)) for name in config.sensors}
+    def __init__(self, config: NodeConfig, records_failures: bool = True) -> None:
+        """If it `records_failures`, a row on which the weights fail is also left out of the training."""
+        self._sensors = {
+            sensor: _SensorEmbeddings(
+                config.fleet.embedding_size, has_variable_length(config, sensor), records_failures
+            )
+            for sensor in config.sensors
+        }
 
     def compute_task_features(
         self,

@@ -19,7 +19,7 @@ def export_model(config: NodeConfig, model: ModelState, output_path: Path) -> No
     config = model.config or config
     if not any(task in model.private for task in config.tasks):
         raise ValueError(f"the model has no head for {' or '.join(config.tasks)}; it needs labelled samples")
-    encoders = {sensor: copy_encoder(config, sensor, model.get_weights(sensor)) for sensor in config.sensors}
+    encoders = {sensor: copy_encoder(config, sensor, model.encoders[sensor]) for sensor in config.sensors}
     module = NodeModel(config, encoders, model.private, config.tasks, model.blend).eval().requires_grad_(False)
     shapes = {sensor: config.get_input_shape(sensor) for sensor in config.sensors}
     example = {sensor: torch.from_numpy(create_example_readings(shape, 2)).double() for sensor, shape in shapes.items()}

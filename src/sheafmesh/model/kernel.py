@@ -24,8 +24,10 @@ from sheafmesh.tasks.features import RIDGE
 class KernelParameters:
     """journal/kernel-head.md has the effect of each."""
 
-    amplitudes: tuple[float, ...] = (1.0, 0.3, 0.1)  # The prior's a, by layer.
-    max_centre_count: int = 192  # Inducing points, and rows for the tuning.
+    # The prior's a and g, by layer. A narrow kernel on the readings follows the nearest samples where there are none.
+    amplitudes: tuple[float, ...] = (1.0, 0.3, 0.1)
+    widths: tuple[float, ...] = (1.0, 1.0, 6.0)
+    max_centre_count: int = 192  # Inducing points, which are also the rows for the tuning.
     jitter: float = 1e-3
     prior_precision: float = 0.7
     learning_rate: float = 0.15
@@ -96,28 +98,30 @@ def compute_kernel_features(
     scales = torch.where(is_varying, scales * (2 * variances).rsqrt(), 0)
     shape = (3, layers.shape[1] + 1, LAYER_COUNT + 1)
     state = torch.tensor(tuning) if tuning is not None and tuning.shape == shape else torch.zeros(shape)
+    indices = torch.linspace(0, len(layers) - 1, min(len(layers), PARAMETERS.max_centre_count)).round().long()
     if step_count:
-        newest = slice(-PARAMETERS.max_centre_count, None)
-        rows = ((layers[newest] - offsets) * scales).permute(2, 1, 0, 3)
-        problem = features[newest] @ features[newest].T, torch.cdist(rows, rows).square(), targets[newest]
+        rows = ((layers[indices] - offsets) * scales).permute(2, 1, 0, 3)
+        problem = features[indices] @ features[indices].T, torch.cdist(rows, rows).square(), targets[indices]
         for _ in range(step_count):
             state = _take_step(state, _compute_gradient(state[0], *problem))
     widths, amplitudes, ridge = _decode_ratios(state[0])
     frames = torch.stack([offsets, scales * widths.sqrt()[..., None]], dim=1)
-    indices = torch.linspace(0, len(layers) - 1, min(len(layers), PARAMETERS.max_centre_count)).round().long()
     centres = ((layers[indices] - offsets) * frames[:, 1]).half().float()  # They are stored in float16.
     kernel = Kernel(frames, centres.transpose(0, 1), amplitudes)
-    identity = torch.eye(len(centres))
-    factor = torch.linalg.cholesky_ex(kernel.evaluate_scaled_rows(centres) + PARAMETERS.jitter * identity).L
-    whitening = torch.linalg.solve_triangular(factor, identity, upper=False).T
-    return KernelFeatures(kernel, whitening, kernel.evaluate_rows(layers) @ whitening, float(ridge), state.numpy())
+    identity, exact = torch.eye(len(centres), dtype=torch.float64), Kernel(*(item.double() for item in kernel))
+    gram = exact.evaluate_scaled_rows(centres.double()) + PARAMETERS.jitter * amplitudes.sum() * identity
+    whitening = torch.linalg.solve_triangular(torch.linalg.cholesky_ex(gram).L, identity, upper=False).T.float()
+    values = kernel.evaluate_rows(layers) @ whitening
+    # What the centres do not explain of a row's variance counts as noise.
+    ridge += (amplitudes.sum() - values.square().sum(dim=1).mean()).clamp(min=0)
+    return KernelFeatures(kernel, whitening, values, float(ridge), state.numpy())
 
 
 def _decode_ratios(log_ratios: Tensor) -> tuple[Tensor, Tensor, Tensor]:
     """Return g / sensors, a and the ridge. `log_ratios` has a row for each sensor's g, and one for the others."""
     ratios = log_ratios.exp()
-    amplitudes = torch.tensor(PARAMETERS.amplitudes) * ratios[-1, :-1]
-    return ratios[:-1, :-1] / (len(ratios) - 1), amplitudes, RIDGE * ratios[-1, -1]
+    widths = torch.tensor(PARAMETERS.widths) * ratios[:-1, :-1] / (len(ratios) - 1)
+    return widths, torch.tensor(PARAMETERS.amplitudes) * ratios[-1, :-1], RIDGE * ratios[-1, -1]
 
 
 def _compute_gradient(log_ratios: Tensor, gram: Tensor, distances: Tensor, targets: Tensor) -> Tensor:

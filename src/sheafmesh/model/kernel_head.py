@@ -45,17 +45,6 @@ class KernelFit(NamedTuple):
             outputs = heads.predict_without_block(self.fit, rows)
         return outputs + self.fit.features[rows, : self.prior_head.shape[1]] @ self.prior_head.T
 
-    def compute_weight(self, linear: HeadFit) -> float:
-        """Return the kernels' weight in the outputs, from the variance that this one explains beyond `linear`."""
-        targets = linear.targets[self.is_complete]
-        outputs = (targets.mean(axis=0), linear.held_out_outputs[self.is_complete], self.predict_held_out())
-        variance, linear_error, error = (float(np.square(values - targets).mean()) for values in outputs)
-        gain = (linear_error - error) / max(
-            variance - linear_error, PARAMETERS.min_explained_fraction * variance, 1e-30
-        )
-        gain += PARAMETERS.prior_row_count / len(self.is_complete)
-        return float(np.clip(np.nan_to_num(gain) / PARAMETERS.min_variance_gain - 1, 0, 1))
-
     def encode_arrays(self, prefix: str, scale: FloatArray, added_head: FloatArray) -> dict[str, FloatArray]:
         """Return the arrays of a `KernelHead` with the outputs of this fit, times `scale`, plus `added_head`."""
         head, whitened = np.split(self.fit.head, [self.prior_head.shape[1]], axis=1)
@@ -93,6 +82,19 @@ def fit_kernel_head(
     head, outputs = heads.solve_ridge(values.double(), residuals.double(), kernel.ridge)
     fit = HeadFit(values.numpy(), residuals.numpy(), kernel.ridge, head.float().numpy(), outputs.float().numpy())
     return KernelFit(list(itertools.compress(sensors, is_used)), is_complete, kernel, prior_head, fit)
+
+
+def compute_kernel_weight(linear: HeadFit, kernels: Sequence[KernelFit]) -> float:
+    """Return the weight of `kernels` in the outputs, from the variance that their mean explains beyond `linear`."""
+    rows, outputs = kernels[0].is_complete, np.mean([kernel.predict_held_out() for kernel in kernels], axis=0)
+    targets = linear.targets[rows]
+    variance, linear_error, error = (
+        float(np.square(values - targets).mean())
+        for values in (targets.mean(axis=0), linear.held_out_outputs[rows], outputs)
+    )
+    explained = max(variance - linear_error, PARAMETERS.min_explained_fraction * variance, 1e-30)
+    gain = (linear_error - error) / explained + PARAMETERS.prior_row_count / len(rows)
+    return float(np.clip(np.nan_to_num(gain) / PARAMETERS.min_variance_gain - 1, 0, 1))
 
 
 class KernelHead(nn.Module):

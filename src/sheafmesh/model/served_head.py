@@ -15,6 +15,7 @@ from sheafmesh.model.kernel_head import (
     SHARED,
     TUNING_KEY_PREFIX,
     KernelFit,
+    compute_kernel_weight,
     fit_kernel_head,
     get_kernel_prefix,
     list_kernel_sensors,
@@ -93,8 +94,8 @@ def fit_served_head(
             kernels[source] = fit_kernel_head(
                 task, config.sensors, features, fit.targets, coupled_head - fit.head, tuning, step_count
             )
-        # The stepped weights have just trained on the rows, so their head's leave-one-out error means little.
-        if weight := (shared := kernels[SHARED]).compute_weight(fit):
+        if weight := compute_kernel_weight(fit, list(kernels.values())):
+            shared = kernels[SHARED]  # The stepped weights have just trained on the rows, which flatters their head.
             changes = shared.predict_held_out() - held_out_outputs[shared.is_complete]
             held_out_outputs[shared.is_complete] += weight * changes
     code = None

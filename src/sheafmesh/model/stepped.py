@@ -10,6 +10,7 @@ import numpy as np
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.model.embeddings import EmbeddingCache, select_head_rows
+from sheafmesh.model.kernel import count_tuning_steps
 from sheafmesh.model.kernel_head import KERNEL_KEY_PREFIX, STEPPED_KEY_PREFIX
 from sheafmesh.model.parameters import LIMITS
 from sheafmesh.model.rows import SensorRows
@@ -53,13 +54,13 @@ class SteppedEncoders:
             self._averages[sensor] = stepped if has_jumped else average + rate * (stepped - average)
         self._served = served
 
-    def compute_weights(self, private: Mapping[str, FloatArray]) -> dict[str, FloatArray]:
-        """Return the entries of `ModelState.private`, or none unless the previous `private` has a kernel head.
+    def compute_weights(self, private: Mapping[str, FloatArray], age_rounds: int) -> dict[str, FloatArray]:
+        """Return the entries of `ModelState.private`, or none if no kernel is due after the previous `private`.
 
         Without steps, as in a frozen model, the stored weights remain.
         """
         keys = {sensor: STEPPED_KEY_PREFIX + sensor for sensor in self._config.sensors}
-        if not any(key.startswith(KERNEL_KEY_PREFIX) for key in private):
+        if count_tuning_steps(age_rounds, any(key.startswith(KERNEL_KEY_PREFIX) for key in private)) is None:
             return {}
         if self._averages:
             return {key: self._averages[sensor].astype("float16") for sensor, key in keys.items()}
@@ -80,6 +81,6 @@ class SteppedEncoders:
         if not arrays or pass_flops > LIMITS.step_deadline_rounds * round_flops:
             self._embeddings = None
             return {}
-        self._embeddings = self._embeddings or EmbeddingCache(self._config)
+        self._embeddings = self._embeddings or EmbeddingCache(self._config, records_failures=False)
         weights = {sensor: arrays[STEPPED_KEY_PREFIX + sensor].astype(np.float32) for sensor in sensors}
         return self._embeddings.compute_task_features(sensors, labels, weights, fusion, scheduler)

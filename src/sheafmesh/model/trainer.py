@@ -8,13 +8,17 @@ import torch
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import SampleBuffer
 from sheafmesh.data.stage import get_state_key
-from sheafmesh.model.code_head import CODE_KEY_PREFIX
 from sheafmesh.model.embeddings import EmbeddingCache
 from sheafmesh.model.fitting import create_initial_fusion, fit_input_stages
 from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.head_trainer import HeadTrainer
 from sheafmesh.model.heads import HeadCoupler
-from sheafmesh.model.kernel_head import KERNEL_KEY_PREFIX, STEPPED_KEY_PREFIX
+from sheafmesh.model.kernel_head import (
+    STEPPED,
+    TUNING_KEY_PREFIX,
+    get_kernel_prefix,
+    list_kernel_sensors,
+)
 from sheafmesh.model.parameters import STEPS
 from sheafmesh.model.rows import SensorRows, TrainingSet
 from sheafmesh.model.scheduling import NominalScheduler, Scheduler
@@ -74,24 +78,25 @@ class Trainer:
         )
         fitted_private = self._load_samples(private)
         training_set = TrainingSet(config, self._sensors, corrected.labels, indices)
-        weights = dict(encoders)
+        start_weights = {**encoders, **plan.encoders}
         fusion = private.get(FUSION_KEY, create_initial_fusion(config))
         if not plan.is_frozen:
             step_count = STEPS.refining_step_count if plan.is_refining else STEPS.step_count
-            self._optimizer.start_round({**weights, **plan.encoders}, fusion, training_set, step_count)
+            self._optimizer.start_round(start_weights, fusion, training_set, step_count)
             self._scheduler.run_steps(self._optimizer.take_step)
             fusion = self._optimizer.fusion
         task_features = self._embeddings.compute_task_features(
-            self._sensors, buffer.samples.labels, weights, fusion, self._scheduler, is_serving
+            self._sensors, buffer.samples.labels, encoders, fusion, self._scheduler, is_serving
         )
         deltas = self._optimizer.take_deltas()
-        self._stepped.record_steps(weights, {**weights, **plan.encoders}, deltas, self._head_trainer.age_rounds)
-        stepped_weights = self._stepped.compute_weights(private)
+        self._stepped.record_steps(encoders, start_weights, deltas, self._head_trainer.age_rounds)
+        stepped_weights = self._stepped.compute_weights(private, self._head_trainer.age_rounds)
         stepped_features = self._stepped.compute_task_features(
             self._sensors, buffer.samples.labels, stepped_weights, fusion, self._scheduler
         )
         fitted = self._head_trainer.fit_heads(task_features, stepped_features, coupler, private)
-        fitted_private |= stepped_weights if stepped_features else {}
+        if any(list_kernel_sensors(get_kernel_prefix(name, STEPPED), fitted.heads) for name in config.tasks):
+            fitted_private |= stepped_weights
         updates = {
             sensor: EncoderUpdate(
                 delta,
@@ -119,7 +124,7 @@ class Trainer:
         return {sensor: EncoderUpdate(np.zeros_like(encoders[sensor]), 0, withdrawn_count=count) for sensor in encoders}
 
     def _load_samples(self, private: Mapping[str, FloatArray]) -> dict[str, FloatArray]:
-        """Return `private` with the input stages' states for the buffered samples, and without its heads."""
+        """Return the input stages' states for the buffered samples, and the kernels' tuning states of `private`."""
         config, samples, first_row = self._config, self.buffer.samples, self.buffer.dropped_row_count
         state_keys = {get_state_key(sensor) for sensor in config.sensors}
         if samples is not self._loaded_samples:
@@ -129,8 +134,4 @@ class Trainer:
                 sensor: SensorRows(config, sensor, samples, self._input_states, first_row, self._sensors.get(sensor))
                 for sensor in config.sensors
             }
-        prefixes = (CODE_KEY_PREFIX, KERNEL_KEY_PREFIX, STEPPED_KEY_PREFIX)
-        kept_keys = (
-            private.keys() - state_keys - {key for key in private if key in config.tasks or key.startswith(prefixes)}
-        )
-        return {key: values for key, values in private.items() if key in kept_keys} | self._input_states
+        return {key: array for key, array in private.items() if key.startswith(TUNING_KEY_PREFIX)} | self._input_states

@@ -40,10 +40,10 @@ AVERAGING_EXPONENT = 4
 MIN_RATE_FACTOR = 0.3
 FUSION_LEARNING_RATE = 0.02
 FUSION_DECAY = 0.01
-HEAD_ROUND_COUNT = 8
+HEAD_ROUND_COUNT = 5
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class PooledModel:
     """Shared encoders, and every node's fusion parameters."""
 

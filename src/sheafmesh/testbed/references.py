@@ -16,7 +16,7 @@ import signal
 import sys
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
-from functools import cached_property, partial
+from functools import cached_property, lru_cache, partial
 from pathlib import Path
 from pkgutil import resolve_name
 from typing import NamedTuple
@@ -28,6 +28,7 @@ import torch
 from sheafmesh.config import InputError, NodeConfig
 from sheafmesh.model.fitting import compute_task_features
 from sheafmesh.model.predictor import Predictor
+from sheafmesh.model.state import ModelState
 from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks import get_tasks
 from sheafmesh.tasks.drift.reports import RotationPrior
@@ -262,12 +263,14 @@ def _train_product(job: _Job, selector: _Selector) -> None:
             node.samples
         )
 
+    @lru_cache(maxsize=1)  # A node's folds follow each other.
+    def fit_node_model(model: pooled.PooledModel, round_count: int, index: int) -> ModelState:
+        return model.fit_node_model(index, nodes[index].config, correct_samples(model, index), round_count)
+
     def predict_tasks(
         model: pooled.PooledModel, round_count: int, index: int, samples: SampleBatch
     ) -> dict[str, FloatArray]:
-        config = nodes[index].config
-        node_model = model.fit_node_model(index, config, correct_samples(model, index), round_count)
-        return Predictor(config).predict_tasks(node_model, samples.inputs)
+        return Predictor(nodes[index].config).predict_tasks(fit_node_model(model, round_count, index), samples.inputs)
 
     def train_best_model(batches: Sequence[SampleBatch], decay_epochs: float) -> pooled.PooledModel:
         extra_count = MAX_EXTRA_CHECKPOINTS if job.system == "central" else 0

@@ -17,7 +17,6 @@ import numpy as np
 from sheafmesh.config import FleetDefinition
 from sheafmesh.mesh import revocation as mesh_revocation
 from sheafmesh.model.predictor import Predictor
-from sheafmesh.model.state import TrainingResult
 from sheafmesh.node.core import Node
 from sheafmesh.node.saved_model import PinnedModel, save_model
 from sheafmesh.storage.types import FloatArray, SampleBatch, SampleSelection
@@ -41,7 +40,6 @@ class _Request:
     send: Callable[[Host, Node], bool]
     needs_commit: bool = False
     is_sent: bool = False
-    is_committing: bool = False
     is_acknowledged: bool = False
 
 
@@ -83,10 +81,6 @@ class Operator(Observer):
             if request.node == host.index and not is_disk_kept:
                 request.is_acknowledged = False
 
-    def observe_training(self, host: Host, time: float, result: TrainingResult) -> None:
-        for request in self._requests.values():
-            request.is_committing |= request.node == host.index and request.is_sent
-
     def observe_failed_commit(self, host: Host) -> None:
         for request in self._requests.values():
             if request.node == host.index:
@@ -94,7 +88,7 @@ class Operator(Observer):
 
     def observe_served_round(self, host: Host, time: float) -> None:
         for name, request in self._requests.items():
-            if request.node == host.index and request.is_sent and request.is_committing:
+            if request.node == host.index and request.is_sent and host.node and not host.node.has_pending_request:
                 self._acknowledge_request(name)
 
     def observe_round(self, round_number: int, hosts: Sequence[Host]) -> None:
@@ -161,7 +155,7 @@ class Operator(Observer):
         host = self._simulation.hosts[request.node]
 
         def handle_request(node: Node) -> None:
-            request.is_sent, request.is_committing = request.send(host, node), False
+            request.is_sent = request.send(host, node)
             if request.is_sent and not request.needs_commit:
                 self._acknowledge_request(name)
 

@@ -227,8 +227,9 @@ kernel head's shapes change with its samples. It would also add 100 MB of depend
   packages: it refuses a pass in which a value reaches Python, so users' modules get programs too.
 - **The profile that justifies C.** With NumPy the kernel heads' pass has 217 steps. Its 56 products took 300 us for one
   row and 1,100 for 16: OpenBLAS copies the weights in each call, took this CPU for a Haswell, and gives up the GIL each
-  time. A prediction then cost 1.41 times that of 8aaee8e, and with the executor 0.91. It is optional, and has only
-  elementwise operations and one product, so the operators stay in Python.
+  time. A prediction then cost 1.41 times that of 8aaee8e, and with the executor 0.91. The NumPy executor was
+  then deleted. The C file has only elementwise operations and one product, so the operators stay in Python; without
+  it the module answers.
 - **Reloading.** A recording for each model was simple, but took 0.9 of a machine's 8 cores in a fleet at 9 requests/s
   for each node, and stalled a busy node for 80 ms in each round. Now the programs stay while the module's structure
   and plain attributes do, and every new model's first answer comes from the module and checks them.
@@ -264,7 +265,7 @@ and datagrams for as long as the run queue takes. The mean load was only 5.4 cor
 Half the leases lengthen the queue for training, which is the log's time. **Wrong guess:** that requests should have the
 lower priority. It costs latency at every load, and the log needs it only under overload.
 
-So overload has a signal of its own: a node that got no lease in time. It then runs a batch only every 20 ms, and the
-admission limit refuses the excess. At three times the load, with 100 ms, that cut the late rounds from 253 to 6 of 1,060.
+So overload has a signal of its own: a node that got no lease in time. It then runs a batch only every 100 ms, and the
+admission limit refuses the excess. At three times the load that cut the late rounds from 253 to 6 of 1,060.
 A timeout of 0.4 rounds fired in ordinary bursts with the kernel heads, and gave a p99 of 636 ms against 59 at 0.7,
 on two different machines. It is 0.6.

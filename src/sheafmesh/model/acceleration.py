@@ -60,10 +60,12 @@ class _Family:
         return [count for count, future in self.futures.items() if count not in self.verdicts and future.done()]
 
     def check_programs(self, inputs: Inputs, expected: FloatArray) -> None:
-        """Give each finished recording its verdict, from the last row of `inputs`."""
+        """Give each finished recording its verdict, from enough of the rows of `inputs` to fill the largest."""
+        indices = np.arange(_ROW_COUNTS[-1]) % len(expected)
         for capacity in self.list_unchecked_programs():
-            values = self.run_program(capacity, {name: rows[[-1] * capacity] for name, rows in inputs.items()})
-            self.verdicts[capacity] = values is not None and np.allclose(values, expected[-1], _TOLERANCE, _TOLERANCE)
+            used = indices[: max(capacity, len(expected))]
+            values = self.run_program(capacity, {name: rows[used] for name, rows in inputs.items()})
+            self.verdicts[capacity] = values is not None and np.allclose(values, expected[used], _TOLERANCE, _TOLERANCE)
 
     def is_reusable(self, structure: Hashable) -> bool:
         """A recording in progress reads `store`, and a program that has failed a check is recorded again."""
@@ -105,7 +107,9 @@ class ProgramCache:
             values = family.run_program(max(count for count, verdict in family.verdicts.items() if verdict), inputs)
         if values is None:
             values = run_module()
-            if family := family or self._create_family(model, task, inputs, key, is_frequent):
+            with suppress(RuntimeError):  # A user's module may hold a tensor that cannot be copied.
+                family = family or self._create_family(model, task, inputs, key, is_frequent)
+            if family:
                 family.check_programs(inputs, values)
         is_due = is_frequent and family is not None and capacity not in family.futures
         if family and is_due and self._get_row_cost(inputs).activation_bytes * capacity <= _MAX_ACTIVATION_BYTES:

@@ -34,8 +34,8 @@ class WeightStore:
 
     def load_tensors(self, tensors: list[Tensor]) -> None:
         """Give all programs other weights of the same shapes."""
-        with torch.no_grad():
-            torch._foreach_copy_(self.copies, tensors)
+        for target, tensor in zip(self.copies, tensors, strict=True):
+            target.copy_(tensor.detach())
         for call in self.update_calls:
             call()
 

@@ -124,6 +124,17 @@ def test_node_that_is_significantly_worse_does_not_follow_its_neighbours():
     assert set(run_rounds(ROLLOUT, Observation(retained=retained), mesh, 20)) == {(Source.RETAINED,)}
 
 
+@pytest.mark.parametrize(
+    ("evidence", "points", "expected"),
+    [(100, -3, Source.SHARED), (1000, 1, Source.SHARED), (1000, -3, Source.RETAINED)],
+)
+def test_outdated_disk_skips_the_rollout_unless_the_new_encoder_is_only_on_trial(evidence, points, expected):
+    mesh = MESH._replace(has_missed_rollout=True, pooled_gains=(Gain(points, 80),) * 2)
+    observation = Observation(evidence={"radar": 1000}, retained=EQUAL)
+
+    assert select_candidate(replace(ROLLOUT, evidence={"radar": evidence}), observation, mesh).sources == (expected,)
+
+
 def test_promotion_waits_for_the_catch_up_and_a_pin_hides_it():
     selection = replace(ROLLOUT, is_promoted=True, pinned_round=7)
 

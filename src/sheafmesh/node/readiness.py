@@ -36,6 +36,7 @@ from sheafmesh.mesh.transport import Transport
 from sheafmesh.node import checkpoint
 from sheafmesh.node.definition import get_layouts
 from sheafmesh.node.reports import MAX_RADIUS_HOPS, Claim, Gain, ReportTable, Subject
+from sheafmesh.node.selection import SELECTION
 from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
 from sheafmesh.sync.engine import EncoderStatus, SyncEngine
 
@@ -60,8 +61,6 @@ class ReadinessParameters:
     min_fleet_holder_count: int = 16
     min_fleet_entry_count: int = 64
     """A provisional log with this many holders and entries is the fleet's, even if some peers never start."""
-    min_evidence_fraction: float = 0.9
-    """During a rollout, an outdated disk needs an encoder with this fraction of the other holders' evidence."""
     min_fitted_fraction: float = 0.9
     """A node becomes ready only with heads that were fitted on this fraction of its stored samples."""
 
@@ -226,7 +225,7 @@ class Readiness:
 
     def _get_required_evidence(self, sensor: str, now: float) -> float:
         attestation = self._reports.get_live_attestation(Subject(sensor, Claim.REPLACEMENT), self._clock.get_time(now))
-        return READINESS.min_evidence_fraction * attestation.value if attestation else 0.0
+        return SELECTION.min_evidence_fraction * attestation.value if attestation else 0.0
 
     def _compute_next_state(self, sensor: str, status: EncoderStatus, now: float) -> EncoderState:
         state = self._states[sensor]

@@ -38,6 +38,8 @@ class SelectionParameters:
     min_rollout_row_count: int = 100
     passed_round_count: int = 10
     """A rollout ends after this many consecutive rounds with a pooled gain of at least 0 on `min_rollout_row_count`."""
+    min_evidence_fraction: float = 0.9
+    """A RETAINED candidate with less than this fraction of another encoder's evidence is outdated."""
     max_group_count: int = 24
     """Of the jackknife, whose groups are runs of consecutive rows."""
 
@@ -145,7 +147,7 @@ def select_candidate(previous: Selection, observation: Observation, mesh: MeshSt
         has_passed = retained.has_readings and any(list_passed_gains(retained, mesh))
         passed_round_count = previous.passed_round_count + 1 if has_passed else 0
         has_proved = mesh.is_in_sync and passed_round_count >= SELECTION.passed_round_count
-        is_outdated = mesh.has_missed_rollout and not _is_significantly_negative(retained.gains[0])
+        is_outdated = mesh.has_missed_rollout and _is_superseded(previous, observation, mesh, retained.gains[0])
         if mesh.is_catching_up or not retained.has_readings or not (previous.is_promoted or has_proved or is_outdated):
             return replace(previous, trained_source=trained_source, passed_round_count=passed_round_count)
     blend_round_count = SELECTION.blend_round_count if observation.has_lost_fork else previous.blend_round_count - 1
@@ -195,6 +197,15 @@ def _select_trained_source(previous: Source, local: LocalObservation | None) -> 
     points, margin, _ = local.gain
     threshold = margin if local.is_log_weaker else -margin / 2 if previous is Source.LOCAL else -margin
     return Source.LOCAL if points < threshold else Source.SHARED
+
+
+def _is_superseded(previous: Selection, observation: Observation, mesh: MeshState, gain: Comparison) -> bool:
+    """Another holder may serve the new encoders only on trial, so the evidence or the pooled gain must agree."""
+    has_less_evidence = any(
+        previous.evidence.get(sensor, 0) < SELECTION.min_evidence_fraction * evidence
+        for sensor, evidence in observation.evidence.items()
+    )
+    return (has_less_evidence or mesh.pooled_gains[0].points >= 0) and not _is_significantly_negative(gain)
 
 
 def _is_significantly_negative(gain: Comparison) -> bool:

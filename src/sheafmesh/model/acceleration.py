@@ -56,8 +56,9 @@ class _Family:
         return None
 
     def list_unchecked_programs(self) -> list[int]:
-        """Return the row counts of the finished recordings that have no verdict."""
-        return [count for count, future in self.futures.items() if count not in self.verdicts and future.done()]
+        """Return the row counts without a verdict, or none during a recording, which would slow the check's pass."""
+        is_recorded = all(future.done() for future in self.futures.values())
+        return [count for count in self.futures if is_recorded and count not in self.verdicts]
 
     def check_programs(self, inputs: Inputs, expected: FloatArray) -> None:
         """Give each finished recording its verdict, from enough of the rows of `inputs` to fill the largest."""

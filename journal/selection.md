@@ -1,0 +1,36 @@
+# One owner for the served model
+
+## Problem
+
+Five mechanisms decided what a node serves: private copies, a solo baseline that only reported, the previous model of a
+rollout, pins in a file, and the log's delayed switch. Their precedence was written three times. They failed where they met:
+a rollout skipped the catch-up of an old disk and deleted another sensor's copy, `evaluate` did not see an acknowledged
+pin, and a node 21 points worse than alone kept serving the shared encoder. The baseline never ran in the simulator.
+
+## Decisions
+
+| question | options | choice |
+| --- | --- | --- |
+| Where is a pin durable? | A file beside the database; a commit of its own; the next round's commit. | The next commit. A file is a second record, which `evaluate` missed. An extra commit needs an extra round number, which a later round must skip. The answer takes up to a round. |
+| A pin behind another adapter | Apply the old adapter, the new one, or refuse. | Refuse. A new adapter may undo a changed origin (the new one is right) or correct the units (the old one is), and a pin refits nothing. RETAINED refits, so it takes the new one. |
+| The margin of a comparison | Two separate margins; a paired jackknife. | Paired, plus one disagreeing row for each side, so that three rows never decide. With 12 groups it covered 90% of 200 trials at 100 rows, so it has 24. |
+| Blend with LOCAL | Always; where inconclusive; never. | Never. Small nodes are always inconclusive, an even blend costs the synthetic district 7 points in lockstep, and it doubles a prediction's CPU. |
+| How long a blend lasts | 10 rounds; also while RETAINED leads by a standard error. | The second. In the fault search, a blockage node with 500 labels lost 13 points for good to a branch that had trained on beams only. |
+| LOCAL's steps | A falling rate on 20 updates, and 30 plain ones for the baseline; plain updates, 20 and one per 16 rows. | The second, for both uses. 30 updates left the baseline of 8,000 rows far behind a node that is really alone. |
+| A wiped node in a rollout | Relay the old log; wait. | Wait. Relaying needs two logs per sensor in every node. A third kind of attestation says that the log is being replaced. |
+| A node with only guests | Let every node without links wait; let the configuration say it. | `max_guest_links`, which `enroll` sets and the earlier release accepts. The first option delays every standalone start by a minute. |
+
+The 10 rounds of a blend, the 16 rows, the intervals of 8 and 2 rounds and the evidence fraction of 0.9 were not tuned.
+
+## Wrong guesses
+
+- That a wiped node may stop waiting at the reconvergence bound. For a small model the bound is under 14 rounds, and the new log is
+  still untrained. It now also needs the evidence of the retained encoders.
+- That a holder which serves the new encoder proves the rollout finished. It may have been promoted as a trial.
+- That an untrained log is a node's worst case. With kernel heads on its own local steps, a node with 2,000 radar samples scores 54.8 on
+  a log that never trains and 57.3 on LOCAL, so the test of that switch turns the kernel off.
+- That one owner would take less code. It removed 91 lines from the log, but `node/` grew by about 580: paired comparison, the
+  validation file, durable requests, readiness in rollouts and the migration are all new.
+
+## Measurements
+

@@ -12,8 +12,9 @@ from sheafmesh.node.checkpoint import decode_selection
 from sheafmesh.runtime.client import NodeRequestError
 from sheafmesh.runtime.daemon.model_archive import ModelArchive, select_rounds
 from sheafmesh.runtime.evaluation import load_durable_model, load_validation_samples
+from sheafmesh.runtime.ingestion import open_node
 from sheafmesh.storage.reader import open_reader
-from sheafmesh.storage.types import SampleBatch
+from sheafmesh.storage.types import SampleBatch, SampleSelection
 from tests.runtime.support import NodeProcess, build_config, wait_until
 from tests.support import create_samples
 
@@ -112,6 +113,27 @@ def test_pinned_model_does_not_serve_behind_another_adapter(node):
     node.wait_until_ready()
     with pytest.raises(NodeRequestError, match=r"400.*adapters\.position has changed"):
         node.client.pin_model(saved["round"])
+
+
+@pytest.mark.parametrize("is_running", [True, False], ids=["running", "stopped"])
+def test_deletion_erases_the_sketches_in_saved_models(node, is_running):
+    (entry, *_) = wait_until(lambda: node.client.list_models()["models"])
+    archive = ModelArchive(node.config)
+
+    def list_kernel_keys():
+        return [key for key in archive.load_model(entry["round"], None).model.private if key.startswith("kernel/")]
+
+    assert list_kernel_keys()
+    selection = SampleSelection(ids=(node.client.list_samples(SampleSelection())[0]["id"],))
+    if not is_running:
+        node.kill_process()
+    with open_node(node.config) as target:
+        assert target.delete_samples(selection) == 1
+
+    assert not list_kernel_keys()
+    assert archive.list_models()[0].unix_time == entry["unix_time"]
+    model = archive.load_model(entry["round"], None).model
+    assert compute_accuracy(Predictor(node.config).predict(model, "beam", TEST_SAMPLES.inputs)) > 0.8
 
 
 def test_damaged_pin_of_an_earlier_release_is_reported(tmp_path):

@@ -25,12 +25,13 @@ class RetainedModel:
 
     def __init__(self, config: NodeConfig, records: Mapping[str, bytes]) -> None:
         saved = checkpoint.decode_retained_model(records)
-        self._records = {key: records[key] for key in checkpoint.RETAINED_RECORDS if key in records}
         self._model = saved.restore_state(config)
         self._config = self._model.config or config
         self._definition = describe_model(self._config, saved.definition.digests)
         self.added_sensors = [sensor for sensor in config.sensors if sensor not in self._config.sensors]
         sheaf_state = records[checkpoint.RETAINED_SHEAF_RECORD]
+        # The first heads may hold sketches of samples that are deleted later, so only the latest ones are stored.
+        self._records = checkpoint.encode_retained_model(msgspec.structs.replace(saved, private=b""), sheaf_state)
         self._sheaf = Sheaf(self._config, STALKS[config.settings.sheaf.mode], sheaf_state, 0, self._model.private)
         self._trainer: Trainer | None = None
 

@@ -10,6 +10,7 @@ import safetensors.numpy
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.model.fusion import FUSION_KEY
+from sheafmesh.model.kernel_head import KERNEL_KEY_PREFIX
 from sheafmesh.model.state import ModelState
 from sheafmesh.node.definition import ModelDefinition, apply_definition, compute_encoder_digest, describe_model
 from sheafmesh.node.status import ServedModel
@@ -40,6 +41,14 @@ class SavedModel(msgspec.Struct, frozen=True, kw_only=True):
             score=score,
             blend=cls.create(round_number, definition, model.blend) if model.blend else None,
         )
+
+    def remove_kernel_heads(self) -> "SavedModel":
+        """Return the model without the heads that hold sketches of readings. Its linear heads then answer."""
+        arrays = safetensors.numpy.load(self.private)
+        private = encode_arrays({key: array for key, array in arrays.items() if not key.startswith(KERNEL_KEY_PREFIX)})
+        blend = self.blend.remove_kernel_heads() if self.blend else None
+        score = self.score if len(private) == len(self.private) else None
+        return msgspec.structs.replace(self, private=private, score=score, blend=blend)
 
     def restore_state(self, config: NodeConfig) -> ModelState:
         """Return the part of the model that a node with `config` can serve. Raise `ValueError` if there is none."""

@@ -50,7 +50,11 @@ class StoppedNode:
 
     def delete_samples(self, selection: SampleSelection) -> int:
         """Delete the selected samples, and return their number."""
-        return self._store.delete_samples(selection)
+        from sheafmesh.runtime.daemon.model_archive import ModelArchive  # Imports PyTorch, unlike the other methods.
+
+        if deleted_count := self._store.delete_samples(selection):
+            ModelArchive(self._config).erase_sketches(self._store.manifest.round or 0)
+        return deleted_count
 
     def relabel_samples(self, sample_ids: Sequence[str], labels: Mapping[str, FloatArray]) -> int:
         """Replace validated labels, and return the number of samples that changed."""

@@ -141,6 +141,10 @@ class NodeDriver:
 
         return await self.add_samples(edit_and_reload)
 
+    async def erase_saved_sketches(self) -> None:
+        """Make the saved models follow a deletion of samples."""
+        await self.run_on_storage_thread(self._archive.erase_sketches, self.manifest.round or 0)
+
     async def read_store(self, read: Callable[[Store], ResultT]) -> ResultT:
         """Call `read` on the storage thread."""
         return await self.run_on_storage_thread(read, self._store)

@@ -1,5 +1,6 @@
 """A node's earlier models, as files in its data directory. Only the storage thread writes them."""
 
+import os
 import zlib
 from pathlib import Path
 from typing import NamedTuple
@@ -57,6 +58,18 @@ class ModelArchive:
         for round_number in set(rounds) - set(select_rounds(rounds, count)):
             self._get_path(round_number).unlink()
         (self._directory / LEGACY_PIN_FILENAME).unlink(missing_ok=True)  # A commit has replaced it by now.
+
+    def erase_sketches(self, durable_round: int) -> None:
+        """Remove the saved models' sketches of readings after a deletion. Raise `StorageError` if the disk fails."""
+        # The job that is running may have started before the deletion.
+        self.next_round = max(self.next_round, durable_round + LIMITS.interval_rounds)
+        for path in map(self._get_path, self._list_rounds()):
+            if (record := _read_file(path)) is None:
+                path.unlink()
+            elif (erased := msgspec.msgpack.encode(decode_saved_model(record).remove_kernel_heads())) != record:
+                status = path.stat()
+                self._write_file(path, erased)
+                os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
 
     def list_models(self) -> list[ArchiveEntry]:
         """Return the saved models, oldest first. A damaged file is left out."""

@@ -122,6 +122,8 @@ class SampleRoutes:
             raise type(error)(f"{error}; the next deletion or start deletes the remaining samples") from error
         finally:
             await self._driver.edit_samples(lambda _: deleted_count)
+            if deleted_count:
+                await self._driver.erase_saved_sketches()
         return {"deleted_count": deleted_count, "sample_count": self._driver.manifest.sample_count}
 
     async def _read_store(self, read: Callable[[Store], ResultT]) -> ResultT:

@@ -43,7 +43,7 @@ class NodeModel(nn.Module):
         super().__init__()
         self.blend: NodeModel | None = None
         if blend and any(task in blend.private for task in tasks):
-            copies = {sensor: copy_encoder(config, sensor, blend.encoders[sensor]) for sensor in encoders}
+            copies = {sensor: copy_encoder(config, sensor, blend.get_weights(sensor)) for sensor in encoders}
             self.blend = NodeModel(config, copies, blend.private, tasks)
         self.sensors = list(encoders)
         self.tasks = {name: task for name, task in get_tasks(config).items() if name in tasks and name in private}

@@ -48,6 +48,10 @@ class ModelState:
     config: NodeConfig | None = None
     blend: "ModelState | None" = None
 
+    def get_weights(self, sensor: str) -> FloatArray:
+        """Return the weights on which the heads are fitted."""
+        return self.encoders[sensor]
+
 
 @dataclass(frozen=True)
 class EncoderUpdate:

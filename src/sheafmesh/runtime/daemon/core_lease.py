@@ -13,17 +13,19 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 
-_ATTEMPT_COUNT = 60
+# Of the time that is left, so that the node which has waited longest tries most often.
+_MAX_PAUSE_FRACTION = 0.06
+_MIN_PAUSE_SECONDS = 0.005
 
 
 @contextmanager
-def lease_core(timeout_seconds: float, namespace: str = "sheafmesh") -> Iterator[bool]:
+def lease_core(timeout_seconds: float, namespace: str) -> Iterator[bool]:
     """Wait until a core of this process has no lease, or for `timeout_seconds`. Yield whether a lease is held."""
     deadline = time.monotonic() + timeout_seconds
-    names = [f"\0{namespace}/training/{core}" for core in os.sched_getaffinity(0)]
+    names = [f"\0{namespace}/{core}" for core in os.sched_getaffinity(0)]
     with socket.socket(socket.AF_UNIX) as lease:
-        while not (is_held := _bind_any_name(lease, names)) and time.monotonic() < deadline:
-            time.sleep(random.uniform(0, 2 * timeout_seconds / _ATTEMPT_COUNT))
+        while not (is_held := _bind_any_name(lease, names)) and (left_seconds := deadline - time.monotonic()) > 0:
+            time.sleep(_MIN_PAUSE_SECONDS + random.uniform(0, _MAX_PAUSE_FRACTION * left_seconds))
         yield is_held
 
 

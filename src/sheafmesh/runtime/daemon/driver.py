@@ -299,10 +299,10 @@ class NodeDriver:
         self._drain_node()
 
     def _train_on_leased_core(self, job: Callable[[], JobResult]) -> JobResult:
-        """A node that serves no model does not wait."""
-        timeout_seconds = LEASE_TIMEOUT_ROUNDS * self.config.fleet.round_seconds if self.node.served else 0.0
-        with lease_core(timeout_seconds) as is_held:
-            self.is_short_of_cpu = not is_held and timeout_seconds > 0
+        """A node that serves no model waits only for others of its kind, so a restart is not delayed."""
+        namespace = "sheafmesh/serving" if self.node.served else "sheafmesh/starting"
+        with lease_core(LEASE_TIMEOUT_ROUNDS * self.config.fleet.round_seconds, namespace) as is_held:
+            self.is_short_of_cpu = not is_held
             return job()
 
     async def _write_commit(self, commit: Commit) -> None:

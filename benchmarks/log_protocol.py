@@ -90,8 +90,9 @@ def install_probes(stack, counts):
         return result
 
     def take_sum(method, accumulator, *arguments):
-        counts["bound"] += accumulator.get_weight()
-        return method(accumulator, *arguments)
+        body = method(accumulator, *arguments)
+        counts["bound"] += body.weight if body else 0
+        return body
 
     def build_entry(method, *arguments):
         entry = method(*arguments)

@@ -47,7 +47,7 @@ class WholeModelEngine(SoloEngine):
         self.finish_times: dict[str, float] = {}
         self.received_bytes: dict[str, int] = defaultdict(int)
 
-    def get_beacon(self) -> bytes:
+    def get_beacon(self, peer_id: str) -> bytes:
         return bytes([BEACON, *self.data])
 
     def receive_payload(self, peer_id: str, payload: bytes, time: float) -> None:

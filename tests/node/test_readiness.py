@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from sheafmesh.node import checkpoint
 from sheafmesh.node.readiness import READINESS
 from sheafmesh.storage.types import Commit
-from tests.sync.log.support import create_line, cut_link
+from tests.sync.log.support import UNLIMITED_SAMPLE_COUNT, create_line, cut_link
 
 STEP_ROUNDS = 0.05
 HOUR_SECONDS = 3600
@@ -76,7 +76,7 @@ def block_downloads(simulation):
 
 
 def test_outdated_node_that_cannot_finish_its_catch_up_serves_its_own_encoders_at_the_bound():
-    simulation = create_line(["radar"] * 2)
+    simulation = create_line(["radar"] * 2, sample_count=UNLIMITED_SAMPLE_COUNT)  # No entry is empty.
     simulation.run_until(10)
     host = simulation.hosts[1]
     host.kill_process()
@@ -134,6 +134,8 @@ def test_wiped_sequencer_waits_for_a_holder_that_has_not_elected_another(downtim
 
 def test_wiped_holder_is_not_in_sync_with_a_neighbour_that_lacks_its_sensor():
     simulation = create_line(["radar", "camera", "radar"])
+    simulation.run_until(10)
+    simulation.hosts[1].restart_process()  # Otherwise its cache would restore the whole log.
     simulation.run_until(20)
     simulation.hosts[0].kill_process()
     (host,) = wipe_hosts(simulation, [2])
@@ -224,12 +226,13 @@ def test_wiped_node_with_a_wrong_clock_reports_only_its_neighbours_round(clock_o
     simulation = create_line(["radar"] * 2)
     simulation.run_until(20 + phase)
     simulation.hosts[1].clock_offset_seconds = clock_offset_seconds
+    last_index = max(map(get_entry_index, simulation.hosts.values()))
     (host,) = wipe_hosts(simulation, [1])
     while host.node.served is None:
         assert simulation.time < 30
         assert host.get_status().round in (None, int(simulation.time) - 1, int(simulation.time))
         simulation.run_until(simulation.time + STEP_ROUNDS)
-    assert get_entry_index(host) >= 20
+    assert get_entry_index(host) >= last_index >= 19
 
 
 @pytest.mark.parametrize(("cut_rounds", "is_interrupted"), [(2, True), (8, False)])

@@ -1,7 +1,7 @@
 """Priority queues, the byte budget and pacing for all outgoing frames."""
 
 from collections import deque
-from collections.abc import Callable, Hashable, Sequence
+from collections.abc import Callable, Sequence
 from math import inf
 from typing import NamedTuple
 
@@ -10,12 +10,10 @@ from sheafmesh.mesh.budget import BudgetWindow, Priority
 
 # How far the sender may run ahead of the uplink. A short backlog lets urgent frames overtake bulk ones.
 _MAX_BACKLOG_ROUNDS = 0.003
-# Bulk traffic is spread over the round, so that it cannot take the bytes that the next entries need in one burst.
-_BULK_BUDGET_SHARE = 0.75
 # A projection shares the next datagram to its peer, and takes one of its own only this shortly before it expires.
 _SHEAF_LEAD_ROUNDS = 0.1
 # Projections are withheld for this long after bulk traffic, to leave the budget to catch-up.
-_SHEAF_HOLD_ROUNDS = 0.2
+_SHEAF_HOLD_ROUNDS = 0.25
 _COALESCE_SEARCH_LENGTH = 24
 _PRIORITIES = tuple(Priority)
 
@@ -27,7 +25,6 @@ class Item(NamedTuple):
     frames: Sequence[wire.Frame]
     expiry: float
     has_introduction: bool = False
-    tag: Hashable = None
 
     @property
     def byte_count(self) -> int:
@@ -57,11 +54,10 @@ class Outbox:
         self._queued_bytes = [0] * len(Priority)
         self._max_queued_bytes = 2 * budget_bytes
         self._uplink_seconds_per_byte = 8 / (1000 * uplink_kbps)
-        self._bulk_seconds_per_byte = round_seconds / (_BULK_BUDGET_SHARE * budget_bytes)
         self._max_backlog_seconds = _MAX_BACKLOG_ROUNDS * round_seconds
         self._round_seconds = round_seconds
         self._uplink_ready_at = -inf
-        self._bulk_ready_at = -inf
+        self._sheaf_hold_end = -inf
         self.timer = inf
 
     def enqueue_item(self, item: Item, priority: Priority) -> None:
@@ -72,13 +68,15 @@ class Outbox:
         self._queues[priority].append(item)
         self._queued_bytes[priority] += item.byte_count
 
-    def cancel_items(self, priority: Priority, peer_id: str, tag: Hashable) -> None:
-        """Remove a peer's queued items that have this `tag`."""
-        queue = self._queues[priority]
-        for index in reversed(
-            [index for index, item in enumerate(queue) if (item.peer_id, item.tag) == (peer_id, tag)]
-        ):
-            self._remove_item(priority, index)
+    def get_send_time(self, priority: Priority, payload_bytes: int, now: float) -> float:
+        """Return when the budget and the uplink let a further payload leave, behind the more urgent frames."""
+        self.window.advance_time(now)
+        queued_bytes = sum(self._queued_bytes[: priority + 1])
+        uplink_ready_at = max(self._uplink_ready_at, now - self._max_backlog_seconds)
+        return max(
+            uplink_ready_at + queued_bytes * self._uplink_seconds_per_byte,
+            self.window.get_release_time(priority, self._overhead_bytes + queued_bytes + payload_bytes),
+        )
 
     def get_free_bytes(self, priority: Priority, now: float) -> int:
         """Return how much `priority` can send now, after all that is queued with at least that priority."""
@@ -102,9 +100,11 @@ class Outbox:
                 if ready_at > now:
                     self.timer = min(self.timer, ready_at, queue[0].expiry)
                     break
+                sheaf_bytes = self._queued_bytes[Priority.SHEAF]
                 datagram = seal_frames(*self._take_frames(priority, now))
                 if datagram is not None:
-                    self._charge_datagram(priority, self._network_header_bytes + len(datagram[0]), now)
+                    sheaf_bytes -= self._queued_bytes[Priority.SHEAF]
+                    self._charge_datagram(priority, self._network_header_bytes + len(datagram[0]), sheaf_bytes, now)
                     datagrams.append(datagram)
         return datagrams
 
@@ -115,17 +115,14 @@ class Outbox:
             self.window.get_release_time(priority, self._overhead_bytes + item.byte_count),
         )
         if priority is Priority.SHEAF:
-            return max(ready_at, self._get_sheaf_hold_end(), item.expiry - _SHEAF_LEAD_ROUNDS * self._round_seconds)
-        return max(ready_at, self._bulk_ready_at) if priority is Priority.BULK else ready_at
-
-    def _get_sheaf_hold_end(self) -> float:
-        return self._bulk_ready_at + _SHEAF_HOLD_ROUNDS * self._round_seconds
+            return max(ready_at, self._sheaf_hold_end, item.expiry - _SHEAF_LEAD_ROUNDS * self._round_seconds)
+        return ready_at
 
     def _take_frames(self, priority: Priority, now: float) -> tuple[str, list[wire.Frame], bool]:
         """Remove the first item, and the later ones and the projections for the same peer that fit in its datagram."""
         first = self._remove_item(priority, 0)
         frames, byte_count = list(first.frames), self._overhead_bytes + first.byte_count
-        for source in (priority, Priority.SHEAF) if now >= self._get_sheaf_hold_end() else (priority,):
+        for source in (priority, Priority.SHEAF) if now >= self._sheaf_hold_end else (priority,):
             limit_bytes = min(self._network_header_bytes + wire.MAX_DATAGRAM_BYTES, self.window.get_free_bytes(source))
             queue, index = self._queues[source], 0
             while index < min(len(queue), _COALESCE_SEARCH_LENGTH):
@@ -144,10 +141,12 @@ class Outbox:
         self._queued_bytes[priority] -= item.byte_count
         return item
 
-    def _charge_datagram(self, priority: Priority, byte_count: int, now: float) -> None:
-        self.window.charge_bytes(byte_count)
+    def _charge_datagram(self, priority: Priority, byte_count: int, sheaf_bytes: int, now: float) -> None:
+        self.window.charge_bytes(byte_count - sheaf_bytes, priority)
+        if sheaf_bytes:
+            self.window.charge_bytes(sheaf_bytes, Priority.SHEAF)
         self.sent_bytes += byte_count
         backlog_start = max(self._uplink_ready_at, now - self._max_backlog_seconds)
         self._uplink_ready_at = backlog_start + byte_count * self._uplink_seconds_per_byte
         if priority is Priority.BULK:
-            self._bulk_ready_at = now + byte_count * self._bulk_seconds_per_byte
+            self._sheaf_hold_end = now + _SHEAF_HOLD_ROUNDS * self._round_seconds

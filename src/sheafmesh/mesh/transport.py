@@ -2,7 +2,7 @@
 
 import logging
 from collections import Counter
-from collections.abc import Hashable, Sequence
+from collections.abc import Callable, Sequence
 from itertools import count
 from math import floor
 
@@ -64,15 +64,13 @@ class Transport:
             self._extra_hello_counts[peer_id] += 1
             self._requested_hellos[peer_id] = has_introduction or self._requested_hellos.get(peer_id, False)
 
-    def send_frame(
-        self, peer_id: str, frame: wire.Frame, priority: Priority, expiry_time: float, now: float, tag: Hashable = None
-    ) -> None:
+    def send_frame(self, peer_id: str, frame: wire.Frame, priority: Priority, expiry_time: float, now: float) -> None:
         """Queue a frame for one unreliable delivery before mesh time `expiry_time`."""
         if len(frame[1]) > wire.MAX_PAYLOAD_BYTES + wire.SHEAF_ROUND_BYTES:
             raise ValueError(f"a payload of {len(frame[1])} bytes exceeds {wire.MAX_PAYLOAD_BYTES}")
         link = self.link_table.links.get(peer_id)
         if link is not None and link.keys is not None and self.is_exchanging(now):
-            self.outbox.enqueue_item(Item(peer_id, (frame,), self._clock.get_seconds(expiry_time), tag=tag), priority)
+            self.outbox.enqueue_item(Item(peer_id, (frame,), self._clock.get_seconds(expiry_time)), priority)
 
     def receive_frames(
         self, data: bytes, now: float, source_address: str | None = None
@@ -108,8 +106,8 @@ class Transport:
         """Return whether `queue_hellos` must be called."""
         return now >= self._hello_at or bool(self._requested_hellos)
 
-    def queue_hellos(self, beacon: bytes, report: bytes, now: float) -> None:
-        """Queue the hellos that are due, with the encoder engine's `beacon` and the readiness `report`.
+    def queue_hellos(self, get_beacon: Callable[[str], bytes], report: bytes, now: float) -> None:
+        """Queue the hellos that are due, with the encoder engine's beacon and the readiness `report`.
 
         The report goes only to a peer that this node hears, since catch-up needs both directions of a link.
         """
@@ -130,7 +128,7 @@ class Transport:
             link = self.link_table.links.get(peer_id)
             if link is not None:
                 payloads = {
-                    wire.FrameType.SYNC: beacon,
+                    wire.FrameType.SYNC: get_beacon(peer_id),
                     wire.FrameType.READINESS: report if self.link_table.is_up(link, now) else b"",
                     wire.FrameType.REVOCATION: self.revocations.digest_payload,
                 }

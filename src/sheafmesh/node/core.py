@@ -231,7 +231,7 @@ class Node:
         """Return datagrams and their addresses. After sending them, call again with a new `now`."""
         if self._transport.has_hellos_due(now):
             self._advance_time(now)
-            self._transport.queue_hellos(self._engine.get_beacon(), self._encode_report(now), now)
+            self._transport.queue_hellos(self._engine.get_beacon, self._encode_report(now), now)
         return self._transport.take_datagrams(now)
 
     def take_job(self, now: float) -> Callable[[], JobResult] | None:

@@ -1,7 +1,7 @@
 """Routes frames between the transport and its two consumers, the encoder engine and the sheaf."""
 
 from collections import Counter
-from collections.abc import Hashable, Mapping
+from collections.abc import Mapping
 from math import floor
 
 from sheafmesh.mesh.budget import Priority
@@ -36,13 +36,15 @@ class Exchange:
     def get_live_peers(self) -> list[str]:
         return self._transport.get_live_peers(self.now)
 
-    def send_payload(
-        self, peer_id: str, payload: bytes, priority: Priority, expiry_time: float, tag: Hashable = None
-    ) -> None:
-        self._transport.send_frame(peer_id, (FrameType.SYNC, payload), priority, expiry_time, self.now, tag)
+    def send_payload(self, peer_id: str, payload: bytes, priority: Priority, expiry_time: float) -> None:
+        self._transport.send_frame(peer_id, (FrameType.SYNC, payload), priority, expiry_time, self.now)
 
-    def cancel_payloads(self, peer_id: str, tag: Hashable) -> None:
-        self._transport.outbox.cancel_items(Priority.BULK, peer_id, tag)
+    def get_send_time(self, priority: Priority, payload_bytes: int) -> float:
+        return self._clock.get_time(self._transport.outbox.get_send_time(priority, payload_bytes, self.now))
+
+    def get_used_bytes(self, priority: Priority) -> int:
+        self._transport.outbox.window.advance_time(self.now)
+        return self._transport.outbox.window.used_bytes_by_priority[priority]
 
     def get_free_bytes(self, priority: Priority) -> int:
         return self._transport.outbox.get_free_bytes(priority, self.now)

@@ -1,6 +1,6 @@
 """The interface between a node and its encoder agreement engine."""
 
-from collections.abc import Callable, Hashable, Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from typing import Protocol
 
@@ -21,13 +21,14 @@ class SyncPort(Protocol):
     def get_live_peers(self) -> list[str]:
         """Return the peers that were heard in the last few rounds and that know this incarnation."""
 
-    def send_payload(
-        self, peer_id: str, payload: bytes, priority: Priority, expiry_time: float, tag: Hashable = None
-    ) -> None:
+    def send_payload(self, peer_id: str, payload: bytes, priority: Priority, expiry_time: float) -> None:
         """Queue at most `MAX_PAYLOAD_BYTES` for one unreliable delivery; drop it if still queued at `expiry_time`."""
 
-    def cancel_payloads(self, peer_id: str, tag: Hashable) -> None:
-        """Drop the bulk payloads with this `tag` that are still queued for a peer."""
+    def get_send_time(self, priority: Priority, payload_bytes: int) -> float:
+        """Return when the budget and the uplink let a further payload leave. It is infinite if that is not known."""
+
+    def get_used_bytes(self, priority: Priority) -> int:
+        """Return what the node has sent with `priority` during the last round's length."""
 
     def get_free_bytes(self, priority: Priority) -> int:
         """Return how much of the budget `priority` can use now, after what is already queued ahead of it."""
@@ -89,8 +90,8 @@ class SyncEngine(Protocol):
     def get_minimum_budget_bytes(layouts: Mapping[str, EncoderLayout]) -> int:
         """Return the bytes per round that a relay of every encoder needs."""
 
-    def get_beacon(self) -> bytes:
-        """Return the state that accompanies each round's hello to every peer; it is empty or a valid payload."""
+    def get_beacon(self, peer_id: str) -> bytes:
+        """Return the state that accompanies each round's hello to a peer; it is empty or a valid payload."""
 
     def receive_payload(self, peer_id: str, payload: bytes, time: float) -> None:
         """Process a payload or a beacon. Raise `ValueError`, with no state changed, to refuse it."""

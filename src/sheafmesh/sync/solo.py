@@ -36,7 +36,7 @@ class SoloEngine:
     def get_minimum_budget_bytes(layouts: Mapping[str, EncoderLayout]) -> int:
         return 0
 
-    def get_beacon(self) -> bytes:
+    def get_beacon(self, peer_id: str) -> bytes:
         return b""
 
     def receive_payload(self, peer_id: str, payload: bytes, time: float) -> None:

@@ -72,7 +72,7 @@ class FakeMesh:
                 engine.finish_training((updates or {}).get(node_id, {}), self.round + 0.1)
             for node_id, engine in self.engines.items():
                 for peer_id in self.graph[node_id]:
-                    self.ports[node_id].send_payload(peer_id, engine.get_beacon())
+                    self.ports[node_id].send_payload(peer_id, engine.get_beacon(peer_id))
             self.deliver_payloads(self.round + 0.5)
             while (time := min(engine.get_timer() for engine in self.engines.values())) < self.round + 1:
                 for engine in self.engines.values():

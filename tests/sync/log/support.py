@@ -40,5 +40,10 @@ def is_agreed(simulation, sensor="camera"):
     return len(weights) == len({status.sequencer for status in statuses.values()}) == 1
 
 
+def get_relay(simulation, index, sensor="camera"):
+    node = simulation.hosts[index].node
+    return node._engine._relays_by_id[node._engine._empty_context.log_ids[sensor]]
+
+
 def cut_link(simulation, first, second):
     simulation.blocked_links |= {(first, second), (second, first)}

@@ -7,14 +7,17 @@ from hypothesis import strategies as st
 from sheafmesh.mesh.budget import Priority
 from sheafmesh.node.definition import compute_encoder_digests, get_log_ids
 from sheafmesh.sync.log import holder
+from sheafmesh.sync.log.entry import Kind
 from sheafmesh.sync.log.messages import (
+    Advertisement,
     Announcement,
     Chunk,
-    Kind,
     Offer,
     Rejection,
     Request,
+    Span,
     SubtreeStatistics,
+    SumRequest,
     encode_messages,
 )
 from tests.sync.log.support import UNLIMITED_SAMPLE_COUNT, create_line, get_encoder_statuses, is_agreed, run_round
@@ -24,11 +27,13 @@ LOG_ID = get_log_ids(compute_encoder_digests(create_line(["camera"] * 3).deploym
 VALID_PAYLOADS = [
     encode_messages([message])
     for message in (
-        Announcement(LOG_ID, NAME, 0, 0, 0, 0, 0, 0, 0),
-        Request(LOG_ID, (Kind.SNAPSHOT, NAME), None, 0, 15, 1, False, 400, 1500),
-        Chunk(LOG_ID, (Kind.ENTRY, NAME), 0, 0, 1, 1, b"data"),
-        Offer(LOG_ID, NAME, 5, 0, NAME, 1, False, SubtreeStatistics()),
-        Rejection(LOG_ID, NAME),
+        Announcement(LOG_ID, 7, 1, 0, 0, 0, 0, 0, 0, 0),
+        Request(LOG_ID, (Span((Kind.SNAPSHOT, 7, 4), 1, 2, 5), Span((Kind.ENTRY, 7, 5), 8)), 1),
+        Chunk(LOG_ID, (Kind.ENTRY, 7, 5), 0, 0, 1, 1, b"data"),
+        Advertisement(LOG_ID, (Kind.SNAPSHOT, 7, 4), 0, 3),
+        Offer(LOG_ID, 7, 5, 0, NAME, 1, False, SubtreeStatistics()),
+        SumRequest(LOG_ID, Span((Kind.SUM, 7, 5))),
+        Rejection(LOG_ID, 7),
     )
 ]
 

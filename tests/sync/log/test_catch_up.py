@@ -1,96 +1,152 @@
 import dataclasses
-from collections import Counter
 
-from sheafmesh.sync.log import builder, store, transfer
-from sheafmesh.sync.log.channel import Channel
-from sheafmesh.sync.log.entry import GENESIS, Entry, EntryFields
-from sheafmesh.sync.log.messages import (
-    Advertisement,
-    Cancellation,
-    Chunk,
-    Kind,
-    Probe,
-    Request,
-    decode_messages,
-)
+import pytest
+
+from sheafmesh.sync.log import builder, store
+from sheafmesh.sync.log.blob import Blob
+from sheafmesh.sync.log.catchup import CatchUp
+from sheafmesh.sync.log.chain import Chain
+from sheafmesh.sync.log.entry import GENESIS, Entry, EntryFields, Kind
+from sheafmesh.sync.log.messages import Advertisement, Chunk, Request, create_spans, expand_spans
 from sheafmesh.sync.log.parameters import CATCH_UP
+from sheafmesh.sync.lowrank import FactorCodec
 from tests.sync.log.support import (
     UNLIMITED_SAMPLE_COUNT,
     count_events,
     create_line,
     cut_link,
     get_encoder_statuses,
+    get_relay,
     is_agreed,
     run_round,
 )
 
-KEY = (Kind.SNAPSHOT, bytes(8))
+
+def create_entries(count, snapshot_indices=(), term_nonce=1):
+    """Return genesis and one term's entries, of which 9 are as large as a snapshot of `create_store`."""
+    entries = [GENESIS]
+    for index in range(1, count + 1):
+        fields = EntryFields(
+            index=index,
+            origin=0,
+            parent=entries[-1].hash,
+            term=1,
+            term_start_index=1,
+            term_nonce=term_nonce,
+            support=index,
+            snapshot_index=max((other for other in snapshot_indices if other <= index), default=0),
+            next_factor_bytes=850,
+        )
+        entries.append(Entry.create(fields))
+    return entries
 
 
-class RecordingPort:
-    def __init__(self, free_bytes):
-        self.free_bytes = free_bytes
-        self.sent = []
-
-    def get_live_peers(self):
-        return ["parent", "sibling"]
-
-    def get_free_bytes(self, priority):
-        return self.free_bytes
-
-    def send_payload(self, peer_id, payload, *_):
-        self.sent += [(peer_id, message) for message in decode_messages(payload)]
+def create_store(*entries):
+    object_store = store.ObjectStore(FactorCodec(((100, 200),)))
+    for entry in entries:
+        object_store.add_entry(entry)
+    return object_store
 
 
-def start_download(free_bytes):
-    port = RecordingPort(free_bytes)
-    transfers = transfer.CatchUpTransfers(0, Channel(port, 32_000))
-    transfers.start_download(KEY, lambda: ["parent"], 3.0, 0.0)
-    transfers.send_requests(0.0)
-    transfers.receive_chunk("parent", Chunk(0, KEY, 7, 0, 20, 1, b"chunk"), 0.01)
-    return port, transfers
+def create_chunks(key, data):
+    blob = Blob.split_data(data)
+    return [Chunk(0, key, blob.checksum, index, blob.chunk_count, 0, part) for index, part in blob.chunks.items()]
 
 
-def test_only_a_node_with_spare_budget_advertises_its_chunks():
-    assert start_download(20_000)[0].sent[1:] == [("sibling", Advertisement(0, KEY, 0, 0))]
-    assert start_download(1_000)[0].sent[1:] == []
+def test_spans_name_the_same_chunks_as_their_masks():
+    masks = {(Kind.SNAPSHOT, 7, 8): ~0b1011 << 300, **{(Kind.ENTRY, 7, index): -1 for index in (8, 9, 10, 12)}}
+    assert len(create_spans(masks)) == 3
+    assert expand_spans(create_spans(masks)) == masks
 
 
-def test_download_moves_to_a_neighbour_that_advertises_its_next_chunk():
-    port, transfers = start_download(0)
-    port.sent.clear()
-    transfers.receive_advertisement("sibling", Advertisement(0, KEY, 0, 0), 0.02)
-    assert port.sent == []
-    transfers.receive_advertisement("sibling", Advertisement(0, KEY, 0, 4), 0.03)
-    cancellation, (source, request) = port.sent
-    assert cancellation == ("parent", Cancellation(0, KEY))
-    assert (source, type(request), request.first_index) == ("sibling", Request, 1)
+def test_repeated_term_of_a_restored_sequencer_has_other_keys():
+    assert create_entries(1, term_nonce=1)[1].key != create_entries(1, term_nonce=2)[1].key
 
 
-def test_position_name_is_shared_within_a_term_only():
-    first = Entry.create(EntryFields(index=4, term=2, sequencer="a"))
-    later = Entry.create(EntryFields(index=9, term=2, sequencer="a"))
-    other = Entry.create(EntryFields(index=9, term=2, sequencer="b"))
-    assert later.compute_index_name(4) in first.names
-    assert other.compute_index_name(4) not in (*first.names, *GENESIS.names)
+@pytest.mark.parametrize(("tip_index", "first_index", "has_snapshot"), [(25, 26, False), (10, 28, True)])
+def test_holder_fetches_the_smaller_of_replay_and_snapshot(tip_index, first_index, has_snapshot):
+    entries = create_entries(30, snapshot_indices=(28,))
+    keys = CatchUp(Chain(tuple(entries[: tip_index + 1])), create_store(entries[30])).follow_head(entries[30], 0)
+    assert sorted(key for key in keys if key[0] is Kind.ENTRY) == [entry.key for entry in entries[first_index:30]]
+    assert ((Kind.SNAPSHOT, entries[28].term_id, 28) in keys) == has_snapshot
 
 
-def test_missed_entries_are_requested_together(monkeypatch):
+def test_chain_advances_from_a_snapshot_up_to_the_first_gap():
+    entries = create_entries(30, snapshot_indices=(26,))
+    object_store = create_store(*entries[26:28], *entries[29:])
+    object_store.add_snapshot((Kind.SNAPSHOT, entries[26].term_id, 26), b"weights")
+    catch_up = CatchUp(Chain(), object_store)
+    assert catch_up.follow_head(entries[30], 0) == [entries[28].key]
+    assert (catch_up.chain.entries, catch_up.chain.snapshot) == (tuple(entries[26:28]), b"weights")
+
+
+def test_loser_keeps_its_own_branch_until_the_winners_entries_exceed_it():
+    own_entries, entries = create_entries(5, term_nonce=2), create_entries(8)
+    catch_up = CatchUp(Chain(tuple(own_entries)), create_store(*entries[1:4], entries[8]))
+    catch_up.follow_head(entries[8], 0)
+    assert catch_up.chain.tip == own_entries[5]
+
+
+def test_other_encoding_of_a_snapshot_is_taken_only_after_a_stall():
+    object_store, key = create_store(), (Kind.SNAPSHOT, 7, 8)
+    assert object_store.add_chunk(create_chunks(key, bytes(3000))[0], 0.0)
+    other_chunks = create_chunks(key, b"x" * 3000)
+    assert object_store.add_chunk(other_chunks[1], 0.1) is None
+    blobs = [object_store.add_chunk(chunk, 5.0) for chunk in other_chunks]
+    assert blobs[-1].join_chunks() == b"x" * 3000
+
+
+def get_far_end(simulation):
+    """Return the end of a line that is further from the sequencer, and its neighbour."""
+    last_index = len(simulation.hosts) - 1
+    end_index = max((0, last_index), key=lambda index: get_encoder_statuses(simulation)[index].depth)
+    return end_index, 1 if end_index == 0 else last_index - 1
+
+
+def test_missed_entries_are_requested_together(sent_messages):
     simulation = create_line(["camera"] * 9)
     run_round(simulation, 10)
-    end_index = max((0, 8), key=lambda index: get_encoder_statuses(simulation)[index].depth)
-    cut_link(simulation, end_index, 1 if end_index == 0 else 7)
-    run_round(simulation, 13)
-    request_counts, send = Counter(), Channel.send_message
-
-    def count_request(channel, peer_id, message, *arguments):
-        request_counts[simulation.time] += isinstance(message, Request) and message.lifetime > 0
-        send(channel, peer_id, message, *arguments)
-
-    monkeypatch.setattr(Channel, "send_message", count_request)
+    cut_link(simulation, *get_far_end(simulation))
+    run_round(simulation, 14)
+    sent_messages.clear()
     simulation.blocked_links.clear()
-    run_round(simulation, 16)
-    assert max(request_counts.values()) >= 3
+    run_round(simulation, 17)
+    assert max(len(expand_spans(message.spans)) for _, message in sent_messages if isinstance(message, Request)) >= 3
+    assert is_agreed(simulation)
+
+
+def test_backlog_moves_to_a_neighbour_that_advertises_its_next_chunk(sent_messages):
+    simulation = create_line(["camera"] * 3)
+    run_round(simulation, 10)
+    end_index, _ = get_far_end(simulation)
+    downloader, key, time = get_relay(simulation, end_index).downloader, (Kind.SNAPSHOT, 7, 8), simulation.time
+    downloader.own_keys, downloader.timer = [key], time
+    downloader.send_requests(time)
+    sent_messages.clear()
+    for first_index in (1, 0):
+        assert not sent_messages
+        downloader.receive_advertisement("sibling", Advertisement(0, key, first_index, 4), time + 0.03)
+        downloader.send_requests(time + 0.03)
+    requests = {peer_id: expand_spans(request.spans) for peer_id, request in sent_messages}
+    assert requests == {"sibling": {key: -1}, simulation.hosts[1].id: {}}
+
+
+def test_link_that_is_down_toward_the_holder_wastes_one_credit(sent_messages):
+    simulation = create_line(["camera"] * 2, parameter_count=100_000)
+    run_round(simulation, 12)
+    end_index, parent_index = get_far_end(simulation)
+    end_id = simulation.hosts[end_index].id
+    simulation.hosts[end_index].replace_disk()
+    simulation.hosts[end_index].start_process()
+    while not (simulation.time > 14 and get_relay(simulation, end_index).downloader.own_keys):
+        simulation.run_until(simulation.time + 0.002)
+    simulation.blocked_links.add((parent_index, end_index))
+    sent_messages.clear()
+    simulation.run_until(simulation.time + 3)
+    chunks = [message for peer_id, message in sent_messages if peer_id == end_id and isinstance(message, Chunk)]
+    assert sum(len(chunk.data) for chunk in chunks) < 2.5 * CATCH_UP.credit_fraction * 32_000
+    simulation.blocked_links.clear()
+    run_round(simulation, 26)
     assert is_agreed(simulation)
 
 
@@ -128,15 +184,3 @@ def test_losing_side_replays_the_winner_although_both_took_snapshots(monkeypatch
     run_round(simulation, 36)
     assert count_events(simulation, "snapshot_downloads") == 0
     assert is_agreed(simulation)
-
-
-def test_silent_source_is_probed_until_it_is_heard_again():
-    port = RecordingPort(20_000)
-    channel = Channel(port, 32_000)
-    transfers = transfer.CatchUpTransfers(0, channel)
-    transfers.start_download(KEY, lambda: ["parent"], 9.0, 0.0)
-    for time in (0.0, 0.5, 1.0):
-        transfers.send_requests(time)
-    channel.record_reception("parent", 1.4)
-    transfers.send_requests(1.5)
-    assert [type(message) for _, message in port.sent] == [Request, Probe, Probe, Request]

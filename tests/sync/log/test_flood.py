@@ -1,31 +1,30 @@
 import dataclasses
-from collections import Counter
 
 import pytest
 
-from sheafmesh.sync.log import subscription
-from sheafmesh.sync.log.channel import Channel
-from sheafmesh.sync.log.messages import Chunk, Kind, Request
-from tests.sync.log.support import create_line, cut_link, get_encoder_statuses, run_round
-
-
-@pytest.fixture
-def entry_message_counts(monkeypatch):
-    """The number of requests and chunks that all nodes send for entries, by message type."""
-    counts, send_message = Counter(), Channel.send_message
-
-    def count_message(channel, peer_id, message, *arguments):
-        if isinstance(message, Request | Chunk) and message.key[0] is Kind.ENTRY:
-            counts[type(message)] += 1
-        send_message(channel, peer_id, message, *arguments)
-
-    monkeypatch.setattr(Channel, "send_message", count_message)
-    return counts
+from sheafmesh.sync.log import download
+from sheafmesh.sync.log.entry import Kind
+from sheafmesh.sync.log.messages import Chunk, Request
+from tests.sync.log.support import (
+    UNLIMITED_SAMPLE_COUNT,
+    create_line,
+    cut_link,
+    get_encoder_statuses,
+    get_relay,
+    is_agreed,
+    run_round,
+)
 
 
 @pytest.fixture
 def push_at_any_depth(monkeypatch):
-    monkeypatch.setattr(subscription, "FLOOD", dataclasses.replace(subscription.FLOOD, min_push_path_delay_rounds=0))
+    monkeypatch.setattr(download, "FLOOD", dataclasses.replace(download.FLOOD, min_push_path_delay_rounds=0))
+
+
+def list_entry_receivers(sent_messages):
+    """Return the receiver of each copy of an entry."""
+    chunks = [(peer_id, message) for peer_id, message in sent_messages if isinstance(message, Chunk)]
+    return [peer_id for peer_id, chunk in chunks if chunk.key[0] is Kind.ENTRY and chunk.chunk_index == 0]
 
 
 def get_head_indices(simulation):
@@ -33,14 +32,14 @@ def get_head_indices(simulation):
 
 
 @pytest.mark.parametrize(("round_seconds", "request_count"), [(10, 3 * 11), (0.8, 0)])
-def test_only_a_deep_mesh_pushes_and_each_node_gets_one_copy(entry_message_counts, round_seconds, request_count):
+def test_only_a_deep_mesh_pushes_and_each_node_gets_one_copy(sent_messages, round_seconds, request_count):
     simulation = create_line(["camera"] * 12, round_seconds=round_seconds)
     run_round(simulation, 20)
-    entry_message_counts.clear()
+    sent_messages.clear()
     run_round(simulation, 23)
-    assert entry_message_counts[Request] == request_count
+    assert sum(isinstance(message, Request) and message.attempt > 0 for _, message in sent_messages) == request_count
     assert len(set(get_head_indices(simulation))) == 1
-    assert entry_message_counts[Chunk] == 3 * 11
+    assert len(list_entry_receivers(sent_messages)) == 3 * 11
 
 
 def test_entry_goes_around_a_failed_link_early_in_its_round(push_at_any_depth):
@@ -61,3 +60,38 @@ def test_entries_cross_a_link_whose_return_direction_is_down(push_at_any_depth):
     simulation.blocked_links.add((end_index, 1 if end_index == 0 else 5))
     run_round(simulation, 17)
     assert len(set(get_head_indices(simulation))) == 1
+
+
+def test_entry_is_not_sent_to_a_subtree_without_a_holder(sent_messages):
+    simulation = create_line(["camera", "radar", "camera", "radar", "radar", "radar"])
+    run_round(simulation, 12)
+    sent_messages.clear()
+    run_round(simulation, 15)
+    log_id = get_relay(simulation, 0).flood.create_announcement().modality
+    receivers = list_entry_receivers([item for item in sent_messages if item[1].modality == log_id])
+    assert len(receivers) == 3 * 2
+    assert not {simulation.hosts[index].id for index in (3, 4, 5)} & set(receivers)
+    assert is_agreed(simulation)
+
+
+def test_entries_are_pushed_through_relays_after_one_was_late():
+    simulation = create_line(["camera", "camera", "camera", "radar", "camera"])
+    run_round(simulation, 12)
+    assert get_encoder_statuses(simulation)[4].depth > 1
+    cut_link(simulation, 3, 4)
+    run_round(simulation, 14)
+    simulation.blocked_links.clear()
+    run_round(simulation, 16)
+    simulation.blocked_links.add((4, 3))
+    run_round(simulation, 20)
+    assert len({status.entry_hash for status in get_encoder_statuses(simulation).values()}) == 1
+
+
+@pytest.mark.parametrize(("topology", "min_bytes", "max_bytes"), [("line", 1600, 2000), ("star", 200, 1200)])
+def test_entry_size_follows_what_the_mesh_carries(topology, min_bytes, max_bytes):
+    sensor_sets = ["camera+lidar+radar+position"] * 7
+    simulation = create_line(sensor_sets, topology, UNLIMITED_SAMPLE_COUNT, parameter_count=24_000)
+    run_round(simulation, 16)
+    assert min_bytes <= get_relay(simulation, 0).state.position.head.fields.next_factor_bytes <= max_bytes
+    indices = [status.entry_index for status in get_encoder_statuses(simulation).values()]
+    assert max(indices) - min(indices) <= 3

@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 
-from sheafmesh.sync.log import builder, candidate, chain, entry, probe
+from sheafmesh.sync.log import builder, candidate, chain, entry
 from sheafmesh.sync.log.entry import GENESIS, Entry, EntryFields
 from sheafmesh.sync.outer import Replica
 from tests.sync.log.support import (
@@ -216,16 +216,14 @@ def test_lost_announcement_on_a_line_is_repaired_before_the_next_hello():
     assert statuses[other_index].entry_index == statuses[sequencer_index].entry_index
 
 
-@pytest.mark.parametrize(("max_holder_count", "index_count"), [(16, 1), (0, 2)])
-def test_node_with_several_peers_probes_for_a_late_entry_in_a_small_fleet(monkeypatch, max_holder_count, index_count):
-    monkeypatch.setattr(probe, "FLOOD", dataclasses.replace(probe.FLOOD, max_small_fleet_holder_count=max_holder_count))
+def test_node_with_several_peers_polls_for_a_late_entry():
     simulation = create_line(["radar", "camera", "camera", "radar"])
     run_round(simulation, 12)
     cut_link(simulation, 1, 2)
     simulation.run_until(13.01)
     simulation.blocked_links.clear()
     simulation.run_until(13.25)
-    assert len({status.entry_index for status in get_encoder_statuses(simulation).values()}) == index_count
+    assert len({status.entry_index for status in get_encoder_statuses(simulation).values()}) == 1
 
 
 def test_holder_that_missed_one_entry_serves_the_next_in_its_round():

@@ -45,7 +45,7 @@ class GossipEngine:
         sizes = (power.list_mean_factor_bytes(layout)[0] for layout in layouts.values())
         return math.ceil(2 * sum(map(compute_wire_bytes, sizes)))
 
-    def get_beacon(self) -> bytes:
+    def get_beacon(self, peer_id: str) -> bytes:
         return self._router.get_beacon()
 
     def receive_payload(self, peer_id: str, payload: bytes, time: float) -> None:

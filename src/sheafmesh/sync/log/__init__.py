@@ -2,5 +2,6 @@
 
 A round is one run of the echo algorithm per sensor. `state` has the node's role and every transition, and `parameters`
 every tuning value. A `Relay` composes `flood`, which spreads the new entry, `echo`, which returns the sums, and
-`transfer`, which moves every object. A `Holder` adds `follower`, `weights`, `contributor` and `sequencer`.
+`download` and `upload`, which move entries and snapshots. A `Holder` adds `catchup`, `weights`, `contributor` and
+`sequencer`.
 """

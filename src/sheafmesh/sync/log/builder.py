@@ -88,6 +88,7 @@ class EntryBuilder:
             mean_path_delay=mean_path_delay,
             mean_lag=mean_lag,
             factor=factor,
+            term_nonce=self._generator.getrandbits(32) if is_new_term else parent.term_nonce,
         )
         return Entry.create(fields)
 
@@ -111,7 +112,7 @@ class EntryBuilder:
     def _choose_factor_bytes(
         self, parent: EntryFields, progress: Progress, statistics: SubtreeStatistics, max_rate: float
     ) -> int:
-        """Shrink entries quickly while relays are overloaded or many holders lag, and grow them slowly.
+        """Shrink entries quickly while relays are overloaded, many holders lag or paths are long, and grow them slowly.
 
         Entries return to their full size when the rate schedule moves back.
         """
@@ -119,15 +120,14 @@ class EntryBuilder:
         is_early = progress.step_count < ENTRIES.full_size_step_count
         is_restart = is_early and progress.step_count < parent.progress.step_count
         factor_bytes = max_bytes if is_restart else min(parent.next_factor_bytes or max_bytes, max_bytes)
-        is_overloaded = statistics.overloaded_count > ENTRIES.max_overloaded_fraction * statistics.holder_count
-        is_lagging = not is_early and statistics.lagging_count > ENTRIES.max_lagging_fraction * statistics.holder_count
-        if is_overloaded:
-            factor_bytes *= ENTRIES.overload_shrink_factor
-        if is_lagging or max_rate < ENTRIES.min_full_size_rate:
-            min_bytes = max(ENTRIES.catch_up_factor_fraction * max_bytes, ENTRIES.min_catch_up_factor_bytes)
-            factor_bytes = max(ENTRIES.catch_up_shrink_factor * factor_bytes, min(factor_bytes, min_bytes))
-        elif not is_overloaded:
-            factor_bytes = min(ENTRIES.growth_factor * factor_bytes, max_bytes)
+        holder_count = max(1, statistics.holder_count, parent.mean_holder_count)
+        growth = ENTRIES.growth_factor - ENTRIES.overload_gain * statistics.overloaded_count / holder_count
+        is_lagging = statistics.lagging_count > ENTRIES.max_lagging_fraction * holder_count
+        if max_rate < ENTRIES.min_full_size_rate or (is_lagging and not is_early):
+            growth = min(growth, 1.0, ENTRIES.catch_up_factor_fraction * max_bytes / factor_bytes)
+        elif is_lagging or parent.mean_path_delay > ENTRIES.max_path_delay_rounds * FRACTION_UNITS:
+            growth = min(growth, 1.0, ENTRIES.reduced_factor_fraction * max_bytes / factor_bytes)
+        factor_bytes = min(factor_bytes * max(growth, ENTRIES.max_shrink_factor), max_bytes)
         return max(self._store.codec.minimum_bytes, int(factor_bytes))
 
 

@@ -1,19 +1,28 @@
 """Brings a holder's chain to the head that the node follows.
 
-The holder walks from the head toward its own chain by parent hashes, fetching what is not cached, and meanwhile
-fetches the oldest missing entries by term and index. It stops at a snapshot entry and fetches the snapshot instead when
-that takes fewer bytes, or when the walk cannot succeed. If the latest snapshot is far behind the head, it first asks
-the sequencer for a new one.
+The holder walks from the head toward genesis, by parent hashes where it has the entries and by term and index where it
+has not. A *plan* starts at an entry of its own chain or at a snapshot, and takes all entries after that. The holder
+fetches the objects of the plan that lacks the fewest bytes, and advances its chain up to that plan's first gap.
 """
 
-from itertools import islice
+from collections.abc import Iterator
 from math import inf
+from typing import NamedTuple
 
 from sheafmesh.sync.log.chain import Chain, Replay
-from sheafmesh.sync.log.entry import GENESIS, Entry
-from sheafmesh.sync.log.messages import Kind, ObjectKey
+from sheafmesh.sync.log.channel import estimate_message_bytes
+from sheafmesh.sync.log.entry import GENESIS, Entry, Kind, ObjectKey, get_hash_key
 from sheafmesh.sync.log.parameters import CATCH_UP
 from sheafmesh.sync.log.store import ObjectStore
+
+
+class _Plan(NamedTuple):
+    """`entries` are the head and its ancestors down to the start, with None for a missing one."""
+
+    missing_bytes: float
+    keys: list[ObjectKey]
+    entries: list[Entry | None]
+    snapshot_key: ObjectKey | None = None
 
 
 class CatchUp:
@@ -22,144 +31,124 @@ class CatchUp:
     def __init__(self, chain: Chain, store: ObjectStore) -> None:
         self.chain = chain
         self.needs_snapshot = False
-        self._store = store
         self.behind_since = inf
-        self._snapshot_target: Entry | None = None
-        # Of the entry that a replay rejected. Only a snapshot at or after it repairs the chain.
-        self._rejected_index: int | None = None
+        self._store = store
+        self._stalled_head_count = self._waiting_head_count = 0
+        # No plan starts below this index, after a replay has rejected an entry or older objects were not to be had.
+        self._min_start_index = 0
+        self._is_rejected = False
         for entry in chain.entries:
             store.add_entry(entry)
         if chain.snapshot:
-            store.add_snapshot(chain.base.hash, chain.snapshot)
+            store.add_snapshot(_get_snapshot_key(chain.base), chain.snapshot)
 
-    def follow_head(self, head: Entry, stalled_key: ObjectKey | None, time: float) -> list[ObjectKey]:
-        """Move the chain toward `head` over the cached objects, and return the objects to fetch next.
+    def record_progress(self) -> None:
+        """Note that a chunk of the plan has arrived."""
+        self._stalled_head_count = 0
 
-        The first of them is the one that the walk waits for. `stalled_key` is one whose download makes no progress.
-        """
-        if head.hash == self.chain.tip.hash:
-            self._adopt_chain(self.chain)
+    def record_head(self, head: Entry) -> None:
+        """Count a stall in heads, not in time, so that a link outage is not taken for one."""
+        self._stalled_head_count += 1
+        self._waiting_head_count += 1
+        if self._stalled_head_count > CATCH_UP.max_stalled_head_count and not self._is_rejected:
+            self._min_start_index = head.fields.snapshot_index
+
+    def follow_head(self, head: Entry, time: float) -> list[ObjectKey]:
+        """Move the chain toward `head` over the cached objects, and return the objects to fetch."""
+        plan = _Plan(0, [], []) if head == self.chain.tip else self._choose_plan(head)
+        chain = self._build_chain(plan)
+        if chain is not None and (chain.tip == head or chain.tip.order > self.chain.tip.order):
+            self.chain, self._is_rejected = chain, False
+        if self.chain.tip == head:
+            self.behind_since = inf
+            self._stalled_head_count = self._waiting_head_count = self._min_start_index = 0
+            self.needs_snapshot = self._is_rejected = False
             return []
         self.behind_since = min(self.behind_since, time)
-        path, is_connected = self._list_cached_ancestors(head)
-        if is_connected:
-            self._adopt_chain(self.chain.append_entries(path[::-1]))
-            return []
-        snapshots = [entry for entry in path if entry.is_snapshot and entry.index >= (self._rejected_index or 0)]
-        if (base := next(filter(self._store.has_snapshot, snapshots), None)) is not None:
-            self._adopt_chain(Chain(tuple(path[path.index(base) :: -1]), self._store.get_snapshot(base.hash) or b""))
-            return []
-        self._advance_within_term(head)
-        self.needs_snapshot = False
-        if stalled_key is None and (keys := self._continue_snapshot(path)):
-            return keys
-        self._snapshot_target = None
-        return self._choose_objects(path, snapshots, stalled_key, time)
+        is_long = len(plan.keys) > CATCH_UP.always_replayed_count
+        is_large = plan.missing_bytes > CATCH_UP.snapshot_request_ratio * self._store.snapshot_bytes
+        is_stalled = self._stalled_head_count > CATCH_UP.max_stalled_head_count
+        self.needs_snapshot = (is_long and is_large) or is_stalled or not plan.keys
+        # While a new snapshot is on its way, a long replay would only take its budget.
+        self._waiting_head_count *= is_long and is_large
+        is_waiting = is_long and is_large and self._waiting_head_count <= CATCH_UP.max_waiting_head_count
+        return plan.keys[:1] if is_waiting else plan.keys
 
     def take_replay(self, replay: Replay) -> None:
         """Adopt the snapshot that `replay` computed, or truncate the chain before the entry that it rejected."""
         base = replay.chain.base
         if replay.rejected is not None and replay.rejected.hash in self.chain.offsets:
-            self._store.remove_snapshot(base.hash)
-            self.chain, self._rejected_index = replay.chain, replay.rejected.index
+            self._store.remove_object(_get_snapshot_key(base))
+            self.chain, self._min_start_index, self._is_rejected = replay.chain, replay.rejected.index, True
         elif self.chain.offsets.get(base.hash):
-            self._store.add_snapshot(base.hash, replay.chain.snapshot)
+            self._store.add_snapshot(_get_snapshot_key(base), replay.chain.snapshot)
             self.chain = self.chain.replace_base(base, replay.chain.snapshot)
 
-    def _continue_snapshot(self, path: list[Entry]) -> list[ObjectKey]:
-        """Return the snapshot being fetched and the gap after it, or nothing if another would be sooner.
-
-        A newer snapshot does not replace it, since a download can take longer than the interval between snapshots.
-        """
-        target, oldest = self._snapshot_target, path[-1]
-        if target is None:
-            return []
-        keys = [] if self._store.has_snapshot(target) else [(Kind.SNAPSHOT, target.hash)]
-        if target in path:
-            return keys
-        cached_indices = (index for index in self._store.list_entry_indices() if target.index < index < oldest.index)
-        missing_count = oldest.index - target.index - len(set(cached_indices)) - 1
-        if oldest.index > target.index and self._is_smaller_than_snapshot(missing_count, oldest):
-            return [*self._list_missing_entries(oldest, target.index + 1), *keys]
-        return []
-
-    def _choose_objects(
-        self, path: list[Entry], snapshots: list[Entry], stalled_key: ObjectKey | None, time: float
-    ) -> list[ObjectKey]:
-        """Decide between replay and a snapshot, for the cached `path` from the head and the `snapshots` on it."""
-        head, oldest = path[0], path[-1]
-        is_stalled = stalled_key == (Kind.ENTRY, oldest.fields.parent)
-        fork_index = self._estimate_fork_index(oldest)
-        if self._is_replay_cheaper(oldest, fork_index) and not is_stalled:
-            return self._list_missing_entries(oldest, fork_index + 1)
-        if snapshots:
-            self._snapshot_target = snapshots[0]
-            return [(Kind.SNAPSHOT, snapshots[0].hash)]
-        is_snapshot_old = head.fields.logged_bytes >= CATCH_UP.snapshot_request_fraction * self._store.snapshot_bytes
-        self.needs_snapshot = is_snapshot_old or self._rejected_index is not None or is_stalled
-        is_waiting = is_snapshot_old and time - self.behind_since < CATCH_UP.snapshot_timeout_rounds
-        if is_waiting or self._rejected_index is not None:
-            return []
-        return self._list_missing_entries(oldest, oldest.index if is_snapshot_old else head.fields.snapshot_index)
-
-    def _list_missing_entries(self, oldest: Entry, first_index: int) -> list[ObjectKey]:
-        """Return the parent of `oldest`, and by index the first uncached entries of its term from `first_index`."""
-        indices = range(max(first_index, oldest.fields.term_start_index), oldest.index - 1)
-        names = (name for name in map(oldest.compute_index_name, indices) if self._store.get_entry(name) is None)
-        return [(Kind.ENTRY, name) for name in (oldest.fields.parent, *islice(names, CATCH_UP.prefetched_entry_count))]
-
-    def _advance_within_term(self, head: Entry) -> None:
-        """Append cached entries up to the oldest gap, since behind a flapping link a newer gap is often open."""
-        while self._rejected_index is None and self.chain.tip.index < head.index:
-            entry = self._store.get_entry(head.compute_index_name(self.chain.tip.index + 1))
-            if entry is None or entry.fields.parent != self.chain.tip.hash:
+    def _list_ancestors(self, head: Entry) -> Iterator[tuple[ObjectKey, Entry | None, Entry]]:
+        """Yield from the head on each key, its entry if that is known, and the oldest known entry so far."""
+        own_entries = {entry.key: entry for entry in self.chain.entries}
+        oldest = head
+        yield head.key, head, head
+        for index in reversed(range(head.index)):
+            key, is_in_term = (Kind.ENTRY, oldest.term_id, index), index >= oldest.fields.term_start_index
+            entry = own_entries.get(key) or self._store.find_entry(key)
+            if oldest.index == index + 1 and (entry is None or entry.hash != oldest.fields.parent):
+                key = key if is_in_term and entry is None else get_hash_key(oldest.fields.parent, index)
+                offset = self.chain.offsets.get(oldest.fields.parent)
+                entry = self._store.get_entry(oldest.fields.parent) if offset is None else self.chain.entries[offset]
+            elif not is_in_term:
                 return
-            self.chain = self.chain.append_entries([entry])
+            oldest = entry or oldest
+            yield key, entry, oldest
 
-    def _list_cached_ancestors(self, head: Entry) -> tuple[list[Entry], bool]:
-        """Return the cached ancestors of `head`, newest first, and whether the last one's parent is on the chain."""
-        path = [head]
-        while self._rejected_index is not None or path[-1].fields.parent not in self.chain.offsets:
-            parent = self._store.get_entry(path[-1].fields.parent)
-            if parent is None:
-                return path, False
-            path.append(parent)
-        return path, True
-
-    def _estimate_fork_index(self, oldest: Entry) -> int:
-        """Estimate from the terms the last entry that the chain shares with the branch of `oldest`."""
+    def _choose_plan(self, head: Entry) -> _Plan:
+        best, store = _Plan(inf, [], []), self._store
+        entry_bytes = estimate_message_bytes(head.fields.next_factor_bytes)
+        keys: list[ObjectKey] = []
+        entries: list[Entry | None] = []
+        for key, entry, oldest in self._list_ancestors(head):
+            index = key[2]
+            entries.append(entry)
+            keys += [] if entry else [key]
+            missing_bytes = len(keys) * entry_bytes
+            is_own = entry is not None and (entry is GENESIS or entry.hash in self.chain.offsets)
+            is_allowed = index >= self._min_start_index or not (keys or self._is_rejected)
+            if missing_bytes >= best.missing_bytes or not is_allowed:
+                return best
+            if is_own:
+                return _Plan(missing_bytes, keys, entries)
+            if index == oldest.fields.snapshot_index and (entry or index >= oldest.fields.term_start_index):
+                snapshot_key = _get_snapshot_key(oldest, index)
+                blob, is_cached = store.get_partial_blob(snapshot_key), store.has_object(snapshot_key)
+                missing_fraction = 1 - len(blob.chunks) / blob.chunk_count if blob else 1
+                missing_bytes += 0 if is_cached else round(missing_fraction * store.snapshot_bytes)
+                if missing_bytes < best.missing_bytes:
+                    best = _Plan(missing_bytes, keys + ([] if is_cached else [snapshot_key]), [*entries], snapshot_key)
+        if not keys:
+            return best
+        # The walk has reached an earlier term, of which nothing is known. At best it continues this node's chain.
         tip = self.chain.tip
-        fork_index = tip.index
-        if not tip.is_in_term_of(oldest) and tip is not GENESIS:
-            fork_index = min(tip.index, max(tip.fields.term_start_index, oldest.fields.term_start_index) - 1)
-        if fork_index >= oldest.index - 1:
-            # The walk has reached the estimate without meeting the chain, so the fork precedes this node's own term.
-            return tip.fields.term_start_index - 1
-        return fork_index
+        fork_index = tip.index if tip.index < index else tip.fields.term_start_index - 1
+        missing_bytes = entry_bytes * (len(keys) + max(0, index - 1 - fork_index))
+        return min(best, _Plan(missing_bytes, keys, []), key=lambda plan: plan.missing_bytes)
 
-    def _is_replay_cheaper(self, oldest: Entry, fork_index: int) -> bool:
-        """Compare the entries between `fork_index` and `oldest` with a snapshot."""
-        missing_count = oldest.index - 1 - fork_index
-        is_possible = self._rejected_index is None and missing_count > 0 and self._can_revert_to(fork_index)
-        return is_possible and self._is_smaller_than_snapshot(missing_count, oldest)
-
-    def _is_smaller_than_snapshot(self, entry_count: int, example: Entry) -> bool:
+    def _build_chain(self, plan: _Plan) -> Chain | None:
+        """Return the chain from the plan's start up to its first gap, if the start is here."""
+        entries: list[Entry] = []
+        for entry in reversed(plan.entries):
+            if entry is None or (entries and entry.fields.parent != entries[-1].hash):
+                break
+            entries.append(entry)
+        if entries and plan.snapshot_key is not None:
+            snapshot = self._store.get_snapshot(plan.snapshot_key)
+            return Chain(tuple(entries), snapshot) if snapshot else None
+        if len(entries) < 2:
+            return None
         return (
-            entry_count <= CATCH_UP.always_replayed_count
-            or entry_count * max(len(example.data), example.fields.next_factor_bytes) <= self._store.snapshot_bytes
+            self.chain.append_entries(entries[1:]) if entries[0].hash in self.chain.offsets else Chain(tuple(entries))
         )
 
-    def _can_revert_to(self, index: int) -> bool:
-        """Return whether the chain's state at `index` follows from its base, or from an earlier cached snapshot."""
-        entry: Entry | None = self.chain.base
-        if self.chain.base.index <= index:
-            return True
-        while entry is not None and not (entry.index <= index and self._store.has_snapshot(entry)):
-            entry = self._store.get_entry(entry.fields.parent)
-        return entry is not None
 
-    def _adopt_chain(self, chain: Chain) -> None:
-        self.chain = chain
-        self.needs_snapshot = False
-        self.behind_since = inf
-        self._snapshot_target = self._rejected_index = None
+def _get_snapshot_key(entry: Entry, index: int | None = None) -> ObjectKey:
+    """Return the key of the snapshot at `entry`, or at an `index` in its term."""
+    return Kind.SNAPSHOT, entry.term_id, entry.index if index is None else index

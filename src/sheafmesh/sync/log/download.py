@@ -1,83 +1,325 @@
-"""The receiving side of a transfer: one object's chunks, and the state of the requests for them."""
+"""The receiving side of a transfer: one open request to each source, for all that this node and its children lack.
 
-import zlib
-from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass, field
-from itertools import islice
+    objects        source                                     moves when
+    the new head   an announcer                               it is silent for a timeout
+    backlog        the parent, or a neighbour that has spare  it is silent, or another advertises the next chunk
+    next entries   the parent                                 the parent changes
+
+A node asks for the next entries, a *standing request*, in a deep mesh and after an entry was late. They are then
+pushed, which takes one direction of the link, and relays fetch them while the link is down. A request is sent when its
+objects change, when its credit is nearly used, and as a *poll* while something is overdue.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable
 from math import inf
 
-from sheafmesh.sync.log.entry import FRACTION_UNITS
-from sheafmesh.sync.log.messages import MASK_BITS, Chunk, ObjectKey, Request
-from sheafmesh.sync.log.parameters import CATCH_UP
+from sheafmesh.sync.log.blob import get_first_index
+from sheafmesh.sync.log.channel import Channel
+from sheafmesh.sync.log.entry import FRACTION_UNITS, Kind, ObjectKey
+from sheafmesh.sync.log.flood import Flood
+from sheafmesh.sync.log.messages import Advertisement, Announcement, Chunk, Request, SubtreeStatistics, create_spans
+from sheafmesh.sync.log.parameters import CATCH_UP, FLOOD, SUMS
+from sheafmesh.sync.log.state import LogState, Role
+from sheafmesh.sync.log.store import ObjectStore
 
-_UNKNOWN_CHUNK_COUNT = 1 << 30
 
+class Downloader:
+    """One modality's requests. A holder sets the first three attributes. Set `timer` to -inf after a change."""
 
-@dataclass(slots=True)
-class Download:
-    """An object being fetched until `expiry_time`.
+    def __init__(self, modality: int, state: LogState, channel: Channel, store: ObjectStore, flood: Flood) -> None:
+        self.own_keys: list[ObjectKey] = []
+        self.needs_snapshot = False
+        self.behind_since = inf
+        self.timer = inf
+        self._modality = modality
+        self._state = state
+        self._channel = channel
+        self._store = store
+        self._flood = flood
+        self._position = state.position
+        self._requested_keys: dict[str, set[ObjectKey]] = {}
+        self._request_times: defaultdict[str, float] = defaultdict(lambda: -inf)
+        self._due_peers: dict[str, bool] = {}  # Whether the request is a poll.
+        self._peers_without_credit: set[str] = set()
 
-    `get_sources` lists the peers to ask, best first. `request_time` is None once the last request has been answered.
-    """
+        self._head_request: tuple[str, ObjectKey] | None = None
+        self._head_time = self._push_time = -inf
+        self._attempt_counts: Counter[tuple[str, ObjectKey]] = Counter()
+        self._first_request_times: dict[tuple[str, ObjectKey], float] = {}
 
-    key: ObjectKey
-    get_sources: Callable[[], Sequence[str]]
-    progress_time: float
-    expiry_time: float = -inf
-    checksum: int | None = None
-    chunk_count: int = _UNKNOWN_CHUNK_COUNT
-    chunks: dict[int, bytes] = field(default_factory=dict)
-    source: str | None = None
-    attempt: int = 0
-    failure_counts: Counter[str] = field(default_factory=Counter)
-    request_time: float | None = None
-    retry_time: float = -inf
+        self._backlog: dict[ObjectKey, int] = {}
+        self._backlog_source: str | None = None
+        self._backlog_time = self._progress_time = self._advertisement_time = -inf
+        self._received_bytes = 0
 
-    @property
-    def is_complete(self) -> bool:
-        return len(self.chunks) == self.chunk_count
+        self._standing_request: tuple[str, ObjectKey] | None = None
+        self._standing_end_time = -inf
+        self._usual_delay = self._late_time = self._poll_time = inf
 
-    def get_required_checksum(self, time: float) -> int | None:
-        """Return the checksum of the encoding to continue, or None if any is accepted."""
-        return self.checksum if self.chunks and time - self.progress_time < CATCH_UP.encoding_timeout_rounds else None
+    def start_position(self, time: float) -> None:
+        """Begin to wait for the entry after a new head."""
+        previous, position = self._position, self._state.position
+        if time > self._late_time + FLOOD.late_rounds and position.head.is_in_term_of(previous.head):
+            self._standing_end_time = time + FLOOD.standing_rounds
+        self._position, self._head_request, self.timer, self._push_time = position, None, -inf, -inf
+        self._attempt_counts.clear()
+        self._first_request_times.clear()
+        self._late_time = self._poll_time = inf
+        if position.upstream:
+            self._usual_delay = min(position.arrival_delay, self._usual_delay + FLOOD.max_delay_increase_rounds)
+            self._late_time = position.head.fields.round + 1 + self._usual_delay
+            # Each further announcer makes it less likely that all announcements were lost.
+            delay = (len(position.upstream) - 1) * FLOOD.poll_rounds
+            self._poll_time = self._channel.compute_poll_time(max(time, self._late_time + delay))
 
-    def list_missing_indices(self, indices: Iterable[int], max_count: int) -> list[int]:
-        """Return the first `max_count` of the ascending `indices` that are missing, as far as one request can name."""
-        missing = list(islice((index for index in indices if index not in self.chunks), max_count))
-        return [index for index in missing if index < missing[0] + MASK_BITS]
+    def poll_peers(self, peer_ids: Iterable[str]) -> None:
+        """Ask neighbours to announce their heads again."""
+        self._due_peers |= dict.fromkeys(peer_ids, True)
+        self.timer = -inf
 
-    def create_request(self, modality: int, indices: list[int], timeout: float, lifetime: int, time: float) -> Request:
-        """Return the next request to `source` for the chunks at `indices`, and start its `timeout`."""
-        self.attempt += 1
-        self.request_time, self.retry_time = time, time + timeout
-        return Request(
-            modality,
-            self.key,
-            self.get_required_checksum(time),
-            indices[0],
-            sum(1 << index - indices[0] for index in indices),
-            self.attempt,
-            self.failure_counts[self.source or ""] > 0,
-            int(timeout * FRACTION_UNITS),
-            lifetime,
+    def receive_announcement(self, peer_id: str, announcement: Announcement, time: float) -> None:
+        """Note that a neighbour's link works, and wait for the chunks of a head that it pushes."""
+        is_greater = announcement.order > self._position.head.order
+        if is_greater and announcement.is_pushed:
+            self._head_request, self._head_time = (peer_id, announcement.key), time + self._channel.compute_timeout()
+            self._requested_keys.setdefault(peer_id, set()).add(announcement.key)
+        elif peer_id in self._peers_without_credit:
+            self._due_peers.setdefault(peer_id, False)
+        elif not is_greater and not self._head_request:
+            return
+        self.timer = -inf
+
+    def receive_advertisement(self, peer_id: str, advertisement: Advertisement, time: float) -> None:
+        """Move the backlog to a neighbour that has its next chunk and the budget to send it."""
+        key, mask = next(iter(self._backlog.items()), (None, 0))
+        is_waiting = time > self._progress_time + CATCH_UP.switch_timeouts * self._channel.compute_timeout()
+        if key is not None and is_waiting and advertisement.has_chunk(key, get_first_index(mask)):
+            self._backlog_source, self._progress_time, self.timer = peer_id, time, -inf
+
+    def receive_chunk(self, peer_id: str, chunk: Chunk, is_new: bool, time: float) -> None:
+        """Take a chunk that the store has seen."""
+        self.timer, request, channel = -inf, (peer_id, chunk.key), self._channel
+        if (request_time := self._first_request_times.pop(request, None)) is not None and chunk.attempt == 1:
+            channel.record_round_trip(time - request_time)
+        keys = self._requested_keys.setdefault(peer_id, set())
+        if not is_new and chunk.key not in keys and time > self._request_times[peer_id] + channel.compute_timeout():
+            self._due_peers.setdefault(peer_id, False)  # The cancellation may have been lost.
+        if self._store.get_partial_blob(chunk.key) is None:
+            keys.discard(chunk.key)
+        if is_new and self._head_request and chunk.key == self._head_request[1]:
+            self._head_request, self._attempt_counts[request] = request, 0
+            self._head_time = time + channel.compute_chunk_timeout(chunk)
+        elif is_new and chunk.key in self._backlog:
+            self._progress_time, self._backlog_time = time, channel.compute_poll_time(time)
+            self._received_bytes += len(chunk.data)
+            if self._received_bytes >= CATCH_UP.renewal_fraction * channel.budget_bytes:
+                self._due_peers.setdefault(peer_id, False)
+            self._advertise_chunks(peer_id, chunk.key, time)
+
+    def send_requests(self, time: float) -> float:
+        """Send the requests that are due, and return the time of the next."""
+        if time < self.timer:
+            return self.timer
+        children, head = self._flood.summarize_requests(time), self._position.head
+        demand, standing_keys = self._collect_demand(children.needs_snapshot, time)
+        self.timer = self._update_head_request(demand, time)
+        masks: defaultdict[str, dict[ObjectKey, int]] = defaultdict(dict)
+        keys = {key for key in demand if (key[2] <= head.index if key[1] == head.term_id else key not in standing_keys)}
+        if self._head_request is not None:
+            peer_id, key = self._head_request
+            masks[peer_id][key] = self._get_missing_mask(key, -1)
+            keys.discard(key)
+        sorted_keys = sorted(keys, key=lambda key: (key[2], key[0]))[: CATCH_UP.max_object_count]
+        self._backlog = {key: mask for key in sorted_keys if (mask := self._get_missing_mask(key, demand[key]))}
+        if (source := self._update_backlog_source(time)) is not None:
+            masks[source] |= self._backlog
+        needs_next = self._state.role is not Role.RELAY or bool(standing_keys)
+        if self._head_request is None and (needs_next or self._position.served_peers):
+            self.timer = min(self.timer, self._poll_upstream(time))
+        standing_request = self._choose_standing_request(time) if needs_next else None
+        if standing_request != self._standing_request:
+            for peer_id, _ in filter(None, (self._standing_request, standing_request)):
+                self._due_peers.setdefault(peer_id, False)
+            self._standing_request = standing_request
+        for peer_id in dict.fromkeys([*masks, *self._requested_keys, *self._due_peers]):
+            if peer_id in self._due_peers or masks[peer_id].keys() != self._requested_keys.get(peer_id, set()):
+                self._send_request(peer_id, masks[peer_id], children, time)
+            if not masks[peer_id]:
+                self._requested_keys.pop(peer_id, None)
+        self.timer = min(self.timer, inf if source is None else self._backlog_time)
+        return self.timer
+
+    def _collect_demand(self, needs_snapshot: bool, time: float) -> tuple[dict[ObjectKey, int], set[ObjectKey]]:
+        """Return the chunks that this node or a child needs and that are not here, and the children's standing keys."""
+        demand, standing_keys, head = dict.fromkeys(self.own_keys, -1), set(), self._position.head
+        for upload in self._flood.uploads.values():
+            if upload.pending and time < upload.request_time + FLOOD.standing_entry_count:
+                standing_keys.update(upload.standing_keys)
+                for key, mask in upload.pending.items():
+                    demand[key] = demand.get(key, 0) | mask
+        if needs_snapshot and self.has_recent_snapshot():
+            # The child that waits for this snapshot may be behind a link that is down.
+            demand[Kind.SNAPSHOT, head.term_id, head.fields.snapshot_index] = -1
+        has_object = self._store.has_object
+        return {
+            key: mask for key, mask in demand.items() if key[0] is not Kind.HEADER and not has_object(key)
+        }, standing_keys
+
+    def has_recent_snapshot(self) -> bool:
+        """Return whether the head's term has a snapshot that a new one would not improve on."""
+        fields = self._position.head.fields
+        is_recent = fields.logged_bytes < CATCH_UP.snapshot_request_fraction * self._store.snapshot_bytes
+        return is_recent and fields.snapshot_index >= fields.term_start_index > 0
+
+    def _choose_standing_request(self, time: float) -> tuple[str, ObjectKey] | None:
+        """Ask the parent for the entries after the head, or an announcer for those after a head that does not come."""
+        head, request = self._position.head, self._head_request
+        if (
+            request is not None
+            and request[1][1] != head.term_id
+            and self._attempt_counts[request] > FLOOD.forcing_attempt
+        ):
+            self._standing_end_time = time + FLOOD.standing_rounds
+            return request
+        is_deep = head.fields.mean_path_delay >= FLOOD.min_push_path_delay_rounds * FRACTION_UNITS
+        if self._position.upstream and (is_deep or time < self._standing_end_time):
+            return self._position.upstream[0], (Kind.ENTRY, head.term_id, head.index + 1)
+        return None
+
+    def _list_head_requests(self, demand: dict[ObjectKey, int], time: float) -> list[tuple[str, ObjectKey]]:
+        """Return each neighbour that can send a greater head, or the entry of this node's header, with the object."""
+        flood, head, requests = self._flood, self._position.head, []
+        for peer_id in flood.list_greater_announcers(time):
+            key = flood.announcements[peer_id].key
+            if self._state.role is not Role.RELAY or key in demand:
+                requests.append((peer_id, key))
+            elif flood.list_uninformed_peers(key):
+                requests.append((peer_id, (Kind.HEADER, *key[1:])))
+        if requests or head.key not in demand:
+            return requests
+        return [
+            (peer_id, head.key)
+            for peer_id in flood.list_announcers(head.key)
+            if peer_id in self._position.upstream or not flood.announcements[peer_id].fetch_depth
+        ]
+
+    def _update_head_request(self, demand: dict[ObjectKey, int], time: float) -> float:
+        requests, current = self._list_head_requests(demand, time), self._head_request
+        announcements, counts, channel = self._flood.announcements, self._attempt_counts, self._channel
+        if not requests:
+            self._head_request = None
+            return inf
+        requests.sort(key=lambda request: announcements[request[0]].order, reverse=True)
+        parent_id = self._position.upstream[0] if self._position.upstream else None
+        greatest_key = requests[0][1]
+
+        def rank_request(request: tuple[str, ObjectKey]) -> tuple[int, ...]:
+            announcement, is_reserved = announcements[request[0]], request == (parent_id, self._position.head.key)
+            return (
+                counts[request],
+                request[1] != greatest_key,
+                not is_reserved,
+                announcement.fetch_depth,
+                announcement.path_delay,
+            )
+
+        best = min(requests, key=rank_request)
+        if current is not None and current in requests:
+            if counts[current] > 1 and not counts[best]:
+                answer_time = self._request_times[current[0]] + self._compute_head_timeout(current, 0)
+                self._head_time = min(self._head_time, answer_time)
+            if time < self._head_time:
+                return self._head_time
+            if counts[current] == 1 and not announcements[current[0]].fetch_depth:
+                self._requested_keys.get(current[0], set()).discard(current[1])  # It was refused, so it is not open.
+        elif parent_id != best[0] and self._standing_request == (parent_id, best[1]):
+            if self._push_time == -inf:
+                self._push_time = time + FLOOD.push_wait_timeouts * channel.compute_timeout()
+            if time < self._push_time:
+                self._head_request = None
+                return self._push_time
+        if not counts[best] and not announcements[best[0]].fetch_depth:
+            self._first_request_times[best] = time
+        self._head_request, self._head_time = best, time + self._compute_head_timeout(best, counts[best])
+        counts[best] += 1
+        self._due_peers.setdefault(best[0], False)
+        return self._head_time
+
+    def _compute_head_timeout(self, request: tuple[str, ObjectKey], attempt: int) -> float:
+        fetch_depth = self._flood.announcements[request[0]].fetch_depth * (request[1][0] is Kind.ENTRY)
+        factor = 1 + FLOOD.fetch_hop_timeouts * fetch_depth
+        return min(factor * self._channel.compute_timeout(attempt), FLOOD.max_timeout_rounds)
+
+    def _update_backlog_source(self, time: float) -> str | None:
+        source, upstream, heard_times = self._backlog_source, self._position.upstream, self._channel.reception_times
+        if not self._backlog or not upstream:
+            source = None
+        elif source is None:
+            source, self._progress_time = upstream[0], time
+            self._due_peers.setdefault(source, False)
+        elif time >= self._backlog_time:
+            if time > heard_times.get(source, -inf) + CATCH_UP.silence_rounds:
+                source = max(upstream, key=lambda peer_id: heard_times.get(peer_id, -inf))
+            elif time > self._progress_time + CATCH_UP.stall_rounds:
+                source, self._progress_time = upstream[0], time
+            self._due_peers[source] = True
+        self._backlog_source = source
+        return source
+
+    def _poll_upstream(self, time: float) -> float:
+        """While the next entry is late, poll each upstream neighbour until it answers, and then less often."""
+        if time >= self._poll_time:
+            self._poll_time = self._channel.compute_poll_time(time)
+            for peer_id in self._position.upstream:
+                request_time = self._request_times[peer_id]
+                heard_time = self._channel.reception_times.get(peer_id, -inf)
+                if not self._late_time < request_time < heard_time or time > heard_time + CATCH_UP.silence_rounds:
+                    self._due_peers[peer_id] = True
+        return self._poll_time
+
+    def _send_request(
+        self, peer_id: str, masks: dict[ObjectKey, int], children: SubtreeStatistics, time: float
+    ) -> None:
+        """Give credit only to a neighbour that has been heard, since the chunks of any other are probably lost."""
+        channel = self._channel
+        recent_time = min(self._request_times[peer_id], time - FLOOD.credit_timeouts * channel.compute_timeout())
+        has_credit = channel.reception_times.get(peer_id, -inf) >= recent_time
+        needs_credit = bool(masks) and not has_credit
+        (self._peers_without_credit.add if needs_credit else self._peers_without_credit.discard)(peer_id)
+        is_head_source = self._head_request is not None and self._head_request[0] == peer_id
+        standing_key = (
+            self._standing_request[1] if self._standing_request and self._standing_request[0] == peer_id else None
         )
+        lagging_count = children.lagging_count + (time > self.behind_since + SUMS.lagging_rounds)
+        request = Request(
+            self._modality,
+            create_spans(masks),
+            self._attempt_counts[self._head_request] if self._head_request and is_head_source else 0,
+            standing_key,
+            has_credit,
+            self._due_peers.pop(peer_id, False) or needs_credit,
+            (self.needs_snapshot or (children.needs_snapshot and not self.has_recent_snapshot()))
+            and bool(masks or standing_key),
+            lagging_count if peer_id == (self._backlog_source or peer_id) and (masks or standing_key) else 0,
+        )
+        channel.send_message(peer_id, request, time)
+        self._requested_keys[peer_id], self._request_times[peer_id] = set(masks), time
+        if peer_id == self._backlog_source:
+            self._received_bytes, self._backlog_time = 0, channel.compute_poll_time(time)
 
-    def add_chunk(self, chunk: Chunk, time: float) -> bool:
-        """Store `chunk`, and return whether it is new and of the encoding being fetched."""
-        if (self.checksum, self.chunk_count) != (chunk.checksum, chunk.chunk_count):
-            if self.get_required_checksum(time) is not None:
-                return False
-            self.checksum, self.chunk_count, self.chunks = chunk.checksum, chunk.chunk_count, {}
-        if chunk.chunk_index in self.chunks:
-            return False
-        self.chunks[chunk.chunk_index] = chunk.data
-        self.progress_time = time
-        return True
+    def _get_missing_mask(self, key: ObjectKey, mask: int) -> int:
+        blob = self._store.get_partial_blob(key)
+        if blob is None:
+            return mask
+        return mask & ~blob.mask if mask & ~blob.mask & (1 << blob.chunk_count) - 1 else 0
 
-    def join_chunks(self) -> bytes:
-        """Return the complete object, or raise `ValueError`."""
-        data = b"".join(self.chunks[index] for index in range(self.chunk_count))
-        if zlib.crc32(data) != self.checksum:
-            raise ValueError(f"the chunks of a {self.key[0].name.lower()} do not match checksum {self.checksum}")
-        return data
+    def _advertise_chunks(self, sender_id: str, key: ObjectKey, time: float) -> None:
+        channel, blob = self._channel, self._store.get_blob(key)
+        is_due = time >= self._advertisement_time + CATCH_UP.advertisement_rounds
+        if blob and is_due and channel.get_backlog_bytes(time) >= CATCH_UP.credit_fraction * channel.budget_bytes:
+            self._advertisement_time, last_index, uploads = time, blob.mask.bit_length() - 1, self._flood.uploads
+            first_index = (~blob.mask & (1 << last_index) - 1).bit_length()
+            for peer_id in channel.port.get_live_peers():
+                if peer_id != sender_id and not (peer_id in uploads and key in uploads[peer_id].pending):
+                    channel.send_message(peer_id, Advertisement(self._modality, key, first_index, last_index), time)

@@ -18,16 +18,26 @@ from math import floor, inf
 import msgspec
 
 from sheafmesh.mesh.budget import Priority
-from sheafmesh.sync.log.channel import Channel
-from sheafmesh.sync.log.entry import HASH_BYTES, Entry
-from sheafmesh.sync.log.live import LiveTransfers
-from sheafmesh.sync.log.messages import MAX_SUM_COUNT, Kind, Offer, Rejection, Request, SubtreeStatistics, decode_sum
-from sheafmesh.sync.log.parameters import SUMS
+from sheafmesh.sync.log.blob import Blob
+from sheafmesh.sync.log.channel import Channel, estimate_message_bytes
+from sheafmesh.sync.log.entry import Entry, ObjectKey
+from sheafmesh.sync.log.messages import (
+    MAX_SUM_COUNT,
+    Chunk,
+    Offer,
+    Rejection,
+    Span,
+    SubtreeStatistics,
+    SumRequest,
+    create_spans,
+    decode_sum,
+    expand_spans,
+)
+from sheafmesh.sync.log.parameters import CATCH_UP, FLOOD, SUMS
 from sheafmesh.sync.log.route import Route, compute_deadline, is_beyond_horizon
 from sheafmesh.sync.log.state import FloodPosition
-from sheafmesh.sync.log.store import ObjectStore
+from sheafmesh.sync.log.store import ObjectStore, put_item
 from sheafmesh.sync.log.sums import Accumulator, is_on_branch
-from sheafmesh.sync.log.upload import Upload
 
 
 @dataclass(slots=True)
@@ -38,7 +48,19 @@ class _OutgoingSum:
     basis_entry: Entry
     retry_time: float
     receiver: str | None = None
-    data: bytes = b""
+    blob: Blob | None = None
+    send_time: float = -inf
+
+
+@dataclass(slots=True)
+class _IncomingSum:
+    """A neighbour's offer that this node accepted at `start_time`."""
+
+    peer_id: str
+    offer: Offer
+    start_time: float
+    retry_time: float = -inf
+    attempt: int = 0
 
 
 class Echo:
@@ -49,7 +71,6 @@ class Echo:
         modality: int,
         sensor: str,
         channel: Channel,
-        transfers: LiveTransfers,
         store: ObjectStore,
         accumulator: Accumulator,
         generator: random.Random,
@@ -58,32 +79,23 @@ class Echo:
         self._modality = modality
         self._streams = [f"sum-{sum_index}/{sensor}" for sum_index in range(MAX_SUM_COUNT)]
         self._channel = channel
-        self._transfers = transfers
         self._store = store
         self._accumulator = accumulator
         self._generator = generator
         self._statistics = SubtreeStatistics()
-        self._incoming: dict[bytes, tuple[str, Offer]] = {}
+        self._incoming: dict[ObjectKey, _IncomingSum] = {}
         self._sent_sums: deque[_OutgoingSum] = deque(maxlen=MAX_SUM_COUNT)
-        self._acknowledged_names: deque[bytes] = deque(maxlen=SUMS.acknowledged_name_count)
+        self._acknowledged_names: deque[int] = deque(maxlen=SUMS.acknowledged_name_count)
         self._last_sum_rounds = [-1] * MAX_SUM_COUNT
         self._outgoing: _OutgoingSum | None = None
         self.start_position(position)
 
     def start_position(self, position: FloodPosition) -> None:
-        """Begin to collect for a new head. A request for a snapshot that found no route is made again."""
-        if (
-            self._outgoing is not None
-            and self._outgoing.offer.statistics.needs_snapshot
-            and not position.head.is_snapshot
-        ):
-            self._statistics = self._statistics.merge(SubtreeStatistics(needs_snapshot=True))
+        """Begin to collect for a new head."""
         self.deadline = compute_deadline(position) if position.upstream else inf
         self._position = position
         self._route = Route(position, self._channel)
-        self._finished_peers: set[str] = set()
         self._outgoing = None
-        self._has_requested_snapshot = False
         self._sum_index = 0
 
     def take_statistics(self) -> SubtreeStatistics:
@@ -92,11 +104,14 @@ class Echo:
         return statistics
 
     def send_offers(
-        self, is_contribution_pending: bool, create_statistics: Callable[[float], SubtreeStatistics], time: float
+        self, is_contribution_pending: bool | None, create_statistics: Callable[[float], SubtreeStatistics], time: float
     ) -> float:
-        """Start or repeat an offer if that is due, and return when the next is."""
+        """Start or repeat an offer if that is due, and return when the next is. A relay passes None."""
         if self._outgoing is None:
-            start_time = self._get_start_time(is_contribution_pending)
+            start_time = self._get_start_time(is_contribution_pending, time)
+            if time >= start_time and self._accumulator.get_contributor_count():
+                start_time = self._channel.port.get_send_time(Priority.UPDATE, self._get_message_bytes())
+                start_time = min(start_time - self._channel.compute_timeout(), time + FLOOD.budget_poll_rounds)
             if time < start_time:
                 return start_time
             self._outgoing = self._create_outgoing_sum(create_statistics, time)
@@ -106,40 +121,43 @@ class Echo:
         if time >= outgoing.retry_time:
             peer_id, timeout, is_repeated = self._route.choose_next_hop(outgoing.offer.contributor_count)
             outgoing.retry_time = time + timeout
-            offer = msgspec.structs.replace(outgoing.offer, is_repeated=is_repeated)
-            self._channel.send_message(peer_id, offer, Priority.CONTROL, outgoing.retry_time)
+            self._channel.send_message(peer_id, msgspec.structs.replace(outgoing.offer, is_repeated=is_repeated), time)
         return outgoing.retry_time
+
+    def send_requests(self, time: float) -> float:
+        """Request the missing chunks of the accepted sums if that is due, and return when it next is."""
+        for key, incoming in list(self._incoming.items()):
+            if time >= incoming.start_time + SUMS.sum_fetch_rounds:
+                del self._incoming[key]
+            elif time >= incoming.retry_time:
+                blob = self._store.get_partial_blob(key)
+                incoming.retry_time = time + self._channel.compute_timeout(incoming.attempt)
+                incoming.attempt += 1
+                (span,) = create_spans({key: ~blob.mask if blob else -1})
+                self._channel.send_message(incoming.peer_id, SumRequest(self._modality, span, incoming.attempt), time)
+        return min((incoming.retry_time for incoming in self._incoming.values()), default=inf)
 
     def receive_offer(self, peer_id: str, offer: Offer, is_root: bool, time: float) -> None:
         """Request a neighbour's sum, or reject it if this node cannot pass it on and the sender has other routes."""
-        key = (Kind.SUM, offer.sum_name)
         if not offer.contributor_count:
             if offer.sum_name not in self._acknowledged_names:
                 self._acknowledged_names.append(offer.sum_name)
                 self._finish_child(peer_id, offer)
-            self._channel.send_message(
-                peer_id, Request(self._modality, key), Priority.CONTROL, time + SUMS.sum_fetch_rounds
-            )
+            self._channel.send_message(peer_id, SumRequest(self._modality, Span(offer.key)), time)
             return
-        basis_entry = self._store.get_entry(offer.basis_hash)
-        if basis_entry == self._position.head:
+        basis_entry = self._store.get_header(offer.basis_hash)
+        if offer.basis_hash == self._position.head.hash:
             self._route.exclude_peer(peer_id)
-        is_open = self._sum_index == 0 or self._outgoing is not None or self._is_worth_sending(offer.contributor_count)
+        is_open = self._sum_index == 0 or self._outgoing is not None
+        if is_open and not self._position.served_peers:
+            is_open = self._channel.get_spare_bytes(time, (self._modality,)) >= self._get_message_bytes()
+        is_open = is_open or self._is_worth_sending(offer.contributor_count, time)
         is_accepted = is_root or offer.is_repeated or (is_open and self._route.has_upstream())
         is_accepted &= is_root or not is_beyond_horizon(self._position)
         if basis_entry is None or not is_on_branch(basis_entry, self._position.head) or not is_accepted:
-            self._channel.send_message(
-                peer_id,
-                Rejection(self._modality, offer.sum_name),
-                Priority.CONTROL,
-                time + SUMS.rejection_lifetime_rounds,
-            )
-            return
-        downloads = self._transfers.downloads
-        self._incoming = {name: value for name, value in self._incoming.items() if (Kind.SUM, name) in downloads}
-        download = self._transfers.start_download(key, lambda: (peer_id,), time + SUMS.sum_fetch_rounds, time)
-        if download is not None:
-            self._incoming[offer.sum_name] = (peer_id, offer)
+            self._channel.send_message(peer_id, Rejection(self._modality, offer.sum_name), time)
+        elif offer.key not in self._incoming:
+            put_item(self._incoming, offer.key, _IncomingSum(peer_id, offer, time), CATCH_UP.max_object_count)
 
     def receive_rejection(self, peer_id: str, rejection: Rejection, time: float) -> None:
         """Move on to the next neighbour without waiting for the timeout."""
@@ -147,53 +165,69 @@ class Echo:
         if outgoing is not None and rejection.sum_name == outgoing.offer.sum_name and self._route.exclude_peer(peer_id):
             outgoing.retry_time = time
 
-    def receive_request(self, peer_id: str, request: Request, time: float) -> bool:
-        """Bind the offered sum to the first neighbour that asks for it, and serve only that one.
-
-        Return whether that bound the first sum for the head.
-        """
-        outgoing, is_first_sum = self._outgoing, False
-        if outgoing is not None and request.key[1] == outgoing.offer.sum_name:
+    def receive_request(self, peer_id: str, request: SumRequest, time: float) -> None:
+        """Bind the offered sum to the first neighbour that asks for it, and serve only that one."""
+        outgoing, channel, key = self._outgoing, self._channel, request.span.key
+        if outgoing is not None and key == outgoing.offer.key:
             self._route.confirm_peer(peer_id)
-            if outgoing.offer.contributor_count and self._accumulator.discard_unusable(outgoing.basis_entry, time):
-                free_bytes = self._channel.port.get_free_bytes(Priority.UPDATE)
-                if free_bytes < outgoing.basis_entry.fields.next_factor_bytes:
-                    self._channel.record_congestion(time)
-                    outgoing.retry_time = time + SUMS.sum_fetch_rounds / 4
-                    return False
-                outgoing.data = msgspec.msgpack.encode(self._accumulator.take_sum(outgoing.basis_entry, free_bytes))
+            self._accumulator.discard_unusable(self._position.head, time)
+            spare_bytes = channel.get_spare_bytes(time, (self._modality,))
+            free_bytes = min(channel.port.get_free_bytes(Priority.UPDATE), int(spare_bytes))
+            if outgoing.offer.contributor_count and (
+                body := self._accumulator.take_sum(outgoing.basis_entry, free_bytes)
+            ):
+                outgoing.blob = Blob.split_data(msgspec.msgpack.encode(body))
                 self._sent_sums.append(outgoing)
-            outgoing.receiver, self._outgoing, is_first_sum = peer_id, None, outgoing.offer.sum_index == 0
+                sum_index = outgoing.offer.sum_index
+                commitment_key = (self._modality, sum_index) if sum_index else self._modality
+                channel.commit_bytes(commitment_key, estimate_message_bytes(len(body.factor)), floor(time) + 1.1, time)
+            outgoing.receiver, self._outgoing = peer_id, None
             self._last_sum_rounds[outgoing.offer.sum_index] = outgoing.offer.round
         for outgoing in self._sent_sums:
-            if (outgoing.receiver, outgoing.offer.sum_name) == (peer_id, request.key[1]):
-                Upload(peer_id, request, time).send_object(self._channel, outgoing.data)
-        return is_first_sum
+            blob = outgoing.blob
+            if blob and (outgoing.receiver, outgoing.offer.key) == (peer_id, key) and time >= outgoing.send_time:
+                mask = expand_spans([request.span]).get(key, 0)
+                for index, data in blob.chunks.items():
+                    if mask >> index & 1:
+                        chunk = Chunk(
+                            self._modality, key, blob.checksum, index, blob.chunk_count, request.attempt, data
+                        )
+                        channel.send_message(peer_id, chunk, time, Priority.UPDATE)
+                send_time = min(channel.port.get_send_time(Priority.UPDATE, 0), time + FLOOD.message_lifetime_rounds)
+                outgoing.send_time = max(time, send_time) + FLOOD.in_flight_timeouts * channel.compute_timeout()
 
-    def receive_sum(self, name: bytes, data: bytes) -> None:
-        """Add a neighbour's complete sum, or raise `ValueError`."""
-        peer_id, offer = self._incoming.pop(name)
-        basis_entry = self._store.get_entry(offer.basis_hash)
-        if basis_entry is not None:
-            part = self._accumulator.decode_part(decode_sum(data), basis_entry)
-            if self._channel.port.admit_update(peer_id, self._streams[offer.sum_index], offer.round):
+    def receive_chunk(self, peer_id: str, chunk: Chunk, time: float) -> None:
+        """Store a chunk of an accepted sum, and add that sum if it is complete. Raise `ValueError` if it is invalid."""
+        incoming = self._incoming.get(chunk.key)
+        if incoming is None or incoming.peer_id != peer_id or (blob := self._store.add_chunk(chunk, time)) is None:
+            return
+        if chunk.attempt == 1 and len(blob.chunks) == 1:
+            self._channel.record_round_trip(time - incoming.start_time)
+        incoming.retry_time = time + self._channel.compute_chunk_timeout(chunk)
+        if blob.is_complete:
+            del self._incoming[chunk.key]
+            self._store.remove_object(chunk.key)
+            offer, basis_entry = incoming.offer, self._store.get_header(incoming.offer.basis_hash)
+            part = basis_entry and self._accumulator.decode_part(decode_sum(blob.join_chunks()), basis_entry)
+            if part and self._channel.port.admit_update(peer_id, self._streams[offer.sum_index], offer.round):
                 self._accumulator.add_part(part)
                 self._finish_child(peer_id, offer)
 
-    def _get_start_time(self, is_contribution_pending: bool) -> float:
-        position = self._position
-        if not position.upstream:
+    def _get_message_bytes(self) -> int:
+        return estimate_message_bytes(self._position.head.fields.next_factor_bytes)
+
+    def _get_start_time(self, is_contribution_pending: bool | None, time: float) -> float:
+        position, contributor_count = self._position, self._accumulator.get_contributor_count()
+        has_subtree = position.served_peers or contributor_count or self._statistics.holder_count
+        if not position.upstream or (is_contribution_pending is None and not has_subtree):
             return inf
-        if self._sum_index == 0:
-            is_complete = not is_contribution_pending and position.served_peers <= self._finished_peers
-            # Children ask for the entry within a few timeouts of its announcement.
-            return min(
-                self.deadline, position.arrival_time + 2 * self._channel.compute_timeout(0) if is_complete else inf
-            )
-        has_new_request = (
-            self._statistics.needs_snapshot and not self._has_requested_snapshot and self._sum_index < MAX_SUM_COUNT
-        )
-        return -inf if has_new_request or self._is_worth_sending(self._accumulator.get_contributor_count()) else inf
+        if self._sum_index:
+            return -inf if self._is_worth_sending(contributor_count, time) else inf
+        if is_contribution_pending or not position.served_peers <= position.finished_peers:
+            return self.deadline
+        # Children ask for the entry within a few timeouts of its announcement.
+        invitation_time = max(position.arrival_time, position.invitation_time)
+        return min(self.deadline, invitation_time + FLOOD.reservation_timeouts * self._channel.compute_timeout())
 
     def _create_outgoing_sum(
         self, create_statistics: Callable[[float], SubtreeStatistics], time: float
@@ -205,15 +239,17 @@ class Echo:
             return None
         self._accumulator.discard_unusable(head, time)
         statistics = self.take_statistics() if sum_index else create_statistics(time)
-        self._has_requested_snapshot |= statistics.needs_snapshot
-        name, contributor_count = self._generator.randbytes(HASH_BYTES), self._accumulator.get_contributor_count()
-        offer = Offer(self._modality, name, sum_round, sum_index, head.hash, contributor_count, False, statistics)
-        return _OutgoingSum(offer, head, time)
+        name, contributor_count = self._generator.getrandbits(32), self._accumulator.get_contributor_count()
+        basis_entry = self._accumulator.choose_basis_entry(head)
+        offer = Offer(
+            self._modality, name, sum_round, sum_index, basis_entry.hash, contributor_count, False, statistics
+        )
+        return _OutgoingSum(offer, basis_entry, time)
 
-    def _is_worth_sending(self, contributor_count: int) -> bool:
+    def _is_worth_sending(self, contributor_count: int, time: float) -> bool:
         if not contributor_count or self._sum_index >= MAX_SUM_COUNT or self._route.is_exhausted:
             return False
-        free_fraction = self._channel.port.get_free_bytes(Priority.UPDATE) / self._channel.budget_bytes
+        free_fraction = (self._channel.get_spare_bytes(time) - self._get_message_bytes()) / self._channel.budget_bytes
         return (
             free_fraction * contributor_count
             >= SUMS.min_further_sum_value * self._position.head.fields.mean_contributor_count
@@ -222,4 +258,4 @@ class Echo:
     def _finish_child(self, peer_id: str, offer: Offer) -> None:
         self._statistics = self._statistics.merge(offer.statistics)
         if offer.basis_hash == self._position.head.hash:
-            self._finished_peers.add(peer_id)
+            self._position.finished_peers.add(peer_id)

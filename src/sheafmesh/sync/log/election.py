@@ -60,7 +60,7 @@ class Election:
         uses_short_timeout &= self._timeout.rounds < ELECTION.flapping_timeout_rounds
         if uses_short_timeout and position.holder_depth <= 1 and position.depth <= 2 and successor is None:
             timeout = (
-                ELECTION.failover_timeout_rounds + ELECTION.failover_request_timeouts * self._channel.compute_timeout(0)
+                ELECTION.failover_timeout_rounds + ELECTION.failover_request_timeouts * self._channel.compute_timeout()
             )
             self.schedule_at(
                 max(position.arrival_time, round_start)

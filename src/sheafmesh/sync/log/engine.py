@@ -13,9 +13,10 @@ from sheafmesh.sync.log.entry import Entry
 from sheafmesh.sync.log.holder import Holder
 from sheafmesh.sync.log.messages import decode_messages, encode_messages
 from sheafmesh.sync.log.migration import load_chain
-from sheafmesh.sync.log.parameters import SUMS
+from sheafmesh.sync.log.parameters import FLOOD, SUMS
 from sheafmesh.sync.log.relay import Relay
-from sheafmesh.sync.log.store import create_codec
+from sheafmesh.sync.log.store import create_codec, put_item
+from sheafmesh.sync.log.upload import Uploader
 from sheafmesh.sync.plan import compute_step_plan
 
 # Within this many entries, a log has a step from all holders that contribute, and their label count.
@@ -29,8 +30,11 @@ class LogEngine:
         fleet = context.config.fleet
         uplink_bytes_per_round = context.config.uplink_kbps * 1000 / 8 * fleet.round_seconds
         self._channel = Channel(context.port, fleet.budget_bytes, uplink_bytes_per_round)
+        self._uploader = Uploader(self._channel)
         sensors = sorted(context.layouts)
-        self._relays = [Relay(context.log_ids[sensor], sensor, context, self._channel, time) for sensor in sensors]
+        self._relays = [
+            Relay(context.log_ids[sensor], sensor, context, self._channel, self._uploader, time) for sensor in sensors
+        ]
         self._relays_by_id = {context.log_ids[name]: relay for name, relay in zip(sensors, self._relays, strict=True)}
         self._holders = {
             sensor: Holder(sensor, context, relay, time)
@@ -65,28 +69,30 @@ class LogEngine:
         )
         return SUMS.messages_per_modality * sum(message_bytes)
 
-    def get_beacon(self) -> bytes:
-        announcements = [announcement for relay in self._relays if (announcement := relay.get_announcement())]
+    def get_beacon(self, peer_id: str) -> bytes:
+        announcements = [announcement for relay in self._relays if (announcement := relay.get_announcement(peer_id))]
         return encode_messages(announcements) if announcements and not self._is_muted() else b""
 
     def receive_payload(self, peer_id: str, payload: bytes, time: float) -> None:
         messages = [] if self._is_muted() else decode_messages(payload)
         self._advance_time(time)
-        self._channel.record_reception(peer_id, time)
+        put_item(self._channel.reception_times, peer_id, time, FLOOD.max_neighbor_count)
         for message in messages:
             # A peer with another fleet.toml has logs that this node does not know.
             if relay := self._relays_by_id.get(message.modality):
                 relay.receive_message(peer_id, message, time)
                 relay.run_due_work(time)
+        self._uploader.send_chunks(time)
 
     def get_timer(self) -> float:
-        return inf if self._is_muted() else min([relay.timer for relay in self._relays])
+        return inf if self._is_muted() else min(self._uploader.timer, *[relay.timer for relay in self._relays])
 
     def handle_timer(self, time: float) -> None:
         self._advance_time(time)
         for relay in self._relays:
             if time >= relay.timer and not self._is_muted():
                 relay.run_due_work(time)
+        self._uploader.send_chunks(time)
 
     def get_training_time(self, round_number: int) -> float:
         """Train when every modality has this round's entry, or in time for the first contribution that is due."""
@@ -135,6 +141,7 @@ class LogEngine:
                 self._restart_private_log(sensor, time)
             else:
                 holder.finish_training(self._weights[sensor], updates.get(sensor), time)
+        self._uploader.send_chunks(time)
 
     def take_records(self) -> dict[str, bytes | None]:
         records, self._deletion_records = self._deletion_records, {}
@@ -153,7 +160,9 @@ class LogEngine:
         """Start again from genesis. The old weights span few readings, so only the private model keeps them."""
         self._deletion_records |= self._holders[sensor].take_deletion_records()
         log_id = self._empty_context.log_ids[sensor]
-        self._relays_by_id[log_id] = relay = Relay(log_id, sensor, self._empty_context, self._channel, time)
+        self._relays_by_id[log_id] = relay = Relay(
+            log_id, sensor, self._empty_context, self._channel, self._uploader, time
+        )
         self._relays = list(self._relays_by_id.values())
         self._holders[sensor] = Holder(sensor, self._empty_context, relay, time)
 

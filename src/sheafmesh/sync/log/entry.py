@@ -1,7 +1,10 @@
 """Log entries. An entry is named by the hash of its bytes and names its parent, so a hash identifies a whole chain."""
 
 import hashlib
+import zlib
 from dataclasses import dataclass, field
+from enum import IntEnum
+from functools import cached_property
 from typing import Annotated, NamedTuple
 
 import msgspec
@@ -18,6 +21,19 @@ MAX_COUNT = 2**62 - 1
 Hash = Annotated[bytes, msgspec.Meta(min_length=HASH_BYTES, max_length=HASH_BYTES)]
 Count = Annotated[int, msgspec.Meta(ge=0, le=MAX_COUNT)]
 Fraction = Annotated[int, msgspec.Meta(ge=0, le=MAX_FRACTION)]
+
+
+class Kind(IntEnum):
+    """What a transferred object is. A header is an entry without its factor."""
+
+    HEADER = 0
+    ENTRY = 1
+    SNAPSHOT = 2
+    SUM = 3
+
+
+# The kind, a scope and the entry's index. The scope is a `term_id`, the start of an entry's hash, or a sum's name.
+ObjectKey = tuple[Kind, Count, Count]
 
 
 class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
@@ -43,6 +59,7 @@ class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
     mean_path_delay: Fraction = 0  # How long the average holder's sum has recently taken to the sequencer.
     mean_lag: Fraction = 0  # The recent peak of the average holder's lag; see `compute_fleet_lag`.
     factor: bytes = b""
+    term_nonce: Count = 0  # Random, since a sequencer whose disk was restored can repeat a term's number.
 
     @property
     def has_sufficient_contributors(self) -> bool:
@@ -62,19 +79,21 @@ class BranchOrder(NamedTuple):
     evidence_level: int
     support: int
     term: int
-    hash: bytes
+    term_id: int
 
 
 _DECODER = msgspec.msgpack.Decoder(EntryFields)
+_HEADER_DECODER = msgspec.msgpack.Decoder(tuple[Hash, EntryFields])
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True)
 class Entry:
-    """An entry with its encoding and its hash."""
+    """An entry with its encoding and its hash. The fields of one that `is_header` lack the factor."""
 
     fields: EntryFields = field(compare=False)
     data: bytes = field(compare=False)
     hash: bytes
+    is_header: bool = False
 
     @classmethod
     def create(cls, fields: EntryFields) -> "Entry":
@@ -87,6 +106,16 @@ class Entry:
         """Parse `data`, or raise `ValueError`."""
         return GENESIS if data == GENESIS.data else cls(_DECODER.decode(data), data, _compute_hash(data))
 
+    @classmethod
+    def decode_header(cls, data: bytes) -> "Entry":
+        """Parse the result of `encode_header`, or raise `ValueError`."""
+        entry_hash, fields = _HEADER_DECODER.decode(data)
+        return cls(fields, data, entry_hash, is_header=True)
+
+    def encode_header(self) -> bytes:
+        """Return what a relay needs to add sums on this entry's basis."""
+        return msgspec.msgpack.encode((self.hash, msgspec.structs.replace(self.fields, factor=b"")))
+
     @property
     def index(self) -> int:
         return self.fields.index
@@ -96,31 +125,28 @@ class Entry:
         """Whether every holder rounds its weights to the snapshot grid after applying this entry."""
         return self.fields.snapshot_index == self.fields.index
 
-    @property
+    @cached_property
     def order(self) -> BranchOrder:
         fields = self.fields
-        return BranchOrder(-fields.origin, fields.progress.evidence_level, fields.support, fields.term, self.hash)
+        return BranchOrder(-fields.origin, fields.progress.evidence_level, fields.support, fields.term, self.term_id)
 
-    @property
-    def term_id(self) -> tuple[int, str]:
-        """The term's number and its sequencer, since the two sides of a fork can use one number."""
-        return self.fields.term, self.fields.sequencer
+    @cached_property
+    def term_id(self) -> int:
+        """Identifies the term. With an index, it names an entry before that entry's hash is known."""
+        return zlib.crc32(msgspec.msgpack.encode((self.fields.term, self.fields.sequencer, self.fields.term_nonce)))
 
-    def compute_index_name(self, index: int) -> bytes:
-        """Return a second name for the entry at `index` in this entry's term, which does not need that entry's hash.
-
-        A sequencer whose disk was restored can repeat a term, so an entry found by term and index is only a candidate.
-        """
-        return _compute_hash(msgspec.msgpack.encode((*self.term_id, index)))
-
-    @property
-    def names(self) -> tuple[bytes, bytes]:
-        """The hash and the index name."""
-        return self.hash, self.compute_index_name(self.index)
+    @cached_property
+    def key(self) -> ObjectKey:
+        return Kind.ENTRY, self.term_id, self.index
 
     def is_in_term_of(self, other: "Entry") -> bool:
         """Return whether one sequencer appended both entries without interruption."""
         return self.term_id == other.term_id
+
+
+def get_hash_key(entry_hash: bytes, index: int) -> ObjectKey:
+    """Return the key of an entry whose term is not known."""
+    return Kind.ENTRY, int.from_bytes(entry_hash[:4]), index
 
 
 def _compute_hash(data: bytes) -> bytes:

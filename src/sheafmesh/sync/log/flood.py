@@ -1,63 +1,75 @@
 """The downward half of a round: a new entry floods the mesh, and its path becomes the tree for the sums.
 
-A node fetches the greatest head that its neighbours announce, and then announces it in turn. The neighbours that had
-the entry earlier are its *upstream*. That relation follows time, so it has no cycle, and there is no routing table to
-repair. In a deep mesh a parent also pushes the following entries to its children, and requests only route the flood
-around failed and slow links, as in Plumtree (Leitao et al., 2007).
+A node fetches the greatest head that its neighbours announce, and then announces it in turn, to a few neighbours at a
+time. The neighbours that had the head earlier are its *upstream*. That relation follows time, so it has no cycle, and
+there is no routing table to repair. A node admits a child only if the entry fits in its budget, and otherwise stays
+silent, so that the child asks another announcer. A node without the sensor first fetches only the header, which
+reserves a place, and the entry if a child asks for it. So the tree leads to holders only.
 """
 
-from collections.abc import Sequence
-from functools import partial
-from math import ceil, inf
+import random
+from math import ceil, floor, inf
 
 from sheafmesh.mesh.budget import Priority
-from sheafmesh.sync.log.channel import Channel
-from sheafmesh.sync.log.entry import FRACTION_UNITS, MAX_FRACTION, Entry
-from sheafmesh.sync.log.live import LiveTransfers
-from sheafmesh.sync.log.messages import MASK_BITS, Announcement, Kind, Request, Subscription
-from sheafmesh.sync.log.parameters import ELECTION, FLOOD
+from sheafmesh.sync.log.channel import Channel, estimate_message_bytes
+from sheafmesh.sync.log.entry import FRACTION_UNITS, MAX_FRACTION, Entry, Kind, ObjectKey
+from sheafmesh.sync.log.messages import Announcement, Request, SubtreeStatistics
+from sheafmesh.sync.log.parameters import CATCH_UP, ELECTION, FLOOD
 from sheafmesh.sync.log.state import FloodPosition, LogState, Role
-from sheafmesh.sync.log.subscription import Subscriber, uses_subscriptions
+from sheafmesh.sync.log.store import ObjectStore, put_item
 from sheafmesh.sync.log.timeout import PartitionTimeout
 from sheafmesh.sync.log.upload import Upload
 
 
 class Flood:
-    """Tracks the neighbours' heads, and fetches and passes on this node's."""
+    """Tracks the neighbours' heads and requests, and passes this node's head on."""
 
-    def __init__(self, modality: int, state: LogState, channel: Channel, transfers: LiveTransfers) -> None:
+    def __init__(
+        self, modality: int, state: LogState, channel: Channel, store: ObjectStore, generator: random.Random
+    ) -> None:
         self.timeout = PartitionTimeout()
-        self.subscriber = Subscriber(modality, channel)
+        self.announcements: dict[str, Announcement] = {}
+        self.uploads: dict[str, Upload] = {}
         self._modality = modality
         self._state = state
         self._channel = channel
-        self._transfers = transfers
-        self._announcements: dict[str, Announcement] = {}
-        self._push_counts: dict[str, int] = {}
-        self._expired_hash: bytes | None = None
+        self._store = store
+        self._generator = generator
+        self._unannounced_peers: list[str] = []
+        self._batch_time = inf
+        self._expired_key: ObjectKey | None = None
 
-    def receive_announcement(self, peer_id: str, announcement: Announcement, time: float) -> bool:
-        """Remember a neighbour's head, and return whether it is unexpired and greater than this node's."""
-        self._announcements.pop(peer_id, None)
-        self._announcements[peer_id] = announcement
-        if len(self._announcements) > FLOOD.max_announcement_count:
-            del self._announcements[next(iter(self._announcements))]
-        position = self._state.position
-        if announcement.is_pushed and announcement.order <= position.head.order:
-            self.subscriber.refuse_push(peer_id, time)
-        if announcement.order > position.head.order:
-            return abs(time - announcement.round) < self.timeout.rounds + FLOOD.expiry_margin_rounds
-        if time > announcement.round > position.head.fields.round + ELECTION.min_partition_timeout_rounds:
+    def receive_announcement(self, peer_id: str, announcement: Announcement, time: float) -> None:
+        """Remember a neighbour's head, unless a later announcement has overtaken this one."""
+        known = self.announcements.get(peer_id)
+        if known is not None and announcement.order < known.order and announcement.round == known.round:
+            return
+        put_item(self.announcements, peer_id, announcement, FLOOD.max_neighbor_count)
+        head = self._state.position.head
+        is_lesser = announcement.order < head.order
+        if is_lesser and time > announcement.round > head.fields.round + ELECTION.min_partition_timeout_rounds:
             # A lesser branch is growing next to this node, so waiting for an outage to end delays their agreement.
             self.timeout.restore_minimum()
-        return False
 
-    def receive_subscription(self, peer_id: str, subscription: Subscription) -> None:
-        """Add or remove a subscriber. One that cancels after a push has taken the entry from another neighbour."""
-        self._push_counts[peer_id] = min(subscription.entry_count, FLOOD.subscription_entry_count)
-        if not subscription.entry_count:
-            del self._push_counts[peer_id]
-            self._state.position.served_peers.discard(peer_id)
+    def list_greater_announcers(self, time: float) -> list[str]:
+        """Return the neighbours that have announced an unexpired head above this node's."""
+        order, max_age = self._state.position.head.order, self.timeout.rounds + FLOOD.expiry_margin_rounds
+        return [
+            peer_id
+            for peer_id, announcement in self.announcements.items()
+            if announcement.order > order
+            and abs(time - announcement.round) < max_age
+            and announcement.key != self._expired_key
+        ]
+
+    def list_announcers(self, key: ObjectKey) -> list[str]:
+        """Return the neighbours whose head has this key."""
+        return [peer_id for peer_id, announcement in self.announcements.items() if announcement.key == key]
+
+    def list_uninformed_peers(self, key: ObjectKey) -> list[str]:
+        """Return the live neighbours that have not announced the head with this key."""
+        announcers = self.list_announcers(key)
+        return [peer_id for peer_id in self._channel.port.get_live_peers() if peer_id not in announcers]
 
     def get_expiry_time(self) -> float:
         """Return when the head expires, unless it is extended first."""
@@ -67,137 +79,155 @@ class Flood:
 
     def record_expiry(self) -> None:
         """Refuse the present head from now on. Neighbours that got it later would otherwise pass it back."""
-        self._expired_hash = self._state.position.head.hash
-
-    def fetch_entry(self, peer_id: str, announcement: Announcement, time: float) -> None:
-        """Download an announced entry, or wait for its chunks if the announcer is pushing them."""
-        key = (Kind.ENTRY, announcement.hash)
-        is_new, get_sources = key not in self._transfers.downloads, partial(self._list_sources, announcement.hash)
-        download = self._transfers.start_download(key, get_sources, time + FLOOD.fetch_rounds, time)
-        if download is None:
-            return
-        timeout = self._channel.compute_timeout(0)
-        if announcement.is_pushed:
-            download.source, download.retry_time = peer_id, time + timeout
-        elif is_new and self.subscriber.peer_id not in (None, peer_id):
-            download.retry_time = time + FLOOD.push_wait_timeouts * timeout
-        elif not download.chunks:
-            # The new announcer is asked as soon as the present source has had time to answer.
-            request_time = -inf if download.source is None else download.request_time or time
-            download.retry_time = min(download.retry_time, max(time, request_time + timeout))
+        self._expired_key = self._state.position.head.key
 
     def create_position(self, entry: Entry, parent_id: str, time: float) -> FloodPosition | None:
         """Return this node's position below the neighbours that announced `entry`; None if none did or it expired."""
-        announcers = sorted(self._list_announcers(entry.hash), key=lambda peer_id: peer_id != parent_id)
-        if not announcers or entry.hash == self._expired_hash:
+        announcers = self.list_announcers(entry.key)
+        announcers.sort(key=lambda peer_id: (peer_id != parent_id, self.announcements[peer_id].path_delay))
+        if not announcers or entry.key == self._expired_key:
             return None
-        parent = self._announcements[announcers[0]]
+        parent = self.announcements[announcers[0]]
         holder_depth = parent.holder_depth + (self._state.role is not Role.RELAY)
         hop_delay = ceil(FRACTION_UNITS * self._channel.estimate_hop_rounds(entry.fields.next_factor_bytes))
         path_delay = min(parent.path_delay + hop_delay, MAX_FRACTION)
-        return FloodPosition(entry, time, parent.depth + 1, holder_depth, path_delay, tuple(announcers))
+        return FloodPosition(
+            entry,
+            time,
+            parent.depth + 1,
+            holder_depth,
+            path_delay,
+            tuple(announcers),
+            fetch_depth=parent.fetch_depth + 1,
+        )
 
     def create_announcement(self, is_pushed: bool = False) -> Announcement:
         """Describe the head."""
-        position, fields = self._state.position, self._state.position.head.fields
+        position, head = self._state.position, self._state.position.head
         return Announcement(
             self._modality,
-            position.head.hash,
-            fields.origin,
-            fields.progress.evidence_level,
-            fields.support,
-            fields.term,
-            fields.round,
+            head.term_id,
+            head.index,
+            head.fields.origin,
+            head.fields.progress.evidence_level,
+            head.fields.support,
+            head.fields.term,
+            head.fields.round,
             position.depth,
             position.holder_depth,
             position.path_delay,
+            0 if self._store.has_object(head.key) else position.fetch_depth,
+            self._state.role is not Role.RELAY,
             is_pushed,
         )
 
+    def is_known_to(self, peer_id: str) -> bool:
+        """Return whether a neighbour has announced the head or has received it from this node."""
+        position, announcement = self._state.position, self.announcements.get(peer_id)
+        return peer_id in position.finished_peers or (
+            announcement is not None and announcement.key == position.head.key
+        )
+
     def spread_head(self, time: float) -> None:
-        """Push a new head to the subscribers that lack it, and announce it to the other neighbours that do."""
-        position, push_counts = self._state.position, self._push_counts
-        self._push_counts = {peer_id: count - 1 for peer_id, count in push_counts.items() if count > 1}
-        is_pushed = bool(position.upstream) and self._announcements[position.upstream[0]].is_pushed
-        self.subscriber.start_position(position, is_pushed, time)
-        if position.is_flooded:
-            announcers, announcement = self._list_announcers(position.head.hash), self.create_announcement()
-            for peer_id in dict.fromkeys([*push_counts, *self._channel.port.get_live_peers()]):
-                if peer_id in announcers:
-                    continue
-                # The sum does not wait for a subscriber that has missed a renewal, whose link is probably down.
-                if push_counts.get(peer_id, 0) >= FLOOD.renewal_entry_count:
-                    position.served_peers.add(peer_id)
-                if peer_id in push_counts and self._channel.port.get_free_bytes(Priority.ENTRY) > 0:
-                    self._push_head(peer_id, time)
-                else:
-                    self._send_announcement(peer_id, announcement, time)
+        """Push a new head to the neighbours whose requests include it, and begin to announce it to the others."""
+        position, key = self._state.position, self._state.position.head.key
+        owes_sum = self._state.role is not Role.RELAY and bool(position.upstream)
+        self._channel.commit_bytes(
+            self._modality, owes_sum * self._get_message_bytes(), time + FLOOD.fetch_rounds, time
+        )
+        peer_ids = self.list_uninformed_peers(key) if position.is_flooded else []
+        for peer_id, upload in list(self.uploads.items()):
+            if time > upload.request_time + FLOOD.standing_entry_count:
+                del self.uploads[peer_id]
+            elif position.is_flooded and key in upload.pending and peer_id not in position.upstream:
+                upload.announcement = self.create_announcement(is_pushed=True)
+                upload.credit_bytes = max(upload.credit_bytes, len(position.head.data))
+                if self._admit_request(peer_id, key, time, is_forced=True):
+                    peer_ids = [other_id for other_id in peer_ids if other_id != peer_id]
+        self._generator.shuffle(peer_ids)
+        peer_ids.sort(key=lambda peer_id: peer_id in self.announcements and not self.announcements[peer_id].is_holder)
+        self._unannounced_peers, self._batch_time = peer_ids, time
 
-    def answer_probe(self, peer_id: str, time: float) -> None:
-        """Announce the head to a neighbour that asked for it."""
-        if self._state.position.is_flooded:
-            self._send_announcement(peer_id, self.create_announcement(), time)
+    def announce_batch(self, time: float) -> float:
+        """Announce the head to the next few neighbours if one can be admitted, and return when to do so again."""
+        if time >= self._batch_time:
+            position = self._state.position
+            announcers = self.list_announcers(position.head.key)
+            peer_ids = [peer for peer in self._unannounced_peers if peer not in announcers]
+            self._batch_time = time + FLOOD.budget_poll_rounds
+            if peer_ids and (
+                self._can_admit("", time, False) or time > position.arrival_time + FLOOD.max_announcement_delay_rounds
+            ):
+                for peer_id in peer_ids[: FLOOD.batch_size]:
+                    self._channel.send_message(peer_id, self.create_announcement(), time)
+                peer_ids, position.invitation_time = peer_ids[FLOOD.batch_size :], time
+                self._batch_time = time + FLOOD.batch_timeouts * self._channel.compute_timeout()
+            self._unannounced_peers, self._batch_time = peer_ids, self._batch_time if peer_ids else inf
+        return self._batch_time
 
-    def admit_request(self, peer_id: str, request: Request, byte_count: int, time: float) -> bool:
-        """Cap the fan-out, and keep part of the budget for sums.
+    def receive_request(self, peer_id: str, request: Request, time: float) -> None:
+        """Replace a neighbour's request."""
+        position, key = self._state.position, self._state.position.head.key
+        upload = self.uploads.get(peer_id) or Upload(self._store, request)
+        was_pending = key in upload.pending
+        put_item(self.uploads, peer_id, upload, FLOOD.max_neighbor_count).replace_request(request, self._channel, time)
+        # Chunks that wait for the budget are the answer. Answers that took it from them would cause more polls.
+        is_idle = (
+            self._channel.port.get_used_bytes(Priority.CONTROL) < FLOOD.max_answer_fraction * self._channel.budget_bytes
+        )
+        is_blocked = bool(upload.pending) and upload.credit_bytes <= 0
+        if request.needs_answer and position.is_flooded and (is_blocked or (is_idle and upload.find_chunk() is None)):
+            self._channel.send_message(peer_id, self.create_announcement(), time)
+        head_key = next((other for other in (key, (Kind.HEADER, *key[1:])) if other in upload.pending), None)
+        if head_key is None and was_pending:
+            position.served_peers.discard(peer_id)
+            self._channel.commit_bytes((self._modality, peer_id), 0, time, time)
+        if head_key not in (None, upload.admitted_key):
+            self._admit_request(peer_id, head_key, time, is_forced=not 0 < request.attempt < FLOOD.forcing_attempt)
 
-        A request that is ignored moves on to other neighbours. Beyond the cap, a neighbour is served only if it is
-        still asking after a delay, which shows that it has no other source.
-        """
-        position, channel = self._state.position, self._channel
-        free_bytes = channel.port.get_free_bytes(Priority.ENTRY) - byte_count
-        is_head = request.key[1] == position.head.hash
-        if is_head and peer_id not in position.served_peers:
-            reserve_bytes = (
-                FLOOD.reserve_fraction * channel.budget_bytes * (len(position.served_peers) + 1)
-                if position.upstream
-                else 0
-            )
-            has_reserve = free_bytes >= reserve_bytes
-            is_within_cap = len(position.served_peers) < FLOOD.fan_out and has_reserve
-            # Neighbours are served one per interval, but those that wait longer than two intervals all at once.
-            interval = FLOOD.overdue_timeouts * channel.compute_timeout(0)
-            overdue_time = (
-                min(max(position.served_time, position.arrival_time), position.arrival_time + interval) + interval
-            )
-            is_overdue = request.is_repeated and time >= overdue_time
-            if not (is_within_cap or is_overdue):
-                return False
-        if free_bytes < 0:
-            if request.is_repeated and time > position.arrival_time + FLOOD.congestion_rounds:
-                channel.record_congestion(time)
+    def summarize_requests(self, time: float) -> SubtreeStatistics:
+        """Return what the open requests say about the holders below. Unlike offers, they outlast a link's outage."""
+        uploads = [
+            upload
+            for upload in self.uploads.values()
+            if time < upload.request_time + (FLOOD.standing_entry_count if upload.pending else 1)
+        ]
+        return SubtreeStatistics(
+            lagging_count=sum(upload.request.lagging_count for upload in uploads),
+            overloaded_count=sum(upload.credit_bytes > 0 and upload.find_chunk() is not None for upload in uploads),
+            needs_snapshot=any(upload.request.needs_snapshot for upload in uploads),
+        )
+
+    def _admit_request(self, peer_id: str, key: ObjectKey, time: float, is_forced: bool) -> bool:
+        """Commit the bytes for a child if they fit. If not, drop its request, or serve it as backlog if `is_forced`."""
+        position, upload = self._state.position, self.uploads[peer_id]
+        is_admitted = self._can_admit(peer_id, time, is_forced)
+        if not (is_admitted or is_forced):
+            del upload.pending[key]
             return False
-        if is_head and peer_id not in position.served_peers:
+        if peer_id in self._unannounced_peers:
+            self._unannounced_peers.remove(peer_id)
+        position.invitation_time = time
+        expiry_time = time + FLOOD.reservation_timeouts * self._channel.compute_timeout()
+        if key[0] is Kind.ENTRY:
             position.served_peers.add(peer_id)
-            position.served_time = time
-            if uses_subscriptions(position.head):
-                self._push_counts[peer_id] = FLOOD.subscription_entry_count
-        return True
+            expiry_time = floor(time) + 1
+            if self._state.role is Role.RELAY:
+                self._channel.commit_bytes(self._modality, self._get_message_bytes(), expiry_time, time)
+        if is_admitted:
+            upload.admitted_key = key
+            self._channel.commit_bytes((self._modality, peer_id), self._get_message_bytes(), expiry_time, time)
+        return is_admitted
 
-    def list_catch_up_sources(self) -> Sequence[str]:
-        """Catch-up follows the flood's tree, which has a small fan-out and ends at a holder that has every object."""
-        return self._state.position.upstream
+    def _can_admit(self, peer_id: str, time: float, is_forced: bool) -> bool:
+        """Return whether one more entry fits, with this node's sum. Backlog has precedence unless `is_forced`."""
+        channel, message_bytes = self._channel, self._get_message_bytes()
+        spare_bytes = channel.get_spare_bytes(time, (self._modality, (self._modality, peer_id)))
+        spare_bytes -= message_bytes * (1 + bool(self._state.position.upstream))
+        if is_forced or spare_bytes < 0:
+            return spare_bytes >= 0
+        is_window_free = channel.port.get_send_time(Priority.ENTRY, message_bytes) <= time + FLOOD.lookahead_rounds
+        return is_window_free and spare_bytes >= CATCH_UP.backlog_weight * channel.port.get_used_bytes(Priority.BULK)
 
-    def _push_head(self, peer_id: str, time: float) -> None:
-        head, channel = self._state.position.head, self._channel
-        request = Request(self._modality, (Kind.ENTRY, head.hash), mask=2**MASK_BITS - 1, timeout=FRACTION_UNITS)
-        upload = Upload(peer_id, request, time)
-        channel.send_message(peer_id, self.create_announcement(is_pushed=True), Priority.ENTRY, upload.deadline)
-        upload.send_object(channel, head.data)
-
-    def _send_announcement(self, peer_id: str, announcement: Announcement, time: float) -> None:
-        self._channel.send_message(peer_id, announcement, Priority.CONTROL, time + FLOOD.announcement_lifetime_rounds)
-
-    def _list_announcers(self, entry_hash: bytes) -> list[str]:
-        return [peer_id for peer_id, announcement in self._announcements.items() if announcement.hash == entry_hash]
-
-    def _list_uninformed_peers(self, entry_hash: bytes) -> list[str]:
-        announcers = self._list_announcers(entry_hash)
-        return [peer_id for peer_id in self._channel.port.get_live_peers() if peer_id not in announcers]
-
-    def _list_sources(self, entry_hash: bytes) -> list[str]:
-        """Return the announcers, or none if the entry is not above the head or a relay has no neighbour to serve."""
-        announcers = self._list_announcers(entry_hash)
-        if not announcers or self._announcements[announcers[0]].order <= self._state.position.head.order:
-            return []
-        return announcers if self._state.role is not Role.RELAY or self._list_uninformed_peers(entry_hash) else []
+    def _get_message_bytes(self) -> int:
+        return estimate_message_bytes(self._state.position.head.fields.next_factor_bytes)

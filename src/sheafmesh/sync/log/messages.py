@@ -1,28 +1,21 @@
 """The messages of the log engine. A payload is a MessagePack list of them."""
 
-from enum import IntEnum
+from collections.abc import Iterable, Mapping
+from itertools import islice
 from typing import Annotated
 
 import msgspec
 
-from sheafmesh.sync.log.entry import BranchOrder, Count, Fraction, Hash
+from sheafmesh.sync.log.entry import BranchOrder, Count, Fraction, Hash, Kind, ObjectKey
 from sheafmesh.sync.log.labels import LabelSummary
+from sheafmesh.sync.log.parameters import CATCH_UP
 
 CHUNK_BYTES = 1095
 MASK_BITS = 32
 # How many sums a node may send for one entry.
 MAX_SUM_COUNT = 4
 
-
-class Kind(IntEnum):
-    """What a transferred object is. An entry has `Entry.names`, a snapshot its entry's hash, a sum its offer's name."""
-
-    ENTRY = 0
-    SNAPSHOT = 1
-    SUM = 2
-
-
-ObjectKey = tuple[Kind, Hash]
+ChunkIndex = Annotated[int, msgspec.Meta(ge=0, lt=2**16)]
 
 
 class Message(msgspec.Struct, array_like=True, frozen=True):
@@ -32,9 +25,10 @@ class Message(msgspec.Struct, array_like=True, frozen=True):
 
 
 class Announcement(Message, tag=0, frozen=True):
-    """The sender has this head entry, whose chunks follow if it `is_pushed`. `FloodPosition` defines the depths."""
+    """The sender follows this head, whose chunks come next if it `is_pushed`. `FloodPosition` defines the depths."""
 
-    hash: Hash
+    term_id: Count
+    entry_index: Count
     origin: Count
     evidence_level: Count
     support: Count
@@ -43,32 +37,48 @@ class Announcement(Message, tag=0, frozen=True):
     depth: Count
     holder_depth: Count
     path_delay: Fraction = 0
+    fetch_depth: Count = 0
+    is_holder: bool = False
     is_pushed: bool = False
 
     @property
     def order(self) -> BranchOrder:
-        return BranchOrder(-self.origin, self.evidence_level, self.support, self.term, self.hash)
+        return BranchOrder(-self.origin, self.evidence_level, self.support, self.term, self.term_id)
+
+    @property
+    def key(self) -> ObjectKey:
+        return Kind.ENTRY, self.term_id, self.entry_index
 
 
-class Probe(Message, tag=1, frozen=True):
-    """Asks for an announcement in case one was lost, when an entry is late and before an election."""
-
-
-class Request(Message, tag=2, frozen=True):
-    """Asks for chunk `first_index + i` for each bit i of `mask`, within `timeout`.
-
-    A catch-up request has a `lifetime`, for which the receiver fetches the object on the sender's behalf.
-    The defaults request no chunk, which acknowledges an offer without contributors.
-    """
+class Span(msgspec.Struct, array_like=True, frozen=True):
+    """`object_count` objects with consecutive indices: all chunks from `first_index` on, but for `skipped_mask`."""
 
     key: ObjectKey
-    checksum: Count | None = None
-    first_index: Count = 0
-    mask: Annotated[int, msgspec.Meta(ge=0, lt=2**MASK_BITS)] = 0
+    object_count: Count = 1
+    first_index: ChunkIndex = 0
+    skipped_mask: Annotated[int, msgspec.Meta(ge=0, lt=2**MASK_BITS)] = 0
+
+
+class Request(Message, tag=1, frozen=True):
+    """Names all that the sender asks of the receiver. `attempt` counts its requests for the receiver's head.
+
+    The receiver sends chunks only if it `has_credit`, and an announcement if it `needs_answer`.
+    """
+
+    spans: tuple[Span, ...]
     attempt: Count = 0
-    is_repeated: bool = False
-    timeout: Fraction = 0
-    lifetime: Fraction = 0
+    standing_key: ObjectKey | None = None  # The first of the entries that may not exist yet.
+    has_credit: bool = True
+    needs_answer: bool = False
+    needs_snapshot: bool = False
+    lagging_count: Count = 0  # Of the holders, from the sender down, that have been catching up for some time.
+
+
+class SumRequest(Message, tag=2, frozen=True):
+    """Accepts an offer, and asks for the sum's missing chunks, if it has contributors."""
+
+    span: Span
+    attempt: Count = 0
 
 
 class Chunk(Message, tag=3, frozen=True):
@@ -76,34 +86,34 @@ class Chunk(Message, tag=3, frozen=True):
 
     key: ObjectKey
     checksum: Count
-    chunk_index: Count
-    chunk_count: Count
+    chunk_index: ChunkIndex
+    chunk_count: ChunkIndex
     attempt: Count
     data: bytes
 
 
 class Advertisement(Message, tag=4, frozen=True):
-    """The sender has an object's chunks from `first_index` to `last_index`, and spare budget to send them."""
+    """The sender has these chunks of an object, probably the older objects too, and spare budget to send them."""
 
     key: ObjectKey
     first_index: Count
     last_index: Count
 
-
-class Cancellation(Message, tag=5, frozen=True):
-    """Withdraws the sender's catch-up request for an object."""
-
-    key: ObjectKey
+    def has_chunk(self, key: ObjectKey, chunk_index: int) -> bool:
+        """Return whether the sender probably has a chunk."""
+        if key == self.key:
+            return self.first_index <= chunk_index <= self.last_index
+        return key[0] is Kind.ENTRY and key[1] == self.key[1] and key[2] <= self.key[2]
 
 
 class SubtreeStatistics(msgspec.Struct, array_like=True, frozen=True):
     """What a subtree reports to the sequencer. It steers steps, entry sizes, deadlines, snapshots and handovers."""
 
     holder_count: Count = 0
-    lagging_count: Count = 0
+    lagging_count: Count = 0  # The greatest number of lagging holders whose requests reach one node.
     path_delay_sum: Count = 0
     lag_sum: Count = 0  # Of the holders' `LagMeter.mean_lag`, in units of a `Fraction`.
-    overloaded_count: Count = 0  # Of the holders below a relay that is persistently short of budget.
+    overloaded_count: Count = 0  # Of the children whose chunks wait for their parent's budget.
     needs_snapshot: bool = False
     best_holder: tuple[int, str] | None = None  # Its score as a sequencer, and its id.
     labels: LabelSummary = LabelSummary()  # Of the holders that train from the head.
@@ -112,7 +122,7 @@ class SubtreeStatistics(msgspec.Struct, array_like=True, frozen=True):
         """Return the statistics of both subtrees."""
         return SubtreeStatistics(
             self.holder_count + other.holder_count,
-            self.lagging_count + other.lagging_count,
+            max(self.lagging_count, other.lagging_count),
             self.path_delay_sum + other.path_delay_sum,
             self.lag_sum + other.lag_sum,
             self.overloaded_count + other.overloaded_count,
@@ -122,10 +132,10 @@ class SubtreeStatistics(msgspec.Struct, array_like=True, frozen=True):
         )
 
 
-class Offer(Message, tag=6, frozen=True):
+class Offer(Message, tag=5, frozen=True):
     """The sender's subtree is complete. The first neighbour to request the sum, on `basis_hash`, gets it."""
 
-    sum_name: Hash
+    sum_name: Count
     round: Count
     sum_index: Annotated[int, msgspec.Meta(ge=0, lt=MAX_SUM_COUNT)]
     basis_hash: Hash
@@ -133,17 +143,15 @@ class Offer(Message, tag=6, frozen=True):
     is_repeated: bool
     statistics: SubtreeStatistics
 
+    @property
+    def key(self) -> ObjectKey:
+        return Kind.SUM, self.sum_name, self.round
 
-class Rejection(Message, tag=7, frozen=True):
+
+class Rejection(Message, tag=6, frozen=True):
     """The sender cannot pass the offered sum on."""
 
-    sum_name: Hash
-
-
-class Subscription(Message, tag=8, frozen=True):
-    """Asks the receiver to push its next `entry_count` heads to the sender. A count of 0 cancels that."""
-
-    entry_count: Count
+    sum_name: Count
 
 
 class Sum(msgspec.Struct, array_like=True, frozen=True):
@@ -155,8 +163,31 @@ class Sum(msgspec.Struct, array_like=True, frozen=True):
     factor: bytes
 
 
-AnyMessage = Announcement | Probe | Request | Chunk | Advertisement | Cancellation | Offer | Rejection | Subscription
+AnyMessage = Announcement | Request | SumRequest | Chunk | Advertisement | Offer | Rejection
 
 encode_messages = msgspec.msgpack.Encoder().encode
 decode_messages = msgspec.msgpack.Decoder(list[AnyMessage]).decode
 decode_sum = msgspec.msgpack.Decoder(Sum).decode
+
+
+def create_spans(masks: Mapping[ObjectKey, int]) -> tuple[Span, ...]:
+    """Return the spans for the chunk mask of each object, as many as fit in a request."""
+    spans: list[Span] = []
+    for key, mask in masks.items():
+        first_index = (mask & -mask).bit_length() - 1
+        last = spans[-1] if spans and mask == -1 and not (spans[-1].first_index or spans[-1].skipped_mask) else None
+        if last is not None and key == (*last.key[:2], last.key[2] + last.object_count):
+            spans[-1] = Span(last.key, last.object_count + 1)
+        else:
+            spans.append(Span(key, 1, first_index, ~mask >> first_index & 2**MASK_BITS - 1))
+    return tuple(spans[:MASK_BITS])
+
+
+def expand_spans(spans: Iterable[Span]) -> dict[ObjectKey, int]:
+    """Return the chunk mask of each object in `spans`, up to a limit."""
+    items = (
+        ((span.key[0], span.key[1], span.key[2] + offset), ~span.skipped_mask << span.first_index)
+        for span in spans
+        for offset in range(span.object_count)
+    )
+    return dict(islice(items, 2 * CATCH_UP.max_object_count))

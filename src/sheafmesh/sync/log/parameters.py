@@ -14,43 +14,50 @@ class FloodParameters:
     expiry_margin_rounds: int = 2
     # For its expiry, a head that arrives late counts as at most this old.
     max_head_age_at_arrival_rounds: int = 2
-    fan_out: int = 3
-    # The fraction of the budget that must stay free for each neighbour served.
-    reserve_fraction: float = 0.03
-    # After this many request timeouts, a neighbour beyond the fan-out is served.
-    overdue_timeouts: float = 2.5
-    # An entry that the budget delays for this long counts as congestion.
-    congestion_rounds: float = 0.15
     fetch_rounds: float = 1.5
-    announcement_lifetime_rounds: float = 0.4
-    max_announcement_count: int = 256
+    message_lifetime_rounds: float = 0.4
+    max_neighbor_count: int = 256
 
-    # Entries are pushed while the average holder's sum takes at least this long to the sequencer.
+    # Admission.
+    commitment_fraction: float = 0.88
+    min_backlog_fraction: float = 0.06
+    entry_header_bytes: int = 130
+    # A child is admitted only if the budget's window lets the entry leave within this time.
+    lookahead_rounds: float = 0.03
+    budget_poll_rounds: float = 0.04
+    # A child that asks this often has no other source.
+    forcing_attempt: int = 3
+    reservation_timeouts: float = 7.0
+    batch_size: int = 2
+    batch_timeouts: float = 0.7
+    # After this time, a node announces its head even if it can admit no child.
+    max_announcement_delay_rounds: float = 0.2
+    # What each relay that must first fetch the entry adds to a request's timeout.
+    fetch_hop_timeouts: float = 0.6
+    in_flight_timeouts: float = 0.5
+    reorder_timeouts: float = 0.25
+    credit_timeouts: float = 2.0
+
+    # A node keeps a standing request while the average holder's sum takes at least this long to the sequencer,
     min_push_path_delay_rounds: float = 0.16
-    # A subscription outlasts an outage of the direction toward the parent. It is renewed when fewer entries remain.
-    subscription_entry_count: int = 6
-    renewal_entry_count: int = 5
-    # A subscriber waits this many request timeouts for the push before it asks another announcer.
-    push_wait_timeouts: float = 0.25
+    # and for `standing_rounds` after an entry that was this late.
+    late_rounds: float = 0.7
+    standing_rounds: float = 16.0
+    # How many entries a standing request names, and for how many rounds any request stays open.
+    standing_entry_count: int = 8
+    push_wait_timeouts: float = 0.5
 
-    # An entry is late this many request timeouts after its usual delay, which one late entry raises only a little.
-    late_timeouts: float = 3.0
+    poll_rounds: float = 0.125
+    # An entry is late after its usual delay, which one late entry raises only by this much.
     max_delay_increase_rounds: float = 0.03
-    # Among so few holders one that is late sets the disagreement, and the budget has room for probes from every node.
-    max_small_fleet_holder_count: int = 16
-    election_probe_count: int = 3
-    answer_timeouts: float = 1.5
-
-    # An unanswered catch-up request is repeated only to a neighbour that was heard this recently; others are probed.
-    link_confirmation_rounds: float = 0.25
-    link_probe_interval_rounds: float = 0.12
+    max_answer_fraction: float = 0.2
+    election_poll_count: int = 3
 
     initial_round_trip_rounds: float = 0.008
     round_trip_smoothing: float = 0.1
     min_timeout_rounds: float = 0.012
     max_timeout_rounds: float = 0.3
     backoff_factor: float = 1.7
-    congestion_history_rounds: int = 8
 
 
 @dataclass(frozen=True)
@@ -81,12 +88,11 @@ class SumParameters:
     settling_rounds: float = 0.15
 
     sum_fetch_rounds: float = 0.8
-    rejection_lifetime_rounds: float = 0.1
     acknowledged_name_count: int = 16
     # A further sum is sent if its fraction of the contributors times the free fraction of the budget is at least this.
-    min_further_sum_value: float = 0.003
+    min_further_sum_value: float = 0.01
 
-    earliest_deadline_phase: float = 0.45
+    earliest_deadline_phase: float = 0.65
     latest_deadline_phase: float = 0.93
     min_collection_rounds: float = 0.08
     max_collection_rounds: float = 0.85
@@ -155,27 +161,24 @@ class EntryParameters:
     """The size of entries, the lag that limits their steps, and the spacing of snapshots."""
 
     # A busy relay sends each modality's entry or sum about five times, with requests, announcements and offers on top.
-    factor_budget_fraction: float = 0.18
+    factor_budget_fraction: float = 0.265
     factor_overhead_bytes: int = 465
     # During catch-up, factors shrink to this fraction of their size, as long as they outweigh their headers.
-    catch_up_factor_fraction: float = 0.2
-    min_catch_up_factor_bytes: int = 390
+    catch_up_factor_fraction: float = 0.22
+    # They shrink only to this fraction during the first steps, and where sums take longer than this to the sequencer.
+    reduced_factor_fraction: float = 0.55
+    max_path_delay_rounds: float = 0.17
     max_lagging_fraction: float = 0.1
     # Most accuracy is gained in this many steps from the start of the rate schedule, so lag does not shrink them.
     full_size_step_count: int = 24
-    max_overloaded_fraction: float = 0.02
+    overload_gain: float = 0.6
     # A step that lag limits to less than this rate gains little from more bytes, and short entries are replayed sooner.
     min_full_size_rate: float = 0.05
     # The change of the factor size from one entry to the next.
-    overload_shrink_factor: float = 0.85
-    catch_up_shrink_factor: float = 0.6
-    growth_factor: float = 1.13
+    max_shrink_factor: float = 0.6
+    growth_factor: float = 1.05
     new_log_entry_count: int = 6
     min_snapshot_interval: int = 4
-
-    # How many congested rounds of the last `congestion_history_rounds` slow a subtree, and how many overload it.
-    congested_round_count: int = 6
-    overloaded_round_count: int = 7
 
     # A holder that is this many entries behind still agrees at the scheduled rate.
     tolerated_lag: int = 2
@@ -189,33 +192,26 @@ class EntryParameters:
 class CatchUpParameters:
     """Fetching and caching old entries and snapshots."""
 
-    interval_rounds: float = 0.5
-    stalled_download_rounds: float = 0.9
+    # A request lets its receiver send this fraction of the budget, and is renewed once that one has arrived.
+    credit_fraction: float = 0.18
+    renewal_fraction: float = 0.12
+    # Further copies of a chunk leave at this fraction of the budget's rate.
+    copy_fraction: float = 0.75
+    backlog_weight: float = 1.0
+    max_object_count: int = 48
+    advertisement_rounds: float = 0.1
+    switch_timeouts: float = 1.5
+    # A source is replaced when it has not been heard for this long, and when it has sent nothing for that long.
+    silence_rounds: float = 0.4
+    stall_rounds: float = 1.0
+    max_waiting_head_count: int = 6
     max_stalled_head_count: int = 4
 
-    # A snapshot is taken on request once the factors after the last one amount to this fraction of its size.
-    snapshot_request_fraction: float = 0.5
-    snapshot_timeout_rounds: float = 4.0
-    # Up to this many entries arrive sooner than a requested snapshot of any size.
+    # A holder asks for a snapshot if it lacks this multiple of a snapshot's size, in more than this many objects.
+    snapshot_request_ratio: float = 1.5
     always_replayed_count: int = 8
-    prefetched_entry_count: int = 5
-
-    max_suspended_count: int = 2
-    max_download_count: int = 64
-    timeout_rounds: float = 0.4
-    # A catch-up request covers about this fraction of a round's budget.
-    window_fraction: float = 0.14
-    # For how long a catch-up download, and the relays that serve it, continue without being renewed.
-    lifetime_rounds: float = 3.0
-    # A node advertises an object's chunks while this fraction of its budget is free, at most once per interval.
-    advertisement_free_fraction: float = 0.15
-    advertisement_interval_rounds: float = 0.1
-    switch_interval_rounds: float = 0.1
-
-    # Two compressors can encode one snapshot differently. After a stall of this length, another is accepted.
-    encoding_timeout_rounds: float = 3.0
-
-    send_timeout_fraction: float = 0.9
+    # The sequencer grants that at once if the factors after the last snapshot amount to this fraction of its size.
+    snapshot_request_fraction: float = 0.5
 
     max_snapshot_interval: int = 64
     snapshot_capacity: int = 3

@@ -8,32 +8,26 @@ from msgspec.structs import replace
 
 from sheafmesh.sync.engine import SyncContext
 from sheafmesh.sync.log.channel import Channel
+from sheafmesh.sync.log.download import Downloader
 from sheafmesh.sync.log.echo import Echo
-from sheafmesh.sync.log.entry import Entry
+from sheafmesh.sync.log.entry import Entry, Kind, get_hash_key
 from sheafmesh.sync.log.flood import Flood
-from sheafmesh.sync.log.live import LiveTransfers
 from sheafmesh.sync.log.messages import (
     CHUNK_BYTES,
     Advertisement,
     Announcement,
     AnyMessage,
-    Cancellation,
     Chunk,
-    Kind,
     Offer,
-    Probe,
     Rejection,
     Request,
-    Subscription,
     SubtreeStatistics,
+    SumRequest,
 )
-from sheafmesh.sync.log.parameters import ENTRIES
-from sheafmesh.sync.log.probe import Prober
-from sheafmesh.sync.log.state import LogState
+from sheafmesh.sync.log.state import LogState, Role
 from sheafmesh.sync.log.store import ObjectStore, create_codec
 from sheafmesh.sync.log.sums import Accumulator
-from sheafmesh.sync.log.transfer import CatchUpTransfers
-from sheafmesh.sync.log.upload import Upload
+from sheafmesh.sync.log.upload import Uploader
 from sheafmesh.sync.snapshot import decode_snapshot
 
 
@@ -47,9 +41,8 @@ class Participant:
         """Return the time of the next `run_due_work` call."""
         return inf
 
-    def is_contribution_pending(self) -> bool:
-        """Return whether the sum for the head should wait for this node's training."""
-        return False
+    def is_contribution_pending(self) -> bool | None:
+        """Return whether the sum for the head should wait for this node's training, or None if it never trains."""
 
     def extend_statistics(self, statistics: SubtreeStatistics, time: float) -> SubtreeStatistics:
         """Return the `statistics` of the node's children with its own figures."""
@@ -58,14 +51,16 @@ class Participant:
     def handle_new_head(self, time: float) -> None:
         """React to a change of the head."""
 
-    def handle_new_object(self, time: float) -> None:
-        """React to an entry or a snapshot that is now cached and is not the head."""
+    def handle_backlog(self, is_complete: bool, time: float) -> None:
+        """React to a chunk of the holder's `own_keys`, or to any object that `is_complete` and is not a new head."""
 
 
 class Relay:
     """One modality at one node. A `Holder` uses its public parts, and is its participant."""
 
-    def __init__(self, modality: int, sensor: str, context: SyncContext, channel: Channel, time: float) -> None:
+    def __init__(
+        self, modality: int, sensor: str, context: SyncContext, channel: Channel, uploader: Uploader, time: float
+    ) -> None:
         fleet = context.config.fleet
         self.state = LogState(context.config.id, time)
         self._participant = Participant()
@@ -76,20 +71,11 @@ class Relay:
         noise_rng = np.random.default_rng([context.secret_seed, modality])
         self.accumulator = Accumulator(self.store, fleet.max_stale_rounds, noise_rng)
         self._max_chunk_count = ceil((2 * self.store.codec.parameter_count + fleet.budget_bytes) / CHUNK_BYTES)
-        self.transfers = CatchUpTransfers(modality, channel)
-        self._live_transfers = LiveTransfers(modality, channel)
-        self.flood = Flood(modality, self.state, channel, self._live_transfers)
-        self.prober = Prober(modality, channel, self.state.position)
-        self.echo = Echo(
-            modality,
-            sensor,
-            channel,
-            self._live_transfers,
-            self.store,
-            self.accumulator,
-            self.generator,
-            self.state.position,
-        )
+        self.flood = Flood(modality, self.state, channel, self.store, self.generator)
+        self.downloader = Downloader(modality, self.state, channel, self.store, self.flood)
+        self._uploader = uploader
+        uploader.uploads[modality] = self.flood.uploads
+        self.echo = Echo(modality, sensor, channel, self.store, self.accumulator, self.generator, self.state.position)
 
     def set_participant(self, participant: Participant) -> None:
         """Add the node's holder."""
@@ -99,27 +85,25 @@ class Relay:
         """Let `timer` be at most `time`."""
         self.timer = min(self.timer, time)
 
-    def get_announcement(self) -> Announcement | None:
-        """Describe the head, unless it comes from this node's disk and may be out of date."""
-        return self.flood.create_announcement() if self.state.position.is_flooded else None
+    def get_announcement(self, peer_id: str) -> Announcement | None:
+        """Describe the head, unless the neighbour has it, or it comes from this node's disk and may be out of date."""
+        is_news = self.state.position.is_flooded and not self.flood.is_known_to(peer_id)
+        return self.flood.create_announcement() if is_news else None
 
     def receive_message(self, peer_id: str, message: AnyMessage, time: float) -> None:
         """Process one message, or raise `ValueError`."""
         match message:
             case Announcement():
                 self._receive_announcement(peer_id, message, time)
-            case Probe():
-                self.flood.answer_probe(peer_id, time)
             case Request():
-                self._receive_request(peer_id, message, time)
+                self.flood.receive_request(peer_id, message, time)
+                self.wake_transfers()
             case Chunk():
                 self._receive_chunk(peer_id, message, time)
             case Advertisement():
-                self.transfers.receive_advertisement(peer_id, message, time)
-            case Cancellation():
-                self.transfers.cancel_request(peer_id, message.key, time)
-            case Subscription():
-                self.flood.receive_subscription(peer_id, message)
+                self.downloader.receive_advertisement(peer_id, message, time)
+            case SumRequest():
+                self.echo.receive_request(peer_id, message, time)
             case Offer():
                 self.echo.receive_offer(peer_id, message, self.state.is_collecting, time)
             case Rejection():
@@ -135,96 +119,80 @@ class Relay:
             self.state.abandon_head(time)
             self.start_flood(time)
             expiry_time = inf
-        offer_time = inf
+        offer_time, batch_time = inf, self.flood.announce_batch(time)
         if not self.state.is_collecting:
             offer_time = self.echo.send_offers(participant.is_contribution_pending(), self.create_statistics, time)
-        self.prober.probe_if_late(time)
-        request_time = min(self._live_transfers.send_requests(time), self.transfers.send_requests(time))
-        self.timer = min(expiry_time, offer_time, self.prober.late_time, request_time, participant.get_timer())
+        request_time = min(self.echo.send_requests(time), self.downloader.send_requests(time))
+        self.timer = min(expiry_time, offer_time, batch_time, request_time, participant.get_timer())
 
     def create_statistics(self, time: float) -> SubtreeStatistics:
         """Remove the children's statistics, and return them merged with this node's."""
-        statistics = self.echo.take_statistics()
-        congestion_count = self.channel.count_congestion_rounds(time)
-        statistics = replace(
-            statistics,
-            lagging_count=statistics.holder_count
-            if congestion_count >= ENTRIES.congested_round_count
-            else statistics.lagging_count,
-            overloaded_count=statistics.holder_count
-            if congestion_count >= ENTRIES.overloaded_round_count
-            else statistics.overloaded_count,
+        children = self.flood.summarize_requests(time)
+        children = replace(
+            children, needs_snapshot=children.needs_snapshot and not self.downloader.has_recent_snapshot()
         )
+        statistics = self.echo.take_statistics().merge(children)
         return self._participant.extend_statistics(statistics, time)
 
     def start_flood(self, time: float) -> None:
         """Start the round of a head that `state` has just taken."""
-        position = self.state.position
-        self.prober.start_position(position)
-        self.echo.start_position(position)
-        self.transfers.reset_sources()
+        self.echo.start_position(self.state.position)
+        self.downloader.start_position(time)
         self._participant.handle_new_head(time)
         self.flood.spread_head(time)
+        self.wake_transfers()
+
+    def wake_transfers(self) -> None:
+        """Let the requests and the uploads follow a change of the cached objects or of the neighbours' requests."""
+        self.downloader.timer = self._uploader.timer = -inf
 
     def _receive_announcement(self, peer_id: str, announcement: Announcement, time: float) -> None:
-        if self.flood.receive_announcement(peer_id, announcement, time):
-            entry = self.store.get_entry(announcement.hash)
-            if entry is not None:
-                self._consider_head(entry, peer_id, time)
-            elif (Kind.ENTRY, announcement.hash) not in self.transfers.downloads:
-                self.flood.fetch_entry(peer_id, announcement, time)
+        self.flood.receive_announcement(peer_id, announcement, time)
+        entry = self.store.find_entry(announcement.key)
+        if entry is not None and peer_id in self.flood.list_greater_announcers(time):
+            self._consider_head(entry, peer_id, time)
+        self.downloader.receive_announcement(peer_id, announcement, time)
 
     def _consider_head(self, entry: Entry, peer_id: str, time: float) -> None:
-        position = (
-            self.flood.create_position(entry, peer_id, time) if entry.order > self.state.position.head.order else None
-        )
-        if position is None:
-            self._participant.handle_new_object(time)
-        else:
+        is_greater = entry.order > self.state.position.head.order
+        if is_greater and (position := self.flood.create_position(entry, peer_id, time)):
             self.flood.timeout.record_arrival(entry, time)
             self.state.set_flood_position(position)
             self.start_flood(time)
-
-    def _receive_request(self, peer_id: str, request: Request, time: float) -> None:
-        kind, name = request.key
-        if kind is Kind.SUM:
-            if self.echo.receive_request(peer_id, request, time):
-                self.flood.subscriber.record_sum_receiver(peer_id, self.state.position, time)
-            return
-        entry = self.store.get_entry(name)
-        entry_data = None if entry is None else entry.data
-        data = self.store.get_snapshot(name) if kind is Kind.SNAPSHOT else entry_data
-        if data is None:
-            if request.lifetime:
-                self.transfers.relay_request(peer_id, request, self.flood.list_catch_up_sources, time)
-        elif request.lifetime:
-            self.transfers.serve_request(peer_id, request, data, time)
-        elif self.flood.admit_request(peer_id, request, len(data), time):
-            Upload(peer_id, request, time).send_object(self.channel, data)
+        else:
+            self._participant.handle_backlog(True, time)
 
     def _receive_chunk(self, peer_id: str, chunk: Chunk, time: float) -> None:
         if not chunk.chunk_index < chunk.chunk_count <= self._max_chunk_count:
             raise ValueError(
                 f"chunk {chunk.chunk_index} of {chunk.chunk_count} is outside {self._max_chunk_count} chunks"
             )
-        if chunk.key in self._live_transfers.downloads and chunk.key not in self.transfers.downloads:
-            data = self._live_transfers.receive_chunk(chunk, time)
-        else:
-            data = self.transfers.receive_chunk(peer_id, chunk, time)
-        if data is None:
+        key = chunk.key
+        if key[0] is Kind.SUM:
+            self.echo.receive_chunk(peer_id, chunk, time)
             return
-        kind, name = chunk.key
-        if kind is Kind.SUM:
-            self.echo.receive_sum(name, data)
-        elif kind is Kind.SNAPSHOT:
+        if key[0] is Kind.HEADER and self.state.role is not Role.RELAY:
+            raise ValueError(f"a holder got the header of entry {key[2]}, which only relays request")
+        blob = self.store.add_chunk(chunk, time)
+        self.downloader.receive_chunk(peer_id, chunk, blob is not None, time)
+        self.wake_transfers()
+        if blob is None:
+            self.channel.port.count_event("redundant_chunks")
+        elif key in self.downloader.own_keys:
+            self._participant.handle_backlog(False, time)
+        if blob is None or not blob.is_complete:
+            return
+        self.store.remove_object(key)
+        data = blob.join_chunks()
+        if key[0] is Kind.SNAPSHOT:
             decode_snapshot(data, self.store.codec.layout)  # Refuses a malformed snapshot before it is cached.
-            self.store.add_snapshot(name, data)
+            self.store.add_snapshot(key, data)
             self.channel.port.count_event("snapshot_downloads")
-            self._participant.handle_new_object(time)
-        else:
-            entry = Entry.decode(data)
-            if name not in entry.names:
-                raise ValueError(f"the entry requested as {name.hex()} has hash {entry.hash.hex()}")
-            self.store.get_basis(entry)  # Refuses a malformed or huge factor before it is cached.
-            self.store.add_entry(entry)
-            self._consider_head(entry, peer_id, time)
+            self._participant.handle_backlog(True, time)
+            return
+        entry = Entry.decode(data) if key[0] is Kind.ENTRY else Entry.decode_header(data)
+        if key[1:] not in (entry.key[1:], get_hash_key(entry.hash, entry.index)[1:]):
+            raise ValueError(f"the entry sent as {key[1:]} has term id and index {entry.key[1:]}")
+        self.store.get_basis(entry)  # Refuses a malformed or huge factor before it is cached.
+        self.store.add_entry(entry)
+        self._consider_head(entry, peer_id, time)

@@ -83,7 +83,7 @@ class Route:
             peer_id = next((peer for peer in peers if self._is_untried(peer, 1)), None)
         if peer_id is not None:
             self._attempt_counts[peer_id] += 1
-            return peer_id, self._channel.compute_timeout(0), False
+            return peer_id, self._channel.compute_timeout(), False
         # An outage may end, and one hop upstream is progress even if the sum then waits for the next round.
         self._retry_count += 1
         peer_id = self._position.upstream[(self._retry_count - 1) % len(self._position.upstream)]

@@ -2,14 +2,12 @@
 
 from math import inf
 
-from msgspec.structs import replace
-
 from sheafmesh.config import NodeConfig
 from sheafmesh.sync.log.builder import EntryBuilder
 from sheafmesh.sync.log.candidate import Candidate
 from sheafmesh.sync.log.chain import Replay
 from sheafmesh.sync.log.election import Election
-from sheafmesh.sync.log.parameters import ELECTION
+from sheafmesh.sync.log.parameters import ELECTION, FLOOD
 from sheafmesh.sync.log.relay import Relay
 from sheafmesh.sync.log.state import Role
 
@@ -20,6 +18,7 @@ class Sequencer:
     def __init__(self, config: NodeConfig, relay: Relay, pretrained_fraction: float) -> None:
         self.candidate = Candidate(len(config.peers), relay.channel, relay.generator)
         self._relay = relay
+        self._remaining_poll_count = 0
         self._election = Election(config.id, self.candidate, relay.channel, relay.flood.timeout, relay.generator)
         modality_budget_bytes = config.fleet.budget_bytes / len(config.fleet.encoders)
         self._builder = EntryBuilder(
@@ -38,19 +37,21 @@ class Sequencer:
     def schedule_election(self, time: float) -> None:
         """Restart the timeout for a new head. After an expired head, the election is due at once."""
         state = self._relay.state
+        self._remaining_poll_count = FLOOD.election_poll_count if state.position.upstream else 0
         self._election.schedule_for_position(state.position, state.role is Role.SEQUENCER)
         if not state.position.is_flooded:
             self._election.schedule_after(time)
 
     def append_if_due(self, replay: Replay | None, time: float) -> None:
-        """Append an entry, or first probe for one that was lost. `replay` is the holder's latest."""
+        """Append an entry, or first poll for one that was lost. `replay` is the holder's latest."""
         if time >= self.get_timer():
             relay = self._relay
-            answer_time = None if relay.state.is_collecting else relay.prober.probe_before_election(time)
-            if answer_time is None:
+            if relay.state.is_collecting or not self._remaining_poll_count:
                 self._append_entry(replay, time)
             else:
-                self._election.schedule_at(answer_time)
+                self._remaining_poll_count -= 1
+                relay.downloader.poll_peers(relay.state.position.upstream)
+                self._election.schedule_at(time + relay.channel.compute_timeout(1))
 
     def _append_entry(self, replay: Replay | None, time: float) -> None:
         relay, role, position = self._relay, self._relay.state.role, self._relay.state.position
@@ -60,8 +61,6 @@ class Sequencer:
         elif role is Role.SUCCESSOR:
             relay.channel.port.count_event("handovers")
         statistics = relay.create_statistics(time)
-        if relay.channel.has_congestion_since(time - 1):
-            statistics = replace(statistics, overloaded_count=statistics.holder_count)
         # After a partition many holders can time out together. Their entries are empty, so forks cost little.
         is_usable = relay.accumulator.discard_unusable(position.head, time) and position.is_flooded
         is_recent = role is not Role.FOLLOWER or time - position.arrival_time < ELECTION.min_partition_timeout_rounds

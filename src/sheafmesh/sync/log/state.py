@@ -1,6 +1,6 @@
 """A node's state in one sensor's log: the head that it follows, and its role. Every transition is here.
 
-The *head* is the greatest unexpired entry that the node has received.
+The *head* is the greatest unexpired entry that the node has received. A relay may have only its header.
 The *tip* is the last entry of a holder's chain.
 
     role         condition                                     appends                  sums
@@ -41,7 +41,9 @@ class FloodPosition:
     """A node's position in the flood of one entry.
 
     `holder_depth` counts the holders from the sequencer (0) down to this node, and `path_delay` is the time that a sum
-    takes on that path, as a `Fraction`. `upstream` starts with the parent and is empty at the root.
+    takes on that path, as a `Fraction`. `fetch_depth` counts the hops up to a node that had the whole entry.
+    `upstream` starts with the parent and is empty at the root. `served_peers` are sent the entry, and `finished_peers`
+    have returned their sums. `invitation_time` is when this node last announced the head or admitted a child.
     """
 
     head: Entry
@@ -52,7 +54,9 @@ class FloodPosition:
     upstream: tuple[str, ...] = ()
     is_flooded: bool = True
     served_peers: set[str] = field(default_factory=set)
-    served_time: float = -inf
+    finished_peers: set[str] = field(default_factory=set)
+    invitation_time: float = -inf
+    fetch_depth: int = 0
 
     @property
     def arrival_delay(self) -> float:

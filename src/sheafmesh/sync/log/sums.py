@@ -1,6 +1,6 @@
 """The contributions that a node has collected and not yet passed on.
 
-Invariant: a contribution is in one accumulator or one sum at a time. Taking the total empties the accumulator.
+Invariant: a contribution is in one accumulator or one sum at a time. Taking the total removes its parts.
 """
 
 from dataclasses import dataclass
@@ -13,7 +13,7 @@ from sheafmesh.sync.log.entry import Entry
 from sheafmesh.sync.log.messages import Sum
 from sheafmesh.sync.log.parameters import SUMS
 from sheafmesh.sync.log.store import ObjectStore
-from sheafmesh.sync.lowrank import Factor, needs_fine_encoding
+from sheafmesh.sync.lowrank import Basis, Factor, needs_fine_encoding
 from sheafmesh.sync.privacy import add_noise
 
 
@@ -78,6 +78,14 @@ class Accumulator:
         self._parts = [part for part in self._parts if is_usable(part)]
         return bool(self._parts)
 
+    def choose_basis_entry(self, head: Entry) -> Entry:
+        """Return `head`, or the entry of the parts if none of them can be added on its basis."""
+        return (
+            head
+            if not self._parts or any(self._is_convertible(part, head) for part in self._parts)
+            else self._parts[0].entry
+        )
+
     def get_weight(self) -> int:
         """Return the total weight."""
         return sum(part.weight for part in self._parts)
@@ -86,9 +94,15 @@ class Accumulator:
         """Return the number of contributions."""
         return sum(part.contributor_count for part in self._parts)
 
-    def take_total(self, entry: Entry) -> Part:
-        """Remove all parts and return their sum on the basis of `entry`. `encoded` is empty if it must be encoded."""
-        parts, self._parts = self._parts, []
+    def take_total(self, entry: Entry) -> Part | None:
+        """Remove the parts that can be added on the basis of `entry`, and return their sum, if there are any.
+
+        Its `encoded` is empty if it must be encoded.
+        """
+        parts = [part for part in self._parts if self._is_convertible(part, entry)]
+        self._parts = [part for part in self._parts if not self._is_convertible(part, entry)]
+        if not parts:
+            return None
         if len(parts) == 1 and parts[0].encoded is not None and parts[0].entry.hash == entry.hash:
             return parts[0]
         return Part(
@@ -100,18 +114,27 @@ class Accumulator:
             min(part.oldest_round for part in parts),
         )
 
-    def take_sum(self, entry: Entry, free_bytes: int) -> Sum:
-        """Remove all parts and return the object for the parent. A single part is not quantised again."""
+    def take_sum(self, entry: Entry, free_bytes: int) -> Sum | None:
+        """Like `take_total`, but return the object for the parent. A single part is not quantised again."""
         total, basis = self.take_total(entry), self._store.get_basis(entry)
+        if total is None:
+            return None
         is_large = needs_fine_encoding(total.contributor_count, entry.fields.mean_contributor_count)
         is_fine = is_large and free_bytes >= SUMS.fine_sum_headroom * basis.fine_sum_bytes
         factor = total.encoded or self._store.codec.encode_sum(total.values, basis, is_fine)
         return Sum(total.weight, total.contributor_count, total.oldest_round, factor)
 
+    def _is_convertible(self, part: Part, entry: Entry) -> bool:
+        """Another basis takes the factors of both entries, and a relay may have only their headers."""
+        return part.entry.hash == entry.hash or all(self._store.get_entry(item.hash) for item in (part.entry, entry))
+
     def _convert_part(self, part: Part, entry: Entry) -> Factor:
-        codec, basis = self._store.codec, self._store.get_basis(entry)
+        codec, basis = self._store.codec, self._get_whole_basis(entry)
         if part.encoded is None:
             return add_noise(codec.project(part.values, basis), part.snr, codec, basis, self._noise_rng)
         if part.entry.hash == entry.hash:
             return part.values
-        return codec.reproject(part.values, self._store.get_basis(part.entry), basis)
+        return codec.reproject(part.values, self._get_whole_basis(part.entry), basis)
+
+    def _get_whole_basis(self, entry: Entry) -> Basis:
+        return self._store.get_basis(self._store.get_entry(entry.hash) or entry)

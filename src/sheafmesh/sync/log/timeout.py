@@ -13,7 +13,7 @@ class PartitionTimeout:
 
     def __init__(self) -> None:
         self.rounds = ELECTION.min_partition_timeout_rounds
-        self._arrival_times: dict[tuple[int, str], float] = {}
+        self._arrival_times: dict[int, float] = {}
 
     def record_arrival(self, head: Entry, time: float) -> None:
         """Take a new head from a neighbour."""

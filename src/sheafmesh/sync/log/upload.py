@@ -1,65 +1,122 @@
-"""The sending side of a transfer: answers a request with chunks.
+"""The sending side of a transfer: the neighbours' open requests, and the order in which their chunks leave.
 
-A chunk that could not be sent within the request's timeout is dropped, and a catch-up request replaces the peer's
-previous one for the same object, so retries never pile up in the queues.
+A request replaces the neighbour's previous one and stays open, so a chunk is sent as soon as it is here. It carries
+credit for a few chunks, which bounds what a link that has failed can waste. Chunks of an admitted head go first. All
+others are *backlog*, of which each chunk is sent once before any is sent twice, since neighbours pass it on.
 """
 
-import zlib
-from collections.abc import Iterable
-from math import ceil
-from typing import NamedTuple
+from collections import deque
+from dataclasses import dataclass, field
+from math import inf
 
 from sheafmesh.mesh.budget import Priority
+from sheafmesh.sync.log.blob import Blob, get_first_index
 from sheafmesh.sync.log.channel import Channel
-from sheafmesh.sync.log.entry import FRACTION_UNITS
-from sheafmesh.sync.log.messages import CHUNK_BYTES, Chunk, Kind, Request
-from sheafmesh.sync.log.parameters import CATCH_UP
+from sheafmesh.sync.log.entry import Kind, ObjectKey
+from sheafmesh.sync.log.messages import MASK_BITS, Announcement, Chunk, Request, expand_spans
+from sheafmesh.sync.log.parameters import CATCH_UP, FLOOD
+from sheafmesh.sync.log.store import ObjectStore
 
 
-class Upload(NamedTuple):
-    """A neighbour's request, and when it arrived."""
+@dataclass(slots=True)
+class Upload:
+    """One neighbour's request. `pending` has the chunks to send of each object, and `announcement` precedes a push."""
 
-    peer_id: str
+    store: ObjectStore
     request: Request
-    request_time: float
+    request_time: float = -inf
+    pending: dict[ObjectKey, int] = field(default_factory=dict)
+    standing_keys: list[ObjectKey] = field(default_factory=list)
+    credit_bytes: float = 0
+    admitted_key: ObjectKey | None = None
+    announcement: Announcement | None = None
+    in_flight: deque[tuple[float, ObjectKey, int]] = field(default_factory=lambda: deque(maxlen=MASK_BITS))
 
-    @property
-    def deadline(self) -> float:
-        """When the chunks that are still queued are dropped."""
-        return self.request_time + CATCH_UP.send_timeout_fraction * self.request.timeout / FRACTION_UNITS
+    def replace_request(self, request: Request, channel: Channel, time: float) -> None:
+        """Take the neighbour's latest request, less the chunks that it cannot have received when it asked."""
+        pending = self.pending
+        self.request, self.request_time, self.pending = request, time, expand_spans(request.spans)
+        self.standing_keys = []
+        if (key := request.standing_key) is not None:
+            self.standing_keys = [(Kind.ENTRY, key[1], key[2] + offset) for offset in range(FLOOD.standing_entry_count)]
+            # An entry is pushed once. If that is lost, the neighbour names it in its spans.
+            skipped_keys = {key for _, key, _ in self.in_flight} - pending.keys()
+            standing_masks = {key: pending.get(key, -1) for key in self.standing_keys if key not in skipped_keys}
+            self.pending = standing_masks | self.pending
+        if request.has_credit:
+            self.credit_bytes = CATCH_UP.credit_fraction * channel.budget_bytes
+        for send_time, key, index in self.in_flight:
+            if key in self.pending and time < send_time + FLOOD.in_flight_timeouts * channel.compute_timeout():
+                self.pending[key] &= ~(1 << index)
 
-    @property
-    def expiry_time(self) -> float:
-        """The end of the neighbour's interest in the object."""
-        return self.request_time + self.request.lifetime / FRACTION_UNITS
+    def find_chunk(self) -> tuple[int, ObjectKey, Blob, int] | None:
+        """Return the next chunk's class (0 admitted, 1 first copy, 2 further copy), key, object and index."""
+        best = None
+        for key, mask in list(self.pending.items()):
+            if (blob := self.store.get_blob(key)) is None:
+                continue
+            if mask := mask & blob.mask:
+                if key == self.admitted_key or key[0] is Kind.HEADER:
+                    return 0, key, blob, get_first_index(mask)
+                choice = (
+                    1 if mask & ~blob.sent_mask else 2,
+                    key,
+                    blob,
+                    get_first_index(mask & ~blob.sent_mask or mask),
+                )
+                best = choice if best is None or choice[0] < best[0] else best
+            elif blob.is_complete:
+                del self.pending[key]
+        return best
 
-    def list_indices(self, chunk_count: int) -> list[int]:
-        """Return the requested chunk indices below `chunk_count`."""
-        first_index, mask = self.request.first_index, self.request.mask
-        offsets = range(min(mask.bit_length(), chunk_count - first_index))
-        return [first_index + offset for offset in offsets if mask >> offset & 1]
 
-    def send_object(self, channel: Channel, data: bytes) -> None:
-        """Queue the requested chunks of the complete object `data`."""
-        chunk_count = ceil(len(data) / CHUNK_BYTES)
-        chunks = (
-            (index, data[index * CHUNK_BYTES : (index + 1) * CHUNK_BYTES]) for index in self.list_indices(chunk_count)
-        )
-        self.send_chunks(channel, zlib.crc32(data), chunk_count, chunks)
+class Uploader:
+    """Sends the chunks of all modalities. `uploads` is by modality and peer id. Set `timer` to -inf after a change."""
 
-    def send_chunks(
-        self, channel: Channel, checksum: int, chunk_count: int, chunks: Iterable[tuple[int, bytes]]
-    ) -> None:
-        """Queue `chunks`, given with their indices, unless the neighbour has begun another encoding of the object."""
-        request = self.request
-        if request.checksum not in (None, checksum):
-            return
-        live_priority = Priority.UPDATE if request.key[0] is Kind.SUM else Priority.ENTRY
-        for index, data in chunks:
-            channel.send_message(
-                self.peer_id,
-                Chunk(request.modality, request.key, checksum, index, chunk_count, request.attempt, data),
-                Priority.BULK if request.lifetime else live_priority,
-                self.deadline,
-                request.key,
+    def __init__(self, channel: Channel) -> None:
+        self.uploads: dict[int, dict[str, Upload]] = {}
+        self.timer = inf
+        self._channel = channel
+        self._copy_time = -inf
+
+    def send_chunks(self, time: float) -> None:
+        """Send what the budget and the uplink allow now, and set `timer`."""
+        while self.timer <= time:
+            choices = [
+                (
+                    chunk[0],
+                    upload.in_flight[-1][0] if chunk[0] and upload.in_flight else upload.request_time,
+                    peer_id,
+                    upload,
+                    chunk,
+                )
+                for uploads in self.uploads.values()
+                for peer_id, upload in uploads.items()
+                if upload.pending and upload.credit_bytes > 0 and (chunk := upload.find_chunk())
+            ]
+            if not choices:
+                self.timer = inf
+                return
+            _, _, peer_id, upload, (chunk_class, key, blob, index) = min(choices, key=lambda choice: choice[:2])
+            priority = Priority.BULK if chunk_class else Priority.CONTROL if key[0] is Kind.HEADER else Priority.ENTRY
+            byte_count = len(blob.chunks[index])
+            send_time = max(
+                self._channel.port.get_send_time(priority, byte_count), self._copy_time if chunk_class > 1 else -inf
             )
+            if chunk_class and self._channel.get_backlog_bytes(time) < byte_count:
+                send_time = inf
+            self.timer = min(send_time, time + FLOOD.budget_poll_rounds)
+            if self.timer <= time:
+                if upload.announcement is not None:
+                    self._channel.send_message(peer_id, upload.announcement, time, priority)
+                request, upload.announcement = upload.request, None
+                chunk_message = Chunk(
+                    request.modality, key, blob.checksum, index, blob.chunk_count, request.attempt, blob.chunks[index]
+                )
+                self._channel.send_message(peer_id, chunk_message, time, priority)
+                upload.pending[key] &= ~(1 << index)
+                upload.credit_bytes -= byte_count
+                upload.in_flight.append((time, key, index))
+                blob.sent_mask |= 1 << index
+                if chunk_class:
+                    self._copy_time = time + byte_count / (CATCH_UP.copy_fraction * self._channel.budget_bytes)

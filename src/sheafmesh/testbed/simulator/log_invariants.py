@@ -21,8 +21,8 @@ from sheafmesh.model.state import TrainingResult
 from sheafmesh.node.definition import compute_encoder_digests, get_log_ids
 from sheafmesh.node.status import NodeStatus
 from sheafmesh.sync.engine import EncoderStatus
-from sheafmesh.sync.log.entry import Entry
-from sheafmesh.sync.log.messages import Chunk, Kind, decode_messages, decode_sum
+from sheafmesh.sync.log.entry import Entry, Kind, ObjectKey
+from sheafmesh.sync.log.messages import Chunk, decode_messages, decode_sum
 from sheafmesh.sync.outer import weigh_update
 from sheafmesh.testbed.checkers.catch_up import STATED_TIMEOUT_ROUNDS
 from sheafmesh.testbed.deployment import Deployment
@@ -59,9 +59,9 @@ class LogInvariants(Observer):
         self._credits: defaultdict[tuple[int, str], deque[_Credit]] = defaultdict(deque)
         self._initial_credits: dict[tuple[int, str], _Credit] = {}
         self._spent_entries: set[bytes] = set()
-        self._chunks: defaultdict[tuple[int, Kind, bytes], dict[int, bytes]] = defaultdict(dict)
+        self._chunks: defaultdict[tuple[int, int, ObjectKey], dict[int, bytes]] = defaultdict(dict)
         self._first_training_times: dict[str | None, float] = {}
-        self._sum_receivers: dict[bytes, int] = {}
+        self._sum_receivers: dict[ObjectKey, int] = {}
         self._served: defaultdict[str, list[tuple[float, str, EncoderStatus]]] = defaultdict(list)
 
     def observe_served_round(self, host: Host, time: float) -> None:
@@ -109,9 +109,9 @@ class LogInvariants(Observer):
 
     def observe_datagram(self, sender: int, receiver: int, data: bytes, time: float, is_delivered: bool) -> None:
         for mesh_time, chunk in self._list_chunks(sender, receiver, data):
-            kind, name = chunk.key
+            kind = chunk.key[0]
             sensor, sender_id = self._sensors[chunk.modality], self._deployment.node_ids[sender]
-            if kind is Kind.SUM and self._sum_receivers.setdefault(name, receiver) != receiver:
+            if kind is Kind.SUM and self._sum_receivers.setdefault(chunk.key, receiver) != receiver:
                 self._add_failure("double_count", time, f"{sender_id} sent one {sensor} sum to two neighbours")
             content = self._assemble_object(sender, chunk)
             if content is not None and kind is Kind.SUM:
@@ -167,7 +167,7 @@ class LogInvariants(Observer):
 
     def _assemble_object(self, sender: int, chunk: Chunk) -> bytes | None:
         """Return an object when the sender has sent its last missing chunk; a repeated chunk returns None."""
-        chunks = self._chunks[sender, *chunk.key]
+        chunks = self._chunks[sender, chunk.modality, chunk.key]
         if chunk.chunk_index in chunks:
             return None
         chunks[chunk.chunk_index] = chunk.data

@@ -115,15 +115,18 @@ def estimate_independent_lag(features: FloatArray) -> int | None:
     features = features[-PARAMETERS.max_scored_row_count :]
     reference_lag = min(PARAMETERS.reference_lag, len(features) // 2)
 
-    def compute_variogram(lag: int) -> float:
-        return float(np.square(features[lag:] - features[:-lag]).sum(axis=1).mean())
+    def compute_variogram(lag: int, standard_errors: int = 0) -> float:
+        distances = np.square(features[lag:] - features[:-lag]).sum(axis=1)
+        return float(distances.mean() + standard_errors * distances.std() / math.sqrt(len(distances)))
 
     random_distance = 2 * float(features.var(axis=0).sum())
     reference = min(compute_variogram(reference_lag), random_distance)
     if reference < PARAMETERS.min_reference_fraction * random_distance:
         return None
     threshold = PARAMETERS.independent_fraction * reference
-    return next((lag for lag in PARAMETERS.lags if lag <= reference_lag and compute_variogram(lag) >= threshold), None)
+    # Few independent rows can fall short of the threshold by chance, which would leave their node without a score.
+    lags = (lag for lag in PARAMETERS.lags if lag <= reference_lag)
+    return next((lag for lag in lags if compute_variogram(lag, standard_errors=1) >= threshold), None)
 
 
 def select_scored_rows(

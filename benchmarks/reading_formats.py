@@ -139,7 +139,11 @@ def write_dataset(directory, case, format_name, seed, normalization, data_direct
 def measure_scores(case, format_name, seed, normalization, data_directory):
     """Return the mean score and top-1 of each group and of all nodes."""
     torch.set_num_threads(1)
-    choose_frame = frames.Statistics.build_frame if normalization == "per-feature" else frames.choose_frame
+
+    def build_own_frame(statistics, format_version, is_rescaled):
+        return statistics.build_frame(format_version)
+
+    choose_frame = build_own_frame if normalization == "per-feature" else frames.choose_frame
     with tempfile.TemporaryDirectory() as directory, mock.patch.object(frames, "choose_frame", choose_frame):
         write_dataset(Path(directory), case, format_name, seed, normalization, data_directory)
         deployment = Deployment(load_scenario(Path(directory, "scenario.toml")))

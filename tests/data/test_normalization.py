@@ -217,3 +217,15 @@ def test_sample_on_which_the_adapter_fails_is_left_out():
     readings = -70 + 8 * draw_normal(50, 2)
     state = fit_state(np.vstack([readings, [1, 1]]), config=replace(build_config((2,)), adapters={"sensor": adapter}))
     np.testing.assert_array_equal(state, fit_state(readings))
+
+
+def test_sparse_grid_gets_unit_rms_for_a_new_cnn_and_keeps_its_frame():
+    readings = (np.random.default_rng(0).random((40, 20, 30)) < 0.04).astype(np.float32)
+    config, batch, encoders = build_config((20, 30)), build_batch(readings), {"sensor": PreprocessingEncoder()}
+    private = fit_input_states(config, batch, {}, encoders, ["sensor"])
+    normalized = InputStage(config, "sensor", private[KEY])(torch.from_numpy(readings)).numpy()
+
+    assert np.sqrt(np.mean(normalized**2)) == pytest.approx(1, abs=0.01)
+    assert not normalized[readings == 0].any()
+    assert fit_input_states(config, batch, private, encoders, ["sensor"])[KEY] is private[KEY]
+    assert not fit_input_states(build_versioned_config((20, 30), 2), batch, {}, encoders, ["sensor"])

@@ -20,7 +20,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sheafmesh.config import VARIABLE_LENGTH
-from sheafmesh.data.stage import Frame
+from sheafmesh.data.stage import LINEAR_LIMIT, Frame
 
 Float64Array = NDArray[np.float64]
 
@@ -186,12 +186,16 @@ def is_well_scaled(statistics: Statistics) -> bool:
     return not statistics.pool_features().find_failed_features(IDENTITY, PARAMETERS.identity_test).any()
 
 
-def choose_frame(statistics: Statistics, format_version: int) -> Frame:
-    """Return the frame with the fewest estimated values in which the features are well scaled."""
+def choose_frame(statistics: Statistics, format_version: int, is_rescaled: bool = False) -> Frame:
+    """Return the frame with the fewest estimated values in which the features are well scaled.
+
+    If `is_rescaled`, the identity is divided by the values' RMS. A new CNN learns slowly from a sparse grid otherwise.
+    """
     own_frame, max_fraction = statistics.build_frame(format_version), PARAMETERS.max_failed_fraction
     candidates = [(statistics.pool_features().build_frame(format_version), PARAMETERS.pooled_test, max_fraction)]
     if is_well_scaled(statistics) and format_version >= 3:
-        candidates.insert(0, (IDENTITY, PARAMETERS.identity_feature_test, 1))
+        frame = _build_rms_frame(statistics.pool_features()) if is_rescaled else IDENTITY
+        candidates.insert(0, (frame, PARAMETERS.identity_feature_test, 1))
     elif is_well_scaled(statistics):
         candidates.insert(0, (IDENTITY, PARAMETERS.identity_test, max_fraction))
     for frame, test, fraction in candidates:
@@ -201,7 +205,15 @@ def choose_frame(statistics: Statistics, format_version: int) -> Frame:
     return own_frame
 
 
-def is_frame_current(frame: Frame, statistics: Statistics, format_version: int) -> bool:
+def _build_rms_frame(pooled: Statistics) -> Frame:
+    """The scale is no smaller than keeps the extremes within the input stage's linear range."""
+    scale = np.maximum(
+        np.hypot(pooled.mean, np.sqrt(pooled.variance)), np.maximum(-pooled.minimum, pooled.maximum) / LINEAR_LIMIT
+    )
+    return Frame(IDENTITY.offset, np.where(scale > 0, scale, 1))
+
+
+def is_frame_current(frame: Frame, statistics: Statistics, format_version: int, is_rescaled: bool = False) -> bool:
     """Return whether each feature of `frame` is near one of its estimates, so that noise causes no change of frame."""
     if frame.offset.shape != statistics.mean.shape:
         return False
@@ -209,7 +221,7 @@ def is_frame_current(frame: Frame, statistics: Statistics, format_version: int) 
     estimate = statistics.build_frame(format_version) if format_version >= 3 else statistics.estimate_frame()
     is_near = [
         (np.abs(frame.offset - offset) <= tolerance * scale) & (np.abs(np.log(frame.scale / scale)) <= tolerance)
-        for offset, scale in (choose_frame(statistics, format_version), estimate)
+        for offset, scale in (choose_frame(statistics, format_version, is_rescaled), estimate)
     ]
     if format_version < 3:  # Any rounding of the estimate is current.
         is_near.append(

@@ -1,7 +1,7 @@
 """Fits the private state of each sensor's input stage to a node's samples."""
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from contextlib import ExitStack
 
 import numpy as np
@@ -31,24 +31,30 @@ MIN_STATISTICS_ROWS = 16
 
 
 def fit_input_states(
-    config: NodeConfig, samples: SampleBatch, private: Mapping[str, FloatArray], encoders: Mapping[str, nn.Module]
+    config: NodeConfig,
+    samples: SampleBatch,
+    private: Mapping[str, FloatArray],
+    encoders: Mapping[str, nn.Module],
+    rescaled_sensors: Collection[str] = (),
 ) -> dict[str, FloatArray]:
     """Return `private` with each sensor's state fitted to `samples`. A state that needs no change is the same array.
 
-    A sensor has no state if its readings reach the encoder unchanged.
+    A sensor has no state if its readings reach the encoder unchanged. `rescaled_sensors` get unit RMS anyway.
     """
     fitted = dict(private)
     for sensor in config.sensors:
         state = fitted.pop(get_state_key(sensor), None)
         if config.fleet.is_normalized(sensor):
-            state = _fit_state(config, sensor, samples.inputs[sensor], state, encoders[sensor])
+            state = _fit_state(
+                config, sensor, samples.inputs[sensor], state, encoders[sensor], sensor in rescaled_sensors
+            )
             if state is not None:
                 fitted[get_state_key(sensor)] = state
     return fitted
 
 
 def _fit_state(
-    config: NodeConfig, sensor: str, readings: Readings, state: FloatArray | None, encoder: nn.Module
+    config: NodeConfig, sensor: str, readings: Readings, state: FloatArray | None, encoder: nn.Module, is_rescaled: bool
 ) -> FloatArray | None:
     input_shape = config.fleet.encoders[sensor].input_shape
     inputs = _sample_inputs(InputStage(config, sensor), readings, has_variable_length(config, sensor), input_shape)
@@ -59,9 +65,9 @@ def _fit_state(
         return state
     statistics = frames.compute_statistics(values, feature_axes)
     version = config.fleet.format_version
-    if state is not None and frames.is_frame_current(Frame.decode_state(state), statistics, version):
+    if state is not None and frames.is_frame_current(Frame.decode_state(state), statistics, version, is_rescaled):
         return state
-    frame = frames.choose_frame(statistics, version)
+    frame = frames.choose_frame(statistics, version, is_rescaled)
     if (frame.scale == 1).all() and not frame.offset.any() and np.nanmax(np.abs(values)) <= LINEAR_LIMIT:
         return None
     state = frame.encode_state()

@@ -30,7 +30,9 @@ def fit_input_stages(
     for encoder in encoders.values():
         if encoder.module.training:  # Any weights do, but the pass must be in evaluation mode.
             encoder.bind(encoder.prototype.initial_weights)
-    return fit_input_states(config, samples, private, {name: encoder.module for name, encoder in encoders.items()})
+    modules = {sensor: encoder.module for sensor, encoder in encoders.items()}
+    new_cnn_sensors = [sensor for sensor, encoder in encoders.items() if encoder.prototype.is_convolutional]
+    return fit_input_states(config, samples, private, modules, new_cnn_sensors)
 
 
 def load_sensor_rows(config: NodeConfig, samples: SampleBatch) -> dict[str, SensorRows]:

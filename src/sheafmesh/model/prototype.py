@@ -49,9 +49,10 @@ class Prototype:
 
     @property
     def is_convolutional(self) -> bool:
-        """Whether a convolution trains from random weights. Its passes then cost far more than its matrices' size."""
+        """Whether the encoder is a CNN that trains from random weights, with no frozen layers before them."""
         slots = self.weight_map.slots
-        return all(slot.anchor is None for slot in slots) and any(len(slot.shape) > 2 for slot in slots)
+        is_new = self.split is None and all(slot.anchor is None for slot in slots)
+        return is_new and any(len(slot.shape) > 2 for slot in slots)
 
 
 def build_prototype(field_name: str, definition: EncoderDefinition, embedding_size: int, version: int) -> Prototype:

@@ -153,9 +153,11 @@ class Fleet:
                 trainer.add_samples(self.deployment.samples.render_round_samples(index, round_number))
             served = {sensor: self.logs[sensor].replica.served_weights for sensor in config.sensors}
             trained = {sensor: self.logs[sensor].replica.weights for sensor in config.sensors}
-            is_refining = all(compute_step_plan(self.logs[sensor].progress).is_refining for sensor in config.sensors)
+            step_count = max(
+                compute_step_plan(self.logs[sensor].progress).local_step_count for sensor in config.sensors
+            )
             start_seconds = time.process_time()
-            result = trainer.train_round(served, self.models[index].private, None, TrainingPlan(trained, is_refining))
+            result = trainer.train_round(served, self.models[index].private, None, TrainingPlan(trained, step_count))
             self.training_seconds += time.process_time() - start_seconds
             self.models[index] = result.model
             for sensor, update in result.updates.items():

@@ -44,7 +44,6 @@ class StepParameters:
     """The local optimizer and its objective."""
 
     step_count: int = 10
-    refining_step_count: int = 5
     step_norm: float = 0.6
     # The fraction of the steps' total movement that an update proposes. It keeps a delta's norm near 1.3.
     delta_scale: float = 0.63

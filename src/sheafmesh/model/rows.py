@@ -217,12 +217,16 @@ class TrainingSet:
         trained_count = min(int(is_labelled.sum()), participation_ratio / _MIN_PARTICIPATION_FRACTION)
         return trained_count / max(int(np.count_nonzero(rows.is_usable)), 1)
 
+    def count_timely_rows(self, cost: Cost) -> float:
+        """Return how many rows of `cost` all the steps of a series can take before their deadline."""
+        deadline_flops = self.config.fleet.round_seconds * LIMITS.step_deadline_rounds * LIMITS.nominal_flops_per_second
+        return deadline_flops / ((1 + BACKWARD_COST_RATIO) * cost.flops)
+
     def choose_row_count(self, cost: Cost) -> int:
         """Return the most rows of a step, for the `cost` of one."""
         low, high = LIMITS.step_row_range
         low = min(low, len(self.indices) // LIMITS.min_steps_per_epoch)
-        deadline_flops = self.config.fleet.round_seconds * LIMITS.step_deadline_rounds * LIMITS.nominal_flops_per_second
-        timely_count = deadline_flops / (STEPS.step_count * (1 + BACKWARD_COST_RATIO) * cost.flops)
+        timely_count = self.count_timely_rows(cost) / STEPS.step_count
         row_count = min(max(LIMITS.step_flops / cost.flops, low), high, timely_count, cost.get_chunk_rows())
         is_fine_tuned = max(self.sensors.values(), key=lambda rows: rows.cost.flops).is_fine_tuned
         return max(int(row_count), LIMITS.min_fine_tuning_rows if is_fine_tuned else LIMITS.min_step_rows)

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sheafmesh.config import NodeConfig
+from sheafmesh.model.parameters import STEPS
 from sheafmesh.model.validation import ScoredRows, TaskScore
 from sheafmesh.storage.types import FloatArray
 
@@ -92,13 +93,13 @@ class RetiredLog(NamedTuple):
 
 @dataclass(frozen=True)
 class TrainingPlan:
-    """The weights to train from, where they differ from the served ones, and whether fewer local steps suffice.
+    """The weights to train from, where they differ from the served ones, and the number of local steps.
 
     A round that `is_frozen` takes no step. `evidence` and `retired_logs` are for the node's private model.
     """
 
     encoders: Mapping[str, FloatArray] = field(default_factory=dict)
-    is_refining: bool = False
+    step_count: int = STEPS.step_count
     is_frozen: bool = False
     evidence: Mapping[str, LogEvidence] = field(default_factory=dict)
     retired_logs: Mapping[str, RetiredLog] = field(default_factory=dict)

@@ -54,7 +54,9 @@ class LocalOptimizer:
             self.fusion = self.fusion if moved or self._deltas else fusion
             self._samples = samples
             self._row_count = samples.choose_row_count(samples.get_cost())
-            self._remaining_step_count = self._remaining_step_count or step_count
+            # A longer series than usual is not worth a later update.
+            max_step_count = max(STEPS.step_count, int(samples.count_timely_rows(samples.get_cost()) / self._row_count))
+            self._remaining_step_count = self._remaining_step_count or min(step_count, max_step_count)
 
     def take_step(self) -> float | None:
         """Take a step and return its FLOPs, or return None if none is due."""

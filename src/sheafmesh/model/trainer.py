@@ -19,7 +19,6 @@ from sheafmesh.model.kernel_head import (
     get_kernel_prefix,
     list_kernel_sensors,
 )
-from sheafmesh.model.parameters import STEPS
 from sheafmesh.model.rows import SensorRows, TrainingSet
 from sheafmesh.model.scheduling import NominalScheduler, Scheduler
 from sheafmesh.model.state import EncoderUpdate, ModelState, TrainingPlan, TrainingResult
@@ -81,8 +80,7 @@ class Trainer:
         start_weights = {**encoders, **plan.encoders}
         fusion = private.get(FUSION_KEY, create_initial_fusion(config))
         if not plan.is_frozen:
-            step_count = STEPS.refining_step_count if plan.is_refining else STEPS.step_count
-            self._optimizer.start_round(start_weights, fusion, training_set, step_count)
+            self._optimizer.start_round(start_weights, fusion, training_set, plan.step_count)
             self._scheduler.run_steps(self._optimizer.take_step)
             fusion = self._optimizer.fusion
         task_features = self._embeddings.compute_task_features(

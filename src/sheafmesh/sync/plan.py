@@ -17,7 +17,9 @@ class PlanParameters:
     full_rate_step_count: int = 8
     rate_exponent: float = 0.7
     min_rate: float = 0.1
-    # Most accuracy is gained in this many steps. After them, holders take fewer local steps and lag limits the rate.
+    # The holders' local steps follow the rate, within this range.
+    local_step_count_range: tuple[int, int] = (5, 20)
+    # Most accuracy is gained in this many steps, so lag limits the rate only after them.
     learning_step_count: int = 40
     # Above this mean lag of the holders, in entries, the rate is limited by its inverse square: lags have a long tail.
     full_rate_lag: float = 0.02
@@ -54,7 +56,7 @@ class StepPlan(NamedTuple):
     vector_rate: float
     weight_decay: float
     averaging_rate: float
-    is_refining: bool
+    local_step_count: int
 
 
 def compute_step_plan(progress: Progress, lag: float = 0.0, weight: int = 0, entry_capacity: float = 1.0) -> StepPlan:
@@ -65,9 +67,9 @@ def compute_step_plan(progress: Progress, lag: float = 0.0, weight: int = 0, ent
     """
     step_count, mean_weight = max(1, progress.step_count), progress.mean_weight or 1.0
     weight_fraction, fleet_size = weight / mean_weight or 1.0, mean_weight / PARAMETERS.reference_weight
-    is_refining = step_count > PARAMETERS.learning_step_count
-    max_rate = _compute_lag_limit(lag, step_count) if is_refining else 1.0
+    max_rate = _compute_lag_limit(lag, step_count) if step_count > PARAMETERS.learning_step_count else 1.0
     rate = min(_compute_scheduled_rate(step_count) * weight_fraction, max_rate)
+    min_local_count, max_local_count = PARAMETERS.local_step_count_range
     fleet_factor = min(fleet_size, PARAMETERS.max_weight_ratio) ** PARAMETERS.step_weight_exponent
     return StepPlan(
         rate=rate,
@@ -76,7 +78,7 @@ def compute_step_plan(progress: Progress, lag: float = 0.0, weight: int = 0, ent
         vector_rate=progress.training_fraction * min(1.0, weight_fraction),
         weight_decay=rate * PARAMETERS.weight_decay / fleet_size**PARAMETERS.decay_weight_exponent,
         averaging_rate=_compute_averaging_rate(progress, entry_capacity),
-        is_refining=is_refining,
+        local_step_count=max(min_local_count, round(max_local_count * _compute_scheduled_rate(step_count))),
     )
 
 

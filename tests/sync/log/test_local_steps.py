@@ -1,4 +1,3 @@
-from sheafmesh.model.parameters import STEPS
 from sheafmesh.model.steps import LocalOptimizer
 from sheafmesh.sync import plan
 from tests.sync.log.support import UNLIMITED_SAMPLE_COUNT, create_line, run_round
@@ -12,7 +11,7 @@ def test_holders_take_fewer_local_steps_once_their_log_is_long(monkeypatch):
         start_round(instance, weights, fusion, samples, step_count)
 
     monkeypatch.setattr(LocalOptimizer, "start_round", record_step_count)
-    monkeypatch.setattr(plan, "PARAMETERS", plan.PlanParameters(learning_step_count=4))
+    monkeypatch.setattr(plan, "PARAMETERS", plan.PlanParameters(full_rate_step_count=2, rate_exponent=2))
     run_round(create_line(["camera"] * 2, sample_count=UNLIMITED_SAMPLE_COUNT), 10)
-    assert step_counts[:4] == [STEPS.step_count] * 4
-    assert step_counts[-4:] == [STEPS.refining_step_count] * 4
+    assert step_counts[:4] == [20] * 4
+    assert step_counts[-4:] == [5] * 4

@@ -118,7 +118,7 @@ class LogEngine:
 
     def get_training_plan(self) -> TrainingPlan:
         tips = [item.chain.tip for item in self._weights.values()]
-        is_refining = all(compute_step_plan(tip.fields.progress).is_refining for tip in tips)
+        step_count = max(compute_step_plan(tip.fields.progress).local_step_count for tip in tips)
         weights = {sensor: item.replica.weights for sensor, item in self._weights.items()}
         is_limited = self._had_peers and self._empty_context.config.settings.encoder.privacy != "off"
         evidence = {}
@@ -131,7 +131,7 @@ class LogEngine:
             else:
                 expected = _predict_evidence(tip) if is_limited else inf
                 evidence[sensor] = LogEvidence(progress.evidence, expected, self._holders[sensor].has_lost_fork(item))
-        return TrainingPlan(weights, is_refining, evidence=evidence, retired_logs=dict(self._retired_logs))
+        return TrainingPlan(weights, step_count, evidence=evidence, retired_logs=dict(self._retired_logs))
 
     def finish_training(self, updates: Mapping[str, EncoderUpdate], time: float) -> None:
         self._advance_time(time)

@@ -153,9 +153,13 @@ def assign_slots(
     return WeightMap(tuple(slots.values()), (*shapes, *([factorization.mixing_shape] if factorization else [])))
 
 
-def assign_scales(module: nn.Module, weight_map: WeightMap, pretrained_layers: Collection[str]) -> WeightMap:
+def assign_scales(
+    module: nn.Module, weight_map: WeightMap, pretrained_layers: Collection[str], version: int
+) -> WeightMap:
     """Return `weight_map` with the scales and anchors that follow from the module's initial tensors."""
     slots: list[Slot] = []
+    is_cnn = version > 2 and any(len(slot.shape) > 2 for slot in weight_map.slots)
+    fine_tuning_scale = SCALES.cnn_fine_tuning_scale if is_cnn else SCALES.fine_tuning_scale
     for slot in weight_map.slots:
         tensor, is_pretrained = getattr(module.get_submodule(slot.layer), slot.name), slot.layer in pretrained_layers
         if slots and slots[-1].matrix_index == slot.matrix_index:
@@ -166,7 +170,7 @@ def assign_scales(module: nn.Module, weight_map: WeightMap, pretrained_layers: C
             is_matrix = min(weight_map.layout[slot.matrix_index]) > 1
             row_norm = (float(tensor.detach().double().norm()) / math.sqrt(len(tensor)) if is_matrix else 0.0) or 1.0
             low, high = SCALES.row_norm_range
-            scale = row_norm * (SCALES.fine_tuning_scale if is_pretrained else 1 / min(max(row_norm, low), high))
+            scale = row_norm * (fine_tuning_scale if is_pretrained else 1 / min(max(row_norm, low), high))
         anchor = slot.encode_tensor(tensor) if is_pretrained else None
         # A power of two is the same on every CPU, and scales without rounding.
         slots.append(replace(slot, scale=2.0 ** round(math.log2(scale)), anchor=anchor))

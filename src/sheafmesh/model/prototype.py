@@ -158,7 +158,9 @@ def _probe_module(
     else:
         shared_names = {name for name in changed_names if buffers[name].is_floating_point()}
         factorization = find_factorization(module, inputs) if is_factorized else None
-        weight_map = assign_scales(module, assign_slots(module, shared_names, factorization), pretrained_layers)
+        weight_map = assign_scales(
+            module, assign_slots(module, shared_names, factorization), pretrained_layers, version
+        )
     counters = {name: buffers[name] for name in changed_names - shared_names}
     cost = measure_cost(module, inputs.clone())
     return Prototype(module, weight_map, weight_map.read_weights(module), frozen_layers, counters, cost, cost, cost)

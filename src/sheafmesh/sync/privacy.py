@@ -30,8 +30,6 @@ class PrivacyParameters:
     # From this many samples on there is no budget, so that a holder with a stream of samples contributes for ever.
     unlimited_sample_count: int = 350
     spending_fraction: float = 0.08
-    # A charge is also at most this multiple of the root of the remaining budget, so a large budget lasts longer.
-    root_spending_ratio: float = 0.15
     # A contribution that may spend less exposure than this is not sent.
     min_charge: float = 0.06
     max_snr: float = 8.0
@@ -71,8 +69,8 @@ class PrivacyAccount:
 
     def compute_snr(self, update: EncoderUpdate, basis: Basis) -> float:
         """Return the SNR of `update` on `basis`, or 0 if the holder must not contribute."""
-        remaining = max(0.0, compute_budget(update.trained_fraction * update.label_count) - self.exposure)
-        charge = min(PARAMETERS.spending_fraction * remaining, PARAMETERS.root_spending_ratio * math.sqrt(remaining))
+        remaining = compute_budget(update.trained_fraction * update.label_count) - self.exposure
+        charge = PARAMETERS.spending_fraction * remaining
         return min(charge / _compute_cost(basis), PARAMETERS.max_snr) if charge >= PARAMETERS.min_charge else 0.0
 
     def charge_contribution(self, snr: float, basis: Basis) -> None:

@@ -19,7 +19,7 @@ under 0.5 on the cities and 1.5 on lidar are noise. Compare only within a row: t
 | Momentum within a series of local steps | the same | `district`, round 9: 78.9, 79.4 |
 | A new CNN's inputs have unit RMS | `data/frames.py` | lidar, round 50: 37.9, 39.6, and with the next row 42.3, 44.4 |
 | The served average slows down later in a fleet of many sites | `sync/plan.py` | lidar, round 50: 39.6, 44.3 |
-| Local steps follow the rate, from 20 down to 5 | the same | @STEPS@ |
+| Local steps follow the rate, from 20 down to 5 | the same | lidar, round 50: 44.4, 47.0 |
 | A pretrained CNN's unit is 1/64 of the row norm, not 1/256 | `model/layout.py` | ResNet-18 on two nodes, points at round 30: 88.2, 92.2 (seed 1, linear head); 91.8, 94.3 (seed 2, kernel head) |
 
 The factors exist only in the flat vector. Replacing the layer would have broken modules that read its `weight`, and changed
@@ -37,7 +37,7 @@ format version 3 get them. The averaging reads a new field of the entry, which i
 - **Lidar loses 5 points to held-out rows.** Without any, it scored 43.8 against 43.8.
 - **An early partition stalls through the anchor, or through budgets spent on the losing branch.** Simulated, none of these moved
   round 70 or 110 by more than 0.2 on any seed: spending in proportion to the training fraction, stopping the schedule while
-  anchored, and building up the coverage more slowly. @EARLY@
+  anchored, and building up the coverage more slowly. The limit is privacy: on the slowest seed, round 60 scores 82.9 with it and 84.2 without.
 - **A late district needs a deeper restart.** Moving the schedule back five times as far gave 35, 30 and 25 rounds against 30, 25 and
   30. Counting spent holders as present as well gave 40, 30 and 30.
 
@@ -52,4 +52,8 @@ format version 3 get them. The averaging reads a new field of the entry, which i
 | An outer step of 0.7; momentum 0.5 with a step of 0.8; a decay of 0.12; a shorter average | `district`, round 12: within 0.2 |
 | 30 local steps | `district`, round 12: 80.8 against 81.1 with 20 |
 | A training ridge of 1 | `district` +0.4, lidar -2.9 |
-@MORE@
+| A training ridge of 0.6 | `district` +0.1, city -0.6 |
+| Spending at most 0.15 times the root of the remaining privacy budget | city, round 30: 70.8 against 70.9 |
+| The full rate for 12 steps, not 8 | city +0.3, lidar -2.3, `district` equal |
+| An alignment weight of 0.03, not 0.1 | city +0.2, `district` equal |
+| Local steps from 30 down to 8 | lidar 47.4 against 47.0 |

@@ -28,7 +28,7 @@ MAX_PENDING_LARGE_REQUESTS = 16
 # A request with more rows or more work runs on its own thread, so that it does not delay small requests.
 MAX_INLINE_ROWS = 16
 MAX_INLINE_FLOPS = 2.5e8
-BATCH_DELAY_SECONDS = 0.1
+BATCH_DELAY_SECONDS = 0.05
 
 ResultCallback = Callable[[FloatArray | BaseException], None]
 

@@ -26,7 +26,7 @@ def test_the_attacks_reconstruct_readings_without_the_defence():
 
 
 def test_the_attacks_gain_little_with_the_defence():
-    assert max(compute_gains(Case("radar", 30, seed=1, round_count=30), iteration_count=150).values()) < 0.1
+    assert max(compute_gains(Case("radar", 30, seed=1, round_count=30), iteration_count=400).values()) < 0.1
 
 
 def test_copies_of_few_samples_release_nothing():

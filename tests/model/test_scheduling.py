@@ -90,6 +90,8 @@ def test_encoder_whose_step_takes_several_rounds_still_learns():
     assert sum(training_row_counts) * 3 == pytest.approx(400 * 40, rel=0.1)
     before, after = (score_model(config, remove_kernel_heads(results[i].model), test_samples).points for i in (0, -1))
     assert after > before + 10
+    served_before, served_after = (score_model(config, results[i].model, test_samples).points for i in (0, -1))
+    assert served_after > max(served_before, before + 10)
 
 
 @pytest.mark.parametrize("is_serving", [True, False])

@@ -6,6 +6,7 @@ from sheafmesh.model.heads import solve_ridge
 from sheafmesh.model.state import ModelState
 from sheafmesh.model.trainer import Trainer
 from sheafmesh.storage.types import SampleBatch
+from sheafmesh.testbed.checkers.regression import MAX_LOSS_POINTS
 from sheafmesh.testbed.scoring import score_model
 from tests.model.support import build_config, create_encoders, remove_kernel_heads, render_samples, train_model
 
@@ -32,11 +33,14 @@ def test_training_improves_both_tasks():
     config = build_config()
     samples, test_samples = render_samples(config, 600), render_samples(config, 1000, seed=1)
 
-    models = (remove_kernel_heads(train_model(config, samples, count)) for count in (1, 60))
-    before, after = (score_model(config, model, test_samples) for model in models)
+    models = [train_model(config, samples, count) for count in (1, 60)]
+    before, after = (score_model(config, remove_kernel_heads(model), test_samples) for model in models)
+    served_before, served_after = (score_model(config, model, test_samples) for model in models)
 
     assert after.beam > before.beam + 10
     assert after.blockage > before.blockage + 5
+    assert served_after.beam > max(served_before.beam, before.beam + 10)
+    assert served_after.blockage > max(served_before.blockage - MAX_LOSS_POINTS, before.blockage + 5)
 
 
 def test_one_round_refits_the_heads_after_the_encoders_change():
@@ -44,7 +48,7 @@ def test_one_round_refits_the_heads_after_the_encoders_change():
     samples, test_samples = render_samples(config, 300), render_samples(config, 1000, seed=1)
     first, second = train_model(config, samples, 30), train_model(build_config(seed=1), samples, 30)
 
-    stale = remove_kernel_heads(ModelState(second.encoders, first.private))
+    stale = ModelState(second.encoders, first.private)
     refitted = train_one_round(config, samples, second.encoders, first.private).model
 
     expected_points = score_model(config, second, test_samples).points

@@ -76,6 +76,16 @@ def test_gain_is_reported_once_local_has_trained_and_is_positive_beside_a_rich_p
     assert host.node.served.sources == (Source.SHARED,)
 
 
+def test_gain_is_near_zero_for_a_node_that_trains_alone(monkeypatch):
+    monkeypatch.setattr(local_model, "LOCAL", local_model.LocalParameters(first_round_count=0, interval_rounds=1))
+    simulation = create_line(500)
+    run_round(simulation, 110)
+
+    status = simulation.hosts[0].get_status()
+    assert status.served_sources == (Source.SHARED,)
+    assert abs(status.mesh_gain.points) < status.mesh_gain.margin / 2
+
+
 @pytest.mark.usefixtures("untrained_log")
 def test_expensive_encoder_has_no_idle_local_candidate(monkeypatch):
     monkeypatch.setattr(local_model, "LOCAL", local_model.LocalParameters(max_forward_round_fraction=1e-12))

@@ -32,11 +32,19 @@ def get_log_weights(host, sensor="camera"):
     return host.node._committed_result.training.model.encoders[sensor]
 
 
+def count_served_encoders(simulation, sensor="camera"):
+    """Return the number of distinct weight vectors that the holders serve, private ones included."""
+    hosts = [simulation.hosts[index] for index in get_encoder_statuses(simulation, sensor)]
+    return len({host.node.served.model.encoders[sensor].tobytes() for host in hosts})
+
+
 def is_agreed(simulation, sensor="camera"):
     statuses = get_encoder_statuses(simulation, sensor)
     if not all(status.is_in_sync and simulation.hosts[index].node.served for index, status in statuses.items()):
         return False
     weights = {get_log_weights(simulation.hosts[index], sensor).tobytes() for index in statuses}
+    served_models = [simulation.hosts[index].node.served for index in statuses]
+    weights |= {item.model.encoders[sensor].tobytes() for item in served_models if sensor not in item.private_sensors}
     return len(weights) == len({status.sequencer for status in statuses.values()}) == 1
 
 

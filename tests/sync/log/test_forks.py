@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from sheafmesh.testbed.simulator.simulation import create_simulation
-from tests.sync.log.support import get_log_weights, is_agreed, run_round
+from tests.sync.log.support import count_served_encoders, get_log_weights, is_agreed, run_round
 
 TRAINED_ROUND = 30
 
@@ -72,4 +72,5 @@ def test_district_with_more_labels_replaces_a_pilot_only_after_it_has_trained(ag
     simulation = create_fleet(2, 1000, ("join", "away", 0, 50 - age_rounds), ("partition", "away", 0, 50))
     run_round(simulation, 62)
     assert is_agreed(simulation)
+    assert count_served_encoders(simulation) == 1
     assert ("branch_switches" in simulation.hosts[0].get_status().counters) == is_pilot_replaced

@@ -10,6 +10,7 @@ from sheafmesh.sync.outer import Replica
 from tests.sync.log.support import (
     UNLIMITED_SAMPLE_COUNT,
     count_events,
+    count_served_encoders,
     create_line,
     cut_link,
     get_encoder_statuses,
@@ -69,6 +70,7 @@ def test_richer_side_keeps_its_branch_after_a_heal(partition_rounds, cut_index, 
     simulation.blocked_links.clear()
     run_round(simulation, 6 + partition_rounds + 16)
     assert is_agreed(simulation)
+    assert count_served_encoders(simulation) == 1
     assert simulation.hosts[rich_index].get_status().counters.get("branch_switches", 0) == switch_count
 
 

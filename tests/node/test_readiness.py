@@ -1,5 +1,7 @@
 """A node with an empty or outdated disk answers only after it has caught up with the peers that it can reach."""
 
+from functools import partial
+
 import pytest
 from msgspec.structs import replace
 
@@ -11,6 +13,8 @@ from tests.sync.log.support import UNLIMITED_SAMPLE_COUNT, create_line, cut_link
 STEP_ROUNDS = 0.05
 HOUR_SECONDS = 3600
 TIMEOUT_ROUNDS = READINESS.timeout_rounds
+# With fewer samples a node serves LOCAL, and is then never in sync.
+create_line = partial(support.create_line, sample_count=100)
 
 
 def get_entry_index(host):

@@ -295,7 +295,12 @@ def _restore_trained_model(
 def _retain_trained_model(
     config: NodeConfig, definition: ModelDefinition, round_number: int, records: Mapping[str, bytes]
 ) -> dict[str, bytes]:
-    """Return the records that make the stored model of `definition` the RETAINED candidate, if it has heads."""
+    """Return the records that make the stored model of `definition` the RETAINED candidate, if it has heads.
+
+    A node that was still catching up from an empty disk has an untrained model, which it never served.
+    """
+    if READINESS_RECORD in records and "empty" in msgspec.msgpack.decode(records[READINESS_RECORD]).values():
+        return {}
     applied = apply_definition(config, definition)
     encoders = _restore_encoders(applied, definition.digests, records)
     model = _restore_trained_model(applied, definition.digests, records, encoders)

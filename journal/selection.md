@@ -20,7 +20,7 @@ pin, and a node 21 points worse than alone kept serving the shared encoder. The 
 | A wiped node in a rollout | Relay the old log; wait. | Wait. Relaying needs two logs per sensor in every node. A third kind of attestation says that the log is being replaced. |
 | A node with only guests | Let every node without links wait; let the configuration say it. | `max_guest_links`, which `enroll` sets and the earlier release accepts. The first option delays every standalone start by a minute. |
 
-The 10 rounds of a blend, the 16 rows, the intervals of 8 and 2 rounds and the evidence fraction of 0.9 were not tuned.
+The 10 rounds of a blend, the 16 rows, the range of the interval and the evidence fraction of 0.9 were not tuned.
 
 ## Wrong guesses
 

@@ -8,7 +8,8 @@ from msgspec.structs import replace
 from sheafmesh.node import checkpoint
 from sheafmesh.node.readiness import READINESS
 from sheafmesh.storage.types import Commit
-from tests.sync.log.support import UNLIMITED_SAMPLE_COUNT, create_line, cut_link
+from tests.sync.log import support
+from tests.sync.log.support import UNLIMITED_SAMPLE_COUNT, cut_link
 
 STEP_ROUNDS = 0.05
 HOUR_SECONDS = 3600

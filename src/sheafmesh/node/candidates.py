@@ -98,7 +98,8 @@ class CandidateTrainer:
         local = retained = None
         is_local_chosen = selection.trained_source is Source.LOCAL
         self._local.observe_logs(shared.result, shared.encoders, shared.plan, buffer, is_local_chosen)
-        if result := self._local.train_round(shared.result, shared.plan, buffer, shared.coupler, is_local_chosen):
+        arguments = (shared.plan, buffer, shared.coupler, is_local_chosen)
+        if result := self._local.train_round(candidates[Source.SHARED], *arguments):
             candidates[Source.LOCAL] = self._create_candidate(Source.LOCAL, result)
             records[Source.LOCAL] = self._local.encode_records(result)
             gain = compare_candidates(self._tasks, candidates[Source.SHARED], candidates[Source.LOCAL])

@@ -22,6 +22,7 @@ from sheafmesh.model.trainer import Trainer
 from sheafmesh.node import checkpoint
 from sheafmesh.node.checkpoint import LocalEncoder, LocalState
 from sheafmesh.node.saved_model import encode_arrays
+from sheafmesh.node.selection import Candidate
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.privacy import compute_budget
 from sheafmesh.tasks.stalk import Matrix
@@ -35,10 +36,9 @@ class LocalParameters:
     rows_per_update: int = 16
     """A set of samples earns `min_update_count` updates and one per `rows_per_update`. New rows earn their fraction."""
     first_round_count: int = 32
-    interval_rounds: int = 8
-    """An idle LOCAL is fitted once in this many rounds, after the node's first `first_round_count`,"""
-    dominant_interval_rounds: int = 2
-    """or in this many if the node has half of a log's evidence, since the mesh then has little to add,"""
+    interval_round_range: tuple[int, int] = (2, 32)
+    """After the node's first `first_round_count`, an idle LOCAL is fitted once in n rounds if the node has 1 / n of a
+    log's evidence, since the mesh then has little to add,"""
     max_forward_round_fraction: float = 2.5e-5
     """and never if one row's forward pass takes more than this fraction of a round at the nominal speed."""
 
@@ -110,15 +110,17 @@ class LocalModel:
                 self.required_evidence.pop(sensor, None)
 
     def train_round(
-        self, shared: TrainingResult, plan: TrainingPlan, buffer: SampleBuffer, coupler: LabelCoupler, is_chosen: bool
+        self, shared: Candidate, plan: TrainingPlan, buffer: SampleBuffer, coupler: LabelCoupler, is_chosen: bool
     ) -> TrainingResult | None:
         """Fit the heads and take an update that is due. Return None in a round in which an idle LOCAL does neither."""
         is_active = is_chosen or bool(self.required_evidence)
         self._wait_round_count -= 1
-        if not is_active and (self._wait_round_count > 0 or not self._is_affordable or not plan.evidence):
+        is_comparable = self._is_affordable and plan.evidence and shared.task_scores
+        if not is_active and (self._wait_round_count > 0 or not is_comparable):
             return None
-        is_dominant = any(2 * buffer.count_distinct_samples(key) > item.learned for key, item in plan.evidence.items())
-        self._wait_round_count = LOCAL.dominant_interval_rounds if is_dominant else LOCAL.interval_rounds
+        min_interval, max_interval = LOCAL.interval_round_range
+        ratios = (item.learned / max(buffer.count_distinct_samples(name), 1) for name, item in plan.evidence.items())
+        self._wait_round_count = max(round(min([max_interval, *ratios])), min_interval)
         if self._trainer is None:
             self._trainer = Trainer(self._config, 0, buffer=buffer)
             self._weights = checkpoint.get_initial_weights(self._config) | self._weights

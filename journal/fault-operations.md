@@ -35,3 +35,7 @@ fixed before the kernel heads and the new model selection were measured. `long_f
 
 The audit got the same changes on real processes (`python -m audit changes`). Its first run, before the new selection,
 lost 6.4 points on one node and 3.2 in its group during the rollout.
+With the new selection (63255be, seed 2, on a busy machine) no node lost over 2.0 points and no group over 1.4.
+`availability` failed in two ways. One restart answered 0.1 round late. The restored and the wiped node refused for 18.2 and
+16.4 rounds, while the check allowed 13, the smallest bound of any fleet. The promise is this fleet's bound of 20, so `changes`
+now uses that; `run` keeps 13.

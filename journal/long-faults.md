@@ -75,3 +75,19 @@ failures have two shapes:
 We guessed that both end if an anchored branch's steps are summable, and scaled them by (30 / steps)^2. With the kernel
 heads and days cut to 1,000 rounds, that changed nothing: 4.8 against 5.0 points on seed 31, 2.7 against 2.9 on 66, and 5.5
 against 5.2 on 139. It was dropped.
+
+## Fault-free fleets with the kernel heads
+
+The kernel heads raise the poor nodes by 1.5 points (69.6 to 71.1 on 22 fleets), and make them less steady: 14 of 45 fleets
+broke the 2-point limit at 0dff9d2, by at most 5.0 points, against 11 of 120 before. Most are nodes with 10 to 60 blockage labels
+that peak between rounds 20 and 45. Replayed samples were one cause (`sample-buffer.md`). These were tried on 24 fleets that had
+failed at some commit, and none was kept. The last two rows ran after the kernels' gate was changed.
+
+| variant | fleets that fail | poor nodes' mean |
+| --- | --- | --- |
+| unchanged | 11 | 68.9 |
+| the kernels' weight fixed at 1 | 11 | 68.9 |
+| a prior 9 times as strong on the kernel's tuning | 10 | 68.8 |
+| no head on the stepped weights | 7 | 67.5 |
+| a slower average of the stepped weights | 8 | 68.5 |
+| that, and encoder steps that vanish after step 20 | 4 of the first 9 | |

@@ -51,6 +51,13 @@ def _get_last_ready_time(history: History, stop: Record) -> float:
     return stop["time"] if stop["time"] - answer_time <= STALL_ROUNDS * history.fleet["round_seconds"] else answer_time
 
 
+def _get_catch_up_seconds(history: History) -> float:
+    """During a rollout a node may wait for its fleet's whole bound. The other schedules get the smallest bound."""
+    if history.fleet["mode"] != "changes":
+        return CATCH_UP_ROUNDS * history.fleet["round_seconds"]
+    return min(heal["deadline"] - heal["time"] for heal in history.get_records("heal"))
+
+
 def _list_catch_up_intervals(history: History, node_id: str) -> list[Interval]:
     """Return the intervals from each start with an empty or outdated disk to its first answer, or to the bound."""
     round_seconds, intervals = history.fleet["round_seconds"], []
@@ -62,7 +69,7 @@ def _list_catch_up_intervals(history: History, node_id: str) -> list[Interval]:
         stop_time = _get_last_ready_time(history, previous) if previous and previous["action"] == "stop" else -math.inf
         if start_time - stop_time > CURRENT_DISK_ROUNDS * round_seconds:
             answer_time = _get_first_reply_time(history, "predict", event)
-            intervals.append((event["time"], min(answer_time, start_time + CATCH_UP_ROUNDS * round_seconds)))
+            intervals.append((event["time"], min(answer_time, start_time + _get_catch_up_seconds(history))))
     return intervals
 
 

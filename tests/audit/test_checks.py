@@ -387,3 +387,11 @@ def test_exemption_covers_only_its_node_and_interval(records, node_id, end_time,
     select_records(records, "score", "a", 25, 26)[0]["reply"]["scores"] = {"beam": 10.0}
     records.append(create_record("exemption", 24, node=node_id, end_time=end_time))
     assert bool(FLEET_CHECKS["node_regression"](History(records)).violations) == is_found
+
+
+@pytest.mark.parametrize(("bound_rounds", "is_found"), [(3, False), (2, True)])
+def test_catch_up_during_changes_may_last_for_the_fleets_bound(records, bound_rounds, is_found):
+    records[0]["mode"] = "changes"
+    select_records(records, "heal", None, 24, 24)[0]["deadline"] = 24 + bound_rounds
+    select_records(records, "predict", "b", 24, 24.35)[0]["status"] = 503
+    assert bool(CLIENT_CHECKS["availability"](History(records)).violations) == is_found

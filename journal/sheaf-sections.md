@@ -110,6 +110,15 @@ Blending the best rotation and reflection of a harmonic, which could flip on 10 
 The common head is small, as a mean of heads that each cover a part of the road. A tenth of the node's own head therefore
 outweighs it. Low rank suited the wide sectors of the first design, but sharpened targets over 64 beams need about 20.
 
+### No head on any link
+
+Those blocks were a whole head, and promise 3 has no exception. Unrotated harmonics would be a projection only in name: for
+32 beams of an 8-element array they are the head. So listed peers now get the same messages as others, and the key only
+strengthens the receiver's pull. On 16 nodes of 50 consecutive labels (four sites and seeds, 30 rounds, linear heads), the
+sheaf gains 0.2 points of top-1 without the key. With 30 times the penalty and the discounted evidence above it gains 1.5,
+but that discount raised the error on four drives without a common scene to 1.7 times the uncoupled one. The penalty alone
+gives 1.05 there, and was chosen. **Most of the 13 points are lost:** a node cannot align a section with scenes that it has never seen.
+
 ## Not gained: one site without `shared_antenna_peer_ids`
 
 The lidar nodes gain 0.0 from any section that conceals which output a direction belongs to. Fitting that map to 200 labels

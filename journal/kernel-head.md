@@ -1,0 +1,67 @@
+# The kernel heads
+
+## Problem
+
+On the ray-traced city the mesh stopped at half of the gap to a central trainer, and its data-rich nodes scored below
+training alone. One encoder for all sites cannot make every site's labels linear in 48 features. A design study showed
+that Gaussian kernels in the head, and a second head on the node's own local steps, gain about 8 points there.
+
+Unless stated, a figure is the mean score over seeds 1 to 3 on recorded lockstep trajectories of the encoders, so two
+rows differ only in the head. Camera, lidar and sites are top-1. Differences under 0.3 are noise.
+
+## Which parts
+
+Round 10 / round 30, with 30 tuning steps, exact kernels, sketches of 256 values, and no sheaf or code head. `district`
+has two seeds and every second node. Each row below the second changes one thing from the second.
+
+| head | city | `district` | camera | lidar | sites |
+| --- | --- | --- | --- | --- | --- |
+| linear | 56.3 / 60.7 | 78.8 / 82.0 | 51.1 / 58.4 | 28.4 / 31.0 | 44.2 / 44.3 |
+| kernels on the embedding, the hidden layer and the readings | 64.1 / 66.8 | 78.8 / 82.3 | 53.6 / 59.0 | 31.8 / 32.8 | 49.0 / 49.5 |
+| **and the mean with a head on the stepped weights** | **65.5 / 68.8** | 79.0 / 82.4 | 54.2 / 59.1 | 31.6 / 33.3 | 50.1 / 50.2 |
+| the same with the first head's hyperparameters | 65.4 / 68.5 | 78.8 / 82.3 | 54.1 / 58.7 | 31.8 / 33.6 | 49.6 / 49.8 |
+| one head on weights halfway to the stepped ones | 65.0 / 68.1 | 79.2 / 82.5 | 54.1 / 58.8 | 31.1 / 32.3 | 49.6 / 50.2 |
+| no hidden layer | 63.3 / 66.9 | 79.0 / 82.3 | 53.1 / 59.0 | 31.3 / 32.3 | 47.9 / 49.3 |
+| no readings | 63.9 / 66.3 | 78.8 / 82.3 | 52.6 / 58.5 | 31.3 / 32.4 | 49.2 / 49.3 |
+| the embedding only | 62.6 / 66.1 | 79.0 / 82.4 | 52.4 / 58.9 | 30.3 / 31.6 | 48.2 / 49.1 |
+| sketches of 64 values | 63.9 / 66.6 | 78.8 / 82.2 | 53.5 / 58.8 | 31.5 / 32.6 | 49.0 / 49.5 |
+| 256 inducing points | 63.9 / 66.8 | 78.8 / 82.3 | 53.6 / 59.0 | 31.8 / 32.8 | 48.9 / 49.4 |
+| 128 inducing points | 63.7 / 66.6 | 78.7 / 82.2 | 53.6 / 59.0 | 31.3 / 32.4 | 49.0 / 49.3 |
+| no tuning | 62.7 / 65.8 | 79.0 / 82.1 | 53.5 / 57.6 | 31.8 / 32.8 | 48.1 / 48.3 |
+| tuning by marginal likelihood | 63.6 / 66.3 | 78.9 / 82.1 | 52.8 / 58.3 | 32.1 / 33.3 | 49.1 / 49.1 |
+| a sum over the sensors, not a product | 62.9 / 65.6 | 78.9 / 82.3 | 53.6 / 59.0 | 31.8 / 32.8 | 49.0 / 49.5 |
+
+The product takes 192 inducing points and sketches as long as the embedding, so all layers are one tensor and a
+prediction is one batched product. A fit is then linear in the rows, and the stored head has a fixed size: 55 kB for each
+sensor, head and task in float16, plus 2 bytes for each stepped weight. The mean on the city is 300 kB a checkpoint.
+One head on halfway weights would save the second encoder pass for 0.7 points, but the node would never serve the shared encoder.
+
+Wrong guess: that a heavier tail would help. Laplace, Matérn and rational quadratic kernels were within 0.5 points of
+the Gaussian on all datasets, and mostly below it.
+
+## In the product
+
+City, round 10 / 30, with the code head. Each row changes one thing from the best earlier one.
+
+| change | score |
+| --- | --- |
+| no kernel | 57.3 / 61.2 |
+| both heads; the stepped weights are the served ones plus an averaged delta | 64.5 / 67.8 |
+| without the stepped head (seeds 2 and 3) | -1.2 / -1.3 |
+| without the code head (seed 2) | -0.5 / -0.5 |
+| 1.7 deltas, and an average of the whole weights at the rate 5 / (5 + age) | 65.3 / 68.4 |
+| the gain that keeps a kernel on is relative to the explained variance | 65.5 / 68.6 |
+| a prior precision of 0.7, not 2 (8 loses 1.3) | 65.9 / 69.0 |
+| a small node's kernel stays on | 66.3 / 69.3 |
+| 320 inducing points | +0.0 |
+
+The code head stays. It gains 0.5 on the city, and between real sites its table is the sheaf's whole gain.
+
+The tuning takes 8 sqrt(n) steps in n rounds, and starts again after an edit of the samples. Its gradient is written out, and
+a test compares it with autograd.
+
+## Missing sensors and the sheaf
+
+A row that lacks a sensor is unlike every centre, and the linear part of a joint fit is weak by itself. So the kernel is
+fitted on the most frequent set of sensors, and other rows get the linear head, as before. The prior mean is the sheaf's
+change to the linear head.

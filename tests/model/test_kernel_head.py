@@ -6,10 +6,13 @@ import torch
 
 from sheafmesh.model import kernel
 from sheafmesh.model.export import export_model
-from sheafmesh.model.kernel_head import KERNEL_KEY_PREFIX, STEPPED_KEY_PREFIX
+from sheafmesh.model.heads import fit_task_head
+from sheafmesh.model.kernel_head import KERNEL_KEY_PREFIX, STEPPED_KEY_PREFIX, compute_prior_head
 from sheafmesh.model.predictor import Predictor
-from sheafmesh.model.state import TrainingPlan
+from sheafmesh.model.state import LogEvidence, TrainingPlan
 from sheafmesh.node.saved_model import encode_arrays
+from sheafmesh.sheaf.pull import Prior, pull_head
+from sheafmesh.tasks.regression import RegressionTask
 from sheafmesh.testbed.scoring import score_model
 from tests.model.support import (
     build_config,
@@ -17,7 +20,7 @@ from tests.model.support import (
     create_trainer,
     remove_kernel_heads,
     render_samples,
-    run_rounds,
+    train_model,
 )
 
 CONFIG = build_config(("radar", "camera"), ("beam",))
@@ -142,15 +145,28 @@ def test_frozen_refit_keeps_the_stepped_weights(result):
     assert keys and all(model.private[key] is result.model.private[key] for key in keys)
 
 
-def test_kernel_drops_out_where_the_linear_head_suffices():
-    config = build_config(("position",), ("beam",))
-    models = [
-        item.model
-        for item in run_rounds(create_trainer(config, render_samples(config, 2_000)), create_encoders(config), 40)
-    ]
+@pytest.mark.parametrize(("learned_label_count", "has_kernel"), [(100, True), (50_000, False)])
+def test_kernel_drops_out_unless_the_encoders_may_have_memorised_the_rows(learned_label_count, has_kernel):
+    config = build_config(("lidar",), ("beam",))
+    encoders = train_model(config, render_samples(config, 2_000, seed=2), 30).encoders
+    trainer, private = create_trainer(config, render_samples(config, 100)), {}
+    plan = TrainingPlan(evidence={"lidar": LogEvidence(learned_label_count, np.inf)})
 
-    assert list_keys(models[0], KERNEL_KEY_PREFIX)
-    assert not list_keys(models[-1], (KERNEL_KEY_PREFIX, STEPPED_KEY_PREFIX))
+    for _ in range(9):
+        private = trainer.train_round(encoders, private, None, plan).model.private
+
+    for prefix in (KERNEL_KEY_PREFIX, STEPPED_KEY_PREFIX):
+        assert any(key.startswith(prefix) for key in private) == has_kernel
+
+
+def test_prior_mean_of_a_pull_is_the_weighted_section():
+    rng = np.random.default_rng(0)
+    features, section = rng.standard_normal((10, 49), np.float32) / 7, rng.standard_normal((32, 49))
+    fit = fit_task_head(RegressionTask(output_size=32), torch.from_numpy(features), (features @ section.T).astype("f4"))
+    coupled = pull_head(fit, Prior(fit.ridge * np.eye(49), lambda *_: section), 0)
+
+    assert coupled.weight > 0.3
+    np.testing.assert_allclose(compute_prior_head(fit, coupled.head), coupled.weight * section, atol=0.01)
 
 
 def test_checkpoint_does_not_grow_with_the_samples(result):

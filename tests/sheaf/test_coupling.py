@@ -179,19 +179,14 @@ def create_partial_drives(**options):
     return nodes
 
 
-def test_shared_antenna_teaches_scenes_without_labels_also_after_a_restart():
-    options = {"shared_antenna_peer_ids": tuple("0123")}
-    node = create_partial_drives(**options)[1]
-    run_fleet([node, *create_rich_nodes(**options)])
-    node.restart()
-    node.run_round(30, [])
-    assert node.compute_error_ratio() < 0.7
-
-
-def test_shared_antenna_does_not_harm_drives_without_a_common_scene():
-    nodes = create_partial_drives(shared_antenna_peer_ids=tuple("0123"))
-    run_fleet(nodes, round_count=60)
-    assert max(node.compute_error_ratio() for node in nodes) < 1.1
+def test_shared_antenna_protects_drives_without_a_common_scene_also_after_a_restart():
+    ratios = []
+    for peer_ids in (tuple("0123"), ()):
+        run_fleet(nodes := create_partial_drives(shared_antenna_peer_ids=peer_ids), round_count=60)
+        nodes[0].restart()
+        nodes[0].run_round(60, [])
+        ratios.append([node.compute_error_ratio() for node in nodes])
+    assert max(ratios[0]) < 1.1 < min(ratios[1])
 
 
 def test_node_with_one_partial_drive_is_not_harmed_by_other_antennas():

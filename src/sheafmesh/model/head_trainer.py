@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from sheafmesh.config import NodeConfig
 from sheafmesh.model import validation
 from sheafmesh.model.heads import HeadCoupler, HeadFit
-from sheafmesh.model.kernel_head import SHARED, STEPPED
+from sheafmesh.model.kernel_head import SHARED, STEPPED, KernelContext
 from sheafmesh.model.served_head import ServedHead, fit_served_head
 from sheafmesh.model.validation import ScoredRows, TaskScore, UnseenRows
 from sheafmesh.storage.types import FloatArray, SampleBatch
@@ -54,6 +54,7 @@ class HeadTrainer:
         self._row_digests = np.zeros(0, np.uint64)
         self._is_held_out = self._is_untrained = np.zeros(0, np.bool_)
         self._first_arrival = self._origin_row = 0
+        self.unexplained_fraction = 1.0  # Of the targets' variance, under the latest linear heads.
         self.age_rounds = 0  # Since the start, or since the latest edit of the samples.
 
     def start_round(
@@ -93,7 +94,7 @@ class HeadTrainer:
         task_features: Mapping[str, TaskFeatures],
         stepped_features: Mapping[str, TaskFeatures],
         coupler: HeadCoupler | None,
-        private: Mapping[str, FloatArray],
+        context: KernelContext,
     ) -> HeadResult:
         """Fit a head for each task of `task_features`, which come from encoders that predate this round's training."""
         self._drift = tracking.update_correction(
@@ -112,7 +113,7 @@ class HeadTrainer:
                 and stepped.find_readings().equal(features.find_readings())
             ):
                 sources[STEPPED] = stepped
-            head = fit_served_head(self._config, name, sources, samples, coupler, private, self.age_rounds)
+            head = fit_served_head(self._config, name, sources, samples, coupler, context)
             fits[name], heads = head.fit, heads | head.encode_arrays(name)
             inputs = _ScoringInputs(head, rows + self._drift.rows.start)
             scorer.predict_arrivals(inputs, int(rows.searchsorted(self._first_arrival)), self._drift.round_count)
@@ -120,9 +121,10 @@ class HeadTrainer:
                 scored_rows[name] = scored
                 if score := scorer.estimate_score(scored):
                     scores[name] = score
+        self.unexplained_fraction = _compute_unexplained_fraction(fits)
         return HeadResult(
             heads | {ARRIVALS_KEY: tracking.encode_arrivals(self._drift)} if heads else heads,
-            _compute_reliability(fits),
+            min(max((1 - self.unexplained_fraction) / RELIABLE_EXPLAINED_VARIANCE, MIN_RELIABILITY), 1.0),
             scores,
             validation.compute_mean_score(scores.values()),
             compute_report(self._drift.reports),
@@ -201,13 +203,11 @@ class _Scorer:
             self._best_score, self._best_lower_bound = points, points - score.margin
 
 
-def _compute_reliability(fits: Mapping[str, HeadFit]) -> float:
+def _compute_unexplained_fraction(fits: Mapping[str, HeadFit]) -> float:
     """Compare the heads' leave-one-out error with that of answering the mean target."""
     error = baseline_error = 0.0
     for fit in fits.values():
         row_count = len(fit.targets)
         error += float(np.square(fit.held_out_outputs - fit.targets).sum())
         baseline_error += float(fit.targets.var(axis=0).sum()) * row_count**3 / max(row_count - 1, 1) ** 2
-    if not error < baseline_error:
-        return MIN_RELIABILITY
-    return min(max((1 - error / baseline_error) / RELIABLE_EXPLAINED_VARIANCE, MIN_RELIABILITY), 1.0)
+    return error / baseline_error if error < baseline_error else 1.0

@@ -35,10 +35,13 @@ class KernelParameters:
     # After n rounds on the same samples, the tuning has taken this many times sqrt(n) steps.
     first_step_count: int = 8
     # The kernel's weight rises from 0 to 1 while it raises the explained variance by 1 to 2 times this fraction.
-    min_variance_gain: float = 0.03
+    min_variance_gain: float = 0.2
     min_explained_fraction: float = 0.25
-    # The encoders memorise a small node's rows, which hides the kernel's gain. It is credited this over the row count.
-    prior_row_count: float = 12.0
+    # Encoders memorise few labels, which hides the kernel's gain. It is credited this over their label count.
+    credit_label_count: float = 400.0
+    # The weight also rises while the kernel gains 1 to 2 times this, over the root of the row count, in points.
+    score_deviation_points: float = 50.0
+    max_prior_norm_ratio: float = 2.0  # Of the prior mean to the coupled head.
     retry_interval_rounds: int = 32  # At most, for a kernel of weight 0.
 
 
@@ -112,8 +115,6 @@ def compute_kernel_features(
     gram = exact.evaluate_scaled_rows(centres.double()) + PARAMETERS.jitter * amplitudes.sum() * identity
     whitening = torch.linalg.solve_triangular(torch.linalg.cholesky_ex(gram).L, identity, upper=False).T.float()
     values = kernel.evaluate_rows(layers) @ whitening
-    # What the centres do not explain of a row's variance counts as noise.
-    ridge += (amplitudes.sum() - values.square().sum(dim=1).mean()).clamp(min=0)
     return KernelFeatures(kernel, whitening, values, float(ridge), state.numpy())
 
 

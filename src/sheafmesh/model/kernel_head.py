@@ -18,13 +18,21 @@ from sheafmesh.model import heads
 from sheafmesh.model.heads import HeadFit
 from sheafmesh.model.kernel import PARAMETERS, Kernel, KernelFeatures, compute_kernel_features
 from sheafmesh.storage.types import FloatArray
-from sheafmesh.tasks import Task
+from sheafmesh.tasks import SCORE_METRIC, Task
 from sheafmesh.tasks.features import TaskFeatures, scale_task_features
 
 KERNEL_KEY_PREFIX = "kernel/"  # In `ModelState.private`, followed by task/source/field, and then /sensor for some.
 TUNING_KEY_PREFIX = "tuning/"  # Followed by task/source.
 STEPPED_KEY_PREFIX = "stepped/"  # Followed by a sensor: the weights of the source `STEPPED`, in float16.
 SHARED, STEPPED = SOURCES = ("shared", "stepped")
+
+
+class KernelContext(NamedTuple):
+    """The previous round's arrays, the rounds since a start or an edit, and the labels behind the shared encoders."""
+
+    private: Mapping[str, FloatArray] = {}
+    age_rounds: int = 0
+    encoder_label_count: float = 0.0
 
 
 class KernelFit(NamedTuple):
@@ -84,17 +92,39 @@ def fit_kernel_head(
     return KernelFit(list(itertools.compress(sensors, is_used)), is_complete, kernel, prior_head, fit)
 
 
-def compute_kernel_weight(linear: HeadFit, kernels: Sequence[KernelFit]) -> float:
-    """Return the weight of `kernels` in the outputs, from the variance that their mean explains beyond `linear`."""
-    rows, outputs = kernels[0].is_complete, np.mean([kernel.predict_held_out() for kernel in kernels], axis=0)
-    targets = linear.targets[rows]
-    variance, linear_error, error = (
-        float(np.square(values - targets).mean())
-        for values in (targets.mean(axis=0), linear.held_out_outputs[rows], outputs)
-    )
+def compute_prior_head(linear: HeadFit, coupled_head: FloatArray) -> FloatArray:
+    """Return the prior mean under which the ridge regression gives `coupled_head`.
+
+    A pull with a larger penalty than the ridge corresponds to a mean far beyond the section, which is scaled back.
+    """
+    mean = (coupled_head - linear.head) @ linear.gram / linear.ridge
+    max_norm = PARAMETERS.max_prior_norm_ratio * float(np.linalg.norm(coupled_head))
+    return np.asarray(mean * max_norm / max(float(np.linalg.norm(mean)), max_norm, 1e-30), np.float32)
+
+
+def compute_kernel_weight(
+    task: Task, labels: FloatArray, linear: HeadFit, kernels: Sequence[KernelFit], encoder_label_count: float
+) -> float:
+    """Return the weight of `kernels` in the outputs, from the leave-one-out gain of their mean over `linear`.
+
+    The gain in explained variance is precise on few rows. That in the score finds a kernel that only sharpens a peak.
+    """
+    rows = kernels[0].is_complete
+    targets, labels = linear.targets[rows], labels[rows]
+    outputs = linear.held_out_outputs[rows], np.mean([kernel.predict_held_out() for kernel in kernels], axis=0)
+    variance, linear_error, error = (float(np.square(item - targets).mean()) for item in (targets.mean(0), *outputs))
     explained = max(variance - linear_error, PARAMETERS.min_explained_fraction * variance, 1e-30)
-    gain = (linear_error - error) / explained + PARAMETERS.prior_row_count / len(rows)
-    return float(np.clip(np.nan_to_num(gain) / PARAMETERS.min_variance_gain - 1, 0, 1))
+    gain = (linear_error - error) / explained + PARAMETERS.credit_label_count / max(encoder_label_count, len(rows))
+    linear_points, points = (_score_outputs(task, item, labels) for item in outputs)
+    deviation = PARAMETERS.score_deviation_points / len(labels) ** 0.5
+    ratio = max(gain / PARAMETERS.min_variance_gain, (points - linear_points) / deviation)
+    return float(np.clip(ratio - 1, 0, 1)) if np.isfinite(error) else 0.0
+
+
+def _score_outputs(task: Task, outputs: FloatArray, labels: FloatArray) -> float:
+    scale, offset = task.calibrate_outputs(outputs, labels)
+    predictions = task.convert_outputs(torch.from_numpy(np.asarray(outputs * scale + offset, np.float32)))
+    return task.compute_metrics(predictions.numpy(), labels).get(SCORE_METRIC, 0.0)
 
 
 class KernelHead(nn.Module):

@@ -14,8 +14,10 @@ from sheafmesh.model.kernel import count_tuning_steps
 from sheafmesh.model.kernel_head import (
     SHARED,
     TUNING_KEY_PREFIX,
+    KernelContext,
     KernelFit,
     compute_kernel_weight,
+    compute_prior_head,
     fit_kernel_head,
     get_kernel_prefix,
     list_kernel_sensors,
@@ -72,13 +74,10 @@ def fit_served_head(
     sources: Mapping[str, TaskFeatures],
     samples: SampleBatch,
     coupler: HeadCoupler | None = None,
-    private: Mapping[str, FloatArray] = {},
-    age_rounds: int = 0,
+    context: KernelContext | None = None,
 ) -> ServedHead:
-    """Fit the task `name` on the rows of `samples` that each of `sources` lists.
-
-    `private` is the previous round's, and the samples have been the same, but for arrivals, for `age_rounds`.
-    """
+    """Fit the task `name` on the rows of `samples` that each of `sources` lists."""
+    private, age_rounds, encoder_label_count = context or KernelContext()
     task, rows = get_tasks(config)[name], sources[SHARED].rows
     labels, label_stalk = samples.labels[name][rows], task.create_label_stalk()
     fit = heads.fit_task_head(task, sources[SHARED].values, labels)
@@ -87,14 +86,15 @@ def fit_served_head(
     kernels, weight, held_out_outputs = {}, 0.0, fit.held_out_outputs.copy()
     step_count = count_tuning_steps(age_rounds, bool(list_kernel_sensors(get_kernel_prefix(name, SHARED), private)))
     if step_count is not None:
+        prior_head = compute_prior_head(fit, coupled_head)
         for source, features in sources.items():
             tuning = private.get(
                 f"{TUNING_KEY_PREFIX}{name}/{source}", private.get(f"{TUNING_KEY_PREFIX}{name}/{SHARED}")
             )
             kernels[source] = fit_kernel_head(
-                task, config.sensors, features, fit.targets, coupled_head - fit.head, tuning, step_count
+                task, config.sensors, features, fit.targets, prior_head, tuning, step_count
             )
-        if weight := compute_kernel_weight(fit, list(kernels.values())):
+        if weight := compute_kernel_weight(task, labels, fit, list(kernels.values()), encoder_label_count):
             shared = kernels[SHARED]  # The stepped weights have just trained on the rows, which flatters their head.
             changes = shared.predict_held_out() - held_out_outputs[shared.is_complete]
             held_out_outputs[shared.is_complete] += weight * changes

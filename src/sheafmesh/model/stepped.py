@@ -18,7 +18,10 @@ from sheafmesh.model.scheduling import Scheduler
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks.features import TaskFeatures
 
-DELTA_SCALE = 1.7  # About the steps' whole movement, of which a delta is a fraction.
+# A delta has a fixed norm, so a node with little left to learn would overfit. It is scaled by this factor times the
+# unexplained fraction of the variance, up to `MAX_DELTA_SCALE`.
+DELTA_SCALE = 3.5
+MAX_DELTA_SCALE = 1.7
 # A round enters the average at the rate n / (n + age), for this n, and at least at `MIN_AVERAGING_RATE`.
 AVERAGED_ROUND_COUNT = 5
 MIN_AVERAGING_RATE = 0.05
@@ -41,13 +44,15 @@ class SteppedEncoders:
         start_weights: Mapping[str, FloatArray],
         deltas: Mapping[str, FloatArray],
         age_rounds: int,
+        unexplained_fraction: float,
     ) -> None:
         """Average the `deltas` in. `age_rounds` is 0 after a start or an edit, which discards the earlier ones."""
         if not deltas or sum(weights.size for weights in served.values()) > MAX_PARAMETER_COUNT:
             return
         rate = np.float32(max(AVERAGED_ROUND_COUNT / (AVERAGED_ROUND_COUNT + age_rounds), MIN_AVERAGING_RATE))
+        scale = np.float32(min(DELTA_SCALE * unexplained_fraction, MAX_DELTA_SCALE))
         for sensor, weights in served.items():
-            stepped = start_weights[sensor] + np.float32(DELTA_SCALE) * deltas.get(sensor, 0)
+            stepped = start_weights[sensor] + scale * deltas.get(sensor, 0)
             average, previous = self._averages.get(sensor, stepped), self._served.get(sensor, weights)
             # Weights from before a jump of the shared encoder, as after a lost fork, cannot be averaged with it.
             has_jumped = np.linalg.norm(weights - previous) > np.linalg.norm(average - previous)

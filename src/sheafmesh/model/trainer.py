@@ -16,6 +16,7 @@ from sheafmesh.model.heads import HeadCoupler
 from sheafmesh.model.kernel_head import (
     STEPPED,
     TUNING_KEY_PREFIX,
+    KernelContext,
     get_kernel_prefix,
     list_kernel_sensors,
 )
@@ -87,12 +88,14 @@ class Trainer:
             self._sensors, buffer.samples.labels, encoders, fusion, self._scheduler, is_serving
         )
         deltas = self._optimizer.take_deltas()
-        self._stepped.record_steps(encoders, start_weights, deltas, self._head_trainer.age_rounds)
-        stepped_weights = self._stepped.compute_weights(private, self._head_trainer.age_rounds)
+        age_rounds, unexplained_fraction = self._head_trainer.age_rounds, self._head_trainer.unexplained_fraction
+        self._stepped.record_steps(encoders, start_weights, deltas, age_rounds, unexplained_fraction)
+        stepped_weights = self._stepped.compute_weights(private, age_rounds)
         stepped_features = self._stepped.compute_task_features(
             self._sensors, buffer.samples.labels, stepped_weights, fusion, self._scheduler
         )
-        fitted = self._head_trainer.fit_heads(task_features, stepped_features, coupler, private)
+        context = KernelContext(private, age_rounds, min((item.learned for item in plan.evidence.values()), default=0))
+        fitted = self._head_trainer.fit_heads(task_features, stepped_features, coupler, context)
         if any(list_kernel_sensors(get_kernel_prefix(name, STEPPED), fitted.heads) for name in config.tasks):
             fitted_private |= stepped_weights
         updates = {

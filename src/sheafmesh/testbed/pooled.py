@@ -3,7 +3,7 @@
 The objective and the head fit are the product's. The optimizer is AdamW with full-precision gradients.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -15,7 +15,7 @@ from sheafmesh.model.fitting import create_initial_fusion, load_sensor_rows
 from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.gradients import compute_gradients
 from sheafmesh.model.rows import TrainingSet
-from sheafmesh.model.state import ModelState, TrainingPlan
+from sheafmesh.model.state import LogEvidence, ModelState, TrainingPlan
 from sheafmesh.model.trainer import Trainer
 from sheafmesh.storage.types import FloatArray, SampleBatch
 
@@ -45,10 +45,11 @@ HEAD_ROUND_COUNT = 5
 
 @dataclass(frozen=True, eq=False)
 class PooledModel:
-    """Shared encoders, and every node's fusion parameters."""
+    """Shared encoders, every node's fusion parameters, and the number of samples behind each encoder."""
 
     encoders: dict[str, FloatArray]
     fusions: Sequence[FloatArray]
+    label_counts: Mapping[str, int]
 
     def fit_node_model(
         self, node_index: int, config: NodeConfig, samples: SampleBatch, round_count: int = HEAD_ROUND_COUNT
@@ -60,8 +61,10 @@ class PooledModel:
         trainer, encoders = Trainer(config, node_index), {sensor: self.encoders[sensor] for sensor in config.sensors}
         trainer.add_samples(samples)
         model = ModelState(encoders, {FUSION_KEY: self.fusions[node_index]})
+        evidence = {sensor: LogEvidence(self.label_counts[sensor], np.inf) for sensor in config.sensors}
+        plan = TrainingPlan(is_frozen=not round_count, evidence=evidence)
         for _ in range(max(round_count, 1)):
-            model = trainer.train_round(encoders, model.private, None, TrainingPlan(is_frozen=not round_count)).model
+            model = trainer.train_round(encoders, model.private, None, plan).model
         return model
 
 
@@ -102,8 +105,9 @@ def train_pooled(
     sensors = [sensor for sensor in fleet.encoders if any(sensor in config.sensors for config in configs)]
     fusions = [create_initial_fusion(config) for config in configs]
     row_counts = np.array([len(batch) for batch in batches])
+    label_counts = {name: int(row_counts @ [name in config.sensors for config in configs]) for name in sensors}
     if not row_counts.any():
-        yield PooledModel({sensor: create_initial_weights(fleet, sensor) for sensor in sensors}, fusions)
+        yield PooledModel({sensor: create_initial_weights(fleet, sensor) for sensor in sensors}, fusions, label_counts)
         return
     is_lone = len(configs) == 1
     max_rows, min_rate_factor = (ROWS_PER_LONE_NODE, 0.0) if is_lone else (ROWS_PER_NODE, MIN_RATE_FACTOR)
@@ -140,4 +144,4 @@ def train_pooled(
             rate_factor = min(max(2 * (1 - step / step_count), min_rate_factor), 1)
             for sensor, gradient in gradients.encoders.items():
                 optimizers[sensor].apply_gradient(gradient, rate_factor)
-        yield PooledModel({sensor: values.copy() for sensor, values in results.items()}, list(fusions))
+        yield PooledModel({sensor: values.copy() for sensor, values in results.items()}, list(fusions), label_counts)

@@ -63,5 +63,61 @@ a test compares it with autograd.
 ## Missing sensors and the sheaf
 
 A row that lacks a sensor is unlike every centre, and the linear part of a joint fit is weak by itself. So the kernel is
-fitted on the most frequent set of sensors, and other rows get the linear head, as before. The prior mean is the sheaf's
-change to the linear head.
+fitted on the most frequent set of sensors, and other rows get the linear head, as before. The prior mean was the sheaf's
+change to the linear head. That was too little at first: see below.
+
+## With the new shared encoder
+
+The later figures use the factorised encoders and preconditioned steps, and replay the sheaf's output too. `district` has one
+seed and every second node, and "small" is its half with fewer labels. Cells are round 30.
+
+| change | city | `district` | its small nodes |
+| --- | --- | --- | --- |
+| no kernel | | 84.1 | 81.3 |
+| the heads as above | 70.5 | 82.8 | 79.0 |
+| 1.0 deltas | 70.1 | 83.6 | 80.4 |
+| and the prior mean under which the ridge gives the coupled head | 70.2 | 84.0 | 81.0 |
+| or the coupled head itself as the prior mean | 69.2 | 83.7 | 80.3 |
+| or a kernel weight of at most 0.6 (city: seed 2) | -0.9 | 84.1 | 81.0 |
+| or ten times the weight on held-out rows in the tuning | | 83.1 | 79.5 |
+| **that prior mean, and deltas times 3.5 x the unexplained variance, up to 1.7** | **70.5** | **84.1** | **81.1** |
+
+The sheaf's change to the linear head lies only in the directions that the labels leave open. Around it, the Gaussian part
+took over the other directions without the section. Adding the variance that the inducing points miss to the ridge gained nothing.
+
+## When a kernel drops out
+
+The kernels cost `district` 20 ms a node and round in the first 30 rounds, add a second encoder pass to a prediction, and gain nothing there.
+
+| rule for the weight | what happened |
+| --- | --- |
+| the shared kernel's leave-one-out gain is 2 to 4% of the variance | City -0.5, and lidar -0.9, where little is explained at all. |
+| 3 to 6% of the explained variance | In fleets of 2 or 3 nodes the encoders memorise the rows. The kernel left at round 20, with 2 to 3 points. |
+| and a credit of 12 / rows | It ignored the stepped head, and switched off gains of up to 28 points. |
+| the gain of both heads' mean | On for every node of `district`. |
+| **20 to 40%, a credit of 400 / the encoders' labels, or a significant gain in the score** | On for about half of `district` at round 30, mostly its smallest nodes, and for 92% or more of the city (measured with a credit of 300). |
+
+The rich nodes of the city gain 9 points of beam score from only 20% more explained variance, so the score counts too. A
+kernel of weight 0 is tried again in rounds 1, 2, 4, 8 and 16, and then in every 32nd.
+
+## A lone node on raw positions
+
+`python benchmarks/lone_node.py DIRECTORY`. Cells are the mean / the least gain over five nearest neighbours.
+
+| head | top-1 | score |
+| --- | --- | --- |
+| linear and code head (seed 1) | +0.4 / -8.6 | -3.1 / -18.2 |
+| kernels | +0.3 / -6.6 | -1.8 / -16.4 |
+| **a prior width of 6 on the readings** | +1.1 / -5.3 | 0.0 / -7.3 |
+| a rational quadratic kernel, width 4 | +1.0 / -5.4 | -0.3 / -7.3 |
+| that with all priors scaled by the rows' independence | +1.0 / -5.4 | +0.3 / -7.9 |
+
+A new drive has another position error, so it lies beside all training rows. Leave-one-out cannot see that, and only the
+prior decides what happens there. The narrower prior costs the city 0.2 points.
+
+## Not solved
+
+A lone node whose encoder only memorises (an embedding table on quantised positions, 200 rows) scores 71 in its first round
+and 46 from the twelfth, against 20 and 40 with the linear head. Its leave-one-out error falls, so the tuning moves from the
+readings to the embedding. Thirty times the weight on held-out rows ended at 55, and costs elsewhere (above). The next thing
+to try is a third head on the readings alone, weighted on the held-out rows.

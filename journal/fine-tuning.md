@@ -58,3 +58,16 @@ statistics, and running statistics recomputed from 67 of the node's frames befor
 round 40 for scales of 1/16 to 1/2. It is far less sensitive to the scale, but it starts at 42.5 and needs 16 rounds to pass the frozen
 backbone's first score by a margin. To use it, the statistics must become private arrays of the served model, and a node must serve
 the pretrained encoder until the tuned one is better on held-out rows. We did not build that.
+
+## Two nodes
+
+ResNet-18 on two nodes with 200 consecutive frames each, in lockstep with 22,000 bytes an entry. Points and top-1 at round 30:
+
+| head, seed | 1/256 | 1/64 | 1/32 |
+| --- | --- | --- | --- |
+| linear, 1 | 88.2, 42.3 | 92.2, 43.5 | |
+| kernel, 2 | 91.8, 46.8 | 94.3, 47.2 | |
+| kernel, 1 | | | 94.0, 47.5 |
+
+So a pretrained CNN of format version 3 takes 1/64. Momentum in the local steps changed nothing (88.8 and 40.8 without it). Most
+of the gain in top-1 is the kernel head's, which scores 47.3 before any step.

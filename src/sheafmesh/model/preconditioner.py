@@ -1,10 +1,9 @@
-"""Turns one encoder's gradients into the directions of its local steps (journal/shared-encoder.md).
+"""Turns a new CNN's gradients into the directions of its local steps. An MLP gains nothing (journal/shared-encoder.md).
 
-Every encoder gets Nesterov momentum within a series of steps. A CNN's matrices are then conditioned, which an MLP does
-not need:
-1. Each column is divided by the root of its mean square, so that a rarely active input, such as a marker in a sparse
-   lidar grid, learns as fast as the others.
-2. The singular values are raised to a small power, since a fixed background dominates the gradient.
+1. Nesterov momentum within a series of steps.
+2. Each column of a matrix is divided by the root of its mean square, so that a rarely active input, such as a marker
+   in a sparse lidar grid, learns as fast as the others.
+3. The singular values are raised to a small power, since a fixed background dominates the gradient.
 """
 
 import numpy as np
@@ -20,9 +19,8 @@ _EPSILON = 1e-30
 class Preconditioner:
     """Holds the momentum and the columns' second moments. One thread at a time may use it."""
 
-    def __init__(self, layout: EncoderLayout, is_convolutional: bool) -> None:
+    def __init__(self, layout: EncoderLayout) -> None:
         self._layout = layout
-        self._is_convolutional = is_convolutional
         self._momentum: FloatArray | None = None
         self._second_moments = [np.zeros(column_count, np.float32) for _, column_count in layout]
 
@@ -32,7 +30,7 @@ class Preconditioner:
         gradient += STEPS.momentum * momentum
         self._momentum = None if is_last_step else momentum
         for matrix, moments in zip(split_matrices(gradient, self._layout), self._second_moments, strict=True):
-            if self._is_convolutional and min(matrix.shape) > 1:
+            if min(matrix.shape) > 1:
                 _equalize_columns(matrix, moments)
                 _flatten_spectrum(matrix)
 

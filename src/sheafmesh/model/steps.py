@@ -105,16 +105,17 @@ class LocalOptimizer:
                 raise EncoderError(f"the gradient or the running statistics of encoder {sensor} are not finite")
             if norm > 0:
                 gradient /= norm
-                self._get_preconditioner(sensor).transform_gradient(gradient, self._remaining_step_count == 1)
+                self._precondition_gradient(sensor, gradient)
                 gradient *= -STEPS.step_norm / np.linalg.norm(gradient)
                 steps[sensor] = gradient if buffer_change is None else np.add(gradient, buffer_change, out=gradient)
         return steps, gradients.fusions[0]
 
-    def _get_preconditioner(self, sensor: str) -> Preconditioner:
-        if sensor not in self._preconditioners:
-            prototype = get_prototype(self._samples.config.fleet, sensor)
-            self._preconditioners[sensor] = Preconditioner(prototype.weight_map.layout, prototype.is_convolutional)
-        return self._preconditioners[sensor]
+    def _precondition_gradient(self, sensor: str, gradient: FloatArray) -> None:
+        prototype = get_prototype(self._samples.config.fleet, sensor)
+        if prototype.is_convolutional:
+            if sensor not in self._preconditioners:
+                self._preconditioners[sensor] = Preconditioner(prototype.weight_map.layout)
+            self._preconditioners[sensor].transform_gradient(gradient, is_last_step=self._remaining_step_count == 1)
 
     def _finish_series(self) -> None:
         for sensor, delta in self._subtract_start_weights().items():

@@ -1,12 +1,17 @@
 """A fleet changes its encoders node by node, in the simulator."""
 
+import math
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from sheafmesh.config import EncoderDefinition
 from sheafmesh.node.checkpoint import RETAINED_RECORDS, decode_selection, restore_model
+from sheafmesh.node.definition import get_layouts
+from sheafmesh.node.readiness import Readiness
 from sheafmesh.node.selection import SELECTION, Source
+from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
 from sheafmesh.testbed.simulator.simulation import create_simulation
 
 TRAINED_ROUND = 30
@@ -170,6 +175,22 @@ def test_disk_from_before_a_finished_rollout_never_serves_its_old_encoder(fleet)
 
     assert set(sources) == {(), (Source.SHARED,)}
     assert host.node.served.is_in_sync
+
+
+def test_old_disk_waits_for_an_unfinished_rollout_at_most_for_the_bound(fleet, monkeypatch):
+    host, narrow = fleet.hosts[3], replace(fleet.encoders["radar"], arguments={"hidden_sizes": [1]})
+    image = host.store.copy_image()
+    for item in fleet.hosts:
+        fleet.restart_node(item, radar=narrow)
+    fleet.run_rounds(3)
+    monkeypatch.setattr(Readiness, "_get_required_evidence", lambda *_: math.inf)
+    host.replace_disk(image)
+    host.start_process()
+
+    bound_rounds = compute_reconvergence_bound_rounds(host.config.fleet, get_layouts(host.config.fleet), 0)
+    sources = fleet.list_served_sources(host, bound_rounds)
+
+    assert (set(sources[:-3]), sources[-1]) == ({()}, (Source.RETAINED,))
 
 
 def test_slow_restart_into_a_rollout_serves_the_retained_encoder_after_the_catch_up(fleet):

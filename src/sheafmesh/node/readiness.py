@@ -17,7 +17,8 @@ PROVISIONAL encoder is served but never reported as in sync: the fleet's log may
 
 A new log is untrained at first. So while an encoder is being replaced and no holder serves its log, a node with an
 outdated disk stays EMPTY until that log or its own RETAINED candidate has the evidence of the other holders' RETAINED.
-A node without one also waits for the reconvergence bound, and for as long as a neighbour has another version.
+With a RETAINED it waits at most for the reconvergence bound. Without one it waits at least that long, and for as long
+as a neighbour has another version.
 """
 
 import logging
@@ -219,9 +220,10 @@ class Readiness:
             return False
         is_replaced = self._reports.get_live_attestation(Subject(sensor, Claim.REPLACEMENT), time) is not None
         is_blocked = sensor in self._reports.list_replaced_sensors(time)
-        if not self.rollout_evidence and (is_blocked or (is_replaced and now < self._outdated_deadline)):
-            return True
-        return max(self.rollout_evidence.get(sensor, 0), log_evidence) < self._get_required_evidence(sensor, now)
+        is_behind = max(self.rollout_evidence.get(sensor, 0), log_evidence) < self._get_required_evidence(sensor, now)
+        if self.rollout_evidence:
+            return is_behind and now < self._outdated_deadline
+        return is_behind or is_blocked or (is_replaced and now < self._outdated_deadline)
 
     def _get_required_evidence(self, sensor: str, now: float) -> float:
         attestation = self._reports.get_live_attestation(Subject(sensor, Claim.REPLACEMENT), self._clock.get_time(now))

@@ -161,10 +161,8 @@ class Downloader:
         if needs_snapshot and self.has_recent_snapshot():
             # The child that waits for this snapshot may be behind a link that is down.
             demand[Kind.SNAPSHOT, head.term_id, head.fields.snapshot_index] = -1
-        has_object = self._store.has_object
-        return {
-            key: mask for key, mask in demand.items() if key[0] is not Kind.HEADER and not has_object(key)
-        }, standing_keys
+        missing_keys = [key for key in demand if key[0] is not Kind.HEADER and not self._store.has_object(key)]
+        return {key: demand[key] for key in missing_keys}, standing_keys
 
     def has_recent_snapshot(self) -> bool:
         """Return whether the head's term has a snapshot that a new one would not improve on."""
@@ -175,11 +173,7 @@ class Downloader:
     def _choose_standing_request(self, time: float) -> tuple[str, ObjectKey] | None:
         """Ask the parent for the entries after the head, or an announcer for those after a head that does not come."""
         head, request = self._position.head, self._head_request
-        if (
-            request is not None
-            and request[1][1] != head.term_id
-            and self._attempt_counts[request] > FLOOD.forcing_attempt
-        ):
+        if request and request[1][1] != head.term_id and self._attempt_counts[request] > FLOOD.forcing_attempt:
             self._standing_end_time = time + FLOOD.standing_rounds
             return request
         is_deep = head.fields.mean_path_delay >= FLOOD.min_push_path_delay_rounds * FRACTION_UNITS
@@ -215,14 +209,8 @@ class Downloader:
         greatest_key = requests[0][1]
 
         def rank_request(request: tuple[str, ObjectKey]) -> tuple[int, ...]:
-            announcement, is_reserved = announcements[request[0]], request == (parent_id, self._position.head.key)
-            return (
-                counts[request],
-                request[1] != greatest_key,
-                not is_reserved,
-                announcement.fetch_depth,
-                announcement.path_delay,
-            )
+            source, is_other = announcements[request[0]], request != (parent_id, self._position.head.key)
+            return counts[request], request[1] != greatest_key, is_other, source.fetch_depth, source.path_delay
 
         best = min(requests, key=rank_request)
         if current is not None and current in requests:
@@ -288,20 +276,19 @@ class Downloader:
         needs_credit = bool(masks) and not has_credit
         (self._peers_without_credit.add if needs_credit else self._peers_without_credit.discard)(peer_id)
         is_head_source = self._head_request is not None and self._head_request[0] == peer_id
-        standing_key = (
-            self._standing_request[1] if self._standing_request and self._standing_request[0] == peer_id else None
-        )
-        lagging_count = children.lagging_count + (time > self.behind_since + SUMS.lagging_rounds)
+        standing_peer_id, standing_key = self._standing_request or (None, None)
+        # The children's state goes to one neighbour only, so that it counts once.
+        is_reported = peer_id == (self._backlog_source or standing_peer_id)
+        needs_snapshot = self.needs_snapshot or (children.needs_snapshot and not self.has_recent_snapshot())
         request = Request(
             self._modality,
             create_spans(masks),
             self._attempt_counts[self._head_request] if self._head_request and is_head_source else 0,
-            standing_key,
+            standing_key if peer_id == standing_peer_id else None,
             has_credit,
             self._due_peers.pop(peer_id, False) or needs_credit,
-            (self.needs_snapshot or (children.needs_snapshot and not self.has_recent_snapshot()))
-            and bool(masks or standing_key),
-            lagging_count if peer_id == (self._backlog_source or peer_id) and (masks or standing_key) else 0,
+            is_reported and needs_snapshot,
+            is_reported * (children.lagging_count + (time > self.behind_since + SUMS.lagging_rounds)),
         )
         channel.send_message(peer_id, request, time)
         self._requested_keys[peer_id], self._request_times[peer_id] = set(masks), time

@@ -61,6 +61,7 @@ class Holder(Participant):
         is_candidate = self._state.role is Role.FOLLOWER
         own_statistics = SubtreeStatistics(
             holder_count=1,
+            late_count=int(position.is_late),
             path_delay_sum=position.path_delay,
             lag_sum=round(self._lag_meter.mean_lag * FRACTION_UNITS),
             needs_snapshot=self._catch_up.needs_snapshot,

@@ -71,7 +71,7 @@ class Request(Message, tag=1, frozen=True):
     has_credit: bool = True
     needs_answer: bool = False
     needs_snapshot: bool = False
-    lagging_count: Count = 0  # Of the holders, from the sender down, that have been catching up for some time.
+    lagging_count: Count = 0  # Of the holders, from the sender down, that are slow to catch up.
 
 
 class SumRequest(Message, tag=2, frozen=True):
@@ -111,6 +111,7 @@ class SubtreeStatistics(msgspec.Struct, array_like=True, frozen=True):
 
     holder_count: Count = 0
     lagging_count: Count = 0  # The greatest number of lagging holders whose requests reach one node.
+    late_count: Count = 0  # Of the holders that got their head late.
     path_delay_sum: Count = 0
     lag_sum: Count = 0  # Of the holders' `LagMeter.mean_lag`, in units of a `Fraction`.
     overloaded_count: Count = 0  # Of the children whose chunks wait for their parent's budget.
@@ -123,6 +124,7 @@ class SubtreeStatistics(msgspec.Struct, array_like=True, frozen=True):
         return SubtreeStatistics(
             self.holder_count + other.holder_count,
             max(self.lagging_count, other.lagging_count),
+            self.late_count + other.late_count,
             self.path_delay_sum + other.path_delay_sum,
             self.lag_sum + other.lag_sum,
             self.overloaded_count + other.overloaded_count,

@@ -165,9 +165,11 @@ class EntryParameters:
     factor_overhead_bytes: int = 465
     # During catch-up, factors shrink to this fraction of their size, as long as they outweigh their headers.
     catch_up_factor_fraction: float = 0.22
-    # They shrink only to this fraction during the first steps, and where sums take longer than this to the sequencer.
+    # They shrink only to this fraction during the first steps, and for holders that get them after `late_phase`.
     reduced_factor_fraction: float = 0.55
-    max_path_delay_rounds: float = 0.17
+    initial_factor_fraction: float = 0.75
+    late_phase: float = 0.3
+    late_gain: float = 0.8
     max_lagging_fraction: float = 0.1
     # Most accuracy is gained in this many steps from the start of the rate schedule, so lag does not shrink them.
     full_size_step_count: int = 24
@@ -176,7 +178,7 @@ class EntryParameters:
     min_full_size_rate: float = 0.05
     # The change of the factor size from one entry to the next.
     max_shrink_factor: float = 0.6
-    growth_factor: float = 1.05
+    growth_factor: float = 1.08
     new_log_entry_count: int = 6
     min_snapshot_interval: int = 4
 

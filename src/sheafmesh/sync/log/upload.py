@@ -49,6 +49,10 @@ class Upload:
             if key in self.pending and time < send_time + FLOOD.in_flight_timeouts * channel.compute_timeout():
                 self.pending[key] &= ~(1 << index)
 
+    def get_waiting_time(self, chunk_class: int) -> float:
+        """Return since when a chunk waits. Heads leave in the order of their requests, and backlog in turns."""
+        return self.in_flight[-1][0] if chunk_class and self.in_flight else self.request_time
+
     def find_chunk(self) -> tuple[int, ObjectKey, Blob, int] | None:
         """Return the next chunk's class (0 admitted, 1 first copy, 2 further copy), key, object and index."""
         best = None
@@ -58,12 +62,8 @@ class Upload:
             if mask := mask & blob.mask:
                 if key == self.admitted_key or key[0] is Kind.HEADER:
                     return 0, key, blob, get_first_index(mask)
-                choice = (
-                    1 if mask & ~blob.sent_mask else 2,
-                    key,
-                    blob,
-                    get_first_index(mask & ~blob.sent_mask or mask),
-                )
+                unsent_mask = mask & ~blob.sent_mask
+                choice = (1 if unsent_mask else 2, key, blob, get_first_index(unsent_mask or mask))
                 best = choice if best is None or choice[0] < best[0] else best
             elif blob.is_complete:
                 del self.pending[key]
@@ -83,13 +83,7 @@ class Uploader:
         """Send what the budget and the uplink allow now, and set `timer`."""
         while self.timer <= time:
             choices = [
-                (
-                    chunk[0],
-                    upload.in_flight[-1][0] if chunk[0] and upload.in_flight else upload.request_time,
-                    peer_id,
-                    upload,
-                    chunk,
-                )
+                (chunk[0], upload.get_waiting_time(chunk[0]), peer_id, upload, chunk)
                 for uploads in self.uploads.values()
                 for peer_id, upload in uploads.items()
                 if upload.pending and upload.credit_bytes > 0 and (chunk := upload.find_chunk())
@@ -99,24 +93,20 @@ class Uploader:
                 return
             _, _, peer_id, upload, (chunk_class, key, blob, index) = min(choices, key=lambda choice: choice[:2])
             priority = Priority.BULK if chunk_class else Priority.CONTROL if key[0] is Kind.HEADER else Priority.ENTRY
-            byte_count = len(blob.chunks[index])
-            send_time = max(
-                self._channel.port.get_send_time(priority, byte_count), self._copy_time if chunk_class > 1 else -inf
-            )
-            if chunk_class and self._channel.get_backlog_bytes(time) < byte_count:
+            data, copy_time = blob.chunks[index], self._copy_time if chunk_class > 1 else -inf
+            send_time = max(self._channel.port.get_send_time(priority, len(data)), copy_time)
+            if chunk_class and self._channel.get_backlog_bytes(time) < len(data):
                 send_time = inf
             self.timer = min(send_time, time + FLOOD.budget_poll_rounds)
             if self.timer <= time:
                 if upload.announcement is not None:
                     self._channel.send_message(peer_id, upload.announcement, time, priority)
                 request, upload.announcement = upload.request, None
-                chunk_message = Chunk(
-                    request.modality, key, blob.checksum, index, blob.chunk_count, request.attempt, blob.chunks[index]
-                )
-                self._channel.send_message(peer_id, chunk_message, time, priority)
+                message = Chunk(request.modality, key, blob.checksum, index, blob.chunk_count, request.attempt, data)
+                self._channel.send_message(peer_id, message, time, priority)
                 upload.pending[key] &= ~(1 << index)
-                upload.credit_bytes -= byte_count
+                upload.credit_bytes -= len(data)
                 upload.in_flight.append((time, key, index))
                 blob.sent_mask |= 1 << index
                 if chunk_class:
-                    self._copy_time = time + byte_count / (CATCH_UP.copy_fraction * self._channel.budget_bytes)
+                    self._copy_time = time + len(data) / (CATCH_UP.copy_fraction * self._channel.budget_bytes)

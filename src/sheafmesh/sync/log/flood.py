@@ -135,18 +135,17 @@ class Flood:
         self._channel.commit_bytes(
             self._modality, owes_sum * self._get_message_bytes(), time + FLOOD.fetch_rounds, time
         )
-        peer_ids = self.list_uninformed_peers(key) if position.is_flooded else []
+        self._unannounced_peers = peer_ids = self.list_uninformed_peers(key) if position.is_flooded else []
+        self._generator.shuffle(peer_ids)
+        peer_ids.sort(key=lambda peer_id: peer_id in self.announcements and not self.announcements[peer_id].is_holder)
         for peer_id, upload in list(self.uploads.items()):
             if time > upload.request_time + FLOOD.standing_entry_count:
                 del self.uploads[peer_id]
             elif position.is_flooded and key in upload.pending and peer_id not in position.upstream:
                 upload.announcement = self.create_announcement(is_pushed=True)
                 upload.credit_bytes = max(upload.credit_bytes, len(position.head.data))
-                if self._admit_request(peer_id, key, time, is_forced=True):
-                    peer_ids = [other_id for other_id in peer_ids if other_id != peer_id]
-        self._generator.shuffle(peer_ids)
-        peer_ids.sort(key=lambda peer_id: peer_id in self.announcements and not self.announcements[peer_id].is_holder)
-        self._unannounced_peers, self._batch_time = peer_ids, time
+                self._admit_request(peer_id, key, time, is_forced=True)
+        self._batch_time = time
 
     def announce_batch(self, time: float) -> float:
         """Announce the head to the next few neighbours if one can be admitted, and return when to do so again."""
@@ -194,19 +193,17 @@ class Flood:
         ]
         return SubtreeStatistics(
             lagging_count=sum(upload.request.lagging_count for upload in uploads),
-            overloaded_count=sum(upload.credit_bytes > 0 and upload.find_chunk() is not None for upload in uploads),
             needs_snapshot=any(upload.request.needs_snapshot for upload in uploads),
         )
 
-    def _admit_request(self, peer_id: str, key: ObjectKey, time: float, is_forced: bool) -> bool:
+    def _admit_request(self, peer_id: str, key: ObjectKey, time: float, is_forced: bool) -> None:
         """Commit the bytes for a child if they fit. If not, drop its request, or serve it as backlog if `is_forced`."""
         position, upload = self._state.position, self.uploads[peer_id]
         is_admitted = self._can_admit(peer_id, time, is_forced)
         if not (is_admitted or is_forced):
             del upload.pending[key]
-            return False
-        if peer_id in self._unannounced_peers:
-            self._unannounced_peers.remove(peer_id)
+            return
+        self._unannounced_peers = [other_id for other_id in self._unannounced_peers if other_id != peer_id]
         position.invitation_time = time
         expiry_time = time + FLOOD.reservation_timeouts * self._channel.compute_timeout()
         if key[0] is Kind.ENTRY:
@@ -217,7 +214,8 @@ class Flood:
         if is_admitted:
             upload.admitted_key = key
             self._channel.commit_bytes((self._modality, peer_id), self._get_message_bytes(), expiry_time, time)
-        return is_admitted
+        elif key[0] is Kind.ENTRY:
+            upload.overload_end_time = time + 1
 
     def _can_admit(self, peer_id: str, time: float, is_forced: bool) -> bool:
         """Return whether one more entry fits, with this node's sum. Backlog has precedence unless `is_forced`."""
@@ -230,4 +228,5 @@ class Flood:
         return is_window_free and spare_bytes >= CATCH_UP.backlog_weight * channel.port.get_used_bytes(Priority.BULK)
 
     def _get_message_bytes(self) -> int:
-        return estimate_message_bytes(self._state.position.head.fields.next_factor_bytes)
+        fields = self._state.position.head.fields
+        return estimate_message_bytes(max(len(fields.factor), fields.next_factor_bytes))

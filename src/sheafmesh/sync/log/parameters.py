@@ -167,6 +167,7 @@ class EntryParameters:
     catch_up_factor_fraction: float = 0.22
     # They shrink only to this fraction during the first steps, and for holders that get them after `late_phase`.
     reduced_factor_fraction: float = 0.55
+    min_factor_fraction: float = 0.12
     initial_factor_fraction: float = 0.75
     late_phase: float = 0.3
     late_gain: float = 0.8

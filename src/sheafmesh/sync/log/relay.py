@@ -127,12 +127,12 @@ class Relay:
 
     def create_statistics(self, time: float) -> SubtreeStatistics:
         """Remove the children's statistics, and return them merged with this node's."""
-        children = self.flood.summarize_requests(time)
-        children = replace(
-            children, needs_snapshot=children.needs_snapshot and not self.downloader.has_recent_snapshot()
+        below = self.flood.summarize_requests(time)
+        needs_snapshot = below.needs_snapshot and not self.downloader.has_recent_snapshot()
+        below = replace(
+            below, needs_snapshot=needs_snapshot, overloaded_count=self._uploader.count_overloaded_peers(time)
         )
-        statistics = self.echo.take_statistics().merge(children)
-        return self._participant.extend_statistics(statistics, time)
+        return self._participant.extend_statistics(self.echo.take_statistics().merge(below), time)
 
     def start_flood(self, time: float) -> None:
         """Start the round of a head that `state` has just taken."""

@@ -29,6 +29,7 @@ class Upload:
     standing_keys: list[ObjectKey] = field(default_factory=list)
     credit_bytes: float = 0
     admitted_key: ObjectKey | None = None
+    overload_end_time: float = -inf
     announcement: Announcement | None = None
     in_flight: deque[tuple[float, ObjectKey, int]] = field(default_factory=lambda: deque(maxlen=MASK_BITS))
 
@@ -79,6 +80,11 @@ class Uploader:
         self._channel = channel
         self._copy_time = -inf
 
+    def count_overloaded_peers(self, time: float) -> int:
+        """Return the number of neighbours that wait for this node's budget or were not admitted, in any modality."""
+        items = (item for uploads in self.uploads.values() for item in uploads.items())
+        return len({peer_id for peer_id, upload in items if time <= upload.overload_end_time})
+
     def send_chunks(self, time: float) -> None:
         """Send what the budget and the uplink allow now, and set `timer`."""
         while self.timer <= time:
@@ -98,6 +104,8 @@ class Uploader:
             if chunk_class and self._channel.get_backlog_bytes(time) < len(data):
                 send_time = inf
             self.timer = min(send_time, time + FLOOD.budget_poll_rounds)
+            for *_, waiting, _ in choices if send_time > self.timer else ():
+                waiting.overload_end_time = max(waiting.overload_end_time, self.timer + FLOOD.budget_poll_rounds)
             if self.timer <= time:
                 if upload.announcement is not None:
                     self._channel.send_message(peer_id, upload.announcement, time, priority)

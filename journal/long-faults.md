@@ -90,4 +90,4 @@ failed at some commit, and none was kept. The last two rows ran after the kernel
 | a prior 9 times as strong on the kernel's tuning | 10 | 68.8 |
 | no head on the stepped weights | 7 | 67.5 |
 | a slower average of the stepped weights | 8 | 68.5 |
-| that, and encoder steps that vanish after step 20 | 4 of the first 9 | |
+| that, and encoder steps that vanish after step 20 | 6, one by 8.9 points | 68.4 |

@@ -14,8 +14,8 @@ from tests.support import CONFIG
 
 
 def run_on_small_file_system(directory, *command):
-    """Run `command` in a private mount namespace, in which `directory` is a tmpfs of 4 MiB."""
-    script = 'mount -t tmpfs -o size=4m tmpfs "$0" && exec "$@"'
+    """Run `command` in a private mount namespace, in which `directory` is a tmpfs of 8 MiB."""
+    script = 'mount -t tmpfs -o size=8m tmpfs "$0" && exec "$@"'
     command = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, directory, *command]
     return subprocess.run(command, cwd=Path(__file__).parents[2], capture_output=True, text=True)
 
@@ -27,9 +27,11 @@ def test_space_is_reserved_before_and_after_the_first_commit(tmp_path):
         assert (tmp_path / RESERVE_FILENAME).stat().st_blocks * 512 >= RESERVE_BYTES
 
 
+@pytest.mark.parametrize("head_bytes", [30_000, 600_000])
 @pytest.mark.parametrize("exit_mode", ["stop", "kill"])
-def test_every_start_commits_on_a_disk_that_stays_full(tmp_path, exit_mode):
+def test_every_start_commits_on_a_disk_that_stays_full(tmp_path, exit_mode, head_bytes):
     if not shutil.which("unshare") or run_on_small_file_system(tmp_path, "true").returncode:
         pytest.skip("mounting a tmpfs needs unprivileged user namespaces")
-    result = run_on_small_file_system(tmp_path, sys.executable, "-m", "tests.storage.full_disk", tmp_path, exit_mode)
+    arguments = ("-m", "tests.storage.full_disk", tmp_path, exit_mode, str(head_bytes))
+    result = run_on_small_file_system(tmp_path, sys.executable, *arguments)
     assert result.stdout.split() == [str(index) for index in range(START_COUNT)], result.stderr

@@ -26,7 +26,7 @@ from sheafmesh.storage.errors import CorruptStorageError, DirectoryLockedError, 
 from sheafmesh.storage.files import lock_directory, sync_path
 from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.storage.reader import connect_database, read_format_version
-from sheafmesh.storage.reserve import RESERVE_BYTES, allocate_reserve, release_reserve
+from sheafmesh.storage.reserve import Reserve
 from sheafmesh.storage.store import Store
 from sheafmesh.storage.types import Commit
 
@@ -53,7 +53,8 @@ class DiskStore(Store):
         with ExitStack() as cleanup:
             with schema.translate_errors(str(self._path)):
                 cleanup.callback(os.close, _lock_data_directory(self._path.parent))
-            with release_reserve(self._path.parent):
+                self._reserve = Reserve(self._path.parent)
+            with self._reserve.release_space():
                 watermark = self._open_database(cleanup)
                 self._check_manifest(f"{config.id} of fleet {config.fleet.authority_key}", watermark)
                 if self._format_version < schema.FORMAT_VERSION:
@@ -67,11 +68,12 @@ class DiskStore(Store):
         """Store a round. The first one may use the reserved space."""
         if self._has_committed:
             super().write_commit(commit)
-            return
-        with release_reserve(self._path.parent):
-            super().write_commit(commit)
-            self._has_committed = True
-            self._reclaim_log_space()
+        else:
+            with self._reserve.release_space():
+                super().write_commit(commit)
+                self._has_committed = True
+                self._reclaim_log_space()
+        self._reserve.cover_commit(sum(len(value) for value in commit.records.values() if value))
 
     def continue_deletion(self) -> bool:
         """Also erase the copies of the deleted samples, once none remains."""
@@ -100,7 +102,7 @@ class DiskStore(Store):
             if not has_log and path.stat().st_size % schema.PAGE_BYTES:
                 raise CorruptStorageError("the file ends inside a page")
             super().__init__(connect_database(f"{path.as_uri()}?mode=rw"), str(path))
-            cleanup.callback(allocate_reserve, path.parent)  # Closing deletes the log and its index.
+            cleanup.callback(self._reserve.allocate_space)  # Closing deletes the log and its index.
             cleanup.callback(self._connection.close)
             self._configure_database()
         return watermark
@@ -130,7 +132,7 @@ class DiskStore(Store):
         with suppress(OSError, sqlite3.Error):
             page_count = self._connection.execute("PRAGMA page_count").fetchone()[0]
             growth_bytes = page_count * schema.PAGE_BYTES - self._path.stat().st_size
-            if growth_bytes <= shutil.disk_usage(self._path).free < RESERVE_BYTES:
+            if growth_bytes <= shutil.disk_usage(self._path).free < self._reserve.size_bytes:
                 self._connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
 
     def _configure_database(self) -> None:

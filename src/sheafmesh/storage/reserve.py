@@ -10,22 +10,34 @@ RESERVE_BYTES = 2**19
 _ALLOCATION_BYTES = 2**13
 
 
-def allocate_reserve(directory: Path) -> None:
-    """Allocate as much of `RESERVE_BYTES` as the disk has room for."""
-    path = directory / RESERVE_FILENAME
-    with suppress(OSError):
-        path.touch(mode=0o600)
-        with path.open("r+b") as reserve:
-            for offset in range(0, RESERVE_BYTES, _ALLOCATION_BYTES):
-                os.posix_fallocate(reserve.fileno(), offset, _ALLOCATION_BYTES)
+class Reserve:
+    """`size_bytes` is at least `RESERVE_BYTES`, and grows with the commits. The file's size carries it over a start."""
 
+    def __init__(self, directory: Path) -> None:
+        self._path = directory / RESERVE_FILENAME
+        self.size_bytes = max(self._path.stat().st_size if self._path.exists() else 0, RESERVE_BYTES)
 
-@contextmanager
-def release_reserve(directory: Path) -> Iterator[None]:
-    """Free the reserved space for the duration of the block."""
-    with suppress(OSError):
-        os.truncate(directory / RESERVE_FILENAME, 0)
-    try:
-        yield
-    finally:
-        allocate_reserve(directory)
+    def cover_commit(self, commit_bytes: int) -> None:
+        """Make room for such a commit: the log holds its new and its erased pages, and the database may grow."""
+        size_bytes = RESERVE_BYTES * (1 + round(4 * commit_bytes / RESERVE_BYTES))
+        if size_bytes > self.size_bytes:
+            self.size_bytes = size_bytes
+            self.allocate_space()
+
+    def allocate_space(self) -> None:
+        """Allocate as much of `size_bytes` as the disk has room for."""
+        with suppress(OSError):
+            self._path.touch(mode=0o600)
+            with self._path.open("r+b") as reserve:
+                for offset in range(0, self.size_bytes, _ALLOCATION_BYTES):
+                    os.posix_fallocate(reserve.fileno(), offset, _ALLOCATION_BYTES)
+
+    @contextmanager
+    def release_space(self) -> Iterator[None]:
+        """Free the reserved space for the duration of the block."""
+        with suppress(OSError):
+            os.truncate(self._path, 0)
+        try:
+            yield
+        finally:
+            self.allocate_space()

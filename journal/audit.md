@@ -139,3 +139,19 @@ Changes to tests and checkers since 8aaee8e, judged by reading unless a run is n
 - `attach`: a node was paused for 7 rounds, killed, and killed twice more while it caught up. The check dated its disk from each
   kill, and so demanded answers that the readiness rule forbids. It now dates the disk from the last answer, if that was over
   2.5 rounds before the kill. The same history then passes, and seed 3's still fails. Nobody else has reviewed this change.
+
+## With the kernel heads and the new selection
+
+| commit | run | result |
+| --- | --- | --- |
+| 2a0f38f, before both | `run`, seed 1 | All 32 pass. |
+| 0dff9d2 | `run`, seed 1, beside another audit on 8 cores | 27 pass; the failures are below. |
+| 0dff9d2 | `changes`, seed 1 | `availability`, `progress` and both regression checks **fail**; the largest drop is 2.3 points. |
+
+- `full_disk_start`: no start on a full disk answered. The heads of a node with three sensors had grown to 532 kB, above the
+  fixed reserve. The reserve now grows with the largest commit. Twice its size was too little for a second start, since the
+  write-ahead log could not be emptied into the database; four times passes 30 starts.
+- Regression, open: single nodes drop by up to 3.8 points for a round or two, against 0.6 before the kernel heads.
+- `availability`: a node that was restored during a rollout refused for 24.4 rounds, above its bound of 20. In `run`, two
+  requests were refused just after a start's exempt round.
+- `progress`, open: a node that catches up while its samples are supplied again went 2.7 and 3.4 rounds without a commit.

@@ -65,7 +65,7 @@ def run_enroll_command(
 
 
 def _print_shared_antenna_notes(configs: Sequence[NodeConfig]) -> None:
-    """Print a note for each entry of `shared_antenna_peer_ids` that gains nothing."""
+    """Print a note for each entry of `shared_antenna_peer_ids` that is probably a mistake."""
     configs_by_id = {config.id: config for config in configs}
     for config in configs:
         for peer_id in config.shared_antenna_peer_ids:

@@ -109,3 +109,12 @@ def test_heads_of_a_heavy_encoder_follow_a_change_of_weights(is_serving, monkeyp
     assert sum(pass_row_counts) <= 150 if is_serving else sum(pass_row_counts) == 1000
     expected = score_model(config, model, test_samples).points
     assert score_model(config, result.model, test_samples).points > expected - (25 if is_serving else 1)
+
+
+def test_job_that_waited_long_for_a_core_takes_no_longer_series_than_usual():
+    scheduler, counts = ThreadScheduler(round_seconds=10), [STEPS.step_count // 2, 2 * STEPS.step_count]
+    assert list(map(scheduler.limit_step_count, counts)) == counts
+
+    scheduler.core_wait_seconds = 5
+
+    assert list(map(scheduler.limit_step_count, counts)) == [counts[0], STEPS.step_count]

@@ -9,7 +9,7 @@ import time
 from collections.abc import Callable
 from typing import Protocol
 
-from sheafmesh.model.parameters import LIMITS
+from sheafmesh.model.parameters import LIMITS, STEPS
 
 # Takes one local step and returns its FLOPs, or returns None if no step is due.
 StepFunction = Callable[[], float | None]
@@ -20,6 +20,9 @@ class Scheduler(Protocol):
 
     def start_job(self) -> None:
         """Set the time to 0."""
+
+    def limit_step_count(self, step_count: int) -> int:
+        """Return how many of the planned steps a new series may take."""
 
     def run_steps(self, take_step: StepFunction) -> None:
         """Call `take_step` until it returns None, and return then or at the step deadline."""
@@ -42,6 +45,9 @@ class NominalScheduler:
     def start_job(self) -> None:
         self._advance_steps(1.0)
         self._time, self._step_time = 0.0, max(self._step_time - 1, 0.0)
+
+    def limit_step_count(self, step_count: int) -> int:
+        return step_count
 
     def run_steps(self, take_step: StepFunction) -> None:
         self._take_step = take_step
@@ -68,9 +74,15 @@ class ThreadScheduler:
         self._futures: list[concurrent.futures.Future[None]] = []
         self._start_seconds = time.monotonic()
         self._is_stopped = False
+        self.core_wait_seconds = 0.0  # Before the current job.
 
     def start_job(self) -> None:
         self._start_seconds = time.monotonic()
+
+    def limit_step_count(self, step_count: int) -> int:
+        """A job that has waited past the step deadline takes no more than the usual steps, which others wait for."""
+        is_late = self.core_wait_seconds > LIMITS.step_deadline_rounds * self._round_seconds
+        return min(step_count, STEPS.step_count) if is_late else step_count
 
     def run_steps(self, take_step: StepFunction) -> None:
         def take_steps() -> None:

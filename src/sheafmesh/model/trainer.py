@@ -81,7 +81,8 @@ class Trainer:
         start_weights = {**encoders, **plan.encoders}
         fusion = private.get(FUSION_KEY, create_initial_fusion(config))
         if not plan.is_frozen:
-            self._optimizer.start_round(start_weights, fusion, training_set, plan.step_count)
+            step_count = self._scheduler.limit_step_count(plan.step_count)
+            self._optimizer.start_round(start_weights, fusion, training_set, step_count)
             self._scheduler.run_steps(self._optimizer.take_step)
             fusion = self._optimizer.fusion
         task_features = self._embeddings.compute_task_features(

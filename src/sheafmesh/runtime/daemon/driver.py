@@ -301,8 +301,9 @@ class NodeDriver:
     def _train_on_leased_core(self, job: Callable[[], JobResult]) -> JobResult:
         """A node that serves no model waits only for others of its kind, so a restart is not delayed."""
         namespace = "sheafmesh/serving" if self.node.served else "sheafmesh/starting"
+        start_time = time.monotonic()
         with lease_core(LEASE_TIMEOUT_ROUNDS * self.config.fleet.round_seconds, namespace) as is_held:
-            self.is_short_of_cpu = not is_held
+            self.is_short_of_cpu, self._scheduler.core_wait_seconds = not is_held, time.monotonic() - start_time
             return job()
 
     async def _write_commit(self, commit: Commit) -> None:

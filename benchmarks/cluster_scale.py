@@ -18,7 +18,7 @@ import psutil
 from sheafmesh.config import format_toml
 from sheafmesh.runtime.client import NodeClient, NodeRequestError
 from sheafmesh.testbed.record.merge import load_record
-from sheafmesh.testbed.scenario import Expectations, load_scenario
+from sheafmesh.testbed.scenario import SYNTHETIC_CITY_KEYS, Expectations, load_scenario
 
 POLL_INTERVAL_SECONDS = 0.5
 CPU_INTERVAL_SECONDS = 5.0
@@ -34,7 +34,9 @@ def write_short_scenario(path: Path, round_count: int, output_directory: Path) -
     events = tuple(event for event in scenario.events if event.end_time <= round_count)
     scenario = msgspec.structs.replace(scenario, round_count=round_count, events=events, expect=Expectations())
     short_path = output_directory / path.name
-    short_path.write_text(format_toml(scenario))
+    omitted_keys = SYNTHETIC_CITY_KEYS if scenario.dataset else ()
+    table = {key: value for key, value in msgspec.to_builtins(scenario).items() if key not in omitted_keys}
+    short_path.write_text(format_toml(table))
     return short_path
 
 

@@ -4,6 +4,7 @@
 
 Each row covers `--interval` rounds. Per holder and round: `sent` contributions were made, `counted` reached an entry
 (the roofline is 1), `expired` were dropped as stale or off the branch, and `lost` were bound to a link that failed.
+`--constant FLOOD.batch_size=99` replaces a value of `sync/log/parameters.py`.
 `led` is the share of holders that follow the sequencer with the most followers.
 """
 
@@ -24,6 +25,7 @@ from sheafmesh.model.state import EncoderUpdate, ModelState, TrainingResult
 from sheafmesh.node.exchange import Exchange
 from sheafmesh.node.learner import SHEAF_BUDGET_SHARE, JobResult
 from sheafmesh.sync import privacy
+from sheafmesh.sync.log import parameters
 from sheafmesh.sync.log.builder import EntryBuilder
 from sheafmesh.sync.log.sums import Accumulator
 from sheafmesh.testbed.deployment import Deployment
@@ -144,7 +146,13 @@ def main():
     parser.add_argument("--rounds", type=int, default=0)
     parser.add_argument("--interval", type=int, default=5)
     parser.add_argument("--workers", type=int, default=1)
+    parser.add_argument("--constant", action="append", default=[])
     arguments = parser.parse_args()
+    for assignment in arguments.constant:
+        name, _, value = assignment.partition("=")
+        group_name, _, field_name = name.partition(".")
+        group = getattr(parameters, group_name)
+        object.__setattr__(group, field_name, type(getattr(group, field_name))(value))
     scenario = load_scenario(arguments.scenario, arguments.seed)
     round_count = arguments.rounds or scenario.round_count
     scenario = msgspec.structs.replace(scenario, round_count=round_count, expect=type(scenario.expect)())

@@ -14,7 +14,7 @@ from sheafmesh.mesh.budget import Priority
 from sheafmesh.sync.log.channel import Channel, estimate_message_bytes
 from sheafmesh.sync.log.entry import FRACTION_UNITS, MAX_FRACTION, Entry, Kind, ObjectKey
 from sheafmesh.sync.log.messages import Announcement, Request, SubtreeStatistics
-from sheafmesh.sync.log.parameters import CATCH_UP, ELECTION, FLOOD
+from sheafmesh.sync.log.parameters import ELECTION, FLOOD
 from sheafmesh.sync.log.state import FloodPosition, LogState, Role
 from sheafmesh.sync.log.store import ObjectStore, put_item
 from sheafmesh.sync.log.timeout import PartitionTimeout
@@ -54,13 +54,8 @@ class Flood:
     def list_greater_announcers(self, time: float) -> list[str]:
         """Return the neighbours that have announced an unexpired head above this node's."""
         order, max_age = self._state.position.head.order, self.timeout.rounds + FLOOD.expiry_margin_rounds
-        return [
-            peer_id
-            for peer_id, announcement in self.announcements.items()
-            if announcement.order > order
-            and abs(time - announcement.round) < max_age
-            and announcement.key != self._expired_key
-        ]
+        greater = ((peer_id, head) for peer_id, head in self.announcements.items() if head.order > order)
+        return [peer for peer, head in greater if abs(time - head.round) < max_age and head.key != self._expired_key]
 
     def list_announcers(self, key: ObjectKey) -> list[str]:
         """Return the neighbours whose head has this key."""
@@ -123,10 +118,8 @@ class Flood:
 
     def is_known_to(self, peer_id: str) -> bool:
         """Return whether a neighbour has announced the head or has received it from this node."""
-        position, announcement = self._state.position, self.announcements.get(peer_id)
-        return peer_id in position.finished_peers or (
-            announcement is not None and announcement.key == position.head.key
-        )
+        position = self._state.position
+        return peer_id in position.finished_peers or peer_id in self.list_announcers(position.head.key)
 
     def spread_head(self, time: float) -> None:
         """Push a new head to the neighbours whose requests include it, and begin to announce it to the others."""
@@ -225,7 +218,7 @@ class Flood:
         if is_forced or spare_bytes < 0:
             return spare_bytes >= 0
         is_window_free = channel.port.get_send_time(Priority.ENTRY, message_bytes) <= time + FLOOD.lookahead_rounds
-        return is_window_free and spare_bytes >= CATCH_UP.backlog_weight * channel.port.get_used_bytes(Priority.BULK)
+        return is_window_free and spare_bytes >= channel.port.get_used_bytes(Priority.BULK)
 
     def _get_message_bytes(self) -> int:
         fields = self._state.position.head.fields

@@ -1,6 +1,5 @@
-"""Every tuning value of the log protocol. Times are in rounds, and a `_fraction` of bytes is one of the budget.
-
-All nodes of a fleet should use the same values. The files in journal/ have the measurements behind them.
+"""Every tuning value of the log protocol. Times are in rounds or request `_timeouts`, and a `_fraction` of bytes is one
+of the budget. All nodes of a fleet should use the same values. journal/ has the measurements behind them.
 """
 
 from dataclasses import dataclass
@@ -18,7 +17,7 @@ class FloodParameters:
     message_lifetime_rounds: float = 0.4
     max_neighbor_count: int = 256
 
-    # Admission.
+    # What control traffic, sums and admitted entries may take, and what backlog gets beyond that.
     commitment_fraction: float = 0.88
     min_backlog_fraction: float = 0.06
     entry_header_bytes: int = 130
@@ -89,8 +88,8 @@ class SumParameters:
 
     sum_fetch_rounds: float = 0.8
     acknowledged_name_count: int = 16
-    # A further sum is sent if its fraction of the contributors times the free fraction of the budget is at least this.
-    min_further_sum_value: float = 0.01
+    # A further sum is sent if its fraction of the contributors times the spare fraction of the budget is at least this.
+    min_further_sum_value: float = 0.002
 
     earliest_deadline_phase: float = 0.65
     latest_deadline_phase: float = 0.93
@@ -160,26 +159,24 @@ class ElectionParameters:
 class EntryParameters:
     """The size of entries, the lag that limits their steps, and the spacing of snapshots."""
 
-    # A busy relay sends each modality's entry or sum about five times, with requests, announcements and offers on top.
+    # The greatest factor is this fraction of a modality's budget, less the overhead. The next four are fractions of it.
     factor_budget_fraction: float = 0.265
     factor_overhead_bytes: int = 465
-    # During catch-up, factors shrink to this fraction of their size, as long as they outweigh their headers.
-    catch_up_factor_fraction: float = 0.22
-    # They shrink only to this fraction during the first steps, and for holders that get them after `late_phase`.
-    reduced_factor_fraction: float = 0.55
-    min_factor_fraction: float = 0.12
     initial_factor_fraction: float = 0.75
+    reduced_factor_fraction: float = 0.55  # While holders get entries after `late_phase`, or lag in the first steps.
+    catch_up_factor_fraction: float = 0.22
+    min_factor_fraction: float = 0.12  # While relays are overloaded.
     late_phase: float = 0.3
-    late_gain: float = 0.8
     max_lagging_fraction: float = 0.1
     # Most accuracy is gained in this many steps from the start of the rate schedule, so lag does not shrink them.
     full_size_step_count: int = 24
-    overload_gain: float = 0.6
     # A step that lag limits to less than this rate gains little from more bytes, and short entries are replayed sooner.
     min_full_size_rate: float = 0.05
-    # The change of the factor size from one entry to the next.
-    max_shrink_factor: float = 0.6
+    # The next size's ratio is `growth_factor`, less the gains times the fractions of late and overloaded holders.
     growth_factor: float = 1.08
+    late_gain: float = 0.8
+    overload_gain: float = 0.6
+    max_shrink_factor: float = 0.6
     new_log_entry_count: int = 6
     min_snapshot_interval: int = 4
 
@@ -200,7 +197,6 @@ class CatchUpParameters:
     renewal_fraction: float = 0.12
     # Further copies of a chunk leave at this fraction of the budget's rate.
     copy_fraction: float = 0.75
-    backlog_weight: float = 1.0
     max_object_count: int = 48
     advertisement_rounds: float = 0.1
     switch_timeouts: float = 1.5

@@ -115,6 +115,33 @@ kernel of weight 0 is tried again in rounds 1, 2, 4, 8 and 16, and then in every
 A new drive has another position error, so it lies beside all training rows. Leave-one-out cannot see that, and only the
 prior decides what happens there. The narrower prior costs the city 0.2 points.
 
+## The code head's weight
+
+It was chosen against the kernel's leave-one-out outputs, which the tuning flatters. On a node with 20 labels it fell from
+0.54 to 0.16 over five restarts, and the score from 58 to 40. Those outputs now count by 1 - 2 hyperparameters / rows,
+which gives that node the linear head's comparison again. The city's score does not change.
+
+## Results on fresh seeds
+
+Before that last change. `sheafmesh simulate tuning.toml --seed N`, cut to 30 rounds; the references have the same heads.
+
+| seed | round 5 | 8 | 15 | 30 | `local` | `central` | gap closed | worst tenth below `local` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 201 | 63.4 | 66.0 | 68.2 | 68.7 | 61.5 | 70.6 | 79% | 5.9 |
+| 202 | 65.7 | 67.7 | 68.5 | 69.3 | 63.1 | 70.8 | 81% | 6.9 |
+| 203 | 63.5 | 64.7 | 66.1 | 67.4 | 61.3 | 69.7 | 73% | 8.8 |
+
+That misses the target of 90%. Both ends have the same head, so the rest is the shared encoder's. Two of the runs break the
+2-point regression limit, first with a group of one rich node and by 2.0 and 2.1 points.
+
+| check | result |
+| --- | --- |
+| `lone_node.py`, seeds 201 to 203: mean / least gain | top-1 +0.8 / -7.4; score +0.1 / -9.6 |
+| `sheaf_sites.py codebooks`, seeds 101 to 104: the sheaf's gain at 10 / 20 / 40 labels | +6.3 / +5.4 / +2.8 |
+| `sheaf_ablation.py tasks` on the city, seeds 1 to 3, before the new prior mean: when the other task joins | beam -1.2, blockage -0.9 (was -8.8) |
+| `long_faults.py --no-faults`, seeds 0 to 31: fleets over the 2-point limit; mean score from round 50 | 6 and 76.2; without kernels 4 and 74.8 |
+| ten cameras, top-1 at round 20, seeds 1 to 3 | 58.9; without kernels 59.1 |
+
 ## Not solved
 
 A lone node whose encoder only memorises (an embedding table on quantised positions, 200 rows) scores 71 in its first round

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 import torch
 
+from sheafmesh.config import EncoderDefinition
 from sheafmesh.model import kernel
 from sheafmesh.model.export import export_model
 from sheafmesh.model.heads import fit_task_head
@@ -20,6 +21,7 @@ from tests.model.support import (
     create_trainer,
     remove_kernel_heads,
     render_samples,
+    run_rounds,
     train_model,
 )
 
@@ -183,3 +185,19 @@ def test_identical_readings_give_finite_predictions():
 
     assert all(np.isfinite(array).all() for array in model.private.values())
     assert np.isfinite(predict_beams(model)).all()
+
+
+def test_kernel_that_is_tuned_on_few_rows_does_not_displace_the_code_head(monkeypatch):
+    position = EncoderDefinition(input_shape=(2,))
+    config = build_config(("radar", "position"), ("beam",), position=position)
+    samples = render_samples(config, 20)
+    samples = replace(samples, inputs={**samples.inputs, "position": samples.inputs["position"][:, 0, :2]})
+
+    def fit_code_weight():
+        return run_rounds(create_trainer(config, samples), create_encoders(config), 5)[-1].model.private[key]
+
+    key = "code/beam/position/weight"
+    actual = fit_code_weight()
+    monkeypatch.setattr("sheafmesh.model.served_head.compute_kernel_weight", lambda *_: 0.0)
+
+    assert actual == fit_code_weight()

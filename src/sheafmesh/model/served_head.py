@@ -97,7 +97,9 @@ def fit_served_head(
         if weight := compute_kernel_weight(task, labels, fit, list(kernels.values()), encoder_label_count):
             shared = kernels[SHARED]  # The stepped weights have just trained on the rows, which flatters their head.
             changes = shared.predict_held_out() - held_out_outputs[shared.is_complete]
-            held_out_outputs[shared.is_complete] += weight * changes
+            # The tuning flatters this one, by about two rows a hyperparameter. That would displace the code head.
+            unbiased_fraction = max(1 - 2 * shared.features.tuning[0].size / len(changes), 0)
+            held_out_outputs[shared.is_complete] += weight * unbiased_fraction * changes
     code = None
     if label_stalk and (readings := {sensor: samples.inputs[sensor][rows] for sensor in list_code_sensors(config)}):
         codes = label_stalk.encode_labels(labels, section)

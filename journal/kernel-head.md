@@ -138,7 +138,7 @@ That misses the target of 90%. Both ends have the same head, so the rest is the 
 | --- | --- |
 | `lone_node.py`, seeds 201 to 203: mean / least gain | top-1 +0.8 / -7.4; score +0.1 / -9.6 |
 | `sheaf_sites.py codebooks`, seeds 101 to 104: the sheaf's gain at 10 / 20 / 40 labels | +6.3 / +5.4 / +2.8 |
-| `sheaf_ablation.py tasks` on the city, seeds 1 to 3, before the new prior mean: when the other task joins | beam -1.2, blockage -0.9 (was -8.8) |
+| `sheaf_ablation.py tasks` on the city, seeds 201 to 203, 30 rounds: when the other task joins | beam -1.3, blockage +0.7 (were +2.3 and -8.8) |
 | `long_faults.py --no-faults`, seeds 0 to 31: fleets over the 2-point limit; mean score from round 50 | 6 and 76.2; without kernels 4 and 74.8 |
 | ten cameras, top-1 at round 20, seeds 1 to 3 | 58.9; without kernels 59.1 |
 

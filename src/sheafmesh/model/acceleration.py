@@ -24,6 +24,8 @@ from sheafmesh.storage.types import FloatArray, Readings
 CALLS_BEFORE_RECORDING = 10
 # A program keeps all its activations. In a pass with more of them, the module's overhead is negligible.
 _MAX_ACTIVATION_BYTES = 2**21
+# Each chunk of a batch reads the weights again, which beyond this costs more than the module's overhead.
+_MAX_CHUNKED_FLOPS = 3e8
 _MAX_FORMAT_COUNT = 16
 _ROW_COUNTS = (1, 4, 8)
 _TOLERANCE = 1e-4
@@ -94,6 +96,8 @@ class ProgramCache:
             self._previous_call_counts, self._call_counts = self._call_counts, Counter()
         key = (task, are_readings_complete(inputs), *[(name, x.shape[1:], x.dtype) for name, x in inputs.items()])
         if len(row_counts := set(map(len, inputs.values()))) != 1 or not (row_count := row_counts.pop()):
+            return run_module()
+        if row_count > _ROW_COUNTS[-1] and row_count * self._get_row_cost(inputs).flops > _MAX_CHUNKED_FLOPS:
             return run_module()
         capacity = next((count for count in _ROW_COUNTS if count >= row_count), _ROW_COUNTS[-1])
         if (pair := (key, capacity)) in self._call_counts or len(self._call_counts) < _MAX_FORMAT_COUNT:

@@ -79,7 +79,9 @@ def test_gain_is_reported_once_local_has_trained_and_is_positive_beside_a_rich_p
 
 
 def test_gain_is_near_zero_for_a_node_that_trains_alone(monkeypatch):
-    monkeypatch.setattr(local_model, "LOCAL", local_model.LocalParameters(first_round_count=0, interval_rounds=1))
+    monkeypatch.setattr(
+        local_model, "LOCAL", local_model.LocalParameters(first_round_count=0, interval_round_range=(1, 1))
+    )
     simulation = create_line(500)
     run_round(simulation, 110)
 

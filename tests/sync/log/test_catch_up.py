@@ -6,6 +6,7 @@ from sheafmesh.sync.log import builder, store
 from sheafmesh.sync.log.blob import Blob
 from sheafmesh.sync.log.catchup import CatchUp
 from sheafmesh.sync.log.chain import Chain
+from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import GENESIS, Entry, EntryFields, Kind
 from sheafmesh.sync.log.messages import Advertisement, Chunk, Request, create_spans, expand_spans
 from sheafmesh.sync.log.parameters import CATCH_UP
@@ -104,7 +105,7 @@ def get_far_end(simulation):
 
 
 def test_missed_entries_are_requested_together(sent_messages):
-    simulation = create_line(["camera"] * 9)
+    simulation = create_line(["camera"] * 9, sample_count=UNLIMITED_SAMPLE_COUNT)
     run_round(simulation, 10)
     cut_link(simulation, *get_far_end(simulation))
     run_round(simulation, 14)
@@ -129,6 +130,20 @@ def test_backlog_moves_to_a_neighbour_that_advertises_its_next_chunk(sent_messag
         downloader.send_requests(time + 0.03)
     requests = {peer_id: expand_spans(request.spans) for peer_id, request in sent_messages}
     assert requests == {"sibling": {key: -1}, simulation.hosts[1].id: {}}
+
+
+@pytest.mark.parametrize(("spare_bytes", "is_advertised"), [(20_000, True), (1_000, False)])
+def test_only_a_node_with_spare_budget_advertises_its_chunks(sent_messages, monkeypatch, spare_bytes, is_advertised):
+    simulation = create_line(["camera"] * 3)
+    run_round(simulation, 3)
+    downloader, key, time = get_relay(simulation, 1).downloader, (Kind.SNAPSHOT, 7, 8), simulation.time
+    monkeypatch.setattr(Channel, "get_backlog_bytes", lambda *_: spare_bytes)
+    downloader._store.add_chunk(create_chunks(key, bytes(3000))[0], time)
+    sent_messages.clear()
+    downloader._advertise_chunks(simulation.hosts[0].id, key, time)
+    assert [(peer_id, type(message)) for peer_id, message in sent_messages] == is_advertised * [
+        (simulation.hosts[2].id, Advertisement)
+    ]
 
 
 def test_link_that_is_down_toward_the_holder_wastes_one_credit(sent_messages):

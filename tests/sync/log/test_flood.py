@@ -33,7 +33,7 @@ def get_head_indices(simulation):
 
 @pytest.mark.parametrize(("round_seconds", "request_count"), [(10, 3 * 11), (0.8, 0)])
 def test_only_a_deep_mesh_pushes_and_each_node_gets_one_copy(sent_messages, round_seconds, request_count):
-    simulation = create_line(["camera"] * 12, round_seconds=round_seconds)
+    simulation = create_line(["camera"] * 12, round_seconds=round_seconds, sample_count=UNLIMITED_SAMPLE_COUNT)
     run_round(simulation, 20)
     sent_messages.clear()
     run_round(simulation, 23)
@@ -43,7 +43,7 @@ def test_only_a_deep_mesh_pushes_and_each_node_gets_one_copy(sent_messages, roun
 
 
 def test_entry_goes_around_a_failed_link_early_in_its_round(push_at_any_depth):
-    simulation = create_line(["camera"] * 12, "geometric")
+    simulation = create_line(["camera"] * 12, "geometric", sample_count=UNLIMITED_SAMPLE_COUNT)
     run_round(simulation, 14)
     statuses = get_encoder_statuses(simulation)
     deepest_index = max(statuses, key=lambda index: statuses[index].depth)
@@ -54,7 +54,7 @@ def test_entry_goes_around_a_failed_link_early_in_its_round(push_at_any_depth):
 
 
 def test_entries_cross_a_link_whose_return_direction_is_down(push_at_any_depth):
-    simulation = create_line(["camera"] * 7)
+    simulation = create_line(["camera"] * 7, sample_count=UNLIMITED_SAMPLE_COUNT)
     run_round(simulation, 14)
     end_index = max((0, 6), key=lambda index: get_encoder_statuses(simulation)[index].depth)
     simulation.blocked_links.add((end_index, 1 if end_index == 0 else 5))
@@ -63,7 +63,9 @@ def test_entries_cross_a_link_whose_return_direction_is_down(push_at_any_depth):
 
 
 def test_entry_is_not_sent_to_a_subtree_without_a_holder(sent_messages):
-    simulation = create_line(["camera", "radar", "camera", "radar", "radar", "radar"])
+    simulation = create_line(
+        ["camera", "radar", "camera", "radar", "radar", "radar"], sample_count=UNLIMITED_SAMPLE_COUNT
+    )
     run_round(simulation, 12)
     sent_messages.clear()
     run_round(simulation, 15)
@@ -75,7 +77,7 @@ def test_entry_is_not_sent_to_a_subtree_without_a_holder(sent_messages):
 
 
 def test_entries_are_pushed_through_relays_after_one_was_late():
-    simulation = create_line(["camera", "camera", "camera", "radar", "camera"])
+    simulation = create_line(["camera", "camera", "camera", "radar", "camera"], sample_count=UNLIMITED_SAMPLE_COUNT)
     run_round(simulation, 12)
     assert get_encoder_statuses(simulation)[4].depth > 1
     cut_link(simulation, 3, 4)

@@ -102,7 +102,7 @@ def test_wiped_node_fetches_a_snapshot_through_relays_and_says_that_it_is_behind
 
 
 def test_replica_that_drifts_is_detected_and_repaired(monkeypatch):
-    simulation = create_line(["camera"] * 4)
+    simulation = create_line(["camera"] * 4, sample_count=UNLIMITED_SAMPLE_COUNT)
     run_round(simulation, 8)
     apply_entry, calls = chain.apply_entry, []
 
@@ -117,7 +117,9 @@ def test_replica_that_drifts_is_detected_and_repaired(monkeypatch):
 
 
 def test_hub_that_cannot_serve_every_leaf_makes_entries_shrink():
-    simulation = create_line(["camera+lidar+radar+position"] * 9, "star", parameter_count=24_000)
+    simulation = create_line(
+        ["camera+lidar+radar+position"] * 9, "star", parameter_count=24_000, sample_count=UNLIMITED_SAMPLE_COUNT
+    )
     run_round(simulation, 40)
     for sensor in ("camera", "lidar", "radar", "position"):
         statuses = get_encoder_statuses(simulation, sensor).values()
@@ -219,7 +221,7 @@ def test_lost_announcement_on_a_line_is_repaired_before_the_next_hello():
 
 
 def test_node_with_several_peers_polls_for_a_late_entry():
-    simulation = create_line(["radar", "camera", "camera", "radar"])
+    simulation = create_line(["radar", "camera", "camera", "radar"], sample_count=UNLIMITED_SAMPLE_COUNT)
     run_round(simulation, 12)
     cut_link(simulation, 1, 2)
     simulation.run_until(13.01)
@@ -229,7 +231,7 @@ def test_node_with_several_peers_polls_for_a_late_entry():
 
 
 def test_holder_that_missed_one_entry_serves_the_next_in_its_round():
-    simulation = create_line(["camera", "camera"])
+    simulation = create_line(["camera", "camera"], sample_count=UNLIMITED_SAMPLE_COUNT)
     run_round(simulation, 12)
     cut_link(simulation, 0, 1)
     run_round(simulation, 13)
@@ -248,7 +250,7 @@ def test_rotation_draws_a_holder_in_proportion_to_its_labels_whatever_its_id():
 
 
 def test_hub_with_spare_budget_serves_all_its_leaves_early_in_the_round():
-    simulation = create_line(["camera"] * 8, "star")
+    simulation = create_line(["camera"] * 8, "star", sample_count=UNLIMITED_SAMPLE_COUNT)
     for round_number in range(12, 18):
         simulation.run_until(round_number + 0.25)
         heads = {host.node._engine._holders["camera"]._state.position.head.hash for host in simulation.hosts.values()}

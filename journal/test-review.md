@@ -1,0 +1,71 @@
+# Review of the changed tests and checkers
+
+## Problem
+
+Several tests of release 0.2.0 had been weakened to pass. This review, by a model that wrote none of the changes, read every
+change since cba8f12 to `tests/`, `testbed/`, `scenarios/`, `audit/` and the benchmarks' pass conditions. Where an assertion had
+become weaker, the original was run on the current code. If it passed, it was restored. Changes that only rename, follow a new
+format or add a check are not listed.
+
+## Checks that remain more lenient
+
+| check | change | evidence |
+| --- | --- | --- |
+| `test_layer_trains_serves_and_exports` | Its gain of 10 points is measured on the linear head, not on the served model. | This hid a real loss: with a sparse embedding the served score falls from 71 to 46 (`kernel-head.md`). The served model may now lose at most 2 points, and that case is a strict expected failure. The kernels raise round 1 to about 77, so an LSTM and a transformer gain only 3 points, and a frozen transformer loses 0.4. |
+| `test_training_improves_both_tasks`, `test_encoder_whose_step_takes_several_rounds_still_learns` | The same. | Served beam scores go from 80.6 to 86.0 and from 73.8 to 81.4, and blockage from 81.2 to 80.2. The served model must now exceed the linear head's start by the original margins, and gain on beams. |
+| `test_neighbor_with_a_rotation_corroborates_one_new_label` | fc1bb7a changed seeds 1 to 5 into 1 to 9. | The original median fails: 29.9, 7.1, 82.1, 12.5 and 78.1, against a limit of 40. On nine seeds both mean and median must exceed 40, and the control's limit is 15 instead of 40. |
+| Shared antenna, `test_coupling.py` | An error ratio under 0.4 became one under 1.1. | The original gives 1.08. That gain came from sending a whole head, which promise 3 forbids. A first replacement could not fail: 0.66 with the key and 0.58 without, against 0.7. The test now has a control without the key. |
+| `reconvergence` and `max_disagreement` | An encoder that its node declares private is not probed, and the node still counts as seen. | Before, its copy of the log was probed, although nobody served it. Now `simulate` and `cluster` would pass a node that serves LOCAL, RETAINED or a pin and never rejoins the log. Only the fault schedules check that, by `check_convergence`. A blend is probed on its shared half only. |
+| Agreement 8 rounds after a heal | The served encoders are equal by then, but the answers need not be. | With 420 labels, the two losing nodes still blend with RETAINED. A blend lasts 10 rounds, or as long as RETAINED is better. |
+| Tests on `create_line` with 30 samples | With default privacy, the entries are empty from round 10. | The tests of the flood, of missed entries, of hubs and of a drifting replica therefore carried no payload. They now have 420 samples. The election, fork and readiness tests keep 30 or 100; 33 of the 57 cases were run once with 420, and all passed. |
+| `test_nodes_of_a_site_share_a_frame...` | It runs on format version 2 only. | In version 3, two halves of one site's coordinates get frames that differ by up to 0.24, at a deviation of 0.51. `normalization.md` measured no loss from that. |
+| `test_noisy_frames_of_a_scene_count_once...` | Frames with different labels no longer count as distinct. | Intended: it is stricter for privacy, and the opposite assertion replaces it. |
+
+These checks are new, so they replace nothing, but they are wider than the promise:
+
+| check | limit |
+| --- | --- |
+| `answers` in the fault schedules | 2 + 100 / sqrt(labels) points in place of 2: 6.5 at 500 labels and 37 at 8. With one blocked sample or none it cannot fail. A promoted node is exempt to the end, and a corrected one for 10 rounds. |
+| `python -m audit changes` | A catch-up may take the fleet's bound of 20 rounds. The limit was 13 until a run took 18.2. The contract allows the bound, and `run` keeps 13. |
+| `test_no_file_holds_a_deleted_reading` | In a database too large for an online vacuum, 10 of 2,400 deleted readings may remain until the next start. |
+| The references | Checkpoints are ranked with heads fitted once, and the winner is tested after 5 head rounds. On four pooled fits 0, 5, 8 and 30 rounds gave 89.3, 89.0, 88.9 and 88.8, so 5 is no handicap, but `central` may be 0.3 below its best. |
+
+## The weakenings of release 0.2.0
+
+| weakening | verdict |
+| --- | --- |
+| 3487bc0: privacy off in `create_line` | Restored. See above for the empty entries. |
+| 3487bc0: 400 iterations for the attacks' self-test, but 150 against the defence | Both now use 400, and pass. |
+| bd6aa6f: agreement after 14 rounds, from 8 | 8 again. `is_agreed` had moved to the log's weights; it compares the served ones again too. |
+| 69c30cc: round 68, from 62 | 62 again, on the served weights. |
+| fc1bb7a: a mean over 40, from a median over 60 | Restored. Its other change is not; see above. |
+| 0ea9d4a: no beam limit | Restored at 40, beside the limit on the second task. |
+| Two checkers imported `READINESS.timeout_rounds` | Both state 6 rounds themselves. |
+| `fault_limits.py` exempted a refusal after any fault | Only a fault after the boot, on a path to a holder, counts. It has a test. A later fault anywhere still excuses a late heal, which `check_convergence` then bounds. |
+| Agreement counted while healed nodes were down | Consecutive probes must include each of them. It has a test. |
+
+## Restored in this review
+
+| check | what had changed |
+| --- | --- |
+| `test_one_round_refits_the_heads_after_the_encoders_change` | The stale model had lost its kernel heads. The original passes. |
+| A lone node's gain over training alone is near zero | Deleted with `test_solo_baseline.py`. It is now in `test_candidates.py`. |
+| `test_only_a_node_with_spare_budget_advertises_its_chunks` | Deleted with the old flood, although the new one has the same condition. |
+
+## Changed, and as strict
+
+| check | why |
+| --- | --- |
+| `test_holder_that_stays_one_entry_behind_is_found`: a threshold of 1e-4 | With the default, one entry of lag breaks no promise. The subject is that `entry_in_flight` does not excuse it. |
+| `test_round_with_an_estimate_encodes_the_samples_once`: two passes | One for each set of weights. |
+| `test_readiness.py`: 100 or 420 samples, and a restarted relay | They restore the preconditions: a node that serves SHARED, entries too large to pass, and a relay without the log. |
+| The wiped node with a wrong clock: the fleet's last entry, from entry 20 | At phase 0, entry 20 does not exist yet. |
+| `test_missed_entries_are_requested_together`: one more round of outage | The head is now requested apart from the backlog. The deadline after the heal is unchanged. |
+| `test_privacy_budget.py` and `test_forks.py` measure movement on the log's weights | Their subject is the log. The served weights may be LOCAL. |
+| Tests of TorchScript, float16 packing, the delayed switch, probes and whole antenna heads | The mechanisms are gone, and their successors have tests. |
+| `test_progress.py`, `test_outer.py`: a branch loses weight with its labels | The training fraction now follows the holders' weight. The limits are unchanged. |
+| Fault seeds: other label counts, default privacy | The seeds that once failed keep their workload, and run with and without privacy. |
+| `regression` counts every fifth round, although all up to 30 are scored | As before, and as the contract states. |
+| The cut-off node's gain is measured from its best earlier score | Stricter. |
+| The references and the rivals | Their heads come from the node's `Trainer`, so they have its kernels, and their encoders its layout. |
+| `test_reserve.py`: a file system of 8 MiB, from 4 | Another writer still fills it, and a case with larger commits was added. |

@@ -165,7 +165,7 @@ def test_holder_that_stays_one_entry_behind_is_found(run_events, monkeypatch):
     start_replay, previous_chains = Holder.start_replay, {}
 
     def replay_previous_chain(holder):
-        previous_chain, previous_chains[holder] = previous_chains.get(holder), holder._catch_up.chain
+        previous_chain, previous_chains[holder] = previous_chains.get(holder), holder._follower.chain
         if holder._node_id != "a-0" or holder._state.position.arrival_time < 12:
             return start_replay(holder)
         return holder._weights.start_replay(previous_chain)

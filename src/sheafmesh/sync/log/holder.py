@@ -28,13 +28,13 @@ class Holder(Participant):
         self._relay = relay
         self._state = relay.state
         self._weights = HolderWeights(sensor, context, relay.store.codec)
-        self._catch_up = CatchUp(self._weights.served_chain, relay.store)
+        self._follower = CatchUp(self._weights.served_chain, relay.store)
         self._sequencer = Sequencer(context.config, relay, compute_pretrained_fraction(context.initial_weights[sensor]))
-        self._contributor = Contributor(sensor, context, relay.store, relay.accumulator, self._catch_up.chain.tip)
+        self._contributor = Contributor(sensor, context, relay.store, relay.accumulator, self._follower.chain.tip)
         self._lag_meter = LagMeter()
         self._labels, self._labels_expiry_time = LabelSummary(), -inf
         self._contribution_time = inf
-        self._state.set_tip(self._catch_up.chain.tip)
+        self._state.set_tip(self._follower.chain.tip)
         self._state.abandon_head(time)
         relay.set_participant(self)
         self.restart_timeout(time)
@@ -64,28 +64,28 @@ class Holder(Participant):
             late_count=int(position.is_late),
             path_delay_sum=position.path_delay,
             lag_sum=round(self._lag_meter.mean_lag * FRACTION_UNITS),
-            needs_snapshot=self._catch_up.needs_snapshot,
+            needs_snapshot=self._follower.needs_snapshot,
             best_holder=(self._sequencer.candidate.get_score(position), self._node_id) if is_candidate else None,
             labels=self._labels if self._state.is_at_head and time < self._labels_expiry_time else LabelSummary(),
         )
         return statistics.merge(own_statistics)
 
     def handle_new_head(self, time: float) -> None:
-        self._lag_meter.record_position(self._state.position, self._catch_up.chain.tip)
-        self._catch_up.record_head(self._state.position.head)
+        self._lag_meter.record_position(self._state.position, self._follower.chain.tip)
+        self._follower.record_head(self._state.position.head)
         self._follow_head(time)
         self._sequencer.schedule_election(time)
 
     def handle_backlog(self, is_complete: bool, time: float) -> None:
         if not is_complete:
-            self._catch_up.record_progress()
+            self._follower.record_progress()
         elif self._state.role is Role.CATCHING_UP:
             self._follow_head(time)
 
     def get_training_window(self, round_number: int) -> tuple[bool, float]:
         """Return whether this round's entry has arrived or cannot be used, and its contribution's deadline."""
         if not self._state.is_at_head:
-            behind_since = self._catch_up.behind_since
+            behind_since = self._follower.behind_since
             return (False, behind_since + SUMS.gap_repair_rounds) if behind_since >= round_number else (True, inf)
         is_recent = self._state.position.arrival_time >= round_number - 1 + SUMS.latest_training_phase
         is_ready = is_recent and self.is_contribution_pending()
@@ -93,7 +93,7 @@ class Holder(Participant):
 
     def start_replay(self) -> Callable[[], Replay]:
         """Return the function that computes the weights of the present chain."""
-        compute_weights = self._weights.start_replay(self._catch_up.chain)
+        compute_weights = self._weights.start_replay(self._follower.chain)
         self._contributor.discard_initial_update()
 
         def prepare_round() -> Replay:
@@ -114,12 +114,12 @@ class Holder(Participant):
             self._sequencer.candidate.set_label_count(update.label_count)
             self._labels = self._contributor.summarize_labels(update, base)
             self._labels_expiry_time = time + SUMS.label_lifetime_rounds
-        self._catch_up.take_replay(weights)
+        self._follower.take_replay(weights)
         if weights.rejected is not None:
             self._relay.channel.port.count_event("replica_drifts")
             self._follow_head(time)
         self._relay.wake_transfers()
-        if base.hash in self._catch_up.chain.offsets and self._state.is_at_head:
+        if base.hash in self._follower.chain.offsets and self._state.is_at_head:
             self._contributor.add_update(base, update, self._state.position)
         self._relay.run_due_work(time)
 
@@ -142,7 +142,7 @@ class Holder(Participant):
         served = self._weights.served_chain.tip
         is_head_recent = position.is_flooded and time - position.arrival_time <= SUMS.max_sync_lag + 1
         is_connected = not self._relay.channel.port.has_peers() or bool(self._relay.channel.port.get_live_peers())
-        is_on_chain = self._state.is_at_head and served.hash in self._catch_up.chain.offsets
+        is_on_chain = self._state.is_at_head and served.hash in self._follower.chain.offsets
         is_served_recent = position.head.index - served.index <= SUMS.max_sync_lag
         return EncoderStatus(
             is_in_sync=is_connected and is_head_recent and is_on_chain and is_served_recent,
@@ -156,7 +156,7 @@ class Holder(Participant):
 
     def _follow_head(self, time: float) -> None:
         """Move the chain toward the head, and request what is missing."""
-        catch_up, downloader, old_tip = self._catch_up, self._relay.downloader, self._catch_up.chain.tip
+        catch_up, downloader, old_tip = self._follower, self._relay.downloader, self._follower.chain.tip
         downloader.own_keys = catch_up.follow_head(self._state.position.head, time)
         downloader.needs_snapshot, downloader.behind_since = catch_up.needs_snapshot, catch_up.behind_since
         self._state.set_tip(catch_up.chain.tip)

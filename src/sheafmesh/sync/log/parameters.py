@@ -162,7 +162,7 @@ class EntryParameters:
     # The greatest factor is this fraction of a modality's budget, less the overhead. The next four are fractions of it.
     factor_budget_fraction: float = 0.265
     factor_overhead_bytes: int = 465
-    initial_factor_fraction: float = 0.75
+    initial_factor_fraction: float = 0.57
     reduced_factor_fraction: float = 0.55  # While holders get entries after `late_phase`, or lag in the first steps.
     catch_up_factor_fraction: float = 0.22
     min_factor_fraction: float = 0.12  # While relays are overloaded.

@@ -143,3 +143,23 @@ scores 68.3 and 65.5 at round 40, against 59.8 and 58.3 alone. Arrivals at 450 s
   500 samples would have sent the gradient of 10 without noise. Only rows that train count now.
 - A bus with an empty peer list was treated as a node without peers. The exemption now ends with the first peer, for good.
 - At five times the byte budget, a node with 50 samples sent nothing: the threshold applied to the SNR, not to the charge.
+
+## The attacks' results at release 0.2.0
+
+`python -m benchmarks.reading_privacy --seeds 101 102 103` unmixes and inverts all that a leaf sends to its only neighbour in 300
+rounds, with the default MLP. Each cell is the best attack's gain, then the AUC of a membership test. The gain is the median
+centred cosine from a stored reading to its nearest estimate, less the same for readings that the leaf never stored.
+
+| samples | camera | lidar | radar | position |
+| --- | --- | --- | --- | --- |
+| 2, 5, 20 | 0, 0.5 | 0, 0.5 | 0, 0.5 | 0, 0.5 |
+| 30 | 0.03, 0.66 | 0.01, 0.57 | 0.03, 0.68 | 0.11, 0.64 |
+| 50 | 0.04, 0.76 | 0.03, 0.61 | 0.06, 0.74 | 0.03, 0.62 |
+| 100 | 0.06, 0.79 | 0.04, 0.66 | 0.05, 0.76 | 0.01, 0.60 |
+
+With 30 positions the gain varies widely by seed: unmixing gains 0.03 on seeds 104 to 111.
+`python -m benchmarks.reading_privacy.review --sample-counts 100 --iterations 4000 --seeds 101 102 103` also repeats the node's
+local steps. It gains 0.07, 0.04, 0.06 and 0.02 on these sensors, with AUCs of 0.89, 0.85, 0.85 and 0.67.
+
+At that release, a fleet in which no node had 70 samples scored about 7 points less than with `encoder.privacy=off`, and 8 more
+than its nodes alone.

@@ -68,7 +68,7 @@ initialiser, but add a file to copy for every sensor, and were not built.
 
 ## The 20-node run
 
-`docs/changes.md` has the figures of seeds 101 and 102, at 9e9a97f. Both miss the limit of 2 points, each on one node.
+The last section has the figures of seeds 101 and 102, at 9e9a97f. Both miss the limit of 2 points, each on one node.
 
 - Seed 102, node 11, 30 samples: 2.4 in the upgrade stage and 2.5 later. Its blockage score fell from 75.8 to 73.9 with its
   31st sample, under release 0.1.0; it was 75.5 after the upgrade, and fell to 72.4 with its 32nd sample, and then to 70.8.
@@ -78,3 +78,25 @@ initialiser, but add a file to copy for every sensor, and were not built.
   found. The previous model differs from the stored one only in that it gets no neighbour's projections or drift reports.
 - The deletion stage shows nothing about accuracy (90.5 to 90.7, and 91.9 to 91.7): that node had recovered when 800 good
   samples arrived with its radar.
+
+## The 20-node run's figures, before `selection.md`
+
+```sh
+python -m benchmarks.fleet_upgrade OLD_VENV/bin/sheafmesh --output runs/upgrade --seed 101
+```
+
+Release 0.1.0 enrolls and trains 20 node processes on synthetic sites, with 30 to 800 samples each and rounds of 1 s.
+They are then changed one by one, each under 4 requests a second. Labels grow by 0.5% a round while a rollout is open.
+A run takes 9 minutes and about 4 cores of an x86-64 server. It exits with status 1 if a score drops by over 2 points, as
+one did on both of these seeds.
+
+| stage | mean score, seeds 101 and 102 | largest drop of one node from the stage's start |
+| --- | --- | --- |
+| Release 0.1.0 | 82.9, 83.5 | |
+| Upgrade | 84.4, 84.4 | 1.6, 2.4 |
+| Add radar to 7 nodes | 87.3, 86.9 | 3.7, 1.2 |
+| Replace the camera encoder of 15 | 89.0, 88.7 | 1.1, 0.7 |
+| Delete 300 labels, revoke a node, change an address | 89.2, 88.7 | 0.4, 1.0 |
+
+No sample was lost, and none of 64,000 requests failed outside a restart, which took 3.1 s at the median and at most 10.6 s.
+The last rollout ended 20 to 49 rounds after the last restart.

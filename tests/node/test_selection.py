@@ -145,6 +145,15 @@ def test_promotion_waits_for_the_catch_up_and_a_pin_hides_it():
     assert waiting.sources == promoted.sources == (Source.PINNED,)
 
 
+def test_local_does_not_displace_a_blend():
+    observation = Observation(local=LocalObservation(Comparison(-21, 6, 500), False), retained=EQUAL)
+    selection = select_candidate(Selection(), observation._replace(has_lost_fork=True), MESH)
+
+    sources = run_rounds(selection, observation, MESH, SELECTION.blend_round_count + 1)
+
+    assert (set(sources[:-2]), sources[-1]) == ({(Source.SHARED, Source.RETAINED)}, (Source.LOCAL,))
+
+
 def test_blend_lasts_while_the_losing_branch_is_better():
     worse = Observation(retained=EQUAL._replace(gains=(Comparison(-13, 20, 50), Comparison())))
     selection = select_candidate(Selection(), worse._replace(has_lost_fork=True), MESH)

@@ -142,7 +142,10 @@ class MeshState(NamedTuple):
 
 def select_candidate(previous: Selection, observation: Observation, mesh: MeshState) -> Selection:
     """Return the choice of a round. `previous` is the last one, with the operator's requests applied."""
-    trained_source = _select_trained_source(previous.trained_source, observation.local)
+    local, is_blending = observation.local, observation.has_lost_fork or previous.blend_round_count > 0
+    if is_blending and previous.trained_source is Source.SHARED and local and not local.is_log_weaker:
+        local = None  # LOCAL is compared with SHARED alone, which is at its worst after a lost fork.
+    trained_source = _select_trained_source(previous.trained_source, local)
     if (retained := observation.retained) and previous.is_rollout_open:
         has_passed = retained.has_readings and any(list_passed_gains(retained, mesh))
         passed_round_count = previous.passed_round_count + 1 if has_passed else 0

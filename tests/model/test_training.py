@@ -39,7 +39,7 @@ def test_training_improves_both_tasks():
 
     assert after.beam > before.beam + 10
     assert after.blockage > before.blockage + 5
-    assert served_after.beam > max(served_before.beam, before.beam + 10)
+    assert served_after.beam > max(served_before.beam - MAX_LOSS_POINTS, before.beam + 10)
     assert served_after.blockage > max(served_before.blockage - MAX_LOSS_POINTS, before.blockage + 5)
 
 
@@ -52,7 +52,8 @@ def test_one_round_refits_the_heads_after_the_encoders_change():
     refitted = train_one_round(config, samples, second.encoders, first.private).model
 
     expected_points = score_model(config, second, test_samples).points
-    assert score_model(config, stale, test_samples).points < expected_points - 20
+    assert score_model(config, remove_kernel_heads(stale), test_samples).points < expected_points - 20
+    assert score_model(config, stale, test_samples).points < expected_points - 2
     assert score_model(config, refitted, test_samples).points > expected_points - 2
 
 

@@ -148,3 +148,7 @@ A lone node whose encoder only memorises (an embedding table on quantised positi
 and 46 from the twelfth, against 20 and 40 with the linear head. Its leave-one-out error falls, so the tuning moves from the
 readings to the embedding. Thirty times the weight on held-out rows ended at 55, and costs elsewhere (above). The next thing
 to try is a third head on the readings alone, weighted on the held-out rows.
+
+The same credit costs a lone synthetic node with 600 rows 0.7 to 2.1 points of beam score at round 60 (84.1 to 86.4, against
+85.6 to 87.1 with the linear head; three draws). It gains 24 in the first round and breaks even near round 15. The credit
+cannot tell this node from one whose kernel gains; only its held-out rows could.

@@ -3,6 +3,7 @@ import pytest
 import torch
 
 from sheafmesh.model.heads import solve_ridge
+from sheafmesh.model.kernel_head import STEPPED_KEY_PREFIX
 from sheafmesh.model.state import ModelState
 from sheafmesh.model.trainer import Trainer
 from sheafmesh.storage.types import SampleBatch
@@ -48,7 +49,9 @@ def test_one_round_refits_the_heads_after_the_encoders_change():
     samples, test_samples = render_samples(config, 300), render_samples(config, 1000, seed=1)
     first, second = train_model(config, samples, 30), train_model(build_config(seed=1), samples, 30)
 
-    stale = ModelState(second.encoders, first.private)
+    # The stepped weights are encoders too, so a model with stale heads has the second one's.
+    stepped_weights = {key: array for key, array in second.private.items() if key.startswith(STEPPED_KEY_PREFIX)}
+    stale = ModelState(second.encoders, {**first.private, **stepped_weights})
     refitted = train_one_round(config, samples, second.encoders, first.private).model
 
     expected_points = score_model(config, second, test_samples).points

@@ -29,8 +29,43 @@ The 10 rounds of a blend, the 16 rows, the range of the interval and the evidenc
 - That a holder which serves the new encoder proves the rollout finished. It may have been promoted as a trial.
 - That an untrained log is a node's worst case. With kernel heads on its own local steps, a node with 2,000 radar samples scores 54.8 on
   a log that never trains and 57.3 on LOCAL, so the test of that switch turns the kernel off.
+- That LOCAL and the blend are independent. LOCAL beat the branch that had just won a fork, and ended the blend after one round.
+  It is now ignored during a blend.
+- That a fixed interval of 8 rounds is cheap. It took 10 to 12 ms per node and round in the district, where LOCAL never wins.
 - That one owner would take less code. It removed 91 lines from the log, but `node/` grew by about 580: paired comparison, the
   validation file, durable requests, readiness in rollouts and the migration are all new.
 
 ## Measurements
 
+All are simulated.
+
+**A rollout on ten real cameras** that meets a partition, a wipe and two restores, at eb3fb42:
+`python benchmarks/rollout_faults.py DATASET/scenario.toml --seed N`.
+
+| seed | top-1 before | worst change of the ready nodes' mean | of one node | refused rounds: wiped, restored during, restored late |
+| --- | --- | --- | --- | --- |
+| 201 | 59.8 | -0.6 | -2.5 | 20, 13, 3 |
+| 202 | 59.1 | -0.4 | -2.2 | 21, 13, 3 |
+| 203 | 60.1 | -1.1 | -3.2 | 20, 13, 3 |
+
+Only those three nodes switch. The other seven serve RETAINED to the end: consecutive frames leave them no independent row to
+compare on, so they need a validation file or `promote`. Switching on label evidence alone would also accept a worse architecture.
+
+**Cost.** In `district`, seed 1, the candidates take 0.1 ms per node and round until round 32, and then 5.5 of 78 ms. No node left SHARED
+in 96 rounds, so the time to target is unchanged.
+
+**Lost forks** at 6e35c24: `benchmarks/fork_cases.py --fault-rounds 100`, seeds 1 to 3. The worse group loses 1.7, 1.5 and 1.1 points in
+`apart_from_genesis`, and 3.1, 1.4 and 1.8 in `poor_majority`.
+
+**Small fleets** at 6e35c24: `python -m benchmarks.small_fleets --seeds 101 102 103`. Top-1 at round 60, alone and then in a ring of four.
+
+| samples | 256 features | images | position |
+| --- | --- | --- | --- |
+| 5 | 27.2, 25.6 | 34.4, 34.3 | 44.3, 43.8 |
+| 18 | 37.4, 38.5 | 69.4, 66.7 | 81.1, 80.1 |
+| 30 | 41.5, 43.4 | 77.4, 78.0 | 86.0, 85.3 |
+| 70 | 50.6, 58.6 | 88.4, 92.8 | 89.3, 89.3 |
+
+**The ray-traced city's worst tenth is missed.** On the tuning sites at 6e35c24, seeds 1 to 3, it is 4.1, 5.7 and 4.6 points below `local`,
+against a target of 1. Those nodes hold out 2 to 30 rows, on which the margin is at least 9 points and typically 20, so no choice between two models can find
+a loss of 5. Stacking on cross-fitted local encoders closed it in a lockstep prototype, but trains five more encoders per node, and was not built.

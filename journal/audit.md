@@ -147,11 +147,12 @@ Changes to tests and checkers since 8aaee8e, judged by reading unless a run is n
 | 2a0f38f, before both | `run`, seed 1 | All 32 pass. |
 | 0dff9d2 | `run`, seed 1, beside another audit on 8 cores | 27 pass; the failures are below. |
 | 0dff9d2 | `changes`, seed 1 | `availability`, `progress` and both regression checks **fail**; the largest drop is 2.3 points. |
+| 798ecdc | `run`, seed 2 | 30 pass, `full_disk_start` among them. Both regression checks **fail**: a node by 5.7 points, a group by 3.0. |
 
 - `full_disk_start`: no start on a full disk answered. The heads of a node with three sensors had grown to 532 kB, above the
   fixed reserve. The reserve now grows with the largest commit. Twice its size was too little for a second start, since the
   write-ahead log could not be emptied into the database; four times passes 30 starts.
-- Regression, open: single nodes drop by up to 3.8 points for a round or two, against 0.6 before the kernel heads.
+- Regression, open: single nodes drop by up to 5.7 points, against 0.6 before the kernel heads.
 - `availability`: a node that was restored during a rollout refused for 24.4 rounds, above its bound of 20. In `run`, two
   requests were refused just after a start's exempt round.
 - `progress`, open: a node that catches up while its samples are supplied again went 2.7 and 3.4 rounds without a commit.

@@ -91,3 +91,6 @@ failed at some commit, and none was kept. The last two rows ran after the kernel
 | no head on the stepped weights | 7 | 67.5 |
 | a slower average of the stepped weights | 8 | 68.5 |
 | that, and encoder steps that vanish after step 20 | 6, one by 8.9 points | 68.4 |
+
+At ea8de63, 29 of all 120 fleets fail without faults, three by over 5 points and one by 9.4 (seed 37). The poor nodes' mean is
+72.8, against 71.8 before. Of the 25 schedules of at most 160 rounds, 7 fail with their faults, by at most 4.9 points.

@@ -58,8 +58,7 @@ def test_one_round_refits_the_heads_after_the_encoders_change():
     refitted = train_one_round(config, samples, second.encoders, first.private).model
 
     expected_points = score_model(config, second, test_samples).points
-    assert score_model(config, remove_kernel_heads(stale), test_samples).points < expected_points - 20
-    assert score_model(config, stale, test_samples).points < expected_points - 2
+    assert score_model(config, stale, test_samples).points < expected_points - 20
     assert score_model(config, refitted, test_samples).points > expected_points - 2
 
 

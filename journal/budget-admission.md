@@ -76,7 +76,9 @@ at 1,600 bytes was not reached. The prototype's parents wait for each granted ch
 
 Apart from the last, no single row differs by more than the noise of five seeds. Advertisements stay because
 `heal-single-bridge`, with a cut of 25 rounds, heals in 13 and 20 rounds with them and in 19 and 23 without (seeds 1 and 2).
-That scenario is slower than at cba8f12, which took 11 on seed 1, and 14 against 21 with its own cut.
+A holder took the missing entries to be as small as the head, which had shrunk, and left its snapshot for a replay of 25 large
+entries. With their size taken from its own tip, seeds 1 to 3 heal in 13, 16 and 13 rounds. cba8f12 took 11 on seed 1.
+`large-model-partition` took 30, 34 and over 35 rounds on seed 1 in three versions, since larger entries make a longer replay.
 
 The protocol alone takes about a fifth more CPU time than at cba8f12.
 

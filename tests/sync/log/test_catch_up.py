@@ -1,6 +1,7 @@
 import dataclasses
 
 import pytest
+from msgspec.structs import replace
 
 from sheafmesh.sync.log import builder, store
 from sheafmesh.sync.log.blob import Blob
@@ -70,6 +71,14 @@ def test_holder_fetches_the_smaller_of_replay_and_snapshot(tip_index, first_inde
     keys = CatchUp(Chain(tuple(entries[: tip_index + 1])), create_store(entries[30])).follow_head(entries[30], 0)
     assert sorted(key for key in keys if key[0] is Kind.ENTRY) == [entry.key for entry in entries[first_index:30]]
     assert ((Kind.SNAPSHOT, entries[28].term_id, 28) in keys) == has_snapshot
+
+
+def test_small_head_does_not_make_a_replay_of_large_entries_look_cheap():
+    entries = create_entries(29, snapshot_indices=(28,))
+    fields = replace(entries[29].fields, index=30, parent=entries[29].hash, support=30, next_factor_bytes=100)
+    head = Entry.create(fields)
+    keys = CatchUp(Chain(tuple(entries[:11])), create_store(head)).follow_head(head, 0)
+    assert (Kind.SNAPSHOT, head.term_id, 28) in keys
 
 
 def test_chain_advances_from_a_snapshot_up_to_the_first_gap():

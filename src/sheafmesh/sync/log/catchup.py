@@ -102,8 +102,9 @@ class CatchUp:
             yield key, entry, oldest
 
     def _choose_plan(self, head: Entry) -> _Plan:
-        best, store = _Plan(inf, [], []), self._store
-        entry_bytes = estimate_message_bytes(head.fields.next_factor_bytes)
+        """Entries shrink during a catch-up, so the missing ones may be as large as the tip's."""
+        best, store, tip = _Plan(inf, [], []), self._store, self.chain.tip
+        entry_bytes = estimate_message_bytes(max(head.fields.next_factor_bytes, tip.fields.next_factor_bytes))
         keys: list[ObjectKey] = []
         entries: list[Entry | None] = []
         for key, entry, oldest in self._list_ancestors(head):
@@ -127,7 +128,6 @@ class CatchUp:
         if not keys:
             return best
         # The walk has reached an earlier term, of which nothing is known. At best it continues this node's chain.
-        tip = self.chain.tip
         fork_index = tip.index if tip.index < index else tip.fields.term_start_index - 1
         missing_bytes = entry_bytes * (len(keys) + max(0, index - 1 - fork_index))
         return min(best, _Plan(missing_bytes, keys, []), key=lambda plan: plan.missing_bytes)

@@ -242,6 +242,29 @@ kernel head's shapes change with its samples. It would also add 100 MB of depend
 | programs of 1, 2, 4, ... 256 rows | eight recordings for each model; now 1, 4 and 8 rows, in chunks |
 | the module answers during the first recording | both compete for the GIL, and 45 ms became 0.9 s at 500 requests/s |
 | PyTorch's convolution inside a program | 288 us for one image, against about 90 as a copy and a product |
+| reusing the module copies of the stepped encoders | about 4 of 20 ms for each model, and export failed |
+
+### Results
+
+A one-row request through HTTP costs 0.46 ms of CPU time, against 0.50 for 8aaee8e at the same time; cba8f12 cost 1.88
+times as much as that release. `prediction_latency.py --no-faults --client encoded --saturation-rates 5000 10000`,
+the three versions in rotating order on three 8-core machines, one figure from each:
+
+| p99, ms | 8aaee8e | cba8f12 | programs, with kernel heads |
+| --- | --- | --- | --- |
+| 500 requests/s | 3.3, 3.2, 3.9 | 8.9, 6.5, 9.6 | 3.9, 3.9, 5.0 |
+| 5,000 | 5.2, 5.4, 26 | 28, 20, 50 | 30, 24, 48 |
+| 10,000 | 56, 54, 79 | 73, 62, 73 | 72, 64, 131 |
+| answered a second, of 10,000 | 9,790, 9,810, 9,470 | 9,440, 9,680, 7,420 | 9,080, 9,030, 7,110 |
+| 5M at 500 and 1,500, one run | | 16, 21 | 19, 67 |
+
+**10,000 requests/s at 10 ms is missed**, on these machines by every version. A request takes 95 us of the HTTP
+thread: 22 in the kernel, about 25 in the program, and the rest in Python and uvloop. At 5,000 the tail is the job's
+1.7 s, when each read waits for the GIL, and the 20 to 30 ms in which that thread builds and checks a new model. What is
+left is to serve from a process of its own, or to read and answer a whole batch in native code.
+
+At 5M a saturated node is slower than with float16. That run also sent batches of any size through a program, which
+took twice the module's time at 256 rows; a batch of over 0.3 GFLOP now goes to the module.
 
 ## A machine with many nodes
 
@@ -265,7 +288,37 @@ and datagrams for as long as the run queue takes. The mean load was only 5.4 cor
 Half the leases lengthen the queue for training, which is the log's time. **Wrong guess:** that requests should have the
 lower priority. It costs latency at every load, and the log needs it only under overload.
 
-So overload has a signal of its own: a node that got no lease in time. It then runs a batch only every 100 ms, and the
-admission limit refuses the excess. At three times the load that cut the late rounds from 253 to 6 of 1,060.
+So overload has a signal of its own: a node that got no lease in time. It then runs a batch only every 50 ms, and the
+admission limit refuses the excess. At three times the load, with 100 ms, that cut the late rounds from 253 to 6 of 1,060.
 A timeout of 0.4 rounds fired in ordinary bursts with the kernel heads, and gave a p99 of 636 ms against 59 at 0.7,
 on two different machines. It is 0.6.
+
+Short scheduler slices and a niceness of 10 were tried twice each, and were within the noise of the host.
+
+### Six machines
+
+`sheafmesh cluster scenarios/city-1000-load.toml --seed 201 --hosts ...`, cut to 30 rounds, one run each. The references
+were not trained, so the rounds are those to a mean score of 82, and not to the target.
+
+| run | p99 of the machines' nodes at 9 requests/s, ms | p99 of their busy nodes | elections | rounds, real / simulated |
+| --- | --- | --- | --- | --- |
+| first jobs take no lease | 25 to 152 | 70 to 981 | 711 | 18 / 12 |
+| they have leases of their own; a machine is down in rounds 11 to 17 | 35 to 173 | 49 to 1,961 | 79 | 16 / 12 |
+| protocol 3 and 20 local steps; a machine is down in rounds 8 to 12 | 43 to 2,332 | 67 to 20,347 | 100 | 25 / 13 |
+| 10 steps after a long wait for a core; no power loss | 22 to 52 | 32 to 73 | 79 | 12 / 13 |
+
+The machines' figures leave out the first two rounds and all failures. By the report's rule, the last run's groups had
+45 to 59 ms, and the busy group 128: 0.7% of its requests failed, nearly all before round 2. That run also had a later
+head than the simulation, and a quieter host, so its gain is not that of the step limit alone. It was not repeated with a
+power loss.
+
+**The p99 of 50 ms is missed, for lack of CPU time.** Before protocol 3 a node at 9 requests/s took 340 ms a round: 105 for
+HTTP, 80 for the heads, 70 for the mesh loop, 62 for the steps, 18 for recordings and 5 for storage. With the busy nodes
+and the testbed that is 7 to 8 cores. Every wake-up finds cold caches, so a datagram takes 0.6 ms. Twenty steps then
+added a core, and protocol 3 half of one. Past saturation the leases time out, and delaying requests frees little, since
+a node at 9 requests/s has nothing to batch.
+
+`district` at `--speed 2` on one such machine took 0.23 core-seconds for each node and round and 40 MiB of PSS, where
+cba8f12 took 0.14 and 32. A profile before the 20 steps had 31% in the heads (13% in the kernel's fit), 26% in the
+steps, 26% in the mesh loop and 14% in HTTP. No function stands out. The steps are nearly all PyTorch's overhead, so
+recording them as a program is the largest gain left.

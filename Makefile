@@ -1,6 +1,6 @@
 PYTHON ?= python3
 # pytest's own `auto` counts the machine's cores, not the ones that this process may use.
-TEST_WORKER_COUNT = $(shell $(PYTHON) -c 'import os; print(min(8, len(os.sched_getaffinity(0))))')
+TEST_WORKER_COUNT = $(shell $(PYTHON) -c 'import os; print(min(24, len(os.sched_getaffinity(0))))')
 
 # PyPI's PyTorch brings gigabytes of CUDA. pip prefers the CPU build of the same version on this page.
 TORCH_CPU_LINKS = https://download.pytorch.org/whl/cpu/torch/
@@ -12,7 +12,7 @@ demo: .venv/installed
 	.venv/bin/sheafmesh demo
 
 test: .venv/installed
-	.venv/bin/pytest --numprocesses $(TEST_WORKER_COUNT)
+	.venv/bin/pytest --numprocesses $(TEST_WORKER_COUNT) --dist worksteal
 
 lint: .venv/installed
 	.venv/bin/ruff check .
@@ -26,7 +26,7 @@ test-lower-bounds:
 	sed -n 's/^    "\([a-z0-9-]*\)>=\([0-9.]*\)",$$/\1==\2/p' pyproject.toml | cat - constraints.txt > build/lower-bounds.txt
 	build/lower-bounds/bin/pip $(INSTALL_TORCH)
 	build/lower-bounds/bin/pip install --quiet --constraint build/lower-bounds.txt --editable '.[dev]'
-	build/lower-bounds/bin/pytest --numprocesses $(TEST_WORKER_COUNT)
+	build/lower-bounds/bin/pytest --numprocesses $(TEST_WORKER_COUNT) --dist worksteal
 
 .venv/installed: pyproject.toml constraints.txt
 	$(PYTHON) -m venv .venv

@@ -18,6 +18,7 @@ from sheafmesh.testbed.checkers.run import Run
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.scenario import parse_scenario
 from sheafmesh.testbed.simulator.runner import run_simulation
+from tests.model.support import remove_kernel_heads
 from tests.report.support import count_run_violations, create_event
 
 GROUP = {"node_count": 2, "sensor_sets": ["lidar+position"], "sample_count_range": [30, 30]}
@@ -69,7 +70,7 @@ def test_budget_fails_if_the_gate_charges_nothing(count_violations, wrap_method,
 
     wrap_method(Node, "finish_commit", send_much)
     assert "budget" not in count_violations(round_count=4)
-    monkeypatch.setattr(BudgetWindow, "charge_bytes", lambda window, byte_count: None)
+    monkeypatch.setattr(BudgetWindow, "charge_bytes", lambda window, *charge: None)
     assert count_violations(round_count=4).keys() == {"budget"}
 
 
@@ -222,9 +223,9 @@ def test_availability_fails_if_a_head_holds_a_nan(count_violations, wrap_method)
 def test_reconvergence_fails_if_a_link_that_was_down_never_carries_encoders_again(
     count_violations, wrap_method, tmp_path
 ):
-    def drop_across_areas(send, transport, peer_id, frame, priority, expiry_time, now, tag=None):
+    def drop_across_areas(send, transport, peer_id, frame, priority, expiry_time, now):
         if transport.link_table._identity.node_id[0] == peer_id[0] or expiry_time < PARTITION["round_range"][1]:
-            send(transport, peer_id, frame, priority, expiry_time, now, tag)
+            send(transport, peer_id, frame, priority, expiry_time, now)
 
     assert count_violations(PARTITION, round_count=30) == {}
     assert [heal.verdict for heal in evaluate_heals(Run([tmp_path]))] == ["passed"]
@@ -243,7 +244,9 @@ def test_regression_fails_if_a_restarted_node_serves_its_initial_encoders(count_
     def serve_initial_encoders(finish_commit, node, now):
         finish_commit(node, now)
         if node in restarted_nodes and node.served:
-            model = dataclasses.replace(node.served.model, encoders=get_initial_weights(node._config))
+            # A kernel head has stepped weights of its own, which would hide the initial encoders.
+            model = remove_kernel_heads(node.served.model)
+            model = dataclasses.replace(model, encoders=get_initial_weights(node._config))
             node.served = dataclasses.replace(node.served, model=model)
 
     power_cut = create_event("power_cut", 16, 16)

@@ -146,6 +146,7 @@ def test_long_deletion_keeps_its_connection_and_has_its_own_status(monkeypatch, 
 
     driver = Mock(read_store=read_store, edit_samples=AsyncMock(), run_on_node_loop=lambda coroutine: coroutine)
     driver.manifest.sample_count = 0
+    driver.erase_saved_sketches = AsyncMock()
 
     async def send_deletions():
         application = web.Application(middlewares=[RequestGuard(None, Mock()).build_middleware()])

@@ -24,7 +24,7 @@ cba8f12 on the same seed: 65.50, 67.11 and 64.61 on the tuning sites, and 63.27,
 | target | cba8f12 | measured | command | verdict, and the bottleneck |
 | --- | --- | --- | --- | --- |
 | `district` in 12 rounds | 20, scored every fifth round | 15, 13, 15 | `T scenarios/district.toml 30` | Missed. No gain on real processes (below). |
-| `city-1000` in 12 | 20, likewise | CITY1000 | `T scenarios/city-1000.toml 25` | Missed. Sums arrive late, so entries stay near 930 bytes ([admission](budget-admission.md)). |
+| `city-1000` in 12 | 20, likewise | 16 on seed 202 | `T scenarios/city-1000.toml 25` | Missed. Sums arrive late, so entries stay near 930 bytes ([admission](budget-admission.md)). |
 | 12,000 real processes in 20 | 30 at 8aaee8e | 55 | below | Missed, and slower than 8aaee8e. The deep mesh was not tuned. |
 | 5M at 100 nodes in 25 | 35 at 26 nodes | not run | | Unknown. |
 | Valley in 45 | 35, 90, never | 23, 85, 29, at 6bba69b | `simulate valley.toml` | Met on two seeds. |

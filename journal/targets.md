@@ -24,7 +24,7 @@ cba8f12 on the same seed: 65.50, 67.11 and 64.61 on the tuning sites, and 63.27,
 | target | cba8f12 | measured | command | verdict, and the bottleneck |
 | --- | --- | --- | --- | --- |
 | `district` in 12 rounds | 20, scored every fifth round | 15, 13, 15 | `T scenarios/district.toml 30` | Missed. No gain on real processes (below). |
-| `city-1000` in 12 | 20, likewise | 16 on seed 202 | `T scenarios/city-1000.toml 25` | Missed. Sums arrive late, so entries stay near 930 bytes ([admission](budget-admission.md)). |
+| `city-1000` in 12 | 20, likewise | 18 and 16; seed 203 did not finish | `T scenarios/city-1000.toml 25` | Missed. Sums arrive late, so entries stay near 930 bytes ([admission](budget-admission.md)). |
 | 12,000 real processes in 20 | 30 at 8aaee8e | 55 | below | Missed, and slower than 8aaee8e. The deep mesh was not tuned. |
 | 5M at 100 nodes in 25 | 35 at 26 nodes | not run | | Unknown. |
 | Valley in 45 | 35, 90, never | 23, 85, 29, at 6bba69b | `simulate valley.toml` | Met on two seeds. |
@@ -54,8 +54,10 @@ Two of the new commit's runs waited 56 and 101 s for the host's CPU.
 | `district`, p99 in ms | 13, 13, 15 | 32, 33, 22 |
 | `district`, final disagreement | 0.038, 0.021, 0.010 | 0.018, 0.068, 0.011 |
 
-The new `district` curve was flat for its last 7 to 9 rounds, which simulation does not show. A scorer that falls behind and reads later
-checkpoints would do that, and would also flatter the new commit's times. It was not checked. The `baseline` commit was not run.
+The new `district` curve was flat for its last 7 to 9 rounds, which simulation does not show. The scorer stopped reading checkpoints
+on time once 8 rounds awaited evaluation, which fits that length, and would flatter the new commit's later rounds. Its queue is now bounded by
+bytes; the comparison was not repeated. One run of 8f64502 at `--speed 2` on 8 cores, whose scorer kept up, had no flat end. It reached the
+target at round 17, with one `availability` violation. The `baseline` commit was not run.
 
 ### 12,000 processes
 
@@ -73,6 +75,7 @@ It had 1,393 elections, a p99 of 91 ms, and 169 `availability` violations. The f
 
 | target | measured | command | verdict |
 | --- | --- | --- | --- |
+| The 44 reproductions exit with 0 | all; two of them no longer reach their case, which tests cover | each script | Met. |
 | 1,000 fault seeds pass | 16 fail, at 0e7ef89: 17, 33, 219, 335, 458, 516, 574, 652, 703, 712, 765, 768, 778, 817, 834, 889 | `benchmarks/fault_seeds.py` | Missed. Seed 17 is a late election, and the others that were read are score drops. That check allows 2 + 100 / sqrt(labels) points. 10,000 were not run. |
 | 3 of 120 fault-free fleets break the 2-point limit | 29, worst 9.4, at ea8de63; 11 at cba8f12 | `benchmarks/long_faults.py --no-faults` | Missed, and worse since the kernel heads. Five variants failed ([long faults](long-faults.md)). |
 | 200 long schedules | 7 of the 25 shortest fail, worst 4.9 | `benchmarks/long_faults.py` | Mostly not run. |
@@ -90,5 +93,5 @@ drops a node from 39 to 4 for a moment as it switches from `local` to `shared`; 
 
 1. Weigh the kernel heads on held-out rows, or add a head on the readings alone. The fluctuation, the lone node's loss and most failing seeds point there.
 2. Record the gradient step as a program, or return `local_step_count_range` to (5, 10), which costs lidar about 1.3 points.
-3. Trace the late district's slowdown, and the flat end of the real `district` curve.
+3. Trace the late district's slowdown, and repeat the comparison on real processes.
 4. Tune the flood at 12,000 nodes, where the first 20 rounds go to elections and forks.

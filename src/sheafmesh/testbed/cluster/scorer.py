@@ -18,7 +18,9 @@ from sheafmesh.testbed.cluster.shard import Shard, Slice
 from sheafmesh.testbed.record.models import ModelObserver
 from sheafmesh.testbed.record.recorder import Recorder
 
+# Beyond both limits the scorer waits for the evaluations, and then reads later checkpoints than are due.
 MAX_PENDING_ROUNDS = 8
+MAX_PENDING_BYTES = 2**31
 # At 19, evaluations on a busy machine outlast the run by minutes.
 EVALUATION_NICENESS = 5
 LATE_SNAPSHOT_ROUNDS = 0.5
@@ -52,7 +54,9 @@ class Scorer:
                 pending.append(
                     executor.submit(self._observe_round, round_number, checkpoints, ready_ids, datagrams, is_late)
                 )
-                while pending and (pending[0].done() or len(pending) > MAX_PENDING_ROUNDS):
+                records = (value for item in checkpoints.values() if item for value in item.records.values())
+                max_pending_count = max(MAX_PENDING_ROUNDS, MAX_PENDING_BYTES // max(sum(map(len, records)), 1))
+                while pending and (pending[0].done() or len(pending) > max_pending_count):
                     pending.popleft().result()
         for evaluation in pending:
             evaluation.result()

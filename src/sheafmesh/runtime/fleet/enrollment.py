@@ -46,10 +46,14 @@ class Registry(msgspec.Struct, kw_only=True, forbid_unknown_fields=True, omit_de
     issued_keys: dict[str, str] = {}
     removed_ids: list[str] = []
 
+    def list_revoked_ids(self) -> set[str]:
+        """Return the nodes whose current key is revoked."""
+        revoked_keys = set(self.revoked_keys)
+        return {node_id for node_id, key in self.issued_keys.items() if key in revoked_keys}
+
     def list_retired_ids(self) -> set[str]:
         """Return the nodes that are revoked or have left the inventory."""
-        revoked_keys = set(self.revoked_keys)
-        return {*self.removed_ids, *(node_id for node_id, key in self.issued_keys.items() if key in revoked_keys)}
+        return self.list_revoked_ids() | set(self.removed_ids)
 
 
 @dataclass(frozen=True)
@@ -98,7 +102,7 @@ def enroll_nodes(
         if node_id not in inventory.nodes or node_id in revoked_ids:
             raise InputError(f"--reissue {node_id!r}: the node must be in the inventory, and not in --revoke")
     fleet = replace(fleet, revoked_keys=tuple(registry.revoked_keys))
-    excluded_ids = {i for i, key in registry.issued_keys.items() if key in fleet.revoked_keys and i not in reissued_ids}
+    excluded_ids = registry.list_revoked_ids() - set(reissued_ids)
     node_ids = [node_id for node_id in inventory.nodes if node_id not in excluded_ids]
     tables = [_build_node_table(directory / "nodes" / i, inventory, i, excluded_ids) for i in node_ids]
     if is_tls_enabled:

@@ -28,7 +28,7 @@ ENCODERS = {
     "position": EncoderDefinition(input_shape=(2,)),
 }
 BEAM_COUNT = 8
-NODE_COUNT = 4
+FLEET_SIZE = 4
 SCORED_ROUNDS = (15, 30, 60)
 TEST_SAMPLE_COUNT = 500
 
@@ -50,20 +50,20 @@ def draw_samples(sensor: str, row_count: int, seed: int, stream: int) -> SampleB
 
 def run_fleet(sensor: str, sample_count: int, seed: int, has_peers: bool) -> list[float]:
     """Return the nodes' mean top-1 accuracy, in percent, at each of `SCORED_ROUNDS`."""
-    authority, names = Authority(bytes(32)), [f"n{index}" for index in range(NODE_COUNT)]
+    authority, names = Authority(bytes(32)), [f"n{index}" for index in range(FLEET_SIZE)]
     fleet = FleetDefinition(
         name="small", authority_key=authority.public_key, epoch_unix_seconds=0, encoders={sensor: ENCODERS[sensor]}
     )
     configs = {}
     for index, name in enumerate(names):
-        peer_ids = (names[index - 1], names[(index + 1) % NODE_COUNT]) if has_peers else ()
+        peer_ids = (names[index - 1], names[(index + 1) % FLEET_SIZE]) if has_peers else ()
         peers = tuple(Peer(id=peer_id, address=f"{peer_id}.invalid:1") for peer_id in peer_ids)
         configs[name] = NodeConfig(
             id=name, fleet=fleet, sensors=(sensor,), tasks=("beam",), beam_count=BEAM_COUNT, peers=peers
         )
     mesh, test_samples = (
         VirtualMesh(configs, authority, seed),
-        draw_samples(sensor, TEST_SAMPLE_COUNT, seed, NODE_COUNT),
+        draw_samples(sensor, TEST_SAMPLE_COUNT, seed, FLEET_SIZE),
     )
     for index, name in enumerate(names):
         mesh.start_node(name, draw_samples(sensor, sample_count, seed, index))

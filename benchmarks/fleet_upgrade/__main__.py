@@ -27,12 +27,12 @@ from sheafmesh.runtime.client import SampleSelection
 from sheafmesh.testbed.scenes import INPUT_SHAPES, draw_sites
 
 COMMAND = [sys.executable, "-m", "sheafmesh"]
-NODE_COUNT = 20
+FLEET_SIZE = 20
 SENSOR_SETS = ("camera", "camera+position", "position", "camera")
 SAMPLE_COUNTS = (800, 30, 400, 100, 250)
 LINK_OFFSETS = (1, 5)
 MISLABELLED_INDEX, REVOKED_INDEX, BUS_INDEX = 0, 7, 13
-RADAR_INDICES = range(0, NODE_COUNT, 3)
+RADAR_INDICES = range(0, FLEET_SIZE, 3)
 MISLABELLED_ROW_COUNT = 300
 ARRIVAL_FRACTION = 0.005  # Of a node's first samples, in each round of a rollout.
 MAX_DROP_POINTS = 2.0
@@ -44,8 +44,8 @@ class Fleet:
 
     def __init__(self, old_command, directory, round_seconds, seed):
         self._old_command, self._directory, self._round_seconds = old_command, directory, round_seconds
-        ports, node_ids = find_free_ports(2 * NODE_COUNT + 1), [f"node-{index:02}" for index in range(NODE_COUNT)]
-        positions = np.random.default_rng(seed).uniform(size=(NODE_COUNT, 2))
+        ports, node_ids = find_free_ports(2 * FLEET_SIZE + 1), [f"node-{index:02}" for index in range(FLEET_SIZE)]
+        positions = np.random.default_rng(seed).uniform(size=(FLEET_SIZE, 2))
         sites = draw_sites(seed, "city", positions, yaw_noise_rad=0.03, codebook_count=1, node_ids=node_ids)
         self._spare_port = ports.pop()
         self.nodes = [
@@ -58,7 +58,7 @@ class Fleet:
                 sites[index],
                 np.random.default_rng([seed, index]),
             )
-            for index in range(NODE_COUNT)
+            for index in range(FLEET_SIZE)
         ]
         self._members = list(self.nodes)
         self._mislabelled_ids = []
@@ -165,7 +165,7 @@ class Fleet:
     def _enroll_nodes(self, command, *options):
         lines = ["id,address,http_address,sensors,tasks,neighbours,uplink_kbps"]
         for index, node in enumerate(self.nodes):
-            neighbor_ids = [self.nodes[(index + offset) % NODE_COUNT].id for offset in LINK_OFFSETS]
+            neighbor_ids = [self.nodes[(index + offset) % FLEET_SIZE].id for offset in LINK_OFFSETS]
             lists = ",".join(map("+".join, (node.sensors, TASKS, neighbor_ids)))
             lines.append(f"{node.id},127.0.0.1:{node.port},127.0.0.1:{node.http_port},{lists},20000")
         (self._directory / "inventory.csv").write_text("\n".join(lines))

@@ -72,8 +72,7 @@ def test_silent_nodes_do_not_exhaust_the_descriptors(tmp_path):
 
 
 def test_node_ignores_sighup_and_serves_a_renewed_certificate(tmp_path):
-    # The node binds seconds later, when another test may have taken that port on 127.0.0.1.
-    addresses, node_directory = [find_free_address().replace("127.0.0.1", "127.0.0.2")], tmp_path / "nodes/n0"
+    addresses, node_directory = [find_free_address()], tmp_path / "nodes/n0"
     enroll_addresses(tmp_path, addresses, "--tls")
     config = load_node_config(node_directory / "node.toml")
     old_client = create_client(config)

@@ -3,7 +3,7 @@
 import http.client
 import multiprocessing
 import socket
-from contextlib import closing
+from contextlib import ExitStack, closing, suppress
 
 import numpy as np
 from msgspec.structs import replace
@@ -13,10 +13,22 @@ from tests.support import AUTHORITY, CONFIG, create_samples, poll_until
 
 TIMEOUT_SECONDS = 90
 
+_port_reservations = ExitStack()
+
 
 def find_free_address():
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        return f"127.0.0.1:{probe.getsockname()[1]}"
+    """Return an address that no other test process gets, below the ephemeral ports that clients draw from.
+
+    An abstract Unix socket with the port's name reserves it until this process ends.
+    """
+    for port in range(20_000, 32_768):
+        with suppress(OSError), ExitStack() as sockets:
+            sockets.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0sheafmesh-test-port-{port}")
+            with socket.create_server(("127.0.0.1", port)), socket.socket(type=socket.SOCK_DGRAM) as udp_socket:
+                udp_socket.bind(("127.0.0.1", port))
+            _port_reservations.push(sockets.pop_all())
+            return f"127.0.0.1:{port}"
+    raise OSError("no port is free")
 
 
 def build_config(directory, **fields):

@@ -17,20 +17,24 @@ class ServerCertificate:
         """Raise `InputError` if the files are unusable."""
         self._config = config
         self._paths = [Path(config.tls.certificate_file), Path(config.tls.key_file)] if config.tls else []
-        self._change_times: list[int] = []
+        self._change_times = self._read_change_times()
         self._context = create_server_context(config)
 
     def get_context(self) -> ssl.SSLContext | None:
         """Return None without a `tls` table. While the files are unusable, as during a renewal, keep the last one."""
-        try:
-            if (change_times := [path.stat().st_ctime_ns for path in self._paths]) != self._change_times:
-                self._change_times = change_times
+        if (change_times := self._read_change_times()) != self._change_times:
+            self._change_times = change_times
+            try:
                 self._context = create_server_context(self._config)
-        except OSError:
-            self._change_times = []
-        except InputError as error:
-            _logger.error("node %s keeps its previous certificate: %s", self._config.id, error)
+            except InputError as error:
+                _logger.error("node %s keeps its previous certificate: %s", self._config.id, error)
         return self._context
+
+    def _read_change_times(self) -> list[int]:
+        try:
+            return [path.stat().st_ctime_ns for path in self._paths]
+        except OSError:
+            return []
 
 
 def create_server_context(config: NodeConfig) -> ssl.SSLContext | None:

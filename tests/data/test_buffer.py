@@ -9,7 +9,7 @@ from sheafmesh.data.duplicates import MAX_CONSTANT_REPEATS
 from sheafmesh.data.loading import load_training_samples
 from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.storage.ragged import get_lengths, pad_readings
-from sheafmesh.storage.types import SampleBatch
+from sheafmesh.storage.types import SampleBatch, SampleSelection
 from tests.data.support import build_batch, build_config
 from tests.support import BEAM_COUNT, CONFIG, create_samples
 
@@ -130,10 +130,12 @@ def test_replacement_drops_all_earlier_rows(row_count):
 
 
 def test_replacement_counts_the_deleted_and_relabelled_rows():
-    readings = np.arange(10).reshape(5, 2)
-    buffer, replacement = fill_buffer(build_config((2,)), readings), build_batch(readings[1:], is_replacement=True)
-    replacement.labels["beam"][0] = 1 / BEAM_COUNT
-    buffer.add_samples(replacement)
+    config, store = build_config((2,)), MemoryStore()
+    store.add_samples(list("abcde"), build_batch(np.arange(10).reshape(5, 2)))
+    store.delete_samples(SampleSelection(ids=["a"]))
+    store.relabel_samples(["b"], {"beam": np.full((1, BEAM_COUNT), 1 / BEAM_COUNT, np.float32)})
+    buffer = SampleBuffer(config)
+    buffer.add_samples(load_training_samples(config, store))
     assert buffer.withdrawn_row_count == 2
 
 

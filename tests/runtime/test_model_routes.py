@@ -13,6 +13,7 @@ from sheafmesh.runtime.client import NodeRequestError
 from sheafmesh.runtime.daemon.model_archive import ModelArchive, select_rounds
 from sheafmesh.runtime.evaluation import load_durable_model, load_validation_samples
 from sheafmesh.runtime.ingestion import open_node
+from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.reader import open_reader
 from sheafmesh.storage.types import SampleBatch, SampleSelection
 from tests.runtime.support import NodeProcess, build_config, wait_until
@@ -115,8 +116,9 @@ def test_pinned_model_does_not_serve_behind_another_adapter(node):
         node.client.pin_model(saved["round"])
 
 
-@pytest.mark.parametrize("is_running", [True, False], ids=["running", "stopped"])
-def test_deletion_erases_the_sketches_in_saved_models(node, is_running):
+@pytest.mark.parametrize("is_deletion", [True, False], ids=["deletion", "relabelling"])
+@pytest.mark.parametrize("state", ["running", "stopped", "killed_after_the_transaction"])
+def test_correction_erases_the_sketches_in_saved_models(node, state, is_deletion):
     (entry, *_) = wait_until(lambda: node.client.list_models()["models"])
     archive = ModelArchive(node.config)
 
@@ -125,10 +127,14 @@ def test_deletion_erases_the_sketches_in_saved_models(node, is_running):
 
     assert list_kernel_keys()
     selection = SampleSelection(ids=(node.client.list_samples(SampleSelection())[0]["id"],))
-    if not is_running:
+    labels = {"beam": np.ones_like(TEST_SAMPLES.labels["beam"][:1])}
+    if state != "running":
         node.kill_process()
-    with open_node(node.config) as target:
-        assert target.delete_samples(selection) == 1
+    with DiskStore(node.config) if state == "killed_after_the_transaction" else open_node(node.config) as target:
+        assert (target.delete_samples(selection) if is_deletion else target.relabel_samples(selection.ids, labels)) == 1
+    if state == "killed_after_the_transaction":
+        node.start_process()
+        node.wait_until_ready()
 
     assert not list_kernel_keys()
     assert archive.list_models()[0].unix_time == entry["unix_time"]

@@ -3,7 +3,8 @@ import io
 import json
 import time
 from contextlib import nullcontext
-from unittest.mock import AsyncMock, Mock
+from functools import partial
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -12,9 +13,11 @@ from aiohttp.test_utils import TestServer
 
 from sheafmesh.runtime import client as client_module
 from sheafmesh.runtime.client import NodeClient, NodeRequestError, SampleSelection
+from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.http import sample_routes
 from sheafmesh.runtime.http.middleware import RequestGuard
 from sheafmesh.storage.errors import StorageFullError
+from sheafmesh.storage.schema import Manifest
 from tests.data.support import build_config as build_sensor_config
 from tests.runtime.support import NodeProcess, build_config, wait_until
 
@@ -144,9 +147,9 @@ def test_long_deletion_keeps_its_connection_and_has_its_own_status(monkeypatch, 
         await asyncio.sleep(0.05)
         return read(store)
 
-    driver = Mock(read_store=read_store, edit_samples=AsyncMock(), run_on_node_loop=lambda coroutine: coroutine)
-    driver.manifest.sample_count = 0
-    driver.erase_saved_sketches = AsyncMock()
+    driver = Mock(read_store=read_store, run_on_node_loop=lambda coroutine: coroutine, _withdrawn_count=0)
+    driver.withdraw_samples = partial(NodeDriver.withdraw_samples, driver)
+    driver.manifest = Manifest("node")
 
     async def send_deletions():
         application = web.Application(middlewares=[RequestGuard(None, Mock()).build_middleware()])

@@ -7,9 +7,12 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from sheafmesh.storage import disk, sample_writer, schema
+from sheafmesh.runtime.ingestion import StoppedNode
+from sheafmesh.storage import sample_writer, schema
 from sheafmesh.storage.disk import DiskStore
+from sheafmesh.storage.errors import StorageError
 from sheafmesh.storage.ragged import build_ragged
+from sheafmesh.storage.reader import open_reader
 from sheafmesh.storage.sample_encoding import round_sample
 from sheafmesh.storage.sample_ids import derive_sample_ids
 from sheafmesh.storage.types import Commit, SampleBatch, SampleSelection
@@ -33,19 +36,50 @@ def count_readings_on_disk(directory, indices):
     return sum(READINGS[index][:2].tobytes() in content for index in indices)
 
 
-@pytest.mark.parametrize("is_large", [False, True])
-def test_no_file_holds_a_deleted_reading(config, tmp_path, monkeypatch, is_large):
-    if is_large:
-        monkeypatch.setattr(disk, "MAX_ONLINE_VACUUM_BYTES", 0)
+def test_no_file_holds_a_deleted_reading(config, tmp_path):
     with DiskStore(config) as store:
         store.write_commit(Commit(1, {}, ()))
         store.add_samples(SAMPLE_IDS.tolist(), BATCH)
         for indices in np.split(DELETED_INDICES, 24):
             store.delete_samples(SampleSelection(ids=SAMPLE_IDS[indices].tolist()))
-        assert count_readings_on_disk(tmp_path, DELETED_INDICES) <= (10 if is_large else 0)
+            assert count_readings_on_disk(tmp_path, indices) == 0
+        assert count_readings_on_disk(tmp_path, DELETED_INDICES) == 0
     with DiskStore(config) as store:
         assert count_readings_on_disk(tmp_path, DELETED_INDICES) == 0
-        assert len(store.load_sample_ids()) == 600
+        remaining = BATCH.select_rows(np.setdiff1d(np.arange(3000), DELETED_INDICES))
+        assert derive_sample_ids(store.load_samples()) == derive_sample_ids(remaining)
+
+
+def test_sqlite_alone_leaves_copies_which_a_start_erases(config, tmp_path):
+    with DiskStore(config) as store:
+        store.add_samples(SAMPLE_IDS.tolist(), BATCH)
+        for indices in np.split(DELETED_INDICES, 24):
+            store.begin_deletion(SampleSelection(ids=SAMPLE_IDS[indices].tolist()))
+    assert count_readings_on_disk(tmp_path, DELETED_INDICES) > 0
+    with DiskStore(config):
+        assert count_readings_on_disk(tmp_path, DELETED_INDICES) == 0
+
+
+def test_no_file_holds_a_replaced_label(config, tmp_path):
+    labels = np.random.default_rng(1).random(BATCH.labels["beam"].shape, np.float32)
+    with DiskStore(config) as store:
+        store.add_samples(SAMPLE_IDS.tolist(), SampleBatch(BATCH.inputs, {"beam": labels}))
+        StoppedNode(config, store).relabel_samples(SAMPLE_IDS.tolist(), BATCH.labels)
+        content = b"".join(path.read_bytes() for path in tmp_path.glob("node.sqlite*"))
+    assert not any(row[:4].tobytes() in content for row in labels)
+
+
+def test_deletion_is_not_acknowledged_while_a_reader_keeps_the_readings_in_the_log(config, tmp_path):
+    with DiskStore(config) as store:
+        store.add_samples(SAMPLE_IDS[:9].tolist(), BATCH.select_rows(slice(9)))
+        with (
+            open_reader(tmp_path) as reader,
+            reader.read_newest_samples(),
+            pytest.raises(StorageError, match="is reading"),
+        ):
+            store.delete_samples(SampleSelection())
+        assert store.delete_samples(SampleSelection()) == 0
+        assert count_readings_on_disk(tmp_path, range(9)) == 0
 
 
 def test_commits_run_during_a_deletion_and_a_start_finishes_it(config, monkeypatch):

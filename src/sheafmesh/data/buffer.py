@@ -2,7 +2,6 @@
 
 import hashlib
 import math
-from collections import Counter
 
 import numpy as np
 from numpy.typing import NDArray
@@ -43,7 +42,7 @@ class SampleBuffer:
 
     `samples` is oldest first, has an array for each sensor and task, and is replaced but never written to. Readings of
     variable length are ragged. `dropped_row_count` older samples came before it, so `dropped_row_count + index`
-    identifies a row permanently. `withdrawn_row_count` counts the rows that replacements have deleted or relabelled.
+    identifies a row permanently. `withdrawn_row_count` is the latest replacement's `withdrawn_count`.
     `row_digests` has a pseudo-random value for each row that depends only on readings, so a restart keeps it.
     """
 
@@ -71,8 +70,7 @@ class SampleBuffer:
         reading_digests = compute_row_digests(sketches.values())
         sample_digests = reading_digests ^ compute_row_digests(labels.values())
         if is_replacement:
-            withdrawn = Counter(self._sample_digests.values.tolist()) - Counter(sample_digests.tolist())
-            self.withdrawn_row_count += withdrawn.total()
+            self.withdrawn_row_count = batch.withdrawn_count
             self._drop_rows(len(self.samples))
         has_reading = np.any([~np.isnan(values[:, 0]) for values in sketches.values()], axis=0)
         rows = np.flatnonzero(has_reading & np.any(list(map(find_labelled_rows, labels.values())), axis=0))

@@ -64,7 +64,8 @@ def load_training_samples(config: NodeConfig, store: StoreReader) -> SampleBatch
     for sensor, shape in ragged_shapes.items():
         missing, arrays = np.empty((0, *shape[1:]), np.float16), [sample.inputs.get(sensor) for sample in samples]
         ragged_inputs[sensor] = build_ragged([array.decode_values() if array else missing for array in arrays])
-    return SampleBatch({**batch.inputs, **ragged_inputs}, batch.labels, is_replacement=True)
+    withdrawn_count = store.load_manifest().withdrawn_sample_count
+    return SampleBatch({**batch.inputs, **ragged_inputs}, batch.labels, True, withdrawn_count)
 
 
 class _Capacity:

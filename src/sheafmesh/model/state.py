@@ -61,7 +61,7 @@ class EncoderUpdate:
     `reliability`, at most 1, is low if the labels cannot be predicted on held-out rows, as when they are random.
     `sample_fingerprint` is equal on nodes that store the same samples, and 0 if it is unknown.
     `trained_fraction` of the samples are behind `delta`; see `TrainingSet.compute_trained_fraction`.
-    `withdrawn_count` samples have been deleted or relabelled since the process started.
+    `withdrawn_count` samples have been deleted or relabelled since the store was created.
     """
 
     delta: FloatArray

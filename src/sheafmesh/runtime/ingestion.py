@@ -50,15 +50,19 @@ class StoppedNode:
 
     def delete_samples(self, selection: SampleSelection) -> int:
         """Delete the selected samples, and return their number."""
-        from sheafmesh.runtime.daemon.model_archive import ModelArchive  # Imports PyTorch, unlike the other methods.
-
-        if deleted_count := self._store.delete_samples(selection):
-            ModelArchive(self._config).erase_sketches(self._store.manifest.round or 0)
-        return deleted_count
+        return self._finish_withdrawal(self._store.begin_deletion(selection))
 
     def relabel_samples(self, sample_ids: Sequence[str], labels: Mapping[str, FloatArray]) -> int:
         """Replace validated labels, and return the number of samples that changed."""
-        return self._store.relabel_samples(sample_ids, labels)
+        return self._finish_withdrawal(self._store.relabel_samples(sample_ids, labels))
+
+    def _finish_withdrawal(self, changed_count: int) -> int:
+        from sheafmesh.runtime.daemon.model_archive import ModelArchive  # Imports PyTorch, unlike `add_samples`.
+
+        while self._store.continue_deletion():
+            pass
+        ModelArchive(self._config).erase_sketches(self._store.manifest.withdrawn_sample_count)
+        return changed_count
 
 
 @contextmanager

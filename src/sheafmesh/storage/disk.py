@@ -8,7 +8,7 @@ Only opening the database and the first commit may use the reserved space (`rese
 returns the write-ahead log's space to the reserve, so a start costs only the growth of the database.
 
 SQLite overwrites deleted rows with zeros, but keeps copies in the write-ahead log until that is emptied, and now and
-then in the unused middle of a page that a row has left. Only VACUUM removes those (journal/sample-deletion.md).
+then in the unused middle of a page that a row has left (`scrubbing.py`). A deletion ends only once both are erased.
 """
 
 import logging
@@ -22,11 +22,12 @@ from pathlib import Path
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.storage import schema
-from sheafmesh.storage.errors import CorruptStorageError, DirectoryLockedError, StorageError, StorageFullError
+from sheafmesh.storage.errors import CorruptStorageError, DirectoryLockedError, StorageError
 from sheafmesh.storage.files import lock_directory, sync_path
 from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.storage.reader import connect_database, read_format_version
 from sheafmesh.storage.reserve import Reserve
+from sheafmesh.storage.scrubbing import scrub_table
 from sheafmesh.storage.store import Store
 from sheafmesh.storage.types import Commit
 
@@ -35,8 +36,6 @@ logger = logging.getLogger(__name__)
 WATERMARK_FILENAME = "node.watermark"
 WAL_CHECKPOINT_PAGES = 512
 WAL_SIZE_LIMIT_BYTES = 2 * 2**20
-# VACUUM rewrites the whole file. A larger one would delay commits, and waits until the store is opened again.
-MAX_ONLINE_VACUUM_BYTES = 64 * 2**20
 # The count and its negation: a torn write fails the comparison and is ignored.
 _WATERMARK = struct.Struct("<qq")
 
@@ -59,9 +58,8 @@ class DiskStore(Store):
                 self._check_manifest(f"{config.id} of fleet {config.fleet.authority_key}", watermark)
                 if self._format_version < schema.FORMAT_VERSION:
                     self._migrate_tables(self._format_version, (*config.sensors, *config.tasks))
-            with suppress(StorageFullError):
-                while self.continue_deletion():
-                    pass
+                    self.manifest = self.load_manifest()
+            self._resume_deletion()
             self._cleanup = cleanup.pop_all()
 
     def write_commit(self, commit: Commit) -> None:
@@ -76,11 +74,15 @@ class DiskStore(Store):
         self._reserve.cover_commit(sum(len(value) for value in commit.records.values() if value))
 
     def continue_deletion(self) -> bool:
-        """Also erase the copies of the deleted samples, once none remains."""
+        """Also erase the copies of deleted samples and of replaced labels, once no sample remains to be deleted."""
         if super().continue_deletion():
             return True
-        if self.load_manifest().needs_vacuum:
-            self._erase_deleted_content()
+        if self.manifest.erased_sample_count < self.manifest.withdrawn_sample_count:
+            with schema.translate_errors(self._location):
+                self._empty_log()
+                scrub_table(self._connection, self._descriptor, "samples")
+            with self._begin_write() as manifest:
+                manifest.erased_sample_count = manifest.withdrawn_sample_count
         return False
 
     def close(self) -> None:
@@ -101,30 +103,36 @@ class DiskStore(Store):
                 _create_database(path)
             if not has_log and path.stat().st_size % schema.PAGE_BYTES:
                 raise CorruptStorageError("the file ends inside a page")
+            # Closing any descriptor of the file releases the process's locks on it, so this one outlives SQLite's.
+            self._descriptor = os.open(path, os.O_RDWR)
+            cleanup.callback(os.close, self._descriptor)
             super().__init__(connect_database(f"{path.as_uri()}?mode=rw"), str(path))
             cleanup.callback(self._reserve.allocate_space)  # Closing deletes the log and its index.
             cleanup.callback(self._connection.close)
             self._configure_database()
         return watermark
 
-    def _erase_deleted_content(self) -> None:
-        """Rewrite the file, unless that would delay a running node, and empty the write-ahead log."""
-        execute = self._connection.execute
+    def _resume_deletion(self) -> None:
+        """Finish an interrupted deletion, and erase those of earlier releases. A failure does not prevent a start."""
         try:
-            with schema.translate_errors(self._location):
-                can_vacuum = not self._has_committed or self.manifest.sample_bytes <= MAX_ONLINE_VACUUM_BYTES
-                try:
-                    if can_vacuum:
-                        execute("VACUUM")
-                finally:
-                    is_log_in_use = execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()[0]
-            if can_vacuum and not is_log_in_use:
+            while self.continue_deletion():
+                pass
+            if self.manifest.needs_vacuum:
+                with schema.translate_errors(self._location):
+                    try:
+                        self._connection.execute("VACUUM")
+                    finally:
+                        self._empty_log()
                 with self._begin_write() as manifest:
                     manifest.needs_vacuum = False
         except CorruptStorageError:
             raise
         except StorageError as error:
             logger.warning("copies of deleted samples may remain on the disk until the next start: %s", error)
+
+    def _empty_log(self) -> None:
+        if self._connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()[0]:
+            raise StorageError(f"{self._location}: another process is reading the write-ahead log")
 
     def _reclaim_log_space(self) -> None:
         """Empty the write-ahead log if the reserve needs its space, and the database has room for its pages."""

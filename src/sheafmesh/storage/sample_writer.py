@@ -90,7 +90,6 @@ class SampleWriter:
         final_bytes = self._manifest.sample_bytes - DELETION_STEP_BYTES
         for (rowid,) in self._execute(query, (DELETION_STEP_ROW_COUNT,)).fetchall():
             self._remove_sample(rowid, is_evicted=False)
-            self._manifest.needs_vacuum = True
             if self._manifest.sample_bytes < final_bytes:
                 break
 
@@ -105,6 +104,7 @@ class SampleWriter:
             return False
         self._replace_sample(sample_id, old_value, sample._replace(labels=new_labels))
         self._add_tombstone(sample_id, old_value, is_rounded, None)
+        self._manifest.withdrawn_sample_count += 1
         return True
 
     def enforce_limit(self, settings: StorageSettings, added_count: int) -> int:
@@ -140,6 +140,7 @@ class SampleWriter:
         manifest.sample_count -= 1
         manifest.sample_bytes -= len(value)
         manifest.evicted_sample_count += is_evicted
+        manifest.withdrawn_sample_count += is_deleted
         eviction_index = None if is_deleted else manifest.evicted_sample_count
         self._add_tombstone(sample_id, value, manifest.has_rounded_ids and not arrival_time, eviction_index)
 

@@ -57,7 +57,9 @@ class Manifest(msgspec.Struct):
     peer_override: bytes | None = None
     has_rounded_ids: bool = False  # Version 1 stored samples here, and derived ids from their float32 values.
     sample_layouts: list[SampleLayout] = []
-    needs_vacuum: bool = False  # Unused parts of the file may hold deleted content.
+    needs_vacuum: bool = False  # An earlier release has removed samples without `secure_delete`.
+    withdrawn_sample_count: int = 0  # Of all deletions and relabellings so far. All reactions to them follow from it.
+    erased_sample_count: int = 0  # Of the withdrawn samples, those of which the database's files hold no old copy.
 
 
 def compute_checksum(key: str, value: bytes) -> int:

@@ -148,9 +148,10 @@ class Store(StoreReader):
                 for statement in schema.MIGRATIONS[version]:
                     self._connection.execute(statement)
             manifest.has_rounded_ids |= format_version == 1 and manifest.sample_count > 0
-            manifest.needs_vacuum = self._connection.execute("SELECT 1 FROM tombstones LIMIT 1").fetchone() is not None
+            has_tombstones = self._connection.execute("SELECT 1 FROM tombstones LIMIT 1").fetchone() is not None
+            manifest.needs_vacuum = has_tombstones or manifest.evicted_sample_count > 0
             # Removed samples no longer show their layout, which is most likely the configured one.
-            name_sets = {frozenset(configured_names)} if manifest.needs_vacuum else set()
+            name_sets = {frozenset(configured_names)} if has_tombstones else set()
             for row in self._connection.execute("SELECT id, checksum, value FROM samples"):
                 inputs, labels = decode_sample(schema.verify_row("samples", *row))
                 name_sets.add(frozenset(inputs | labels))

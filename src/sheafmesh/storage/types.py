@@ -17,12 +17,14 @@ class SampleBatch:
     """Labelled samples. Every array has one row per sample, and NaN marks what is missing.
 
     `inputs[sensor]` is (rows, *input_shape). `labels[task]` has the task's stored form. A batch with `is_replacement`
-    holds all of a node's samples, and takes the place of those that it was given before.
+    holds all of a node's samples, and takes the place of those that it was given before. Its
+    `withdrawn_count` is the store's `withdrawn_sample_count`.
     """
 
     inputs: Mapping[str, Readings]
     labels: Mapping[str, FloatArray]
     is_replacement: bool = False
+    withdrawn_count: int = 0
 
     def __len__(self) -> int:
         return max((len(array) for array in self.inputs.values()), default=0)

@@ -25,6 +25,7 @@ from sheafmesh.node.checkpoint import SELECTION_RECORD
 from sheafmesh.node.core import Node
 from sheafmesh.node.learner import JobResult
 from sheafmesh.node.limits import verify_budget
+from sheafmesh.node.status import ServedModel
 from sheafmesh.runtime.daemon.core_lease import lease_core
 from sheafmesh.runtime.daemon.model_archive import ModelArchive
 from sheafmesh.runtime.daemon.udp import DatagramSocket
@@ -83,8 +84,12 @@ class NodeDriver:
             raise InputError(f"node {config.id}: {error}") from error
         read_revocations(config, lambda items: self.node.revocations.add_revocations(items, time.monotonic()))
         self._stored_revocation_count = self._submitted_revocation_count = 0  # Either copy may lack some.
-        if store.manifest.sample_count:
-            self.node.add_samples(samples, store.manifest.sample_count)
+        self._withdrawn_count = self._fitted_withdrawn_count = samples.withdrawn_count
+        self.node.add_samples(samples, store.manifest.sample_count)
+        try:
+            self._archive.erase_sketches(samples.withdrawn_count)
+        except StorageError as error:
+            logger.warning("saved models may hold sketches of withdrawn samples until the next start: %s", error)
 
     @property
     def manifest(self) -> Manifest:
@@ -128,22 +133,26 @@ class NodeDriver:
 
         result, batch, sample_count = await self.run_on_storage_thread(write_and_count)
         if len(batch) or batch.is_replacement:
+            self._withdrawn_count = max(self._withdrawn_count, batch.withdrawn_count)
             self._call_or_fail(lambda: self.node.add_samples(batch, sample_count))
             self._call_or_fail(self._drain_node)
         return result
 
-    async def edit_samples(self, edit: Callable[[Store], int]) -> int:
-        """Call `edit`, which returns the number of samples that it changed, and replace the trainer's samples."""
-
-        def edit_and_reload(store: Store) -> tuple[int, SampleBatch]:
-            count = edit(store)
-            return count, load_training_samples(self.config, store) if count else SampleBatch({}, {})
-
-        return await self.add_samples(edit_and_reload)
-
-    async def erase_saved_sketches(self) -> None:
-        """Make the saved models follow a deletion of samples."""
-        await self.run_on_storage_thread(self._archive.erase_sketches, self.manifest.round or 0)
+    async def withdraw_samples(self, begin: Callable[[Store], int]) -> int:
+        """Call `begin`, which deletes or relabels samples and returns their number. Erase all old copies of them."""
+        changed_count = await self.read_store(begin)
+        try:
+            try:
+                # Each step queues behind the commits that are waiting for the storage thread.
+                while await self.read_store(lambda store: store.continue_deletion()):
+                    pass
+            finally:
+                if self._withdrawn_count < self.manifest.withdrawn_sample_count:
+                    await self.add_samples(lambda store: (None, load_training_samples(self.config, store)))
+            await self.read_store(lambda _: self._archive.erase_sketches(self.manifest.withdrawn_sample_count))
+        except StorageError as error:
+            raise type(error)(f"{error}; the next deletion, relabelling or start completes the erasure") from error
+        return changed_count
 
     async def read_store(self, read: Callable[[Store], ResultT]) -> ResultT:
         """Call `read` on the storage thread."""
@@ -276,6 +285,7 @@ class NodeDriver:
             for data, address in datagrams:
                 self.udp_socket.send_datagram(data, address)
         if is_running and (job := self.node.take_job(time.monotonic())) is not None:
+            self._fitted_withdrawn_count = self._withdrawn_count
             self._job_task = self._start_task(self._run_job(job))
         if (commit := self.node.take_commit(time.monotonic())) is not None:
             self._start_task(self._write_commit(commit))
@@ -307,7 +317,7 @@ class NodeDriver:
             return job()
 
     async def _write_commit(self, commit: Commit) -> None:
-        reason = None
+        reason, withdrawn_count = None, self._fitted_withdrawn_count
         try:
             await self.run_on_storage_thread(self._store.write_commit, commit)
         except StorageError as error:
@@ -319,12 +329,19 @@ class NodeDriver:
             self._request_outcome.set_result(reason)
             self._request_outcome = None
         self._drain_node()
-        await self._archive_model()
+        if reason is None:
+            await self._archive_model(withdrawn_count)
 
-    async def _archive_model(self) -> None:
+    async def _archive_model(self, withdrawn_count: int) -> None:
+        """Save the served model if it is due, and no sample has been withdrawn since its job started."""
         served = self.node.served
+
+        def add_model(served: ServedModel) -> None:
+            if withdrawn_count == self.manifest.withdrawn_sample_count:
+                self._archive.add_model(served)
+
         if served and served.pinned_round is None and served.round >= self._archive.next_round:
             try:
-                await self.run_on_storage_thread(self._archive.add_model, served)
+                await self.run_on_storage_thread(add_model, served)
             except (StorageError, OSError) as error:
                 logger.warning("node %s could not save the model of round %d: %s", self.config.id, served.round, error)

@@ -15,6 +15,8 @@ from sheafmesh.storage.files import replace_file, sync_path
 
 # Earlier releases kept a pin in this file. Their checkpoint had the pin only from the next commit on.
 LEGACY_PIN_FILENAME = "pinned.model"
+# Holds the store's `withdrawn_sample_count` at the latest complete erasure of sketches.
+_ERASURE_FILENAME = "models.erased"
 _CHECKSUM_BYTES = 4
 
 
@@ -59,10 +61,15 @@ class ModelArchive:
             self._get_path(round_number).unlink()
         (self._directory / LEGACY_PIN_FILENAME).unlink(missing_ok=True)  # A commit has replaced it by now.
 
-    def erase_sketches(self, durable_round: int) -> None:
-        """Remove the saved models' sketches of readings after a deletion. Raise `StorageError` if the disk fails."""
-        # The job that is running may have started before the deletion.
-        self.next_round = max(self.next_round, durable_round + LIMITS.interval_rounds)
+    def erase_sketches(self, withdrawn_count: int) -> None:
+        """Remove the kernel heads, which hold sketches of readings and their labels, unless that has been done since
+        the store's `withdrawn_sample_count` became `withdrawn_count`. Raise `StorageError` if the disk fails.
+        """
+        marker_path, marker = self._directory / _ERASURE_FILENAME, str(withdrawn_count).encode()
+        if marker == (_read_file(marker_path) if marker_path.exists() else b"0"):
+            return
+        for path in self._directory.glob("round-*.new"):  # A crash has interrupted `add_model`.
+            path.unlink()
         for path in map(self._get_path, self._list_rounds()):
             if (record := _read_file(path)) is None:
                 path.unlink()
@@ -70,6 +77,7 @@ class ModelArchive:
                 status = path.stat()
                 self._write_file(path, erased)
                 os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+        self._write_file(marker_path, marker)
 
     def list_models(self) -> list[ArchiveEntry]:
         """Return the saved models, oldest first. A damaged file is left out."""

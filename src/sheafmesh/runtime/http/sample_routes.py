@@ -14,7 +14,6 @@ from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.http.middleware import build_json_response, read_body
 from sheafmesh.runtime.http.tensors import parse_json
 from sheafmesh.runtime.samples import batches
-from sheafmesh.storage.errors import StorageError
 from sheafmesh.storage.store import Store
 from sheafmesh.storage.types import SampleSelection
 
@@ -82,23 +81,13 @@ class SampleRoutes:
         selection = query.build_selection()
         if query.all != (selection == SampleSelection()):
             raise InputError("expected either all=true, or at least one of id, since and until")
-        async with self._get_write_slot():
-            deletion = asyncio.ensure_future(self._driver.run_on_node_loop(self._run_deletion(selection)))
-            while not (await asyncio.wait([deletion], timeout=KEEP_ALIVE_SECONDS))[0]:
-                if request.version >= HttpVersion11 and request.transport and not request.transport.is_closing():
-                    # Python's `http.client` skips only this interim status, and takes 102 as final.
-                    request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
-            return build_json_response(deletion.result())
+        return await self._withdraw_samples(request, "deleted_count", lambda store: store.begin_deletion(selection))
 
     async def relabel_samples(self, request: web.Request) -> web.Response:
         body = await read_body(request)
-
-        def relabel(store: Store) -> int:
-            return store.relabel_samples(*batches.decode_labels(self._config, body))
-
-        async with self._get_write_slot():
-            count = await self._driver.run_on_node_loop(self._driver.edit_samples(relabel))
-        return build_json_response({"changed_count": count, "sample_count": self._driver.manifest.sample_count})
+        return await self._withdraw_samples(
+            request, "changed_count", lambda store: store.relabel_samples(*batches.decode_labels(self._config, body))
+        )
 
     async def list_samples(self, request: web.Request) -> web.Response:
         query = await _read_query(request, _PageQuery)
@@ -112,19 +101,15 @@ class SampleRoutes:
         body = await self._read_store(lambda store: batches.encode_samples(*store.export_samples(*page)))
         return web.Response(body=body, content_type="application/octet-stream")
 
-    async def _run_deletion(self, selection: SampleSelection) -> dict[str, int]:
-        """Each step queues behind the commits that are waiting for the storage thread."""
-        deleted_count = await self._driver.read_store(lambda store: store.begin_deletion(selection))
-        try:
-            while await self._driver.read_store(lambda store: store.continue_deletion()):
-                pass
-        except StorageError as error:
-            raise type(error)(f"{error}; the next deletion or start deletes the remaining samples") from error
-        finally:
-            await self._driver.edit_samples(lambda _: deleted_count)
-            if deleted_count:
-                await self._driver.erase_saved_sketches()
-        return {"deleted_count": deleted_count, "sample_count": self._driver.manifest.sample_count}
+    async def _withdraw_samples(self, request: web.Request, key: str, begin: Callable[[Store], int]) -> web.Response:
+        """Answer with the result of `begin` under `key`, once the old content is erased."""
+        async with self._get_write_slot():
+            task = asyncio.ensure_future(self._driver.run_on_node_loop(self._driver.withdraw_samples(begin)))
+            while not (await asyncio.wait([task], timeout=KEEP_ALIVE_SECONDS))[0]:
+                if request.version >= HttpVersion11 and request.transport and not request.transport.is_closing():
+                    # Python's `http.client` skips only this interim status, and takes 102 as final.
+                    request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+            return build_json_response({key: task.result(), "sample_count": self._driver.manifest.sample_count})
 
     async def _read_store(self, read: Callable[[Store], ResultT]) -> ResultT:
         async with self._get_write_slot():

@@ -121,8 +121,7 @@ class Host:
         self.node = Node(config, identity, checkpoint, self._rng.randbytes(8), self._read_clock(), unix_time)
         self.node.revocations.add_revocations(self._revocations, self._now)
         self._environment.observer.observe_process_event(self, time, "start")
-        if len(stored_samples := self.store.load_samples()):
-            self.node.add_samples(stored_samples)
+        self.node.add_samples(load_training_samples(config, self.store), self.store.load_manifest().sample_count)
         self._run_step(self._ingest_samples)
 
     def kill_process(self, loses_unsynced_writes: bool = False, is_provoked: bool = True) -> None:

@@ -29,6 +29,6 @@ above has 54.9 against 100.6. Evidence no longer decides about the anchor: `cove
 
 ## Limits
 
-- A relabelling is missed if the process dies before the next commit. A deletion is not, since the record has the label count.
+- Every deleted or relabelled sample counts, up to the label count, even if it had left the buffer ([sample-deletion.md](sample-deletion.md)).
 - The sum of a holder that has left for good hides later withdrawals of up to that weight.
 - Holders with spent privacy budgets cannot teach the corrected encoder again.

@@ -52,6 +52,15 @@ def test_program_equals_the_module_for_any_row_count_and_for_later_models(task, 
             assert not repeat_prediction(predictor, executor, model, task, rows)
 
 
+def test_program_for_incomplete_readings_masks_any_row_whichever_was_missing_at_its_recording(executor):
+    config = build_config(("radar", "position"))
+    model, inputs = train_model(config, render_samples(config, 60), 1), render_samples(config, 12, seed=1).inputs
+    inputs["radar"][-1] = 1e13
+    predictor = Predictor(config, executor)
+
+    assert not repeat_prediction(predictor, executor, model, "beam", inputs)
+
+
 def scale_model(model, factor):
     encoders, private = (
         {name: array * factor for name, array in part.items()} for part in (model.encoders, model.private)

@@ -94,7 +94,8 @@ class ProgramCache:
         if model is not self._model:
             self._model, self._previous_families, self._families = model, self._families, {}
             self._previous_call_counts, self._call_counts = self._call_counts, Counter()
-        key = (task, are_readings_complete(inputs), *[(name, x.shape[1:], x.dtype) for name, x in inputs.items()])
+        is_complete = are_readings_complete(inputs)
+        key = (task, is_complete, *[(name, x.shape[1:], x.dtype) for name, x in inputs.items()])
         if len(row_counts := set(map(len, inputs.values()))) != 1 or not (row_count := row_counts.pop()):
             return run_module()
         if row_count > _ROW_COUNTS[-1] and row_count * self._get_row_cost(inputs).flops > _MAX_CHUNKED_FLOPS:
@@ -119,7 +120,8 @@ class ProgramCache:
         is_due = is_frequent and family is not None and capacity not in family.futures
         if family and is_due and self._get_row_cost(inputs).activation_bytes * capacity <= _MAX_ACTIVATION_BYTES:
             rows = {name: item[[0] * capacity] for name, item in inputs.items()}
-            family.futures[capacity] = self._executor.submit(self._record_program, model, task, rows, family.store)
+            arguments = (model, task, rows, is_complete, family.store)
+            family.futures[capacity] = self._executor.submit(self._record_program, *arguments)
         return values
 
     def _create_family(
@@ -137,9 +139,11 @@ class ProgramCache:
             self._families[key] = _Family(structure, WeightStore(tensors))
         return self._families.get(key)
 
-    def _record_program(self, model: ModelState, task: str, inputs: Inputs, store: WeightStore) -> Program | None:
+    def _record_program(
+        self, model: ModelState, task: str, inputs: Inputs, is_complete: bool, store: WeightStore
+    ) -> Program | None:
         """Record on random values, so that the check also shows whether the program reads its inputs."""
-        is_complete, generator = are_readings_complete(inputs), np.random.default_rng(0)
+        generator = np.random.default_rng(0)
         examples = {name: (2 * generator.random(item.shape)).astype(item.dtype) for name, item in inputs.items()}
         try:
             module = self._load_module(model, inputs, (task,))

@@ -5,5 +5,3 @@ and they make floating-point sums depend on the thread count.
 """
 
 SINGLE_THREAD_ENVIRONMENT = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
-# For a node's threads that answer no request: when cores are short, they get a third of the HTTP thread's share.
-BACKGROUND_NICENESS = 5

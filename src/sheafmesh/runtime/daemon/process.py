@@ -23,13 +23,14 @@ from sheafmesh.runtime.http.server import serve_http
 from sheafmesh.runtime.keys import load_identity, load_node_token
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import StorageError
-from sheafmesh.threads import BACKGROUND_NICENESS
 
 logger = logging.getLogger(__name__)
 
 # Bounds each wait of a prediction for pure Python code on the training thread. The default encoders at 0.1M parameters
 # gain nothing from it (journal/serving.md).
 GIL_SWITCH_INTERVAL_SECONDS = 0.0002
+# For the threads that no request waits for: when cores are short, they get a third of the HTTP thread's share.
+BACKGROUND_NICENESS = 5
 EXIT_TIMEOUT_SECONDS = 1.0
 
 

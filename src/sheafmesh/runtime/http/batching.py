@@ -6,7 +6,6 @@ wait for each other, which bounds the passes per second, and those that exceed t
 """
 
 import asyncio
-import os
 import time
 from collections.abc import Callable, Hashable
 from concurrent.futures import ThreadPoolExecutor
@@ -22,7 +21,6 @@ from sheafmesh.runtime.errors import OverloadError
 from sheafmesh.runtime.http.admission import AdmissionLimit
 from sheafmesh.runtime.http.tensors import InferenceRequest
 from sheafmesh.storage.types import FloatArray
-from sheafmesh.threads import BACKGROUND_NICENESS
 
 MAX_PENDING_LARGE_REQUESTS = 16
 # A request with more rows or more work runs on its own thread, so that it does not delay small requests.
@@ -47,7 +45,7 @@ class PredictionBatcher:
         self._is_short_of_cpu = is_short_of_cpu
         self._loop = asyncio.get_running_loop()
         self._predictor = Predictor(config)
-        self._inline_predictor = Predictor(config, ThreadPoolExecutor(1, "recording", os.nice, (BACKGROUND_NICENESS,)))
+        self._inline_predictor = Predictor(config, ThreadPoolExecutor(1, "recording"))
         self._admission = AdmissionLimit(time.monotonic(), time.thread_time())
         self._pending: list[_PendingRequest] = []
         self._first_refusal_cpu_time: float | None = None

@@ -127,3 +127,10 @@ times the least possible time. The slowest group holds 90% of its gap by round 1
 At the same commit, seeds 101 to 103, `valley` reaches the target at rounds 85, 85 and 35 (first release: 75, 80, 30), and each run has
 a violation. Seed 101 agreed after 24 rounds and was at 0.098 at its bound of 33. Seed 103 healed in 59 against a bound of 57. On seed
 102 the town lost 2.9 points at round 30. `late-district` takes 39, 29 and 24 rounds from the join (first release: 40, 40, 35).
+
+## A side that cannot send
+
+In fault seeds 17 and 889 a holder behind a one-way cut elected itself after the bound. Its standing request brought 8 more entries,
+each of which restarted a timeout of up to 11 rounds. An announcement now carries the greatest age of a standing request on its path,
+and the timeout and the head's expiry count from then, also below a relay. Ending the pushes as soon as the link is silent would have
+needed no field, but pushes exist for such links. Seed 17 fails at 0e7ef89 and passes there with only this change.

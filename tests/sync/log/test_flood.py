@@ -69,7 +69,7 @@ def test_entry_is_not_sent_to_a_subtree_without_a_holder(sent_messages):
     run_round(simulation, 12)
     sent_messages.clear()
     run_round(simulation, 15)
-    log_id = get_relay(simulation, 0).flood.create_announcement().modality
+    log_id = get_relay(simulation, 0).flood.create_announcement("").modality
     receivers = list_entry_receivers([item for item in sent_messages if item[1].modality == log_id])
     assert len(receivers) == 3 * 2
     assert not {simulation.hosts[index].id for index in (3, 4, 5)} & set(receivers)

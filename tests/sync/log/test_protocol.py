@@ -4,6 +4,8 @@ from collections import Counter
 
 import pytest
 
+from sheafmesh.node.definition import get_layouts
+from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
 from sheafmesh.sync.log import builder, candidate, chain, entry
 from sheafmesh.sync.log.entry import GENESIS, Entry, EntryFields
 from sheafmesh.sync.outer import Replica
@@ -255,3 +257,23 @@ def test_hub_with_spare_budget_serves_all_its_leaves_early_in_the_round():
         simulation.run_until(round_number + 0.25)
         heads = {host.node._engine._holders["camera"]._state.position.head.hash for host in simulation.hosts.values()}
         assert len(heads) == 1
+
+
+@pytest.mark.parametrize("far_sensors", [["camera"], ["radar", "camera", "camera"]])
+def test_side_that_cannot_send_elects_within_the_bound_although_it_gets_pushes(far_sensors):
+    simulation = create_line(["camera"] * 5 + far_sensors, sample_count=UNLIMITED_SAMPLE_COUNT)
+    far_indices = range(5, 5 + len(far_sensors))
+    run_round(simulation, 10)
+    # An outage gives the far side its longest timeout and a standing request.
+    cut_link(simulation, 4, 5)
+    run_round(simulation, 13)
+    simulation.blocked_links.clear()
+    run_round(simulation, 17)
+    simulation.blocked_links.add((5, 4))
+    run_round(simulation, 22)
+    assert len({status.entry_hash for status in get_encoder_statuses(simulation).values()}) == 1
+    fleet = simulation.deployment.fleet
+    simulation.run_until(18 + compute_reconvergence_bound_rounds(fleet, get_layouts(fleet), len(simulation.hosts)))
+    statuses = [status for index, status in get_encoder_statuses(simulation).items() if index in far_indices]
+    assert len({status.sequencer for status in statuses}) == 1
+    assert statuses[0].sequencer in {simulation.hosts[index].id for index in far_indices}

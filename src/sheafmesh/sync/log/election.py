@@ -22,7 +22,7 @@ class Election:
         self, node_id: str, candidate: Candidate, channel: Channel, timeout: PartitionTimeout, generator: random.Random
     ) -> None:
         self._append_time = inf
-        self._awaits_partition_timeout = False
+        self._awaited_position: FloodPosition | None = None
         self._timeout = timeout
         self._last_election_time = -inf
         self._node_id = node_id
@@ -33,7 +33,8 @@ class Election:
     @property
     def append_time(self) -> float:
         """When this holder appends an entry to its head, unless another arrives first."""
-        return self._append_time + (self._timeout.rounds if self._awaits_partition_timeout else 0.0)
+        position = self._awaited_position
+        return self._append_time + (self._timeout.get_remaining_rounds(position) if position else 0.0)
 
     def record_election(self, time: float) -> None:
         """Note that this holder has started a term without a handover."""
@@ -41,7 +42,7 @@ class Election:
 
     def schedule_at(self, time: float) -> None:
         """Append at `time`."""
-        self._append_time, self._awaits_partition_timeout = time, False
+        self._append_time, self._awaited_position = time, None
 
     def schedule_after(self, time: float) -> None:
         """Append shortly after `time`, or after the fleet's epoch if that is later."""
@@ -71,7 +72,7 @@ class Election:
             self.schedule_after(position.arrival_time + ELECTION.backup_timeout_rounds)
         else:
             self.schedule_after(position.arrival_time)
-            self._awaits_partition_timeout = True
+            self._awaited_position = position
 
     def _draw_jitter(self) -> float:
         """Return a delay from 0 to 1 that is short for few holders, of any number, and only for well-linked ones."""

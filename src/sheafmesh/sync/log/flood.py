@@ -70,7 +70,8 @@ class Flood:
         """Return when the head expires, unless it is extended first."""
         position = self._state.position
         head_time = position.arrival_time - min(position.arrival_delay, FLOOD.max_head_age_at_arrival_rounds)
-        return head_time + self.timeout.rounds + FLOOD.expiry_margin_rounds if position.is_flooded else inf
+        lifetime_rounds = self.timeout.get_remaining_rounds(position) + FLOOD.expiry_margin_rounds
+        return head_time + lifetime_rounds if position.is_flooded else inf
 
     def record_expiry(self) -> None:
         """Refuse the present head from now on. Neighbours that got it later would otherwise pass it back."""
@@ -94,11 +95,13 @@ class Flood:
             path_delay,
             tuple(announcers),
             fetch_depth=parent.fetch_depth + 1,
+            one_way_rounds=parent.one_way_rounds,
         )
 
-    def create_announcement(self, is_pushed: bool = False) -> Announcement:
-        """Describe the head."""
-        position, head = self._state.position, self._state.position.head
+    def create_announcement(self, peer_id: str, is_pushed: bool = False) -> Announcement:
+        """Describe the head to a neighbour."""
+        position, head, upload = self._state.position, self._state.position.head, self.uploads.get(peer_id)
+        request_round = floor(upload.request_time) if upload and head.key in upload.standing_keys else head.fields.round
         return Announcement(
             self._modality,
             head.term_id,
@@ -114,6 +117,7 @@ class Flood:
             0 if self._store.has_object(head.key) else position.fetch_depth,
             self._state.role is not Role.RELAY,
             is_pushed,
+            max(position.one_way_rounds, head.fields.round - request_round),
         )
 
     def is_known_to(self, peer_id: str) -> bool:
@@ -135,7 +139,7 @@ class Flood:
             if time > upload.request_time + FLOOD.standing_entry_count:
                 del self.uploads[peer_id]
             elif position.is_flooded and key in upload.pending and peer_id not in position.upstream:
-                upload.announcement = self.create_announcement(is_pushed=True)
+                upload.announcement = self.create_announcement(peer_id, is_pushed=True)
                 upload.credit_bytes = max(upload.credit_bytes, len(position.head.data))
                 self._admit_request(peer_id, key, time, is_forced=True)
         self._batch_time = time
@@ -151,7 +155,7 @@ class Flood:
                 self._can_admit("", time, False) or time > position.arrival_time + FLOOD.max_announcement_delay_rounds
             ):
                 for peer_id in peer_ids[: FLOOD.batch_size]:
-                    self._channel.send_message(peer_id, self.create_announcement(), time)
+                    self._channel.send_message(peer_id, self.create_announcement(peer_id), time)
                 peer_ids, position.invitation_time = peer_ids[FLOOD.batch_size :], time
                 self._batch_time = time + FLOOD.batch_timeouts * self._channel.compute_timeout()
             self._unannounced_peers, self._batch_time = peer_ids, self._batch_time if peer_ids else inf
@@ -169,7 +173,7 @@ class Flood:
         )
         is_blocked = bool(upload.pending) and upload.credit_bytes <= 0
         if request.needs_answer and position.is_flooded and (is_blocked or (is_idle and upload.find_chunk() is None)):
-            self._channel.send_message(peer_id, self.create_announcement(), time)
+            self._channel.send_message(peer_id, self.create_announcement(peer_id), time)
         head_key = next((other for other in (key, (Kind.HEADER, *key[1:])) if other in upload.pending), None)
         if head_key is None and was_pending:
             position.served_peers.discard(peer_id)

@@ -40,6 +40,7 @@ class Announcement(Message, tag=0, frozen=True):
     fetch_depth: Count = 0
     is_holder: bool = False
     is_pushed: bool = False
+    one_way_rounds: Count = 0
 
     @property
     def order(self) -> BranchOrder:

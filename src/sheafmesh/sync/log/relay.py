@@ -88,7 +88,7 @@ class Relay:
     def get_announcement(self, peer_id: str) -> Announcement | None:
         """Describe the head, unless the neighbour has it, or it comes from this node's disk and may be out of date."""
         is_news = self.state.position.is_flooded and not self.flood.is_known_to(peer_id)
-        return self.flood.create_announcement() if is_news else None
+        return self.flood.create_announcement(peer_id) if is_news else None
 
     def receive_message(self, peer_id: str, message: AnyMessage, time: float) -> None:
         """Process one message, or raise `ValueError`."""
@@ -156,7 +156,7 @@ class Relay:
     def _consider_head(self, entry: Entry, peer_id: str, time: float) -> None:
         is_greater = entry.order > self.state.position.head.order
         if is_greater and (position := self.flood.create_position(entry, peer_id, time)):
-            self.flood.timeout.record_arrival(entry, time)
+            self.flood.timeout.record_arrival(position)
             self.state.set_flood_position(position)
             self.start_flood(time)
         else:

@@ -45,6 +45,7 @@ class FloodPosition:
     takes on that path, as a `Fraction`. `fetch_depth` counts the hops up to a node that had the whole entry.
     `upstream` starts with the parent and is empty at the root. `served_peers` are sent the entry, and `finished_peers`
     have returned their sums. `invitation_time` is when this node last announced the head or admitted a child.
+    `one_way_rounds` is the greatest age of a standing request on the path, whose link may have failed upstream since.
     """
 
     head: Entry
@@ -58,6 +59,7 @@ class FloodPosition:
     finished_peers: set[str] = field(default_factory=set)
     invitation_time: float = -inf
     fetch_depth: int = 0
+    one_way_rounds: int = 0
 
     @property
     def arrival_delay(self) -> float:

@@ -2,10 +2,13 @@
 
 The timeout follows the gaps that the node has observed between two entries of one term. Such a gap was an outage that
 ended, so a node behind a flapping link waits for it instead of forking.
+
+Pushed entries also cross a link that works in one direction only. So the timeout and the gaps count from the last time
+at which the whole path from the sequencer is known to have worked in both.
 """
 
-from sheafmesh.sync.log.entry import Entry
 from sheafmesh.sync.log.parameters import ELECTION
+from sheafmesh.sync.log.state import FloodPosition
 
 
 class PartitionTimeout:
@@ -15,10 +18,15 @@ class PartitionTimeout:
         self.rounds = ELECTION.min_partition_timeout_rounds
         self._arrival_times: dict[int, float] = {}
 
-    def record_arrival(self, head: Entry, time: float) -> None:
+    def get_remaining_rounds(self, position: FloodPosition) -> float:
+        """Return how much of the timeout was left when the head arrived."""
+        return max(self.rounds - position.one_way_rounds, ELECTION.backup_timeout_rounds)
+
+    def record_arrival(self, position: FloodPosition) -> None:
         """Take a new head from a neighbour."""
-        gap = time - self._arrival_times.pop(head.term_id, time)
-        self._arrival_times[head.term_id] = time
+        term_id, time = position.head.term_id, position.arrival_time
+        gap = time - self._arrival_times.pop(term_id, time)
+        self._arrival_times[term_id] = time - position.one_way_rounds
         if len(self._arrival_times) > ELECTION.max_tracked_term_count:
             del self._arrival_times[next(iter(self._arrival_times))]
         gap_timeout = (

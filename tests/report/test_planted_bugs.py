@@ -12,6 +12,7 @@ from sheafmesh.node.checkpoint import get_initial_weights
 from sheafmesh.node.core import Node
 from sheafmesh.node.exchange import Exchange
 from sheafmesh.node.ledger import UpdateLedger
+from sheafmesh.node.saved_model import PinnedModel, save_model
 from sheafmesh.storage.store import Store
 from sheafmesh.testbed.checkers.reconvergence import evaluate_heals
 from sheafmesh.testbed.checkers.run import Run
@@ -220,13 +221,21 @@ def test_availability_fails_if_a_head_holds_a_nan(count_violations, wrap_method)
     assert count_violations(round_count=5) == {"availability": 4}
 
 
+@pytest.mark.parametrize("is_pinned", [False, True], ids=["shared", "pinned"])
 def test_reconvergence_fails_if_a_link_that_was_down_never_carries_encoders_again(
-    count_violations, wrap_method, tmp_path
+    count_violations, wrap_method, tmp_path, is_pinned
 ):
+    def pin_one_area(finish_commit, node, now):
+        finish_commit(node, now)
+        if is_pinned and node._config.id.startswith("b") and node.served and node.served.round == 6:
+            record = msgspec.msgpack.encode(save_model(node._config, node.served))
+            node.set_pinned_model(PinnedModel.restore(node._config, record))
+
     def drop_across_areas(send, transport, peer_id, frame, priority, expiry_time, now):
         if transport.link_table._identity.node_id[0] == peer_id[0] or expiry_time < PARTITION["round_range"][1]:
             send(transport, peer_id, frame, priority, expiry_time, now)
 
+    wrap_method(Node, "finish_commit", pin_one_area)
     assert count_violations(PARTITION, round_count=30) == {}
     assert [heal.verdict for heal in evaluate_heals(Run([tmp_path]))] == ["passed"]
     wrap_method(Transport, "send_frame", drop_across_areas)

@@ -253,7 +253,7 @@ def restore_model(config: NodeConfig, checkpoint: Checkpoint) -> ModelState | No
     """
     digests = compute_encoder_digests(config.fleet)
     records = convert_records(config, digests, checkpoint)
-    return restore_selected_model(config, digests, records, _restore_encoders(config, digests, records))
+    return restore_selected_model(config, digests, records, restore_encoders(config, digests, records))
 
 
 def restore_selected_model(
@@ -275,9 +275,10 @@ def restore_selected_model(
     return dataclasses.replace(model, blend=blend) if model.private else None
 
 
-def _restore_encoders(
+def restore_encoders(
     config: NodeConfig, digests: Mapping[str, str], records: Mapping[str, bytes]
 ) -> dict[str, FloatArray]:
+    """Return the engine's weights in `records`, whichever candidate serves."""
     return ENGINES[config.settings.encoder.sync].restore_weights(
         get_engine_records(records, digests), get_layouts(config.fleet), get_initial_weights(config)
     )
@@ -302,7 +303,7 @@ def _retain_trained_model(
     if READINESS_RECORD in records and "empty" in msgspec.msgpack.decode(records[READINESS_RECORD]).values():
         return {}
     applied = apply_definition(config, definition)
-    encoders = _restore_encoders(applied, definition.digests, records)
+    encoders = restore_encoders(applied, definition.digests, records)
     model = _restore_trained_model(applied, definition.digests, records, encoders)
     applied_definition = replace(describe_model(applied, definition.digests), tasks=definition.tasks)
     # The sheaf's sections are in the space of the shared encoders.

@@ -4,18 +4,18 @@ import os
 import socket
 import threading
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 
 from sheafmesh.model.state import ModelState
-from sheafmesh.node.checkpoint import decode_definition, list_private_sensors, restore_model
+from sheafmesh.node.checkpoint import restore_model
 from sheafmesh.storage.errors import StorageError
 from sheafmesh.storage.reader import open_reader
-from sheafmesh.storage.types import Checkpoint
+from sheafmesh.storage.types import Checkpoint, FloatArray
 from sheafmesh.testbed.cluster.emulator import CAPTURE_HEADER, MAX_DATAGRAM_BYTES
 from sheafmesh.testbed.cluster.shard import Shard, Slice
-from sheafmesh.testbed.record.models import ModelObserver
+from sheafmesh.testbed.record.models import ModelObserver, restore_shared_encoders
 from sheafmesh.testbed.record.recorder import Recorder
 
 # Beyond both limits the scorer waits for the evaluations, and then reads later checkpoints than are due.
@@ -97,12 +97,13 @@ class Scorer:
         self._recorder.add_total("late_snapshots", is_late)
         self._recorder.flush()
 
-    def _restore_model(self, index: int, checkpoint: Checkpoint | None) -> tuple[ModelState | None, tuple[str, ...]]:
-        if checkpoint is None:
-            return None, ()
+    def _restore_model(
+        self, index: int, checkpoint: Checkpoint | None
+    ) -> tuple[ModelState | None, Mapping[str, FloatArray]]:
         config = self._shard.deployment.build_node_config(index)
-        private_sensors = list_private_sensors(checkpoint.records, decode_definition(checkpoint.records).digests)
-        return restore_model(config, checkpoint), private_sensors
+        if checkpoint is None or (model := restore_model(config, checkpoint)) is None:
+            return None, {}
+        return model, restore_shared_encoders(config, checkpoint, model)
 
 
 def _lower_thread_priority() -> None:

@@ -2,15 +2,18 @@
 
 import zlib
 from collections import defaultdict
-from collections.abc import Container, Iterable
+from collections.abc import Container, Iterable, Mapping
 from functools import cache, partial
 
 import numpy as np
 
+from sheafmesh.config import NodeConfig
 from sheafmesh.mesh.wire import open_captured_datagram
 from sheafmesh.model.predictor import encode_readings
 from sheafmesh.model.state import ModelState
-from sheafmesh.storage.types import FloatArray, SampleBatch
+from sheafmesh.node.checkpoint import list_private_sensors, restore_encoders
+from sheafmesh.node.definition import compute_encoder_digest, compute_encoder_digests
+from sheafmesh.storage.types import Checkpoint, FloatArray, SampleBatch
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.record.format import Finding, NodeScore
 from sheafmesh.testbed.record.leaks import LeakScanner
@@ -21,6 +24,14 @@ from sheafmesh.testbed.samples import Evaluation
 from sheafmesh.testbed.scoring import score_model
 
 MAX_CACHED_TEST_BYTES = 192 * 2**20
+
+
+def restore_shared_encoders(config: NodeConfig, checkpoint: Checkpoint, model: ModelState) -> Mapping[str, FloatArray]:
+    """Return a node's copy of each shared encoder: that of the served `model`, or else that of its stored log."""
+    digests = compute_encoder_digests(config.fleet)
+    private_sensors = list_private_sensors(checkpoint.records, digests)
+    stored = restore_encoders(config, digests, checkpoint.records) if private_sensors else {}
+    return {sensor: (stored if sensor in private_sensors else model.encoders)[sensor] for sensor in config.sensors}
 
 
 class ModelObserver:
@@ -43,16 +54,16 @@ class ModelObserver:
     def observe_models(
         self,
         round_number: int,
-        models: Iterable[tuple[str, ModelState | None, Container[str]]],
+        models: Iterable[tuple[str, ModelState | None, Mapping[str, FloatArray]]],
         ready_ids: Container[str],
     ) -> None:
         """Observe running nodes' models, once for each due round. Only those of `ready_ids` are scored and probed.
 
-        Each model comes with the sensors for which it declares other weights than the shared ones. They get no probe.
+        Each model comes with its node's copies of the shared encoders, which are probed whether or not they serve.
         """
         outputs: defaultdict[tuple[str, str], list[FloatArray]] = defaultdict(list)
         known_outputs: dict[tuple[str, int], FloatArray] = {}
-        for node_id, model, private_sensors in models:
+        for node_id, model, shared_encoders in models:
             node = self._deployment.city.nodes[self._recorder.node_indices[node_id]]
             self._search_captures(round_number, node.index, model)
             if node_id not in ready_ids:
@@ -63,18 +74,26 @@ class ModelObserver:
                 self._score_node(round_number, node.index, model)
             if model is None or round_number not in self.schedule.probed_rounds:
                 continue
-            for sensor, weights in model.encoders.items():
-                if sensor in private_sensors or not self._get_probes(sensor):
+            for sensor, weights in shared_encoders.items():
+                if not self._get_probes(sensor):
                     continue
-                key = (sensor, zlib.crc32(np.ascontiguousarray(weights).data))
+                name = self._get_encoder_name(node.index, sensor)
+                key = (name, zlib.crc32(np.ascontiguousarray(weights).data))
                 if key not in known_outputs:
                     known_outputs[key] = self._run_probes(node.index, sensor, weights)
-                outputs[sensor, node.group.name].append(known_outputs[key])
+                outputs[name, node.group.name].append(known_outputs[key])
         for capture_round, index in [key for key in self._captures if key[0] <= round_number]:
             self._search_captures(capture_round, index, None)
         node_count = self._deployment.scenario.node_count
         for (sensor, group), copies in outputs.items():
             self._recorder.block.probes.append(summarize_outputs(round_number, sensor, group, copies, node_count))
+
+    def _get_encoder_name(self, index: int, sensor: str) -> str:
+        """In a rollout, each version of an encoder has its own log, so only copies of one version must agree."""
+        fleet, original = self._deployment.build_node_config(index).fleet, self._deployment.fleet
+        if fleet == original or compute_encoder_digest(fleet, sensor) == compute_encoder_digest(original, sensor):
+            return sensor
+        return f"new {sensor}"
 
     def _score_node(self, round_number: int, index: int, model: ModelState | None) -> None:
         metrics = {"points": 0.0}

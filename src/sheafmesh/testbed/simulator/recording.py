@@ -1,16 +1,18 @@
 """The observer that writes a run's record: it watches hosts as the cluster's emulator and clients watch processes."""
 
 import logging
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from sheafmesh.mesh.wire import IP_UDP_HEADER_BYTES
 from sheafmesh.model.failures import EncoderError
 from sheafmesh.model.predictor import Predictor
-from sheafmesh.storage.types import Commit
+from sheafmesh.model.state import ModelState
+from sheafmesh.node.status import ServedModel
+from sheafmesh.storage.types import Commit, FloatArray
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.record.format import ProcessEventKind
-from sheafmesh.testbed.record.models import ModelObserver
+from sheafmesh.testbed.record.models import ModelObserver, restore_shared_encoders
 from sheafmesh.testbed.record.recorder import Recorder
 from sheafmesh.testbed.simulator.host import Host
 from sheafmesh.testbed.simulator.observer import Observer
@@ -71,8 +73,7 @@ class RecordingObserver(Observer):
                     host.id, round_number, 0.0, self._request_prediction(host, round_number), round_number
                 )
                 if self._models.schedule.is_observed(host.index, round_number):
-                    served = host.node.served
-                    models.append((host.id, served.model, served.private_sensors) if served else (host.id, None, ()))
+                    models.append((host.id, *_get_served_model(host, host.node.served)))
         if models:
             self._models.observe_models(round_number, models, ready_ids)
         self._recorder.flush()
@@ -98,3 +99,12 @@ class RecordingObserver(Observer):
         except EncoderError:
             return None
         return served.round if all(task in outputs for task in host.config.tasks) else None
+
+
+def _get_served_model(host: Host, served: ServedModel | None) -> tuple[ModelState | None, Mapping[str, FloatArray]]:
+    """Return the model that `host` serves, and its copies of the shared encoders."""
+    if served is None:
+        return None, {}
+    checkpoint = host.store.load_checkpoint() if served.private_sensors else None
+    model = served.model
+    return model, restore_shared_encoders(host.config, checkpoint, model) if checkpoint else model.encoders

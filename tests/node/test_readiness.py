@@ -9,7 +9,7 @@ from sheafmesh.node import checkpoint
 from sheafmesh.node.readiness import READINESS
 from sheafmesh.storage.types import Commit
 from tests.sync.log import support
-from tests.sync.log.support import UNLIMITED_SAMPLE_COUNT, cut_link
+from tests.sync.log.support import UNLIMITED_SAMPLE_COUNT, block_downloads, cut_link
 
 STEP_ROUNDS = 0.05
 HOUR_SECONDS = 3600
@@ -67,17 +67,6 @@ def test_nodes_on_replaced_disks_become_ready_at_the_head_of_the_log(sensor_sets
     holders = [host for host in others if "radar" in host.config.sensors]
     assert min(wait_until_ready(simulation, holders, 13)) >= entry_index
     assert all(host.node.served.is_in_sync for host in holders)
-
-
-def block_downloads(simulation):
-    """Let only the small datagrams of node 0 pass, and return the link model's own method."""
-    transmit_datagram = simulation.links.transmit_datagram
-
-    def drop_large_datagrams(sender, receiver, byte_count, time):
-        return () if sender == 0 and byte_count > 250 else transmit_datagram(sender, receiver, byte_count, time)
-
-    simulation.links.transmit_datagram = drop_large_datagrams
-    return transmit_datagram
 
 
 def test_outdated_node_that_cannot_finish_its_catch_up_serves_its_own_encoders_at_the_bound():
@@ -283,6 +272,26 @@ def test_samples_that_arrive_during_the_first_job_are_fitted_before_the_node_is_
     wait_until_ready(simulation, [host], 0.2)
     counters = host.get_status().counters
     assert (host.node.served.round, counters["trained_rounds"], counters["commits"]) == (6, 2, 1)
+
+
+def test_wiped_node_commits_every_round_while_its_samples_are_supplied_again():
+    simulation = create_line(["radar"] * 2)
+    simulation.run_until(20.5)
+    (host,) = wipe_hosts(simulation, [1])
+    batch, sample_counts = simulation.deployment.samples.render_validation_samples(1, 0, 1), [100]
+    run_round = host.node._learner.run_round
+
+    def supply_samples_during_job(job):
+        if simulation.time < 27:
+            sample_counts.append(2 * sample_counts[-1])
+            host.node.add_samples(batch, sample_counts[-1])
+        return run_round(job)
+
+    host.node._learner.run_round = supply_samples_during_job
+    for round_number in range(23, 27):
+        simulation.run_until(round_number + 0.99)
+        assert (host.get_status().round, host.node.served) == (round_number, None)
+    wait_until_ready(simulation, [host], 1)
 
 
 def discover_links(simulation, index, **fields):

@@ -13,6 +13,7 @@ from sheafmesh.node.readiness import Readiness
 from sheafmesh.node.selection import SELECTION, Source
 from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
 from sheafmesh.testbed.simulator.simulation import create_simulation
+from tests.sync.log.support import block_downloads
 
 TRAINED_ROUND = 30
 
@@ -191,6 +192,26 @@ def test_old_disk_waits_for_an_unfinished_rollout_at_most_for_the_bound(fleet, m
     sources = fleet.list_served_sources(host, bound_rounds)
 
     assert (set(sources[:-3]), sources[-1]) == ({()}, (Source.RETAINED,))
+
+
+def test_old_disk_that_cannot_fetch_the_new_log_serves_its_retained_encoder_at_the_bound(fleet):
+    host, larger = fleet.hosts[3], replace(fleet.encoders["radar"], arguments={"hidden_sizes": [96, 96]})
+    image = host.store.copy_image()
+    for item in fleet.hosts:
+        fleet.restart_node(item, radar=larger)
+    fleet.finish_rollouts(150)
+    transmit_datagram = block_downloads(fleet.simulation, sender_index=2)
+    host.replace_disk(image)
+    host.start_process()
+
+    bound_rounds = compute_reconvergence_bound_rounds(host.config.fleet, get_layouts(host.config.fleet), 0)
+    sources = fleet.list_served_sources(host, bound_rounds)
+    assert (set(sources[:-3]), sources[-1]) == ({()}, (Source.RETAINED,))
+
+    fleet.simulation.links.transmit_datagram = transmit_datagram
+    sources = fleet.list_served_sources(host, bound_rounds)
+    assert all(sources)
+    assert sources[-1] == (Source.SHARED,)
 
 
 def test_slow_restart_into_a_rollout_serves_the_retained_encoder_after_the_catch_up(fleet):

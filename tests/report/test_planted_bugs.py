@@ -166,9 +166,9 @@ def quantize_rows(matrix, level_count):
 def test_privacy_fails_if_a_sample_or_a_head_is_sent(count_violations, wrap_method, get_payload):
     batches = {}
 
-    def keep_batch(add_samples, node, batch):
+    def keep_batch(add_samples, node, batch, *arguments):
         batches[node] = batch
-        add_samples(node, batch)
+        add_samples(node, batch, *arguments)
 
     def send_secret(finish_commit, node, now):
         finish_commit(node, now)

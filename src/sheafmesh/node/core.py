@@ -5,7 +5,8 @@ After each input the driver drains `datagrams_to_send`, `take_job` and `take_com
 
     IDLE -> TRAINING -> TRAINED -> COMMITTING -> IDLE
 
-If many samples are stored during the job of a node that is not ready, TRAINED -> REPEATING -> TRAINING fits them first.
+If many samples are stored during the job of a node that is about to be ready, TRAINED -> REPEATING -> TRAINING fits
+them first. A node that is still catching up commits the round, and becomes ready in a later one.
 
 Invariants:
 - A round is reported, its model served and its projections sent only after its commit has succeeded.
@@ -266,7 +267,8 @@ class Node:
         """Return the round's transaction. Write it durably, then call `finish_commit` or `fail_commit`."""
         if self._phase is not _Phase.TRAINED or now < self._readiness.get_first_commit_time():
             return None
-        if self.served is None and self._fitted_sample_count < READINESS.min_fitted_fraction * self._sample_count:
+        is_fitted = self.served or self._fitted_sample_count >= READINESS.min_fitted_fraction * self._sample_count
+        if not is_fitted and self._may_serve():
             self._phase = _Phase.REPEATING
             return None
         current_round = max(0, floor(self._advance_time(now)))
@@ -277,7 +279,8 @@ class Node:
         self._uncommitted_records |= self._result.records
         self._uncommitted_records[records.MARKS_RECORD] = self._ledger.encode_marks(current_round)
         self._uncommitted_records[records.MESH_ROUND_RECORD] = records.encode_mesh_round(mesh_round)
-        self._readiness.finish_round(self._result.get_candidates().observation.evidence, now)
+        if is_fitted:
+            self._readiness.finish_round(self._result.get_candidates().observation.evidence, now)
         selection_changes = self._select_candidate(now)
         self._uncommitted_records |= self._readiness.encode_records()
         round_number = self._rounds.claim_round(mesh_round)
@@ -362,9 +365,7 @@ class Node:
         )
 
     def _may_serve(self) -> bool:
-        """Frozen candidates do not depend on the log, so they wait for a catch-up only on an outdated disk."""
-        is_frozen = self._selector.selection.sources in ((Source.RETAINED,), (Source.PINNED,))
-        return not self._readiness.is_catching_up or (is_frozen and not self._readiness.is_disk_outdated)
+        return self._readiness.may_serve(self._selector.selection.sources in ((Source.RETAINED,), (Source.PINNED,)))
 
     def _select_candidate(self, now: float) -> dict[str, bytes | None]:
         """Decide which model the round's commit names, and return the record changes for that."""

@@ -114,7 +114,7 @@ class Readiness:
         self._boot_seconds = self._connected_seconds = now
         self._evidence_seconds: dict[str, float] = {}
         self._announced_evidence: tuple[int, list[Subject]] = (0, [])
-        self._was_clock_confirmed = False
+        self._was_clock_confirmed = self._is_overdue = False
         self._boot_states = self._compute_boot_states()
         self._states = dict(self._boot_states)
         self._was_disk_outdated = checkpoint.OUTDATED_RECORD in records
@@ -123,8 +123,12 @@ class Readiness:
 
     @property
     def is_catching_up(self) -> bool:
-        """Whether the node must refuse predictions."""
+        """Whether an encoder awaits its log."""
         return any(state in _WAITING_STATES for state in self._states.values()) and self._has_peers()
+
+    def may_serve(self, is_frozen: bool) -> bool:
+        """A frozen model needs no log. It awaits the catch-up only on an outdated disk, and at most for the bound."""
+        return not self.is_catching_up or (is_frozen and (self._is_overdue or not self.is_disk_outdated))
 
     def get_first_commit_time(self) -> float:
         """Return when a round may be committed. Without a current disk, the clock first awaits confirmation."""
@@ -200,6 +204,7 @@ class Readiness:
         """Advance the states for the encoders that are about to be committed, which have `log_evidence`."""
         self.observe_mesh(now)
         self.is_disk_outdated &= self.is_catching_up
+        self._is_overdue = now >= self._outdated_deadline
         statuses = self._engine.get_status()
         for sensor in self._list_unverified_sensors():
             if not self._is_awaiting_replacement(sensor, log_evidence.get(sensor, 0), now):
@@ -222,8 +227,8 @@ class Readiness:
         is_blocked = sensor in self._reports.list_replaced_sensors(time)
         is_behind = max(self.rollout_evidence.get(sensor, 0), log_evidence) < self._get_required_evidence(sensor, now)
         if self.rollout_evidence:
-            return is_behind and now < self._outdated_deadline
-        return is_behind or is_blocked or (is_replaced and now < self._outdated_deadline)
+            return is_behind and not self._is_overdue
+        return is_behind or is_blocked or (is_replaced and not self._is_overdue)
 
     def _get_required_evidence(self, sensor: str, now: float) -> float:
         attestation = self._reports.get_live_attestation(Subject(sensor, Claim.REPLACEMENT), self._clock.get_time(now))
@@ -237,9 +242,7 @@ class Readiness:
         has_evidence = evidence_rounds >= READINESS.settling_rounds or (
             is_fleet_log and state is EncoderState.PROVISIONAL
         )
-        is_overdue = (
-            state is EncoderState.OUTDATED and self._stored_round is not None and now >= self._outdated_deadline
-        )
+        is_overdue = self._is_overdue and state is EncoderState.OUTDATED and self._stored_round is not None
         if is_overdue or (has_evidence and self._is_caught_up(sensor, status, now)):
             return EncoderState.VERIFIED
         attested = self._reports.list_live_subjects(self._clock.get_time(now))

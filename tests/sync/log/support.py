@@ -58,3 +58,16 @@ def get_relay(simulation, index, sensor="camera"):
 
 def cut_link(simulation, first, second):
     simulation.blocked_links |= {(first, second), (second, first)}
+
+
+def block_downloads(simulation, sender_index=0):
+    """Let only the small datagrams of one node pass, and return the link model's own method."""
+    transmit_datagram = simulation.links.transmit_datagram
+
+    def drop_large_datagrams(sender, receiver, byte_count, time):
+        return (
+            () if sender == sender_index and byte_count > 250 else transmit_datagram(sender, receiver, byte_count, time)
+        )
+
+    simulation.links.transmit_datagram = drop_large_datagrams
+    return transmit_datagram

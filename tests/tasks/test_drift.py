@@ -7,8 +7,9 @@ import pytest
 from sheafmesh.config import TaskDefinition
 from sheafmesh.data import buffer as sample_buffer
 from sheafmesh.model import embeddings
-from sheafmesh.model.fitting import compute_task_features, create_initial_fusion, fit_heads
+from sheafmesh.model.fitting import compute_task_features, create_initial_fusion
 from sheafmesh.model.head_trainer import ARRIVALS_KEY, MIN_GROUPED_ROW_COUNT
+from sheafmesh.model.heads import fit_task_head
 from sheafmesh.model.kernel_head import SOURCES
 from sheafmesh.model.state import ModelState, TrainingPlan
 from sheafmesh.model.trainer import Trainer
@@ -62,8 +63,11 @@ def score_at_site(model, site):
 
 
 def score_heads(model, samples, site):
-    fits = fit_heads(CONFIG, model.encoders, model.private["fusion"], samples)
-    heads = {task: fit.head for task, fit in fits.items()}
+    task_features = compute_task_features(CONFIG, model.encoders, model.private["fusion"], samples)
+    heads = {
+        name: fit_task_head(get_tasks(CONFIG)[name], features.values, samples.labels[name][features.rows]).head
+        for name, features in task_features.items()
+    }
     return score_at_site(remove_kernel_heads(ModelState(model.encoders, {**model.private, **heads})), site)
 
 

@@ -3,6 +3,7 @@
 import logging
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Mapping
+from dataclasses import replace
 from functools import partial
 from itertools import compress, takewhile
 
@@ -12,7 +13,6 @@ from sheafmesh.config import VARIABLE_LENGTH, NodeConfig
 from sheafmesh.data.buffer import MAX_BUFFERED_ROWS
 from sheafmesh.data.duplicates import MAX_CONSTANT_REPEATS, find_informative_rows
 from sheafmesh.data.readings import matches_input_shape
-from sheafmesh.storage.ragged import build_ragged
 from sheafmesh.storage.reader import StoreReader
 from sheafmesh.storage.sample_encoding import StoredArray, StoredSample, stack_samples
 from sheafmesh.storage.types import SampleBatch
@@ -44,28 +44,18 @@ def load_training_samples(config: NodeConfig, store: StoreReader) -> SampleBatch
                 mismatch_counts[name, arrays[name].shape, shapes[name]] += 1
         return selected
 
-    ragged_shapes = {sensor: shape for sensor, shape in input_shapes.items() if shape[0] == VARIABLE_LENGTH}
+    ragged_sensors = {sensor for sensor, shape in input_shapes.items() if shape[0] == VARIABLE_LENGTH}
     with store.read_newest_samples() as stored_samples:
         selected = (
             StoredSample(select_arrays(inputs, input_shapes), select_arrays(labels, label_shapes))
             for inputs, labels in stored_samples
         )
-        samples = _take_samples(selected, partial(_Capacity, config, ragged_shapes))[::-1]
+        samples = _take_samples(selected, partial(_Capacity, config, ragged_sensors))[::-1]
     for (name, shape, expected_shape), count in mismatch_counts.items():
         message = "%d stored samples have %s of shape %s, not %s: those arrays are kept but not used for training"
         logger.warning(message, count, name, shape, expected_shape)
-    batch = stack_samples(
-        [
-            StoredSample({name: array for name, array in inputs.items() if name not in ragged_shapes}, labels)
-            for inputs, labels in samples
-        ]
-    )
-    ragged_inputs = {}
-    for sensor, shape in ragged_shapes.items():
-        missing, arrays = np.empty((0, *shape[1:]), np.float16), [sample.inputs.get(sensor) for sample in samples]
-        ragged_inputs[sensor] = build_ragged([array.decode_values() if array else missing for array in arrays])
-    withdrawn_count = store.load_manifest().withdrawn_sample_count
-    return SampleBatch({**batch.inputs, **ragged_inputs}, batch.labels, True, withdrawn_count)
+    batch = stack_samples(samples, input_shapes.keys() - ragged_sensors)
+    return replace(batch, is_replacement=True, withdrawn_count=store.load_manifest().withdrawn_sample_count)
 
 
 class _Capacity:

@@ -7,12 +7,11 @@ from collections.abc import Iterable
 import numpy as np
 from numpy.typing import NDArray
 
-from sheafmesh.storage.ragged import is_ragged, iterate_dense_groups
+from sheafmesh.storage.ragged import CHUNK_VALUE_COUNT, is_ragged, iterate_dense_groups
 from sheafmesh.storage.types import Readings
 
 DIGEST_SKETCH_SIZE = 32
 SIMILARITY_SKETCH_SIZE = 128
-_CHUNK_VALUE_COUNT = 2**17
 
 
 def compute_sketches(readings: Readings, size: int = DIGEST_SKETCH_SIZE) -> NDArray[np.float64]:
@@ -23,7 +22,7 @@ def compute_sketches(readings: Readings, size: int = DIGEST_SKETCH_SIZE) -> NDAr
             sketches[indices] = compute_sketches(group[""], size)
         return sketches
     value_count = math.prod(readings.shape[1:])
-    weights, chunk_row_count = _draw_weights(value_count), max(_CHUNK_VALUE_COUNT // max(value_count, size), 1)
+    weights, chunk_row_count = _draw_weights(value_count), max(CHUNK_VALUE_COUNT // max(value_count, size), 1)
     products = np.zeros((min(chunk_row_count, len(readings)), -(-value_count // size) * size))
     for start in range(0, len(readings), chunk_row_count):
         chunk = readings[start : start + chunk_row_count]

@@ -9,11 +9,9 @@ from sheafmesh.config import NodeConfig
 from sheafmesh.data.normalization import fit_input_states
 from sheafmesh.model.embeddings import EmbeddingCache
 from sheafmesh.model.encoders import get_encoder
-from sheafmesh.model.heads import HeadFit, fit_task_head
 from sheafmesh.model.rows import SensorRows
 from sheafmesh.model.scheduling import NominalScheduler
 from sheafmesh.storage.types import FloatArray, SampleBatch
-from sheafmesh.tasks import get_tasks
 from sheafmesh.tasks.features import TaskFeatures
 
 
@@ -39,17 +37,6 @@ def load_sensor_rows(config: NodeConfig, samples: SampleBatch) -> dict[str, Sens
     """Return each sensor's readings, behind an input stage that is fitted to them."""
     private = fit_input_stages(config, samples, {})
     return {sensor: SensorRows(config, sensor, samples, private) for sensor in config.sensors}
-
-
-def fit_heads(
-    config: NodeConfig, encoders: Mapping[str, FloatArray], fusion: FloatArray, samples: SampleBatch
-) -> dict[str, HeadFit]:
-    """Fit a head for each task that has labels, on that task's newest rows. A fit's rows stay in sample order."""
-    tasks = get_tasks(config)
-    return {
-        name: fit_task_head(tasks[name], features, samples.labels[name][rows])
-        for name, (rows, features, _) in compute_task_features(config, encoders, fusion, samples).items()
-    }
 
 
 def compute_task_features(

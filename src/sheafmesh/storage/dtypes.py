@@ -5,6 +5,7 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
+from sheafmesh.storage.ragged import CHUNK_VALUE_COUNT
 from sheafmesh.storage.types import Readings
 
 # The index of a dtype is part of the database format.
@@ -12,7 +13,6 @@ STORED_DTYPES = tuple(map(np.dtype, ("u1", "i1", "<i2", "<u2", "<f4", "<f8")))
 FLOAT32_INDEX = STORED_DTYPES.index(np.dtype("<f4"))
 # Most readings fail a narrow dtype within their first values, so those are tried first.
 _PREFIX_VALUE_COUNT = 8
-_CHUNK_VALUE_COUNT = 2**18
 
 
 def find_dtype_indices(readings: Readings) -> NDArray[np.intp]:
@@ -49,7 +49,7 @@ def _find_exact_rows(readings: Readings, rows: NDArray[np.intp], dtype: np.dtype
 
     is_exact = compare_values(values[rows, :_PREFIX_VALUE_COUNT])
     candidates = np.flatnonzero(is_exact)
-    chunk_row_count = max(_CHUNK_VALUE_COUNT // max(values.shape[1], 1), 1)
+    chunk_row_count = max(CHUNK_VALUE_COUNT // max(values.shape[1], 1), 1)
     for start in range(0, len(candidates), chunk_row_count):
         chunk = candidates[start : start + chunk_row_count]
         is_exact[chunk] = compare_values(values[rows[chunk]])

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from sheafmesh.storage.types import Readings
 
 MAX_PADDING_RATIO = 4  # Of the padded size of a group of rows to their real size.
-_CHUNK_ELEMENT_COUNT = 2**18
+CHUNK_VALUE_COUNT = 2**18  # Bounds the temporary arrays of a pass over many readings.
 
 
 def is_ragged(readings: Readings) -> bool:
@@ -69,6 +69,6 @@ def iterate_dense_groups(inputs: Mapping[str, Readings]) -> Iterator[tuple[NDArr
     lengths = [get_lengths(rows) if is_ragged(rows) else np.zeros(len(rows), np.intp) for rows in inputs.values()]
     total_lengths = np.sum(lengths, axis=0)
     for group in group_by_length(total_lengths):
-        chunk_count = len(group) * total_lengths[group].max() // _CHUNK_ELEMENT_COUNT + 1
+        chunk_count = len(group) * total_lengths[group].max() // CHUNK_VALUE_COUNT + 1
         for indices in np.array_split(group, min(chunk_count, len(group))):
             yield indices, {sensor: pad_readings(readings[indices]) for sensor, readings in inputs.items()}

@@ -13,6 +13,7 @@ import msgspec
 from sheafmesh.config import Peer
 from sheafmesh.storage import schema
 from sheafmesh.storage.errors import CorruptStorageError, SelectionSizeError, StorageError, UnknownSampleError
+from sheafmesh.storage.ragged import pad_readings
 from sheafmesh.storage.sample_encoding import StoredSample, decode_sample, stack_samples
 from sheafmesh.storage.types import AppliedUpdate, Checkpoint, SampleBatch, SampleSelection, SampleSummary
 
@@ -79,8 +80,8 @@ class StoreReader:
 
     def load_samples(self) -> SampleBatch:
         """Return all stored samples, oldest first and padded. A sensor or task that no sample has is absent."""
-        with self.read_newest_samples() as samples:
-            return stack_samples(list(samples)[::-1])
+        _, batch = self.export_samples(ALL_SAMPLES)
+        return SampleBatch({sensor: pad_readings(rows) for sensor, rows in batch.inputs.items()}, batch.labels)
 
     def export_samples(
         self, selection: SampleSelection, offset: int = 0, limit: int = NO_LIMIT, max_bytes: float = math.inf
@@ -95,7 +96,7 @@ class StoreReader:
                 if (size_bytes := size_bytes + len(value)) > max_bytes and sample_ids:
                     raise SelectionSizeError(len(sample_ids))
                 sample_ids.append(sample_id)
-        return sample_ids, stack_samples(samples, is_padded=False)
+        return sample_ids, stack_samples(samples)
 
     def list_samples(self, selection: SampleSelection, offset: int = 0, limit: int = NO_LIMIT) -> list[SampleSummary]:
         """Describe a page of the selected samples."""

@@ -1,7 +1,6 @@
 """A sample as the value of a database row. Equal samples give equal bytes, whatever their dtype and padding."""
 
-import math
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Container, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -9,7 +8,7 @@ import numpy as np
 
 from sheafmesh.storage.dtypes import FLOAT32_INDEX, STORED_DTYPES, find_dtype_indices, narrow_readings
 from sheafmesh.storage.errors import StorageError
-from sheafmesh.storage.ragged import build_ragged, is_ragged
+from sheafmesh.storage.ragged import build_ragged, is_ragged, pad_readings
 from sheafmesh.storage.types import FloatArray, Readings, SampleBatch
 
 
@@ -90,44 +89,24 @@ def round_sample(value: bytes) -> bytes:
     )
 
 
-def stack_samples(samples: Sequence[StoredSample], is_padded: bool = True) -> SampleBatch:
-    """Return a batch. A name that no sample has is absent. Uneven readings are padded with NaN, or else ragged."""
-
-    def collect_columns(rows: Sequence[Mapping[str, StoredArray]]) -> Iterable[tuple[str, list[StoredArray | None]]]:
-        for name in sorted({name for row in rows for name in row}):
-            yield name, [row.get(name) for row in rows]
-
-    def stack_readings(name: str, arrays: Sequence[StoredArray | None]) -> Readings:
-        if is_padded or len({array and array.shape for array in arrays}) == 1:
-            return narrow_readings(_stack_arrays(name, arrays))
-        missing_row = np.empty((0, *_list_shapes(name, arrays)[0][1:]), np.uint8)
-        return build_ragged([array.decode_values() if array else missing_row for array in arrays])
-
-    return SampleBatch(
-        {name: stack_readings(name, arrays) for name, arrays in collect_columns([row.inputs for row in samples])},
-        {name: _stack_arrays(name, arrays) for name, arrays in collect_columns([row.labels for row in samples])},
-    )
+def stack_samples(samples: Sequence[StoredSample], padded_sensors: Container[str] = ()) -> SampleBatch:
+    """Return a batch without the names that no sample has. Uneven readings are ragged, except in `padded_sensors`."""
+    inputs, labels = _stack_columns([row.inputs for row in samples]), _stack_columns([row.labels for row in samples])
+    for sensor, rows in inputs.items():
+        if sensor in padded_sensors or not is_ragged(rows):
+            inputs[sensor] = narrow_readings(pad_readings(rows))
+    return SampleBatch(inputs, {task: pad_readings(rows) for task, rows in labels.items()})
 
 
-def _list_shapes(name: str, arrays: Sequence[StoredArray | None]) -> list[tuple[int, ...]]:
-    """Return the distinct shapes in ascending order, or raise if they differ beyond their first axis."""
-    shapes = sorted({array.shape for array in arrays if array})
-    if len({shape[1:] for shape in shapes}) > 1:
-        raise StorageError(f"the samples of {name} have shapes from {shapes[0]} to {shapes[-1]}; select those of one")
-    return shapes
-
-
-def _stack_arrays(name: str, arrays: Sequence[StoredArray | None]) -> Readings:
-    formats = {(array.shape, array.dtype_index) for array in arrays if array}
-    shapes = _list_shapes(name, arrays)
-    dtype = np.result_type(*{STORED_DTYPES[index] for _, index in formats})
-    if len(formats) == 1 and all(arrays):
-        data = bytearray().join(array.data for array in arrays if array)
-        return np.frombuffer(data, dtype).reshape(len(arrays), *shapes[0])
-    stacked = np.empty((len(arrays), *shapes[-1]), dtype)
-    if len(shapes) > 1 or not all(arrays):
-        stacked = np.full(stacked.shape, math.nan, np.result_type(dtype, np.float16))
-    for row, array in zip(stacked, arrays, strict=True):
-        if array:
-            row[: array.shape[0]] = array.decode_values()
-    return stacked
+def _stack_columns(samples: Sequence[Mapping[str, StoredArray]]) -> dict[str, Readings]:
+    columns = {}
+    for name in sorted({name for arrays in samples for name in arrays}):
+        shapes = sorted({arrays[name].shape for arrays in samples if name in arrays})
+        if len({shape[1:] for shape in shapes}) > 1:
+            raise StorageError(
+                f"{name} has shapes from {shapes[0]} to {shapes[-1]}; select the samples of one"
+            )
+        missing_row = np.empty((0, *shapes[0][1:]), np.uint8)
+        rows = [arrays[name].decode_values() if name in arrays else missing_row for arrays in samples]
+        columns[name] = np.array(rows) if len({row.shape for row in rows}) == 1 else build_ragged(rows)
+    return columns

@@ -99,38 +99,26 @@ class GuardedTask(Task):
         return try_rows(np.concatenate([rows[:0], *parts])) or {}
 
     def count_scored_rows(self, predictions: FloatArray, labels: FloatArray) -> int:
-        def count_rows() -> int:
-            return max(int(self._task.count_scored_rows(predictions.copy(), labels.copy())), 0)
-
-        return self.call_hook("count_scored_rows", count_rows, len(labels))
+        return self._call_optional("count_scored_rows", lambda count: max(int(count), 0), predictions, labels)
 
     def calibrate_outputs(self, held_out_outputs: FloatArray, labels: FloatArray) -> Calibration:
-        def calibrate() -> Calibration:
-            result = self._task.calibrate_outputs(held_out_outputs.copy(), labels.copy())
-            return Calibration(*(_check_finite(values, held_out_outputs.shape[1:]) for values in result))
-
-        return self.call_hook("calibrate_outputs", calibrate, Calibration())
+        check = partial(_check_finite, shape=held_out_outputs.shape[1:])
+        return self._call_optional("calibrate_outputs", lambda x: Calibration(*map(check, x)), held_out_outputs, labels)
 
     def smooth_targets(self, targets: FloatArray) -> FloatArray:
-        def smooth() -> FloatArray:
-            return _check_finite(self._task.smooth_targets(targets.copy()), targets.shape)
-
-        return self.call_hook("smooth_targets", smooth, targets)
+        return self._call_optional("smooth_targets", partial(_check_finite, shape=targets.shape), targets)
 
     def get_feature_scales(self, embedding_size: int) -> FloatArray:
-        def get_scales() -> FloatArray:
-            return _check_finite(self._task.get_feature_scales(embedding_size), (embedding_size,))
-
-        return self.call_hook("get_feature_scales", get_scales, super().get_feature_scales(embedding_size))
+        check = partial(_check_finite, shape=(embedding_size,))
+        return self._call_optional("get_feature_scales", check, embedding_size)
 
     def correct_labels(self, history: LabelHistory, prior: RotationPrior) -> CorrectedLabels:
-        def correct() -> CorrectedLabels:
-            result = CorrectedLabels(*self._task.correct_labels(history, prior))
-            _check_finite(result.rotation_probability)
-            _check_finite(result.labels[np.isfinite(history.labels)])
+        def check(values: Any) -> CorrectedLabels:
+            result = CorrectedLabels(*values)
+            _check_finite(np.append(result.labels[np.isfinite(history.labels)], result.rotation_probability))
             return result._replace(labels=result.labels.astype(np.float32, copy=False))
 
-        return self.call_hook("correct_labels", correct, CorrectedLabels(history.labels))
+        return self._call_optional("correct_labels", check, history, prior)
 
     def create_label_stalk(self) -> LabelStalk | None:
         stalk = self.call_hook("create_label_stalk", self._task.create_label_stalk, None)
@@ -144,6 +132,12 @@ class GuardedTask(Task):
         except USER_ERRORS as error:
             self._log_failure(hook, describe_error(error))
             return default
+
+    def _call_optional(self, hook: str, check: Callable[[Any], ResultT], *arguments: Any) -> ResultT:
+        """Return `check` of the user's result for copies of `arguments`, or else the result of the default hook."""
+        copies = [value.copy() if isinstance(value, np.ndarray) else value for value in arguments]
+        default: ResultT = getattr(Task, hook)(self, *arguments)
+        return self.call_hook(hook, lambda: check(getattr(self._task, hook)(*copies)), default)
 
     def _map_rows(self, hook: str, function: Callable[[FloatArray], Any], values: FloatArray, size: int) -> FloatArray:
         """Return `function` of the rows of `values`, with NaN for each row that does not give `size` values."""

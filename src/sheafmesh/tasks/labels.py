@@ -13,15 +13,6 @@ MISSING_WORDS = frozenset(("", "-", "na", "n/a", "#n/a", "nan", "none", "null"))
 BOOLEAN_WORDS = {"true": True, "yes": True, "false": False, "no": False}
 
 
-class LabelRowError(ValueError):
-    """An invalid label in row `row_index` of the converted array."""
-
-    def __init__(self, row_index: int, reason: str) -> None:
-        super().__init__(f"row {row_index}: {reason}")
-        self.row_index = row_index
-        self.reason = reason
-
-
 def parse_number(text: str) -> float | None:
     """Return the value of a number, of one of `BOOLEAN_WORDS` or of one of `MISSING_WORDS`, and otherwise None."""
     text = text.strip().casefold()
@@ -51,12 +42,12 @@ def convert_to_matrix(array: NDArray[Any], column_count: int, *, allow_infinite:
 
 
 def check_values(values: NDArray[Any], is_invalid: NDArray[np.bool_], expected: str) -> None:
-    """Raise `LabelRowError` for the first element of `values` at which `is_invalid` is true."""
+    """Raise `ValueError` for the first element of `values` at which `is_invalid` is true."""
     if is_invalid.any():
         index = tuple(np.argwhere(is_invalid)[0])
         value = values[index].item()
         text = f"{value:g}" if isinstance(value, float) else f"{value!r:.80}"
-        raise LabelRowError(int(index[0]), f"got {text}, expected {expected}")
+        raise ValueError(f"row {index[0]}: got {text}, expected {expected}")
 
 
 def convert_indices(array: NDArray[Any], class_count: int, noun: str) -> FloatArray:

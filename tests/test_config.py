@@ -1,7 +1,16 @@
 import pytest
 from msgspec.structs import replace
 
-from sheafmesh.config import InputError, Settings, apply_overrides, format_toml, load_node_config, parse_address
+from sheafmesh.config import (
+    EncoderDefinition,
+    InputError,
+    Settings,
+    apply_overrides,
+    convert_table,
+    format_toml,
+    load_node_config,
+    parse_address,
+)
 from tests.support import CONFIG
 
 
@@ -44,6 +53,11 @@ def test_literals_are_read_in_any_letter_case_and_names_keep_theirs(tmp_path):
     (tmp_path / "node.toml").write_text(text.replace('"beam"', '"Beam"').replace('"log"', '"LOG"'))
     config = load_node_config(tmp_path / "node.toml")
     assert (config.id, config.tasks, config.settings) == ("Node-A", CONFIG.tasks, CONFIG.settings)
+
+
+def test_optional_literal_is_read_in_any_letter_case():
+    encoder = convert_table({"input_shape": [2], "normalization": "Auto"}, EncoderDefinition, "fleet.toml")
+    assert encoder.normalization == "auto"
 
 
 def test_overrides_convert_text_to_the_fields_types():

@@ -52,9 +52,10 @@ def convert_table(table: Any, value_type: type[ValueT], source: object, *, stric
         reason, _, location = str(error).partition(" - at `$")
         location = location.strip(".`")
         if reason.startswith("Invalid enum value"):
-            if (lowered := _lower_literals(table, msgspec.inspect.type_info(value_type))) != table:
+            choices: list[tuple[object, ...]] = []
+            if (lowered := _lower_literals(table, msgspec.inspect.type_info(value_type), choices)) != table:
                 return convert_table(lowered, value_type, source, strict=strict)
-            reason = f"expected one of {', '.join(_list_choices(value_type, location))}"
+            reason = f"expected one of {', '.join(map(str, choices[0]))}" if choices else reason
         elif match := re.search(r"matching regex '\^\[A-Za-z0-9\].*\{0,(\d+)\}", reason):
             reason = f"expected an ASCII letter or digit, then up to {match[1]} more or '_', '.' and '-'"
         value = _find_value(table, location)
@@ -74,32 +75,26 @@ def _find_value(value: Any, location: str) -> Any:
     return value
 
 
-def _lower_literals(value: Any, info: Any) -> Any:
-    """Return `value`, whose type is described by `info`, with each string that names a literal in lower case."""
+def _lower_literals(value: Any, info: Any, choices: list[tuple[object, ...]]) -> Any:
+    """Return `value`, whose type is described by `info`, with each string that names a literal in lower case.
+
+    The allowed values of each invalid literal are appended to `choices`.
+    """
     match info, value:
+        case msgspec.inspect.UnionType(), _ if value is not None:
+            return _lower_literals(value, info.types[0], choices)
         case msgspec.inspect.LiteralType(), str() if value.lower() in info.values:
             return value.lower()
+        case msgspec.inspect.LiteralType(), _ if value not in info.values:
+            choices.append(info.values)
         case msgspec.inspect.StructType() | msgspec.inspect.DataclassType(), dict():
             types = {field.encode_name: field.type for field in info.fields}
-            return {key: _lower_literals(item, types.get(key)) for key, item in value.items()}
+            return {key: _lower_literals(item, types.get(key), choices) for key, item in value.items()}
         case msgspec.inspect.DictType(), dict():
-            return {key: _lower_literals(item, info.value_type) for key, item in value.items()}
+            return {key: _lower_literals(item, info.value_type, choices) for key, item in value.items()}
         case msgspec.inspect.CollectionType(), list():
-            return [_lower_literals(item, info.item_type) for item in value]
+            return [_lower_literals(item, info.item_type, choices) for item in value]
     return value
-
-
-def _list_choices(value_type: type, location: str) -> list[str]:
-    """Return the values that the literal at `location`, such as `a.b[0]`, allows."""
-    info: Any = msgspec.inspect.type_info(value_type)
-    for key in re.findall(r"\[[^\]]*\]|[^.\[]+", location):
-        info = getattr(info, "types", [info])[0]  # The first member of an optional type.
-        if key.startswith("["):
-            info = getattr(info, "item_type", None) or getattr(info, "value_type", None)
-        else:
-            info = next((item.type for item in getattr(info, "fields", ()) if item.encode_name == key), None)
-    info = getattr(info, "types", [info])[0]
-    return [str(value) for value in getattr(info, "values", ["the documented values"])]
 
 
 def format_toml(section: object) -> str:

@@ -103,9 +103,7 @@ def _stack_columns(samples: Sequence[Mapping[str, StoredArray]]) -> dict[str, Re
     for name in sorted({name for arrays in samples for name in arrays}):
         shapes = sorted({arrays[name].shape for arrays in samples if name in arrays})
         if len({shape[1:] for shape in shapes}) > 1:
-            raise StorageError(
-                f"{name} has shapes from {shapes[0]} to {shapes[-1]}; select the samples of one"
-            )
+            raise StorageError(f"{name} has shapes from {shapes[0]} to {shapes[-1]}; select the samples of one")
         missing_row = np.empty((0, *shapes[0][1:]), np.uint8)
         rows = [arrays[name].decode_values() if name in arrays else missing_row for arrays in samples]
         columns[name] = np.array(rows) if len({row.shape for row in rows}) == 1 else build_ragged(rows)

@@ -34,6 +34,16 @@ def test_checkpoint_restores_the_served_model(engine):
         }
 
 
+def test_node_that_boots_before_the_epoch_fits_its_first_model_at_once_and_commits_it_at_the_epoch():
+    simulation = create_pair()
+    host = simulation.hosts[0]
+    simulation.run_until(-0.01)
+    counters = host.get_status().counters
+    assert (counters["trained_rounds"], counters.get("commits", 0), host.node.served) == (1, 0, None)
+    simulation.run_until(0.99)
+    assert (host.get_status().counters["trained_rounds"], host.node.served.round) == (1, 0)
+
+
 def test_checkpoint_of_another_fleet_is_refused():
     simulation = create_pair()
     simulation.run_until(2)

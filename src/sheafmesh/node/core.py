@@ -12,7 +12,7 @@ Invariants:
 - A round is reported, its model served and its projections sent only after its commit has succeeded.
 - The committed round never decreases and names one model, whatever the clock does.
 - A commit holds a round's heads together with the encoders that they were fitted to and the high-water marks.
-- Nothing in a round waits for a peer, except that a first commit may wait for a neighbour's time.
+- Nothing in a round waits for a peer, except that a first commit may wait for a neighbour's time or the epoch.
 - The model that a commit's `Selection` names is served only if `Readiness` allows it. The node trains, commits and
   relays meanwhile.
 """
@@ -244,7 +244,7 @@ class Node:
         new_samples, self._new_samples = self._new_samples, []
         self._fitted_sample_count = self._sample_count
         job = JobInput(
-            floor(time),
+            max(0, floor(time)),
             self._engine.start_training(time),
             new_samples,
             self._exchange.get_link_secrets(),
@@ -265,11 +265,10 @@ class Node:
 
     def take_commit(self, now: float) -> Commit | None:
         """Return the round's transaction. Write it durably, then call `finish_commit` or `fail_commit`."""
-        if self._phase is not _Phase.TRAINED or now < self._readiness.get_first_commit_time():
-            return None
         is_fitted = self.served or self._fitted_sample_count >= READINESS.min_fitted_fraction * self._sample_count
-        if not is_fitted and self._may_serve():
+        if self._phase is _Phase.TRAINED and not is_fitted and self._may_serve():
             self._phase = _Phase.REPEATING
+        if self._phase is not _Phase.TRAINED or now < self._readiness.get_first_commit_time():
             return None
         current_round = max(0, floor(self._advance_time(now)))
         # A first round may have waited for the clock. It is committed under the round in which it is reported.
@@ -399,10 +398,10 @@ class Node:
         return self._clock.get_time(now)
 
     def _get_training_time(self) -> float:
-        """A first round starts at once, so that a restarted node answers soon; later ones when the engine is ready."""
+        """A first round starts at once, even before the epoch, so that the node answers soon."""
         if self._phase is not _Phase.IDLE:
-            return 0.0 if self._phase is _Phase.REPEATING else inf
+            return -inf if self._phase is _Phase.REPEATING else inf
         has_model = self.served or (self._committed_result and self._committed_result.training.model.private)
         if not has_model and (self._new_samples or self._rounds.is_first_round):
-            return 0.0
+            return -inf
         return self._engine.get_training_time(self._rounds.get_next_round(self._exchange.now))

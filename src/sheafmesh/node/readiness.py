@@ -133,7 +133,7 @@ class Readiness:
     def get_first_commit_time(self) -> float:
         """Return when a round may be committed. Without a current disk, the clock first awaits confirmation."""
         is_time_known = self._clock.is_confirmed or self._is_disk_current() or not self._has_peers()
-        return -inf if is_time_known else self._boot_seconds + self._timeout_seconds
+        return max(self._clock.get_seconds(0), -inf if is_time_known else self._boot_seconds + self._timeout_seconds)
 
     def get_encoder_statuses(self) -> dict[str, EncoderStatus]:
         """Return the engine's statuses. With peers, being in sync needs a verified encoder and a confirmed clock."""

@@ -96,7 +96,7 @@ class Run:
     def is_serving(self, node: int, start_times: NDArray[np.float64], duration_rounds: float) -> NDArray[np.bool_]:
         """Return whether the node is up, and past its first round, throughout each of the intervals.
 
-        A node that boots before the epoch starts at the epoch, because no node trains before it.
+        A node that boots before the epoch starts at the epoch, because no node commits before it.
         """
         is_serving = np.zeros(len(start_times), bool)
         for up_time, down_time in self.up_intervals.get(node, ()):

@@ -21,6 +21,11 @@ def build_wrong_size_encoder(input_shape, embedding_size):
     return nn.Sequential(nn.Flatten(), nn.Linear(12, embedding_size + 1))
 
 
+def build_row_mixing_encoder(input_shape, embedding_size):
+    attention = nn.TransformerEncoderLayer(4, 1, 8, batch_first=False)
+    return nn.Sequential(attention, nn.Flatten(), nn.Linear(12, embedding_size))
+
+
 def test_convolution_and_normalisation_layers_map_to_matrices():
     layout = get_encoder_layout(build_config(camera=CNN).fleet, "camera")
 
@@ -87,6 +92,7 @@ def test_negative_stored_statistics_give_finite_outputs():
         ({"factory": "missing_module:build"}, r"encoders.position.factory 'missing_module:build' failed"),
         ({"arguments": {"depth": 3}}, r"encoders.position.factory .* 'depth'"),
         ({"factory": "tests.model.test_encoders:build_wrong_size_encoder"}, r"shape \(2, 49\), expected \(2, 48\)"),
+        ({"factory": "tests.model.test_encoders:build_row_mixing_encoder"}, r"position.* depend on the other rows"),
         ({"pretrained_weights": "missing.safetensors"}, r"encoders.position.pretrained_weights 'missing.safetensors'"),
     ],
 )

@@ -68,6 +68,8 @@ def build_prototype(field_name: str, definition: EncoderDefinition, embedding_si
         with torch.no_grad():
             inputs = _create_probe(definition, _PROBE_ROW_COUNT, PROBE_LENGTH)
             output_shape = tuple(module.eval()(inputs.clone()).shape)
+            if version > 2 and output_shape == (len(inputs), embedding_size):  # Earlier logs keep their encoders.
+                _verify_independent_rows(module, inputs)
     except Exception as error:  # The factory and the module are the user's code.
         raise ValueError(f"{failure}: {error}") from error
     if output_shape != (len(inputs), embedding_size):
@@ -110,6 +112,16 @@ def set_training_mode(module: nn.Module, frozen_layers: tuple[str, ...]) -> None
 def _create_probe(definition: EncoderDefinition, row_count: int, length: int) -> Tensor:
     """Return distinct rows in [0, 1), which are also valid as indices."""
     return torch.rand(row_count, *(length if size == VARIABLE_LENGTH else size for size in definition.input_shape))
+
+
+def _verify_independent_rows(module: nn.Module, inputs: Tensor) -> None:
+    """Requests share a batch, so a module that mixes rows would answer from other clients' readings."""
+    outputs = []
+    for others in (inputs, inputs / 2):
+        with torch.random.fork_rng(devices=[]):
+            outputs.append(module(torch.cat([others, inputs[:1] / 4, others]))[len(inputs)])
+    if not torch.allclose(outputs[0], outputs[1], rtol=1e-4, atol=1e-4, equal_nan=True):
+        raise ValueError("in evaluation mode, a row's outputs depend on the other rows; axis 0 must be the batch axis")
 
 
 def _load_weights(module: nn.Module, path: str, field_name: str) -> None:

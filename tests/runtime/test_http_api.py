@@ -10,9 +10,10 @@ import tritonclient.http as triton
 from prometheus_client.parser import text_string_to_metric_families
 from tritonclient.utils import InferenceServerException, np_to_triton_dtype
 
+from sheafmesh.model.cost import Cost
 from sheafmesh.model.state import ModelState
 from sheafmesh.runtime.client import encode_inference_request, encode_samples
-from sheafmesh.runtime.http import admission, batching
+from sheafmesh.runtime.http import batching
 from sheafmesh.runtime.http.tensors import InferenceRequest
 from sheafmesh.runtime.samples.batches import MAX_BODY_BYTES
 from sheafmesh.storage.types import SampleBatch
@@ -148,14 +149,20 @@ def test_metrics_count_requests(node):
 
 
 @pytest.mark.parametrize(
-    ("row_count", "limit"), [(1, admission.MAX_PENDING_REQUESTS), (64, batching.MAX_PENDING_LARGE_REQUESTS)]
+    ("row_count", "row_flops", "limit"),
+    [
+        (1, 1e5, batching.MAX_PENDING_REQUESTS),
+        (2, batching.MAX_PENDING_FLOPS / 40, 20),
+        (64, 1e5, batching.MAX_PENDING_LARGE_REQUESTS),
+    ],
 )
-def test_requests_past_the_queue_limit_are_refused(node, row_count, limit):
+def test_requests_past_the_queue_limit_are_refused(node, row_count, row_flops, limit, monkeypatch):
     from sheafmesh.node.checkpoint import restore_model
     from sheafmesh.storage.reader import open_reader
 
     with open_reader(node.config.data_directory) as reader:
         model = restore_model(node.config, reader.load_checkpoint())
+    monkeypatch.setattr(batching.Predictor, "get_row_cost", lambda *_: Cost(row_flops, 1e3))
     request = InferenceRequest(
         None, "beam", "scores", {"position": np.ones((row_count, 2), np.float32)}, row_count, True, 0, 0, "position"
     )

@@ -2,11 +2,13 @@
 
 A forward pass of a few rows is bound by reading the weights and by call overhead, so its cost grows slowly with the row
 count. Batches form only while the loop is busy, unless the machine is short of CPU time for training. Then requests
-wait for each other, which bounds the passes per second, and those that exceed the admission limit are refused.
+wait for each other, which bounds the passes per second.
+
+A request waits in the kernel for at most one iteration, which reads all requests and then runs their batch. So the
+limits on a batch bound the latency of answers and of refusals alike.
 """
 
 import asyncio
-import time
 from collections.abc import Callable, Hashable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -18,10 +20,11 @@ from sheafmesh.config import NodeConfig
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.state import ModelState
 from sheafmesh.runtime.errors import OverloadError
-from sheafmesh.runtime.http.admission import AdmissionLimit
 from sheafmesh.runtime.http.tensors import InferenceRequest
 from sheafmesh.storage.types import FloatArray
 
+MAX_PENDING_REQUESTS = 256
+MAX_PENDING_FLOPS = 2e9
 MAX_PENDING_LARGE_REQUESTS = 16
 # A request with more rows or more work runs on its own thread, so that it does not delay small requests.
 MAX_INLINE_ROWS = 16
@@ -46,9 +49,8 @@ class PredictionBatcher:
         self._loop = asyncio.get_running_loop()
         self._predictor = Predictor(config)
         self._inline_predictor = Predictor(config, ThreadPoolExecutor(1, "recording"))
-        self._admission = AdmissionLimit(time.monotonic(), time.thread_time())
         self._pending: list[_PendingRequest] = []
-        self._first_refusal_cpu_time: float | None = None
+        self._pending_flops = 0.0
         self._last_key: Hashable = None
         self._last_row_flops = 0.0
         self._large_request_count = 0
@@ -56,8 +58,7 @@ class PredictionBatcher:
 
     def check_capacity(self) -> None:
         """Raise `OverloadError` if the next batch is full. Call it before spending time on parsing."""
-        if len(self._pending) >= self._admission.get_limit(time.monotonic()):
-            self._first_refusal_cpu_time = self._first_refusal_cpu_time or time.thread_time()
+        if len(self._pending) >= MAX_PENDING_REQUESTS or self._pending_flops >= MAX_PENDING_FLOPS:
             raise OverloadError(f"{len(self._pending)} prediction requests are already waiting")
 
     def submit_request(self, model: ModelState, request: InferenceRequest, callback: ResultCallback) -> None:
@@ -66,7 +67,8 @@ class PredictionBatcher:
         if key != self._last_key:
             predictor, inputs = self._predictor.select_predictor(model, request.inputs)
             self._last_key, self._last_row_flops = key, predictor.get_row_cost(inputs).flops
-        if request.row_count > MAX_INLINE_ROWS or request.row_count * self._last_row_flops > MAX_INLINE_FLOPS:
+        flops = request.row_count * self._last_row_flops
+        if request.row_count > MAX_INLINE_ROWS or flops > MAX_INLINE_FLOPS:
             self._submit_to_thread(model, request, callback)
             return
         if not self._pending and self._is_short_of_cpu():
@@ -74,6 +76,7 @@ class PredictionBatcher:
         elif not self._pending:
             self._loop.call_soon(self._run_pending_requests)
         self._pending.append(_PendingRequest(key, model, request, callback))
+        self._pending_flops += flops
 
     def _submit_to_thread(self, model: ModelState, request: InferenceRequest, callback: ResultCallback) -> None:
         if self._large_request_count >= MAX_PENDING_LARGE_REQUESTS:
@@ -89,14 +92,12 @@ class PredictionBatcher:
         callback(future.exception() or future.result())
 
     def _run_pending_requests(self) -> None:
-        refusal_seconds = time.thread_time() - self._first_refusal_cpu_time if self._first_refusal_cpu_time else 0.0
-        batch, self._pending, self._first_refusal_cpu_time = self._pending, [], None
+        batch, self._pending, self._pending_flops = self._pending, [], 0.0
         groups: dict[Hashable, list[_PendingRequest]] = {}
         for pending in batch:
             groups.setdefault(pending.group_key, []).append(pending)
         for group in groups.values():
             self._run_group(group)
-        self._admission.record_batch(len(batch), time.monotonic(), time.thread_time(), refusal_seconds)
 
     def _run_group(self, group: list[_PendingRequest]) -> None:
         """Answer requests that have the same model and task, and readings of the same sensors and format."""

@@ -322,3 +322,31 @@ a node at 9 requests/s has nothing to batch.
 cba8f12 took 0.14 and 32. A profile before the 20 steps had 31% in the heads (13% in the kernel's fit), 26% in the
 steps, 26% in the mesh loop and 14% in HTTP. No function stands out. The steps are nearly all PyTorch's overhead, so
 recording them as a program is the largest gain left.
+
+## Refused requests in a fleet without faults
+
+`district` at `--speed 2`, seed 201, had one `availability` violation on 8 cores. With the failed replies logged, and fewer cores:
+
+| cores | nodes that refused requests after round 0 | with the first job before the epoch |
+| --- | --- | --- |
+| 8 | 1, until 1.04 | 0 |
+| 5 | 9 | 0 |
+| 3 | 53, three of them until round 5 | 0 |
+
+All were 503 from a node without a first model. Every node had waited for the epoch with its samples, and then all started the
+costliest job at once: 0.2 core-seconds, and 1 for a rooftop. Now only the commit waits. **Wrong guess:** that the first job could
+skip its steps. The first entry takes that update, and the election its label count.
+
+On 3 cores one node also timed out for a round. Its requests waited for a recording, whose thread had the trainer's niceness.
+
+## Checking the programs
+
+A differential test drew sensors, encoders (MLP, CNN, variable length), blends, models of an earlier configuration, restarts, dtypes,
+1 to 33 rows, and NaN, infinite, huge and subnormal values. The executor was built with AddressSanitizer and UBSan, which reported nothing.
+
+- **It found wrong answers**, 77 in 92 fleets, off by up to 0.35. A program for incomplete readings was recorded without masks if the first
+  row of its request was complete. It passed its check if that request's missing reading came after row 8, or was only large.
+  After the fix, 280 fleets and about 230,000 calls had no difference above 0.0001.
+- An encoder that mixes rows (`batch_first=False`) would answer from other requests of its batch. A new fleet refuses it. Adapters are not checked.
+
+The adaptive admission limit went at the same time. A fixed bound on a batch's requests and FLOPs needs no clock, and has four constants fewer.

@@ -99,8 +99,8 @@ class NodeDriver:
     async def run_until_stopped(self) -> None:
         """Drive the node until `request_stop`, then commit the round in progress if its training ends in time."""
         resolver = asyncio.create_task(self.udp_socket.resolve_host_names())
-        self._loop.add_reader(self.udp_socket.fileno(), self._call_or_fail, self._receive_datagrams)
-        self._call_or_fail(self._drain_node)
+        self._loop.add_reader(self.udp_socket.fileno(), self._update_node, self._receive_datagrams)
+        self._update_node()
         try:
             await self.stopped
         finally:
@@ -134,8 +134,7 @@ class NodeDriver:
         result, batch, sample_count = await self.run_on_storage_thread(write_and_count)
         if len(batch) or batch.is_replacement:
             self._withdrawn_count = max(self._withdrawn_count, batch.withdrawn_count)
-            self._call_or_fail(lambda: self.node.add_samples(batch, sample_count))
-            self._call_or_fail(self._drain_node)
+            self._update_node(lambda: self.node.add_samples(batch, sample_count))
         return result
 
     async def withdraw_samples(self, begin: Callable[[Store], int]) -> int:
@@ -166,8 +165,7 @@ class NodeDriver:
         except ValueError as error:
             raise InputError(f"peers: {error}") from error
         await self.run_on_storage_thread(self._store.save_peers, self.config.peers, peers)
-        self._call_or_fail(lambda: self._apply_peers(peers))
-        self._call_or_fail(self._drain_node)
+        self._update_node(lambda: self._apply_peers(peers))
 
     async def add_revocations(self, revocations: list[Revocation]) -> tuple[int, int]:
         """Enforce, spread and store `revocations`. Return the number of new ones, and of all that are stored."""
@@ -175,7 +173,7 @@ class NodeDriver:
             added_count = self.node.revocations.add_revocations(revocations, time.monotonic())
         except ValueError as error:
             raise InputError(f"revocations: {error}") from error
-        self._call_or_fail(self._drain_node)
+        self._update_node()
         await self._store_revocations()
         return added_count, self._stored_revocation_count
 
@@ -246,9 +244,11 @@ class NodeDriver:
         else:
             self.stopped.set_exception(error)
 
-    def _call_or_fail(self, function: Callable[[], None]) -> None:
+    def _update_node(self, function: Callable[[], None] = lambda: None) -> None:
+        """Call `function`, which gives the node an input, and act on the outputs. An exception stops the node."""
         try:
             function()
+            self._drain_node()
         except Exception as error:
             self._stop_with_error(error)
 
@@ -266,12 +266,10 @@ class NodeDriver:
     def _receive_datagrams(self) -> None:
         for data, source_address in self.udp_socket.read_datagrams():
             self.node.receive_datagram(data, time.monotonic(), source_address)
-        self._drain_node()
 
     def _handle_timer(self) -> None:
         self._timer_deadline = math.inf
         self.node.handle_timer(time.monotonic())
-        self._drain_node()
 
     def _drain_node(self) -> None:
         """Act on the node's outputs. A stopping node only commits, and a failed one does nothing."""
@@ -301,7 +299,7 @@ class NodeDriver:
         if deadline < math.inf:
             # uvloop rounds a delay to the nearest millisecond; a timer that fires early would spin.
             delay_seconds = deadline - time.monotonic() + TIMER_RESOLUTION_SECONDS
-            self._timer = self._loop.call_later(max(delay_seconds, 0), self._call_or_fail, self._handle_timer)
+            self._timer = self._loop.call_later(max(delay_seconds, 0), self._update_node, self._handle_timer)
 
     async def _run_job(self, job: Callable[[], JobResult]) -> None:
         result = await self._loop.run_in_executor(self._training_executor, self._train_on_leased_core, job)

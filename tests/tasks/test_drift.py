@@ -101,6 +101,13 @@ def test_one_distant_outlier_moves_no_label(model):
         assert "beam" not in estimate_for_model(model, samples).labels
 
 
+def test_two_outliers_in_one_direction_move_no_label_without_a_report(model):
+    for seed in range(1, 10):
+        samples = render_history((SITE, 100), (TURNED_SITE, 2), seed=seed)
+
+        assert not estimate_for_model(model, samples).labels
+
+
 def test_round_with_an_estimate_encodes_the_samples_once(model):
     trainer = Trainer(CONFIG, 0)
     trainer.add_samples(render_history((SITE, 90), (TURNED_SITE, 10)))

@@ -36,10 +36,10 @@ from sheafmesh.tasks.beam.orientation import OFFSETS, Matrix, infer_orientation
 from sheafmesh.tasks.drift.changepoints import ChangePoint, Segment
 from sheafmesh.tasks.drift.reports import RotationPrior
 
-# Prior odds of a turn at one change point. A false turn costs up to 50 points, so a node alone needs strong evidence.
-UNREPORTED_ODDS = 0.0007
+# Prior odds of a turn at one change point. They bound the rate of false turns, which cost up to 50 points.
+UNREPORTED_ODDS = 1e-6
 REPORTED_ODDS = 2.0  # For a report weight of 1.
-REPORTING_ODDS = 0.06  # Over all recent change points, for the node's own report. An error only raises others' prior.
+REPORTING_ODDS = 0.003  # Over all recent change points, for the node's own report. An error only raises others' prior.
 MIN_REPORTING_ROWS = 2  # After the turn. Otherwise two neighbours' outliers would confirm each other.
 # One drive's position error looks like a rotation, so correlated rows count only if they amount to many drives.
 MIN_INDEPENDENCE = 0.5

@@ -1,5 +1,7 @@
 """The LOCAL candidate in place of a log that trained before the node's first peer, and of one that nobody trains."""
 
+from itertools import groupby, pairwise
+
 import numpy as np
 import pytest
 import torch
@@ -94,6 +96,22 @@ def test_private_encoder_is_deleted_when_the_shared_log_has_learned_from_more_la
     assert mesh.nodes["leaf"].served.is_in_sync
     records = mesh._checkpoints["leaf"].records
     assert not [key for key in records if "/private/" in key or key.startswith("local")]
+
+
+def test_switch_from_local_to_shared_is_blended_with_the_local_model():
+    mesh, _, _ = join_hub(200, 200)
+    served = []
+    for round_number in range(SOLO_ROUND_COUNT + 2, 60):
+        mesh.run_until(round_number * ROUND_SECONDS)
+        served.append(mesh.nodes["leaf"].served)
+
+    assert [sources for sources, _ in groupby(item.sources for item in served)] == [
+        ("local",),
+        ("shared", "retained"),
+        ("shared",),
+    ]
+    before, after = next(pair for pair in pairwise(served) if pair[1].model.blend)
+    np.testing.assert_array_equal(after.model.blend.encoders["position"], before.model.encoders["position"])
 
 
 def test_encoder_is_shared_if_its_samples_need_no_budget():

@@ -128,6 +128,19 @@ def test_worse_encoder_never_serves_and_undoing_the_change_resumes_the_old_log(f
     fleet.finish_rollouts(60)
 
 
+def test_status_names_the_required_action_only_while_too_few_rows_can_decide(fleet):
+    host, larger = fleet.hosts[3], replace(fleet.encoders["radar"], arguments={"hidden_sizes": [96, 96]})
+    fleet.restart_node(host, radar=larger)
+    fleet.run_rounds(3)
+    assert "validation_file" in host.get_status().rollout.required_action
+
+    for other in fleet.hosts[:3]:
+        fleet.restart_node(other, radar=larger)
+    fleet.run_rounds(6)
+
+    assert fleet.hosts[1].get_status().rollout.required_action is None
+
+
 def test_operator_can_end_a_rollout(fleet):
     host, smaller = fleet.hosts[3], replace(fleet.encoders["radar"], arguments={"hidden_sizes": [4]})
     fleet.restart_node(host, radar=smaller)

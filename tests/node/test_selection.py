@@ -65,11 +65,22 @@ def test_pairing_resolves_a_difference_that_two_separate_scores_do_not():
     assert gain.margin < gain.points < 7
 
 
+def test_squared_error_resolves_a_difference_that_the_score_does_not():
+    first, second = create_candidate(np.arange(40) > 0), create_candidate(np.ones(40, bool))
+    rows = first.scored_rows["beam"]
+    first.scored_rows["beam"] = rows._replace(predictions=rows.predictions / 2)
+
+    gain = compare_candidates(TASKS, first, second)
+
+    assert -gain.margin < gain.points < 0
+    assert gain.is_negative
+
+
 def test_only_rows_that_both_candidates_scored_count():
     first, second = create_candidate(np.arange(40) >= 20), create_candidate(np.zeros(40, bool))
 
     assert compare_candidates(TASKS, first, second).points == 50
-    assert compare_candidates(TASKS, first, second, is_arrivals_only=True)[::2] == (100, 20)
+    assert compare_candidates(TASKS, first, second, is_arrivals_only=True)[:3:2] == (100, 20)
     assert compare_candidates(TASKS, first, create_candidate(np.zeros(40, bool), first_number=40)) == Comparison()
 
 
@@ -117,8 +128,9 @@ def test_validation_samples_override_the_neighbours(points, expected):
     assert run_rounds(ROLLOUT, Observation(retained=retained), mesh, 20)[-1] == (expected,)
 
 
-def test_node_that_is_significantly_worse_does_not_follow_its_neighbours():
-    retained = EQUAL._replace(gains=(Comparison(-9, 5, 50),) * 2)
+@pytest.mark.parametrize("gain", [Comparison(-9, 5, 50), Comparison(-2, 20, 50, error_gain=-30, error_margin=20)])
+def test_node_that_is_significantly_worse_does_not_follow_its_neighbours(gain):
+    retained = EQUAL._replace(gains=(gain,) * 2)
     mesh = MESH._replace(has_missed_rollout=True, pooled_gains=(Gain(5, 500),) * 2)
 
     assert set(run_rounds(ROLLOUT, Observation(retained=retained), mesh, 20)) == {(Source.RETAINED,)}
@@ -147,7 +159,7 @@ def test_promotion_waits_for_the_catch_up_and_a_pin_hides_it():
 
 def test_local_does_not_displace_a_blend():
     observation = Observation(local=LocalObservation(Comparison(-21, 6, 500), False), retained=EQUAL)
-    selection = select_candidate(Selection(), observation._replace(has_lost_fork=True), MESH)
+    selection = select_candidate(Selection(), Observation(retained=EQUAL, has_jumped=True), MESH)
 
     sources = run_rounds(selection, observation, MESH, SELECTION.blend_round_count + 1)
 
@@ -156,13 +168,13 @@ def test_local_does_not_displace_a_blend():
 
 def test_blend_lasts_while_the_losing_branch_is_better():
     worse = Observation(retained=EQUAL._replace(gains=(Comparison(-13, 20, 50), Comparison())))
-    selection = select_candidate(Selection(), worse._replace(has_lost_fork=True), MESH)
+    selection = select_candidate(Selection(), worse._replace(has_jumped=True), MESH)
 
     assert set(run_rounds(selection, worse, MESH, 100)) == {(Source.SHARED, Source.RETAINED)}
 
 
 def test_blend_ends_after_its_rounds_or_when_the_winner_is_significantly_better():
-    selection = select_candidate(Selection(), Observation(retained=EQUAL, has_lost_fork=True), MESH)
+    selection = select_candidate(Selection(), Observation(retained=EQUAL, has_jumped=True), MESH)
     better = Observation(retained=EQUAL._replace(gains=(Comparison(9, 5, 50), Comparison())))
 
     *earlier, last = run_rounds(selection, Observation(retained=EQUAL), MESH, SELECTION.blend_round_count)

@@ -145,11 +145,12 @@ def _describe_model(status: dict[str, Any]) -> str:
             f"encoders of round {rollout['previous_round']}; the new {'+'.join(rollout['sensors'])} gains "
             f"{_format_value(rollout['gain'])} on held-out rows (weight {rollout['row_count']}), "
             f"{_format_value(rollout['arrival_gain'])} on new samples (weight {rollout['arrival_row_count']})"
+            + (f"; {action}" if (action := rollout.get("required_action")) else "")
         )
     sources = status.get("served_sources", ())
     if "local" in sources:
         return "trained alone, since the shared encoders are worse on this node"
-    return "latest, blended with the one from before a fork" if "retained" in sources else "latest"
+    return "latest, blended with the one from before a switch" if "retained" in sources else "latest"
 
 
 def _format_task_score(score: dict[str, Any]) -> str:

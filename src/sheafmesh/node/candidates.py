@@ -30,6 +30,7 @@ from sheafmesh.node.selection import (
     Selection,
     Source,
     compare_candidates,
+    select_trained_source,
 )
 from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks import find_labelled_rows, get_tasks
@@ -38,16 +39,16 @@ _logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
-class ForkParameters:
-    """A losing branch is retained only if it has trained apart from the winner. Anchored branches stay close."""
+class JumpParameters:
+    """When the model from before a lost fork, or a switch between LOCAL and SHARED, is retained."""
 
-    min_distance: float = 0.5
-    """Of the two branches' weights, over the norm of the loser's."""
+    min_distance: float = 0.25
+    """Of an encoder's new weights from its old ones, over the norm of those. Anchored branches stay closer."""
     min_evidence_fraction: float = 0.25
-    """A loser with less than this fraction of the winner's evidence is worse even on its own sites."""
+    """An encoder with less than this fraction of a log's evidence is worse even on its own sites."""
 
 
-FORK = ForkParameters()
+JUMP = JumpParameters()
 
 
 class SharedRound(NamedTuple):
@@ -71,6 +72,15 @@ class RoundCandidates(NamedTuple):
     baseline_gain: Comparison | None = None
 
 
+class _TrainedRound(NamedTuple):
+    """The chosen one of SHARED and LOCAL, the evidence behind its encoders, and its sheaf, which LOCAL lacks."""
+
+    round: int
+    candidate: Candidate
+    evidence: Mapping[str, float]
+    sheaf_state: bytes
+
+
 class CandidateTrainer:
     """Starts from a checkpoint's converted `records`."""
 
@@ -79,7 +89,8 @@ class CandidateTrainer:
         self._definition = describe_model(config, digests)
         self._local = LocalModel(config, digests, records)
         self._retained = RetainedModel(config, records) if checkpoint.RETAINED_MODEL_RECORD in records else None
-        self._previous: SharedRound | None = None
+        self._retained_evidence: Mapping[str, float] = {}
+        self._previous: _TrainedRound | None = None
         self._baseline_gain: Comparison | None = None
         self._validation: tuple[SampleBatch, Predictor] | None = None
 
@@ -105,31 +116,50 @@ class CandidateTrainer:
             gain = compare_candidates(self._tasks, candidates[Source.SHARED], candidates[Source.LOCAL])
             local = LocalObservation(gain, bool(self._local.required_evidence))
             self._baseline_gain = gain if self._local.is_baseline and gain.row_count else None
-        has_lost_fork = self._update_retained_model(selection, shared)
+        trained = candidates[select_trained_source(selection, local)]
+        has_jumped = self._update_retained_model(selection, trained, shared)
         if self._retained:
-            result = self._retained.fit_heads(shared.round, buffer)
+            result = self._retained.fit_heads(shared.round, buffer, shared.coupler)
             candidates[Source.RETAINED] = self._create_candidate(Source.RETAINED, result)
             records[Source.RETAINED] = self._retained.encode_records()
             # A row without the added sensors says nothing about them.
             counts = [buffer.count_distinct_samples(sensor) for sensor in self._retained.added_sensors]
             fraction = min([1.0, *(count / max(len(buffer.samples), 1) for count in counts)])
-            retained = self._compare_retained(
-                candidates[selection.trained_source], candidates[Source.RETAINED], fraction
-            )
+            retained = self._compare_retained(trained, candidates[Source.RETAINED], fraction)
         evidence = {sensor: round(item.learned) for sensor, item in shared.plan.evidence.items()}
-        observation = Observation(evidence, local, retained, has_lost_fork)
+        observation = Observation(evidence, local, retained, has_jumped)
         return RoundCandidates(candidates, observation, records, self._baseline_gain)
 
-    def _update_retained_model(self, selection: Selection, shared: SharedRound) -> bool:
-        """Delete a RETAINED that `selection` does not use. Return whether a lost fork has made one necessary."""
-        previous, self._previous = self._previous, shared
-        if Source.RETAINED not in selection.unpinned_sources:
+    def _update_retained_model(self, selection: Selection, trained: Candidate, shared: SharedRound) -> bool:
+        """Retain the last round's model if `trained` does not continue it, and return whether that is so.
+
+        Delete a RETAINED that `selection` does not use, or that the logs have outgrown.
+        """
+        is_shared, logs = trained.source is Source.SHARED, shared.plan.evidence
+        evidence = {sensor: item.learned for sensor, item in logs.items()}
+        own_evidence = {} if is_shared else self._local.required_evidence
+        previous, self._previous = (
+            self._previous,
+            _TrainedRound(shared.round, trained, evidence | own_evidence, shared.sheaf_state if is_shared else b""),
+        )
+        if selection.is_rollout_open:
+            return False
+        if not selection.blend_round_count or _is_outgrown(self._retained_evidence, evidence):
             self._retained = None
-        if selection.is_rollout_open or not (previous and shared.is_serving and _has_trained_apart(previous, shared)):
+        if previous is None or not shared.is_serving:
+            return False
+        old, is_switched = previous.candidate.model, trained.source is not previous.candidate.source
+        lost_evidence = {
+            sensor: previous.evidence.get(sensor, 0.0)
+            for sensor, log in logs.items()
+            if (is_switched or log.has_lost_fork) and _is_distant(old.encoders[sensor], trained.model.encoders[sensor])
+        }
+        if not old.private or not lost_evidence or _is_outgrown(lost_evidence, evidence):
             return False
         if self._retained is None:
-            saved = SavedModel.create(previous.round, self._definition, previous.result.model)
+            saved = SavedModel.create(previous.round, self._definition, old)
             self._retained = RetainedModel(self._config, checkpoint.encode_retained_model(saved, previous.sheaf_state))
+            self._retained_evidence = lost_evidence
         return True
 
     def _compare_retained(self, trained: Candidate, retained: Candidate, row_fraction: float) -> RetainedObservation:
@@ -159,11 +189,10 @@ class CandidateTrainer:
         return Candidate(source, result.model, scores, scored_rows)
 
 
-def _has_trained_apart(previous: SharedRound, shared: SharedRound) -> bool:
-    for sensor, evidence in shared.plan.evidence.items():
-        if evidence.has_lost_fork and (lost := previous.plan.evidence.get(sensor)):
-            old, new = previous.encoders[sensor], shared.encoders[sensor]
-            is_distant = np.linalg.norm(new - old) > FORK.min_distance * np.linalg.norm(old)
-            if is_distant and lost.learned > FORK.min_evidence_fraction * evidence.learned:
-                return True
-    return False
+def _is_distant(old: FloatArray, new: FloatArray) -> bool:
+    return bool(np.linalg.norm(new - old) > JUMP.min_distance * np.linalg.norm(old))
+
+
+def _is_outgrown(old: Mapping[str, float], new: Mapping[str, float]) -> bool:
+    """Return whether each encoder of `old` has far less evidence than in `new`. It is unknown after a restart."""
+    return bool(old) and all(value <= JUMP.min_evidence_fraction * new.get(name, 0) for name, value in old.items())

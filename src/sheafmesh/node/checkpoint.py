@@ -161,7 +161,7 @@ def select_selection_records(records: Mapping[str, bytes], digests: Mapping[str,
 def list_private_sensors(records: Mapping[str, bytes], digests: Mapping[str, str]) -> tuple[str, ...]:
     """Return the sensors of `digests` for which the model that `records` name has other weights than the log."""
     sources = decode_selection(records).sources
-    if sources == (Source.LOCAL,):
+    if Source.LOCAL in sources:
         return tuple(sensor for sensor, digest in digests.items() if get_local_key(digest) in records)
     return () if Source.SHARED in sources else tuple(digests)
 

@@ -11,6 +11,7 @@ import msgspec
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import SampleBuffer
+from sheafmesh.model.heads import HeadCoupler
 from sheafmesh.model.state import TrainingPlan, TrainingResult
 from sheafmesh.model.trainer import Trainer
 from sheafmesh.node import checkpoint
@@ -29,18 +30,19 @@ class RetainedModel:
         self._config = self._model.config or config
         self._definition = describe_model(self._config, saved.definition.digests)
         self.added_sensors = [sensor for sensor in config.sensors if sensor not in self._config.sensors]
-        sheaf_state = records[checkpoint.RETAINED_SHEAF_RECORD]
+        self._sheaf_state = sheaf_state = records[checkpoint.RETAINED_SHEAF_RECORD]
         # The first heads may hold sketches of samples that are deleted later, so only the latest ones are stored.
         self._records = checkpoint.encode_retained_model(msgspec.structs.replace(saved, private=b""), sheaf_state)
         self._sheaf = Sheaf(self._config, STALKS[config.settings.sheaf.mode], sheaf_state, 0, self._model.private)
         self._trainer: Trainer | None = None
 
-    def fit_heads(self, round_number: int, buffer: SampleBuffer) -> TrainingResult:
-        """Return the model with heads for the samples in `buffer`."""
+    def fit_heads(self, round_number: int, buffer: SampleBuffer, label_coupler: HeadCoupler) -> TrainingResult:
+        """Return the model with heads for `buffer`. A former LOCAL has no sheaf, and uses `label_coupler`."""
         self._trainer = self._trainer or Trainer(self._config, 0, buffer=buffer)
         self._sheaf.start_round(round_number, {}, {})
         model, plan = self._model, TrainingPlan(is_frozen=True)
-        result = self._trainer.train_round(model.encoders, model.private, self._sheaf, plan)
+        coupler = self._sheaf if self._sheaf_state else label_coupler
+        result = self._trainer.train_round(model.encoders, model.private, coupler, plan)
         self._model = replace(result.model, config=self._config)
         return replace(result, model=self._model)
 

@@ -3,9 +3,11 @@
     served                 condition, in order of precedence
     PINNED                 the operator has pinned a model
     RETAINED               a rollout is open: the new encoders have not yet scored as well as the earlier ones
-    SHARED and RETAINED    an even blend after a lost fork, for `blend_round_count` rounds or while RETAINED is better
     LOCAL                  it scores significantly better than SHARED, or no worse and the log has less evidence
     SHARED                 otherwise
+
+After a discontinuity, which is a lost fork or a switch between LOCAL and SHARED, the chosen one is blended evenly with
+RETAINED, the model from before: for `blend_round_count` rounds, or while RETAINED is better.
 
 Invariants:
 - Candidates are compared only on rows on which neither has trained.
@@ -20,6 +22,7 @@ from enum import StrEnum
 from typing import NamedTuple
 
 import numpy as np
+import torch
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -66,11 +69,21 @@ class Candidate(NamedTuple):
 
 
 class Comparison(NamedTuple):
-    """One candidate's score minus another's on `row_count` rows, and the 95% margin. The default is inconclusive."""
+    """One candidate's score minus another's on `row_count` rows, and the 95% margin. The default is inconclusive.
+
+    `error_gain` is the percentage by which its squared error is lower. It resolves a difference on fewer rows.
+    """
 
     points: float = 0.0
     margin: float = math.inf
     row_count: float = 0.0
+    error_gain: float = 0.0
+    error_margin: float = math.inf
+
+    @property
+    def is_negative(self) -> bool:
+        """Whether the score is no higher, and either it or the squared error is significantly worse."""
+        return self.points < -self.margin or (self.points <= 0 and self.error_gain < -self.error_margin)
 
 
 class Selection(Struct, frozen=True, kw_only=True):
@@ -125,7 +138,7 @@ class Observation(NamedTuple):
     evidence: Mapping[str, int] = {}
     local: LocalObservation | None = None
     retained: RetainedObservation | None = None
-    has_lost_fork: bool = False
+    has_jumped: bool = False
 
 
 class MeshState(NamedTuple):
@@ -142,10 +155,7 @@ class MeshState(NamedTuple):
 
 def select_candidate(previous: Selection, observation: Observation, mesh: MeshState) -> Selection:
     """Return the choice of a round. `previous` is the last one, with the operator's requests applied."""
-    local, is_blending = observation.local, observation.has_lost_fork or previous.blend_round_count > 0
-    if is_blending and previous.trained_source is Source.SHARED and local and not local.is_log_weaker:
-        local = None  # LOCAL is compared with SHARED alone, which is at its worst after a lost fork.
-    trained_source = _select_trained_source(previous.trained_source, local)
+    trained_source = select_trained_source(previous, observation.local)
     if (retained := observation.retained) and previous.is_rollout_open:
         has_passed = retained.has_readings and any(list_passed_gains(retained, mesh))
         passed_round_count = previous.passed_round_count + 1 if has_passed else 0
@@ -153,10 +163,10 @@ def select_candidate(previous: Selection, observation: Observation, mesh: MeshSt
         is_outdated = mesh.has_missed_rollout and _is_superseded(previous, observation, mesh, retained.gains[0])
         if mesh.is_catching_up or not retained.has_readings or not (previous.is_promoted or has_proved or is_outdated):
             return replace(previous, trained_source=trained_source, passed_round_count=passed_round_count)
-    blend_round_count = SELECTION.blend_round_count if observation.has_lost_fork else previous.blend_round_count - 1
+    blend_round_count = SELECTION.blend_round_count if observation.has_jumped else previous.blend_round_count - 1
     gain = retained.gains[0] if retained else Comparison()
-    is_extended = previous.blend_round_count > 0 and gain.points < -gain.margin / 2
-    is_blended = retained and trained_source is Source.SHARED and gain.points <= gain.margin
+    is_extended = previous.blend_round_count > 0 and (gain.is_negative or gain.points < -gain.margin / 2)
+    is_blended = retained and gain.points <= gain.margin
     return Selection(
         trained_source=trained_source,
         pinned_round=previous.pinned_round,
@@ -170,9 +180,7 @@ def list_passed_gains(retained: RetainedObservation, mesh: MeshState) -> list[bo
     if retained.is_validated:
         return [own.points >= 0 for own in retained.gains]
     return [
-        pooled.points >= 0
-        and pooled.row_count >= SELECTION.min_rollout_row_count
-        and not _is_significantly_negative(own)
+        pooled.points >= 0 and pooled.row_count >= SELECTION.min_rollout_row_count and not own.is_negative
         for own, pooled in zip(retained.gains, mesh.pooled_gains, strict=True)
     ]
 
@@ -189,16 +197,19 @@ def compare_candidates(
     ]
     if not results:
         return Comparison()
-    points, margins, row_counts = zip(*results, strict=True)
-    return Comparison(sum(points) / len(results), math.hypot(*margins) / len(results), sum(row_counts) / len(results))
+    points, margins, row_counts, error_gains, error_margins = zip(*results, strict=True)
+    totals = sum(points), math.hypot(*margins), sum(row_counts), sum(error_gains), math.hypot(*error_margins)
+    return Comparison(*(total / len(results) for total in totals))
 
 
-def _select_trained_source(previous: Source, local: LocalObservation | None) -> Source:
-    """A served LOCAL needs half the margin, so that a gain near the threshold does not switch in every round."""
-    if local is None:
+def select_trained_source(previous: Selection, local: LocalObservation | None) -> Source:
+    """Choose SHARED or LOCAL. A served LOCAL needs half the margin, which prevents oscillation."""
+    is_local = previous.trained_source is Source.LOCAL
+    # LOCAL is compared with SHARED alone, which is at its worst during a blend.
+    if local is None or (previous.blend_round_count and not (is_local or local.is_log_weaker)):
         return Source.SHARED
-    points, margin, _ = local.gain
-    threshold = margin if local.is_log_weaker else -margin / 2 if previous is Source.LOCAL else -margin
+    points, margin = local.gain[:2]
+    threshold = margin if local.is_log_weaker else -margin / 2 if is_local else -margin
     return Source.LOCAL if points < threshold else Source.SHARED
 
 
@@ -208,11 +219,7 @@ def _is_superseded(previous: Selection, observation: Observation, mesh: MeshStat
         previous.evidence.get(sensor, 0) < SELECTION.min_evidence_fraction * evidence
         for sensor, evidence in observation.evidence.items()
     )
-    return (has_less_evidence or mesh.pooled_gains[0].points >= 0) and not _is_significantly_negative(gain)
-
-
-def _is_significantly_negative(gain: Comparison) -> bool:
-    return gain.points < -gain.margin
+    return (has_less_evidence or mesh.pooled_gains[0].points >= 0) and not gain.is_negative
 
 
 def _compare_rows(task: Task, first: ScoredRows, second: ScoredRows, is_arrivals_only: bool) -> Comparison | None:
@@ -225,14 +232,23 @@ def _compare_rows(task: Task, first: ScoredRows, second: ScoredRows, is_arrivals
     lag = max(first.lag, second.lag)
     group_count = min(len(rows) // lag, SELECTION.max_group_count)
 
-    def compute_difference(is_selected: np.ndarray) -> float:
-        scores = [task.compute_metrics(item[is_selected], labels[is_selected]).get(SCORE_METRIC) for item in pair]
-        return math.nan if scores[0] is None or scores[1] is None else float(scores[0] - scores[1])
+    if group_count <= 1:
+        return None
+    targets = task.convert_outputs(torch.from_numpy(task.compute_targets(labels))).numpy()
+    errors = np.array([np.nansum(np.square(item - targets), axis=1) for item in pair])
 
-    if group_count <= 1 or not math.isfinite(points := compute_difference(np.ones(len(rows), np.bool_))):
+    def compute_gains(is_selected: np.ndarray) -> tuple[float, float]:
+        metrics = [task.compute_metrics(item[is_selected], labels[is_selected]) for item in pair]
+        score, other_score = (float(item.get(SCORE_METRIC, math.nan)) for item in metrics)
+        error, other_error = errors[:, is_selected].sum(axis=1).tolist()
+        return score - other_score, 200 * (other_error - error) / max(error + other_error, 1e-30)
+
+    points, error_gain = compute_gains(np.ones(len(rows), np.bool_))
+    if not math.isfinite(points):
         return None
     groups = np.arange(len(rows)) * group_count // len(rows)
-    replicates = np.nan_to_num([compute_difference(groups != index) for index in range(group_count)])
-    trial_count = max(1, *(task.count_scored_rows(item, labels) for item in pair)) / lag
-    variance = (group_count - 1) * float(replicates.var()) + 2 * (100 / trial_count) ** 2
-    return Comparison(points, VALIDATION.margin_standard_errors * math.sqrt(variance), len(rows))
+    replicates = np.nan_to_num([compute_gains(groups != index) for index in range(group_count)])
+    trial_counts = np.array([max(1, *(task.count_scored_rows(item, labels) for item in pair)), len(rows)]) / lag
+    variances = (group_count - 1) * replicates.var(axis=0) + 2 * (100 / trial_counts) ** 2
+    margin, error_margin = (VALIDATION.margin_standard_errors * np.sqrt(variances)).tolist()
+    return Comparison(points, margin, len(rows), error_gain, error_margin)

@@ -23,8 +23,13 @@ from sheafmesh.node.definition import get_log_ids
 from sheafmesh.node.reports import Gain, Report
 from sheafmesh.node.rollout import GainPool
 from sheafmesh.node.saved_model import PinnedModel
-from sheafmesh.node.selection import MeshState, Selection, Source, list_passed_gains, select_candidate
+from sheafmesh.node.selection import SELECTION, MeshState, Selection, Source, list_passed_gains, select_candidate
 from sheafmesh.node.status import MeshGain, RolloutStatus, ServedModel
+
+_UNDECIDABLE_ROLLOUT_ACTION = (
+    f"the rollout cannot end on a weight below {SELECTION.min_rollout_row_count} independent labelled rows, and "
+    "consecutive frames have none: set validation_file in node.toml, or run `sheafmesh models promote`"
+)
 
 _logger = logging.getLogger(__name__)
 
@@ -109,7 +114,7 @@ class Selector:
             previous = structs.replace(previous, is_promoted=True)
         self._requested_pin, self._is_promotion_requested = None, False
         if self._committing.selection.blend_round_count > previous.blend_round_count:
-            observation = observation._replace(has_lost_fork=True)
+            observation = observation._replace(has_jumped=True)
         if compared := observation.retained if previous.is_rollout_open else None:
             mesh = mesh._replace(pooled_gains=self.gain_pool.add_own_gains(compared.gains, reports))
         selection = select_candidate(previous, observation, mesh)
@@ -165,6 +170,8 @@ class Selector:
         if not self.selection.is_rollout_open:
             return None
         held_out, arrivals = self._durable.pooled_gains
+        compared, row_count = self._durable.fitted.observation.retained, max(held_out.row_count, arrivals.row_count)
+        is_undecidable = compared and not compared.is_validated and row_count < SELECTION.min_rollout_row_count
         return RolloutStatus(
             sensors=self._new_sensors,
             previous_round=self._retained_round,
@@ -172,4 +179,5 @@ class Selector:
             row_count=round(held_out.row_count),
             arrival_gain=arrivals.points if arrivals.row_count else None,
             arrival_row_count=round(arrivals.row_count),
+            required_action=_UNDECIDABLE_ROLLOUT_ACTION if is_undecidable else None,
         )

@@ -28,9 +28,9 @@ class HolderWeights:
         return partial(replay_chain, chain, self.trained, self._codec, self._initial_weights)
 
     def has_lost_fork(self, replay: Replay) -> bool:
-        """Return whether `replay` is on another branch than the last round's, unless that was a log's first entries."""
+        """Return whether `replay` is on another branch than the last round's."""
         old, new = self.served_chain.tip, replay.chain.tip
-        return not old.is_in_term_of(new) and old.hash not in replay.chain.offsets and old.fields.origin == 0
+        return not old.is_in_term_of(new) and old.hash not in replay.chain.offsets
 
     def take_records(self) -> dict[str, bytes | None]:
         """Return the record changes for the served chain."""

@@ -146,7 +146,7 @@ class CandidateTrainer:
             return False
         if not selection.blend_round_count or _is_outgrown(self._retained_evidence, evidence):
             self._retained = None
-        if previous is None or not shared.is_serving:
+        if previous is None:
             return False
         old, is_switched = previous.candidate.model, trained.source is not previous.candidate.source
         lost_evidence = {

@@ -27,6 +27,7 @@ from sheafmesh.model.state import EncoderUpdate, ModelState, TrainingPlan
 from sheafmesh.model.trainer import Trainer
 from sheafmesh.sync import outer, privacy
 from sheafmesh.sync.feedback import ErrorFeedback
+from sheafmesh.sync.freshness import FreshnessTracker
 from sheafmesh.sync.log.labels import LabelSummary
 from sheafmesh.sync.lowrank import Factor, FactorCodec, needs_fine_encoding
 from sheafmesh.sync.plan import compute_step_plan
@@ -70,6 +71,7 @@ class EncoderLog:
         holders = [node.index for node in deployment.city.nodes if sensor in node.sensors]
         self.feedback = {index: ErrorFeedback(self.codec) for index in holders}
         self.accounts = {index: privacy.PrivacyAccount() for index in holders}
+        self.freshness = {index: FreshnessTracker() for index in holders}
         candidates = self.rng.permutation(holders)[:16].tolist()
         self.root = min(candidates, key=lambda index: nx.eccentricity(graph, index))
         self.parents = dict(nx.bfs_predecessors(graph, self.root))
@@ -84,7 +86,8 @@ class EncoderLog:
     def build_contribution(self, index: int, update: EncoderUpdate) -> PartialSum | None:
         """Return the holder's factor, if its privacy budget allows one."""
         snr = math.inf if self.options.no_privacy else self.accounts[index].compute_snr(update, self.basis)
-        self.labels = self.labels.merge(LabelSummary.from_update(update, snr, self.accounts[index].exposure > 0))
+        has_contributed, is_fresh = self.accounts[index].exposure > 0, self.freshness[index].record_update(update)
+        self.labels = self.labels.merge(LabelSummary.from_update(update, snr, has_contributed, is_fresh=is_fresh))
         if not snr or not update.label_count:
             return None
         self.accounts[index].charge_contribution(snr, self.basis)

@@ -13,7 +13,7 @@ def compute_averaging_rate(step_count, label_count, entry_capacity=1.0):
     return compute_step_plan(progress, entry_capacity=entry_capacity).averaging_rate
 
 
-def test_first_steps_are_not_averaged_and_the_average_never_stops():
+def test_first_steps_are_not_averaged_and_the_average_never_stops_while_labels_are_fresh():
     assert compute_averaging_rate(0, 0) == compute_averaging_rate(2, 60) == 1
     assert 0 < compute_averaging_rate(10**9, 100) < compute_averaging_rate(10**9, 10**6) < 0.05
 
@@ -41,3 +41,12 @@ def test_lag_limits_the_rate_of_a_long_log_only_and_never_to_zero():
 def test_average_follows_a_fleet_of_many_sites_whose_labels_are_not_predictable_yet():
     few_sites, many_sites = (Progress(40, 20 * UNITS, fleet_weight=weight) for weight in (40, 120))
     assert compute_step_plan(many_sites).averaging_rate > 5 * compute_step_plan(few_sites).averaging_rate
+
+
+def test_average_converges_without_fresh_labels_and_follows_their_fraction():
+    def compute_rate(step_count, fresh_weight):
+        progress = Progress(step_count, 20 * UNITS, scaled_mean_weight=40 * UNITS).record_freshness(fresh_weight, 40)
+        return compute_step_plan(progress).averaging_rate
+
+    assert sum(compute_rate(step_count, 0) for step_count in range(100, 8_640)) < 0.03
+    assert compute_rate(1_000, 40) == pytest.approx(4 * compute_rate(1_000, 10))

@@ -38,6 +38,7 @@ class PlanParameters:
     averaging_count_range: tuple[float, float] = (2.2, 4.0)
     # A fleet with few labels then memorises rows, so after this many steps the average nearly stops. The count and the
     # minimum grow with the evidence or the squared weight of a larger fleet, and if entries are small for the encoder.
+    # The minimum is scaled by the fraction of the labels that are fresh, so without any the average converges.
     averaged_step_count: int = 15
     small_fleet_label_count: int = 1000
     small_fleet_weight: int = 56
@@ -102,4 +103,5 @@ def _compute_averaging_rate(progress: Progress, entry_capacity: float) -> float:
     step_count = max(progress.step_count, count)
     decline = min(1.0, scale * PARAMETERS.averaged_step_count / step_count)
     lowest_rate, highest_rate = PARAMETERS.min_averaging_rate_range
-    return max(count / step_count * decline * decline, min(scale * lowest_rate, highest_rate))
+    fresh_fraction = 1 - progress.stale_percentage / 100
+    return max(count / step_count * decline * decline, fresh_fraction * min(scale * lowest_rate, highest_rate))

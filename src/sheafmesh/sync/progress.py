@@ -58,6 +58,9 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
     anchoring: Anchoring = Anchoring()
     known_withdrawn_weight: _Count = 0  # The part of the surveys' withdrawn weight that has been subtracted.
     fleet_weight: _Count = 0  # `known_stored_weight` for the step plan. It is 0 in the entries of release 0.2.0.
+    stale_percentage: Annotated[int, msgspec.Meta(ge=0, le=100)] = (
+        0  # Of the holders' weight: the labels are not fresh.
+    )
 
     @property
     def evidence(self) -> float:
@@ -86,6 +89,11 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
         growth = min(PARAMETERS.evidence_growth_fraction * distance, PARAMETERS.max_evidence_growth)
         scaled_root = self.scaled_evidence_root + int(UNITS * growth)
         return replace(self, scaled_evidence_root=scaled_root, mean_label_count=mean_label_count)
+
+    def record_freshness(self, fresh_weight: int, holder_weight: int) -> "Progress":
+        """Return the state after a step whose survey has these weights."""
+        fresh_percentage = math.ceil(100 * fresh_weight / max(1, fresh_weight, holder_weight))
+        return replace(self, stale_percentage=100 - fresh_percentage)
 
     def record_step(self, weight: int, holder_weight: int, stored_weight: int, withdrawn_weight: int = 0) -> "Progress":
         """Return the state after a step whose contributions have a total `weight` >= 1.

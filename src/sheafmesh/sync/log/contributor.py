@@ -14,6 +14,7 @@ from math import inf
 from sheafmesh.model.state import EncoderUpdate
 from sheafmesh.sync.engine import SyncContext
 from sheafmesh.sync.feedback import ErrorFeedback
+from sheafmesh.sync.freshness import FreshnessTracker
 from sheafmesh.sync.log.entry import GENESIS, Entry
 from sheafmesh.sync.log.labels import LabelSummary
 from sheafmesh.sync.log.parameters import SUMS
@@ -50,6 +51,7 @@ class Contributor:
         self._has_had_peers = record is not None or context.port.has_peers()
         self._account = PrivacyAccount(self._stored_exposure or 0.0)
         self._withdrawals = WithdrawalCounter(sensor, context.records)
+        self._freshness = FreshnessTracker()
         self.private_log_key = f"{sensor}/private/log"
         self.is_log_private = self._is_private_record_stored = self.private_log_key in context.records
 
@@ -62,10 +64,11 @@ class Contributor:
             return inf
         return self._account.compute_snr(update, self._store.get_basis(base))
 
-    def summarize_labels(self, update: EncoderUpdate, base: Entry) -> LabelSummary:
+    def summarize_labels(self, update: EncoderUpdate, base: Entry, has_lost_fork: bool) -> LabelSummary:
         """Return the holder's part of the survey. Call it once for each update."""
         snr, withdrawn_weight = self.compute_snr(update, base), self._withdrawals.record_update(update)
-        return LabelSummary.from_update(update, snr, self._account.exposure > 0, withdrawn_weight)
+        is_fresh = self._freshness.record_update(update, has_lost_fork)
+        return LabelSummary.from_update(update, snr, self._account.exposure > 0, withdrawn_weight, is_fresh)
 
     def take_records(self) -> dict[str, bytes | None]:
         """Return the changed records. The account's exists only if the node has ever had a peer."""

@@ -108,11 +108,11 @@ class Holder(Participant):
 
     def finish_training(self, weights: Replay, update: EncoderUpdate | None, time: float) -> None:
         """Take the round's `weights`, and contribute its update."""
-        self._weights.trained = weights
+        has_lost_fork, self._weights.trained = self.has_lost_fork(weights), weights
         base = weights.chain.tip
         if update is not None:
             self._sequencer.candidate.set_label_count(update.label_count)
-            self._labels = self._contributor.summarize_labels(update, base)
+            self._labels = self._contributor.summarize_labels(update, base, has_lost_fork)
             self._labels_expiry_time = time + SUMS.label_lifetime_rounds
         self._follower.take_replay(weights)
         if weights.rejected is not None:

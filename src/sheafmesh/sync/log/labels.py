@@ -26,7 +26,8 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
 
     A holder's weight is the square root of its label count. `label_count` covers the holders that contribute or have
     contributed, `holder_weight` those that contribute now, and `stored_weight` all, without any discount.
-    `withdrawn_weight` is of all labels that the holders have ever deleted or relabelled.
+    `withdrawn_weight` is of all labels that the holders have ever deleted or relabelled. `fresh_weight` is the part
+    of `holder_weight` whose labels are fresh (`freshness.py`).
     """
 
     label_count: Count = 0
@@ -34,21 +35,29 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
     stored_weight: Count = 0
     largest_sets: Annotated[tuple[SampleSet, ...], msgspec.Meta(max_length=_MAX_TRACKED_SET_COUNT)] = ()
     withdrawn_weight: Count = 0
+    fresh_weight: Count = 0
 
     @classmethod
     def from_update(
-        cls, update: EncoderUpdate, snr: float = math.inf, has_contributed: bool = False, withdrawn_weight: int = 0
+        cls,
+        update: EncoderUpdate,
+        snr: float = math.inf,
+        has_contributed: bool = False,
+        withdrawn_weight: int = 0,
+        is_fresh: bool = False,
     ) -> "LabelSummary":
         """Return the summary of a holder that may contribute at `snr`. Unpredictable labels count less."""
         label_count = math.ceil(update.reliability * update.label_count) if snr or has_contributed else 0
         holder_weight = math.isqrt(math.ceil(label_count * compute_present_fraction(snr)))
         sets = (SampleSet(update.sample_fingerprint, label_count, 1),) if update.sample_fingerprint else ()
-        return cls(label_count, holder_weight, math.isqrt(update.label_count), sets, withdrawn_weight)
+        stored_weight = math.isqrt(update.label_count)
+        return cls(label_count, holder_weight, stored_weight, sets, withdrawn_weight, holder_weight * is_fresh)
 
     def advance_progress(self, progress: Progress, weight: int) -> Progress:
         """Return the progress after an entry with this survey, whose contributions have `weight` in all."""
         if weight:
             progress = progress.record_step(weight, self.holder_weight, self.stored_weight, self.withdrawn_weight)
+            progress = progress.record_freshness(self.fresh_weight, self.holder_weight)
         return progress.record_labels(self.label_count)
 
     def merge(self, other: "LabelSummary") -> "LabelSummary":
@@ -72,4 +81,5 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
             max(0, stored_weight),
             tuple(largest_sets[:_MAX_TRACKED_SET_COUNT]),
             self.withdrawn_weight + other.withdrawn_weight,
+            self.fresh_weight + other.fresh_weight,
         )

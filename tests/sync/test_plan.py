@@ -50,3 +50,8 @@ def test_average_converges_without_fresh_labels_and_follows_their_fraction():
 
     assert sum(compute_rate(step_count, 0) for step_count in range(100, 8_640)) < 0.03
     assert compute_rate(1_000, 40) == pytest.approx(4 * compute_rate(1_000, 10))
+
+
+def test_stored_entries_without_freshness_keep_their_averaging_rate():
+    assert compute_averaging_rate(30, 100) == pytest.approx(2.38 / 30 * (15 / 30) ** 2)
+    assert compute_averaging_rate(1_000, 100) == 0.01

@@ -39,7 +39,8 @@ class PlanParameters:
     # A fleet with few labels then memorises rows, so after this many steps the average nearly stops. The count and the
     # minimum grow with the evidence or the squared weight of a larger fleet, and if entries are small for the encoder.
     # The minimum is scaled by the fraction of the labels that are fresh, so without any the average converges.
-    averaged_step_count: int = 15
+    averaged_step_count: int = 10
+    legacy_averaged_step_count: int = 15  # For stored entries without `fresh_percentage`.
     small_fleet_label_count: int = 1000
     small_fleet_weight: int = 56
     min_averaging_rate_range: tuple[float, float] = (0.01, 0.03)
@@ -101,7 +102,10 @@ def _compute_averaging_rate(progress: Progress, entry_capacity: float) -> float:
     size = progress.fleet_weight / PARAMETERS.small_fleet_weight
     scale = max(1.0, progress.evidence / PARAMETERS.small_fleet_label_count, size * size) / entry_capacity
     step_count = max(progress.step_count, count)
-    decline = min(1.0, scale * PARAMETERS.averaged_step_count / step_count)
+    if progress.fresh_percentage is None:
+        averaged_step_count, fresh_fraction = PARAMETERS.legacy_averaged_step_count, 1.0
+    else:
+        averaged_step_count, fresh_fraction = PARAMETERS.averaged_step_count, progress.fresh_percentage / 100
+    decline = min(1.0, scale * averaged_step_count / step_count)
     lowest_rate, highest_rate = PARAMETERS.min_averaging_rate_range
-    fresh_fraction = 1 - progress.stale_percentage / 100
     return max(count / step_count * decline * decline, fresh_fraction * min(scale * lowest_rate, highest_rate))

@@ -58,9 +58,8 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
     anchoring: Anchoring = Anchoring()
     known_withdrawn_weight: _Count = 0  # The part of the surveys' withdrawn weight that has been subtracted.
     fleet_weight: _Count = 0  # `known_stored_weight` for the step plan. It is 0 in the entries of release 0.2.0.
-    stale_percentage: Annotated[int, msgspec.Meta(ge=0, le=100)] = (
-        0  # Of the holders' weight: the labels are not fresh.
-    )
+    # Of the holders' weight (`freshness.py`). It is None in the entries of earlier releases.
+    fresh_percentage: Annotated[int, msgspec.Meta(ge=0, le=100)] | None = None
 
     @property
     def evidence(self) -> float:
@@ -92,8 +91,7 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
 
     def record_freshness(self, fresh_weight: int, holder_weight: int) -> "Progress":
         """Return the state after a step whose survey has these weights."""
-        fresh_percentage = math.ceil(100 * fresh_weight / max(1, fresh_weight, holder_weight))
-        return replace(self, stale_percentage=100 - fresh_percentage)
+        return replace(self, fresh_percentage=math.ceil(100 * fresh_weight / max(1, fresh_weight, holder_weight)))
 
     def record_step(self, weight: int, holder_weight: int, stored_weight: int, withdrawn_weight: int = 0) -> "Progress":
         """Return the state after a step whose contributions have a total `weight` >= 1.

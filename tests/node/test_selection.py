@@ -106,6 +106,7 @@ def test_paired_gain_decides_and_label_evidence_breaks_ties(previous, gain, is_l
     ("held_out", "arrivals", "is_switched"),
     [
         (Gain(1, 200), Gain(0, 0), True),
+        (Gain(1, 200, error_gain=-30), Gain(0, 0), False),
         (Gain(-5, 200), Gain(1, 200), True),
         (Gain(-5, 200), Gain(20, 10), False),
         (Gain(-0.5, 200), Gain(-0.5, 200), False),

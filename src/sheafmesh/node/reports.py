@@ -39,10 +39,11 @@ _EncodedAttestation = tuple[_Count, _Count] | None
 
 
 class Gain(NamedTuple):
-    """A new model's score minus the previous model's, and the number of held-out rows behind it."""
+    """The fields of a new model's `Comparison` with the previous one that are pooled."""
 
-    points: Annotated[float, msgspec.Meta(ge=-1e6, le=1e6)]
-    row_count: Annotated[float, msgspec.Meta(ge=0, le=1e9)]
+    points: Annotated[float, msgspec.Meta(ge=-1e6, le=1e6)] = 0.0
+    row_count: Annotated[float, msgspec.Meta(ge=0, le=1e9)] = 0.0
+    error_gain: Annotated[float, msgspec.Meta(ge=-200, le=200)] = 0.0
 
 
 class Report(msgspec.Struct, array_like=True, frozen=True, omit_defaults=True):

@@ -11,7 +11,6 @@ from sheafmesh.node.selection import SELECTION, Comparison
 # The factor on the neighbours' pooled rows. A node's own rows return to it, so they count up to 2.8 times.
 HOP_DISCOUNT = 0.8
 _GAIN_COUNT = 2  # The length of `RetainedObservation.gains`.
-_NO_GAIN = Gain(0.0, 0.0)
 
 
 class GainPool:
@@ -35,25 +34,25 @@ class GainPool:
             if gains or key in self._own_gains:
                 # The neighbours' rows overlap, so only the largest count is taken.
                 row_count = HOP_DISCOUNT * max((item.row_count for item in gains), default=0.0)
-                neighbor_gain = Gain(_combine_gains(gains).points, row_count)
-                gain = _combine_gains([neighbor_gain, self._own_gains.get(key, _NO_GAIN)])
+                neighbor_gain = _combine_gains(gains)._replace(row_count=row_count)
+                gain = _combine_gains([neighbor_gain, self._own_gains.get(key, Gain())])
                 if gain.row_count >= 1:
-                    pooled[key] = Gain(gain.points, math.floor(gain.row_count))
+                    pooled[key] = gain._replace(row_count=math.floor(gain.row_count))
         return pooled
 
     def add_own_gains(self, gains: Sequence[Comparison], reports: Sequence[Report]) -> tuple[Gain, ...]:
         """Take this round's `gains`, and return each one pooled, as a mean over the new encoders."""
         for keys, gain in zip(self._new_keys, gains, strict=True):
-            self._own_gains |= dict.fromkeys(keys, Gain(gain.points, gain.row_count))
+            self._own_gains |= dict.fromkeys(keys, Gain(gain.points, gain.row_count, gain.error_gain))
         pooled = self.pool_gains(reports)
-        sums = [_combine_gains(pooled.get(key, _NO_GAIN) for key in keys) for keys in self._new_keys]
-        return tuple(Gain(gain.points, gain.row_count / max(len(self._new_keys[0]), 1)) for gain in sums)
+        sums = [_combine_gains(pooled.get(key, Gain()) for key in keys) for keys in self._new_keys]
+        return tuple(gain._replace(row_count=gain.row_count / max(len(self._new_keys[0]), 1)) for gain in sums)
 
     def finish_rollout(self, pooled_gains: Sequence[Gain], passed_flags: Sequence[bool]) -> None:
         """Give each gain that has passed enough weight to end a neighbour's rollout, and update `record`."""
         for keys, gain, has_passed in zip(self._new_keys, pooled_gains, passed_flags, strict=True):
             if has_passed:
-                self._own_gains |= dict.fromkeys(keys, Gain(gain.points, SELECTION.min_rollout_row_count))
+                self._own_gains |= dict.fromkeys(keys, gain._replace(row_count=SELECTION.min_rollout_row_count))
         known_gains = {key: gain for key, gain in self._own_gains.items() if key in self._known_keys}
         self.record = msgspec.msgpack.encode(known_gains)
 
@@ -61,5 +60,7 @@ class GainPool:
 def _combine_gains(gains: Iterable[Gain]) -> Gain:
     """Return the mean of `gains`, weighted by their rows, and the sum of the rows."""
     items = list(gains)
-    row_count = sum(item.row_count for item in items)
-    return Gain(sum(item.points * item.row_count for item in items) / row_count if row_count else 0.0, row_count)
+    if not (row_count := sum(item.row_count for item in items)):
+        return Gain()
+    points = sum(item.points * item.row_count for item in items) / row_count
+    return Gain(points, row_count, round(sum(item.error_gain * item.row_count for item in items) / row_count))

@@ -41,6 +41,8 @@ class SelectionParameters:
     min_rollout_row_count: int = 100
     passed_round_count: int = 10
     """A rollout ends after this many consecutive rounds with a pooled gain of at least 0 on `min_rollout_row_count`."""
+    min_error_gain: float = -10.0
+    """The pooled squared error of the new encoders may be this percentage worse."""
     min_evidence_fraction: float = 0.9
     """A RETAINED candidate with less than this fraction of another encoder's evidence is outdated."""
     max_group_count: int = 24
@@ -150,7 +152,7 @@ class MeshState(NamedTuple):
     is_catching_up: bool
     is_in_sync: bool
     has_missed_rollout: bool
-    pooled_gains: tuple[Gain, ...] = (Gain(0.0, 0.0), Gain(0.0, 0.0))
+    pooled_gains: tuple[Gain, ...] = (Gain(), Gain())
 
 
 def select_candidate(previous: Selection, observation: Observation, mesh: MeshState) -> Selection:
@@ -180,7 +182,7 @@ def list_passed_gains(retained: RetainedObservation, mesh: MeshState) -> list[bo
     if retained.is_validated:
         return [own.points >= 0 for own in retained.gains]
     return [
-        pooled.points >= 0 and pooled.row_count >= SELECTION.min_rollout_row_count and not own.is_negative
+        _is_acceptable(pooled) and pooled.row_count >= SELECTION.min_rollout_row_count and not own.is_negative
         for own, pooled in zip(retained.gains, mesh.pooled_gains, strict=True)
     ]
 
@@ -219,7 +221,11 @@ def _is_superseded(previous: Selection, observation: Observation, mesh: MeshStat
         previous.evidence.get(sensor, 0) < SELECTION.min_evidence_fraction * evidence
         for sensor, evidence in observation.evidence.items()
     )
-    return (has_less_evidence or mesh.pooled_gains[0].points >= 0) and not gain.is_negative
+    return (has_less_evidence or _is_acceptable(mesh.pooled_gains[0])) and not gain.is_negative
+
+
+def _is_acceptable(pooled: Gain) -> bool:
+    return pooled.points >= 0 and pooled.error_gain >= SELECTION.min_error_gain
 
 
 def _compare_rows(task: Task, first: ScoredRows, second: ScoredRows, is_arrivals_only: bool) -> Comparison | None:

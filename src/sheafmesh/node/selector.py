@@ -41,7 +41,7 @@ class _Choice(NamedTuple):
     records: Mapping[str, bytes]
     pinned_model: ModelState | None
     fitted: RoundCandidates = RoundCandidates({})
-    pooled_gains: tuple[Gain, ...] = (Gain(0.0, 0.0), Gain(0.0, 0.0))
+    pooled_gains: tuple[Gain, ...] = (Gain(), Gain())
 
 
 class Selector:

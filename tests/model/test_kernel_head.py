@@ -53,10 +53,10 @@ def result():
 
 def test_tuning_gradient_is_that_of_the_leave_one_out_error():
     generator = torch.Generator().manual_seed(0)
-    rows, targets, log_ratios = (torch.randn(shape, generator=generator) for shape in ((3, 2, 20, 4), (20, 3), (3, 4)))
+    rows, targets, log_ratios = (torch.randn(shape, generator=generator) for shape in ((2, 2, 20, 4), (20, 3), (3, 3)))
     distances, gram = torch.cdist(rows, rows).square() / 8, rows[0, 0] @ rows[0, 0].T
     ratios = log_ratios.clone().requires_grad_()
-    widths, amplitudes, ridge = kernel._decode_ratios(ratios)
+    widths, amplitudes, ridge = kernel._decode_ratios(kernel.ENCODER_PRIOR, ratios)
     gaussians = torch.einsum("sl,lsij->lij", -widths, distances).exp()
     matrix = gram + torch.einsum("l,lij->ij", amplitudes, gaussians) + ridge * torch.eye(20)
     residuals = [
@@ -67,7 +67,7 @@ def test_tuning_gradient_is_that_of_the_leave_one_out_error():
         20 * torch.stack(residuals).square().sum().log() + kernel.PARAMETERS.prior_precision * ratios.square().sum() / 2
     )
 
-    actual = kernel._compute_gradient(log_ratios, gram, distances, targets)
+    actual = kernel._compute_gradient(kernel.ENCODER_PRIOR, log_ratios, gram, distances, targets)
 
     torch.testing.assert_close(actual, torch.autograd.grad(loss, ratios)[0], atol=0.01, rtol=0.01)
 

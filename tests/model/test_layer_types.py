@@ -52,7 +52,7 @@ def build_encoder(input_shape, embedding_size, layer):
 
 
 @pytest.mark.parametrize("layer", LAYERS)
-def test_layer_trains_serves_and_exports(layer, tmp_path, request):
+def test_layer_trains_serves_and_exports(layer, tmp_path):
     config = build_position_config(build_encoder, layer=layer)
     samples, test_samples = render_samples(config, 200), render_samples(config, 500, seed=1)
     results = run_rounds(create_trainer(config, samples), create_encoders(config), 12)
@@ -68,8 +68,5 @@ def test_layer_trains_serves_and_exports(layer, tmp_path, request):
     assert after > before + 10
     np.testing.assert_allclose(outputs, expected, atol=1e-5)
     np.testing.assert_allclose(exported["beam"], expected, atol=1e-4)
-    if layer == "sparse embedding":
-        reason = "the served score falls from 71 to 46 points as the encoder memorises (journal/kernel-head.md)"
-        request.applymarker(pytest.mark.xfail(reason=reason, strict=True))
     served_before, served_after = (score_model(config, results[i].model, test_samples).points for i in (0, -1))
     assert served_after > served_before - MAX_LOSS_POINTS

@@ -30,7 +30,7 @@ def test_leave_one_out_outputs_equal_refits_without_each_row():
         torch.testing.assert_close(outputs[index], head @ features[index], atol=1e-4, rtol=0)
 
 
-def test_training_improves_both_tasks(request):
+def test_training_improves_both_tasks():
     config = build_config()
     samples, test_samples = render_samples(config, 600), render_samples(config, 1000, seed=1)
 
@@ -42,8 +42,6 @@ def test_training_improves_both_tasks(request):
     assert after.blockage > before.blockage + 5
     assert served_after.beam > max(served_before.beam - MAX_LOSS_POINTS, before.beam + 10)
     assert served_after.blockage > before.blockage + 5
-    reason = "the served blockage score falls from 82.3 to 78.6 points (journal/test-review.md)"
-    request.applymarker(pytest.mark.xfail(reason=reason, strict=True))
     assert served_after.blockage > served_before.blockage - MAX_LOSS_POINTS
 
 

@@ -27,6 +27,7 @@ MIN_GROUPED_ROW_COUNT = 256
 RELIABLE_EXPLAINED_VARIANCE = 0.4
 MIN_RELIABILITY = 0.05
 ARRIVALS_KEY = "drift/arrivals"  # In `ModelState.private`: the result of `tracking.encode_arrivals`.
+PROGRESS_KEY = "heads/progress"  # Likewise: `HeadTrainer.age_rounds` and `unexplained_fraction`.
 
 _logger = logging.getLogger(__name__)
 
@@ -43,7 +44,7 @@ class HeadResult(NamedTuple):
 
 
 class HeadTrainer:
-    """Call `start_round` and then `fit_heads` in each round that has samples. Only `ARRIVALS_KEY` is durable."""
+    """Call `start_round` and then `fit_heads` in each round that has samples. Only the two keys are durable."""
 
     def __init__(self, config: NodeConfig) -> None:
         self._config = config
@@ -55,7 +56,7 @@ class HeadTrainer:
         self._is_held_out = self._is_untrained = np.zeros(0, np.bool_)
         self._first_arrival = self._origin_row = 0
         self.unexplained_fraction = 1.0  # Of the targets' variance, under the latest linear heads.
-        self.age_rounds = 0  # Since the start, or since the latest edit of the samples.
+        self.age_rounds = 0  # Since the first samples, their latest edit, or a change of the encoders' branch.
 
     def start_round(
         self,
@@ -71,6 +72,8 @@ class HeadTrainer:
         """
         rows, previous_rows = range(first_row, first_row + len(samples)), self._drift.rows
         self.age_rounds = self.age_rounds + 1 if first_row < previous_rows.stop else 0
+        if not previous_rows and PROGRESS_KEY in private:
+            self.age_rounds, self.unexplained_fraction = int(private[PROGRESS_KEY][0]) + 1, private[PROGRESS_KEY][1]
         if first_row >= previous_rows.stop:  # All rows were replaced. Hold out the same ones as after a restart.
             self._origin_row = first_row
         if not previous_rows or not private:
@@ -102,6 +105,7 @@ class HeadTrainer:
         )
         labels = tracking.correct_samples(self._drift, self._samples).labels
         samples = SampleBatch(self._samples.inputs, labels)
+        context = context._replace(untrained_rows=np.flatnonzero(self._is_untrained))
         heads: dict[str, FloatArray] = {}
         fits, scores, scored_rows = {}, {}, {}
         for name, features in task_features.items():
@@ -122,8 +126,9 @@ class HeadTrainer:
                 if score := scorer.estimate_score(scored):
                     scores[name] = score
         self.unexplained_fraction = _compute_unexplained_fraction(fits)
+        progress = np.array([self.age_rounds, self.unexplained_fraction], np.float32)
         return HeadResult(
-            heads | {ARRIVALS_KEY: tracking.encode_arrivals(self._drift)} if heads else heads,
+            heads | {ARRIVALS_KEY: tracking.encode_arrivals(self._drift), PROGRESS_KEY: progress} if heads else heads,
             min(max((1 - self.unexplained_fraction) / RELIABLE_EXPLAINED_VARIANCE, MIN_RELIABILITY), 1.0),
             scores,
             validation.compute_mean_score(scores.values()),

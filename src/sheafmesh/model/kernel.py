@@ -1,4 +1,4 @@
-"""A Gaussian kernel on the layers of `layers.py`, and the tuning of its hyperparameters.
+"""A Gaussian kernel on two layers of `layers.py`, and the tuning of its hyperparameters.
 
 For layer l of sensor s, d_ls is the squared distance between two rows over its mean. With the linear head's features x,
 
@@ -15,7 +15,6 @@ from typing import NamedTuple
 import torch
 from torch import Tensor
 
-from sheafmesh.model.layers import LAYER_COUNT
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks.features import RIDGE
 
@@ -24,9 +23,6 @@ from sheafmesh.tasks.features import RIDGE
 class KernelParameters:
     """journal/kernel-head.md has the effect of each."""
 
-    # The prior's a and g, by layer. A narrow kernel on the readings follows the nearest samples where there are none.
-    amplitudes: tuple[float, ...] = (1.0, 0.3, 0.1)
-    widths: tuple[float, ...] = (1.0, 1.0, 6.0)
     max_centre_count: int = 192  # Inducing points, which are also the rows for the tuning.
     jitter: float = 1e-3
     prior_precision: float = 0.7
@@ -41,11 +37,28 @@ class KernelParameters:
     credit_label_count: float = 400.0
     # The weight also rises while the kernel gains 1 to 2 times this, over the root of the row count, in points.
     score_deviation_points: float = 50.0
+    # The prior weight of the head on the readings is this times the variance that it explains. That belief is as
+    # strong as `prior_row_count` untrained rows.
+    readings_weight: float = 0.5
+    prior_row_count: float = 5.0
     max_prior_norm_ratio: float = 2.0  # Of the prior mean to the coupled head.
     retry_interval_rounds: int = 32  # At most, for a kernel of weight 0.
 
 
 PARAMETERS = KernelParameters()
+
+
+class KernelPrior(NamedTuple):
+    """The prior's a and g for consecutive layers from `first_layer` on. The last layer of all is used for both."""
+
+    first_layer: int
+    amplitudes: tuple[float, ...]
+    widths: tuple[float, ...]
+
+
+ENCODER_PRIOR = KernelPrior(0, amplitudes=(1.0, 0.3), widths=(1.0, 1.0))
+# The narrow kernel follows the nearest samples where there are none.
+READINGS_PRIOR = KernelPrior(2, amplitudes=(1.0, 0.1), widths=(1.0, 6.0))
 
 
 class Kernel(NamedTuple):
@@ -86,6 +99,7 @@ def count_tuning_steps(age_rounds: int, is_served: bool) -> int | None:
 
 
 def compute_kernel_features(
+    prior: KernelPrior,
     features: Tensor,
     layers: Tensor,
     embedding_scales: FloatArray,
@@ -95,19 +109,21 @@ def compute_kernel_features(
 ) -> KernelFeatures:
     """Take `step_count` steps from the state `tuning`, and return the kernel's features of all rows."""
     scales = torch.ones(layers.shape[2:]).index_put((torch.tensor(0),), torch.from_numpy(embedding_scales))
+    used = slice(prior.first_layer, prior.first_layer + len(prior.widths))
+    layers, scales = layers[:, :, used].expand(-1, -1, len(prior.widths), -1), scales[used]
     offsets = layers.mean(dim=0)
     variances = ((layers - offsets).square_().mean(dim=0) * scales.square()).sum(dim=2, keepdim=True)
     is_varying = variances > 1e-10 * offsets.square().sum(dim=2, keepdim=True) + 1e-30  # Beyond rounding errors.
     scales = torch.where(is_varying, scales * (2 * variances).rsqrt(), 0)
-    shape = (3, layers.shape[1] + 1, LAYER_COUNT + 1)
+    shape = (3, layers.shape[1] + 1, len(prior.widths) + 1)
     state = torch.tensor(tuning) if tuning is not None and tuning.shape == shape else torch.zeros(shape)
     indices = torch.linspace(0, len(layers) - 1, min(len(layers), PARAMETERS.max_centre_count)).round().long()
     if step_count:
         rows = ((layers[indices] - offsets) * scales).permute(2, 1, 0, 3)
         problem = features[indices] @ features[indices].T, torch.cdist(rows, rows).square(), targets[indices]
         for _ in range(step_count):
-            state = _take_step(state, _compute_gradient(state[0], *problem))
-    widths, amplitudes, ridge = _decode_ratios(state[0])
+            state = _take_step(state, _compute_gradient(prior, state[0], *problem))
+    widths, amplitudes, ridge = _decode_ratios(prior, state[0])
     frames = torch.stack([offsets, scales * widths.sqrt()[..., None]], dim=1)
     centres = ((layers[indices] - offsets) * frames[:, 1]).half().float()  # They are stored in float16.
     kernel = Kernel(frames, centres.transpose(0, 1), amplitudes)
@@ -118,16 +134,18 @@ def compute_kernel_features(
     return KernelFeatures(kernel, whitening, values, float(ridge), state.numpy())
 
 
-def _decode_ratios(log_ratios: Tensor) -> tuple[Tensor, Tensor, Tensor]:
+def _decode_ratios(prior: KernelPrior, log_ratios: Tensor) -> tuple[Tensor, Tensor, Tensor]:
     """Return g / sensors, a and the ridge. `log_ratios` has a row for each sensor's g, and one for the others."""
     ratios = log_ratios.exp()
-    widths = torch.tensor(PARAMETERS.widths) * ratios[:-1, :-1] / (len(ratios) - 1)
-    return widths, torch.tensor(PARAMETERS.amplitudes) * ratios[-1, :-1], RIDGE * ratios[-1, -1]
+    widths = torch.tensor(prior.widths) * ratios[:-1, :-1] / (len(ratios) - 1)
+    return widths, torch.tensor(prior.amplitudes) * ratios[-1, :-1], RIDGE * ratios[-1, -1]
 
 
-def _compute_gradient(log_ratios: Tensor, gram: Tensor, distances: Tensor, targets: Tensor) -> Tensor:
+def _compute_gradient(
+    prior: KernelPrior, log_ratios: Tensor, gram: Tensor, distances: Tensor, targets: Tensor
+) -> Tensor:
     """Return the gradient of rows * log(squared leave-one-out error) and the prior. Autograd takes twice as long."""
-    widths, amplitudes, ridge = _decode_ratios(log_ratios)
+    widths, amplitudes, ridge = _decode_ratios(prior, log_ratios)
     flat_distances = distances.flatten(2)
     gaussians = (amplitudes.log()[:, None, None] - widths.T[:, None] @ flat_distances).exp_()
     matrix = gram + gaussians.sum(dim=0).view_as(gram)

@@ -1,7 +1,9 @@
 """Kernel heads: ridge regression on the linear head's features and those of `kernel.py`, around the sheaf's pull.
 
-A task has one on the shared encoders, and may have one on the stepped weights, which include the node's own local
-steps. Each is stored as a correction to the linear head, which alone answers a row without the kernel's sensors.
+A task has one on the shared encoders, one on the readings alone, and may have one on the stepped weights, which include
+the node's own local steps. Encoders memorise the rows that they train on, and leave-one-out error cannot detect that.
+The readings cannot be memorised, so their head takes over as far as the untrained rows favour it.
+Each head is stored as a correction to the linear head, which alone answers a row without the kernel's sensors.
 The centres are sketches of stored samples, so every fit chooses them anew.
 """
 
@@ -13,10 +15,20 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import Tensor, nn
+from torch.nn import functional
 
 from sheafmesh.model import heads
+from sheafmesh.model.fusion import BIAS_FEATURE
 from sheafmesh.model.heads import HeadFit
-from sheafmesh.model.kernel import PARAMETERS, Kernel, KernelFeatures, compute_kernel_features
+from sheafmesh.model.kernel import (
+    ENCODER_PRIOR,
+    PARAMETERS,
+    READINGS_PRIOR,
+    Kernel,
+    KernelFeatures,
+    compute_kernel_features,
+)
+from sheafmesh.model.validation import list_blocks
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks import SCORE_METRIC, Task
 from sheafmesh.tasks.features import TaskFeatures, scale_task_features
@@ -24,15 +36,19 @@ from sheafmesh.tasks.features import TaskFeatures, scale_task_features
 KERNEL_KEY_PREFIX = "kernel/"  # In `ModelState.private`, followed by task/source/field, and then /sensor for some.
 TUNING_KEY_PREFIX = "tuning/"  # Followed by task/source.
 STEPPED_KEY_PREFIX = "stepped/"  # Followed by a sensor: the weights of the source `STEPPED`, in float16.
-SHARED, STEPPED = SOURCES = ("shared", "stepped")
+SHARED, STEPPED, READINGS = "shared", "stepped", "readings"
+PRIORS = {SHARED: ENCODER_PRIOR, STEPPED: ENCODER_PRIOR, READINGS: READINGS_PRIOR}
 
 
 class KernelContext(NamedTuple):
-    """The previous round's arrays, the rounds since a start or an edit, and the labels behind the shared encoders."""
+    """`private` is the previous round's. The encoders have learned from `encoder_label_count` labels of all nodes,
+    but not from the samples at `untrained_rows`.
+    """
 
     private: Mapping[str, FloatArray] = {}
     age_rounds: int = 0
     encoder_label_count: float = 0.0
+    untrained_rows: NDArray[np.intp] = np.zeros(0, np.intp)
 
 
 class KernelFit(NamedTuple):
@@ -44,12 +60,16 @@ class KernelFit(NamedTuple):
     prior_head: FloatArray
     fit: HeadFit
 
+    def find_rows(self, block: slice) -> slice:
+        """Return the rows of `fit` that are in `block` of the task's rows."""
+        return slice(self.is_complete[: block.start].sum(), self.is_complete[: block.stop].sum())
+
     def predict_held_out(self, block: slice | None = None) -> FloatArray:
         """Return the outputs for the complete rows of `block` without their labels, or for each without its own."""
         if block is None:
             rows, outputs = slice(None), self.fit.held_out_outputs
         else:
-            rows = slice(self.is_complete[: block.start].sum(), self.is_complete[: block.stop].sum())
+            rows = self.find_rows(block)
             outputs = heads.predict_without_block(self.fit, rows)
         return outputs + self.fit.features[rows, : self.prior_head.shape[1]] @ self.prior_head.T
 
@@ -69,6 +89,7 @@ class KernelFit(NamedTuple):
 
 def fit_kernel_head(
     task: Task,
+    source: str,
     sensors: Sequence[str],
     features: TaskFeatures,
     targets: FloatArray,
@@ -82,10 +103,12 @@ def fit_kernel_head(
     is_used = np.unpackbits(patterns[counts.argmax()], count=len(sensors)).astype(np.bool_)
     is_complete = np.asarray(is_present[:, is_used].all(axis=1))
     values = scale_task_features(task, features.values[rows := torch.from_numpy(is_complete)])
+    if source == READINGS:
+        values, prior_head = functional.pad(0 * values[:, :-1], (0, 1), value=BIAS_FEATURE), 0 * prior_head
     residuals = torch.from_numpy(targets[is_complete]) - values @ torch.from_numpy(prior_head).T
     layers = layers if is_present.all() else layers[rows][:, torch.from_numpy(is_used)]
     scales = task.get_feature_scales(layers.shape[3])
-    kernel = compute_kernel_features(values, layers, scales, residuals, tuning, step_count)
+    kernel = compute_kernel_features(PRIORS[source], values, layers, scales, residuals, tuning, step_count)
     values = torch.cat([values, kernel.values], dim=1)
     head, outputs = heads.solve_ridge(values.double(), residuals.double(), kernel.ridge)
     fit = HeadFit(values.numpy(), residuals.numpy(), kernel.ridge, head.float().numpy(), outputs.float().numpy())
@@ -121,6 +144,21 @@ def compute_kernel_weight(
     return float(np.clip(ratio - 1, 0, 1)) if np.isfinite(error) else 0.0
 
 
+def compute_source_weights(kernels: Mapping[str, KernelFit], is_untrained: NDArray[np.bool_]) -> dict[str, float]:
+    """Return weights that sum to 1. That of `READINGS` is the posterior mean, given the untrained rows' errors."""
+    readings, others = kernels[READINGS].fit, [kernel for source, kernel in kernels.items() if source != READINGS]
+    error = float(np.square(readings.held_out_outputs - readings.targets).sum(axis=1).mean())
+    precision = PARAMETERS.prior_row_count * error + 1e-30
+    evidence = precision * PARAMETERS.readings_weight * readings.compute_explained_variance()
+    for block in list_blocks(is_untrained):
+        outputs = np.mean([kernel.predict_held_out(block) for kernel in others], axis=0)
+        changes = kernels[READINGS].predict_held_out(block) - outputs
+        evidence += float(np.vdot(readings.targets[kernels[READINGS].find_rows(block)] - outputs, changes))
+        precision += float(np.vdot(changes, changes))
+    weight = float(np.clip(np.nan_to_num(evidence / precision), 0, 1))
+    return dict.fromkeys(kernels, (1 - weight) / len(others)) | {READINGS: weight}
+
+
 def _score_outputs(task: Task, outputs: FloatArray, labels: FloatArray) -> float:
     scale, offset = task.calibrate_outputs(outputs, labels)
     predictions = task.convert_outputs(torch.from_numpy(np.asarray(outputs * scale + offset, np.float32)))
@@ -128,7 +166,7 @@ def _score_outputs(task: Task, outputs: FloatArray, labels: FloatArray) -> float
 
 
 class KernelHead(nn.Module):
-    """Computes the correction that `KernelFit.encode_arrays` has stored under `prefix`."""
+    """Computes the correction that `KernelFit.encode_arrays` has stored for the task `name` and `source`."""
 
     head: Tensor
     coefficients: Tensor
@@ -136,32 +174,37 @@ class KernelHead(nn.Module):
     frames: Tensor
     centres: Tensor
 
-    def __init__(self, task: Task, prefix: str, sensors: Sequence[str], private: Mapping[str, FloatArray]) -> None:
+    def __init__(
+        self, task: Task, name: str, source: str, sensors: Sequence[str], private: Mapping[str, FloatArray]
+    ) -> None:
         super().__init__()
+        prefix, first_layer = get_kernel_prefix(name, source), PRIORS[source].first_layer
+        self.layer_indices = slice(first_layer, first_layer + len(private[f"{prefix}amplitudes"]))
         own_sensors = sorted(list_kernel_sensors(prefix, private), key=sensors.index)
         self.sensor_indices = slice(None) if len(own_sensors) == len(sensors) else list(map(sensors.index, own_sensors))
         self.register_buffer("head", scale_task_features(task, torch.tensor(private[f"{prefix}head"])))
-        for name in ("coefficients", "amplitudes"):
-            self.register_buffer(name, torch.tensor(private[prefix + name]))
-        for name, field in (("frames", "frame"), ("centres", "centres")):
+        for field in ("coefficients", "amplitudes"):
+            self.register_buffer(field, torch.tensor(private[prefix + field]))
+        for buffer_name, field in (("frames", "frame"), ("centres", "centres")):
             arrays = [private[f"{prefix}{field}/{sensor}"] for sensor in own_sensors]
-            self.register_buffer(name, torch.from_numpy(np.stack(arrays, dtype=np.float32)))
+            self.register_buffer(buffer_name, torch.from_numpy(np.stack(arrays, dtype=np.float32)))
 
     def forward(self, features: Tensor, layers: Tensor, is_present: Tensor | None) -> Tensor:
         """Take the fused features, and the layers and the presence of the model's `sensors`."""
-        values = Kernel(self.frames, self.centres, self.amplitudes).evaluate_rows(layers[:, self.sensor_indices])
+        layers = layers[:, self.sensor_indices, self.layer_indices]
+        values = Kernel(self.frames, self.centres, self.amplitudes).evaluate_rows(layers)
         outputs = features @ self.head.T + values @ self.coefficients.T
         return outputs if is_present is None else outputs.where(is_present[:, self.sensor_indices].all(1, True), 0)
 
 
 def load_kernel_heads(task: Task, name: str, sensors: Sequence[str], private: Mapping[str, FloatArray]) -> nn.Module:
-    """Return a list of the task's kernel heads in the order of `SOURCES`, or an empty one if they need more sensors."""
-    prefixes = [get_kernel_prefix(name, source) for source in SOURCES]
-    prefixes = [prefix for prefix in prefixes if list_kernel_sensors(prefix, private)]
-    is_usable = all(set(list_kernel_sensors(prefix, private)) <= set(sensors) for prefix in prefixes) and (
-        len(prefixes) < len(SOURCES) or all(STEPPED_KEY_PREFIX + sensor in private for sensor in sensors)
+    """Return the task's kernel heads by source, or none if they need more sensors."""
+    needed = {source: list_kernel_sensors(get_kernel_prefix(name, source), private) for source in PRIORS}
+    is_usable = all(set(items) <= set(sensors) for items in needed.values()) and (
+        not needed[STEPPED] or all(STEPPED_KEY_PREFIX + sensor in private for sensor in sensors)
     )
-    return nn.ModuleList(KernelHead(task, prefix, sensors, private) for prefix in prefixes if is_usable)
+    sources = [source for source, items in needed.items() if items and is_usable]
+    return nn.ModuleDict({source: KernelHead(task, name, source, sensors, private) for source in sources})
 
 
 def get_kernel_prefix(task: str, source: str) -> str:

@@ -18,7 +18,7 @@ from sheafmesh.data.stage import InputStage, get_state_key
 from sheafmesh.model.code_head import load_code_head
 from sheafmesh.model.encoders import Encoder, get_prototype
 from sheafmesh.model.fusion import FUSION_KEY, fuse_embeddings, stack_embeddings
-from sheafmesh.model.kernel_head import STEPPED_KEY_PREFIX, load_kernel_heads
+from sheafmesh.model.kernel_head import STEPPED, STEPPED_KEY_PREFIX, load_kernel_heads
 from sheafmesh.model.layers import find_last_layer, run_encoder, sketch_readings
 from sheafmesh.model.state import ModelState
 from sheafmesh.storage.types import FloatArray
@@ -30,7 +30,7 @@ class NodeModel(nn.Module):
     """Maps the readings of `encoders`' sensors to the predictions of each of `tasks` that has a head in `private`."""
 
     fusion: Tensor
-    kernel_heads: Any  # For each task, a list with a head for each source.
+    kernel_heads: Any  # For each task, its heads by source.
 
     def __init__(
         self,
@@ -61,7 +61,7 @@ class NodeModel(nn.Module):
         )
         self.stepped_encoders = nn.ModuleList(
             copy_encoder(config, sensor, private[STEPPED_KEY_PREFIX + sensor].astype(np.float32))
-            for sensor in (encoders if any(len(heads) > 1 for heads in self.kernel_heads) else ())
+            for sensor in (encoders if any(STEPPED in heads for heads in self.kernel_heads) else ())
         )
         self._last_layers = {encoder: find_last_layer(encoder) for encoder in (*self.encoders, *self.stepped_encoders)}
 
@@ -86,15 +86,15 @@ class NodeModel(nn.Module):
             sketches = [sketch_readings(rows, flag, self.fusion.shape[1] - 1) for rows, flag in parts]
         # An encoder may write to its input.
         copies = [rows.clone() for rows in values[: len(self.stepped_encoders)]]
-        sources = [self._run_encoders(self.encoders, values, is_present, sketches)]
-        sources += [self._run_encoders(self.stepped_encoders, copies, is_present, sketches)] if copies else []
+        shared = self._run_encoders(self.encoders, values, is_present, sketches)
+        stepped = self._run_encoders(self.stepped_encoders, copies, is_present, sketches) if copies else shared
         outputs = {}
         for name, head, kernel_heads, code_head in zip(
             self.tasks, self.heads.parameters(), self.kernel_heads, self.code_heads, strict=True
         ):
-            result = functional.linear(sources[0][0], head)
-            for kernel_head, (features, layers) in zip(kernel_heads, sources, strict=False):
-                result = result + kernel_head(features, layers, is_present)
+            result = functional.linear(shared[0], head)
+            for source, kernel_head in kernel_heads.items():
+                result = result + kernel_head(*(stepped if source == STEPPED else shared), is_present)
             outputs[name] = code_head(result, inputs)
         return outputs
 

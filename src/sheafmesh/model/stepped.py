@@ -29,47 +29,44 @@ MIN_AVERAGING_RATE = 0.05
 MAX_PARAMETER_COUNT = 2**19
 
 
-class SteppedEncoders:
-    """Only the result of `compute_weights` is durable. It belongs to the thread that fits the heads."""
+def average_steps(
+    private: Mapping[str, FloatArray],
+    served: Mapping[str, FloatArray],
+    start_weights: Mapping[str, FloatArray],
+    deltas: Mapping[str, FloatArray],
+    age_rounds: int,
+    unexplained_fraction: float,
+) -> dict[str, FloatArray]:
+    """Return the entries that follow those of `private`, or none if no kernel is due. `age_rounds` 0 discards them.
+
+    Without `deltas`, as in a frozen model, the stored weights remain.
+    """
+    has_kernel = any(key.startswith(KERNEL_KEY_PREFIX) for key in private)
+    if count_tuning_steps(age_rounds, has_kernel) is None or sum(map(len, served.values())) > MAX_PARAMETER_COUNT:
+        return {}
+    keys = {sensor: STEPPED_KEY_PREFIX + sensor for sensor in served}
+    is_stored = all(np.shape(private.get(key, ())) == served[sensor].shape for sensor, key in keys.items())
+    if not deltas:
+        return {key: private[key] for key in private if key.startswith(STEPPED_KEY_PREFIX) and is_stored}
+    rate = np.float32(max(AVERAGED_ROUND_COUNT / (AVERAGED_ROUND_COUNT + age_rounds), MIN_AVERAGING_RATE))
+    scale = np.float32(min(DELTA_SCALE * unexplained_fraction, MAX_DELTA_SCALE))
+    arrays: dict[str, FloatArray] = {}
+    for sensor, key in keys.items():
+        average = stepped = start_weights[sensor] + scale * deltas.get(sensor, 0)
+        # Weights from before a jump of the shared encoder, as after a catch-up, cannot be averaged with it.
+        if is_stored and np.linalg.norm(private[key] - served[sensor]) < 2 * private.get(f"{key}/distance", 0):
+            average = private[key] + rate * (stepped - private[key])
+        arrays[key] = average.astype("float16")
+        arrays[f"{key}/distance"] = np.array([np.linalg.norm(average - served[sensor])], np.float32)
+    return arrays
+
+
+class SteppedEmbeddings:
+    """Caches the features under the stepped weights. It belongs to the thread that fits the heads."""
 
     def __init__(self, config: NodeConfig) -> None:
         self._config = config
-        self._served: Mapping[str, FloatArray] = {}
-        self._averages: dict[str, FloatArray] = {}
         self._embeddings: EmbeddingCache | None = None
-
-    def record_steps(
-        self,
-        served: Mapping[str, FloatArray],
-        start_weights: Mapping[str, FloatArray],
-        deltas: Mapping[str, FloatArray],
-        age_rounds: int,
-        unexplained_fraction: float,
-    ) -> None:
-        """Average the `deltas` in. `age_rounds` is 0 after a start or an edit, which discards the earlier ones."""
-        if not deltas or sum(weights.size for weights in served.values()) > MAX_PARAMETER_COUNT:
-            return
-        rate = np.float32(max(AVERAGED_ROUND_COUNT / (AVERAGED_ROUND_COUNT + age_rounds), MIN_AVERAGING_RATE))
-        scale = np.float32(min(DELTA_SCALE * unexplained_fraction, MAX_DELTA_SCALE))
-        for sensor, weights in served.items():
-            stepped = start_weights[sensor] + scale * deltas.get(sensor, 0)
-            average, previous = self._averages.get(sensor, stepped), self._served.get(sensor, weights)
-            # Weights from before a jump of the shared encoder, as after a lost fork, cannot be averaged with it.
-            has_jumped = np.linalg.norm(weights - previous) > np.linalg.norm(average - previous)
-            self._averages[sensor] = stepped if has_jumped else average + rate * (stepped - average)
-        self._served = served
-
-    def compute_weights(self, private: Mapping[str, FloatArray], age_rounds: int) -> dict[str, FloatArray]:
-        """Return the entries of `ModelState.private`, or none if no kernel is due after the previous `private`.
-
-        Without steps, as in a frozen model, the stored weights remain.
-        """
-        keys = {sensor: STEPPED_KEY_PREFIX + sensor for sensor in self._config.sensors}
-        if count_tuning_steps(age_rounds, any(key.startswith(KERNEL_KEY_PREFIX) for key in private)) is None:
-            return {}
-        if self._averages:
-            return {key: self._averages[sensor].astype("float16") for sensor, key in keys.items()}
-        return {key: private[key] for key in keys.values()} if private.keys() >= set(keys.values()) else {}
 
     def compute_task_features(
         self,
@@ -79,7 +76,7 @@ class SteppedEncoders:
         fusion: FloatArray,
         scheduler: Scheduler,
     ) -> dict[str, TaskFeatures]:
-        """Return the features under the result of `compute_weights`, or none if a pass would delay the round."""
+        """Return the features under the result of `average_steps`, or none if a pass would delay the round."""
         row_count = max(map(len, select_head_rows(sensors, labels).values()))
         round_flops = self._config.fleet.round_seconds * LIMITS.nominal_flops_per_second
         pass_flops = row_count * sum(rows.uncached_cost.flops for rows in sensors.values())

@@ -23,7 +23,7 @@ from sheafmesh.model.kernel_head import (
 from sheafmesh.model.rows import SensorRows, TrainingSet
 from sheafmesh.model.scheduling import NominalScheduler, Scheduler
 from sheafmesh.model.state import EncoderUpdate, ModelState, TrainingPlan, TrainingResult
-from sheafmesh.model.stepped import SteppedEncoders
+from sheafmesh.model.stepped import SteppedEmbeddings, average_steps
 from sheafmesh.model.steps import LocalOptimizer
 from sheafmesh.storage.types import FloatArray, SampleBatch
 
@@ -44,7 +44,7 @@ class Trainer:
         self._rng = np.random.default_rng(seed)
         self._optimizer = LocalOptimizer(self._rng)
         self._embeddings = EmbeddingCache(config)
-        self._stepped = SteppedEncoders(config)
+        self._stepped = SteppedEmbeddings(config)
         self._sensors: dict[str, SensorRows] = {}
         self._loaded_samples: SampleBatch | None = None
         self._input_states: dict[str, FloatArray] = {}
@@ -76,6 +76,10 @@ class Trainer:
         corrected, indices = self._head_trainer.start_round(
             buffer.samples, buffer.dropped_row_count, buffer.row_digests, neighbor_reports, private
         )
+        if any(item.has_lost_fork for item in plan.evidence.values()):
+            # The tuning and the stepped weights are those of other encoders.
+            self._head_trainer.age_rounds = 0
+            private = {key: array for key, array in private.items() if not key.startswith(TUNING_KEY_PREFIX)}
         fitted_private = self._load_samples(private)
         training_set = TrainingSet(config, self._sensors, corrected.labels, indices)
         start_weights = {**encoders, **plan.encoders}
@@ -90,8 +94,7 @@ class Trainer:
         )
         deltas = self._optimizer.take_deltas()
         age_rounds, unexplained_fraction = self._head_trainer.age_rounds, self._head_trainer.unexplained_fraction
-        self._stepped.record_steps(encoders, start_weights, deltas, age_rounds, unexplained_fraction)
-        stepped_weights = self._stepped.compute_weights(private, age_rounds)
+        stepped_weights = average_steps(private, encoders, start_weights, deltas, age_rounds, unexplained_fraction)
         stepped_features = self._stepped.compute_task_features(
             self._sensors, buffer.samples.labels, stepped_weights, fusion, self._scheduler
         )

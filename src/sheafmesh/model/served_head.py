@@ -100,9 +100,9 @@ def fit_served_head(
             fractions = compute_source_weights(kernels, np.isin(rows, untrained_rows))
             weights = {source: weight * fraction for source, fraction in fractions.items()}
             # The stepped weights have just trained on the rows, which flatters their head.
-            shared, readings = (kernels[source].predict_held_out() for source in (SHARED, READINGS))
+            shared, unmemorised = (kernels[source].predict_held_out() for source in (SHARED, READINGS))
             is_complete = kernels[SHARED].is_complete
-            changes = shared + fractions[READINGS] * (readings - shared) - held_out_outputs[is_complete]
+            changes = shared + fractions[READINGS] * (unmemorised - shared) - held_out_outputs[is_complete]
             # The tuning flatters these two, by about two rows a hyperparameter. That would displace the code head.
             unbiased_fraction = max(1 - 4 * kernels[SHARED].features.tuning[0].size / len(changes), 0)
             held_out_outputs[is_complete] += weight * unbiased_fraction * changes

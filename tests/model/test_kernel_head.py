@@ -138,6 +138,29 @@ def test_deleted_samples_leave_the_model_in_the_next_round():
     assert fit_rounds(trainer, 1, model.private).model.private == {}
 
 
+def test_restarted_trainer_changes_the_outputs_no_more_than_another_round():
+    samples = render_samples(CONFIG, 100)
+    trainer = create_trainer(CONFIG, samples)
+    model = fit_rounds(trainer, 20).model
+
+    models = (fit_rounds(item, 1, model.private).model for item in (trainer, create_trainer(CONFIG, samples)))
+
+    continued, restarted = (np.abs(predict_beams(item) - predict_beams(model)).mean() for item in models)
+    assert restarted < 1.5 * continued
+
+
+def test_heads_on_another_branch_are_those_of_a_first_round():
+    samples, other_encoders = render_samples(CONFIG, 100), create_encoders(build_config(CONFIG.sensors, seed=1))
+    trainer = create_trainer(CONFIG, samples)
+    private = run_rounds(trainer, other_encoders, 10)[-1].model.private
+    plan = TrainingPlan(evidence={"radar": LogEvidence(0, np.inf, has_lost_fork=True)})
+
+    models = fit_rounds(trainer, 1, private, plan).model, fit_rounds(create_trainer(CONFIG, samples), 1).model
+
+    actual, expected = (score_model(CONFIG, model, TEST_SAMPLES).beam for model in models)
+    assert actual > expected - 2
+
+
 def test_frozen_refit_keeps_the_stepped_weights(result):
     trainer = create_trainer(CONFIG, render_samples(CONFIG, 600))
 

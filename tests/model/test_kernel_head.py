@@ -153,9 +153,8 @@ def test_heads_on_another_branch_are_those_of_a_first_round():
     samples, other_encoders = render_samples(CONFIG, 100), create_encoders(build_config(CONFIG.sensors, seed=1))
     trainer = create_trainer(CONFIG, samples)
     private = run_rounds(trainer, other_encoders, 10)[-1].model.private
-    plan = TrainingPlan(evidence={"radar": LogEvidence(0, np.inf, has_lost_fork=True)})
 
-    models = fit_rounds(trainer, 1, private, plan).model, fit_rounds(create_trainer(CONFIG, samples), 1).model
+    models = fit_rounds(trainer, 1, private).model, fit_rounds(create_trainer(CONFIG, samples), 1).model
 
     actual, expected = (score_model(CONFIG, model, TEST_SAMPLES).beam for model in models)
     assert actual > expected - 2

@@ -10,7 +10,6 @@ from sheafmesh.model import embeddings
 from sheafmesh.model.fitting import compute_task_features, create_initial_fusion
 from sheafmesh.model.head_trainer import ARRIVALS_KEY, MIN_GROUPED_ROW_COUNT
 from sheafmesh.model.heads import fit_task_head
-from sheafmesh.model.kernel_head import SOURCES
 from sheafmesh.model.state import ModelState, TrainingPlan
 from sheafmesh.model.trainer import Trainer
 from sheafmesh.node.learner import JobInput, Learner
@@ -115,7 +114,7 @@ def test_round_with_an_estimate_encodes_the_samples_once(model):
     with mock.patch.object(embeddings, "_embed_rows", side_effect=embeddings._embed_rows) as spy:
         result = trainer.train_round(model.encoders, model.private, None)
 
-    assert spy.call_count == len(SOURCES)  # Once on the shared weights, and once on the stepped ones.
+    assert spy.call_count == 2  # Once on the shared weights, and once on the stepped ones.
     assert score_at_site(result.model, TURNED_SITE).beam > 60
 
 

@@ -56,7 +56,7 @@ class HeadTrainer:
         self._is_held_out = self._is_untrained = np.zeros(0, np.bool_)
         self._first_arrival = self._origin_row = 0
         self.unexplained_fraction = 1.0  # Of the targets' variance, under the latest linear heads.
-        self.age_rounds = 0  # Since the first samples, their latest edit, or a change of the encoders' branch.
+        self.age_rounds = 0  # Since the first samples, their latest edit, or a jump of the encoders.
 
     def start_round(
         self,

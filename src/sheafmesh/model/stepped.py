@@ -29,6 +29,15 @@ MIN_AVERAGING_RATE = 0.05
 MAX_PARAMETER_COUNT = 2**19
 
 
+def has_encoder_jumped(private: Mapping[str, FloatArray], served: Mapping[str, FloatArray]) -> bool:
+    """Return whether a served encoder has doubled its distance from the stepped weights, as after a lost fork."""
+    return any(
+        np.linalg.norm(private[key] - weights) > 2 * private.get(f"{key}/distance", 0)
+        for sensor, weights in served.items()
+        if np.shape(private.get(key := STEPPED_KEY_PREFIX + sensor, ())) == weights.shape
+    )
+
+
 def average_steps(
     private: Mapping[str, FloatArray],
     served: Mapping[str, FloatArray],
@@ -53,8 +62,7 @@ def average_steps(
     arrays: dict[str, FloatArray] = {}
     for sensor, key in keys.items():
         average = stepped = start_weights[sensor] + scale * deltas.get(sensor, 0)
-        # Weights from before a jump of the shared encoder, as after a catch-up, cannot be averaged with it.
-        if is_stored and np.linalg.norm(private[key] - served[sensor]) < 2 * private.get(f"{key}/distance", 0):
+        if is_stored:
             average = private[key] + rate * (stepped - private[key])
         arrays[key] = average.astype("float16")
         arrays[f"{key}/distance"] = np.array([np.linalg.norm(average - served[sensor])], np.float32)

@@ -23,7 +23,7 @@ from sheafmesh.model.kernel_head import (
 from sheafmesh.model.rows import SensorRows, TrainingSet
 from sheafmesh.model.scheduling import NominalScheduler, Scheduler
 from sheafmesh.model.state import EncoderUpdate, ModelState, TrainingPlan, TrainingResult
-from sheafmesh.model.stepped import SteppedEmbeddings, average_steps
+from sheafmesh.model.stepped import SteppedEmbeddings, average_steps, has_encoder_jumped
 from sheafmesh.model.steps import LocalOptimizer
 from sheafmesh.storage.types import FloatArray, SampleBatch
 
@@ -76,9 +76,8 @@ class Trainer:
         corrected, indices = self._head_trainer.start_round(
             buffer.samples, buffer.dropped_row_count, buffer.row_digests, neighbor_reports, private
         )
-        if any(item.has_lost_fork for item in plan.evidence.values()):
-            # The tuning and the stepped weights are those of other encoders.
-            self._head_trainer.age_rounds = 0
+        if has_encoder_jumped(private, encoders):  # The heads start again as in a first round.
+            self._head_trainer.age_rounds, self._head_trainer.unexplained_fraction = 0, 1.0
             private = {key: array for key, array in private.items() if not key.startswith(TUNING_KEY_PREFIX)}
         fitted_private = self._load_samples(private)
         training_set = TrainingSet(config, self._sensors, corrected.labels, indices)

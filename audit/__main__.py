@@ -18,16 +18,20 @@ def parse_arguments() -> argparse.Namespace:
     changes = commands.add_parser("changes", help="as run, with faults during pins, deletions and rollouts")
     for command in (run, changes):
         command.add_argument("--round-seconds", type=float, default=1.25, help="raise it on a slow or busy machine")
+    rollout = commands.add_parser("rollout", help="as run, on recordings, with faults during a rollout")
+    rollout.add_argument("dataset", type=Path, help="a directory with model.toml and sites/NAME/{train,test}.npz")
+    rollout.add_argument("--sensor", default="camera")
+    rollout.add_argument("--round-seconds", type=float, default=3.0)
     attach = commands.add_parser("attach", help="record a history against a running cluster and check it")
     attach.add_argument("cluster_directory", type=Path, help="the cluster's --output")
     attach.add_argument("--last-round", type=int, required=True, help="at least 30 s before the cluster's end")
-    for command in (run, changes, attach):
+    for command in (run, changes, rollout, attach):
         command.add_argument("--output", type=Path, required=True, help="the directory for the history")
         command.add_argument("--seed", type=int, default=0)
     check = commands.add_parser("check", help="check the recorded histories of one fleet")
     check.add_argument("directories", type=Path, nargs="+")
     arguments = parser.parse_args()
-    if arguments.command in ("run", "changes") and arguments.output.exists():
+    if arguments.command in ("run", "changes", "rollout") and arguments.output.exists():
         parser.error(f"--output {arguments.output} already exists")
     return arguments
 
@@ -54,12 +58,16 @@ def run_command() -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # Unwind, so that no node outlives the audit.
     if arguments.command != "attach":
         from audit.changes import ChangeSchedule  # Imports PyTorch, which the other commands do not need.
+        from audit.fleet import Installation
+        from audit.recordings import load_installation
+        from audit.rollout import RolloutSchedule
         from audit.schedule import Schedule, run_schedule
 
-        schedule_type = Schedule if arguments.command == "run" else ChangeSchedule
-        run_schedule(
-            schedule_type, arguments.command, arguments.output.resolve(), arguments.seed, arguments.round_seconds
-        )
+        mode, seed, installation = arguments.command, arguments.seed, Installation()
+        if mode == "rollout":
+            installation = load_installation(arguments.dataset.resolve(), arguments.sensor, seed)
+        schedule_type = {"run": Schedule, "changes": ChangeSchedule, "rollout": RolloutSchedule}[mode]
+        run_schedule(schedule_type, mode, installation, arguments.output.resolve(), seed, arguments.round_seconds)
     else:
         from audit.attach import attach_to_cluster
 

@@ -1,7 +1,6 @@
 """The schedule of `python -m audit changes`: faults strike while a pin, a deletion or a rollout is in flight."""
 
 import json
-import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -88,9 +87,7 @@ class ChangeSchedule(Schedule):
         self._block_links("heal")
         for node_id, arguments in ((self._restored_id, backup), (self._wiped_id, ())):
             self._sleep_rounds(3)
-            fleet.stop_nodes(signal.SIGKILL, node_id)
-            fleet.replace_disk(node_id, *arguments)
-            fleet.start_nodes(node_id)
+            self._restart_on_other_disk(node_id, *arguments)
 
     def _promote_worse_encoder(self) -> None:
         """The node never switches to this encoder by itself."""
@@ -102,11 +99,11 @@ class ChangeSchedule(Schedule):
         self._send_change("promotion", PROMOTED_ID, "POST", "/v1/models/promote")
         wait_until(lambda: self._have_rollouts_ended(PROMOTED_ID), PROMOTION_ROUNDS * self._fleet.round_seconds)
 
-    def _install_definition(self, node_id: str, changes: Record) -> None:
+    def _install_definition(self, node_id: str, changes: Record, wait_rounds: int = 1) -> None:
         directory = self._fleet.targets[node_id].directory
         (directory / "fleet.toml").write_text(tomli_w.dumps(load_configuration(directory)[1] | changes))
         self._restart_nodes(node_id)
-        self._sleep_rounds(1)
+        self._sleep_rounds(wait_rounds)
 
     def _have_rollouts_ended(self, *node_ids: str) -> bool:
         statuses = (self._fleet.targets[node_id].last_status["reply"] for node_id in node_ids or NODE_IDS)

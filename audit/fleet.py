@@ -9,15 +9,17 @@ import socket
 import subprocess
 import sys
 import time
-from collections.abc import Callable
+import tomllib
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import tomli_w
 
 from audit.clients import Target, create_target, load_configuration, record_fleet, register_batch, send_request
-from audit.history import Recorder
+from audit.history import Record, Recorder
 from audit.proxy import LOOPBACK_HOST, Link, Proxy
-from audit.samples import INITIAL_BATCH_INDEX, encode_archive
+from audit.samples import INITIAL_BATCH_INDEX, SampleSource, encode_archive
 
 COMMAND = [sys.executable, "-m", "sheafmesh"]
 ENVIRONMENT = {**os.environ, "OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
@@ -33,7 +35,18 @@ INVENTORY = {
     "east-pole": ("camera+position", "beam", "east-bus"),
     "east-bus": ("radar", "blockage", ""),
 }
-DIAMETER_HOPS = 4
+
+
+@dataclass(frozen=True)
+class Installation:
+    """What a fleet consists of. `model` has keys for its fleet.toml, and `sources` replace the seeded samples."""
+
+    inventory: Mapping[str, tuple[str, str, str]] = field(default_factory=lambda: INVENTORY)
+    diameter_hops: int = 4
+    model: Record = field(default_factory=dict)
+    beam_count: int = 32
+    module_directory: Path | None = None
+    sources: Mapping[str, SampleSource] = field(default_factory=dict)
 
 
 def run_command(*arguments: object, check: bool = True) -> subprocess.CompletedProcess[str]:
@@ -72,17 +85,30 @@ def find_free_ports(port_count: int) -> list[int]:
 class Fleet:
     """Each method that makes a node unavailable records its event first; each that ends a fault records it last."""
 
-    def __init__(self, directory: Path, recorder: Recorder, seed: int, round_seconds: float, mode: str) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        recorder: Recorder,
+        installation: Installation,
+        seed: int,
+        round_seconds: float,
+        mode: str,
+    ) -> None:
+        self.installation = installation
+        if installation.module_directory:
+            ENVIRONMENT["PYTHONPATH"] = str(installation.module_directory)
         self.directory, self.recorder, self.round_seconds = directory, recorder, round_seconds
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
-        ports = dict(zip(INVENTORY, find_free_ports(len(INVENTORY)), strict=True))
+        ports = dict(zip(installation.inventory, find_free_ports(len(installation.inventory)), strict=True))
         self._enroll_nodes(ports)
         self.targets = {
             node_id: create_target(directory / "nodes" / node_id, f"{LOOPBACK_HOST}:{port}", seed, is_labelled=True)
             for node_id, port in ports.items()
         }
+        for node_id, source in installation.sources.items():
+            self.targets[node_id].source = source
         configurations = {node_id: load_configuration(target.directory) for node_id, target in self.targets.items()}
-        self.definition = configurations["relay"][1]
+        self.definition = next(iter(configurations.values()))[1]
         record_fleet(recorder, self.definition, list(self.targets.values()), mode)
         for target in self.targets.values():
             self._ingest_initial_batch(target)
@@ -169,9 +195,14 @@ class Fleet:
     def _enroll_nodes(self, ports: dict[str, int]) -> None:
         sensor_options = [argument for sensor in SENSORS for argument in ("--sensor", sensor)]
         run_command("init", self.directory, *sensor_options, "--round-seconds", self.round_seconds)
-        rows = [f"{node_id},{LOOPBACK_HOST}:{ports[node_id]},{','.join(row)}" for node_id, row in INVENTORY.items()]
+        path, installation = self.directory / "fleet.toml", self.installation
+        path.write_text(tomli_w.dumps(tomllib.loads(path.read_text()) | installation.model))
+        rows = [
+            f"{node_id},{LOOPBACK_HOST}:{ports[node_id]},{installation.beam_count},{','.join(row)}"
+            for node_id, row in installation.inventory.items()
+        ]
         inventory_path = self.directory / "inventory.csv"
-        inventory_path.write_text("\n".join(["id,address,sensors,tasks,neighbours", *rows]))
+        inventory_path.write_text("\n".join(["id,address,beam_count,sensors,tasks,neighbours", *rows]))
         run_command("enroll", self.directory, inventory_path)
 
     def _ingest_initial_batch(self, target: Target) -> None:

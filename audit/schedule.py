@@ -13,9 +13,10 @@ from pathlib import Path
 from audit import full_disk, isolated, operations, probes, reconfiguration
 from audit.clients import Workload, record_resumed_rounds, send_request
 from audit.exports import export_models, record_export
-from audit.fleet import DIAMETER_HOPS, INVENTORY, Fleet, wait_until
+from audit.fleet import INVENTORY, Fleet, Installation, wait_until
 from audit.history import Record, Recorder
 from audit.http_probes import HttpProbe
+from audit.recordings import count_parameters
 
 NODE_IDS = list(INVENTORY)
 FULL_NODE_ID = "west-roof"  # It has all sensors and both tasks.
@@ -23,24 +24,27 @@ OUTAGE_ROUNDS = 15
 HIDDEN_SIZES = [64, 64]  # The default encoder's.
 
 
-def compute_bound_rounds(definition: Record, diameter_hops: int) -> float:
+def compute_bound_rounds(definition: Record, installation: Installation) -> float:
     """Return the reconvergence bound of docs/protocol.md."""
     parameter_count = 0
-    for encoder in definition["encoders"].values():
-        sizes = [math.prod(encoder["input_shape"]), *HIDDEN_SIZES, definition["embedding_size"]]
-        parameter_count += sum((inputs + 1) * outputs for inputs, outputs in itertools.pairwise(sizes))
+    for sensor, encoder in definition["encoders"].items():
+        if installation.module_directory and "factory" in installation.model["encoders"].get(sensor, {}):
+            parameter_count += count_parameters(encoder, definition["embedding_size"], installation.module_directory)
+        else:
+            sizes = [math.prod(encoder["input_shape"]), *HIDDEN_SIZES, definition["embedding_size"]]
+            parameter_count += sum((inputs + 1) * outputs for inputs, outputs in itertools.pairwise(sizes))
     transfer_rounds = 2 * 0.7 * parameter_count / (0.4 * definition["budget_bytes"])
-    return 2 + 6 + 4 + transfer_rounds + 3 * diameter_hops * 0.15 / definition["round_seconds"]
+    return 2 + 6 + 4 + transfer_rounds + 3 * installation.diameter_hops * 0.15 / definition["round_seconds"]
 
 
 class Schedule:
     def __init__(self, fleet: Fleet, seed: int) -> None:
         self._fleet, self._generator = fleet, random.Random(seed)
-        self._bound_seconds = compute_bound_rounds(fleet.definition, DIAMETER_HOPS) * fleet.round_seconds
+        self._bound_seconds = compute_bound_rounds(fleet.definition, fleet.installation) * fleet.round_seconds
         self._exporter = ThreadPoolExecutor(1)
         self._exports: list[tuple[list[Path], float, Future[list[int]]]] = []
         # The first node is the busiest. Its disk is never replaced, so all of its acknowledgements must hold.
-        self.node_order = self._generator.sample(NODE_IDS, len(NODE_IDS))
+        self.node_order = self._generator.sample(list(fleet.targets), len(fleet.targets))
         self._busiest_id, self._restored_id, self._wiped_id, self._damaged_id = self.node_order[:4]
 
     def apply_faults(self) -> None:
@@ -140,10 +144,13 @@ class Schedule:
 
     def _replace_disk(self, name: str, node_id: str, backup: Path | None = None, backup_time: float = 0.0) -> None:
         self._sleep_rounds(1)
+        self._restart_on_other_disk(node_id, backup, backup_time)
+        self._wait_for_agreement(name)
+
+    def _restart_on_other_disk(self, node_id: str, backup: Path | None = None, backup_time: float = 0.0) -> None:
         self._fleet.stop_nodes(signal.SIGKILL, node_id)
         self._fleet.replace_disk(node_id, backup, backup_time)
         self._fleet.start_nodes(node_id)
-        self._wait_for_agreement(name)
 
     def _wipe_pair(self) -> None:
         """Wipe two neighbours at once. One of them reaches the rest only through the other, until the heal."""
@@ -227,20 +234,25 @@ class Schedule:
 
 
 def run_schedule(
-    schedule_type: type[Schedule], mode: str, output_directory: Path, seed: int, round_seconds: float
+    schedule_type: type[Schedule],
+    mode: str,
+    installation: Installation,
+    output_directory: Path,
+    seed: int,
+    round_seconds: float,
 ) -> None:
     """Deploy the fleet in `output_directory`, and record its history under the fault schedule."""
     recorder = Recorder(output_directory)
-    fleet = Fleet(output_directory / "fleet", recorder, seed, round_seconds, mode)
+    fleet = Fleet(output_directory / "fleet", recorder, installation, seed, round_seconds, mode)
     try:
         schedule = schedule_type(fleet, seed)
         workload = Workload([fleet.targets[node_id] for node_id in schedule.node_order], recorder, round_seconds)
         try:
-            fleet.start_nodes(*NODE_IDS)
+            fleet.start_nodes(*fleet.targets)
             schedule.apply_faults()
         finally:
             workload.stop_clients()
-        fleet.stop_nodes(signal.SIGTERM, *NODE_IDS)
+        fleet.stop_nodes(signal.SIGTERM, *fleet.targets)
         for target in fleet.targets.values():
             record_resumed_rounds(recorder, target)
         schedule.probe_stopped_nodes()

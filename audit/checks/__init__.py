@@ -47,18 +47,13 @@ FLEET_CHECKS: dict[str, Check] = {
 }
 # `python -m audit changes` has these, and the fleet's checks that need no probe of `run` and no unbroken log.
 CHANGE_CHECKS: dict[str, Check] = {"pin": changes.check_pin, "promotion": changes.check_promotion}
-_SHARED_CHECK_NAMES = (
-    "sample_correction",
-    "revocation",
-    "exit_status",
-    "group_regression",
-    "node_regression",
-    "budget",
-)
+_ROLLOUT_CHECK_NAMES = ("exit_status", "group_regression", "node_regression", "budget")
+_SHARED_CHECK_NAMES = ("sample_correction", "revocation", *_ROLLOUT_CHECK_NAMES)
 CHECKS_BY_MODE = {
     "attach": CLIENT_CHECKS,
     "run": CLIENT_CHECKS | FLEET_CHECKS,
     "changes": CLIENT_CHECKS | CHANGE_CHECKS | {name: FLEET_CHECKS[name] for name in _SHARED_CHECK_NAMES},
+    "rollout": CLIENT_CHECKS | {name: FLEET_CHECKS[name] for name in _ROLLOUT_CHECK_NAMES},
 }
 
 

@@ -1,21 +1,16 @@
 """A node with an empty or outdated disk answers only after it has caught up with the peers that it can reach."""
 
-from functools import partial
-
 import pytest
 from msgspec.structs import replace
 
 from sheafmesh.node import checkpoint
 from sheafmesh.node.readiness import READINESS
 from sheafmesh.storage.types import Commit
-from tests.sync.log import support
-from tests.sync.log.support import UNLIMITED_SAMPLE_COUNT, block_downloads, cut_link
+from tests.sync.log.support import UNLIMITED_SAMPLE_COUNT, block_downloads, create_line, cut_link
 
 STEP_ROUNDS = 0.05
 HOUR_SECONDS = 3600
 TIMEOUT_ROUNDS = READINESS.timeout_rounds
-# With fewer samples a node serves LOCAL, and is then never in sync.
-create_line = partial(support.create_line, sample_count=100)
 
 
 def get_entry_index(host):
@@ -70,7 +65,7 @@ def test_nodes_on_replaced_disks_become_ready_at_the_head_of_the_log(sensor_sets
 
 
 def test_outdated_node_that_cannot_finish_its_catch_up_serves_its_own_encoders_at_the_bound():
-    simulation = create_line(["radar"] * 2, sample_count=UNLIMITED_SAMPLE_COUNT)  # No entry is empty.
+    simulation = create_line(["radar"] * 2)
     simulation.run_until(10)
     host = simulation.hosts[1]
     host.kill_process()
@@ -278,7 +273,7 @@ def test_wiped_node_commits_every_round_while_its_samples_are_supplied_again():
     simulation = create_line(["radar"] * 2)
     simulation.run_until(20.5)
     (host,) = wipe_hosts(simulation, [1])
-    batch, sample_counts = simulation.deployment.samples.render_validation_samples(1, 0, 1), [100]
+    batch, sample_counts = simulation.deployment.samples.render_validation_samples(1, 0, 1), [UNLIMITED_SAMPLE_COUNT]
     run_round = host.node._learner.run_round
 
     def supply_samples_during_job(job):

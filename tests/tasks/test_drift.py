@@ -418,7 +418,7 @@ def test_neighbor_with_a_rotation_corroborates_one_new_label(
 ):
     scores = [score_after_exchange(model, neighbor_site, label_count, arrival_round, seed) for seed in range(1, 10)]
 
-    assert min(np.mean(scores), np.median(scores)) > 40 if is_followed else max(scores) < 15
+    assert min(np.mean(scores), np.median(scores), np.median(scores[:5])) > 40 if is_followed else max(scores) < 15
 
 
 def score_after_exchange(model, neighbor_site, label_count, arrival_round, seed):

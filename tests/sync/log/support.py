@@ -4,11 +4,8 @@ from sheafmesh.testbed.simulator.simulation import create_simulation
 UNLIMITED_SAMPLE_COUNT = 420
 
 
-def create_line(sensor_sets, topology="line", sample_count=30, **keys):
-    """Return a lossless simulation in which node i holds `sensor_sets[i]`.
-
-    With the default `sample_count`, the privacy budgets are spent and the entries are empty from about round 10.
-    """
+def create_line(sensor_sets, topology="line", sample_count=UNLIMITED_SAMPLE_COUNT, **keys):
+    """Return a lossless simulation in which node i holds `sensor_sets[i]`."""
     group = {"name": "n", "node_count": len(sensor_sets), "sensor_sets": sensor_sets, "packet_loss": 0}
     group |= {"sample_count_range": [sample_count] * 2}
     return create_simulation(["encoder.sync=log"], group=[group], topologies={"main-area": topology}, **keys)

@@ -12,6 +12,7 @@ from sheafmesh.node.definition import get_layouts
 from sheafmesh.node.readiness import Readiness
 from sheafmesh.node.selection import SELECTION, Source
 from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
+from sheafmesh.testbed.scoring import score_model
 from sheafmesh.testbed.simulator.simulation import create_simulation
 from tests.sync.log.support import block_downloads
 
@@ -254,3 +255,21 @@ def test_node_that_is_wiped_during_a_rollout_does_not_serve_an_untrained_encoder
     for host in fleet.hosts:
         fleet.change_encoders(host)
     assert fleet.list_served_sources(wiped, 15)[-1] == (Source.SHARED,)
+
+
+def test_node_that_is_wiped_as_a_rollout_starts_answers_within_the_bound_about_as_well_as_before(fleet):
+    host, encoder = fleet.hosts[2], fleet.encoders["radar"]
+    similar = replace(encoder, arguments={"hidden_sizes": [size + 1 for size in encoder.arguments["hidden_sizes"]]})
+    samples = fleet.simulation.deployment.samples.get_evaluation(host.config, 0).render_test_samples()
+    earlier_points = score_model(host.config, host.node.served.model, samples).points
+    for item in fleet.hosts:
+        fleet.change_encoders(item, radar=similar)
+    fleet.run_rounds(1)
+    host.replace_disk()
+    host.start_process()
+
+    bound_rounds = compute_reconvergence_bound_rounds(host.config.fleet, get_layouts(host.config.fleet), 0)
+    sources = fleet.list_served_sources(host, bound_rounds)
+
+    assert (set(sources[:-3]), sources[-1]) == ({()}, (Source.SHARED,))
+    assert score_model(host.config, host.node.served.model, samples).points > earlier_points - 2

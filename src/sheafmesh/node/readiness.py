@@ -17,8 +17,8 @@ PROVISIONAL encoder is served but never reported as in sync: the fleet's log may
 
 A new log is untrained at first. So while an encoder is being replaced and no holder serves its log, a node with an
 outdated disk stays EMPTY until that log or its own RETAINED candidate has the evidence of the other holders' RETAINED.
-With a RETAINED it waits at most for the reconvergence bound. Without one it waits at least that long, and for as long
-as a neighbour has another version.
+With a RETAINED it waits at most for the reconvergence bound. Without one it waits that long, and longer only while
+the log has under half of that evidence or a neighbour has another version.
 """
 
 import logging
@@ -225,10 +225,11 @@ class Readiness:
             return False
         is_replaced = self._reports.get_live_attestation(Subject(sensor, Claim.REPLACEMENT), time) is not None
         is_blocked = sensor in self._reports.list_replaced_sensors(time)
-        is_behind = max(self.rollout_evidence.get(sensor, 0), log_evidence) < self._get_required_evidence(sensor, now)
+        required_evidence = self._get_required_evidence(sensor, now)
         if self.rollout_evidence:
-            return is_behind and not self._is_overdue
-        return is_behind or is_blocked or (is_replaced and not self._is_overdue)
+            return max(self.rollout_evidence.get(sensor, 0), log_evidence) < required_evidence and not self._is_overdue
+        # Evidence trails accuracy: it reaches half within the smallest bound, and 90% only some 10 entries later.
+        return 2 * log_evidence < required_evidence or is_blocked or (is_replaced and not self._is_overdue)
 
     def _get_required_evidence(self, sensor: str, now: float) -> float:
         attestation = self._reports.get_live_attestation(Subject(sensor, Claim.REPLACEMENT), self._clock.get_time(now))

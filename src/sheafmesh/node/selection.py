@@ -216,12 +216,15 @@ def select_trained_source(previous: Selection, local: LocalObservation | None) -
 
 
 def _is_superseded(previous: Selection, observation: Observation, mesh: MeshState, gain: Comparison) -> bool:
-    """Another holder may serve the new encoders only on trial, so the evidence or the pooled gain must agree."""
+    """Another holder may serve the new encoders only on trial, so the pooled gain must agree.
+
+    That gain is over the other holders' RETAINED. If this node's has less evidence, its own gain suffices.
+    """
     has_less_evidence = any(
         previous.evidence.get(sensor, 0) < SELECTION.min_evidence_fraction * evidence
         for sensor, evidence in observation.evidence.items()
     )
-    return (has_less_evidence or _is_acceptable(mesh.pooled_gains[0])) and not gain.is_negative
+    return (has_less_evidence and gain.points >= 0) or (_is_acceptable(mesh.pooled_gains[0]) and not gain.is_negative)
 
 
 def _is_acceptable(pooled: Gain) -> bool:

@@ -22,10 +22,18 @@ def parse_arguments() -> argparse.Namespace:
     rollout.add_argument("dataset", type=Path, help="a directory with model.toml and sites/NAME/{train,test}.npz")
     rollout.add_argument("--sensor", default="camera")
     rollout.add_argument("--round-seconds", type=float, default=3.0)
+    prepare = commands.add_parser("prepare", help="enroll a fleet for `shard` on several machines")
+    prepare.add_argument("fleet_directory", type=Path)
+    prepare.add_argument("--hosts", required=True, help="the machines' names or addresses, separated by commas")
+    prepare.add_argument("--round-seconds", type=float, default=2.0)
+    prepare.add_argument("--delay-seconds", type=float, default=60.0, help="until the fleet's round 0")
+    shard = commands.add_parser("shard", help="as changes, for one machine's nodes; repeat it after a power loss")
+    shard.add_argument("fleet_directory", type=Path, help="a copy of what `prepare` wrote")
+    shard.add_argument("--host-index", type=int, required=True)
     attach = commands.add_parser("attach", help="record a history against a running cluster and check it")
     attach.add_argument("cluster_directory", type=Path, help="the cluster's --output")
     attach.add_argument("--last-round", type=int, required=True, help="at least 30 s before the cluster's end")
-    for command in (run, changes, rollout, attach):
+    for command in (run, changes, rollout, shard, attach):
         command.add_argument("--output", type=Path, required=True, help="the directory for the history")
         command.add_argument("--seed", type=int, default=0)
     check = commands.add_parser("check", help="check the recorded histories of one fleet")
@@ -56,7 +64,15 @@ def run_command() -> int:
     if arguments.command == "check":
         return report_history(arguments.directories)
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # Unwind, so that no node outlives the audit.
-    if arguments.command != "attach":
+    if arguments.command in ("prepare", "shard"):
+        from audit.shard import prepare_fleet, run_shard
+
+        directory = arguments.fleet_directory.resolve()
+        if arguments.command == "prepare":
+            prepare_fleet(directory, arguments.hosts.split(","), arguments.round_seconds, arguments.delay_seconds)
+            return 0
+        run_shard(directory, arguments.host_index, arguments.output.resolve(), arguments.seed)
+    elif arguments.command != "attach":
         from audit.changes import ChangeSchedule  # Imports PyTorch, which the other commands do not need.
         from audit.fleet import Installation
         from audit.recordings import load_installation

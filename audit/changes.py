@@ -30,7 +30,10 @@ class ChangeSchedule(Schedule):
         self._sleep_rounds(TRAINING_ROUNDS)
         backup = self._back_up_node(self._restored_id, "backup")
         self._send_change("pin", pinned_id, "PUT", "/v1/models/pin")
-        self._delete_wrong_batch(corrected_id)
+        start_time = time.time()
+        self._store_wrong_batch(corrected_id)
+        self._sleep_rounds(WRONG_LABEL_ROUNDS)
+        self._delete_wrong_batch(corrected_id, start_time)
         self._roll_out_encoders(backup)
         self._send_change("unpin", pinned_id, "DELETE", "/v1/models/pin")
         wait_until(self._have_rollouts_ended, MAX_ROLLOUT_ROUNDS * self._fleet.round_seconds)
@@ -59,18 +62,25 @@ class ChangeSchedule(Schedule):
         fleet.recorder.write_record("change", name=name, first_time=first_time, **operation)
         self._sleep_rounds(3)
 
-    def _delete_wrong_batch(self, node_id: str) -> None:
-        """Store twice as many rows as the node has, with mirrored labels, and delete them."""
-        fleet, target, start_time = self._fleet, self._fleet.targets[node_id], time.time()
-        rows = target.source.create_test_set("wrong")
-        row_count = 2 * len(target.source.create_batch(INITIAL_BATCH_INDEX)["id"])
-        rows |= {"beam": target.source.beam_count - 1 - rows["beam"], "blockage": 1 - rows["blockage"]}
-        batch = {name: rows[name][:row_count] for name in [*target.source.input_shapes, *target.source.tasks]}
+    def _create_wrong_batch(self, node_id: str) -> tuple[list[str], bytes]:
+        """Return the ids and the archive of twice as many rows as the node has, with mirrored labels."""
+        source = self._fleet.targets[node_id].source
+        rows, row_count = source.create_test_set("wrong"), 2 * len(source.create_batch(INITIAL_BATCH_INDEX)["id"])
+        rows |= {"beam": source.beam_count - 1 - rows["beam"], "blockage": 1 - rows["blockage"]}
+        batch = {name: rows[name][:row_count] for name in [*source.input_shapes, *source.tasks]}
         sample_ids = [f"wrong-{index}" for index in range(row_count)]
-        archive = encode_archive(batch | {"id": np.array(sample_ids)})
-        operation = send_request(target, "POST", "/v1/samples", archive)
-        fleet.recorder.write_record("correction", name="wrong rows", expected={"added_count": row_count}, **operation)
-        self._sleep_rounds(WRONG_LABEL_ROUNDS)
+        return sample_ids, encode_archive(batch | {"id": np.array(sample_ids)})
+
+    def _store_wrong_batch(self, node_id: str) -> None:
+        sample_ids, archive = self._create_wrong_batch(node_id)
+        operation = send_request(self._fleet.targets[node_id], "POST", "/v1/samples", archive)
+        expected = {"added_count": len(sample_ids)}
+        self._fleet.recorder.write_record("correction", name="wrong rows", expected=expected, **operation)
+
+    def _delete_wrong_batch(self, node_id: str, start_time: float) -> None:
+        """The node's scores are exempt from `start_time`, when the batch was stored, until it has recovered."""
+        fleet, target = self._fleet, self._fleet.targets[node_id]
+        sample_ids, archive = self._create_wrong_batch(node_id)
         self._send_change("deletion", node_id, "DELETE", "/v1/samples", json.dumps({"id": sample_ids}).encode())
         operation, expected = send_request(target, "POST", "/v1/samples", archive), {"added_count": 0}
         fleet.recorder.write_record("correction", name="deleted rows after a SIGKILL", expected=expected, **operation)

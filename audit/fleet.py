@@ -82,41 +82,54 @@ def find_free_ports(port_count: int) -> list[int]:
     return ports
 
 
+def enroll_fleet(directory: Path, installation: Installation, addresses: dict[str, str], round_seconds: float) -> None:
+    sensor_options = [argument for sensor in SENSORS for argument in ("--sensor", sensor)]
+    run_command("init", directory, *sensor_options, "--round-seconds", round_seconds)
+    fleet_path, inventory_path = directory / "fleet.toml", directory / "inventory.csv"
+    fleet_path.write_text(tomli_w.dumps(tomllib.loads(fleet_path.read_text()) | installation.model))
+    rows = [
+        f"{node_id},{addresses[node_id]},{installation.beam_count},{','.join(row)}"
+        for node_id, row in installation.inventory.items()
+    ]
+    inventory_path.write_text("\n".join(["id,address,beam_count,sensors,tasks,neighbours", *rows]))
+    run_command("enroll", directory, inventory_path)
+
+
 class Fleet:
-    """Each method that makes a node unavailable records its event first; each that ends a fault records it last."""
+    """The enrolled nodes of `directory` that have `ports` on this machine.
+
+    Each method that makes a node unavailable records its event first; each that ends a fault records it last.
+    """
 
     def __init__(
         self,
         directory: Path,
         recorder: Recorder,
         installation: Installation,
+        ports: dict[str, int],
         seed: int,
-        round_seconds: float,
         mode: str,
     ) -> None:
-        self.installation = installation
-        if installation.module_directory:
-            ENVIRONMENT["PYTHONPATH"] = str(installation.module_directory)
-        self.directory, self.recorder, self.round_seconds = directory, recorder, round_seconds
+        self.directory, self.recorder, self.installation = directory, recorder, installation
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
-        ports = dict(zip(installation.inventory, find_free_ports(len(installation.inventory)), strict=True))
-        self._enroll_nodes(ports)
+        self.links: list[Link] = []
+        self.proxy: Proxy
         self.targets = {
             node_id: create_target(directory / "nodes" / node_id, f"{LOOPBACK_HOST}:{port}", seed, is_labelled=True)
             for node_id, port in ports.items()
         }
         for node_id, source in installation.sources.items():
             self.targets[node_id].source = source
-        configurations = {node_id: load_configuration(target.directory) for node_id, target in self.targets.items()}
-        self.definition = next(iter(configurations.values()))[1]
+        self.definition = tomllib.loads((directory / "fleet.toml").read_text())
+        self.round_seconds: float = self.definition["round_seconds"]
         record_fleet(recorder, self.definition, list(self.targets.values()), mode)
-        for target in self.targets.values():
-            self._ingest_initial_batch(target)
-        self.links: list[Link] = [
-            (node_id, peer["id"]) for node_id, (node, _) in configurations.items() for peer in node["peers"]
-        ]
-        self.proxy = Proxy(self.links, ports, recorder, seed)
-        for node_id, (node, _) in configurations.items():
+
+    def install_proxy(self, ports: dict[str, int], seed: int) -> None:
+        """Route every link through a proxy. All nodes must be on this machine."""
+        nodes = {node_id: load_configuration(target.directory)[0] for node_id, target in self.targets.items()}
+        self.links = [(node_id, peer["id"]) for node_id, node in nodes.items() for peer in node["peers"]]
+        self.proxy = Proxy(self.links, ports, self.recorder, seed)
+        for node_id, node in nodes.items():
             for peer in node["peers"]:
                 peer["address"] = self.proxy.get_address((node_id, peer["id"]))
             (self.targets[node_id].directory / "node.toml").write_text(tomli_w.dumps(node))
@@ -186,26 +199,10 @@ class Fleet:
         for process in self.processes.values():
             process.kill()
             process.wait()
-        self.proxy.close_sockets()
+        if self.links:
+            self.proxy.close_sockets()
 
-    def _has_started_or_exited(self, node_id: str) -> bool:
-        has_exited = self.processes[node_id].poll() is not None
-        return has_exited or send_request(self.targets[node_id], "GET", "/v2/health/live")["status"] == 200
-
-    def _enroll_nodes(self, ports: dict[str, int]) -> None:
-        sensor_options = [argument for sensor in SENSORS for argument in ("--sensor", sensor)]
-        run_command("init", self.directory, *sensor_options, "--round-seconds", self.round_seconds)
-        path, installation = self.directory / "fleet.toml", self.installation
-        path.write_text(tomli_w.dumps(tomllib.loads(path.read_text()) | installation.model))
-        rows = [
-            f"{node_id},{LOOPBACK_HOST}:{ports[node_id]},{installation.beam_count},{','.join(row)}"
-            for node_id, row in installation.inventory.items()
-        ]
-        inventory_path = self.directory / "inventory.csv"
-        inventory_path.write_text("\n".join(["id,address,beam_count,sensors,tasks,neighbours", *rows]))
-        run_command("enroll", self.directory, inventory_path)
-
-    def _ingest_initial_batch(self, target: Target) -> None:
+    def ingest_initial_batch(self, target: Target) -> None:
         """Load a stopped node with `sheafmesh ingest`, whose exit status 0 is an acknowledgement."""
         batch, path = target.source.create_batch(INITIAL_BATCH_INDEX), self.directory / f"{target.node_id}.npz"
         path.write_bytes(encode_archive(batch))
@@ -214,3 +211,7 @@ class Fleet:
             "offline_ingest", node=target.node_id, batch=INITIAL_BATCH_INDEX, row_count=len(batch["id"])
         )
         register_batch(self.recorder, target, INITIAL_BATCH_INDEX)
+
+    def _has_started_or_exited(self, node_id: str) -> bool:
+        has_exited = self.processes[node_id].poll() is not None
+        return has_exited or send_request(self.targets[node_id], "GET", "/v2/health/live")["status"] == 200

@@ -3,6 +3,7 @@
 import json
 import shutil
 import signal
+import tempfile
 import time
 from pathlib import Path
 
@@ -50,12 +51,10 @@ def probe_revocation(fleet: Fleet, backup: tuple[Path, float] | None = None) -> 
 
     With `backup`, that node is cut off until its disk has been restored, so no neighbour can remind it.
     """
-    directory = fleet.directory.with_name("revocation")  # `enroll` would replace the proxies' addresses.
-    shutil.copytree(fleet.directory, directory, ignore=shutil.ignore_patterns("data", "copies"))
-    run_command("enroll", directory, directory / "inventory.csv", "--revoke", REVOKED_ID)
+    revocation = sign_revocation(fleet.directory, REVOKED_ID)
     fleet.stop_nodes(signal.SIGKILL, STOPPED_ID)
     fleet.proxy.blocked_links = frozenset(link for link in fleet.links if backup and INFORMED_ID in link)
-    send_request(fleet.targets[INFORMED_ID], "POST", "/v1/revocations", (directory / "revocations.json").read_bytes())
+    send_request(fleet.targets[INFORMED_ID], "POST", "/v1/revocations", revocation)
     fleet.stop_nodes(signal.SIGKILL, INFORMED_ID)
     if backup:
         fleet.replace_disk(INFORMED_ID, *backup)
@@ -63,10 +62,24 @@ def probe_revocation(fleet: Fleet, backup: tuple[Path, float] | None = None) -> 
     fleet.start_nodes(INFORMED_ID)
     fleet.start_nodes(STOPPED_ID)
     time.sleep(REVOCATION_ROUNDS * fleet.round_seconds)
-    expected = json.loads((directory / "revocations.json").read_text())
+    record_revocations(fleet, revocation, REVOKED_ID)
+
+
+def sign_revocation(fleet_directory: Path, node_id: str) -> bytes:
+    """Return the body of a `POST /v1/revocations`. `enroll` runs on a copy, since it rewrites the nodes' files."""
+    with tempfile.TemporaryDirectory() as parent_directory:
+        ignore = shutil.ignore_patterns("data", "copies")
+        directory = shutil.copytree(fleet_directory, Path(parent_directory, "fleet"), ignore=ignore)
+        run_command("enroll", directory, directory / "inventory.csv", "--revoke", node_id)
+        return (directory / "revocations.json").read_bytes()
+
+
+def record_revocations(fleet: Fleet, revocation: bytes, revoked_id: str) -> None:
+    """Record whether each other node knows `revocation`, and has a link to `revoked_id`."""
+    expected = json.loads(revocation)
     for node_id, target in fleet.targets.items():
-        if node_id != REVOKED_ID:
+        if node_id != revoked_id:
             links = send_request(target, "GET", "/v1/status")["reply"].get("links", [])
-            is_linked = any(link["is_up"] and link["peer_id"] == REVOKED_ID for link in links)
+            is_linked = any(link["is_up"] and link["peer_id"] == revoked_id for link in links)
             operation = send_request(target, "GET", "/v1/revocations")
             fleet.recorder.write_record("revocation", expected=expected, is_linked=is_linked, **operation)

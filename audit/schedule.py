@@ -13,9 +13,10 @@ from pathlib import Path
 from audit import full_disk, isolated, operations, probes, reconfiguration
 from audit.clients import Workload, record_resumed_rounds, send_request
 from audit.exports import export_models, record_export
-from audit.fleet import INVENTORY, Fleet, Installation, wait_until
+from audit.fleet import ENVIRONMENT, INVENTORY, Fleet, Installation, enroll_fleet, find_free_ports, wait_until
 from audit.history import Record, Recorder
 from audit.http_probes import HttpProbe
+from audit.proxy import LOOPBACK_HOST
 from audit.recordings import count_parameters
 
 NODE_IDS = list(INVENTORY)
@@ -45,7 +46,7 @@ class Schedule:
         self._exports: list[tuple[list[Path], float, Future[list[int]]]] = []
         # The first node is the busiest. Its disk is never replaced, so all of its acknowledgements must hold.
         self.node_order = self._generator.sample(list(fleet.targets), len(fleet.targets))
-        self._busiest_id, self._restored_id, self._wiped_id, self._damaged_id = self.node_order[:4]
+        self._busiest_id, self._restored_id, self._wiped_id, self._damaged_id = (2 * self.node_order)[:4]
 
     def apply_faults(self) -> None:
         fleet = self._fleet
@@ -242,11 +243,26 @@ def run_schedule(
     round_seconds: float,
 ) -> None:
     """Deploy the fleet in `output_directory`, and record its history under the fault schedule."""
-    recorder = Recorder(output_directory)
-    fleet = Fleet(output_directory / "fleet", recorder, installation, seed, round_seconds, mode)
+    recorder, directory = Recorder(output_directory), output_directory / "fleet"
+    if installation.module_directory:
+        ENVIRONMENT["PYTHONPATH"] = str(installation.module_directory)
+    ports = dict(zip(installation.inventory, find_free_ports(len(installation.inventory)), strict=True))
+    addresses = {node_id: f"{LOOPBACK_HOST}:{port}" for node_id, port in ports.items()}
+    enroll_fleet(directory, installation, addresses, round_seconds)
+    fleet = Fleet(directory, recorder, installation, ports, seed, mode)
+    schedule = schedule_type(fleet, seed)
+    fleet.install_proxy(ports, seed)
+    record_schedule(schedule, fleet)
+
+
+def record_schedule(schedule: Schedule, fleet: Fleet) -> None:
+    """Run the nodes of `fleet` and their clients until `schedule` ends."""
+    recorder = fleet.recorder
     try:
-        schedule = schedule_type(fleet, seed)
-        workload = Workload([fleet.targets[node_id] for node_id in schedule.node_order], recorder, round_seconds)
+        for target in fleet.targets.values():
+            if not target.acknowledged_batches:
+                fleet.ingest_initial_batch(target)
+        workload = Workload([fleet.targets[node_id] for node_id in schedule.node_order], recorder, fleet.round_seconds)
         try:
             fleet.start_nodes(*fleet.targets)
             schedule.apply_faults()

@@ -55,6 +55,8 @@ CHECKS_BY_MODE = {
     "changes": CLIENT_CHECKS | CHANGE_CHECKS | {name: FLEET_CHECKS[name] for name in _SHARED_CHECK_NAMES},
     "rollout": CLIENT_CHECKS | {name: FLEET_CHECKS[name] for name in _ROLLOUT_CHECK_NAMES},
 }
+# Links between machines have no proxy.
+CHECKS_BY_MODE["shard"] = {name: check for name, check in CHECKS_BY_MODE["changes"].items() if name != "budget"}
 
 
 def run_checks(history: History) -> dict[str, Result]:

@@ -53,7 +53,7 @@ def _get_last_ready_time(history: History, stop: Record) -> float:
 
 def _get_catch_up_seconds(history: History) -> float:
     """During a rollout a node may wait for its fleet's whole bound. The other schedules get the smallest bound."""
-    if history.fleet["mode"] not in ("changes", "rollout"):
+    if history.fleet["mode"] in ("run", "attach"):
         return CATCH_UP_ROUNDS * history.fleet["round_seconds"]
     return min(heal["deadline"] - heal["time"] for heal in history.get_records("heal"))
 

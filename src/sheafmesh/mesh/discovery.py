@@ -12,7 +12,6 @@ A replayed request thus takes no slot. A link that is down for `LINK_TIMEOUT_ROU
 
 import logging
 from collections import deque
-from dataclasses import dataclass
 from math import inf
 
 from sheafmesh.config import NodeConfig
@@ -21,21 +20,12 @@ from sheafmesh.mesh.links import LINK_TIMEOUT_ROUNDS, Link, LinkRole, LinkTable
 
 _logger = logging.getLogger(__name__)
 
-
-@dataclass(frozen=True)
-class DiscoveryParameters:
-    """journal/roaming.md gives the reasons for the values."""
-
-    request_bytes: int = 200
-    """The most that the budget charges for a link request under IPv4."""
-    linked_budget_fraction: float = 0.04
-    isolated_budget_fraction: float = 0.25
-    """The fractions of the budget that a round's requests may take, with and without a link that is up."""
-    min_request_interval_rounds: float = 0.75
-    """Hellos are less than a round apart after a boot and after a step of the clock; requests must not be."""
-
-
-DISCOVERY = DiscoveryParameters()
+# A link request takes at most 200 bytes. One is sent per round for this much budget, with and without a link that is
+# up, which is 4% and 25% of the budget (journal/roaming.md).
+_LINKED_BUDGET_BYTES_PER_REQUEST = 5000
+_ISOLATED_BUDGET_BYTES_PER_REQUEST = 800
+# Hellos are less than a round apart after a boot and after a step of the clock; requests must not be.
+_MIN_REQUEST_INTERVAL_ROUNDS = 0.75
 
 
 class Discovery:
@@ -80,10 +70,10 @@ class Discovery:
         """Return the ids that get a link request in this round. Successive rounds cycle through the list."""
         if not self._request_order or now < self._next_request_seconds or not self.has_free_slot(LinkRole.CANDIDATE):
             return []
-        self._next_request_seconds = now + DISCOVERY.min_request_interval_rounds * self._config.fleet.round_seconds
+        self._next_request_seconds = now + _MIN_REQUEST_INTERVAL_ROUNDS * self._config.fleet.round_seconds
         is_linked = any(self._table.is_up(link, now) for link in self._table.links.values())
-        fraction = DISCOVERY.linked_budget_fraction if is_linked else DISCOVERY.isolated_budget_fraction
-        request_count = max(1, int(fraction * self._config.fleet.budget_bytes / DISCOVERY.request_bytes))
+        bytes_per_request = _LINKED_BUDGET_BYTES_PER_REQUEST if is_linked else _ISOLATED_BUDGET_BYTES_PER_REQUEST
+        request_count = max(1, self._config.fleet.budget_bytes // bytes_per_request)
         selected_ids = [i for i in self._request_order if i not in self._table.links][:request_count]
         if selected_ids:
             self._request_order.rotate(-1 - self._request_order.index(selected_ids[-1]))

@@ -57,17 +57,12 @@ class Election:
             return
         # A single link fails more often than the sequencer does.
         uses_short_timeout = len(self._channel.port.get_live_peers()) > 1
-        uses_short_timeout &= position.arrival_time - self._last_election_time > ELECTION.backoff_rounds
+        # A slow mesh would otherwise fork again in every round.
+        uses_short_timeout &= position.arrival_time - self._last_election_time > self._timeout.rounds
         uses_short_timeout &= self._timeout.rounds < ELECTION.flapping_timeout_rounds
         if uses_short_timeout and position.holder_depth <= 1 and position.depth <= 2 and successor is None:
-            timeout = (
-                ELECTION.failover_timeout_rounds + ELECTION.failover_request_timeouts * self._channel.compute_timeout()
-            )
-            self.schedule_at(
-                max(position.arrival_time, round_start)
-                + timeout
-                + ELECTION.failover_jitter_fraction * self._draw_jitter()
-            )
+            due_time = max(position.arrival_time, round_start) + ELECTION.failover_timeout_rounds
+            self.schedule_at(due_time + ELECTION.failover_jitter_fraction * self._draw_jitter())
         elif uses_short_timeout and position.holder_depth <= 2:
             self.schedule_after(position.arrival_time + ELECTION.backup_timeout_rounds)
         else:

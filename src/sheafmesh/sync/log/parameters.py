@@ -122,17 +122,12 @@ class ElectionParameters:
     backup_timeout_rounds: float = 3.0
     failover_timeout_rounds: float = 1.1
     failover_jitter_fraction: float = 0.35
-    failover_request_timeouts: int = 2
-    # After an election, a holder uses the long timeout for this long, so that a slow mesh does not fork every round.
-    backoff_rounds: float = 6.0
     # A holder whose partition timeout has grown to this is behind a flapping link, and uses no shorter one.
     flapping_timeout_rounds: float = 8.0
 
     min_partition_timeout_rounds: float = 5.0
     # With its jitter, this is below the smallest reconvergence bound.
     max_partition_timeout_rounds: float = 11.0
-    # A longer gap was a partition, which says nothing about flapping.
-    max_gap_rounds: float = 20.0
     gap_multiple: float = 3.0
     # What the timeout loses with each entry that arrives.
     timeout_decay_rounds: float = 0.03

@@ -29,14 +29,11 @@ class PartitionTimeout:
         self._arrival_times[term_id] = time - position.one_way_rounds
         if len(self._arrival_times) > ELECTION.max_tracked_term_count:
             del self._arrival_times[next(iter(self._arrival_times))]
-        gap_timeout = (
-            min(ELECTION.gap_multiple * gap, ELECTION.max_partition_timeout_rounds)
-            if gap <= ELECTION.max_gap_rounds
-            else 0.0
-        )
-        self.rounds = max(
-            ELECTION.min_partition_timeout_rounds, self.rounds - ELECTION.timeout_decay_rounds, gap_timeout
-        )
+        # No timeout would have outlasted a gap above the maximum, so that one was a partition.
+        max_rounds = ELECTION.max_partition_timeout_rounds
+        gap_timeout = min(ELECTION.gap_multiple * gap, max_rounds) if gap <= max_rounds else 0.0
+        decayed_rounds = self.rounds - ELECTION.timeout_decay_rounds
+        self.rounds = max(ELECTION.min_partition_timeout_rounds, decayed_rounds, gap_timeout)
 
     def restore_minimum(self) -> None:
         """Return to the shortest timeout."""

@@ -72,6 +72,13 @@ def test_hosts_take_a_default_port_and_equal_shares():
     assert sorted(Counter(assign_hosts(City(build_scenario(100)), 3)).values()) == [33, 33, 34]
 
 
+def test_no_host_spans_two_areas_under_external_partitions():
+    groups = [{"name": f"{area}-nodes", "node_count": count, "areas": [area]} for area, count in (("a", 70), ("b", 30))]
+    city = City(parse_scenario({"group": groups, "bridges": [["a", "b", 1]]}))
+    counts = Counter(zip(assign_hosts(city, 4, True), (node.area for node in city.nodes), strict=True))
+    assert counts == {(0, "a"): 24, (1, "a"): 23, (2, "a"): 23, (3, "b"): 30}
+
+
 def test_directories_of_a_running_cluster_or_of_the_user_are_not_erased(tmp_path):
     options = ClusterOptions(name="test", output_directory=tmp_path)
     with ExitStack() as locks:

@@ -40,7 +40,7 @@ def prepare_shard(
     deployment: Deployment, options: ClusterOptions, resources: ExitStack, console: Console
 ) -> tuple[Shard, list[Slice]]:
     """Return a new or resumed shard and its slices. `resources` holds their locks and ports."""
-    host_indices = assign_hosts(deployment.city, options.host_count)
+    host_indices = assign_hosts(deployment.city, options.host_count, options.are_partitions_external)
     node_indices = [index for index, host_index in enumerate(host_indices) if host_index == options.host_index]
     deployment.verify_budgets()
     session.claim_directories(options, resources)

@@ -13,6 +13,7 @@ import socket
 import time
 from contextlib import ExitStack
 from dataclasses import dataclass
+from itertools import accumulate, groupby, pairwise
 from pathlib import Path
 
 import msgspec
@@ -118,12 +119,19 @@ def get_node_host(index: int) -> str:
     return str(FIRST_NODE_HOST + index)
 
 
-def assign_hosts(city: City, host_count: int) -> list[int]:
-    """Return each node's host index. Hosts get equal runs of the nodes in order of area, then of x coordinate."""
+def assign_hosts(city: City, host_count: int, are_areas_separate: bool = False) -> list[int]:
+    """Return each node's host index. Hosts get equal runs of the nodes in order of area, then of x coordinate.
+
+    If `are_areas_separate`, each area's share is rounded to whole hosts, so that the real network can cut it off.
+    """
     area_ranks = {area: rank for rank, area in enumerate(city.scenario.area_sizes)}
-    host_indices = [0] * len(city.nodes)
-    for rank, node in enumerate(sorted(city.nodes, key=lambda node: (area_ranks[node.area], node.position))):
-        host_indices[node.index] = rank * host_count // len(city.nodes)
+    nodes = sorted(city.nodes, key=lambda node: (area_ranks[node.area], node.position))
+    runs = [list(run) for _, run in groupby(nodes, lambda node: node.area)] if are_areas_separate else [nodes]
+    bounds = [round(count * host_count / len(nodes)) for count in accumulate(map(len, runs), initial=0)]
+    host_indices = [0] * len(nodes)
+    for run, (first_index, end_index) in zip(runs, pairwise(bounds), strict=True):
+        for rank, node in enumerate(run):
+            host_indices[node.index] = min(first_index + rank * (end_index - first_index) // len(run), host_count - 1)
     return host_indices
 
 

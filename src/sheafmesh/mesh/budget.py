@@ -32,29 +32,25 @@ class BudgetWindow:
     def __init__(self, budget_bytes: int, round_seconds: float) -> None:
         self._limits = [int(share * budget_bytes) for share in _WINDOW_SHARES]
         self._window_seconds = _WINDOW_ROUNDS * round_seconds
-        self._charges: deque[tuple[float, int, Priority]] = deque()
-        self._unstamped_charges: list[tuple[int, Priority]] = []
+        self._charges: deque[tuple[float, int]] = deque()
+        self._unstamped_bytes = 0
         self.used_bytes = 0
-        self.used_bytes_by_priority = [0] * len(Priority)
 
     def advance_time(self, now: float) -> None:
         """Timestamp the charges made since the previous call, and release those that left the window."""
-        if self._unstamped_charges:
-            self._charges.extend((now + self._window_seconds, *charge) for charge in self._unstamped_charges)
-            self._unstamped_charges.clear()
+        if self._unstamped_bytes:
+            self._charges.append((now + self._window_seconds, self._unstamped_bytes))
+            self._unstamped_bytes = 0
         while self._charges and self._charges[0][0] <= now:
-            _, byte_count, priority = self._charges.popleft()
-            self.used_bytes -= byte_count
-            self.used_bytes_by_priority[priority] -= byte_count
+            self.used_bytes -= self._charges.popleft()[1]
 
     def get_free_bytes(self, priority: Priority) -> int:
         """Return how much `priority` may send now."""
         return self._limits[priority] - self.used_bytes
 
-    def charge_bytes(self, byte_count: int, priority: Priority = Priority.CONTROL) -> None:
+    def charge_bytes(self, byte_count: int) -> None:
         """Account for a datagram that is about to be sent."""
-        self._unstamped_charges.append((byte_count, priority))
-        self.used_bytes_by_priority[priority] += byte_count
+        self._unstamped_bytes += byte_count
         self.used_bytes += byte_count
 
     def get_release_time(self, priority: Priority, byte_count: int) -> float:
@@ -62,7 +58,7 @@ class BudgetWindow:
         missing_bytes = byte_count - self.get_free_bytes(priority)
         if missing_bytes <= 0:
             return -inf
-        for expiry, charged_bytes, _ in self._charges:
+        for expiry, charged_bytes in self._charges:
             missing_bytes -= charged_bytes
             if missing_bytes <= 0:
                 return expiry

@@ -100,11 +100,9 @@ class Outbox:
                 if ready_at > now:
                     self.timer = min(self.timer, ready_at, queue[0].expiry)
                     break
-                sheaf_bytes = self._queued_bytes[Priority.SHEAF]
                 datagram = seal_frames(*self._take_frames(priority, now))
                 if datagram is not None:
-                    sheaf_bytes -= self._queued_bytes[Priority.SHEAF]
-                    self._charge_datagram(priority, self._network_header_bytes + len(datagram[0]), sheaf_bytes, now)
+                    self._charge_datagram(priority, self._network_header_bytes + len(datagram[0]), now)
                     datagrams.append(datagram)
         return datagrams
 
@@ -141,10 +139,8 @@ class Outbox:
         self._queued_bytes[priority] -= item.byte_count
         return item
 
-    def _charge_datagram(self, priority: Priority, byte_count: int, sheaf_bytes: int, now: float) -> None:
-        self.window.charge_bytes(byte_count - sheaf_bytes, priority)
-        if sheaf_bytes:
-            self.window.charge_bytes(sheaf_bytes, Priority.SHEAF)
+    def _charge_datagram(self, priority: Priority, byte_count: int, now: float) -> None:
+        self.window.charge_bytes(byte_count)
         self.sent_bytes += byte_count
         backlog_start = max(self._uplink_ready_at, now - self._max_backlog_seconds)
         self._uplink_ready_at = backlog_start + byte_count * self._uplink_seconds_per_byte

@@ -42,10 +42,6 @@ class Exchange:
     def get_send_time(self, priority: Priority, payload_bytes: int) -> float:
         return self._clock.get_time(self._transport.outbox.get_send_time(priority, payload_bytes, self.now))
 
-    def get_used_bytes(self, priority: Priority) -> int:
-        self._transport.outbox.window.advance_time(self.now)
-        return self._transport.outbox.window.used_bytes_by_priority[priority]
-
     def get_free_bytes(self, priority: Priority) -> int:
         return self._transport.outbox.get_free_bytes(priority, self.now)
 

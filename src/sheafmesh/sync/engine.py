@@ -27,9 +27,6 @@ class SyncPort(Protocol):
     def get_send_time(self, priority: Priority, payload_bytes: int) -> float:
         """Return when the budget and the uplink let a further payload leave. It is infinite if that is not known."""
 
-    def get_used_bytes(self, priority: Priority) -> int:
-        """Return what the node has sent with `priority` during the last round's length."""
-
     def get_free_bytes(self, priority: Priority) -> int:
         """Return how much of the budget `priority` can use now, after what is already queued ahead of it."""
 

@@ -9,7 +9,6 @@ from sheafmesh.node.definition import compute_encoder_digests, get_log_ids
 from sheafmesh.sync.log import holder
 from sheafmesh.sync.log.entry import Kind
 from sheafmesh.sync.log.messages import (
-    Advertisement,
     Announcement,
     Chunk,
     Offer,
@@ -30,7 +29,6 @@ VALID_PAYLOADS = [
         Announcement(LOG_ID, 7, 1, 0, 0, 0, 0, 0, 0, 0),
         Request(LOG_ID, (Span((Kind.SNAPSHOT, 7, 4), 1, 2, 5), Span((Kind.ENTRY, 7, 5), 8)), 1),
         Chunk(LOG_ID, (Kind.ENTRY, 7, 5), 0, 0, 1, 1, b"data"),
-        Advertisement(LOG_ID, (Kind.SNAPSHOT, 7, 4), 0, 3),
         Offer(LOG_ID, 7, 5, 0, NAME, 1, False, SubtreeStatistics()),
         SumRequest(LOG_ID, Span((Kind.SUM, 7, 5))),
         Rejection(LOG_ID, 7),

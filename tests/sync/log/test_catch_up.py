@@ -3,13 +3,14 @@ import dataclasses
 import pytest
 from msgspec.structs import replace
 
+from sheafmesh.mesh.budget import Priority
 from sheafmesh.sync.log import builder, store
 from sheafmesh.sync.log.blob import Blob
 from sheafmesh.sync.log.catchup import CatchUp
 from sheafmesh.sync.log.chain import Chain
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import GENESIS, Entry, EntryFields, Kind
-from sheafmesh.sync.log.messages import Advertisement, Chunk, Request, create_spans, expand_spans
+from sheafmesh.sync.log.messages import Chunk, Request, create_spans, expand_spans
 from sheafmesh.sync.log.parameters import CATCH_UP
 from sheafmesh.sync.lowrank import FactorCodec
 from tests.sync.log.support import (
@@ -125,34 +126,25 @@ def test_missed_entries_are_requested_together(sent_messages):
     assert is_agreed(simulation)
 
 
-def test_backlog_moves_to_a_neighbour_that_advertises_its_next_chunk(sent_messages):
-    simulation = create_line(["camera"] * 3)
-    run_round(simulation, 10)
-    end_index, _ = get_far_end(simulation)
-    downloader, key, time = get_relay(simulation, end_index).downloader, (Kind.SNAPSHOT, 7, 8), simulation.time
-    downloader.own_keys, downloader.timer = [key], time
-    downloader.send_requests(time)
-    sent_messages.clear()
-    for first_index in (1, 0):
-        assert not sent_messages
-        downloader.receive_advertisement("sibling", Advertisement(0, key, first_index, 4), time + 0.03)
-        downloader.send_requests(time + 0.03)
-    requests = {peer_id: expand_spans(request.spans) for peer_id, request in sent_messages}
-    assert requests == {"sibling": {key: -1}, simulation.hosts[1].id: {}}
+def test_missed_entry_comes_from_another_neighbour_if_the_parent_has_no_budget_for_it(monkeypatch):
+    simulation = create_line(["camera"] * 6, "geometric", sample_count=UNLIMITED_SAMPLE_COUNT)
+    run_round(simulation, 12)
+    statuses = get_encoder_statuses(simulation)
+    index = max(statuses, key=lambda index: statuses[index].depth)
+    simulation.blocked_links |= {(other_index, index) for other_index in statuses}
+    simulation.run_until(14.0 - 0.02)
+    simulation.blocked_links.clear()
+    send_message = Channel.send_message
 
+    def drop_parents_backlog(channel, peer_id, message, time, priority=Priority.CONTROL):
+        parent_id = get_relay(simulation, index).state.position.upstream[0]
+        parent_channel = get_relay(simulation, simulation.deployment.city.index_by_id[parent_id]).channel
+        if priority is not Priority.BULK or channel is not parent_channel:
+            send_message(channel, peer_id, message, time, priority)
 
-@pytest.mark.parametrize(("spare_bytes", "is_advertised"), [(20_000, True), (1_000, False)])
-def test_only_a_node_with_spare_budget_advertises_its_chunks(sent_messages, monkeypatch, spare_bytes, is_advertised):
-    simulation = create_line(["camera"] * 3)
-    run_round(simulation, 3)
-    downloader, key, time = get_relay(simulation, 1).downloader, (Kind.SNAPSHOT, 7, 8), simulation.time
-    monkeypatch.setattr(Channel, "get_backlog_bytes", lambda *_: spare_bytes)
-    downloader._store.add_chunk(create_chunks(key, bytes(3000))[0], time)
-    sent_messages.clear()
-    downloader._advertise_chunks(simulation.hosts[0].id, key, time)
-    assert [(peer_id, type(message)) for peer_id, message in sent_messages] == is_advertised * [
-        (simulation.hosts[2].id, Advertisement)
-    ]
+    monkeypatch.setattr(Channel, "send_message", drop_parents_backlog)
+    run_round(simulation, 15)
+    assert len({status.entry_hash for status in get_encoder_statuses(simulation).values()}) == 1
 
 
 def test_link_that_is_down_toward_the_holder_wastes_one_credit(sent_messages):

@@ -1,18 +1,16 @@
-"""The log engine's view of the links, which all modalities share: round trips, and the bytes committed in this round.
+"""The log engine's view of the links, which all modalities share: round trips, and the budget's spare bytes.
 
-A node *commits* the bytes of an entry when it admits a child, and those of a sum when it will owe one. Backlog gets
-what the commitments and the control traffic leave of the budget.
+The budget's window holds the last round's traffic, which predicts this round's. Optional traffic leaves a reserve in
+it, for the sums and for the neighbours that have no other source.
 """
 
-from collections.abc import Hashable
-from math import ceil, floor, inf
+from math import ceil, inf
 
 from sheafmesh.mesh.budget import Priority
 from sheafmesh.mesh.wire import MAX_PAYLOAD_BYTES, PAYLOAD_OVERHEAD_BYTES
 from sheafmesh.sync.engine import SyncPort
 from sheafmesh.sync.log.messages import CHUNK_BYTES, AnyMessage, Chunk, encode_messages
 from sheafmesh.sync.log.parameters import FLOOD
-from sheafmesh.sync.log.store import put_item
 
 
 def estimate_message_bytes(factor_bytes: int) -> int:
@@ -27,12 +25,11 @@ class Channel:
     def __init__(self, port: SyncPort, budget_bytes: int, uplink_bytes_per_round: float = inf) -> None:
         self.port = port
         self.budget_bytes = budget_bytes
+        self.reserved_bytes = int(FLOOD.reserve_fraction * budget_bytes)
         self.reception_times: dict[str, float] = {}
         self._uplink_bytes_per_round = uplink_bytes_per_round
         self._round_trip = FLOOD.initial_round_trip_rounds
         self._round_trip_count = 0
-        self._commitments: dict[Hashable, tuple[int, float]] = {}
-        self._round_spare_bytes: dict[int, float] = {}
 
     def send_message(
         self, peer_id: str, message: AnyMessage, time: float, priority: Priority = Priority.CONTROL
@@ -40,29 +37,15 @@ class Channel:
         """Queue `message` for one unreliable delivery."""
         self.port.send_payload(peer_id, encode_messages((message,)), priority, time + FLOOD.message_lifetime_rounds)
 
-    def commit_bytes(self, key: Hashable, byte_count: int, expiry_time: float, time: float) -> None:
-        """Replace the commitment with this `key`."""
-        self._commitments = {other: item for other, item in self._commitments.items() if item[1] > time}
-        self._commitments[key] = (byte_count, expiry_time)
-        put_item(self._round_spare_bytes, floor(time), self.get_spare_bytes(time), 2)
+    def has_heard(self, peer_id: str, start_time: float) -> bool:
+        """Return whether a neighbour's message has arrived since `start_time`."""
+        return self.reception_times.get(peer_id, -inf) >= start_time
 
-    def get_spare_bytes(self, time: float, excluded_keys: tuple[Hashable, ...] = ()) -> float:
-        """Return how many more bytes can be committed in this round."""
-        committed_bytes = sum(
-            byte_count
-            for key, (byte_count, expiry_time) in self._commitments.items()
-            if expiry_time > time and key not in excluded_keys
-        )
+    def has_spare_bytes(self, byte_count: int, time: float) -> bool:
+        """Return whether `byte_count` optional bytes can leave soon without taking the reserve."""
         return (
-            FLOOD.commitment_fraction * self.budget_bytes - self.port.get_used_bytes(Priority.CONTROL) - committed_bytes
+            self.port.get_send_time(Priority.ENTRY, byte_count + self.reserved_bytes) <= time + FLOOD.lookahead_rounds
         )
-
-    def get_backlog_bytes(self, time: float) -> float:
-        """Return how much backlog can be sent now. The last round's commitments are likely to be made again."""
-        spare_bytes = FLOOD.min_backlog_fraction * self.budget_bytes + min(
-            self.get_spare_bytes(time), self._round_spare_bytes.get(floor(time) - 1, inf)
-        )
-        return spare_bytes - self.port.get_used_bytes(Priority.BULK)
 
     def estimate_hop_rounds(self, factor_bytes: int) -> float:
         """Return the time from this node's offer of a sum until its parent has that sum."""

@@ -1,9 +1,9 @@
 """The receiving side of a transfer: one open request to each source, for all that this node and its children lack.
 
-    objects        source                                     moves when
-    the new head   an announcer                               it is silent for a timeout
-    backlog        the parent, or a neighbour that has spare  it is silent, or another advertises the next chunk
-    next entries   the parent                                 the parent changes
+    objects        source                                          moves when
+    the new head   an announcer                                    it is silent for a timeout
+    backlog        an upstream neighbour, or a holder at the head  it sends nothing for a quarter round
+    next entries   the parent                                      the parent changes
 
 A node asks for the next entries, a *standing request*, in a deep mesh and after an entry was late. They are then
 pushed, which takes one direction of the link, and relays fetch them while the link is down. A request is sent when its
@@ -14,11 +14,10 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable
 from math import inf
 
-from sheafmesh.sync.log.blob import get_first_index
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import FRACTION_UNITS, Kind, ObjectKey
 from sheafmesh.sync.log.flood import Flood
-from sheafmesh.sync.log.messages import Advertisement, Announcement, Chunk, Request, SubtreeStatistics, create_spans
+from sheafmesh.sync.log.messages import Announcement, Chunk, Request, SubtreeStatistics, create_spans
 from sheafmesh.sync.log.parameters import CATCH_UP, FLOOD, SUMS
 from sheafmesh.sync.log.state import LogState, Role
 from sheafmesh.sync.log.store import ObjectStore
@@ -44,13 +43,13 @@ class Downloader:
         self._peers_without_credit: set[str] = set()
 
         self._head_request: tuple[str, ObjectKey] | None = None
-        self._head_time = self._push_time = -inf
+        self._head_time = -inf
         self._attempt_counts: Counter[tuple[str, ObjectKey]] = Counter()
         self._first_request_times: dict[tuple[str, ObjectKey], float] = {}
 
         self._backlog: dict[ObjectKey, int] = {}
         self._backlog_source: str | None = None
-        self._backlog_time = self._progress_time = self._advertisement_time = -inf
+        self._backlog_time = self._progress_time = -inf
         self._received_bytes = 0
 
         self._standing_request: tuple[str, ObjectKey] | None = None
@@ -62,7 +61,7 @@ class Downloader:
         previous, position = self._position, self._state.position
         if time > self._late_time + FLOOD.late_rounds and position.head.is_in_term_of(previous.head):
             self._standing_end_time = time + FLOOD.standing_rounds
-        self._position, self._head_request, self.timer, self._push_time = position, None, -inf, -inf
+        self._position, self._head_request, self.timer = position, None, -inf
         self._attempt_counts.clear()
         self._first_request_times.clear()
         self._late_time = self._poll_time = inf
@@ -90,13 +89,6 @@ class Downloader:
             return
         self.timer = -inf
 
-    def receive_advertisement(self, peer_id: str, advertisement: Advertisement, time: float) -> None:
-        """Move the backlog to a neighbour that has its next chunk and the budget to send it."""
-        key, mask = next(iter(self._backlog.items()), (None, 0))
-        is_waiting = time > self._progress_time + CATCH_UP.switch_timeouts * self._channel.compute_timeout()
-        if key is not None and is_waiting and advertisement.has_chunk(key, get_first_index(mask)):
-            self._backlog_source, self._progress_time, self.timer = peer_id, time, -inf
-
     def receive_chunk(self, peer_id: str, chunk: Chunk, is_new: bool, time: float) -> None:
         """Take a chunk that the store has seen."""
         self.timer, request, channel = -inf, (peer_id, chunk.key), self._channel
@@ -115,7 +107,6 @@ class Downloader:
             self._received_bytes += len(chunk.data)
             if self._received_bytes >= CATCH_UP.renewal_fraction * channel.budget_bytes:
                 self._due_peers.setdefault(peer_id, False)
-            self._advertise_chunks(peer_id, chunk.key, time)
 
     def send_requests(self, time: float) -> float:
         """Send the requests that are due, and return the time of the next."""
@@ -200,7 +191,7 @@ class Downloader:
 
     def _update_head_request(self, demand: dict[ObjectKey, int], time: float) -> float:
         requests, current = self._list_head_requests(demand, time), self._head_request
-        announcements, counts, channel = self._flood.announcements, self._attempt_counts, self._channel
+        announcements, counts = self._flood.announcements, self._attempt_counts
         if not requests:
             self._head_request = None
             return inf
@@ -221,12 +212,6 @@ class Downloader:
                 return self._head_time
             if counts[current] == 1 and not announcements[current[0]].fetch_depth:
                 self._requested_keys.get(current[0], set()).discard(current[1])  # It was refused, so it is not open.
-        elif parent_id != best[0] and self._standing_request == (parent_id, best[1]):
-            if self._push_time == -inf:
-                self._push_time = time + FLOOD.push_wait_timeouts * channel.compute_timeout()
-            if time < self._push_time:
-                self._head_request = None
-                return self._push_time
         if not counts[best] and not announcements[best[0]].fetch_depth:
             self._first_request_times[best] = time
         self._head_request, self._head_time = best, time + self._compute_head_timeout(best, counts[best])
@@ -240,29 +225,33 @@ class Downloader:
         return min(factor * self._channel.compute_timeout(attempt), FLOOD.max_timeout_rounds)
 
     def _update_backlog_source(self, time: float) -> str | None:
-        source, upstream, heard_times = self._backlog_source, self._position.upstream, self._channel.reception_times
+        """Begin with the parent, and then try in turn the neighbours that have the backlog or can fetch it."""
+        source, upstream, flood = self._backlog_source, self._position.upstream, self._flood
         if not self._backlog or not upstream:
             source = None
         elif source is None:
             source, self._progress_time = upstream[0], time
             self._due_peers.setdefault(source, False)
         elif time >= self._backlog_time:
-            if time > heard_times.get(source, -inf) + CATCH_UP.silence_rounds:
-                source = max(upstream, key=lambda peer_id: heard_times.get(peer_id, -inf))
-            elif time > self._progress_time + CATCH_UP.stall_rounds:
-                source, self._progress_time = upstream[0], time
+            if time > self._progress_time + CATCH_UP.source_timeout_rounds:
+                announcers = flood.list_announcers(self._position.head.key)
+                peer_ids = [
+                    *dict.fromkeys([*(peer for peer in announcers if flood.announcements[peer].is_at_head), *upstream])
+                ]
+                peer_ids = [peer for peer in peer_ids if self._channel.has_heard(peer, time - 1)] or peer_ids
+                source = peer_ids[(peer_ids.index(source) + 1) % len(peer_ids) if source in peer_ids else 0]
+                self._progress_time = time
             self._due_peers[source] = True
         self._backlog_source = source
         return source
 
     def _poll_upstream(self, time: float) -> float:
-        """While the next entry is late, poll each upstream neighbour until it answers, and then less often."""
+        """While the next entry is late, poll each upstream neighbour until it answers, and then once per round."""
         if time >= self._poll_time:
             self._poll_time = self._channel.compute_poll_time(time)
             for peer_id in self._position.upstream:
                 request_time = self._request_times[peer_id]
-                heard_time = self._channel.reception_times.get(peer_id, -inf)
-                if not self._late_time < request_time < heard_time or time > heard_time + CATCH_UP.silence_rounds:
+                if request_time <= self._late_time or not self._channel.has_heard(peer_id, max(request_time, time - 1)):
                     self._due_peers[peer_id] = True
         return self._poll_time
 
@@ -272,7 +261,7 @@ class Downloader:
         """Give credit only to a neighbour that has been heard, since the chunks of any other are probably lost."""
         channel = self._channel
         recent_time = min(self._request_times[peer_id], time - FLOOD.credit_timeouts * channel.compute_timeout())
-        has_credit = channel.reception_times.get(peer_id, -inf) >= recent_time
+        has_credit = channel.has_heard(peer_id, recent_time)
         needs_credit = bool(masks) and not has_credit
         (self._peers_without_credit.add if needs_credit else self._peers_without_credit.discard)(peer_id)
         is_head_source = self._head_request is not None and self._head_request[0] == peer_id
@@ -300,13 +289,3 @@ class Downloader:
         if blob is None:
             return mask
         return mask & ~blob.mask if mask & ~blob.mask & (1 << blob.chunk_count) - 1 else 0
-
-    def _advertise_chunks(self, sender_id: str, key: ObjectKey, time: float) -> None:
-        channel, blob = self._channel, self._store.get_blob(key)
-        is_due = time >= self._advertisement_time + CATCH_UP.advertisement_rounds
-        if blob and is_due and channel.get_backlog_bytes(time) >= CATCH_UP.credit_fraction * channel.budget_bytes:
-            self._advertisement_time, last_index, uploads = time, blob.mask.bit_length() - 1, self._flood.uploads
-            first_index = (~blob.mask & (1 << last_index) - 1).bit_length()
-            for peer_id in channel.port.get_live_peers():
-                if peer_id != sender_id and not (peer_id in uploads and key in uploads[peer_id].pending):
-                    channel.send_message(peer_id, Advertisement(self._modality, key, first_index, last_index), time)

@@ -148,9 +148,8 @@ class Echo:
         basis_entry = self._store.get_header(offer.basis_hash)
         if offer.basis_hash == self._position.head.hash:
             self._route.exclude_peer(peer_id)
-        is_open = self._sum_index == 0 or self._outgoing is not None
-        if is_open and not self._position.served_peers:
-            is_open = self._channel.get_spare_bytes(time, (self._modality,)) >= self._get_message_bytes()
+        has_subtree = bool(self._position.served_peers or self._accumulator.get_contributor_count())
+        is_open = self._outgoing is not None or (has_subtree and not self._sum_index)
         is_open = is_open or self._is_worth_sending(offer.contributor_count, time)
         is_accepted = is_root or offer.is_repeated or (is_open and self._route.has_upstream())
         is_accepted &= is_root or not is_beyond_horizon(self._position)
@@ -171,16 +170,12 @@ class Echo:
         if outgoing is not None and key == outgoing.offer.key:
             self._route.confirm_peer(peer_id)
             self._accumulator.discard_unusable(self._position.head, time)
-            spare_bytes = channel.get_spare_bytes(time, (self._modality,))
-            free_bytes = min(channel.port.get_free_bytes(Priority.UPDATE), int(spare_bytes))
+            free_bytes = channel.port.get_free_bytes(Priority.UPDATE) - channel.reserved_bytes
             if outgoing.offer.contributor_count and (
                 body := self._accumulator.take_sum(outgoing.basis_entry, free_bytes)
             ):
                 outgoing.blob = Blob.split_data(msgspec.msgpack.encode(body))
                 self._sent_sums.append(outgoing)
-                sum_index = outgoing.offer.sum_index
-                commitment_key = (self._modality, sum_index) if sum_index else self._modality
-                channel.commit_bytes(commitment_key, estimate_message_bytes(len(body.factor)), floor(time) + 1.1, time)
             outgoing.receiver, self._outgoing = peer_id, None
             self._last_sum_rounds[outgoing.offer.sum_index] = outgoing.offer.round
         for outgoing in self._sent_sums:
@@ -249,11 +244,8 @@ class Echo:
     def _is_worth_sending(self, contributor_count: int, time: float) -> bool:
         if not contributor_count or self._sum_index >= MAX_SUM_COUNT or self._route.is_exhausted:
             return False
-        free_fraction = (self._channel.get_spare_bytes(time) - self._get_message_bytes()) / self._channel.budget_bytes
-        return (
-            free_fraction * contributor_count
-            >= SUMS.min_further_sum_value * self._position.head.fields.mean_contributor_count
-        )
+        is_large = contributor_count >= SUMS.large_sum_fraction * self._position.head.fields.mean_contributor_count
+        return is_large or self._channel.has_spare_bytes(SUMS.fine_sum_headroom * self._get_message_bytes(), time)
 
     def _finish_child(self, peer_id: str, offer: Offer) -> None:
         self._statistics = self._statistics.merge(offer.statistics)

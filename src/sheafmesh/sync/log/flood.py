@@ -10,7 +10,6 @@ reserves a place, and the entry if a child asks for it. So the tree leads to hol
 import random
 from math import ceil, floor, inf
 
-from sheafmesh.mesh.budget import Priority
 from sheafmesh.sync.log.channel import Channel, estimate_message_bytes
 from sheafmesh.sync.log.entry import FRACTION_UNITS, MAX_FRACTION, Entry, Kind, ObjectKey
 from sheafmesh.sync.log.messages import Announcement, Request, SubtreeStatistics
@@ -18,18 +17,25 @@ from sheafmesh.sync.log.parameters import ELECTION, FLOOD
 from sheafmesh.sync.log.state import FloodPosition, LogState, Role
 from sheafmesh.sync.log.store import ObjectStore, put_item
 from sheafmesh.sync.log.timeout import PartitionTimeout
-from sheafmesh.sync.log.upload import Upload
+from sheafmesh.sync.log.upload import Upload, Uploader
 
 
 class Flood:
     """Tracks the neighbours' heads and requests, and passes this node's head on."""
 
     def __init__(
-        self, modality: int, state: LogState, channel: Channel, store: ObjectStore, generator: random.Random
+        self,
+        modality: int,
+        state: LogState,
+        channel: Channel,
+        store: ObjectStore,
+        uploader: Uploader,
+        generator: random.Random,
     ) -> None:
         self.timeout = PartitionTimeout()
         self.announcements: dict[str, Announcement] = {}
-        self.uploads: dict[str, Upload] = {}
+        self.uploads = uploader.uploads[modality] = dict[str, Upload]()
+        self._uploader = uploader
         self._modality = modality
         self._state = state
         self._channel = channel
@@ -115,7 +121,7 @@ class Flood:
             position.holder_depth,
             position.path_delay,
             0 if self._store.has_object(head.key) else position.fetch_depth,
-            self._state.role is not Role.RELAY,
+            self._state.is_at_head,
             is_pushed,
             max(position.one_way_rounds, head.fields.round - request_round),
         )
@@ -128,13 +134,9 @@ class Flood:
     def spread_head(self, time: float) -> None:
         """Push a new head to the neighbours whose requests include it, and begin to announce it to the others."""
         position, key = self._state.position, self._state.position.head.key
-        owes_sum = self._state.role is not Role.RELAY and bool(position.upstream)
-        self._channel.commit_bytes(
-            self._modality, owes_sum * self._get_message_bytes(), time + FLOOD.fetch_rounds, time
-        )
         self._unannounced_peers = peer_ids = self.list_uninformed_peers(key) if position.is_flooded else []
         self._generator.shuffle(peer_ids)
-        peer_ids.sort(key=lambda peer_id: peer_id in self.announcements and not self.announcements[peer_id].is_holder)
+        peer_ids.sort(key=lambda peer_id: peer_id in self.announcements and not self.announcements[peer_id].is_at_head)
         for peer_id, upload in list(self.uploads.items()):
             if time > upload.request_time + FLOOD.standing_entry_count:
                 del self.uploads[peer_id]
@@ -152,7 +154,7 @@ class Flood:
             peer_ids = [peer for peer in self._unannounced_peers if peer not in announcers]
             self._batch_time = time + FLOOD.budget_poll_rounds
             if peer_ids and (
-                self._can_admit("", time, False) or time > position.arrival_time + FLOOD.max_announcement_delay_rounds
+                self._can_admit(time) or time > position.arrival_time + FLOOD.max_announcement_delay_rounds
             ):
                 for peer_id in peer_ids[: FLOOD.batch_size]:
                     self._channel.send_message(peer_id, self.create_announcement(peer_id), time)
@@ -168,16 +170,13 @@ class Flood:
         was_pending = key in upload.pending
         put_item(self.uploads, peer_id, upload, FLOOD.max_neighbor_count).replace_request(request, self._channel, time)
         # Chunks that wait for the budget are the answer. Answers that took it from them would cause more polls.
-        is_idle = (
-            self._channel.port.get_used_bytes(Priority.CONTROL) < FLOOD.max_answer_fraction * self._channel.budget_bytes
-        )
+        is_idle = self._channel.has_spare_bytes(0, time)
         is_blocked = bool(upload.pending) and upload.credit_bytes <= 0
         if request.needs_answer and position.is_flooded and (is_blocked or (is_idle and upload.find_chunk() is None)):
             self._channel.send_message(peer_id, self.create_announcement(peer_id), time)
         head_key = next((other for other in (key, (Kind.HEADER, *key[1:])) if other in upload.pending), None)
         if head_key is None and was_pending:
             position.served_peers.discard(peer_id)
-            self._channel.commit_bytes((self._modality, peer_id), 0, time, time)
         if head_key not in (None, upload.admitted_key):
             self._admit_request(peer_id, head_key, time, is_forced=not 0 < request.attempt < FLOOD.forcing_attempt)
 
@@ -194,36 +193,18 @@ class Flood:
         )
 
     def _admit_request(self, peer_id: str, key: ObjectKey, time: float, is_forced: bool) -> None:
-        """Commit the bytes for a child if they fit. If not, drop its request, or serve it as backlog if `is_forced`."""
+        """Send the head to a child before any backlog. Drop its request if that does not fit, unless `is_forced`."""
         position, upload = self._state.position, self.uploads[peer_id]
-        is_admitted = self._can_admit(peer_id, time, is_forced)
-        if not (is_admitted or is_forced):
+        if not (is_forced or self._can_admit(time)):
             del upload.pending[key]
             return
         self._unannounced_peers = [other_id for other_id in self._unannounced_peers if other_id != peer_id]
-        position.invitation_time = time
-        expiry_time = time + FLOOD.reservation_timeouts * self._channel.compute_timeout()
+        position.invitation_time, upload.admitted_key = time, key
         if key[0] is Kind.ENTRY:
             position.served_peers.add(peer_id)
-            expiry_time = floor(time) + 1
-            if self._state.role is Role.RELAY:
-                self._channel.commit_bytes(self._modality, self._get_message_bytes(), expiry_time, time)
-        if is_admitted:
-            upload.admitted_key = key
-            self._channel.commit_bytes((self._modality, peer_id), self._get_message_bytes(), expiry_time, time)
-        elif key[0] is Kind.ENTRY:
-            upload.overload_end_time = time + 1
 
-    def _can_admit(self, peer_id: str, time: float, is_forced: bool) -> bool:
-        """Return whether one more entry fits, with this node's sum. Backlog has precedence unless `is_forced`."""
-        channel, message_bytes = self._channel, self._get_message_bytes()
-        spare_bytes = channel.get_spare_bytes(time, (self._modality, (self._modality, peer_id)))
-        spare_bytes -= message_bytes * (1 + bool(self._state.position.upstream))
-        if is_forced or spare_bytes < 0:
-            return spare_bytes >= 0
-        is_window_free = channel.port.get_send_time(Priority.ENTRY, message_bytes) <= time + FLOOD.lookahead_rounds
-        return is_window_free and spare_bytes >= channel.port.get_used_bytes(Priority.BULK)
-
-    def _get_message_bytes(self) -> int:
+    def _can_admit(self, time: float) -> bool:
+        """Return whether one more entry fits behind those that are admitted and not yet sent."""
         fields = self._state.position.head.fields
-        return estimate_message_bytes(max(len(fields.factor), fields.next_factor_bytes))
+        message_bytes = estimate_message_bytes(max(len(fields.factor), fields.next_factor_bytes))
+        return self._channel.has_spare_bytes((1 + self._uploader.count_admitted_heads()) * message_bytes, time)

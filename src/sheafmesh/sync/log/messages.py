@@ -38,7 +38,7 @@ class Announcement(Message, tag=0, frozen=True):
     holder_depth: Count
     path_delay: Fraction = 0
     fetch_depth: Count = 0
-    is_holder: bool = False
+    is_at_head: bool = False  # The sender is a holder that needs no backlog.
     is_pushed: bool = False
     one_way_rounds: Count = 0
 
@@ -93,20 +93,6 @@ class Chunk(Message, tag=3, frozen=True):
     data: bytes
 
 
-class Advertisement(Message, tag=4, frozen=True):
-    """The sender has these chunks of an object, probably the older objects too, and spare budget to send them."""
-
-    key: ObjectKey
-    first_index: Count
-    last_index: Count
-
-    def has_chunk(self, key: ObjectKey, chunk_index: int) -> bool:
-        """Return whether the sender probably has a chunk."""
-        if key == self.key:
-            return self.first_index <= chunk_index <= self.last_index
-        return key[0] is Kind.ENTRY and key[1] == self.key[1] and key[2] <= self.key[2]
-
-
 class SubtreeStatistics(msgspec.Struct, array_like=True, frozen=True):
     """What a subtree reports to the sequencer. It steers steps, entry sizes, deadlines, snapshots and handovers."""
 
@@ -135,7 +121,7 @@ class SubtreeStatistics(msgspec.Struct, array_like=True, frozen=True):
         )
 
 
-class Offer(Message, tag=5, frozen=True):
+class Offer(Message, tag=4, frozen=True):
     """The sender's subtree is complete. The first neighbour to request the sum, on `basis_hash`, gets it."""
 
     sum_name: Count
@@ -151,7 +137,7 @@ class Offer(Message, tag=5, frozen=True):
         return Kind.SUM, self.sum_name, self.round
 
 
-class Rejection(Message, tag=6, frozen=True):
+class Rejection(Message, tag=5, frozen=True):
     """The sender cannot pass the offered sum on."""
 
     sum_name: Count
@@ -166,7 +152,7 @@ class Sum(msgspec.Struct, array_like=True, frozen=True):
     factor: bytes
 
 
-AnyMessage = Announcement | Request | SumRequest | Chunk | Advertisement | Offer | Rejection
+AnyMessage = Announcement | Request | SumRequest | Chunk | Offer | Rejection
 
 encode_messages = msgspec.msgpack.Encoder().encode
 decode_messages = msgspec.msgpack.Decoder(list[AnyMessage]).decode

@@ -17,9 +17,8 @@ class FloodParameters:
     message_lifetime_rounds: float = 0.4
     max_neighbor_count: int = 256
 
-    # What control traffic, sums and admitted entries may take, and what backlog gets beyond that.
-    commitment_fraction: float = 0.88
-    min_backlog_fraction: float = 0.06
+    # What optional traffic leaves free, for sums and for the children that have no other source.
+    reserve_fraction: float = 0.1
     entry_header_bytes: int = 130
     # A child is admitted only if the budget's window lets the entry leave within this time.
     lookahead_rounds: float = 0.03
@@ -44,12 +43,10 @@ class FloodParameters:
     standing_rounds: float = 16.0
     # How many entries a standing request names, and for how many rounds any request stays open.
     standing_entry_count: int = 8
-    push_wait_timeouts: float = 0.5
 
     poll_rounds: float = 0.125
     # An entry is late after its usual delay, which one late entry raises only by this much.
     max_delay_increase_rounds: float = 0.03
-    max_answer_fraction: float = 0.2
     election_poll_count: int = 3
 
     initial_round_trip_rounds: float = 0.008
@@ -88,8 +85,8 @@ class SumParameters:
 
     sum_fetch_rounds: float = 0.8
     acknowledged_name_count: int = 16
-    # A further sum is sent if its fraction of the contributors times the spare fraction of the budget is at least this.
-    min_further_sum_value: float = 0.002
+    # A further sum with this fraction of the contributors may take the budget's reserve.
+    large_sum_fraction: float = 0.03
 
     earliest_deadline_phase: float = 0.65
     latest_deadline_phase: float = 0.93
@@ -193,10 +190,8 @@ class CatchUpParameters:
     # Further copies of a chunk leave at this fraction of the budget's rate.
     copy_fraction: float = 0.75
     max_object_count: int = 48
-    advertisement_rounds: float = 0.1
-    switch_timeouts: float = 1.5
-    # A source is replaced when it has not been heard for this long, and when it has sent nothing for that long.
-    silence_rounds: float = 0.4
+    # A source that has sent nothing for this long is replaced, and after that long its encoding of a snapshot too.
+    source_timeout_rounds: float = 0.25
     stall_rounds: float = 1.0
     max_waiting_head_count: int = 6
     max_stalled_head_count: int = 4

@@ -14,7 +14,6 @@ from sheafmesh.sync.log.entry import Entry, Kind, get_hash_key
 from sheafmesh.sync.log.flood import Flood
 from sheafmesh.sync.log.messages import (
     CHUNK_BYTES,
-    Advertisement,
     Announcement,
     AnyMessage,
     Chunk,
@@ -71,10 +70,9 @@ class Relay:
         noise_rng = np.random.default_rng([context.secret_seed, modality])
         self.accumulator = Accumulator(self.store, fleet.max_stale_rounds, noise_rng)
         self._max_chunk_count = ceil((2 * self.store.codec.parameter_count + fleet.budget_bytes) / CHUNK_BYTES)
-        self.flood = Flood(modality, self.state, channel, self.store, self.generator)
+        self.flood = Flood(modality, self.state, channel, self.store, uploader, self.generator)
         self.downloader = Downloader(modality, self.state, channel, self.store, self.flood)
         self._uploader = uploader
-        uploader.uploads[modality] = self.flood.uploads
         self.echo = Echo(modality, sensor, channel, self.store, self.accumulator, self.generator, self.state.position)
 
     def set_participant(self, participant: Participant) -> None:
@@ -100,8 +98,6 @@ class Relay:
                 self.wake_transfers()
             case Chunk():
                 self._receive_chunk(peer_id, message, time)
-            case Advertisement():
-                self.downloader.receive_advertisement(peer_id, message, time)
             case SumRequest():
                 self.echo.receive_request(peer_id, message, time)
             case Offer():

@@ -80,8 +80,13 @@ class Uploader:
         self._channel = channel
         self._copy_time = -inf
 
+    def count_admitted_heads(self) -> int:
+        """Return the number of heads that are admitted and not yet sent, in any modality."""
+        uploads = (upload for uploads in self.uploads.values() for upload in uploads.values())
+        return sum(bool(upload.admitted_key and upload.pending.get(upload.admitted_key)) for upload in uploads)
+
     def count_overloaded_peers(self, time: float) -> int:
-        """Return the number of neighbours that wait for this node's budget or were not admitted, in any modality."""
+        """Return the number of neighbours whose chunks wait for this node's budget, in any modality."""
         items = (item for uploads in self.uploads.values() for item in uploads.items())
         return len({peer_id for peer_id, upload in items if time <= upload.overload_end_time})
 
@@ -101,8 +106,6 @@ class Uploader:
             priority = Priority.BULK if chunk_class else Priority.CONTROL if key[0] is Kind.HEADER else Priority.ENTRY
             data, copy_time = blob.chunks[index], self._copy_time if chunk_class > 1 else -inf
             send_time = max(self._channel.port.get_send_time(priority, len(data)), copy_time)
-            if chunk_class and self._channel.get_backlog_bytes(time) < len(data):
-                send_time = inf
             self.timer = min(send_time, time + FLOOD.budget_poll_rounds)
             for *_, waiting, _ in choices if send_time > self.timer else ():
                 waiting.overload_end_time = max(waiting.overload_end_time, self.timer + FLOOD.budget_poll_rounds)

@@ -71,7 +71,7 @@ class EncoderLog:
         holders = [node.index for node in deployment.city.nodes if sensor in node.sensors]
         self.feedback = {index: ErrorFeedback(self.codec) for index in holders}
         self.accounts = {index: privacy.PrivacyAccount() for index in holders}
-        self.freshness = {index: FreshnessTracker() for index in holders}
+        self.freshness = {index: FreshnessTracker(sensor, {}) for index in holders}
         candidates = self.rng.permutation(holders)[:16].tolist()
         self.root = min(candidates, key=lambda index: nx.eccentricity(graph, index))
         self.parents = dict(nx.bfs_predecessors(graph, self.root))

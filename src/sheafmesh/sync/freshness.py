@@ -4,17 +4,26 @@ Further steps on the same labels memorise them, and erode the features of holder
 the served average converges unless some labels are fresh (journal/shared-encoder.md).
 """
 
+from collections.abc import Mapping
+
+import msgspec
+
 from sheafmesh.model.state import EncoderUpdate
 
 FRESH_UPDATE_COUNT = 32
 
+# The labels' count, fingerprint and withdrawn count, and the number of updates that they remain fresh for.
+_Record = tuple[tuple[int, ...], int]
+
 
 class FreshnessTracker:
-    """Not durable: labels are fresh after each start, which also covers a holder that is new to the log."""
+    """Durable, so that a restart moves no weight. The labels of a holder that is new to the log are fresh."""
 
-    def __init__(self) -> None:
-        self._label_state: tuple[int, int, int] | None = None
-        self._unchanged_update_count = 0
+    def __init__(self, sensor: str, records: Mapping[str, bytes]) -> None:
+        self._key = f"{sensor}/freshness"
+        record = records.get(self._key)
+        self._record: _Record = msgspec.msgpack.decode(record, type=_Record) if record else ((), 0)
+        self._stored = self._record
 
     def record_update(self, update: EncoderUpdate, has_lost_fork: bool = False) -> bool:
         """Return whether the labels behind `update` are fresh. They are new to the branch that has won a fork.
@@ -22,6 +31,11 @@ class FreshnessTracker:
         In a full buffer only `sample_fingerprint` changes, with a probability that follows the fraction of new rows.
         """
         label_state = update.label_count, update.sample_fingerprint, update.withdrawn_count
-        is_unchanged = label_state == self._label_state and not has_lost_fork
-        self._label_state, self._unchanged_update_count = label_state, (self._unchanged_update_count + 1) * is_unchanged
-        return self._unchanged_update_count < FRESH_UPDATE_COUNT
+        is_unchanged = label_state == self._record[0] and not has_lost_fork
+        self._record = label_state, max(0, self._record[1] - 1) if is_unchanged else FRESH_UPDATE_COUNT
+        return self._record[1] > 0
+
+    def take_records(self) -> dict[str, bytes | None]:
+        """Return the record if it has changed."""
+        stored, self._stored = self._stored, self._record
+        return {} if stored == self._stored else {self._key: msgspec.msgpack.encode(self._stored)}

@@ -51,7 +51,7 @@ class Contributor:
         self._has_had_peers = record is not None or context.port.has_peers()
         self._account = PrivacyAccount(self._stored_exposure or 0.0)
         self._withdrawals = WithdrawalCounter(sensor, context.records)
-        self._freshness = FreshnessTracker()
+        self._freshness = FreshnessTracker(sensor, context.records)
         self.private_log_key = f"{sensor}/private/log"
         self.is_log_private = self._is_private_record_stored = self.private_log_key in context.records
 
@@ -72,7 +72,7 @@ class Contributor:
 
     def take_records(self) -> dict[str, bytes | None]:
         """Return the changed records. The account's exists only if the node has ever had a peer."""
-        records = self._withdrawals.take_records()
+        records = self._withdrawals.take_records() | self._freshness.take_records()
         if self.is_log_private and not self._is_private_record_stored:
             self._is_private_record_stored, records[self.private_log_key] = True, b"1"
         exposure = self._account.get_reserved_exposure()

@@ -4,7 +4,7 @@ A rotation moves every path along the beam axis by nearly the same distance, so 
 The candidate change points cut the rows into segments. For row j in segment k, `displacement.py` measures the
 displacement d_j from a held-out prediction and its scale s_j, and `orientation.py` infers the offsets from
 
-    d_j ~ StudentT(offset_k * gain(z_j), s_j),    gain(z) = 1 - CURVATURE * z^2 + a fitted polynomial,
+    d_j ~ StudentT(offset_k * gain(z_j), s_j),    gain(z) = 1 - CURVATURE * z^2,
 
 where z_j is the best beam's position on the axis, from -1 to 1. Each row is shifted by the newest offset minus its
 own. The first pass predicts from the more consistent half of the rows, since a single change lies in only one half.
@@ -49,8 +49,6 @@ DEGREES_OF_FREEDOM = 16
 OUTLIER_DENSITY = 0.001  # Relative to the mode. It keeps one row from overcoming UNREPORTED_ODDS.
 MAX_RELIABLE_SCALE = 0.045  # Beyond it, as on an untrained encoder, the errors are not t-distributed.
 CURVATURE = 0.55  # Beams are spaced evenly in the sine of the angle, so the outer ones move less.
-GAIN_PRIOR_SCALE = 0.2  # Of the fitted polynomial's linear and quadratic coefficients.
-REWEIGHTING_COUNT = 3
 MIN_SHIFT = 0.005
 MIN_CONFIRMING_ROWS = 6  # After a turn among the initial rows.
 MIN_GAIN_STATISTIC = 1.5
@@ -72,17 +70,6 @@ class _History(NamedTuple):
     peaks: FloatArray
     measured_rows: NDArray[np.intp]
     independences: FloatArray
-
-
-class _Gain(NamedTuple):
-    """A beam's displacement per unit of offset. `coefficients` are those of (z - centre) and its square."""
-
-    centre: float = 0.0
-    coefficients: tuple[float, float] = (0.0, 0.0)
-
-    def compute_factors(self, positions: FloatArray) -> FloatArray:
-        centred, (linear, quadratic) = positions - self.centre, self.coefficients
-        return np.asarray(1 - CURVATURE * positions**2 + linear * centred + quadratic * centred**2)
 
 
 def align_beam_powers(
@@ -165,44 +152,23 @@ def _estimate_shifts(
     spectra, rows, row_count = compute_spectra(powers), history.measured_rows, len(powers)
     halves = range(row_count // 2), range(row_count // 2, row_count)
     measurements = (measure_displacements(features, spectra, half, rows) for half in halves)
-    shifts, gain, _ = _fit_shifts(min(measurements, key=lambda item: item.fitted_scale), history, hazards, _Gain())
+    shifts, _ = _fit_shifts(min(measurements, key=lambda item: item.fitted_scale), history, hazards)
     remaining = measure_displacements(features, shift_spectra(spectra, shifts), range(row_count), rows)
-    displacements = remaining._replace(values=remaining.values - shifts[rows])
-    shifts, _, log_likelihoods = _fit_shifts(displacements, history, hazards, gain)
-    return shifts, log_likelihoods
+    return _fit_shifts(remaining._replace(values=remaining.values - shifts[rows]), history, hazards)
 
 
-def _fit_shifts(
-    displacements: Displacements, history: _History, hazards: Matrix, gain: _Gain
-) -> tuple[FloatArray, _Gain, FloatArray]:
-    """Infer the offsets under `gain`. Return every row's shift, the refitted gain and the log likelihoods."""
+def _fit_shifts(displacements: Displacements, history: _History, hazards: Matrix) -> tuple[FloatArray, FloatArray]:
+    """Infer the offsets. Return every row's shift, and the log likelihoods."""
     segments = history.segments[history.measured_rows]
-    positions = _convert_to_positions(history.peaks[history.measured_rows] - displacements.values / 2)
+    gains = _compute_gains(history.peaks[history.measured_rows] - displacements.values / 2)
     weights = history.independences * min(MAX_RELIABLE_SCALE / float(displacements.scales.mean()), 1.0) ** 2
-    errors = displacements.values[:, None] - gain.compute_factors(positions)[:, None] * OFFSETS
+    errors = displacements.values[:, None] - gains[:, None] * OFFSETS
     log_densities = weights[:, None] * _compute_log_densities((errors - errors.round()) / displacements.scales[:, None])
     log_likelihoods = np.add.reduceat(log_densities, segments.searchsorted(np.arange(len(hazards) + 1)))
     offsets = infer_orientation(log_likelihoods, hazards).offsets
     distances = (offsets[-1] - offsets)[history.segments]
-    halfway_positions = _convert_to_positions(history.peaks + (1 - CURVATURE / 3) * distances / 2)
-    gain = _fit_gain(displacements, offsets[segments], positions, weights, float(halfway_positions.mean()))
-    return (distances * gain.compute_factors(halfway_positions)).astype(np.float32), gain, log_likelihoods
-
-
-def _fit_gain(
-    displacements: Displacements, offsets: Matrix, positions: FloatArray, weights: FloatArray, centre: float
-) -> _Gain:
-    """Fit the polynomial by reweighted least squares. A second one absorbs the error that all segments share."""
-    monomials = np.vander(positions - centre, 3, increasing=True)
-    basis = np.column_stack([(offsets - offsets.mean())[:, None] * monomials[:, 1:], monomials])
-    residuals = displacements.values - offsets * _Gain().compute_factors(positions)
-    residuals -= residuals.round()
-    prior_precision, coefficients = np.diag([GAIN_PRIOR_SCALE**-2] * 2 + [1.0] * 3), np.zeros(5)
-    for _ in range(REWEIGHTING_COUNT):
-        variances = DEGREES_OF_FREEDOM * displacements.scales**2 + np.square(residuals - basis @ coefficients)
-        weighted = basis.T * (weights * (DEGREES_OF_FREEDOM + 1) / variances)
-        coefficients = np.linalg.solve(weighted @ basis + prior_precision, weighted @ residuals)
-    return _Gain(centre, (float(coefficients[0]), float(coefficients[1])))
+    halfway_peaks = history.peaks + (1 - CURVATURE / 3) * distances / 2
+    return (distances * _compute_gains(halfway_peaks)).astype(np.float32), log_likelihoods
 
 
 def _compute_log_densities(errors: FloatArray) -> FloatArray:
@@ -210,5 +176,6 @@ def _compute_log_densities(errors: FloatArray) -> FloatArray:
     return np.asarray(np.log(densities + OUTLIER_DENSITY))
 
 
-def _convert_to_positions(peaks: NDArray[np.floating]) -> FloatArray:
-    return np.asarray(2 * (peaks % 1) - 1, np.float32)
+def _compute_gains(peaks: NDArray[np.floating]) -> FloatArray:
+    """Return the displacement per unit of offset of the beams at `peaks`, which are fractions of the cyclic axis."""
+    return np.asarray(1 - CURVATURE * (2 * (peaks % 1) - 1) ** 2, np.float32)

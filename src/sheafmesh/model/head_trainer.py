@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from sheafmesh.config import NodeConfig
 from sheafmesh.model import validation
 from sheafmesh.model.heads import HeadCoupler, HeadFit
-from sheafmesh.model.kernel_head import SHARED, STEPPED, KernelContext
+from sheafmesh.model.kernel_head import SHARED, STEPPED, HeadProgress, KernelContext
 from sheafmesh.model.served_head import ServedHead, fit_served_head
 from sheafmesh.model.validation import ScoredRows, TaskScore, UnseenRows
 from sheafmesh.storage.types import FloatArray, SampleBatch
@@ -27,7 +27,9 @@ MIN_GROUPED_ROW_COUNT = 256
 RELIABLE_EXPLAINED_VARIANCE = 0.4
 MIN_RELIABILITY = 0.05
 ARRIVALS_KEY = "drift/arrivals"  # In `ModelState.private`: the result of `tracking.encode_arrivals`.
-PROGRESS_KEY = "heads/progress"  # Likewise: `HeadTrainer.age_rounds` and `unexplained_fraction`.
+PROGRESS_KEY = "heads/progress"  # Likewise: the age and the unexplained fraction of `HeadProgress`.
+# The heads start anew after such a change, as after an edit of the samples, a large batch or a lost fork.
+RESTARTING_FRACTION = 0.7
 
 _logger = logging.getLogger(__name__)
 
@@ -55,8 +57,7 @@ class HeadTrainer:
         self._row_digests = np.zeros(0, np.uint64)
         self._is_held_out = self._is_untrained = np.zeros(0, np.bool_)
         self._first_arrival = self._origin_row = 0
-        self.unexplained_fraction = 1.0  # Of the targets' variance, under the latest linear heads.
-        self.age_rounds = 0  # Since the first samples, their latest edit, or a jump of the encoders.
+        self.progress = HeadProgress()
 
     def start_round(
         self,
@@ -65,15 +66,20 @@ class HeadTrainer:
         row_digests: NDArray[np.uint64],
         neighbor_reports: Sequence[float],
         private: Mapping[str, FloatArray],
+        movement: float,
     ) -> tuple[SampleBatch, NDArray[np.intp]]:
         """Return the corrected `samples`, and the indices of the rows on which the encoders may train.
 
         `first_row` is the first sample's number in order of arrival, and `private` is empty until the node has a model.
+        `movement` is the result of `stepped.measure_movement`.
         """
         rows, previous_rows = range(first_row, first_row + len(samples)), self._drift.rows
-        self.age_rounds = self.age_rounds + 1 if first_row < previous_rows.stop else 0
-        if not previous_rows and PROGRESS_KEY in private:
-            self.age_rounds, self.unexplained_fraction = int(private[PROGRESS_KEY][0]) + 1, private[PROGRESS_KEY][1]
+        new_row_fraction = (rows.stop - previous_rows.stop) / len(rows) if previous_rows else 0
+        changed_fraction = new_row_fraction + movement / 2
+        self.progress = HeadProgress()
+        if PROGRESS_KEY in private and changed_fraction < RESTARTING_FRACTION:
+            age_rounds, unexplained_fraction = private[PROGRESS_KEY].tolist()
+            self.progress = HeadProgress(int(age_rounds) + 1, unexplained_fraction, changed_fraction)
         if first_row >= previous_rows.stop:  # All rows were replaced. Hold out the same ones as after a restart.
             self._origin_row = first_row
         if not previous_rows or not private:
@@ -125,11 +131,11 @@ class HeadTrainer:
                 scored_rows[name] = scored
                 if score := scorer.estimate_score(scored):
                     scores[name] = score
-        self.unexplained_fraction = _compute_unexplained_fraction(fits)
-        progress = np.array([self.age_rounds, self.unexplained_fraction], np.float32)
+        unexplained_fraction = _compute_unexplained_fraction(fits)
+        progress = np.array([self.progress.age_rounds, unexplained_fraction], np.float32)
         return HeadResult(
             heads | {ARRIVALS_KEY: tracking.encode_arrivals(self._drift), PROGRESS_KEY: progress} if heads else heads,
-            min(max((1 - self.unexplained_fraction) / RELIABLE_EXPLAINED_VARIANCE, MIN_RELIABILITY), 1.0),
+            min(max((1 - unexplained_fraction) / RELIABLE_EXPLAINED_VARIANCE, MIN_RELIABILITY), 1.0),
             scores,
             validation.compute_mean_score(scores.values()),
             compute_report(self._drift.reports),

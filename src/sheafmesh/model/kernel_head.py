@@ -40,6 +40,17 @@ SHARED, STEPPED, READINGS = "shared", "stepped", "readings"
 PRIORS = {SHARED: ENCODER_PRIOR, STEPPED: ENCODER_PRIOR, READINGS: READINGS_PRIOR}
 
 
+class HeadProgress(NamedTuple):
+    """The rounds since the heads started anew, and the targets' variance that the latest linear heads leave.
+
+    `changed_fraction` is how much of the rows and the encoders has changed in this round.
+    """
+
+    age_rounds: int = 0
+    unexplained_fraction: float = 1.0
+    changed_fraction: float = 0.0
+
+
 class KernelContext(NamedTuple):
     """`private` is the previous round's. The encoders have learned from `encoder_label_count` labels of all nodes,
     but not from the samples at `untrained_rows`.

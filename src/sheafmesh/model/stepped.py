@@ -7,11 +7,13 @@ learned from this node, and costs no bytes and no privacy (journal/kernel-head.m
 from collections.abc import Mapping
 
 import numpy as np
+import torch
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.model.embeddings import EmbeddingCache, select_head_rows
 from sheafmesh.model.kernel import count_tuning_steps
-from sheafmesh.model.kernel_head import KERNEL_KEY_PREFIX, STEPPED_KEY_PREFIX
+from sheafmesh.model.kernel_head import KERNEL_KEY_PREFIX, STEPPED_KEY_PREFIX, HeadProgress
+from sheafmesh.model.layers import sketch_rows
 from sheafmesh.model.parameters import LIMITS
 from sheafmesh.model.rows import SensorRows
 from sheafmesh.model.scheduling import Scheduler
@@ -22,20 +24,25 @@ from sheafmesh.tasks.features import TaskFeatures
 # unexplained fraction of the variance, up to `MAX_DELTA_SCALE`.
 DELTA_SCALE = 3.5
 MAX_DELTA_SCALE = 1.7
-# A round enters the average at the rate n / (n + age), for this n, and at least at `MIN_AVERAGING_RATE`.
+# A round enters the average at the rate (n / (n + age))^2, for this n. The rates are summable, so the served function
+# settles, except that `HeadProgress.changed_fraction` is added to them.
 AVERAGED_ROUND_COUNT = 5
-MIN_AVERAGING_RATE = 0.05
+SKETCH_SIZE = 256
 # Each prediction reads the stepped weights too, and each checkpoint writes them.
 MAX_PARAMETER_COUNT = 2**19
 
 
-def has_encoder_jumped(private: Mapping[str, FloatArray], served: Mapping[str, FloatArray]) -> bool:
-    """Return whether a served encoder has doubled its distance from the stepped weights, as after a lost fork."""
-    return any(
-        np.linalg.norm(private[key] - weights) > 2 * private.get(f"{key}/distance", 0)
-        for sensor, weights in served.items()
-        if np.shape(private.get(key := STEPPED_KEY_PREFIX + sensor, ())) == weights.shape
-    )
+def measure_movement(private: Mapping[str, FloatArray], served: Mapping[str, FloatArray]) -> float:
+    """Return the largest change of a served encoder since `private`, over its distance from the stepped weights."""
+    ratios = [0.0]
+    for sensor, weights in served.items():
+        if (origin := private.get(f"{STEPPED_KEY_PREFIX}{sensor}/origin")) is not None:
+            movement, distance = (
+                np.linalg.norm(_sketch_weights(item) - origin)
+                for item in (weights, private[STEPPED_KEY_PREFIX + sensor])
+            )
+            ratios.append(float(movement / (distance + 1e-30)))
+    return max(ratios)
 
 
 def average_steps(
@@ -43,13 +50,13 @@ def average_steps(
     served: Mapping[str, FloatArray],
     start_weights: Mapping[str, FloatArray],
     deltas: Mapping[str, FloatArray],
-    age_rounds: int,
-    unexplained_fraction: float,
+    progress: HeadProgress,
 ) -> dict[str, FloatArray]:
-    """Return the entries that follow those of `private`, or none if no kernel is due. `age_rounds` 0 discards them.
+    """Return the entries that follow those of `private`, or none if no kernel is due. An age of 0 discards them.
 
     Without `deltas`, as in a frozen model, the stored weights remain.
     """
+    age_rounds, unexplained_fraction, changed_fraction = progress
     has_kernel = any(key.startswith(KERNEL_KEY_PREFIX) for key in private)
     if count_tuning_steps(age_rounds, has_kernel) is None or sum(map(len, served.values())) > MAX_PARAMETER_COUNT:
         return {}
@@ -57,7 +64,7 @@ def average_steps(
     is_stored = all(np.shape(private.get(key, ())) == served[sensor].shape for sensor, key in keys.items())
     if not deltas:
         return {key: private[key] for key in private if key.startswith(STEPPED_KEY_PREFIX) and is_stored}
-    rate = np.float32(max(AVERAGED_ROUND_COUNT / (AVERAGED_ROUND_COUNT + age_rounds), MIN_AVERAGING_RATE))
+    rate = np.float32(min((AVERAGED_ROUND_COUNT / (AVERAGED_ROUND_COUNT + age_rounds)) ** 2 + changed_fraction, 1))
     scale = np.float32(min(DELTA_SCALE * unexplained_fraction, MAX_DELTA_SCALE))
     arrays: dict[str, FloatArray] = {}
     for sensor, key in keys.items():
@@ -65,8 +72,12 @@ def average_steps(
         if is_stored:
             average = private[key] + rate * (stepped - private[key])
         arrays[key] = average.astype("float16")
-        arrays[f"{key}/distance"] = np.array([np.linalg.norm(average - served[sensor])], np.float32)
+        arrays[f"{key}/origin"] = _sketch_weights(served[sensor])
     return arrays
+
+
+def _sketch_weights(weights: FloatArray) -> FloatArray:
+    return sketch_rows(torch.tensor(weights).float()[None], SKETCH_SIZE)[0].numpy()
 
 
 class SteppedEmbeddings:

@@ -23,7 +23,7 @@ from sheafmesh.model.kernel_head import (
 from sheafmesh.model.rows import SensorRows, TrainingSet
 from sheafmesh.model.scheduling import NominalScheduler, Scheduler
 from sheafmesh.model.state import EncoderUpdate, ModelState, TrainingPlan, TrainingResult
-from sheafmesh.model.stepped import SteppedEmbeddings, average_steps, has_encoder_jumped
+from sheafmesh.model.stepped import SteppedEmbeddings, average_steps, measure_movement
 from sheafmesh.model.steps import LocalOptimizer
 from sheafmesh.storage.types import FloatArray, SampleBatch
 
@@ -74,10 +74,14 @@ class Trainer:
         torch.default_generator.manual_seed(int(self._rng.integers(2**63)))
         self._scheduler.start_job()
         corrected, indices = self._head_trainer.start_round(
-            buffer.samples, buffer.dropped_row_count, buffer.row_digests, neighbor_reports, private
+            buffer.samples,
+            buffer.dropped_row_count,
+            buffer.row_digests,
+            neighbor_reports,
+            private,
+            measure_movement(private, encoders),
         )
-        if has_encoder_jumped(private, encoders):  # The heads start again as in a first round.
-            self._head_trainer.age_rounds, self._head_trainer.unexplained_fraction = 0, 1.0
+        if not (progress := self._head_trainer.progress).age_rounds:
             private = {key: array for key, array in private.items() if not key.startswith(TUNING_KEY_PREFIX)}
         fitted_private = self._load_samples(private)
         training_set = TrainingSet(config, self._sensors, corrected.labels, indices)
@@ -92,12 +96,13 @@ class Trainer:
             self._sensors, buffer.samples.labels, encoders, fusion, self._scheduler, is_serving
         )
         deltas = self._optimizer.take_deltas()
-        age_rounds, unexplained_fraction = self._head_trainer.age_rounds, self._head_trainer.unexplained_fraction
-        stepped_weights = average_steps(private, encoders, start_weights, deltas, age_rounds, unexplained_fraction)
+        stepped_weights = average_steps(private, encoders, start_weights, deltas, progress)
         stepped_features = self._stepped.compute_task_features(
             self._sensors, buffer.samples.labels, stepped_weights, fusion, self._scheduler
         )
-        context = KernelContext(private, age_rounds, min((item.learned for item in plan.evidence.values()), default=0))
+        context = KernelContext(
+            private, progress.age_rounds, min((item.learned for item in plan.evidence.values()), default=0)
+        )
         fitted = self._head_trainer.fit_heads(task_features, stepped_features, coupler, context)
         if any(list_kernel_sensors(get_kernel_prefix(name, STEPPED), fitted.heads) for name in config.tasks):
             fitted_private |= stepped_weights

@@ -21,8 +21,9 @@ if TYPE_CHECKING:
 
 DEFAULT_HORIZONS_SECONDS = (0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8)
 SMOOTHING_ROW_COUNT = 100
-# The probability crosses 0.5 at this calibrated output. It is also the threshold's prior, worth `PRIOR_ROW_COUNT` rows.
-OUTPUT_THRESHOLD = 0.37
+OUTPUT_THRESHOLD = 0.37  # The probability crosses 0.5 at this calibrated output.
+# The prior of the frequency of blockage is low, since a weak head's F1 peaks, and varies least, at a low threshold.
+PRIOR_FREQUENCY = 0.1
 PRIOR_ROW_COUNT = 100
 LOGIT_SCALE = 6.0
 CHANGE_MODEL = ChangeModel(variance=5.0, effective_output_count=2.0)
@@ -68,7 +69,7 @@ class BlockageTask(Task):
 
         These are 0.5 and the frequency of blockage. A threshold below 0.5 favours F1 of a rare class.
         """
-        blocked_counts = np.nansum(labels, axis=0) + PRIOR_ROW_COUNT * (2 * OUTPUT_THRESHOLD - 0.5)
+        blocked_counts = np.nansum(labels, axis=0) + PRIOR_ROW_COUNT * PRIOR_FREQUENCY
         frequencies = blocked_counts / ((~np.isnan(labels)).sum(axis=0) + PRIOR_ROW_COUNT)
         return Calibration(offset=(OUTPUT_THRESHOLD - np.minimum(0.25 + frequencies / 2, 0.5)).astype(np.float32))
 

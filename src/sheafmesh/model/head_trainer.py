@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Mapping, Sequence
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -11,7 +12,7 @@ from numpy.typing import NDArray
 from sheafmesh.config import NodeConfig
 from sheafmesh.model import validation
 from sheafmesh.model.heads import HeadCoupler, HeadFit
-from sheafmesh.model.kernel_head import SHARED, STEPPED, HeadProgress, KernelContext
+from sheafmesh.model.kernel_head import READINGS, SHARED, STEPPED, HeadProgress, KernelContext, KernelFit
 from sheafmesh.model.served_head import ServedHead, fit_served_head
 from sheafmesh.model.validation import ScoredRows, TaskScore, UnseenRows
 from sheafmesh.storage.types import FloatArray, SampleBatch
@@ -28,8 +29,6 @@ RELIABLE_EXPLAINED_VARIANCE = 0.4
 MIN_RELIABILITY = 0.05
 ARRIVALS_KEY = "drift/arrivals"  # In `ModelState.private`: the result of `tracking.encode_arrivals`.
 PROGRESS_KEY = "heads/progress"  # Likewise: the age and the unexplained fraction of `HeadProgress`.
-# The heads start anew after such a change, as after an edit of the samples, a large batch or a lost fork.
-RESTARTING_FRACTION = 0.7
 
 _logger = logging.getLogger(__name__)
 
@@ -57,6 +56,7 @@ class HeadTrainer:
         self._row_digests = np.zeros(0, np.uint64)
         self._is_held_out = self._is_untrained = np.zeros(0, np.bool_)
         self._first_arrival = self._origin_row = 0
+        self._readings_fits: dict[str, tuple[list[FloatArray], KernelFit | None]] = {}  # With the arrays behind each.
         self.progress = HeadProgress()
 
     def start_round(
@@ -74,10 +74,10 @@ class HeadTrainer:
         `movement` is the result of `stepped.measure_movement`.
         """
         rows, previous_rows = range(first_row, first_row + len(samples)), self._drift.rows
-        new_row_fraction = (rows.stop - previous_rows.stop) / len(rows) if previous_rows else 0
-        changed_fraction = new_row_fraction + movement / 2
+        new_row_count = min(rows.stop - previous_rows.stop, len(rows)) if previous_rows else 0
+        changed_fraction = new_row_count / max(len(rows) - new_row_count, 1) + movement
         self.progress = HeadProgress()
-        if PROGRESS_KEY in private and changed_fraction < RESTARTING_FRACTION:
+        if PROGRESS_KEY in private and changed_fraction < 1:
             age_rounds, unexplained_fraction = private[PROGRESS_KEY].tolist()
             self.progress = HeadProgress(int(age_rounds) + 1, unexplained_fraction, changed_fraction)
         if first_row >= previous_rows.stop:  # All rows were replaced. Hold out the same ones as after a restart.
@@ -123,7 +123,12 @@ class HeadTrainer:
                 and stepped.find_readings().equal(features.find_readings())
             ):
                 sources[STEPPED] = stepped
+            problem = [labels[name][rows], features.layers[:, :, -1].numpy(), features.find_readings().numpy()]
+            previous_problem, readings_fit = self._readings_fits.get(name, (problem, None))
+            is_unchanged = all(map(partial(np.array_equal, equal_nan=True), problem, previous_problem))
+            context = context._replace(readings_fit=readings_fit if is_unchanged else None)
             head = fit_served_head(self._config, name, sources, samples, coupler, context)
+            self._readings_fits[name] = problem, head.kernels.get(READINGS)
             fits[name], heads = head.fit, heads | head.encode_arrays(name)
             inputs = _ScoringInputs(head, rows + self._drift.rows.start)
             scorer.predict_arrivals(inputs, int(rows.searchsorted(self._first_arrival)), self._drift.round_count)

@@ -35,6 +35,12 @@ class HeadFit:
         """X^T X + ridge I."""
         return self.features.T @ self.features + self.ridge * np.eye(self.features.shape[1], dtype=np.float32)
 
+    @cached_property
+    def inverse_gram(self) -> Matrix:
+        """A. The leverage of a kernel's rows is near 1, so it needs float64."""
+        features = torch.from_numpy(self.features).double()
+        return _invert_gram(features, self.ridge).numpy()
+
     def compute_explained_variance(self) -> float:
         """Return 1 minus the leave-one-out error of the head over that of the mean target, or 0 if that is negative."""
         row_count = len(self.targets)
@@ -83,9 +89,9 @@ def calibrate_head(head: FloatArray, calibration: Calibration) -> FloatArray:
 def predict_without_block(fit: HeadFit, block: slice) -> FloatArray:
     """Return the outputs for the rows `block` of the head that is fitted on all other rows of `fit`."""
     features = fit.features[block]
-    gram = fit.gram - features.T @ features
-    residuals = fit.targets[block] - features @ fit.head.T
-    return np.asarray(features @ (fit.head.T - np.linalg.solve(gram, features.T @ residuals)), np.float32)
+    leverages, targets = features @ fit.inverse_gram @ features.T, fit.targets[block]
+    residuals = np.linalg.solve(np.eye(len(features)) - leverages, targets - features @ fit.head.T)
+    return np.asarray(targets - residuals, np.float32)
 
 
 def solve_masked_ridge(features: Tensor, targets: Tensor, ridge: float) -> tuple[Tensor, Tensor]:
@@ -102,8 +108,13 @@ def solve_ridge(features: Tensor, targets: Tensor, ridge: float) -> tuple[Tensor
 
     A row whose features are all zero has no effect, so problems of different sizes can be padded.
     """
-    gram = features.mT @ features + ridge * torch.eye(features.shape[-1], dtype=features.dtype)
-    projected = features @ torch.linalg.inv(gram)
+    projected = features @ _invert_gram(features, ridge)
     head = targets.mT @ projected
     leverage = (projected * features).sum(dim=-1, keepdim=True)
     return head, targets - (targets - features @ head.mT) / (1 - leverage)
+
+
+def _invert_gram(features: Tensor, ridge: float) -> Tensor:
+    gram = features.mT @ features + ridge * torch.eye(features.shape[-1], dtype=features.dtype)
+    inverse: Tensor = torch.linalg.inv(gram)
+    return inverse

@@ -30,19 +30,16 @@ class KernelParameters:
     moment_rates: tuple[float, float] = (0.4, 0.1)
     # After n rounds on the same samples, the tuning has taken this many times sqrt(n) steps.
     first_step_count: int = 8
-    # The kernel's weight rises from 0 to 1 while it raises the explained variance by 1 to 2 times this fraction.
-    min_variance_gain: float = 0.2
-    min_explained_fraction: float = 0.25
-    # Encoders memorise few labels, which hides the kernel's gain. It is credited this over their label count.
-    credit_label_count: float = 400.0
-    # The weight also rises while the kernel gains 1 to 2 times this, over the root of the row count, in points.
-    score_deviation_points: float = 50.0
+    readings_step_count: int = 24  # That problem changes only with the rows, so it is tuned at once.
+    # The kernels' weight rises from 0 to 1 over this range of the variance that the linear head leaves unexplained.
+    unexplained_range: tuple[float, float] = (0.33, 0.43)
+    # Encoders memorise few labels, which hides that variance. This over their label count is added to it.
+    memorised_label_count: float = 400.0
     # The prior weight of the head on the readings is this times the variance that it explains. That belief is as
     # strong as `prior_row_count` untrained rows.
     readings_weight: float = 0.5
     prior_row_count: float = 5.0
     max_prior_norm_ratio: float = 2.0  # Of the prior mean to the coupled head.
-    retry_interval_rounds: int = 32  # At most, for a kernel of weight 0.
 
 
 PARAMETERS = KernelParameters()
@@ -89,13 +86,10 @@ class KernelFeatures(NamedTuple):
     tuning: FloatArray
 
 
-def count_tuning_steps(age_rounds: int, is_served: bool) -> int | None:
-    """Return the steps that are due after `age_rounds` on the same samples, or None if no fit is due."""
-    if is_served:
-        before, after = (int(PARAMETERS.first_step_count * math.sqrt(age)) for age in (age_rounds, age_rounds + 1))
-        return after - before
-    is_due = age_rounds.bit_count() <= 1 or age_rounds % PARAMETERS.retry_interval_rounds == 0
-    return PARAMETERS.first_step_count if is_due else None
+def count_tuning_steps(age_rounds: int) -> int:
+    """Return the steps that are due after `age_rounds` on the same samples."""
+    before, after = (int(PARAMETERS.first_step_count * math.sqrt(age)) for age in (age_rounds, age_rounds + 1))
+    return after - before
 
 
 def compute_kernel_features(

@@ -30,7 +30,7 @@ from sheafmesh.model.kernel import (
 )
 from sheafmesh.model.validation import list_blocks
 from sheafmesh.storage.types import FloatArray
-from sheafmesh.tasks import SCORE_METRIC, Task
+from sheafmesh.tasks import Task
 from sheafmesh.tasks.features import TaskFeatures, scale_task_features
 
 KERNEL_KEY_PREFIX = "kernel/"  # In `ModelState.private`, followed by task/source/field, and then /sensor for some.
@@ -43,7 +43,8 @@ PRIORS = {SHARED: ENCODER_PRIOR, STEPPED: ENCODER_PRIOR, READINGS: READINGS_PRIO
 class HeadProgress(NamedTuple):
     """The rounds since the heads started anew, and the targets' variance that the latest linear heads leave.
 
-    `changed_fraction` is how much of the rows and the encoders has changed in this round.
+    `changed_fraction` is how much of the rows and the encoders has changed in this round. From 1 on, as after an edit
+    of the samples, a large batch or a lost fork, the heads start anew.
     """
 
     age_rounds: int = 0
@@ -53,13 +54,14 @@ class HeadProgress(NamedTuple):
 
 class KernelContext(NamedTuple):
     """`private` is the previous round's. The encoders have learned from `encoder_label_count` labels of all nodes,
-    but not from the samples at `untrained_rows`.
+    but not from the samples at `untrained_rows`. `readings_fit` is the previous round's, if it is still valid.
     """
 
     private: Mapping[str, FloatArray] = {}
     age_rounds: int = 0
     encoder_label_count: float = 0.0
     untrained_rows: NDArray[np.intp] = np.zeros(0, np.intp)
+    readings_fit: "KernelFit | None" = None
 
 
 class KernelFit(NamedTuple):
@@ -136,23 +138,12 @@ def compute_prior_head(linear: HeadFit, coupled_head: FloatArray) -> FloatArray:
     return np.asarray(mean * max_norm / max(float(np.linalg.norm(mean)), max_norm, 1e-30), np.float32)
 
 
-def compute_kernel_weight(
-    task: Task, labels: FloatArray, linear: HeadFit, kernels: Sequence[KernelFit], encoder_label_count: float
-) -> float:
-    """Return the weight of `kernels` in the outputs, from the leave-one-out gain of their mean over `linear`.
-
-    The gain in explained variance is precise on few rows. That in the score finds a kernel that only sharpens a peak.
-    """
-    rows = kernels[0].is_complete
-    targets, labels = linear.targets[rows], labels[rows]
-    outputs = linear.held_out_outputs[rows], np.mean([kernel.predict_held_out() for kernel in kernels], axis=0)
-    variance, linear_error, error = (float(np.square(item - targets).mean()) for item in (targets.mean(0), *outputs))
-    explained = max(variance - linear_error, PARAMETERS.min_explained_fraction * variance, 1e-30)
-    gain = (linear_error - error) / explained + PARAMETERS.credit_label_count / max(encoder_label_count, len(rows))
-    linear_points, points = (_score_outputs(task, item, labels) for item in outputs)
-    deviation = PARAMETERS.score_deviation_points / len(labels) ** 0.5
-    ratio = max(gain / PARAMETERS.min_variance_gain, (points - linear_points) / deviation)
-    return float(np.clip(ratio - 1, 0, 1)) if np.isfinite(error) else 0.0
+def compute_kernel_weight(linear: HeadFit, encoder_label_count: float) -> float:
+    """Return the kernels' weight in the outputs. It is 0, and none is fitted, if `linear` leaves them little to add."""
+    hidden_fraction = PARAMETERS.memorised_label_count / max(encoder_label_count, len(linear.targets))
+    return float(
+        np.interp(1 - linear.compute_explained_variance() + hidden_fraction, PARAMETERS.unexplained_range, (0, 1))
+    )
 
 
 def compute_source_weights(kernels: Mapping[str, KernelFit], is_untrained: NDArray[np.bool_]) -> dict[str, float]:
@@ -168,12 +159,6 @@ def compute_source_weights(kernels: Mapping[str, KernelFit], is_untrained: NDArr
         precision += float(np.vdot(changes, changes))
     weight = float(np.clip(np.nan_to_num(evidence / precision), 0, 1))
     return dict.fromkeys(kernels, (1 - weight) / len(others)) | {READINGS: weight}
-
-
-def _score_outputs(task: Task, outputs: FloatArray, labels: FloatArray) -> float:
-    scale, offset = task.calibrate_outputs(outputs, labels)
-    predictions = task.convert_outputs(torch.from_numpy(np.asarray(outputs * scale + offset, np.float32)))
-    return task.compute_metrics(predictions.numpy(), labels).get(SCORE_METRIC, 0.0)
 
 
 class KernelHead(nn.Module):

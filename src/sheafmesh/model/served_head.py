@@ -10,7 +10,7 @@ from sheafmesh.config import NodeConfig
 from sheafmesh.model import heads
 from sheafmesh.model.code_head import CodeFit, fit_code_head, list_code_sensors
 from sheafmesh.model.heads import HeadCoupler, HeadFit
-from sheafmesh.model.kernel import count_tuning_steps
+from sheafmesh.model.kernel import PARAMETERS, count_tuning_steps
 from sheafmesh.model.kernel_head import (
     READINGS,
     SHARED,
@@ -23,7 +23,6 @@ from sheafmesh.model.kernel_head import (
     compute_source_weights,
     fit_kernel_head,
     get_kernel_prefix,
-    list_kernel_sensors,
 )
 from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks import Calibration, get_tasks
@@ -43,14 +42,11 @@ class ServedHead(NamedTuple):
     def encode_arrays(self, task: str) -> dict[str, FloatArray]:
         """Return the entries of `ModelState.private`."""
         arrays = {task: heads.calibrate_head(self.coupled_head, self.calibration)}
-        scale, total = np.reshape(self.calibration.scale, (-1, 1)).astype(np.float32), sum(self.weights.values())
+        scale = np.reshape(self.calibration.scale, (-1, 1)).astype(np.float32)
         for source, kernel in self.kernels.items():
+            added_head = -sum(self.weights.values()) * scale * self.coupled_head * (source == SHARED)
+            arrays |= kernel.encode_arrays(get_kernel_prefix(task, source), self.weights[source] * scale, added_head)
             arrays[f"{TUNING_KEY_PREFIX}{task}/{source}"] = kernel.features.tuning
-            if total:
-                added_head = -total * scale * self.coupled_head * (source == SHARED)
-                arrays |= kernel.encode_arrays(
-                    get_kernel_prefix(task, source), self.weights[source] * scale, added_head
-                )
         return arrays | self.code.encode_arrays(task) if self.code else arrays
 
     def predict_without_block(self, block: slice, has_trained: bool = False) -> FloatArray:
@@ -81,31 +77,31 @@ def fit_served_head(
     context: KernelContext | None = None,
 ) -> ServedHead:
     """Fit the task `name` on the rows of `samples` that each of `sources` lists."""
-    private, age_rounds, encoder_label_count, untrained_rows = context or KernelContext()
+    private, age_rounds, encoder_label_count, untrained_rows, readings_fit = context or KernelContext()
     task, rows = get_tasks(config)[name], sources[SHARED].rows
     labels, label_stalk = samples.labels[name][rows], task.create_label_stalk()
     fit = heads.fit_task_head(task, sources[SHARED].values, labels)
     section = coupler.couple_labels(name, labels) if coupler and label_stalk else None
     coupled_head = coupler.couple_head(name, fit, labels) if coupler else fit.head
     kernels, weights, held_out_outputs = {}, {}, fit.held_out_outputs.copy()
-    step_count = count_tuning_steps(age_rounds, bool(list_kernel_sensors(get_kernel_prefix(name, SHARED), private)))
-    if step_count is not None:
+    if weight := compute_kernel_weight(fit, encoder_label_count):
         prior_head = compute_prior_head(fit, coupled_head)
         for source, features in {**sources, READINGS: sources[SHARED]}.items():
             tuning = private.get(f"{TUNING_KEY_PREFIX}{name}/{source}")
-            kernels[source] = fit_kernel_head(
-                task, source, config.sensors, features, fit.targets, prior_head, tuning, step_count
-            )
-        if weight := compute_kernel_weight(task, labels, fit, [kernels[item] for item in sources], encoder_label_count):
-            fractions = compute_source_weights(kernels, np.isin(rows, untrained_rows))
-            weights = {source: weight * fraction for source, fraction in fractions.items()}
-            # The stepped weights have just trained on the rows, which flatters their head.
-            shared, unmemorised = (kernels[source].predict_held_out() for source in (SHARED, READINGS))
-            is_complete = kernels[SHARED].is_complete
-            changes = shared + fractions[READINGS] * (unmemorised - shared) - held_out_outputs[is_complete]
-            # The tuning flatters these two, by about two rows a hyperparameter. That would displace the code head.
-            unbiased_fraction = max(1 - 4 * kernels[SHARED].features.tuning[0].size / len(changes), 0)
-            held_out_outputs[is_complete] += weight * unbiased_fraction * changes
+            step_count = count_tuning_steps(0 if tuning is None else age_rounds)
+            if source == READINGS:
+                step_count = PARAMETERS.readings_step_count if tuning is None else 1
+            arguments = task, source, config.sensors, features, fit.targets, prior_head, tuning, step_count
+            kernels[source] = readings_fit if readings_fit and source == READINGS else fit_kernel_head(*arguments)
+        fractions = compute_source_weights(kernels, np.isin(rows, untrained_rows))
+        weights = {source: weight * fraction for source, fraction in fractions.items()}
+        # The stepped weights have just trained on the rows, which flatters their head.
+        shared, unmemorised = (kernels[source].predict_held_out() for source in (SHARED, READINGS))
+        is_complete = kernels[SHARED].is_complete
+        changes = shared + fractions[READINGS] * (unmemorised - shared) - held_out_outputs[is_complete]
+        # The tuning flatters these two, by about two rows a hyperparameter. That would displace the code head.
+        unbiased_fraction = max(1 - 4 * kernels[SHARED].features.tuning[0].size / len(changes), 0)
+        held_out_outputs[is_complete] += weight * unbiased_fraction * changes
     code = None
     if label_stalk and (readings := {sensor: samples.inputs[sensor][rows] for sensor in list_code_sensors(config)}):
         codes = label_stalk.encode_labels(labels, section)

@@ -11,7 +11,6 @@ import torch
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.model.embeddings import EmbeddingCache, select_head_rows
-from sheafmesh.model.kernel import count_tuning_steps
 from sheafmesh.model.kernel_head import KERNEL_KEY_PREFIX, STEPPED_KEY_PREFIX, HeadProgress
 from sheafmesh.model.layers import sketch_rows
 from sheafmesh.model.parameters import LIMITS
@@ -27,13 +26,15 @@ MAX_DELTA_SCALE = 1.7
 # A round enters the average at the rate (n / (n + age))^2, for this n. The rates are summable, so the served function
 # settles, except that `HeadProgress.changed_fraction` is added to them.
 AVERAGED_ROUND_COUNT = 5
+FOLLOWING_RATE = 0.7  # Of a served encoder's movement, over its distance from the stepped weights.
 SKETCH_SIZE = 256
+DELTA_NORM = 1.3  # Typical. It is added to a distance, so that the node's own update never counts as a jump.
 # Each prediction reads the stepped weights too, and each checkpoint writes them.
 MAX_PARAMETER_COUNT = 2**19
 
 
 def measure_movement(private: Mapping[str, FloatArray], served: Mapping[str, FloatArray]) -> float:
-    """Return the largest change of a served encoder since `private`, over its distance from the stepped weights."""
+    """Return the served encoders' part of `HeadProgress.changed_fraction`, since the round of `private`."""
     ratios = [0.0]
     for sensor, weights in served.items():
         if (origin := private.get(f"{STEPPED_KEY_PREFIX}{sensor}/origin")) is not None:
@@ -41,7 +42,7 @@ def measure_movement(private: Mapping[str, FloatArray], served: Mapping[str, Flo
                 np.linalg.norm(_sketch_weights(item) - origin)
                 for item in (weights, private[STEPPED_KEY_PREFIX + sensor])
             )
-            ratios.append(float(movement / (distance + 1e-30)))
+            ratios.append(FOLLOWING_RATE * float(movement / (distance + DELTA_NORM)))
     return max(ratios)
 
 
@@ -52,13 +53,13 @@ def average_steps(
     deltas: Mapping[str, FloatArray],
     progress: HeadProgress,
 ) -> dict[str, FloatArray]:
-    """Return the entries that follow those of `private`, or none if no kernel is due. An age of 0 discards them.
+    """Return the entries that follow those of `private`, or none if it has no kernel. An age of 0 discards them.
 
     Without `deltas`, as in a frozen model, the stored weights remain.
     """
     age_rounds, unexplained_fraction, changed_fraction = progress
     has_kernel = any(key.startswith(KERNEL_KEY_PREFIX) for key in private)
-    if count_tuning_steps(age_rounds, has_kernel) is None or sum(map(len, served.values())) > MAX_PARAMETER_COUNT:
+    if (age_rounds and not has_kernel) or sum(map(len, served.values())) > MAX_PARAMETER_COUNT:
         return {}
     keys = {sensor: STEPPED_KEY_PREFIX + sensor for sensor in served}
     is_stored = all(np.shape(private.get(key, ())) == served[sensor].shape for sensor, key in keys.items())

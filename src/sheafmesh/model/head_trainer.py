@@ -12,7 +12,8 @@ from numpy.typing import NDArray
 from sheafmesh.config import NodeConfig
 from sheafmesh.model import validation
 from sheafmesh.model.heads import HeadCoupler, HeadFit
-from sheafmesh.model.kernel_head import READINGS, SHARED, STEPPED, HeadProgress, KernelContext, KernelFit
+from sheafmesh.model.kernel_head import READINGS, SHARED, STEPPED, KernelContext, KernelFit
+from sheafmesh.model.progress import PROGRESS_KEY, HeadProgress, advance_progress
 from sheafmesh.model.served_head import ServedHead, fit_served_head
 from sheafmesh.model.validation import ScoredRows, TaskScore, UnseenRows
 from sheafmesh.storage.types import FloatArray, SampleBatch
@@ -28,7 +29,6 @@ MIN_GROUPED_ROW_COUNT = 256
 RELIABLE_EXPLAINED_VARIANCE = 0.4
 MIN_RELIABILITY = 0.05
 ARRIVALS_KEY = "drift/arrivals"  # In `ModelState.private`: the result of `tracking.encode_arrivals`.
-PROGRESS_KEY = "heads/progress"  # Likewise: the age and the unexplained fraction of `HeadProgress`.
 
 _logger = logging.getLogger(__name__)
 
@@ -75,11 +75,7 @@ class HeadTrainer:
         """
         rows, previous_rows = range(first_row, first_row + len(samples)), self._drift.rows
         new_row_count = min(rows.stop - previous_rows.stop, len(rows)) if previous_rows else 0
-        changed_fraction = new_row_count / max(len(rows) - new_row_count, 1) + movement
-        self.progress = HeadProgress()
-        if PROGRESS_KEY in private and changed_fraction < 1:
-            age_rounds, unexplained_fraction = private[PROGRESS_KEY].tolist()
-            self.progress = HeadProgress(int(age_rounds) + 1, unexplained_fraction, changed_fraction)
+        self.progress = advance_progress(private, new_row_count / max(len(rows) - new_row_count, 1) + movement)
         if first_row >= previous_rows.stop:  # All rows were replaced. Hold out the same ones as after a restart.
             self._origin_row = first_row
         if not previous_rows or not private:
@@ -137,7 +133,7 @@ class HeadTrainer:
                 if score := scorer.estimate_score(scored):
                     scores[name] = score
         unexplained_fraction = _compute_unexplained_fraction(fits)
-        progress = np.array([self.progress.age_rounds, unexplained_fraction], np.float32)
+        progress = self.progress._replace(unexplained_fraction=unexplained_fraction).encode_array()
         return HeadResult(
             heads | {ARRIVALS_KEY: tracking.encode_arrivals(self._drift), PROGRESS_KEY: progress} if heads else heads,
             min(max((1 - unexplained_fraction) / RELIABLE_EXPLAINED_VARIANCE, MIN_RELIABILITY), 1.0),

@@ -8,7 +8,6 @@ The a, the g and the ridge minimise the logarithm of the leave-one-out error, un
 part then becomes features by Nystrom's method, which is exact while every row is an inducing point.
 """
 
-import math
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -28,8 +27,7 @@ class KernelParameters:
     prior_precision: float = 0.7
     learning_rate: float = 0.15
     moment_rates: tuple[float, float] = (0.4, 0.1)
-    # After n rounds on the same samples, the tuning has taken this many times sqrt(n) steps.
-    first_step_count: int = 8
+    max_step_count: int = 8  # A round's tuning steps are this times `HeadProgress.rate`, and one more for new rows.
     readings_step_count: int = 24  # That problem changes only with the rows, so it is tuned at once.
     # The kernels' weight rises from 0 to 1 over this range of the variance that the linear head leaves unexplained.
     unexplained_range: tuple[float, float] = (0.33, 0.43)
@@ -84,12 +82,6 @@ class KernelFeatures(NamedTuple):
     values: Tensor
     ridge: float
     tuning: FloatArray
-
-
-def count_tuning_steps(age_rounds: int) -> int:
-    """Return the steps that are due after `age_rounds` on the same samples."""
-    before, after = (int(PARAMETERS.first_step_count * math.sqrt(age)) for age in (age_rounds, age_rounds + 1))
-    return after - before
 
 
 def compute_kernel_features(

@@ -40,25 +40,15 @@ SHARED, STEPPED, READINGS = "shared", "stepped", "readings"
 PRIORS = {SHARED: ENCODER_PRIOR, STEPPED: ENCODER_PRIOR, READINGS: READINGS_PRIOR}
 
 
-class HeadProgress(NamedTuple):
-    """The rounds since the heads started anew, and the targets' variance that the latest linear heads leave.
-
-    `changed_fraction` is how much of the rows and the encoders has changed in this round. From 1 on, as after an edit
-    of the samples, a large batch or a lost fork, the heads start anew.
-    """
-
-    age_rounds: int = 0
-    unexplained_fraction: float = 1.0
-    changed_fraction: float = 0.0
-
-
 class KernelContext(NamedTuple):
-    """`private` is the previous round's. The encoders have learned from `encoder_label_count` labels of all nodes,
+    """`private` is the previous round's, and `rate` is `HeadProgress.rate`.
+
+    The encoders have learned from `encoder_label_count` labels of all nodes,
     but not from the samples at `untrained_rows`. `readings_fit` is the previous round's, if it is still valid.
     """
 
     private: Mapping[str, FloatArray] = {}
-    age_rounds: int = 0
+    rate: float = 1.0
     encoder_label_count: float = 0.0
     untrained_rows: NDArray[np.intp] = np.zeros(0, np.intp)
     readings_fit: "KernelFit | None" = None

@@ -10,7 +10,7 @@ from sheafmesh.config import NodeConfig
 from sheafmesh.model import heads
 from sheafmesh.model.code_head import CodeFit, fit_code_head, list_code_sensors
 from sheafmesh.model.heads import HeadCoupler, HeadFit
-from sheafmesh.model.kernel import PARAMETERS, count_tuning_steps
+from sheafmesh.model.kernel import PARAMETERS
 from sheafmesh.model.kernel_head import (
     READINGS,
     SHARED,
@@ -77,7 +77,7 @@ def fit_served_head(
     context: KernelContext | None = None,
 ) -> ServedHead:
     """Fit the task `name` on the rows of `samples` that each of `sources` lists."""
-    private, age_rounds, encoder_label_count, untrained_rows, readings_fit = context or KernelContext()
+    private, rate, encoder_label_count, untrained_rows, readings_fit = context or KernelContext()
     task, rows = get_tasks(config)[name], sources[SHARED].rows
     labels, label_stalk = samples.labels[name][rows], task.create_label_stalk()
     fit = heads.fit_task_head(task, sources[SHARED].values, labels)
@@ -88,7 +88,7 @@ def fit_served_head(
         prior_head = compute_prior_head(fit, coupled_head)
         for source, features in {**sources, READINGS: sources[SHARED]}.items():
             tuning = private.get(f"{TUNING_KEY_PREFIX}{name}/{source}")
-            step_count = count_tuning_steps(0 if tuning is None else age_rounds)
+            step_count = round(PARAMETERS.max_step_count * (1 if tuning is None else rate)) + (readings_fit is None)
             if source == READINGS:
                 step_count = PARAMETERS.readings_step_count if tuning is None else 1
             arguments = task, source, config.sensors, features, fit.targets, prior_head, tuning, step_count

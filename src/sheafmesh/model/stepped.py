@@ -11,9 +11,10 @@ import torch
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.model.embeddings import EmbeddingCache, select_head_rows
-from sheafmesh.model.kernel_head import KERNEL_KEY_PREFIX, STEPPED_KEY_PREFIX, HeadProgress
+from sheafmesh.model.kernel_head import KERNEL_KEY_PREFIX, STEPPED_KEY_PREFIX
 from sheafmesh.model.layers import sketch_rows
 from sheafmesh.model.parameters import LIMITS
+from sheafmesh.model.progress import HeadProgress
 from sheafmesh.model.rows import SensorRows
 from sheafmesh.model.scheduling import Scheduler
 from sheafmesh.storage.types import FloatArray
@@ -23,9 +24,6 @@ from sheafmesh.tasks.features import TaskFeatures
 # unexplained fraction of the variance, up to `MAX_DELTA_SCALE`.
 DELTA_SCALE = 3.5
 MAX_DELTA_SCALE = 1.7
-# A round enters the average at the rate (n / (n + age))^2, for this n. The rates are summable, so the served function
-# settles, except that `HeadProgress.changed_fraction` is added to them.
-AVERAGED_ROUND_COUNT = 5
 FOLLOWING_RATE = 0.7  # Of a served encoder's movement, over its distance from the stepped weights.
 SKETCH_SIZE = 256
 DELTA_NORM = 1.3  # Typical. It is added to a distance, so that the node's own update never counts as a jump.
@@ -34,7 +32,7 @@ MAX_PARAMETER_COUNT = 2**19
 
 
 def measure_movement(private: Mapping[str, FloatArray], served: Mapping[str, FloatArray]) -> float:
-    """Return the served encoders' part of `HeadProgress.changed_fraction`, since the round of `private`."""
+    """Return the served encoders' part of `advance_progress`'s `changed_fraction`, since the round of `private`."""
     ratios = [0.0]
     for sensor, weights in served.items():
         if (origin := private.get(f"{STEPPED_KEY_PREFIX}{sensor}/origin")) is not None:
@@ -57,7 +55,7 @@ def average_steps(
 
     Without `deltas`, as in a frozen model, the stored weights remain.
     """
-    age_rounds, unexplained_fraction, changed_fraction = progress
+    age_rounds, unexplained_fraction, rate = progress
     has_kernel = any(key.startswith(KERNEL_KEY_PREFIX) for key in private)
     if (age_rounds and not has_kernel) or sum(map(len, served.values())) > MAX_PARAMETER_COUNT:
         return {}
@@ -65,7 +63,6 @@ def average_steps(
     is_stored = all(np.shape(private.get(key, ())) == served[sensor].shape for sensor, key in keys.items())
     if not deltas:
         return {key: private[key] for key in private if key.startswith(STEPPED_KEY_PREFIX) and is_stored}
-    rate = np.float32(min((AVERAGED_ROUND_COUNT / (AVERAGED_ROUND_COUNT + age_rounds)) ** 2 + changed_fraction, 1))
     scale = np.float32(min(DELTA_SCALE * unexplained_fraction, MAX_DELTA_SCALE))
     arrays: dict[str, FloatArray] = {}
     for sensor, key in keys.items():

@@ -101,7 +101,7 @@ class Trainer:
             self._sensors, buffer.samples.labels, stepped_weights, fusion, self._scheduler
         )
         context = KernelContext(
-            private, progress.age_rounds, min((item.learned for item in plan.evidence.values()), default=0)
+            private, progress.rate, min((item.learned for item in plan.evidence.values()), default=0)
         )
         fitted = self._head_trainer.fit_heads(task_features, stepped_features, coupler, context)
         if any(list_kernel_sensors(get_kernel_prefix(name, STEPPED), fitted.heads) for name in config.tasks):

@@ -273,3 +273,20 @@ def test_node_that_is_wiped_as_a_rollout_starts_answers_within_the_bound_about_a
 
     assert (set(sources[:-3]), sources[-1]) == ({()}, (Source.SHARED,))
     assert score_model(host.config, host.node.served.model, samples).points > earlier_points - 2
+
+
+def test_restart_into_a_rollout_serves_the_stored_model_under_a_new_round_before_any_job(fleet):
+    host, smaller = fleet.hosts[0], replace(fleet.encoders["radar"], arguments={"hidden_sizes": [4]})
+    before = host.node.served
+    host.kill_process()
+    fleet.simulation.run_until(before.round + 2.1)
+    fleet.change_encoders(host, radar=smaller)
+    fleet.simulation.run_until(before.round + 2.9)
+
+    served = host.node.served
+    assert (served.round, served.sources) == (before.round + 2, (Source.RETAINED,))
+    assert "trained_rounds" not in host.get_status().counters
+    assert host.store.load_checkpoint().round == served.round
+    np.testing.assert_equal(dict(served.model.private), dict(before.model.private))
+    fleet.simulation.run_until(before.round + 3.99)
+    assert (host.node.served.round, host.get_status().counters["trained_rounds"]) == (before.round + 3, 1)

@@ -27,7 +27,12 @@ def start_node(store, sensors, **fields):
 
 
 def commit_round(store, node):
+    """Commit a trained round. A frozen stored model has a commit of its own first."""
     now = 0.8 * CONFIG.fleet.round_seconds
+    if commit := node.take_commit(now):
+        store.write_commit(commit)
+        node.finish_commit(now)
+        now += CONFIG.fleet.round_seconds
     node.finish_job(node.take_job(now)(), now)
     store.write_commit(node.take_commit(now))
     node.finish_commit(now)

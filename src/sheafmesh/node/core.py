@@ -7,6 +7,7 @@ After each input the driver drains `datagrams_to_send`, `take_job` and `take_com
 
 If many samples are stored during the job of a node that is about to be ready, TRAINED -> REPEATING -> TRAINING fits
 them first. A node that is still catching up commits the round, and becomes ready in a later one.
+A stored model that is frozen needs no job, so a start commits its round at once, and trains from the next.
 
 Invariants:
 - A round is reported, its model served and its projections sent only after its commit has succeeded.
@@ -18,7 +19,7 @@ Invariants:
 """
 
 import logging
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from enum import Enum, auto
@@ -36,6 +37,7 @@ from sheafmesh.mesh.refusals import RefusalError, RefusalLog
 from sheafmesh.mesh.transport import Transport
 from sheafmesh.mesh.wire import FrameType
 from sheafmesh.model.scheduling import Scheduler
+from sheafmesh.model.state import ModelState
 from sheafmesh.model.validation import compute_mean_margin, compute_mean_score
 from sheafmesh.node import checkpoint as records
 from sheafmesh.node.definition import (
@@ -55,10 +57,10 @@ from sheafmesh.node.readiness import READINESS, Readiness
 from sheafmesh.node.reports import ReportTable
 from sheafmesh.node.rounds import RoundCounter
 from sheafmesh.node.saved_model import PinnedModel
-from sheafmesh.node.selection import MeshState, Source
+from sheafmesh.node.selection import MeshState
 from sheafmesh.node.selector import Selector
 from sheafmesh.node.status import LinkStatus, NodeStatus, ServedModel
-from sheafmesh.storage.types import Checkpoint, Commit, SampleBatch
+from sheafmesh.storage.types import Checkpoint, Commit, FloatArray, SampleBatch
 from sheafmesh.sync.engine import SyncContext
 
 __all__ = ["JobResult", "Node"]
@@ -131,16 +133,17 @@ class Node:
         self._phase = _Phase.IDLE
         self._new_samples: list[SampleBatch] = []
         self._sample_count = self._fitted_sample_count = 0
-        self._uncommitted_records = records.list_changes(
-            checkpoint.records if checkpoint else {}, stored | records.encode_configuration(config, digests)
-        )
+        conversions = records.list_changes(checkpoint.records if checkpoint else {}, stored)
+        # Only a trained round stores the configuration. Until then, each start repeats the conversion.
+        self._uncommitted_records = conversions | records.encode_configuration(config, digests)
         self._result: JobResult
-        self._commit: Commit
+        self._commit = Commit(0, conversions, ())
         self._committed_result: JobResult | None = None
         self._committed_at = now
         self._lateness = LatenessMonitor(config.id, fleet.round_seconds)
         self.served: ServedModel | None = None
-        # The disk may be an old copy, so the stored model is served only if no later round can exist yet.
+        self._resumed_model: ModelState | None = None
+        # The disk may be an old copy, so its round is reported only if no later one can exist yet.
         is_unchanged = had_model and records.decode_definition(stored) == describe_model(config, digests)
         is_unchanged = is_unchanged and records.decode_sensors(stored) == config.sensors
         if checkpoint and checkpoint.round == floor(wall_time) and is_unchanged:
@@ -148,9 +151,11 @@ class Node:
             encoders = self._engine.start_training(wall_time)()
             self._engine.finish_training({}, wall_time)
             self._rounds.resume_after(checkpoint.round)
-            with suppress(ValueError):  # `Selector` has logged why the pinned model cannot serve.
-                if self._may_serve() and (model := records.restore_selected_model(config, digests, stored, encoders)):
-                    self.served = self._selector.create_served_model(checkpoint.round, model, is_log_in_sync=False)
+            if model := self._restore_model(stored, encoders):
+                self.served = self._selector.create_served_model(checkpoint.round, model, is_log_in_sync=False)
+        elif checkpoint and records.SELECTION_RECORD in checkpoint.records and self._selector.selection.is_frozen:
+            self._resumed_model = self._restore_model(stored, {})
+            self._phase = _Phase.TRAINED if self._resumed_model else _Phase.IDLE
 
     def add_samples(self, batch: SampleBatch, stored_count: int | None = None) -> None:
         """Use durable samples from the next round on. A node's first samples are trained on at once.
@@ -265,12 +270,20 @@ class Node:
 
     def take_commit(self, now: float) -> Commit | None:
         """Return the round's transaction. Write it durably, then call `finish_commit` or `fail_commit`."""
-        is_fitted = self.served or self._fitted_sample_count >= READINESS.min_fitted_fraction * self._sample_count
+        is_fitted = (
+            self.served
+            or self._resumed_model
+            or self._fitted_sample_count >= READINESS.min_fitted_fraction * self._sample_count
+        )
         if self._phase is _Phase.TRAINED and not is_fitted and self._may_serve():
             self._phase = _Phase.REPEATING
         if self._phase is not _Phase.TRAINED or now < self._readiness.get_first_commit_time():
             return None
         current_round = max(0, floor(self._advance_time(now)))
+        if self._resumed_model:
+            self._commit = replace(self._commit, round=self._rounds.claim_round(current_round))
+            self._phase = _Phase.COMMITTING
+            return self._commit
         # A first round may have waited for the clock. It is committed under the round in which it is reported.
         mesh_round = current_round if self._committed_result is None else min(self._result.round, current_round)
         for key, value in self._engine.take_records().items():
@@ -289,14 +302,18 @@ class Node:
 
     def finish_commit(self, now: float) -> None:
         """Report the committed round, serve its model and send its projections."""
-        time = self._advance_time(now)
+        time, self._phase = self._advance_time(now), _Phase.IDLE
+        if model := self._resumed_model:
+            self._rounds.record_commit(self._commit.round, has_model=True)
+            resumed = self._selector.create_served_model(self._commit.round, model, is_log_in_sync=False)
+            self.served, self._resumed_model = resumed if self._may_serve() else None, None
+            return
         result = self._result
         is_late = self._committed_result is not None and floor(time) > result.round
         if is_late:
             self._exchange.count_event("late_rounds")
         self._lateness.record_commit(is_late)
         self._exchange.count_event("commits")
-        self._phase = _Phase.IDLE
         self._committed_result, self._committed_at = result, now
         self._selector.finish_commit(is_durable=True)
         self._readiness.rollout_evidence = self._selector.rollout_evidence
@@ -314,7 +331,7 @@ class Node:
         self._exchange.count_event("failed_commits")
         self._selector.finish_commit(is_durable=False)
         self._ledger.requeue_updates(self._commit.applied_updates)
-        self._phase = _Phase.IDLE
+        self._phase, self._resumed_model = _Phase.IDLE, None
 
     def get_status(self, now: float) -> NodeStatus:
         """Return what the node reports about itself."""
@@ -364,7 +381,14 @@ class Node:
         )
 
     def _may_serve(self) -> bool:
-        return self._readiness.may_serve(self._selector.selection.sources in ((Source.RETAINED,), (Source.PINNED,)))
+        return self._readiness.may_serve(self._selector.selection.is_frozen)
+
+    def _restore_model(self, stored: Mapping[str, bytes], encoders: Mapping[str, FloatArray]) -> ModelState | None:
+        """Return the stored model if it may serve. `Selector` has logged why a pinned one cannot."""
+        with suppress(ValueError):
+            if self._may_serve():
+                return records.restore_selected_model(self._config, self._digests, stored, encoders)
+        return None
 
     def _select_candidate(self, now: float) -> dict[str, bytes | None]:
         """Decide which model the round's commit names, and return the record changes for that."""

@@ -114,6 +114,11 @@ class Selection(Struct, frozen=True, kw_only=True):
         """The served candidate, or the two of a blend."""
         return self.unpinned_sources if self.pinned_round is None else (Source.PINNED,)
 
+    @property
+    def is_frozen(self) -> bool:
+        """Whether the served encoders are independent of the logs."""
+        return self.is_rollout_open or self.pinned_round is not None
+
 
 class LocalObservation(NamedTuple):
     """`gain` is SHARED's over LOCAL. `is_log_weaker` if a log has learned from fewer labels than LOCAL."""

@@ -84,7 +84,8 @@ class NodeDriver:
             raise InputError(f"node {config.id}: {error}") from error
         read_revocations(config, lambda items: self.node.revocations.add_revocations(items, time.monotonic()))
         self._stored_revocation_count = self._submitted_revocation_count = 0  # Either copy may lack some.
-        self._withdrawn_count = self._fitted_withdrawn_count = samples.withdrawn_count
+        self._withdrawn_count = samples.withdrawn_count
+        self._fitted_withdrawn_count: int | None = None  # Unknown for a stored model.
         self.node.add_samples(samples, store.manifest.sample_count)
         try:
             self._archive.erase_sketches(samples.withdrawn_count)
@@ -330,7 +331,7 @@ class NodeDriver:
         if reason is None:
             await self._archive_model(withdrawn_count)
 
-    async def _archive_model(self, withdrawn_count: int) -> None:
+    async def _archive_model(self, withdrawn_count: int | None) -> None:
         """Save the served model if it is due, and no sample has been withdrawn since its job started."""
         served = self.node.served
 

@@ -68,3 +68,25 @@ rounds only after the timeout, where it did after 0.7 round. An empty node that 
 epoch still waits, because a fleet boots before its epoch. Two neighbours with the same clock error still corroborate
 each other: if only a majority could confirm a clock, a leaf or a pair could never start. A start on a disk on which
 every write fails still answers 503, for the reason in `round-clock.md`.
+
+## A lost disk during a rollout
+
+The audit saw a restored node refuse for 24 rounds against a bound of 20. On real cameras a wiped node refused for 21 against 18.
+
+| cause | change | effect |
+| --- | --- | --- |
+| At the bound a restored node stopped awaiting the new log's evidence, but still awaited the log itself. | A frozen model serves from the bound on, while the catch-up continues. | At most the bound. |
+| A wiped node awaited 90% of the retained encoders' evidence, which takes about 20 entries. Accuracy takes about 12. | It waits for the bound, and longer only below half of that. | Fault seed 2289 passes. |
+| A restored node took the new log as soon as it had more evidence than the backup, although the pooled gain was -7. | Its own gain must then be at least 0. | It had lost 6.8 points. |
+| A node that was catching up repeated its job without a commit while its samples arrived. | It commits, and only its readiness waits. | The stalls of 2.7 to 3.4 rounds are gone. |
+| The first job of a rollout fits two candidates: 1.3 to 2 s on three sensors, even under a pin. | A frozen model is served after a commit of its round number, before any job. | 83 refused requests in one run, then none. |
+
+**A wiped node cannot always keep both promises.** If the new encoder learns slowly or is worse, the node has nothing as good as
+before to serve at the bound. On an overloaded machine it served 6.6 points lower for 15 rounds.
+
+| option | why not |
+| --- | --- |
+| Wait until the pooled gain is above -2. | It took 35 rounds in that run. On 100 rows the gain's error is 4 points, so a third of the waits would never end. |
+| Fetch the retained encoders from a neighbour. | It would keep both promises. But the node lacks their definition, so it would import a factory that a peer names. It also needs a second transfer protocol, and a rule against sending LOCAL weights. |
+
+We first blamed the kernel heads for the audit's drops in a rollout. The scores by round showed a young log instead.

@@ -13,11 +13,8 @@ format or add a check are not listed.
 | --- | --- | --- |
 | `test_layer_trains_serves_and_exports` | Its gain of 10 points is measured on the linear head, not on the served model. | This hid a real loss: with a sparse embedding the served score falls from 71 to 46 (`kernel-head.md`). The served model may now lose at most 2 points, and that case is a strict expected failure. The kernels raise round 1 to about 77, so an LSTM and a transformer gain only 3 points, and a frozen transformer loses 0.4. |
 | `test_training_improves_both_tasks`, `test_encoder_whose_step_takes_several_rounds_still_learns` | The same. | This hid a loss with the default encoders: in the first, 60 rounds take the served blockage score from 82.3 to 78.6, which is now a strict expected failure, and beam from 85.6 to 85.2. The linear heads start at 67.3 and 60.8. The second gained 7.6 points. The served model must now exceed the linear head's start by the original margins, and lose at most 2 points in the first and none in the second. |
-| `test_neighbor_with_a_rotation_corroborates_one_new_label` | fc1bb7a changed seeds 1 to 5 into 1 to 9. | The original median fails: 29.9, 7.1, 82.1, 12.5 and 78.1, against a limit of 40. On nine seeds both mean and median must exceed 40, and the control's limit is 15 instead of 40. |
 | Shared antenna, `test_coupling.py` | An error ratio under 0.4 became one under 1.1. | The original gives 1.08. That gain came from sending a whole head, which promise 3 forbids. A first replacement could not fail: 0.66 with the key and 0.58 without, against 0.7. The test now has a control without the key. |
-| `reconvergence` and `max_disagreement` | An encoder that its node declares private is not probed, and the node still counts as seen. | Before, its copy of the log was probed, although nobody served it. By a reading of the code, `simulate` and `cluster` would now pass a node that serves LOCAL, RETAINED or a pin and never rejoins the log. Only the fault schedules check that, by `check_convergence`. A blend is probed on its shared half only. |
 | Agreement 8 rounds after a heal | The served encoders are equal by then, but the answers need not be. | With 420 labels, the two losing nodes still blend with RETAINED. A blend lasts 10 rounds, or as long as RETAINED is better. |
-| Tests on `create_line` with 30 samples | With default privacy, the entries are empty from round 10. | The tests of the flood, of missed entries, of hubs and of a drifting replica therefore carried no payload. They now have 420 samples. The election, fork and readiness tests keep 30 or 100; 33 of the 57 cases were run once with 420, and all passed. |
 | `test_nodes_of_a_site_share_a_frame...` | It runs on format version 2 only. | In version 3, two halves of one site's coordinates get frames that differ by up to 0.24, at a deviation of 0.51. `normalization.md` measured no loss from that. |
 | `test_noisy_frames_of_a_scene_count_once...` | Frames with different labels no longer count as distinct. | Intended: it is stricter for privacy, and the opposite assertion replaces it. |
 
@@ -51,6 +48,15 @@ These checks are new, so they replace nothing, but they are wider than the promi
 | `test_one_round_refits_the_heads_after_the_encoders_change` | Its control had moved to the linear head. It applies to the served model again, whose stale heads now get the new stepped weights as well as the new encoders. |
 | A lone node's gain over training alone is near zero | Deleted with `test_solo_baseline.py`. It is now in `test_candidates.py`. |
 | `test_only_a_node_with_spare_budget_advertises_its_chunks` | Deleted with the old flood, although the new one has the same condition. |
+
+## Restored after this review
+
+| check | now |
+| --- | --- |
+| `reconvergence` and `max_disagreement` skipped a node that served LOCAL, RETAINED or a pin. | Its stored log is probed. A planted bug behind a pin is found. In a rollout, each version of an encoder is compared by itself. |
+| `test_neighbor_with_a_rotation_corroborates_one_new_label`: seeds 1 to 9, from 1 to 5. | Both medians and the mean must exceed 40. Seed 2 is still not followed. |
+| Tests on `create_line` had empty entries from round 10. | The default is 420 samples, which have no privacy limit. |
+| Two outside reproductions no longer reached their cases. | Two tests do: one fails if a rollout deletes another sensor's LOCAL encoder, and one if a gain is reported after 30 updates. Both bugs were planted. |
 
 ## Changed, and as strict
 

@@ -83,6 +83,8 @@ def test_gain_is_near_zero_for_a_node_that_trains_alone(monkeypatch):
         local_model, "LOCAL", local_model.LocalParameters(first_round_count=0, interval_round_range=(1, 1))
     )
     simulation = create_line(500)
+    run_round(simulation, 45)
+    assert simulation.hosts[0].get_status().mesh_gain is None  # 500 rows need more than 45 updates.
     run_round(simulation, 110)
 
     status = simulation.hosts[0].get_status()

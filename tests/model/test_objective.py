@@ -1,8 +1,10 @@
 import numpy as np
 import pytest
 import torch
+from torch import nn
 
 from sheafmesh.model import cost, objective
+from sheafmesh.model.encoders import build_mlp_encoder, get_encoder
 from sheafmesh.model.fitting import create_initial_fusion, load_sensor_rows
 from sheafmesh.model.fusion import fuse_embeddings, stack_embeddings
 from sheafmesh.model.gradients import compute_gradients
@@ -12,7 +14,7 @@ from sheafmesh.model.parameters import STEPS, WorkLimits
 from sheafmesh.model.rows import TrainingSet
 from sheafmesh.tasks import get_tasks
 from sheafmesh.tasks.features import scale_task_features
-from tests.model.support import CNN, build_config, create_encoders, render_samples
+from tests.model.support import CNN, build_config, build_position_config, create_encoders, render_samples
 
 
 def load_batch(config, samples):
@@ -41,6 +43,7 @@ def test_gradient_matches_a_finite_difference_and_leaves_the_weights_unchanged()
 
 def test_chunked_pass_gives_the_gradient_of_a_single_pass(monkeypatch):
     config = build_config(("radar",))
+    monkeypatch.setattr(get_encoder(config.fleet, "radar"), "is_plain_mlp", False)
     batch = load_batch(config, render_samples(config, 33))
     arguments = create_encoders(config), [batch], [create_initial_fusion(config)]
     expected = compute_gradients(*arguments).encoders["radar"]
@@ -51,15 +54,55 @@ def test_chunked_pass_gives_the_gradient_of_a_single_pass(monkeypatch):
     assert_close(compute_gradients(*arguments).encoders["radar"], expected)
 
 
+def test_plain_mlp_has_the_loss_and_gradient_of_its_module(monkeypatch):
+    config = build_config(("radar",))
+    batches = [load_batch(config, render_samples(config, count, count)) for count in (9, 70)]
+    arguments = create_encoders(config), batches, [create_initial_fusion(config)] * 2
+    encoder = get_encoder(config.fleet, "radar")
+    assert encoder.is_plain_mlp
+    actual = compute_gradients(*arguments)
+
+    monkeypatch.setattr(encoder, "is_plain_mlp", False)
+    expected = compute_gradients(*arguments)
+
+    assert actual.loss == pytest.approx(expected.loss, rel=1e-5)
+    assert_close(actual.encoders["radar"], expected.encoders["radar"])
+
+
+def build_mlp_variant(input_shape, embedding_size, variant):
+    module = build_mlp_encoder(input_shape, embedding_size, (12, 12), pool_size=2 if variant == "pooling" else 1)
+    match variant:
+        case "activation":
+            module[2] = nn.LeakyReLU()
+        case "hook":
+            module[1].register_forward_hook(lambda *arguments: 2 * arguments[-1])
+        case "frozen":
+            module[1].weight.requires_grad_(False)
+        case "tied":
+            module[3].weight = module[1].weight
+        case "repeated":
+            module.insert(3, module[1])
+        case "scaled":
+            module[1].weight.data *= 10
+    return module
+
+
+@pytest.mark.parametrize("variant", ["none", "pooling", "activation", "hook", "frozen", "tied", "repeated", "scaled"])
+def test_any_other_module_runs_in_pytorch(variant):
+    config = build_position_config(build_mlp_variant, variant=variant)
+
+    assert get_encoder(config.fleet, "position").is_plain_mlp == (variant == "none")
+
+
 def test_dropout_keeps_one_of_the_present_readings_in_each_row():
     torch.manual_seed(0)
-    is_present = torch.rand(500, 3) < 0.6
+    is_present = torch.rand(3, 500).numpy() < 0.6
 
     is_kept = drop_sensors(is_present)
 
     assert is_kept.sum() < 0.85 * is_present.sum()
     assert not (is_kept & ~is_present).any()
-    assert is_kept.any(dim=1).equal(is_present.any(dim=1))
+    assert np.array_equal(is_kept.any(axis=0), is_present.any(axis=0))
 
 
 def test_pooled_gradients_are_the_mean_of_the_nodes_gradients_by_row():
@@ -85,8 +128,8 @@ def test_loss_and_gradients_equal_the_definition_with_missing_readings_and_label
     is_present = torch.from_numpy(rng.random((row_count, sensor_count)) < 0.7)
     is_present[:, 0] |= ~is_present.any(dim=1)
     torch.manual_seed(0)
-    is_kept = drop_sensors(is_present)
-    monkeypatch.setattr(objective, "drop_sensors", lambda _: is_kept)
+    is_kept = torch.from_numpy(drop_sensors(is_present.numpy().T).T)
+    monkeypatch.setattr(objective, "drop_sensors", lambda _: is_kept.numpy().T)
     outputs = torch.randn(sensor_count, row_count, 16, requires_grad=True)
     fusion = torch.randn(sensor_count, 17, requires_grad=True)
     labels = {name: rng.random((row_count, task.label_size), np.float32) for name, task in tasks.items()}
@@ -94,7 +137,8 @@ def test_loss_and_gradients_equal_the_definition_with_missing_readings_and_label
     embeddings = stack_embeddings(list(outputs)) * is_present[..., None]
 
     targets = [objective.prepare_targets(task, labels[name], 16) for name, task in tasks.items()]
-    loss = objective.compute_loss(embeddings, is_present, fusion, targets)
+    arrays = (item.detach().numpy() for item in (outputs * is_present.T[..., None], is_present.T, fusion))
+    loss = objective.compute_loss(*arrays, targets)
 
     means = embeddings.sum(dim=1, keepdim=True) / is_present.sum(dim=1)[:, None, None]
     expected = STEPS.alignment_weight * ((embeddings - means).square().sum(dim=-1) * is_present).sum()
@@ -103,10 +147,7 @@ def test_loss_and_gradients_equal_the_definition_with_missing_readings_and_label
         features = scale_task_features(task, fuse_embeddings(embeddings, is_kept, fusion)[rows])
         values = torch.from_numpy(task.compute_targets(labels[name][rows]))
         expected = expected + (solve_ridge(features, values, STEPS.ridge)[1] - values).square().sum()
-    assert loss.item() == pytest.approx(expected.item(), rel=1e-3)
-    gradients = (
-        torch.autograd.grad(item, (outputs, fusion), retain_graph=True, materialize_grads=True)
-        for item in (loss, expected)
-    )
-    for actual, expected_gradient in zip(*gradients, strict=True):
-        assert_close(actual.numpy(), expected_gradient.numpy())
+    assert loss.value == pytest.approx(expected.item(), rel=1e-3)
+    output_gradient, fusion_gradient = torch.autograd.grad(expected, (outputs, fusion), materialize_grads=True)
+    assert_close(loss.output_gradient[is_present.T], output_gradient[is_present.T].numpy())
+    assert_close(loss.fusion_gradient, fusion_gradient.numpy())

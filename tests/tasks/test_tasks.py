@@ -151,13 +151,18 @@ def test_each_output_is_fitted_on_the_rows_that_have_it():
     for column, rows in columns:
         expected = fit_and_predict(single_task, features[rows], labels[rows, column, None])
         np.testing.assert_allclose(predictions[rows, column], expected[:, 0], atol=1e-4)
-    expected_loss = sum(
-        compute_head_loss(features, prepare_targets(single_task, labels[:, [column]], features.shape[1] - 1))
-        for column, _ in columns
+    losses, gradients = zip(
+        *(
+            compute_head_loss(
+                features.numpy(), prepare_targets(single_task, labels[:, [column]], features.shape[1] - 1)
+            )
+            for column, _ in columns
+        ),
+        strict=True,
     )
-    loss = compute_head_loss(features.requires_grad_(), prepare_targets(task, labels, features.shape[1] - 1))
-    assert loss.item() == pytest.approx(expected_loss.item(), rel=1e-4)
-    assert torch.autograd.grad(loss, features)[0].isfinite().all()
+    loss, gradient = compute_head_loss(features.numpy(), prepare_targets(task, labels, features.shape[1] - 1))
+    assert loss == pytest.approx(sum(losses), rel=1e-4)
+    np.testing.assert_allclose(gradient, sum(gradients), rtol=1e-3, atol=1e-3, equal_nan=False)
 
 
 def test_regression_does_not_depend_on_the_unit():

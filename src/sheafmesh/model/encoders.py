@@ -17,6 +17,7 @@ from torch.utils.checkpoint import checkpoint
 
 from sheafmesh.config import EncoderDefinition, FleetDefinition
 from sheafmesh.model.cnn import build_image_encoder
+from sheafmesh.model.dense import is_plain_mlp
 from sheafmesh.model.frozen import Forward
 from sheafmesh.model.mlp import build_mlp_encoder
 from sheafmesh.model.prototype import Prototype, build_prototype, copy_module, set_training_mode
@@ -53,6 +54,7 @@ class Encoder:
             if slot.is_parameter
         ]
         self.has_buffers = len(self.parameters) < len(self._slots)
+        self.is_plain_mlp = is_plain_mlp(self.module, prototype.weight_map)
         self._bound_weights: FloatArray | None = None
         self._bound_views: list[Tensor] = []
         self._factors: tuple[Tensor, Tensor]

@@ -13,7 +13,7 @@ from torch.nn import functional
 FUSION_KEY = "fusion"  # In `ModelState.private`: (sensors, embedding + 1), in the order of `NodeConfig.sensors`.
 BIAS_FEATURE = 0.5
 _ABSENT_LOGIT = -1e4
-_MIN_NORM = 1e-6
+MIN_NORM = 1e-6
 
 
 def stack_embeddings(embeddings: Sequence[Tensor]) -> Tensor:
@@ -42,4 +42,4 @@ def fuse_embeddings(embeddings: Tensor, is_present: Tensor | None, fusion: Tenso
 
 def _normalize_vectors(values: Tensor) -> Tensor:
     """Like `functional.normalize`, with a backward pass of half the time."""
-    return values * (values * values).sum(dim=-1, keepdim=True).add(_MIN_NORM**2).rsqrt()
+    return values * (values * values).sum(dim=-1, keepdim=True).add(MIN_NORM**2).rsqrt()

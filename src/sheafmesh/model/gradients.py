@@ -3,13 +3,14 @@
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
+import numpy as np
 import torch
 from torch import Tensor
 
 from sheafmesh.model.augmentation import add_pixel_noise
+from sheafmesh.model.dense import BackwardPass, run_mlp_pass
 from sheafmesh.model.encoders import Encoder
-from sheafmesh.model.fusion import stack_embeddings
-from sheafmesh.model.objective import compute_loss
+from sheafmesh.model.objective import Mask, compute_loss
 from sheafmesh.model.rows import Batch, SensorBatch
 from sheafmesh.storage.types import FloatArray
 
@@ -26,6 +27,14 @@ class Gradients(NamedTuple):
     loss: float
 
 
+class TrainingPass(NamedTuple):
+    """One encoder's outputs for the rows of all parts. `buffer_changes` is None if it has no running statistics."""
+
+    outputs: FloatArray
+    run_backward_pass: BackwardPass
+    buffer_changes: FloatArray | None
+
+
 def compute_gradients(
     weights: Mapping[str, FloatArray], batches: Sequence[Batch], fusions: Sequence[FloatArray]
 ) -> Gradients:
@@ -33,40 +42,62 @@ def compute_gradients(
 
     An encoder may raise any exception, and the result may hold NaN.
     """
-    encoders: dict[str, Encoder] = {}
-    outputs: list[dict[str, Tensor]] = [{} for _ in batches]
-    for sensor in weights:
-        parts = {index: batch.sensors[sensor] for index, batch in enumerate(batches) if sensor in batch.sensors}
+    row_count, embedding_size = sum(len(batch.is_present) for batch in batches), fusions[0].shape[1] - 1
+    masks = [batch.is_present.numpy().T for batch in batches]
+    outputs = [np.zeros((*mask.shape, embedding_size), np.float32) for mask in masks]
+    # For each sensor: the index of each batch that has it, and the position of its rows in that batch's `outputs`.
+    positions: dict[str, list[tuple[int, tuple[int, Mask]]]] = {sensor: [] for sensor in weights}
+    for index, batch in enumerate(batches):
+        for sensor, position in zip(batch.sensors, enumerate(masks[index]), strict=True):
+            positions[sensor].append((index, position))
+    passes: dict[str, TrainingPass] = {}
+    for sensor, parts in positions.items():
         if parts:
-            encoders[sensor], results = run_training_pass(weights[sensor], list(parts.values()))
-            for index, result in zip(parts, results, strict=True):
-                outputs[index][sensor] = result
-    fusion_tensors = [torch.tensor(fusion, requires_grad=True) for fusion in fusions]
-    losses = list(map(_compute_batch_loss, batches, outputs, fusion_tensors))
-    loss = sum(losses[1:], losses[0]) / sum(len(batch.is_present) for batch in batches)
-    parameters = [parameter for encoder in encoders.values() for parameter in encoder.parameters]
-    gradients = iter(torch.autograd.grad(loss, [*parameters, *fusion_tensors], materialize_grads=True))
+            passes[sensor] = run_training_pass(weights[sensor], [batches[index].sensors[sensor] for index, _ in parts])
+            rows = passes[sensor].outputs
+            for index, position in parts:
+                count = np.count_nonzero(position[1])
+                outputs[index][position], rows = rows[:count], rows[count:]
+    losses, fusion_gradients = [], [np.zeros_like(fusion) for fusion in fusions]
+    for batch, values, mask, fusion, gradient in zip(batches, outputs, masks, fusions, fusion_gradients, strict=True):
+        losses.append(compute_loss(values, mask, fusion[batch.sensor_indices], batch.targets))
+        gradient[batch.sensor_indices] = losses[-1].fusion_gradient / row_count
     return Gradients(
-        {sensor: encoder.flatten_gradients(gradients) for sensor, encoder in encoders.items()},
-        [gradient.numpy() for gradient in gradients],
-        {sensor: encoder.read_buffer_changes() for sensor, encoder in encoders.items() if encoder.has_buffers},
-        loss.item(),
+        {
+            sensor: item.run_backward_pass(
+                np.concatenate([losses[index].output_gradient[rows] for index, rows in positions[sensor]]) / row_count
+            )
+            for sensor, item in passes.items()
+        },
+        fusion_gradients,
+        {sensor: item.buffer_changes for sensor, item in passes.items() if item.buffer_changes is not None},
+        sum(loss.value for loss in losses) / row_count,
     )
 
 
-def run_training_pass(weights: FloatArray, parts: Sequence[SensorBatch]) -> tuple[Encoder, Sequence[Tensor]]:
-    """Return the encoder, and its outputs in training mode for each of one sensor's `parts`."""
+def run_training_pass(weights: FloatArray, parts: Sequence[SensorBatch]) -> TrainingPass:
+    """Run the encoder in training mode on one sensor's `parts`."""
     encoder = parts[0].source.get_encoder()
-    encoder.bind(weights, is_training=True)
     parts = [
         part._replace(features=add_pixel_noise(part.features)) if part.source.has_pixel_noise else part
         for part in parts
     ]
+    if encoder.is_plain_mlp:
+        inputs = parts[0].features if len(parts) == 1 else torch.cat([part.features for part in parts])
+        return TrainingPass(*run_mlp_pass(encoder.prototype.weight_map.layout, weights, inputs.numpy()), None)
+    encoder.bind(weights, is_training=True)
     chunk_rows = min(part.source.cost.get_chunk_rows() for part in parts)
     if len(parts) == 1 or len({part.features.shape[1:] for part in parts}) > 1:
-        return encoder, [_run_part(encoder, part, chunk_rows) for part in parts]
-    outputs = encoder.resume_pass(torch.cat([part.features for part in parts]), chunk_rows)
-    return encoder, torch.split(outputs, [len(part.features) for part in parts])
+        outputs = torch.cat([_run_part(encoder, part, chunk_rows) for part in parts])
+    else:
+        outputs = encoder.resume_pass(torch.cat([part.features for part in parts]), chunk_rows)
+
+    def run_backward_pass(gradient: FloatArray) -> FloatArray:
+        product = (outputs * torch.from_numpy(gradient)).sum()  # `grad_outputs` would import SymPy, which takes 1 s.
+        return encoder.flatten_gradients(iter(torch.autograd.grad(product, encoder.parameters, materialize_grads=True)))
+
+    buffer_changes = encoder.read_buffer_changes() if encoder.has_buffers else None
+    return TrainingPass(outputs.detach().numpy(), run_backward_pass, buffer_changes)
 
 
 def _run_part(encoder: Encoder, part: SensorBatch, chunk_rows: int) -> Tensor:
@@ -78,16 +109,3 @@ def _run_part(encoder: Encoder, part: SensorBatch, chunk_rows: int) -> Tensor:
     if part.tuning_features is None or (tuning_split := encoder.prototype.tuning_split) is None:
         return outputs
     return torch.cat([outputs, tuning_split.resume_pass(encoder.module, part.tuning_features)])
-
-
-def _compute_batch_loss(batch: Batch, outputs: Mapping[str, Tensor], fusion: Tensor) -> Tensor:
-    columns = []
-    for index, sensor in enumerate(batch.sensors):
-        values = outputs[sensor]
-        if len(values) < len(batch.is_present):
-            zeros = values.new_zeros(len(batch.is_present), values.shape[1])
-            values = zeros.index_put((batch.is_present[:, index],), values)
-        columns.append(values)
-    if len(columns) < len(fusion):
-        fusion = fusion[batch.sensor_indices]
-    return compute_loss(stack_embeddings(columns), batch.is_present, fusion, batch.targets)

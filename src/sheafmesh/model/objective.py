@@ -3,31 +3,44 @@
 The gradient flows through the closed-form fit (Bertinetto et al., "Meta-learning with differentiable closed-form
 solvers"). The loss therefore rewards embeddings from which few labels give a good head, and it does not depend on any
 node's stored head or label ordering, so the gradients of different nodes add up coherently.
+
+The gradient is written out, because autograd costs more than the arithmetic on these small arrays
+(journal/serving.md). A test holds it equal to that of `fusion.py` and `heads.py`.
 """
 
 from collections.abc import Iterable
 from typing import NamedTuple
 
+import numpy as np
 import torch
-from torch import Tensor
+from numpy.typing import NDArray
 
-from sheafmesh.model.fusion import fuse_embeddings
-from sheafmesh.model.heads import solve_masked_ridge
+from sheafmesh.model.fusion import BIAS_FEATURE, MIN_NORM
 from sheafmesh.model.parameters import STEPS
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks import Task, find_labelled_rows
 from sheafmesh.tasks.features import scale_task_features
 
-_MAX_DUAL_ROW_RATIO = 1.3
+Mask = NDArray[np.bool_]
 
 
 class TaskTargets(NamedTuple):
-    """One task's targets for the `rows` of a batch, which are None for all. NaN marks a missing value."""
+    """One task's ridge problems: one for all outputs, or one for each output if some values are missing.
 
-    rows: Tensor | None
-    values: Tensor
-    is_complete: bool
-    feature_scales: Tensor
+    `values` are (problems, rows, outputs), and 0 where they are missing. `scales` multiply the fused features, and are
+    (problems, rows, embedding + 1). They are 0 in a row without a value, which then has no effect.
+    """
+
+    values: FloatArray
+    scales: FloatArray
+
+
+class Loss(NamedTuple):
+    """A loss that is summed over rows, and its gradients."""
+
+    value: float
+    output_gradient: FloatArray
+    fusion_gradient: FloatArray
 
 
 def prepare_targets(task: Task, labels: FloatArray, embedding_size: int) -> TaskTargets | None:
@@ -35,48 +48,87 @@ def prepare_targets(task: Task, labels: FloatArray, embedding_size: int) -> Task
     is_labelled = find_labelled_rows(labels)
     if not is_labelled.any():
         return None
-    values = torch.from_numpy(task.compute_targets(labels[is_labelled]))
-    rows = None if is_labelled.all() else torch.from_numpy(is_labelled)
-    return TaskTargets(
-        rows, values, not values.isnan().any(), scale_task_features(task, torch.ones(embedding_size + 1))
-    )
+    targets = task.compute_targets(labels[is_labelled])
+    values = np.full((len(labels), targets.shape[1]), np.nan, np.float32)
+    values[is_labelled] = targets
+    problems = values.T[..., None] if np.isnan(targets).any() else values[None]
+    scales = scale_task_features(task, torch.ones(embedding_size + 1)).numpy()
+    return TaskTargets(np.nan_to_num(problems), scales * ~np.isnan(problems[..., :1]))
 
 
-def compute_head_loss(features: Tensor, targets: TaskTargets) -> Tensor:
-    """Return the summed squared leave-one-out error of a ridge head on the fused `features`."""
-    features = (features if targets.rows is None else features[targets.rows]) * targets.feature_scales
-    if targets.is_complete and len(features) <= _MAX_DUAL_ROW_RATIO * features.shape[1]:
-        # The dual form has a third of the operators: the residuals are G Y / diag(G), for G = (X X^T + ridge I)^-1.
-        gram = torch.addmm(torch.eye(len(features)), features, features.T, beta=STEPS.ridge)
-        inverse: Tensor = torch.linalg.inv_ex(gram).inverse
-        residuals = inverse @ targets.values / inverse.diagonal().unsqueeze(1)
-    else:
-        residuals = solve_masked_ridge(features, targets.values, STEPS.ridge)[1] - targets.values
-    return (residuals if targets.is_complete else residuals.nan_to_num()).square().sum()
+def compute_head_loss(features: FloatArray, targets: TaskTargets) -> tuple[float, FloatArray]:
+    """Return the summed squared leave-one-out error of a ridge head on the fused `features`, and its gradient.
+
+    With P = X (X^T X + ridge I)^-1 and H = P X^T, the residuals are R = (Y - H Y) / (1 - diag H). For
+    U = R / (1 - diag H) and S = diag(U R^T) - U Y^T, half the gradient is (I - H) (S + S^T) P.
+    """
+    x, y = features * targets.scales, targets.values
+    p = _invert_regularized(x @ x.mT) @ x if x.shape[1] < x.shape[2] else x @ _invert_regularized(x.mT @ x)
+    head, complements = y.mT @ p, 1 - _multiply_rows(p, x)
+    residuals = (y - x @ head.mT) / complements
+    u = residuals / complements
+    product = 2 * _multiply_rows(u, residuals) * p - u @ head - y @ (u.mT @ p)
+    gradient = (product - p @ (x.mT @ product)) * targets.scales
+    return float(np.vdot(residuals, residuals)), 2 * gradient.sum(axis=0)
 
 
-def drop_sensors(is_present: Tensor) -> Tensor:
-    """Drop each reading of (rows, sensors) with probability `STEPS.sensor_dropout`, but keep one in each row.
+def drop_sensors(is_present: Mask) -> Mask:
+    """Drop each reading of (sensors, rows) with probability `STEPS.sensor_dropout`, but keep one in each row.
 
     The draws come from PyTorch's global generator, like those of an encoder's own dropout.
     """
-    if is_present.shape[1] == 1:
+    if len(is_present) == 1:
         return is_present
-    draws = torch.rand(is_present.T.shape).T * is_present
-    return is_present & (draws >= draws.amax(dim=1, keepdim=True).clamp(max=STEPS.sensor_dropout))
+    draws = torch.rand(is_present.shape).numpy() * is_present
+    return np.asarray(is_present & (draws >= np.minimum(draws.max(axis=0), STEPS.sensor_dropout)))
 
 
-def compute_loss(embeddings: Tensor, is_present: Tensor, fusion: Tensor, tasks: Iterable[TaskTargets]) -> Tensor:
-    """Return one node's loss, summed over rows: each task's error, plus the misalignment of the sensors.
+@np.errstate(all="ignore")  # An encoder's NaN or overflow reaches the gradients, which the caller checks.
+def compute_loss(outputs: FloatArray, is_present: Mask, fusion: FloatArray, tasks: Iterable[TaskTargets]) -> Loss:
+    """Return one node's loss: each task's error, plus the misalignment of the sensors.
 
-    `embeddings` are (rows, sensors, embedding) unit vectors, and zero where `is_present` is false. Every row has a
+    The encoders' `outputs` are (sensors, rows, embedding), and zero where `is_present` is false. Every row has a
     reading. `fusion` is (sensors, embedding + 1).
     """
-    features = fuse_embeddings(embeddings, drop_sensors(is_present), fusion)
-    losses = [compute_head_loss(features, targets) for targets in tasks]
-    if is_present.shape[1] > 1:
+    embeddings, output_factors = _normalize_vectors(outputs)
+    fused, queries, is_fused = embeddings[0], fusion[:, None, :-1], len(outputs) > 1
+    if is_fused:
+        logits = np.where(drop_sensors(is_present), np.vecdot(embeddings, queries) + fusion[:, -1:], -np.inf)
+        attention = np.exp(logits - logits.max(axis=0))[..., None]
+        attention /= attention.sum(axis=0)
+        fused, fused_factors = _normalize_vectors((attention * embeddings).sum(axis=0))
+    features = np.concatenate([fused, np.full((len(fused), 1), BIAS_FEATURE, fused.dtype)], axis=1)
+    values, gradients = zip(*(compute_head_loss(features, targets) for targets in tasks), strict=True)
+    value, gradient, fusion_gradient = sum(values), sum(gradients[1:], gradients[0])[:, :-1], np.zeros_like(fusion)
+    if is_fused:
+        gradient = _project_gradient(gradient, fused, fused_factors)
+        slopes = _multiply_rows(embeddings, gradient)
+        slopes = attention * (slopes - (attention * slopes).sum(axis=0))  # For the logits.
+        fusion_gradient = np.concatenate([(slopes.mT @ embeddings)[:, 0], slopes.sum(axis=1)], axis=1)
         # The squared distances of a row's unit embeddings from their mean sum to count - |sum|^2 / count.
-        counts, sums = is_present.sum(dim=1, keepdim=True), embeddings.sum(dim=1)
-        misalignment = int(counts.sum()) - (sums.square() / counts).sum()
-        losses.append(STEPS.alignment_weight * misalignment)
-    return sum(losses[1:], losses[0])
+        sums = embeddings.sum(axis=0)
+        means = sums / is_present.sum(axis=0, dtype=sums.dtype)[:, None]
+        value += STEPS.alignment_weight * float(np.count_nonzero(is_present) - np.vdot(sums, means))
+        gradient = attention * gradient + slopes * queries - 2 * STEPS.alignment_weight * means
+    return Loss(value, _project_gradient(gradient, embeddings, output_factors), fusion_gradient)
+
+
+def _multiply_rows(first: FloatArray, second: FloatArray) -> FloatArray:
+    """Return the inner products along the last axis, which is kept."""
+    products: FloatArray = np.vecdot(first, second)
+    return products[..., None]
+
+
+def _invert_regularized(grams: FloatArray) -> FloatArray:
+    return np.asarray(np.linalg.inv(grams + STEPS.ridge * np.eye(grams.shape[-1], dtype=grams.dtype)))
+
+
+def _normalize_vectors(values: FloatArray) -> tuple[FloatArray, FloatArray]:
+    """Return the unit vectors, and the factors that make them."""
+    factors = 1 / np.sqrt(_multiply_rows(values, values) + MIN_NORM**2)
+    return values * factors, factors
+
+
+def _project_gradient(gradient: FloatArray, units: FloatArray, factors: FloatArray) -> FloatArray:
+    """Return the gradient for the argument of `_normalize_vectors`, from that for its `units`."""
+    return np.asarray((gradient - units * _multiply_rows(gradient, units)) * factors)

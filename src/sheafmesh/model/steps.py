@@ -13,7 +13,6 @@ from collections.abc import Mapping
 from functools import partial
 
 import numpy as np
-import torch
 
 from sheafmesh.model.cost import BACKWARD_COST_RATIO
 from sheafmesh.model.encoders import get_prototype
@@ -156,8 +155,9 @@ class LocalOptimizer:
 def _verify_rows(rows: SensorRows, weights: FloatArray, indices: RowIndices) -> None:
     """Raise an exception if the encoder cannot train on the rows at `indices`."""
     indices = np.resize(indices, max(len(indices), 2))  # Batch normalisation needs a second row.
-    encoder, (outputs,) = run_training_pass(weights, [SensorBatch(rows, indices, rows.load_features(indices))])
-    gradients = torch.autograd.grad(outputs.sum(), encoder.parameters, materialize_grads=True)
-    flat_values = [encoder.flatten_gradients(iter(gradients)), encoder.read_buffer_changes()]
-    if not outputs.isfinite().all() or not all(np.isfinite(values).all() for values in flat_values):
+    outputs, run_backward_pass, changes = run_training_pass(
+        weights, [SensorBatch(rows, indices, rows.load_features(indices))]
+    )
+    results = (outputs, run_backward_pass(np.ones_like(outputs)), changes)
+    if not all(values is None or np.isfinite(values).all() for values in results):
         raise EncoderError("the outputs, gradients or running statistics are not finite")

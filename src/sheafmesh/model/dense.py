@@ -1,0 +1,50 @@
+"""The training pass of a plain MLP, on its flat vector. PyTorch's overhead is twice its arithmetic at these sizes."""
+
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+from torch import nn
+
+from sheafmesh.model.layout import WeightMap
+from sheafmesh.model.state import EncoderLayout, split_matrices
+from sheafmesh.storage.types import FloatArray
+
+# Maps the gradient of a pass's outputs to that of the flat vector.
+BackwardPass = Callable[[FloatArray], FloatArray]
+
+
+def is_plain_mlp(module: nn.Module, weight_map: WeightMap) -> bool:
+    """Return whether `module` is linear layers with ReLUs between them, whose tensors are the vector's matrices."""
+    layers: list[Any] = list(module.modules())
+    return (
+        list(map(type, layers)) == [nn.Sequential, nn.Flatten, *[nn.Linear, nn.ReLU] * len(weight_map.layout)][:-1]
+        and len(layers) == len(layers[0]) + 1
+        and (layers[1].start_dim, layers[1].end_dim) == (1, -1)
+        and not any(layer._forward_hooks or layer._forward_pre_hooks for layer in layers)
+        and len(weight_map.slots) == 2 * len(weight_map.layout)
+        and all(slot.scale == 1 and slot.anchor is None and not slot.factorization for slot in weight_map.slots)
+    )
+
+
+@np.errstate(all="ignore")  # The callers check the results.
+def run_mlp_pass(layout: EncoderLayout, weights: FloatArray, inputs: FloatArray) -> tuple[FloatArray, BackwardPass]:
+    """Return the outputs for `inputs`, and their backward pass."""
+    matrices, activations = split_matrices(weights, layout), [inputs.reshape(len(inputs), -1)]
+    for matrix in matrices:
+        values = activations[-1] @ matrix[:, :-1].T
+        values += matrix[:, -1].copy()
+        activations.append(values if matrix is matrices[-1] else np.maximum(values, 0, out=values))
+
+    @np.errstate(all="ignore")
+    def run_backward_pass(gradient: FloatArray) -> FloatArray:
+        flat = np.empty_like(weights)
+        for index, target in reversed(list(enumerate(split_matrices(flat, layout)))):
+            np.matmul(gradient.T, activations[index], out=target[:, :-1])
+            target[:, -1] = gradient.sum(axis=0)
+            if index:
+                gradient = gradient @ matrices[index][:, :-1]
+                gradient *= activations[index] > 0
+        return flat
+
+    return activations[-1], run_backward_pass

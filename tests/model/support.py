@@ -52,6 +52,14 @@ def train_model(config, samples, round_count):
     return run_rounds(create_trainer(config, samples), create_encoders(config), round_count)[-1].model
 
 
+def train_averaged_model(config, samples, round_count):
+    """Return a model on the mean weights of the later half of the rounds. The last ones depend on rounding errors."""
+    trainer = create_trainer(config, samples)
+    models = [result.model for result in run_rounds(trainer, create_encoders(config), round_count)[round_count // 2 :]]
+    encoders = {sensor: np.mean([model.encoders[sensor] for model in models], axis=0) for sensor in config.sensors}
+    return trainer.train_round(encoders, models[-1].private, None).model
+
+
 def remove_kernel_heads(model):
     """Return the model with its linear heads alone, which shows what the encoders have learned."""
     private = {key: array for key, array in model.private.items() if not key.startswith(KERNEL_KEY_PREFIX)}

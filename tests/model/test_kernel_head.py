@@ -22,7 +22,7 @@ from tests.model.support import (
     remove_kernel_heads,
     render_samples,
     run_rounds,
-    train_model,
+    train_averaged_model,
 )
 
 CONFIG = build_config(("radar", "camera"), ("beam",))
@@ -172,7 +172,7 @@ def test_frozen_refit_keeps_the_stepped_weights(result):
 @pytest.mark.parametrize(("learned_label_count", "has_kernel"), [(100, True), (50_000, False)])
 def test_kernel_drops_out_unless_the_encoders_may_have_memorised_the_rows(learned_label_count, has_kernel):
     config = build_config(("lidar",), ("beam",))
-    encoders = train_model(config, render_samples(config, 2_000, seed=2), 30).encoders
+    encoders = train_averaged_model(config, render_samples(config, 2_000, seed=2), 30).encoders
     trainer, private = create_trainer(config, render_samples(config, 100)), {}
     plan = TrainingPlan(evidence={"lidar": LogEvidence(learned_label_count, np.inf)})
 

@@ -25,7 +25,14 @@ from sheafmesh.tasks.drift.tracking import estimate_correction
 from sheafmesh.testbed import scenes
 from sheafmesh.testbed.samples import concatenate_batches
 from sheafmesh.testbed.scoring import score_model
-from tests.model.support import SITE, build_config, create_encoders, remove_kernel_heads, render_samples, train_model
+from tests.model.support import (
+    SITE,
+    build_config,
+    create_encoders,
+    remove_kernel_heads,
+    render_samples,
+    train_averaged_model,
+)
 
 CONFIG = build_config(("position",), ("beam", "blockage"))
 CONFIG.fleet.tasks["blockage"] = TaskDefinition(arguments={"drift_correction": True})
@@ -34,7 +41,7 @@ TURNED_SITE = replace(SITE, yaw_rad=SITE.yaw_rad + 0.2)
 
 @pytest.fixture(scope="module")
 def model():
-    return train_model(CONFIG, render_samples(CONFIG, 1000), 30)
+    return train_averaged_model(CONFIG, render_samples(CONFIG, 1000), 30)
 
 
 def render_history(*segments, seed=1):
@@ -416,9 +423,11 @@ def test_new_node_waits_for_its_encoders_before_the_first_estimate(model):
 def test_neighbor_with_a_rotation_corroborates_one_new_label(
     model, neighbor_site, is_followed, label_count, arrival_round
 ):
-    scores = [score_after_exchange(model, neighbor_site, label_count, arrival_round, seed) for seed in range(1, 10)]
+    scores = [score_after_exchange(model, neighbor_site, label_count, arrival_round, seed) for seed in range(1, 16)]
 
-    assert min(np.mean(scores), np.median(scores), np.median(scores[:5])) > 40 if is_followed else max(scores) < 15
+    # Three seeds in five must exceed the limit.
+    statistics = np.mean(scores), np.mean(scores[:9]), np.median(scores[:9]), sorted(scores)[6]
+    assert min(statistics) > 40 if is_followed else max(scores) < 15
 
 
 def score_after_exchange(model, neighbor_site, label_count, arrival_round, seed):

@@ -27,7 +27,7 @@ _MAX_ACTIVATION_BYTES = 2**21
 # Each chunk of a batch reads the weights again, which beyond this costs more than the module's overhead.
 _MAX_CHUNKED_FLOPS = 3e8
 _MAX_FORMAT_COUNT = 16
-_ROW_COUNTS = (1, 4, 8)
+_ROW_COUNTS = (1, 4)
 _TOLERANCE = 1e-4
 _BASE_ATTRIBUTES = frozenset(vars(nn.Module()))
 

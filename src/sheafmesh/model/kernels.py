@@ -25,6 +25,12 @@ def _build_sum(opcode: Opcode, result: Array, first: Array, second: Array | floa
     return build_step(Opcode.MULTIPLY, scaled, second, alpha) + build_step(opcode, result, first, scaled)
 
 
+def _build_power(result: Array, base: Array | float, exponent: Array | float) -> Steps:
+    """A general power takes 200 times as long as a product."""
+    is_square = not isinstance(exponent, np.ndarray) and exponent == 2
+    return build_step(Opcode.MULTIPLY, result, base) if is_square else build_step(Opcode.POWER, result, base, exponent)
+
+
 def _build_clamp(result: Array, values: Array, low: float | None = None, high: float | None = None) -> Steps:
     steps = [] if low is None else build_step(Opcode.MAXIMUM, result, values, low)
     return steps if high is None else steps + build_step(Opcode.MINIMUM, result, result if steps else values, high)
@@ -100,7 +106,6 @@ _ELEMENTWISE_OPCODES = {
     "exp": Opcode.EXP,
     "log1p": Opcode.LOG1P,
     "mul": Opcode.MULTIPLY,
-    "pow": Opcode.POWER,
 }
 
 # By the operator's name, without the underscore of an in-place form.
@@ -108,6 +113,7 @@ KERNEL_BUILDERS: dict[str, Callable[..., Steps]] = {
     **{name: partial(build_step, opcode) for name, opcode in _ELEMENTWISE_OPCODES.items()},
     "add": partial(_build_sum, Opcode.ADD),
     "sub": partial(_build_sum, Opcode.SUBTRACT),
+    "pow": _build_power,
     "rsqrt": lambda result, values: build_step(Opcode.POWER, result, values, -0.5),
     "relu": lambda result, values: _build_clamp(result, values, 0),
     "clamp": _build_clamp,

@@ -6,6 +6,7 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
+import uvloop
 from msgspec.structs import replace
 from torch import nn
 
@@ -71,4 +72,4 @@ def test_request_that_breaks_the_encoder_does_not_fail_its_batch(failure):
         await asyncio.sleep(0)
         return results
 
-    assert [isinstance(result, EncoderError) for result in asyncio.run(submit_requests())] == [False, True, False]
+    assert [isinstance(result, EncoderError) for result in uvloop.run(submit_requests())] == [False, True, False]

@@ -7,6 +7,7 @@ from unittest import mock
 import numpy as np
 import pytest
 import tritonclient.http as triton
+import uvloop
 from prometheus_client.parser import text_string_to_metric_families
 from tritonclient.utils import InferenceServerException, np_to_triton_dtype
 
@@ -206,20 +207,38 @@ def test_a_raw_binary_request_is_ambiguous_with_two_sensors(node):
     assert status == 400 and b"radar, position" in body
 
 
-@pytest.mark.parametrize(("is_short_of_cpu", "expected_pass_count"), [(False, 3), (True, 1)])
-def test_requests_wait_for_each_other_only_while_training_is_short_of_cpu(is_short_of_cpu, expected_pass_count):
+@pytest.mark.parametrize(("core_wait_rounds", "expected_pass_count"), [(0, 4), (10, 2)])
+def test_requests_wait_for_each_other_only_after_training_has_waited_for_a_core(core_wait_rounds, expected_pass_count):
     request = InferenceRequest(
         None, "beam", "scores", {"position": np.ones((1, 2), np.float32)}, 1, True, 0, 0, "position"
     )
     model, results = ModelState({}, {}), asyncio.Queue()
 
     async def send_requests():
-        batcher = batching.PredictionBatcher(CONFIG, lambda: is_short_of_cpu)
-        for _ in range(3):
+        batcher = batching.PredictionBatcher(CONFIG, lambda: core_wait_rounds)
+        for _ in range(4):
             batcher.submit_request(model, request, results.put_nowait)
             await asyncio.sleep(0)
-        return [await results.get() for _ in range(3)]
+        return [await results.get() for _ in range(4)]
 
     with mock.patch.object(batching.Predictor, "predict", return_value=np.zeros((3, 4))) as predict:
-        assert [values.shape for values in asyncio.run(send_requests())] == [(1, 4)] * 3
+        assert [values.shape for values in uvloop.run(send_requests())] == [(1, 4)] * 4
     assert predict.call_count == expected_pass_count
+
+
+@pytest.mark.parametrize(("request_count", "expected_pass_count"), [(9, 0), (10, 2)])
+def test_new_model_is_loaded_ahead_for_each_format_of_a_busy_node(request_count, expected_pass_count):
+    inputs, model = {"position": np.ones((1, 2), np.float32)}, ModelState({}, {})
+
+    async def count_loading_passes(predict):
+        batcher, results = batching.PredictionBatcher(CONFIG), asyncio.Queue()
+        for index in range(request_count):
+            request = InferenceRequest(None, CONFIG.tasks[index % 2], "", inputs, 1, True, 0, 0, "position")
+            batcher.submit_request(ModelState({}, {}), request, results.put_nowait)
+            await results.get()
+        for _ in range(2):  # The second model follows a round without requests.
+            batcher.load_model(model)
+        return sum(call.args[0] is model for call in predict.call_args_list)
+
+    with mock.patch.object(batching.Predictor, "predict", return_value=np.zeros((1, 4))) as predict:
+        assert uvloop.run(count_loading_passes(predict)) == expected_pass_count

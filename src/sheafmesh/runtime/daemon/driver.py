@@ -59,7 +59,8 @@ class NodeDriver:
         self.stopped: asyncio.Future[None] = self._loop.create_future()
         self._training_executor = ThreadPoolExecutor(1, "training")
         self._scheduler = ThreadScheduler(config.fleet.round_seconds)
-        self.is_short_of_cpu = False  # Whether the latest job timed out waiting for a core lease.
+        self.core_wait_rounds = 0.0  # Of the latest job.
+        self.on_new_model: Callable[[], object] = lambda: None
         self._job_task: asyncio.Task[None] | None = None
         self._storage_executor = ThreadPoolExecutor(1, "storage")
         self._tasks: set[asyncio.Task[None]] = set()
@@ -311,8 +312,9 @@ class NodeDriver:
         """A node that serves no model waits only for others of its kind, so a restart is not delayed."""
         namespace = "sheafmesh/serving" if self.node.served else "sheafmesh/starting"
         start_time = time.monotonic()
-        with lease_core(LEASE_TIMEOUT_ROUNDS * self.config.fleet.round_seconds, namespace) as is_held:
-            self.is_short_of_cpu, self._scheduler.core_wait_seconds = not is_held, time.monotonic() - start_time
+        with lease_core(LEASE_TIMEOUT_ROUNDS * self.config.fleet.round_seconds, namespace):
+            self._scheduler.core_wait_seconds = time.monotonic() - start_time
+            self.core_wait_rounds = self._scheduler.core_wait_seconds / self.config.fleet.round_seconds
             return job()
 
     async def _write_commit(self, commit: Commit) -> None:
@@ -323,6 +325,8 @@ class NodeDriver:
             self.node.fail_commit(reason := str(error), time.monotonic())
         else:
             self.node.finish_commit(time.monotonic())
+            if not self.stopped.done():
+                self.on_new_model()
             self._submitted_revocation_count = self._stored_revocation_count
         if self._request_outcome and not self.node.has_pending_request:
             self._request_outcome.set_result(reason)

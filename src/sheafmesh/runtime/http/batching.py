@@ -1,22 +1,26 @@
 """Prediction requests that arrive in one event loop iteration share one forward pass.
 
 A forward pass of a few rows is bound by reading the weights and by call overhead, so its cost grows slowly with the row
-count. Batches form only while the loop is busy, unless the machine is short of CPU time for training. Then requests
-wait for each other, which bounds the passes per second.
+count. Batches form while the loop is busy. They are also spaced out in proportion to the time for which training has
+waited for a core, so a busy machine delays requests before it delays the log.
 
 A request waits in the kernel for at most one iteration, which reads all requests and then runs their batch. So the
 limits on a batch bound the latency of answers and of refusals alike.
 """
 
 import asyncio
+import time
+from collections import deque
 from collections.abc import Callable, Hashable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 
 import msgspec
 import numpy as np
 
 from sheafmesh.config import NodeConfig
+from sheafmesh.model.acceleration import CALLS_BEFORE_RECORDING
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.state import ModelState
 from sheafmesh.runtime.errors import OverloadError
@@ -29,7 +33,8 @@ MAX_PENDING_LARGE_REQUESTS = 16
 # A request with more rows or more work runs on its own thread, so that it does not delay small requests.
 MAX_INLINE_ROWS = 16
 MAX_INLINE_FLOPS = 2.5e8
-BATCH_DELAY_SECONDS = 0.05
+# The least time between two batches, for each round that the latest job has waited for a core.
+BATCH_INTERVAL_SECONDS = 0.03
 
 ResultCallback = Callable[[FloatArray | BaseException], None]
 
@@ -44,8 +49,10 @@ class _PendingRequest(msgspec.Struct):
 class PredictionBatcher:
     """Runs predictions for the running event loop."""
 
-    def __init__(self, config: NodeConfig, is_short_of_cpu: Callable[[], bool] = lambda: False) -> None:
-        self._is_short_of_cpu = is_short_of_cpu
+    def __init__(self, config: NodeConfig, get_core_wait_rounds: Callable[[], float] = lambda: 0.0) -> None:
+        self._get_core_wait_rounds = get_core_wait_rounds
+        self._next_batch_time = 0.0
+        self._recent_requests: deque[InferenceRequest] = deque(maxlen=CALLS_BEFORE_RECORDING)
         self._loop = asyncio.get_running_loop()
         self._predictor = Predictor(config)
         self._inline_predictor = Predictor(config, ThreadPoolExecutor(1, "recording"))
@@ -71,12 +78,18 @@ class PredictionBatcher:
         if request.row_count > MAX_INLINE_ROWS or flops > MAX_INLINE_FLOPS:
             self._submit_to_thread(model, request, callback)
             return
-        if not self._pending and self._is_short_of_cpu():
-            self._loop.call_later(BATCH_DELAY_SECONDS, self._run_pending_requests)
-        elif not self._pending:
-            self._loop.call_soon(self._run_pending_requests)
+        if not self._pending:
+            self._loop.call_later(self._next_batch_time - time.monotonic(), self._run_pending_requests)
         self._pending.append(_PendingRequest(key, model, request, callback))
         self._pending_flops += flops
+
+    def load_model(self, model: ModelState) -> None:
+        """Repeat the latest request of each frequent format, so that no client waits for the check of `model`."""
+        if len(self._recent_requests) == CALLS_BEFORE_RECORDING:
+            for request in {(item.task, item.input_format): item for item in self._recent_requests}.values():
+                with suppress(ValueError):
+                    self._inline_predictor.predict(model, request.task, request.inputs)
+        self._recent_requests.clear()
 
     def _submit_to_thread(self, model: ModelState, request: InferenceRequest, callback: ResultCallback) -> None:
         if self._large_request_count >= MAX_PENDING_LARGE_REQUESTS:
@@ -93,6 +106,7 @@ class PredictionBatcher:
 
     def _run_pending_requests(self) -> None:
         batch, self._pending, self._pending_flops = self._pending, [], 0.0
+        self._next_batch_time = time.monotonic() + BATCH_INTERVAL_SECONDS * self._get_core_wait_rounds()
         groups: dict[Hashable, list[_PendingRequest]] = {}
         for pending in batch:
             groups.setdefault(pending.group_key, []).append(pending)
@@ -103,6 +117,7 @@ class PredictionBatcher:
         """Answer requests that have the same model and task, and readings of the same sensors and format."""
         model, request = group[0].model, group[0].request
         inputs = request.inputs
+        self._recent_requests.append(request)
         if len(group) > 1:
             inputs = {sensor: np.concatenate([item.request.inputs[sensor] for item in group]) for sensor in inputs}
         try:

@@ -1,5 +1,6 @@
 """A prediction from its request body to its response body, whichever way the request came in."""
 
+import asyncio
 from collections.abc import Callable
 from functools import partial
 
@@ -21,7 +22,8 @@ class PredictionService:
     def __init__(self, driver: NodeDriver) -> None:
         self._node = driver.node
         self._decoder = tensors.RequestDecoder(driver.config)
-        self._batcher = PredictionBatcher(driver.config, lambda: driver.is_short_of_cpu)
+        self._batcher = PredictionBatcher(driver.config, lambda: driver.core_wait_rounds)
+        driver.on_new_model = partial(asyncio.get_running_loop().call_soon_threadsafe, self._load_served_model)
 
     def get_served_model(self, task: str) -> ServedModel:
         """Return the durable model, or raise a 503 error if it has no head for `task`."""
@@ -49,6 +51,10 @@ class PredictionService:
                 text=f"model {task} is not ready for {', '.join(request.inputs)}: {reason}"
             )
         self._batcher.submit_request(served.model, request, partial(_encode_reply, served, request, callback))
+
+    def _load_served_model(self) -> None:
+        if served := self._node.served:
+            self._batcher.load_model(served.model)
 
 
 def _encode_reply(

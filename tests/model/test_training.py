@@ -3,7 +3,6 @@ import pytest
 import torch
 
 from sheafmesh.model.heads import solve_ridge
-from sheafmesh.model.kernel_head import STEPPED_KEY_PREFIX
 from sheafmesh.model.state import ModelState
 from sheafmesh.model.trainer import Trainer
 from sheafmesh.storage.types import SampleBatch
@@ -50,14 +49,17 @@ def test_one_round_refits_the_heads_after_the_encoders_change():
     samples, test_samples = render_samples(config, 300), render_samples(config, 1000, seed=1)
     first, second = train_model(config, samples, 30), train_model(build_config(seed=1), samples, 30)
 
-    # The stepped weights are encoders too, so a model with stale heads has the second one's.
-    stepped_weights = {key: array for key, array in second.private.items() if key.startswith(STEPPED_KEY_PREFIX)}
-    stale = ModelState(second.encoders, {**first.private, **stepped_weights})
+    stale = ModelState(second.encoders, first.private)
     refitted = train_one_round(config, samples, second.encoders, first.private).model
 
-    expected_points = score_model(config, second, test_samples).points
-    assert score_model(config, stale, test_samples).points < expected_points - 20
-    assert score_model(config, refitted, test_samples).points > expected_points - 2
+    def compute_loss_points(model, select_heads):
+        expected, actual = (score_model(config, select_heads(item), test_samples).points for item in (second, model))
+        return expected - actual
+
+    # The kernel on the readings does not depend on the encoders, so it may hide stale linear heads.
+    assert compute_loss_points(stale, remove_kernel_heads) > 20
+    assert compute_loss_points(refitted, remove_kernel_heads) < 2
+    assert compute_loss_points(refitted, lambda model: model) < 2
 
 
 def test_equal_seeds_give_equal_updates():

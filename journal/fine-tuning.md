@@ -71,3 +71,21 @@ ResNet-18 on two nodes with 200 consecutive frames each, in lockstep with 22,000
 
 So a pretrained CNN of format version 3 takes 1/64. Momentum in the local steps changed nothing (88.8 and 40.8 without it). Most
 of the gain in top-1 is the kernel head's, which scores 47.3 before any step.
+
+## The stored features are deleted
+
+With the kernel heads, the backbone's stored outputs no longer gain anything. They needed a second split of the module, a
+cache, and a second kind of row in each batch: about 110 lines.
+
+`python -m benchmarks.pretrained_encoder DIRECTORY fine-tuned --split validation --seed N`, one real node on a busy machine.
+Points and top-1, as the mean of the five scores after the start, and at the end:
+
+| step | 20 rounds, seeds 1 to 3: mean | end | 40 rounds, seeds 4 to 6: mean | end | peak MiB |
+| --- | --- | --- | --- | --- | --- |
+| 12 rows and the stored features | 93.3, 47.5 | 92.9, 47.0 | 93.8, 48.4 | 93.6, 48.0 | 1,660 to 1,890 |
+| 32 rows (seeds 1 and 2 in 20 rounds) | 93.3, 46.8 | 92.0, 45.4 | 93.3, 47.6 | 92.2, 46.0 | 1,460 to 1,560 |
+| **12 rows** | 93.3, 47.6 | 92.5, 46.1 | 93.8, 49.1 | 94.0, 48.9 | 1,620 to 1,870 |
+
+The wrong guess was that steps without them would need the usual 32 rows, so the special floor of 12 stays. Several nodes
+were not measured. No variant beats its own start, which is about 94 points: on 400 frames the kernel head on the pretrained
+backbone is as good as any fine-tuning.

@@ -18,7 +18,6 @@ from torch.utils.checkpoint import checkpoint
 from sheafmesh.config import EncoderDefinition, FleetDefinition
 from sheafmesh.model.cnn import build_image_encoder
 from sheafmesh.model.dense import is_plain_mlp
-from sheafmesh.model.frozen import Forward
 from sheafmesh.model.mlp import build_mlp_encoder
 from sheafmesh.model.prototype import Prototype, build_prototype, copy_module, set_training_mode
 from sheafmesh.model.state import EncoderLayout
@@ -85,19 +84,13 @@ class Encoder:
         """Return the results of the layers that training never changes, or `inputs` if there are none."""
         return self.prototype.split.compute_features(self.module, inputs) if self.prototype.split else inputs
 
-    def resume_pass(self, features: Tensor, chunk_rows: int, tuning_features: list[Tensor] | None = None) -> Tensor:
-        """Return the outputs for frozen `features`. Backpropagation recomputes a longer pass `chunk_rows` at a time.
-
-        The results of the pretrained layers are appended to `tuning_features`, if there is a split after them.
-        """
-        split, tuning_split = self.prototype.split, self.prototype.tuning_split
-        forward: Forward = self.module
-        if tuning_split and tuning_features is not None:
-            forward = functools.partial(tuning_split.record_pass, self.module, tuning_features)
+    def resume_pass(self, features: Tensor, chunk_rows: int) -> Tensor:
+        """Return the outputs for frozen `features`. Backpropagation recomputes a longer pass `chunk_rows` at a time."""
+        split = self.prototype.split
 
         def run(rows: Tensor) -> Tensor:
             # The module may write to its input.
-            return split.resume_pass(self.module, rows, forward) if split else forward(rows.clone())
+            return split.resume_pass(self.module, rows) if split else self.module(rows.clone())
 
         if len(features) <= chunk_rows:
             return run(features)

@@ -21,7 +21,6 @@ from torch.utils._pytree import TreeSpec, tree_flatten, tree_unflatten
 
 Call = tuple[str, int]  # A submodule's name, and the number of its earlier calls in the pass.
 Recording = dict[Call, tuple[list[Any], TreeSpec]]
-Forward = Callable[[Tensor], Tensor]
 _INPUT: Call = ("", 0)
 
 
@@ -65,24 +64,8 @@ class FrozenSplit:
             if _is_feature(leaf)
         ]
 
-    def record_pass(self, module: nn.Module, features: list[Tensor], inputs: Tensor) -> Tensor:
-        """Return the outputs of a whole pass, and append what `compute_features` would return to `features`."""
-        recording: Recording = {}
-        calls = self._list_feature_calls()
-
-        def record_call(call: Call, run: Callable[[], Any]) -> Any:
-            result = run()
-            if call in calls:
-                recording[call] = _copy_result(result)
-            return result
-
-        with _intercept_calls(module, {name for name, _ in self.results}, record_call):
-            outputs: Tensor = module(record_call(_INPUT, lambda: inputs))
-        features.append(torch.cat(self.select_features(recording, len(outputs)), dim=1))
-        return outputs
-
-    def resume_pass(self, module: nn.Module, features: Tensor, forward: Forward | None = None) -> Tensor:
-        """Return the outputs of `module` from the result of `compute_features`. `forward` may wrap its call."""
+    def resume_pass(self, module: nn.Module, features: Tensor) -> Tensor:
+        """Return the outputs of `module` from the result of `compute_features`."""
         offset = 0
 
         def restore_leaf(leaf: Any) -> Any:
@@ -102,7 +85,7 @@ class FrozenSplit:
         }
         names = {name for name, _ in self.results}
         with _intercept_calls(module, names, lambda call, run: results[call] if call in results else run()):
-            outputs: Tensor = (forward or module)(results[_INPUT])
+            outputs: Tensor = module(results[_INPUT])
         return outputs
 
     def _list_feature_calls(self) -> list[Call]:
@@ -118,7 +101,8 @@ def record_calls(
     def record_call(call: Call, run: Callable[[], Any]) -> Any:
         result = run()
         if calls is None or call in calls:
-            recording[call] = _copy_result(result)
+            leaves, tree = tree_flatten(result)
+            recording[call] = [leaf.clone() if isinstance(leaf, Tensor) else leaf for leaf in leaves], tree
             if calls is not None and len(recording) == len(calls):
                 raise _RecordingCompleteError
         return result
@@ -171,11 +155,6 @@ def _is_result_equal(split: FrozenSplit, module: nn.Module, features: list[Tenso
         return bool((outputs - expected).abs().max() <= 1e-4 * expected.abs().max())
     except Exception:  # The module is the user's code, and may refuse a placeholder.
         return False
-
-
-def _copy_result(result: Any) -> tuple[list[Any], TreeSpec]:
-    leaves, tree = tree_flatten(result)
-    return [leaf.detach().clone() if isinstance(leaf, Tensor) else leaf for leaf in leaves], tree
 
 
 def _is_feature(leaf: Any) -> bool:

@@ -5,11 +5,9 @@ from typing import NamedTuple
 
 import numpy as np
 import torch
-from torch import Tensor
 
 from sheafmesh.model.augmentation import add_pixel_noise
 from sheafmesh.model.dense import BackwardPass, run_mlp_pass
-from sheafmesh.model.encoders import Encoder
 from sheafmesh.model.objective import Mask, compute_loss
 from sheafmesh.model.rows import Batch, SensorBatch
 from sheafmesh.storage.types import FloatArray
@@ -88,7 +86,7 @@ def run_training_pass(weights: FloatArray, parts: Sequence[SensorBatch]) -> Trai
     encoder.bind(weights, is_training=True)
     chunk_rows = min(part.source.cost.get_chunk_rows() for part in parts)
     if len(parts) == 1 or len({part.features.shape[1:] for part in parts}) > 1:
-        outputs = torch.cat([_run_part(encoder, part, chunk_rows) for part in parts])
+        outputs = torch.cat([encoder.resume_pass(part.features, chunk_rows) for part in parts])
     else:
         outputs = encoder.resume_pass(torch.cat([part.features for part in parts]), chunk_rows)
 
@@ -98,14 +96,3 @@ def run_training_pass(weights: FloatArray, parts: Sequence[SensorBatch]) -> Trai
 
     buffer_changes = encoder.read_buffer_changes() if encoder.has_buffers else None
     return TrainingPass(outputs.detach().numpy(), run_backward_pass, buffer_changes)
-
-
-def _run_part(encoder: Encoder, part: SensorBatch, chunk_rows: int) -> Tensor:
-    """Only a node's own steps have tuning features, and they have one part."""
-    recorded: list[Tensor] = []
-    outputs = encoder.resume_pass(part.features, chunk_rows, recorded)
-    if recorded and outputs.isfinite().all():
-        part.source.store_tuning_features(part.indices, torch.cat(recorded))
-    if part.tuning_features is None or (tuning_split := encoder.prototype.tuning_split) is None:
-        return outputs
-    return torch.cat([outputs, tuning_split.resume_pass(encoder.module, part.tuning_features)])

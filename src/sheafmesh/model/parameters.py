@@ -19,8 +19,8 @@ class WorkLimits:
     # The same holds for a node that does not serve yet, if its embeddings have turned to below this mean cosine.
     min_embedding_cosine: float = 0.95
     # A step has as many rows as a forward pass of `step_flops` covers, within `step_row_range`. If the steps would
-    # then miss their deadline, it has fewer, down to `min_step_rows`. Pretrained layers need fewer still, since
-    # the rows of earlier steps join them.
+    # then miss their deadline, it has fewer, down to `min_step_rows`. Pretrained layers take small steps, and
+    # gain from more of them on fewer rows (journal/fine-tuning.md).
     step_flops: float = 8e7
     step_row_range: tuple[int, int] = (128, 512)
     min_step_rows: int = 32

@@ -3,7 +3,7 @@
 import copy
 import pkgutil
 from collections import OrderedDict
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from contextlib import nullcontext
 from dataclasses import dataclass, replace
 from functools import partial
@@ -17,7 +17,7 @@ from sheafmesh.model.cnn import select_factory
 from sheafmesh.model.cost import Cost, measure_cost
 from sheafmesh.model.factorization import find_factorization
 from sheafmesh.model.frozen import FrozenSplit, find_split, record_calls, verify_split
-from sheafmesh.model.layout import Slot, WeightMap, assign_scales, assign_slots
+from sheafmesh.model.layout import WeightMap, assign_scales, assign_slots
 from sheafmesh.model.pretraining import find_pretrained_layers, has_trained_statistics, sample_matrices
 from sheafmesh.model.seeding import PortableSampling
 from sheafmesh.storage.types import FloatArray
@@ -32,8 +32,7 @@ class Prototype:
     """What all copies of an encoder share. `module` is never run once this exists.
 
     `frozen_layers` stay in evaluation mode. `counters` are the initial values of the buffers that training changes and
-    that are not in the flat vector. `split` ends the frozen layers, and `tuning_split` the pretrained ones if those
-    train. `resumed_cost` and `tail_cost` are the costs of a pass from their features.
+    that are not in the flat vector. `split` ends the frozen layers, and `resumed_cost` is that of a pass from there.
     """
 
     module: nn.Module
@@ -43,9 +42,7 @@ class Prototype:
     counters: Mapping[str, Tensor]
     cost: Cost
     resumed_cost: Cost
-    tail_cost: Cost
     split: FrozenSplit | None = None
-    tuning_split: FrozenSplit | None = None
 
     @property
     def is_convolutional(self) -> bool:
@@ -89,7 +86,7 @@ def build_prototype(field_name: str, definition: EncoderDefinition, embedding_si
     is_factorized = version > 2 and not pretrained_layers and definition.pretrained_weights is None
     try:
         prototype = _probe_module(module, frozen_layers, pretrained_layers, inputs, version, is_factorized)
-        return _add_splits(prototype, inputs, _create_probe(definition, _PROBE_ROW_COUNT + 2, PROBE_LENGTH + 1))
+        return _add_split(prototype, inputs, _create_probe(definition, _PROBE_ROW_COUNT + 2, PROBE_LENGTH + 1))
     except Exception as error:
         raise ValueError(f"{failure} in training mode: {error}") from error
 
@@ -175,34 +172,22 @@ def _probe_module(
         )
     counters = {name: buffers[name] for name in changed_names - shared_names}
     cost = measure_cost(module, inputs.clone())
-    return Prototype(module, weight_map, weight_map.read_weights(module), frozen_layers, counters, cost, cost, cost)
+    return Prototype(module, weight_map, weight_map.read_weights(module), frozen_layers, counters, cost, cost)
 
 
-def _add_splits(prototype: Prototype, inputs: Tensor, other_inputs: Tensor) -> Prototype:
+def _add_split(prototype: Prototype, inputs: Tensor, other_inputs: Tensor) -> Prototype:
+    """Return `prototype` with the split after its frozen layers, if one is also right for `other_inputs`."""
     slots, module = prototype.weight_map.slots, prototype.module
-    split, resumed_cost = None, prototype.cost
-    if not all(parameter.requires_grad for parameter in module.parameters()):
-        split, resumed_cost = _find_split(prototype, slots, prototype.frozen_layers, inputs, other_inputs)
-    tuning_split, tail_cost = None, resumed_cost
-    if any(slot.anchor is not None for slot in slots):
-        new_slots = [slot for slot in slots if slot.anchor is None]
-        all_layers = tuple(name for name, _ in module.named_modules())
-        tuning_split, tail_cost = _find_split(prototype, new_slots, all_layers, inputs, other_inputs)
-    return replace(prototype, split=split, resumed_cost=resumed_cost, tuning_split=tuning_split, tail_cost=tail_cost)
-
-
-def _find_split(
-    prototype: Prototype, slots: Sequence[Slot], frozen_layers: tuple[str, ...], inputs: Tensor, other_inputs: Tensor
-) -> tuple[FrozenSplit | None, Cost]:
-    """Return the split before the tensors of `slots`, if one is right for `other_inputs`, and the cost from there."""
-    module, perturbed = prototype.module, copy_module(prototype.module)
-    changing = {module.get_submodule(slot.layer) for slot in slots}
+    if all(parameter.requires_grad for parameter in module.parameters()):
+        return prototype
+    changing, perturbed = {module.get_submodule(slot.layer) for slot in slots}, copy_module(module)
     names = [name for name, layer in module.named_modules() if changing.isdisjoint(layer.modules())]
-    set_training_mode(perturbed, frozen_layers)
+    set_training_mode(perturbed, prototype.frozen_layers)
     for slot in slots:
         tensor = getattr(perturbed.get_submodule(slot.layer), slot.name)
         tensor.data = tensor.data + 0.01 * torch.rand_like(tensor)
     split = find_split(module, inputs, record_calls(module, names, inputs), record_calls(perturbed, names, inputs))
     if split is None or not verify_split(split, module, other_inputs):
-        return None, prototype.cost
-    return split, measure_cost(partial(split.resume_pass, module), split.compute_features(module, inputs))
+        return prototype
+    resumed_cost = measure_cost(partial(split.resume_pass, module), split.compute_features(module, inputs))
+    return replace(prototype, split=split, resumed_cost=resumed_cost)

@@ -60,23 +60,20 @@ class SensorRows:
         self._stage_cost, length_factor = _get_stage_cost(config, sensor, self._mean_length)
         self.cost = self._prototype.resumed_cost.scale_rows(length_factor)
         self.uncached_cost = add_costs([self._prototype.cost.scale_rows(length_factor), self._stage_cost])
-        self.tail_cost = self._prototype.tail_cost.scale_rows(length_factor)
         # The results of an adapter are cached unless they are larger than the readings, or of variable length.
         adapted_size = math.prod(config.fleet.encoders[sensor].input_shape)
         reading_size = self._mean_length * math.prod(config.get_input_shape(sensor)[1:])
         self._is_cached = self._prototype.split is not None or (
             sensor in config.adapters and 0 < adapted_size <= reading_size
         )
-        self.is_fine_tuned = self._prototype.tuning_split is not None
+        self.is_fine_tuned = any(slot.anchor is not None for slot in self._prototype.weight_map.slots)
         # Pretrained layers know clean images, and an encoder that takes raw readings may need their exact values.
-        is_new = self._prototype.split is None and all(slot.anchor is None for slot in self._prototype.weight_map.slots)
+        is_new = self._prototype.split is None and not self.is_fine_tuned
         self.has_pixel_noise = (
             is_new and is_color_image(config.fleet.encoders[sensor].input_shape) and self.state is not None
         )
         self._features: dict[int, Tensor] = {}
-        self._tuning_features: dict[int, Tensor] = {}  # Oldest first. Only the steps use them.
         if previous and previous.state is self.state:
-            self._tuning_features = previous._tuning_features
             self._features = {row: values for row, values in previous._features.copy().items() if row >= first_row}
 
     def get_encoder(self) -> Encoder:
@@ -122,27 +119,6 @@ class SensorRows:
         rows = (indices + self.first_row).tolist()
         return torch.stack([computed[row] if row in computed else self._features[row] for row in rows])
 
-    def store_tuning_features(self, indices: RowIndices, features: Tensor) -> None:
-        """Keep the pretrained layers' results for the rows at `indices`, among those of the latest steps."""
-        for row, values in zip((indices + self.first_row).tolist(), features, strict=True):
-            self._tuning_features.pop(row, None)
-            self._tuning_features[row] = values
-        max_row_count = min(LIMITS.step_row_range[1], LIMITS.frozen_feature_bytes // features[0].nbytes)
-        for row in list(self._tuning_features)[: max(len(self._tuning_features) - max_row_count, 0)]:
-            del self._tuning_features[row]
-
-    def list_tuning_rows(self) -> RowIndices:
-        """Return the indices of the rows with tuning features. Those of rows that were dropped are negative."""
-        return np.fromiter(self._tuning_features, np.intp) - self.first_row
-
-    def load_batch(self, indices: RowIndices, extra_indices: RowIndices) -> "SensorBatch":
-        """Return the rows at `indices`, followed by those at `extra_indices`, from tuning features if it has them."""
-        if not self.is_fine_tuned or not len(extra_indices):
-            indices = np.concatenate([indices, extra_indices])
-            return SensorBatch(self, indices, self.load_features(indices))
-        tuning_features = [self._tuning_features[row] for row in (extra_indices + self.first_row).tolist()]
-        return SensorBatch(self, indices, self.load_features(indices), torch.stack(tuning_features))
-
     def add_failure(self, indices: RowIndices, reason: str) -> None:
         """Record that the encoder failed on the rows at `indices`."""
         self.failures.add_rows(indices + self.first_row, reason)
@@ -166,15 +142,10 @@ class SensorRows:
 
 
 class SensorBatch(NamedTuple):
-    """The features of the rows at `indices` of a `SensorRows`, and the tuning features of further rows.
-
-    Together they are the rows of a `Batch` that have the reading.
-    """
+    """The features of the rows of a `Batch` that have a reading of `source`."""
 
     source: SensorRows
-    indices: RowIndices
     features: Tensor
-    tuning_features: Tensor | None = None
 
 
 class Batch(NamedTuple):
@@ -252,32 +223,11 @@ class TrainingSet:
         row_count = max(int(max_row_count / relative_cost), min(max_row_count, LIMITS.min_fine_tuning_rows))
         return indices if len(indices) <= row_count else rng.choice(indices, row_count, replace=False)
 
-    def draw_extra_indices(self, indices: RowIndices, rng: np.random.Generator) -> RowIndices:
-        """Return further rows for a step, whose pretrained layers' results are known from recent steps.
-
-        Those layers are costly and change slowly. With the extra rows, the heads and the new layers see as many
-        samples as they would behind frozen layers.
-        """
-        extra_indices = self.indices
-        for rows in self.sensors.values():
-            if rows.is_fine_tuned:
-                is_known = np.isin(extra_indices, rows.list_tuning_rows()) | ~rows.is_usable[extra_indices]
-                extra_indices = extra_indices[is_known]
-        if extra_indices is self.indices:
-            return indices[:0]
-        row_count = self.choose_row_count(add_costs(rows.tail_cost for rows in self.sensors.values())) - len(indices)
-        return rng.permutation(np.setdiff1d(extra_indices, indices))[: max(row_count, 0)]
-
-    def load_batch(self, indices: RowIndices, extra_indices: RowIndices | None = None) -> Batch | None:
-        """Return the rows at both sets of indices that have a trainable reading, or None if there are too few."""
-        row_count = len(indices)
-        indices = indices if extra_indices is None else np.concatenate([indices, extra_indices])
+    def load_batch(self, indices: RowIndices) -> Batch | None:
+        """Return the rows at `indices` that have a trainable reading, or None if there are too few."""
         is_present = np.stack([rows.find_trainable_rows()[indices] for rows in self.sensors.values()], axis=1)
-        # Leave-one-out and batch normalisation both need a second row.
-        is_present[:row_count] &= is_present[:row_count].sum(axis=0) >= 2
-        is_present[row_count:] &= is_present[:row_count].any(axis=0) & (is_present[row_count:].sum(axis=0) >= 2)
+        is_present &= is_present.sum(axis=0) >= 2  # Leave-one-out and batch normalisation both need a second row.
         sensor_indices, has_reading = np.flatnonzero(is_present.any(axis=0)).tolist(), is_present.any(axis=1)
-        is_extra = (np.arange(len(indices)) >= row_count)[has_reading]
         indices, is_present = indices[has_reading], is_present[has_reading]
         targets = [
             prepared
@@ -287,7 +237,7 @@ class TrainingSet:
         if not targets:
             return None
         sensors = {
-            sensor: rows.load_batch(indices[has_sensor & ~is_extra], indices[has_sensor & is_extra])
+            sensor: SensorBatch(rows, rows.load_features(indices[has_sensor]))
             for (sensor, rows), has_sensor in zip(self.sensors.items(), is_present.T, strict=True)
             if has_sensor.any()
         }

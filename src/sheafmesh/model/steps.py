@@ -64,15 +64,12 @@ class LocalOptimizer:
                 return None
             samples, weights, fusion = self._samples, self._weights, self.fusion
         indices = samples.draw_indices(self._row_count, self._rng)
-        extra_indices = samples.draw_extra_indices(indices, self._rng)
         flops = sum(
-            rows.count_flops(indices)
-            + BACKWARD_COST_RATIO * len(indices) * rows.cost.flops
-            + (1 + BACKWARD_COST_RATIO) * len(extra_indices) * rows.tail_cost.flops
+            rows.count_flops(indices) + BACKWARD_COST_RATIO * len(indices) * rows.cost.flops
             for rows in samples.sensors.values()
         )
         try:
-            batch = self._load_batch(samples, indices, extra_indices)
+            batch = self._load_batch(samples, indices)
             steps, fusion_gradient = self._compute_step(batch, weights, fusion) if batch else ({}, None)
         except Exception as error:  # Encoders and tasks are the user's code.
             steps, fusion_gradient = {}, None
@@ -131,9 +128,9 @@ class LocalOptimizer:
             if weights is not self._start_weights[sensor]
         }
 
-    def _load_batch(self, samples: TrainingSet, indices: RowIndices, extra_indices: RowIndices) -> Batch | None:
+    def _load_batch(self, samples: TrainingSet, indices: RowIndices) -> Batch | None:
         if indices is not samples.indices:
-            return samples.load_batch(indices, extra_indices)
+            return samples.load_batch(indices)
         if not self._full_batch or self._full_batch[0] is not samples:
             self._full_batch = samples, samples.load_batch(indices)
         return self._full_batch[1]
@@ -155,9 +152,7 @@ class LocalOptimizer:
 def _verify_rows(rows: SensorRows, weights: FloatArray, indices: RowIndices) -> None:
     """Raise an exception if the encoder cannot train on the rows at `indices`."""
     indices = np.resize(indices, max(len(indices), 2))  # Batch normalisation needs a second row.
-    outputs, run_backward_pass, changes = run_training_pass(
-        weights, [SensorBatch(rows, indices, rows.load_features(indices))]
-    )
+    outputs, run_backward_pass, changes = run_training_pass(weights, [SensorBatch(rows, rows.load_features(indices))])
     results = (outputs, run_backward_pass(np.ones_like(outputs)), changes)
     if not all(values is None or np.isfinite(values).all() for values in results):
         raise EncoderError("the outputs, gradients or running statistics are not finite")

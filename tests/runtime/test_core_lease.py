@@ -1,20 +1,60 @@
 import os
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
+import pytest
+
+from sheafmesh.runtime.daemon import core_lease
 from sheafmesh.runtime.daemon.core_lease import lease_core
 
+NAMESPACE = f"sheafmesh-test-{os.getpid()}"
+CORE_COUNT = 4
+TIMEOUT_SECONDS = 6
 
-def test_each_core_has_one_lease_and_a_waiter_gets_a_released_one_or_times_out():
-    namespace = f"sheafmesh-test-{os.getpid()}"
 
-    def try_lease(timeout_seconds):
-        with lease_core(timeout_seconds, namespace) as is_held:
-            return is_held
+class VirtualClock:
+    """Stands in for the module `time`. `on_sleep` is called after each pause."""
 
-    with ThreadPoolExecutor(1) as executor, ExitStack() as leases:
-        assert all(leases.enter_context(lease_core(0, namespace)) for _ in os.sched_getaffinity(0))
-        assert not try_lease(0.05)
-        waiter = executor.submit(try_lease, 20)
-        leases.close()
-        assert waiter.result()
+    now = 0.0
+
+    def monotonic(self):
+        return self.now
+
+    def sleep(self, seconds):
+        self.now += seconds
+        self.on_sleep()
+
+    def on_sleep(self):
+        pass
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: range(CORE_COUNT))
+    monkeypatch.setattr(core_lease, "time", clock := VirtualClock())
+    return clock
+
+
+def test_each_core_has_one_lease_and_further_ones_take_ever_longer_waits(clock):
+    with ExitStack() as leases:
+        waits = [leases.enter_context(lease_core(TIMEOUT_SECONDS, NAMESPACE)) for _ in range(4 * CORE_COUNT)]
+
+    assert waits[:CORE_COUNT] == [0] * CORE_COUNT
+    for count, wait_seconds in enumerate(waits[CORE_COUNT:], CORE_COUNT + 1):
+        assert 0 <= wait_seconds / TIMEOUT_SECONDS - (1 - CORE_COUNT / count) < 0.07
+
+
+def test_waiter_gets_a_released_lease(clock):
+    with ExitStack() as leases:
+        for _ in range(CORE_COUNT):
+            leases.enter_context(lease_core(TIMEOUT_SECONDS, NAMESPACE))
+        clock.on_sleep = leases.close
+
+        with lease_core(TIMEOUT_SECONDS, NAMESPACE) as wait_seconds:
+            assert 0 < wait_seconds < 0.07 * TIMEOUT_SECONDS
+
+
+def test_waiter_without_a_lease_times_out(clock, monkeypatch):
+    monkeypatch.setattr(core_lease, "_bind_any_name", lambda *_: False)
+
+    with lease_core(TIMEOUT_SECONDS, NAMESPACE) as wait_seconds:
+        assert wait_seconds == pytest.approx(TIMEOUT_SECONDS, abs=0.01)

@@ -3,7 +3,8 @@
 All nodes get a round's entry at about the same time. If all train at once, each is descheduled for long, often while it
 holds the GIL, and its requests and datagrams wait. In turns they need no more time in all (journal/serving.md).
 
-A lease is a name in Linux's abstract socket namespace, so it ends with its process, and carries no traffic.
+A lease is a name in Linux's abstract socket namespace, so it ends with its process, and carries no traffic. A node
+may use one name for each core, and more as it waits, so that those which time out do not all start at once.
 """
 
 import os
@@ -19,19 +20,20 @@ _MIN_PAUSE_SECONDS = 0.005
 
 
 @contextmanager
-def lease_core(timeout_seconds: float, namespace: str) -> Iterator[bool]:
-    """Wait until a core of this process has no lease, or for `timeout_seconds`. Yield whether a lease is held."""
-    deadline = time.monotonic() + timeout_seconds
-    names = [f"\0{namespace}/{core}" for core in os.sched_getaffinity(0)]
+def lease_core(timeout_seconds: float, namespace: str) -> Iterator[float]:
+    """Wait for a lease among the processes that have the same cores, or for `timeout_seconds`. Yield the wait."""
+    start_time, cores = time.monotonic(), frozenset(os.sched_getaffinity(0))
     with socket.socket(socket.AF_UNIX) as lease:
-        while not (is_held := _bind_any_name(lease, names)) and (left_seconds := deadline - time.monotonic()) > 0:
+        while (left_seconds := start_time + timeout_seconds - time.monotonic()) > _MIN_PAUSE_SECONDS:
+            if _bind_any_name(lease, f"\0{namespace}/{hash(cores)}", int(len(cores) * timeout_seconds / left_seconds)):
+                break
             time.sleep(_MIN_PAUSE_SECONDS + random.uniform(0, _MAX_PAUSE_FRACTION * left_seconds))
-        yield is_held
+        yield time.monotonic() - start_time
 
 
-def _bind_any_name(lease: socket.socket, names: list[str]) -> bool:
-    for name in names:
+def _bind_any_name(lease: socket.socket, prefix: str, count: int) -> bool:
+    for index in range(count):
         with suppress(OSError):
-            lease.bind(name)
+            lease.bind(f"{prefix}/{index}")
             return True
     return False

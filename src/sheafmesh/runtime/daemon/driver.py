@@ -311,10 +311,9 @@ class NodeDriver:
     def _train_on_leased_core(self, job: Callable[[], JobResult]) -> JobResult:
         """A node that serves no model waits only for others of its kind, so a restart is not delayed."""
         namespace = "sheafmesh/serving" if self.node.served else "sheafmesh/starting"
-        start_time = time.monotonic()
-        with lease_core(LEASE_TIMEOUT_ROUNDS * self.config.fleet.round_seconds, namespace):
-            self._scheduler.core_wait_seconds = time.monotonic() - start_time
-            self.core_wait_rounds = self._scheduler.core_wait_seconds / self.config.fleet.round_seconds
+        round_seconds = self.config.fleet.round_seconds
+        with lease_core(LEASE_TIMEOUT_ROUNDS * round_seconds, namespace) as wait_seconds:
+            self._scheduler.core_wait_seconds, self.core_wait_rounds = wait_seconds, wait_seconds / round_seconds
             return job()
 
     async def _write_commit(self, commit: Commit) -> None:

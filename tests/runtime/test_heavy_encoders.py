@@ -66,7 +66,9 @@ def test_request_that_breaks_the_encoder_does_not_fail_its_batch(failure):
         for rows in readings:
             batcher.submit_request(
                 model,
-                SimpleNamespace(task="beam", inputs={"position": rows}, input_format="", row_count=1),
+                SimpleNamespace(
+                    task="beam", inputs={"position": rows}, input_format="", row_count=1, is_complete=False
+                ),
                 results.append,
             )
         await asyncio.sleep(0)

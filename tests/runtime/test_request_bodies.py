@@ -58,7 +58,7 @@ def check_request(request):
         assert array.shape == (request.row_count, *CONFIG.fleet.encoders[sensor].input_shape)
         assert array.dtype.kind in "iuf"
         assert not np.isinf(array).any()
-    assert tensors.encode_inference_response(request, np.zeros((request.row_count, 4), np.float32), 1, {})[0]
+    assert tensors.encode_inference_response(request, np.zeros((request.row_count, 4), np.float32), 1, True)[0]
 
 
 @pytest.mark.parametrize("data", [[1, 2, 3, float("nan")], [[1.0, 2], [3, None]]])
@@ -103,7 +103,8 @@ def test_repeated_binary_header_is_parsed_once_and_its_values_are_checked_every_
         patch.delattr(tensors, "parse_json")
         request = decode_inputs(inputs)
     np.testing.assert_equal(request.inputs, inputs)
-    assert request.missing_row_count == 0
+    assert (request.missing_row_count, request.is_complete) == (0, True)
+    assert not decode_inputs({**inputs, "position": np.float32([[1, 2], [3, 1e13]])}).is_complete
     assert decode_inputs({name: values * np.nan for name, values in inputs.items()}).missing_row_count == 2
     with pytest.raises(InputError, match="position: row 0: inf"):
         decode_inputs({**inputs, "position": np.full((2, 2), np.inf)})

@@ -89,12 +89,13 @@ class ProgramCache:
         self._call_counts: Counter[tuple[Hashable, int]] = Counter()
         self._previous_call_counts = self._call_counts.copy()
 
-    def predict(self, model: ModelState, task: str, inputs: Inputs, run_module: Callable[[], FloatArray]) -> FloatArray:
+    def predict(
+        self, model: ModelState, task: str, inputs: Inputs, is_complete: bool, run_module: Callable[[], FloatArray]
+    ) -> FloatArray:
         """Return the result of `run_module` for the dense `inputs`, to rounding error, or raise its error."""
         if model is not self._model:
             self._model, self._previous_families, self._families = model, self._families, {}
             self._previous_call_counts, self._call_counts = self._call_counts, Counter()
-        is_complete = are_readings_complete(inputs)
         key = (task, is_complete, *[(name, x.shape[1:], x.dtype) for name, x in inputs.items()])
         if len(row_counts := set(map(len, inputs.values()))) != 1 or not (row_count := row_counts.pop()):
             return run_module()

@@ -58,18 +58,25 @@ class Predictor:
         self._validate_inputs(inputs)
         return delegate, {sensor: readings for sensor, readings in inputs.items() if sensor in model.encoders}
 
-    def predict(self, model: ModelState, task: str, inputs: Mapping[str, Readings]) -> FloatArray:
-        """Return the task's (rows, outputs) predictions. A row with no usable reading gets the head's bias."""
+    def predict(
+        self, model: ModelState, task: str, inputs: Mapping[str, Readings], is_complete: bool = False
+    ) -> FloatArray:
+        """Return the task's (rows, outputs) predictions. A row with no usable reading gets the head's bias.
+
+        A caller that knows that every value is usable saves that check with `is_complete`.
+        """
         if task not in self._config.tasks or task not in model.private:
             raise ValueError(f"task {task!r} has no trained head on this node")
         predictor, inputs = self.select_predictor(model, inputs)
         if predictor is not self:
-            return predictor.predict(model, task, inputs)
+            return predictor.predict(model, task, inputs, is_complete)
 
         def run_module() -> FloatArray:
             return self._run_chunks(self._get_module(model, inputs, (task,)), inputs)[task]
 
-        return self._programs.predict(model, task, inputs, run_module) if self._programs else run_module()
+        if self._programs is None:
+            return run_module()
+        return self._programs.predict(model, task, inputs, is_complete or are_readings_complete(inputs), run_module)
 
     def predict_tasks(self, model: ModelState, inputs: Mapping[str, Readings]) -> dict[str, FloatArray]:
         """Return `predict` for every task that has a head, from one pass through the encoders."""

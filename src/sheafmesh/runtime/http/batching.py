@@ -10,13 +10,12 @@ limits on a batch bound the latency of answers and of refusals alike.
 
 import asyncio
 import time
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Hashable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 
-import msgspec
 import numpy as np
 
 from sheafmesh.config import NodeConfig
@@ -34,16 +33,10 @@ MAX_PENDING_LARGE_REQUESTS = 16
 MAX_INLINE_ROWS = 16
 MAX_INLINE_FLOPS = 2.5e8
 # The least time between two batches, for each round that the latest job has waited for a core.
-BATCH_INTERVAL_SECONDS = 0.03
+BATCH_INTERVAL_SECONDS = 0.05
 
 ResultCallback = Callable[[FloatArray | BaseException], None]
-
-
-class _PendingRequest(msgspec.Struct):
-    group_key: Hashable
-    model: ModelState
-    request: InferenceRequest
-    callback: ResultCallback
+_PendingRequest = tuple[ModelState, InferenceRequest, ResultCallback]
 
 
 class PredictionBatcher:
@@ -56,8 +49,8 @@ class PredictionBatcher:
         self._loop = asyncio.get_running_loop()
         self._predictor = Predictor(config)
         self._inline_predictor = Predictor(config, ThreadPoolExecutor(1, "recording"))
-        self._pending: list[_PendingRequest] = []
-        self._pending_flops = 0.0
+        self._pending: defaultdict[Hashable, list[_PendingRequest]] = defaultdict(list)
+        self._pending_count, self._pending_flops = 0, 0.0
         self._last_key: Hashable = None
         self._last_row_flops = 0.0
         self._large_request_count = 0
@@ -65,13 +58,12 @@ class PredictionBatcher:
 
     def check_capacity(self) -> None:
         """Raise `OverloadError` if the next batch is full. Call it before spending time on parsing."""
-        if len(self._pending) >= MAX_PENDING_REQUESTS or self._pending_flops >= MAX_PENDING_FLOPS:
-            raise OverloadError(f"{len(self._pending)} prediction requests are already waiting")
+        if self._pending_count >= MAX_PENDING_REQUESTS or self._pending_flops >= MAX_PENDING_FLOPS:
+            raise OverloadError(f"{self._pending_count} prediction requests are already waiting")
 
     def submit_request(self, model: ModelState, request: InferenceRequest, callback: ResultCallback) -> None:
         """Call `callback` later with the (row_count, outputs) values, or with the error of the forward pass."""
-        key = (id(model), request.task, request.input_format)
-        if key != self._last_key:
+        if (key := (id(model), request.input_format)) != self._last_key:
             predictor, inputs = self._predictor.select_predictor(model, request.inputs)
             self._last_key, self._last_row_flops = key, predictor.get_row_cost(inputs).flops
         flops = request.row_count * self._last_row_flops
@@ -80,7 +72,8 @@ class PredictionBatcher:
             return
         if not self._pending:
             self._loop.call_later(self._next_batch_time - time.monotonic(), self._run_pending_requests)
-        self._pending.append(_PendingRequest(key, model, request, callback))
+        self._pending[key, request.task, request.is_complete].append((model, request, callback))
+        self._pending_count += 1
         self._pending_flops += flops
 
     def load_model(self, model: ModelState) -> None:
@@ -88,7 +81,7 @@ class PredictionBatcher:
         if len(self._recent_requests) == CALLS_BEFORE_RECORDING:
             for request in {(item.task, item.input_format): item for item in self._recent_requests}.values():
                 with suppress(ValueError):
-                    self._inline_predictor.predict(model, request.task, request.inputs)
+                    self._inline_predictor.predict(model, request.task, request.inputs, request.is_complete)
         self._recent_requests.clear()
 
     def _submit_to_thread(self, model: ModelState, request: InferenceRequest, callback: ResultCallback) -> None:
@@ -105,31 +98,27 @@ class PredictionBatcher:
         callback(future.exception() or future.result())
 
     def _run_pending_requests(self) -> None:
-        batch, self._pending, self._pending_flops = self._pending, [], 0.0
+        groups, self._pending, self._pending_count, self._pending_flops = self._pending, defaultdict(list), 0, 0.0
         self._next_batch_time = time.monotonic() + BATCH_INTERVAL_SECONDS * self._get_core_wait_rounds()
-        groups: dict[Hashable, list[_PendingRequest]] = {}
-        for pending in batch:
-            groups.setdefault(pending.group_key, []).append(pending)
         for group in groups.values():
             self._run_group(group)
 
     def _run_group(self, group: list[_PendingRequest]) -> None:
         """Answer requests that have the same model and task, and readings of the same sensors and format."""
-        model, request = group[0].model, group[0].request
+        model, request, callback = group[0]
         inputs = request.inputs
         self._recent_requests.append(request)
         if len(group) > 1:
-            inputs = {sensor: np.concatenate([item.request.inputs[sensor] for item in group]) for sensor in inputs}
+            inputs = {sensor: np.concatenate([item.inputs[sensor] for _, item, _ in group]) for sensor in inputs}
         try:
-            values = self._inline_predictor.predict(model, request.task, inputs)
+            values = self._inline_predictor.predict(model, request.task, inputs, request.is_complete)
         except Exception as error:  # An encoder is the user's code, and may fail on only one of the requests.
             if len(group) == 1:
-                group[0].callback(error)
+                callback(error)
             else:
                 for pending in group:
                     self._run_group([pending])
             return
         offset = 0
-        for pending in group:
-            pending.callback(values[offset : offset + pending.request.row_count])
-            offset += pending.request.row_count
+        for _, request, callback in group:
+            callback(values[offset : (offset := offset + request.row_count)])

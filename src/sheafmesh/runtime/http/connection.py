@@ -20,7 +20,7 @@ from aiohttp import web
 
 from sheafmesh.runtime.http.middleware import RESPONSE_ENCODINGS, SMALL_BODY_BYTES, Reply, RequestGuard
 from sheafmesh.runtime.http.predictions import PredictionService
-from sheafmesh.runtime.http.tensors import JSON_LENGTH_HEADER
+from sheafmesh.runtime.http.tensors import JSON_LENGTH_HEADER, Headers
 
 MAX_HEAD_BYTES = 4096
 MAX_CACHED_HEADS = 64
@@ -82,7 +82,7 @@ class PredictionEndpoint:
 
 
 @lru_cache(MAX_CACHED_HEADS)
-def _encode_head(status: int, body_bytes: int, unix_seconds: int, *headers: tuple[str, str]) -> bytes:
+def _encode_head(status: int, body_bytes: int, unix_seconds: int, headers: Headers) -> bytes:
     fields = [("Date", formatdate(unix_seconds, usegmt=True)), *headers, ("Content-Length", body_bytes)]
     lines = [f"HTTP/1.1 {status} {responses[status]}", *(f"{name}: {value}" for name, value in fields), "", ""]
     return "\r\n".join(lines).encode()
@@ -141,7 +141,7 @@ class _PredictionConnection(asyncio.Protocol):
         self._start_time = None
         if self._transport.is_closing():
             return
-        self._transport.write(_encode_head(status, len(body), int(time.time()), *headers.items()) + body)
+        self._transport.write(_encode_head(status, len(body), int(time.time()), headers) + body)
         if self._buffer:
             self._transport.resume_reading()
             self._delegate_to_aiohttp()

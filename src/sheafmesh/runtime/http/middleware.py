@@ -16,6 +16,7 @@ from sheafmesh.config import InputError
 from sheafmesh.model.failures import EncoderError
 from sheafmesh.runtime.errors import OverloadError, SizeLimitError
 from sheafmesh.runtime.http.metrics import NodeMetrics
+from sheafmesh.runtime.http.tensors import JSON_HEADERS, Headers
 from sheafmesh.runtime.samples.batches import MAX_BODY_BYTES
 from sheafmesh.storage.errors import (
     SampleConflictError,
@@ -55,7 +56,7 @@ class Reply(NamedTuple):
 
     status: int
     body: bytes
-    headers: Mapping[str, str]
+    headers: Headers
 
 
 def convert_reply(reply: Reply) -> web.Response:
@@ -141,7 +142,7 @@ class RequestGuard:
 
     def build_error_reply(self, route: str, error: BaseException) -> Reply:
         """Return the response to a request that failed with `error`, and log it at a limited rate."""
-        headers = {"Content-Type": "application/json"}
+        headers = dict(JSON_HEADERS)
         if isinstance(error, web.HTTPException):
             status, message = error.status, error.text or error.reason
             headers |= {name: error.headers[name] for name in ("Allow", "WWW-Authenticate") if name in error.headers}
@@ -156,4 +157,4 @@ class RequestGuard:
             logger.warning("%s request refused with %d: %.300r", route, status, message, exc_info=cause)
         if status in (429, 503):
             headers["Retry-After"] = "1"
-        return Reply(status, msgspec.json.encode({"error": message}), headers)
+        return Reply(status, msgspec.json.encode({"error": message}), tuple(headers.items()))

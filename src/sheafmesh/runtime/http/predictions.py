@@ -62,6 +62,5 @@ def _encode_reply(
 ) -> None:
     if isinstance(values, BaseException):
         callback(values)
-        return
-    parameters = {"encoders_in_sync": served.is_in_sync, "prior_row_count": request.missing_row_count}
-    callback(Reply(200, *tensors.encode_inference_response(request, values, served.round, parameters)))
+    else:
+        callback(Reply(200, *tensors.encode_inference_response(request, values, served.round, served.is_in_sync)))

@@ -33,6 +33,8 @@ _FP32 = np.dtype(NUMPY_TYPES["FP32"])
 # The last byte of a float32 holds its sign and most of its exponent. With one of these, the value is a usable reading.
 _USABLE_HIGH_BYTES = bytes(byte for byte in range(256) if byte & 0x7F < struct.pack("<f", MAX_READING_MAGNITUDE)[3])
 
+Headers = tuple[tuple[str, str], ...]
+JSON_HEADERS: Headers = (("Content-Type", "application/json"),)
 NonNegativeInt = Annotated[int, msgspec.Meta(ge=0)]
 
 
@@ -78,6 +80,7 @@ class InferenceRequest(msgspec.Struct, frozen=True):
     class_count: int
     missing_row_count: int
     input_format: str  # Equal for requests whose `inputs` can be concatenated.
+    is_complete: bool = False  # True only if every value is a usable reading.
 
 
 class _BinaryLayout(NamedTuple):
@@ -151,7 +154,7 @@ def _build_layout(request: InferenceRequest, header: _RequestHeader) -> _BinaryL
     for tensor in header.inputs:
         tensors.append((tensor.name, start, tensor.shape))
         start += _FP32.itemsize * math.prod(tensor.shape)
-    return _BinaryLayout(msgspec.structs.replace(request, inputs={}, missing_row_count=0), tensors)
+    return _BinaryLayout(msgspec.structs.replace(request, inputs={}, missing_row_count=0, is_complete=True), tensors)
 
 
 @lru_cache(MAX_CACHED_HEADERS)
@@ -233,26 +236,36 @@ def _convert_json_data(tensor: _InputTensor) -> NDArray[np.float64]:
 
 
 def encode_inference_response(
-    request: InferenceRequest, values: FloatArray, round_number: int, parameters: Mapping[str, int | bool]
-) -> tuple[bytes, dict[str, str]]:
+    request: InferenceRequest, values: FloatArray, round_number: int, is_in_sync: bool
+) -> tuple[bytes, Headers]:
     """Return the body and the headers that answer `request` with `values`, of shape (row_count, outputs)."""
-    output: dict[str, Any] = {"name": request.output_name, "datatype": "FP32", "shape": values.shape}
+    datatype, shape = "FP32", values.shape
     if request.class_count:
         indices = np.argsort(-values, axis=1, kind="stable")[:, : min(request.class_count, values.shape[1])]
         labels = [f"{values[row, index]:f}:{index}" for row in range(len(values)) for index in indices[row]]
-        output.update(datatype="BYTES", shape=indices.shape)
+        datatype, shape = "BYTES", indices.shape
         binary_data = b"".join(struct.pack("<I", len(label)) + label.encode() for label in labels)
     else:
         binary_data = values.astype(_FP32, copy=False).tobytes()
-    if request.is_binary_output:
-        output["parameters"] = {"binary_data_size": len(binary_data)}
-    else:
-        output["data"] = labels if request.class_count else values.ravel().tolist()
-    header = {"model_name": request.task, "model_version": str(round_number), "parameters": parameters}
-    if request.id is not None:
-        header["id"] = request.id
-    json_data = msgspec.json.encode({**header, "outputs": [output]})
+    response = (request.id, request.task, round_number, is_in_sync, request.missing_row_count)
+    output = (request.output_name, datatype, shape)
     if not request.is_binary_output:
-        return json_data, {"Content-Type": "application/json"}
-    headers = {"Content-Type": "application/octet-stream", JSON_LENGTH_HEADER: str(len(json_data))}
+        data = labels if request.class_count else values.ravel().tolist()
+        return _encode_response_json(*response, *output, {"data": data}), JSON_HEADERS
+    json_data, headers = _encode_binary_response_json(len(binary_data), *response, *output)
     return json_data + binary_data, headers
+
+
+@lru_cache(MAX_CACHED_HEADERS)
+def _encode_binary_response_json(size_bytes: int, *fields: Any) -> tuple[bytes, Headers]:
+    data = _encode_response_json(*fields, {"parameters": {"binary_data_size": size_bytes}})
+    return data, (("Content-Type", "application/octet-stream"), (JSON_LENGTH_HEADER, str(len(data))))
+
+
+def _encode_response_json(*fields: Any) -> bytes:
+    request_id, task, round_number, is_in_sync, missing_row_count, name, datatype, shape, content = fields
+    parameters = {"encoders_in_sync": is_in_sync, "prior_row_count": missing_row_count}
+    header = {"model_name": task, "model_version": str(round_number), "parameters": parameters}
+    if request_id is not None:
+        header["id"] = request_id
+    return msgspec.json.encode({**header, "outputs": [{"name": name, "datatype": datatype, "shape": shape, **content}]})

@@ -244,7 +244,7 @@ def test_long_cloud_in_a_cell_is_not_padded(tmp_path):
     assert [row.tolist() for row in readings] == [cloud.tolist(), [], [[1, 2, 3]]]
 
 
-@pytest.mark.parametrize("permutation", permutations(range(3)))
+@pytest.mark.parametrize("permutation", list(permutations(range(3))))
 def test_parquet_tensor_has_its_logical_order(tmp_path, permutation):
     physical = np.arange(48.0).reshape(2, 2, 3, 4)
     expected = physical.transpose(0, *(axis + 1 for axis in permutation)).copy()

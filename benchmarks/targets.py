@@ -58,7 +58,7 @@ def describe_run(report):
         "mesh / local / central": " / ".join(f"{score:.1f}" for score in report["score"].values()),
         "rounds to target": report["rounds_to_target"],
         "worst group's gap closed": f"{min(group_gaps):.0%}" if group_gaps else None,
-        "harm": f"{report['worst_decile_harm']:.1f}",
+        "harm / central's": f"{report['worst_decile_harm']:.1f} / {report['central_worst_decile_harm']:.1f}",
         "heal rounds of bound": "; ".join(heals),
         "elections": report["election_count"],
         "violations": sum(report["violations"].values()),

@@ -25,6 +25,7 @@ def test_the_gap_is_taken_on_fleet_means_and_harm_on_the_worst_tenth(tmp_path):
     assert report.gap_closed == pytest.approx(19.4 / 30)
     assert report.groups["b"].gap_closed == pytest.approx(22 / 30)
     assert report.worst_decile_harm == pytest.approx(4)
+    assert report.central_worst_decile_harm == pytest.approx(-30)
     assert (report.passed, report.rounds_to_target) == (True, None)
     assert [point.round for point in report.curve] == list(range(1, 21))
 

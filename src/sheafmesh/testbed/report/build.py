@@ -78,6 +78,7 @@ def build_report(run: Run, references: References, target_score: float | None = 
         score=dict.fromkeys(SYSTEMS) | (last_scores.compute_means() or {}),
         gap_closed=last_scores.compute_gap_closed(),
         worst_decile_harm=last_scores.compute_worst_decile_harm(),
+        central_worst_decile_harm=last_scores.compute_worst_decile_harm("central"),
         rounds_to_target=find_rounds_to_target(run, score_sets),
         target_score=target_score,
         rounds_to_score=None if target_score is None else find_rounds_to_score(score_sets, target_score),

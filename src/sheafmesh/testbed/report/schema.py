@@ -72,6 +72,7 @@ class Report(Struct, frozen=True, kw_only=True):
     score: dict[str, float | None]
     gap_closed: float | None
     worst_decile_harm: float | None
+    central_worst_decile_harm: float | None
     rounds_to_target: int | None
     target_score: float | None
     rounds_to_score: int | None

@@ -63,11 +63,11 @@ class ScoreSet:
         """Return the gap closed, or None if the gap is too small for the ratio to mean anything."""
         return self.compute_gap_closed() if self.compute_gap_points() >= MIN_CONCLUSIVE_GAP_POINTS else None
 
-    def compute_worst_decile_harm(self) -> float | None:
-        """Return the mean of local - mesh over the tenth of the nodes, rounded up, where it is largest."""
+    def compute_worst_decile_harm(self, system: str = "mesh") -> float | None:
+        """Return the mean of local - `system` over the tenth of the nodes, rounded up, where it is largest."""
         if not self.nodes:
             return None
-        harms = np.array([node.metrics["local"]["points"] - node.metrics["mesh"]["points"] for node in self.nodes])
+        harms = np.array([node.metrics["local"]["points"] - node.metrics[system]["points"] for node in self.nodes])
         order = np.argsort(-harms)
         weights = np.array([node.weight for node in self.nodes])[order]
         worst_weight = math.ceil(round(WORST_FRACTION * weights.sum(), 6))

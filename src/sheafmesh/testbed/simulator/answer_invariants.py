@@ -16,6 +16,8 @@ from sheafmesh.testbed.record.format import Finding
 from sheafmesh.testbed.simulator.operation_schedule import Operations
 
 CORRECTION_RECOVERY_ROUNDS = 10
+# Fewer labels do not raise the limit further: it is at most 22 points for beams, and 52 for an F1 score.
+MIN_LABEL_COUNTS = {"beam": 25, "blockage": 4}
 
 
 def check_answers(
@@ -38,10 +40,13 @@ def check_answers(
 
 
 def compute_loss_limit(run: Run, node: int) -> float:
-    """Return the points that `node` may lose. An F1 score rests on the blocked samples only."""
+    """Return the points that `node` may lose, as a mean over its tasks. An F1 score rests on the blocked samples."""
     batch = run.deployment.samples.render_round_samples(node, 0)
-    label_count = (batch.labels["blockage"] == 1).any(axis=1).sum() if "blockage" in batch.labels else len(batch)
-    return MAX_LOSS_POINTS + 100 / math.sqrt(max(label_count, 1))
+    counts = {"beam": len(batch)} if "beam" in batch.labels else {}
+    if "blockage" in batch.labels:
+        counts["blockage"] = int((batch.labels["blockage"] == 1).any(axis=1).sum())
+    errors = [100 / math.sqrt(max(count, MIN_LABEL_COUNTS[task])) for task, count in counts.items()]
+    return MAX_LOSS_POINTS + sum(errors) / len(errors)
 
 
 def _list_exempt_intervals(

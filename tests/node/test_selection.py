@@ -148,11 +148,14 @@ def test_outdated_disk_skips_the_rollout_unless_the_new_encoder_is_only_on_trial
     assert select_candidate(replace(ROLLOUT, evidence={"radar": evidence}), observation, mesh).sources == (expected,)
 
 
-def test_outdated_disk_keeps_its_retained_model_while_the_new_log_is_worse_for_it_and_for_its_neighbours():
-    mesh = MESH._replace(has_missed_rollout=True, pooled_gains=(Gain(-7, 400),) * 2)
-    observation = Observation(evidence={"radar": 1000}, retained=EQUAL._replace(gains=(Comparison(-4, 5, 50),) * 2))
+@pytest.mark.parametrize(("error_gain", "expected"), [(5, Source.RETAINED), (30, Source.SHARED)])
+def test_outdated_disk_needs_a_clear_own_gain_against_a_larger_pooled_error(error_gain, expected):
+    mesh = MESH._replace(has_missed_rollout=True, pooled_gains=(Gain(1, 80, error_gain=-30),) * 2)
+    retained = EQUAL._replace(gains=(Comparison(13, 40, 9, error_gain, error_margin=40),) * 2)
 
-    assert select_candidate(replace(ROLLOUT, evidence={"radar": 500}), observation, mesh).is_rollout_open
+    selection = select_candidate(ROLLOUT, Observation(evidence={"radar": 1000}, retained=retained), mesh)
+
+    assert selection.sources == (expected,)
 
 
 def test_promotion_waits_for_the_catch_up_and_a_pin_hides_it():

@@ -42,7 +42,7 @@ class SelectionParameters:
     passed_round_count: int = 10
     """A rollout ends after this many consecutive rounds with a pooled gain of at least 0 on `min_rollout_row_count`."""
     min_error_gain: float = -10.0
-    """The pooled squared error of the new encoders may be this percentage worse."""
+    """The squared error of the new encoders may be this percentage worse."""
     min_evidence_fraction: float = 0.9
     """A RETAINED candidate with less than this fraction of another encoder's evidence is outdated."""
     max_group_count: int = 24
@@ -223,17 +223,21 @@ def select_trained_source(previous: Selection, local: LocalObservation | None) -
 def _is_superseded(previous: Selection, observation: Observation, mesh: MeshState, gain: Comparison) -> bool:
     """Another holder may serve the new encoders only on trial, so the pooled gain must agree.
 
-    That gain is over the other holders' RETAINED. If this node's has less evidence, its own gain suffices.
+    That gain is over the other holders' RETAINED. If this node's has less evidence, its own gain suffices,
+    which must be clear if the pooled error is much larger.
     """
     has_less_evidence = any(
         previous.evidence.get(sensor, 0) < SELECTION.min_evidence_fraction * evidence
         for sensor, evidence in observation.evidence.items()
     )
-    return (has_less_evidence and gain.points >= 0) or (_is_acceptable(mesh.pooled_gains[0]) and not gain.is_negative)
+    pooled = mesh.pooled_gains[0]
+    has_lower_error = pooled.error_gain >= SELECTION.min_error_gain or gain.error_gain > gain.error_margin / 2
+    is_own_better = has_less_evidence and gain.points >= 0 and has_lower_error
+    return is_own_better or (_is_acceptable(pooled) and not gain.is_negative)
 
 
-def _is_acceptable(pooled: Gain) -> bool:
-    return pooled.points >= 0 and pooled.error_gain >= SELECTION.min_error_gain
+def _is_acceptable(gain: Gain) -> bool:
+    return gain.points >= 0 and gain.error_gain >= SELECTION.min_error_gain
 
 
 def _compare_rows(task: Task, first: ScoredRows, second: ScoredRows, is_arrivals_only: bool) -> Comparison | None:

@@ -66,6 +66,23 @@ in 96 rounds, so the time to target is unchanged.
 | 30 | 41.5, 43.4 | 77.4, 78.0 | 86.0, 85.3 |
 | 70 | 50.6, 58.6 | 88.4, 92.8 | 89.3, 89.3 |
 
-**The ray-traced city's worst tenth is missed.** On the tuning sites at 6e35c24, seeds 1 to 3, it is 4.1, 5.7 and 4.6 points below `local`,
-against a target of 1. Those nodes hold out 2 to 30 rows, on which the margin is at least 9 points and typically 20, so no choice between two models can find
-a loss of 5. Stacking on cross-fitted local encoders closed it in a lockstep prototype, but trains five more encoders per node, and was not built.
+## The ray-traced city's worst tenth
+
+At 6e35c24 it was 4.1, 5.7 and 4.6 points below `local` on the tuning sites, seeds 1 to 3. Those nodes hold out 2 to 30 rows, on which no
+choice between two models can find a loss of 5. We then tried blends offline, on the simulated nodes of round 30 with the head on the readings.
+Cells are the mean and the worst tenth's harm.
+
+| | seed 1 | seed 2 |
+| --- | --- | --- |
+| `local` | 66.1 | 61.5 |
+| `central` | 73.3, 4.9 | 70.3, 7.4 |
+| SHARED | 72.5, 3.8 | 69.3, 5.3 |
+| LOCAL after 20 updates | 63.0, 17.5 | 55.6, 27.2 |
+| 0.3 of LOCAL | 72.2, 3.2 | 69.2, 4.4 |
+| LOCAL, weighted on the held-out rows around 0.3 | 72.4, 2.6 | 69.1, 4.7 |
+| 0.5 of a copy that continues from SHARED for 8 updates | 72.6, 2.8 | 69.9, 5.0 |
+
+SHARED is already closer than `central`. `local` is the best of many checkpoints on validation samples, which no node has: the node's own
+LOCAL is 3 to 6 points below it. A blend gains about one point of harm for twice the CPU, so none was built.
+
+[Score drops in the fault schedules](fault-seed-drops.md) has the later changes to the blend, to rollouts and to LOCAL.

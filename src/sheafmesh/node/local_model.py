@@ -1,6 +1,6 @@
 """The LOCAL candidate: encoders that the node trains on its own samples, without noise and without the log.
 
-It has two uses. While a log has learned from fewer labels than the node has, as when all of its holders are too small
+It has two uses. While a log has learned from fewer labels than the node has, as when its holders are too small
 to contribute (`sync/privacy.py`), LOCAL replaces that sensor's encoder and trains in every round. Otherwise it replaces
 all encoders and trains in some rounds, as the node would alone. It never produces an update or a sheaf message.
 """
@@ -32,6 +32,8 @@ from sheafmesh.tasks.stalk import Matrix
 class LocalParameters:
     """journal/selection.md gives the reasons for the values."""
 
+    sufficient_evidence: int = 32
+    """A log is as good as LOCAL once it has learned from as many labels as the node has, or this many and half."""
     min_update_count: int = 20
     rows_per_update: int = 16
     """A set of samples earns `min_update_count` updates and one per `rows_per_update`. New rows earn their fraction."""
@@ -100,12 +102,14 @@ class LocalModel:
             update, required = shared.updates.get(sensor), self.required_evidence.get(sensor, 0.0)
             # A holder without a budget gives the log all that it would learn alone.
             is_limited = update and compute_budget(update.trained_fraction * update.label_count) < inf
-            if update and is_limited and (required or evidence.expected < update.label_count):
+            label_count = update.label_count if update and is_limited else 0
+            own_evidence = max(min(label_count, LOCAL.sufficient_evidence), label_count / 2)
+            if own_evidence and (required or evidence.expected < own_evidence):
                 if not required and not (is_chosen and not self.required_evidence):
                     self._weights[sensor] = encoders[sensor]
                     self._private = self._private if is_chosen else shared.model.private
                     self._due_update_count = max(self._due_update_count, LOCAL.min_update_count)
-                self.required_evidence[sensor] = required = max(required, update.label_count)
+                self.required_evidence[sensor] = required = max(required, own_evidence)
             if evidence.learned >= required:
                 self.required_evidence.pop(sensor, None)
 

@@ -1,0 +1,91 @@
+# Score drops in the fault schedules
+
+## Problem
+
+At 0e7ef89, 16 of the seeds 0 to 999 of `benchmarks/fault_seeds.py` failed. We traced every round of the failing nodes: the
+test score of each candidate, with and without its kernel heads, the logs' evidence, the weights' movement and the drift correction.
+
+| cause | seeds | example | fix |
+| --- | --- | --- | --- |
+| A false antenna rotation on 2 to 4 arrivals | 335, 516, 768 | 39 to 4 | Lower prior odds (below). |
+| A change of branch without a blend | 219, 458, 712, 834 | 78 to 47 | One rule for all discontinuities (below). |
+| A restart discarded the stepped weights' average | 652 | 61 to 50 | [Kernel head](kernel-head.md). |
+| The encoder memorises the node's rows | 33, 574, 703, 765, 778 | 65 to 42 in 8 rounds | The same. |
+| An election | 17, 889 | | Not a score. |
+| None: it passed at 4f492f9 | 817 | | |
+
+We had guessed that 768 was a switch from LOCAL to SHARED with stale heads. SHARED had scored 4 for seven rounds, on rotated
+labels, and the switch only exposed it. The held-out rows preferred it by 20 points, since they were rotated too.
+
+## False rotations
+
+The rows were real outliers: in 768, two consecutive arrivals lay 9 scales from their predictions, in one direction. No test on two
+rows can tell that from a turn, and 1,000 seeds make about 20,000 estimates. So the prior odds must bound the rate.
+
+Beam points of the moved group in `drift-small`, seeds 1 and 2. The turn is at round 50, and the expectations apply from round 110.
+
+| `UNREPORTED_ODDS`, `REPORTING_ODDS` | round 70 | 80 | 110 | 130 |
+| --- | --- | --- | --- | --- |
+| 7e-4, 0.06 (before) | 80.4, 76.1 | 80.6, 80.3 | 82.2, 85.3 | 83.1, 85.5 |
+| 1e-6, 0.06 | 80.4, 74.7 | 80.6, 76.9 | 82.2, 85.1 | 82.9, 85.7 |
+| 1e-6, 0.01 | 80.4, 74.1 | 80.6, 77.1 | 81.9, 85.3 | 82.8, 85.4 |
+| 1e-5, 0.003 | 80.4, 74.1 | 80.6, 78.4 | 81.9, 85.1 | 82.8, 85.4 |
+
+At 1e-5, two outliers still turned a node, so we took 1e-6 and 0.003. The cost falls on a node that gets no report and few labels:
+in `benchmarks/drift_heads.py` it scores 76.5 instead of 81.0 after a small turn, and 50.8 instead of 64.6 after a large one.
+
+## Discontinuities
+
+The change of a node's score in one round, on 203 seeds before the fix:
+
+| event | count | mean | worst |
+| --- | --- | --- | --- |
+| A fork between young branches, which was exempt | 14 | -5.1 | -31 |
+| A fork over a distance of 0.2 to 0.6, mostly under the threshold of 0.5 | 29 | -2.0 | -52 |
+| LOCAL to SHARED | 122 | 0.2 | -35 |
+| A fork with a blend | 43 | 1.6 | -1.6 |
+
+Now any lost fork or switch that moves a served encoder by a quarter of its norm retains the last model, under LOCAL and during a
+catch-up too. The blend ends early once the log has four times the retained evidence, so a start's forks cost few rounds. The end of a
+rollout has no blend: its two models may need different code, and `promote` must take effect.
+
+## Rollouts that accepted a worse encoder
+
+Seeds 662, 1061 and 2721 accepted an encoder with one hidden unit, at a loss of 7 to 21 points. The score on 50 rows has a margin
+of 20 points, and ten rounds on the same rows add nothing. The squared error is far more precise. On nodes with 30 or more scored rows:
+
+| true difference in points | comparisons | significantly negative in score | in squared error |
+| --- | --- | --- | --- |
+| -10 to -5 | 44 | 14% | 57% |
+| -5 to -2 | 116 | 1% | 31% |
+| -2 to 2 | 275 | 0% | 7% |
+
+So a node's veto and a blend's extension also use the error, if the score is no higher, and the error is pooled like the score. Under
+10 rows, neither says anything about LOCAL against SHARED: their correlations with the true difference are 0.07 and 0.15.
+
+In 662 a paused node skipped the comparison as an outdated disk, on nine rows of its own against 48 pooled ones. Its own gain must now
+be clear if the pooled error is much larger.
+
+A fleet with only consecutive frames has no independent row. Dependent rows would favour whichever model memorises more, and label
+evidence would accept any architecture. So there is no safe default, and the status's `required_action` names the two ways out.
+
+## LOCAL
+
+- **Shrinking its last updates gained nothing.** A few new rows earn one update of full norm. We blamed that for a drop of 8
+  points in seed 579, but the drop stayed: the head's weights had moved. Small fleets scored the same within 0.2 points.
+- **It serves only while the log has under half of the node's labels.** LOCAL minus SHARED in points, over 700 seeds:
+
+| labels | expected evidence under 1/4 of them | to 1/2 | to 3/4 | more |
+| --- | --- | --- | --- | --- |
+| up to 24 | 2.2 | 1.3 | 1.2 | 0.5 |
+| to 40 | 1.7 | 0.4 | 0.2 | 0.1 |
+| to 80 | 1.0 | 0.0 | -0.5 | -0.7 |
+| to 200 | 0.2 | -0.1 | -0.1 | -0.3 |
+
+- **It cannot be deleted.** Even with the head on the readings, four nodes with 18 samples lose 4.2 points of top-1 on 256 features
+  without it, and 8.6 on images (`benchmarks.small_fleets`, seeds 1 and 2).
+
+## The limit
+
+2 + 100 / sqrt(labels) is now capped at 22 points for beams and 52 for F1, and a node with both tasks gets the mean. On 2,809 nodes that added
+no failure. A cap of 43 for F1 and 18 for beams added one, and a factor of 80 added eight.

@@ -1,5 +1,6 @@
 """A fleet changes its encoders node by node, in the simulator."""
 
+import dataclasses
 import math
 
 import numpy as np
@@ -140,6 +141,22 @@ def test_status_names_the_required_action_only_while_too_few_rows_can_decide(fle
     fleet.run_rounds(6)
 
     assert fleet.hosts[1].get_status().rollout.required_action is None
+
+
+def test_retained_model_replaces_its_stepped_weights_after_a_deletion(fleet):
+    host, narrow = fleet.hosts[0], replace(fleet.encoders["radar"], arguments={"hidden_sizes": [1]})
+    fleet.restart_node(host, radar=narrow)
+    before = host.node.served.model
+    fleet.run_rounds(2)
+    np.testing.assert_array_equal(host.node.served.model.private["stepped/radar"], before.private["stepped/radar"])
+
+    remaining = fleet.simulation.deployment.samples.render_round_samples(0, 0).select_rows(slice(200))
+    host.node.add_samples(dataclasses.replace(remaining, is_replacement=True, withdrawn_count=200), len(remaining))
+    fleet.run_rounds(2)
+
+    after = host.node.served.model
+    np.testing.assert_array_equal(after.encoders["radar"], before.encoders["radar"])
+    assert not np.array_equal(after.private["stepped/radar"], before.private["stepped/radar"])
 
 
 def test_operator_can_end_a_rollout(fleet):

@@ -35,12 +35,15 @@ class RetainedModel:
         self._records = checkpoint.encode_retained_model(msgspec.structs.replace(saved, private=b""), sheaf_state)
         self._sheaf = Sheaf(self._config, STALKS[config.settings.sheaf.mode], sheaf_state, 0, self._model.private)
         self._trainer: Trainer | None = None
+        self._withdrawn_row_count = 0
 
     def fit_heads(self, round_number: int, buffer: SampleBuffer, label_coupler: HeadCoupler) -> TrainingResult:
         """Return the model with heads for `buffer`. A former LOCAL has no sheaf, and uses `label_coupler`."""
         self._trainer = self._trainer or Trainer(self._config, 0, buffer=buffer)
         self._sheaf.start_round(round_number, {}, {})
-        model, plan = self._model, TrainingPlan(is_frozen=True)
+        # After a deletion or a relabelling, one series of steps replaces the stepped weights, which had those labels.
+        model, plan = self._model, TrainingPlan(is_frozen=buffer.withdrawn_row_count == self._withdrawn_row_count)
+        self._withdrawn_row_count = buffer.withdrawn_row_count
         coupler = self._sheaf if self._sheaf_state else label_coupler
         result = self._trainer.train_round(model.encoders, model.private, coupler, plan)
         self._model = replace(result.model, config=self._config)

@@ -49,6 +49,8 @@ Now any lost fork or switch that moves a served encoder by a quarter of its norm
 catch-up too. The blend ends early once the log has four times the retained evidence, so a start's forks cost few rounds. The end of a
 rollout has no blend: its two models may need different code, and `promote` must take effect.
 
+RETAINED kept its stepped weights after the labels behind them were corrected (seed 6266: 70 points instead of 75). It now steps once after an edit.
+
 ## Rollouts that accepted a worse encoder
 
 Seeds 662, 1061 and 2721 accepted an encoder with one hidden unit, at a loss of 7 to 21 points. The score on 50 rows has a margin
@@ -60,7 +62,8 @@ of 20 points, and ten rounds on the same rows add nothing. The squared error is 
 | -5 to -2 | 116 | 1% | 31% |
 | -2 to 2 | 275 | 0% | 7% |
 
-So a node's veto and a blend's extension also use the error, if the score is no higher, and the error is pooled like the score. Under
+So a node's veto and a blend's extension also use the error, if the score is no higher, and the error is pooled like the score. A
+score that is lower by one standard error extends a blend only if the error agrees: by itself it kept equal models blended for good. Under
 10 rows, neither says anything about LOCAL against SHARED: their correlations with the true difference are 0.07 and 0.15.
 
 In 662 a paused node skipped the comparison as an outdated disk, on nine rows of its own against 48 pooled ones. Its own gain must now
@@ -73,7 +76,8 @@ evidence would accept any architecture. So there is no safe default, and the sta
 
 - **Shrinking its last updates gained nothing.** A few new rows earn one update of full norm. We blamed that for a drop of 8
   points in seed 579, but the drop stayed: the head's weights had moved. Small fleets scored the same within 0.2 points.
-- **It serves only while the log has under half of the node's labels.** LOCAL minus SHARED in points, over 700 seeds:
+- **A log replaces it at 32 labels and half of the node's,** or at all of them if that is less. Plain half cost four nodes with 30
+  samples 2 points on 256 features. Seeds 4297 and 6462 had served it at 20 and 9 points below SHARED. LOCAL minus SHARED in points, over 700 seeds:
 
 | labels | expected evidence under 1/4 of them | to 1/2 | to 3/4 | more |
 | --- | --- | --- | --- | --- |

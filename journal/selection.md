@@ -72,17 +72,17 @@ At 6e35c24 it was 4.1, 5.7 and 4.6 points below `local` on the tuning sites, see
 choice between two models can find a loss of 5. We then tried blends offline, on the simulated nodes of round 30 with the head on the readings.
 Cells are the mean and the worst tenth's harm.
 
-| | seed 1 | seed 2 |
-| --- | --- | --- |
-| `local` | 66.1 | 61.5 |
-| `central` | 73.3, 4.9 | 70.3, 7.4 |
-| SHARED | 72.5, 3.8 | 69.3, 5.3 |
-| LOCAL after 20 updates | 63.0, 17.5 | 55.6, 27.2 |
-| 0.3 of LOCAL | 72.2, 3.2 | 69.2, 4.4 |
-| LOCAL, weighted on the held-out rows around 0.3 | 72.4, 2.6 | 69.1, 4.7 |
-| 0.5 of a copy that continues from SHARED for 8 updates | 72.6, 2.8 | 69.9, 5.0 |
+| | seed 1 | seed 2 | seed 3 |
+| --- | --- | --- | --- |
+| `local` | 66.1 | 61.5 | 63.4 |
+| `central` | 73.3, 4.9 | 70.3, 7.4 | 72.6, 3.0 |
+| SHARED | 72.5, 3.8 | 69.3, 5.3 | 71.3, 3.4 |
+| LOCAL after 20 updates | 63.0, 17.5 | 55.6, 27.2 | 61.7, 15.1 |
+| 0.3 of LOCAL | 72.2, 3.2 | 69.2, 4.4 | 70.5, 2.9 |
+| LOCAL, weighted on the held-out rows around 0.3 | 72.4, 2.6 | 69.1, 4.7 | 69.9, 4.2 |
+| 0.5 of a copy that continues from SHARED for 8 updates | 72.6, 2.8 | 69.9, 5.0 | 71.0, 3.5 |
 
-SHARED is already closer than `central`. `local` is the best of many checkpoints on validation samples, which no node has: the node's own
-LOCAL is 3 to 6 points below it. A blend gains about one point of harm for twice the CPU, so none was built.
+SHARED's harm is 4.2 on average, and `central`'s 5.1. `local` is the best of many checkpoints on validation samples, which no node has: the node's own
+LOCAL is 2 to 6 points below it. A blend gains under one point of harm for twice the CPU, so none was built.
 
 [Score drops in the fault schedules](fault-seed-drops.md) has the later changes to the blend, to rollouts and to LOCAL.

@@ -177,11 +177,12 @@ def test_local_does_not_displace_a_blend():
     assert (set(sources[:-2]), sources[-1]) == ({(Source.SHARED, Source.RETAINED)}, (Source.LOCAL,))
 
 
-def test_blend_lasts_while_the_losing_branch_is_better():
-    worse = Observation(retained=EQUAL._replace(gains=(Comparison(-13, 20, 50), Comparison())))
+@pytest.mark.parametrize(("error_gain", "is_extended"), [(-15, True), (0, False)])
+def test_blend_lasts_while_the_losing_branch_is_better_in_score_and_error(error_gain, is_extended):
+    worse = Observation(retained=EQUAL._replace(gains=(Comparison(-13, 20, 50, error_gain, 30), Comparison())))
     selection = select_candidate(Selection(), worse._replace(has_jumped=True), MESH)
 
-    assert set(run_rounds(selection, worse, MESH, 100)) == {(Source.SHARED, Source.RETAINED)}
+    assert (set(run_rounds(selection, worse, MESH, 100)) == {(Source.SHARED, Source.RETAINED)}) == is_extended
 
 
 def test_blend_ends_after_its_rounds_or_when_the_winner_is_significantly_better():

@@ -42,7 +42,7 @@ class SelectionParameters:
     passed_round_count: int = 10
     """A rollout ends after this many consecutive rounds with a pooled gain of at least 0 on `min_rollout_row_count`."""
     min_error_gain: float = -10.0
-    """The squared error of the new encoders may be this percentage worse."""
+    """A candidate whose squared error is worse by less than this percentage counts as equal in that respect."""
     min_evidence_fraction: float = 0.9
     """A RETAINED candidate with less than this fraction of another encoder's evidence is outdated."""
     max_group_count: int = 24
@@ -172,7 +172,8 @@ def select_candidate(previous: Selection, observation: Observation, mesh: MeshSt
             return replace(previous, trained_source=trained_source, passed_round_count=passed_round_count)
     blend_round_count = SELECTION.blend_round_count if observation.has_jumped else previous.blend_round_count - 1
     gain = retained.gains[0] if retained else Comparison()
-    is_extended = previous.blend_round_count > 0 and (gain.is_negative or gain.points < -gain.margin / 2)
+    is_probably_negative = gain.points < -gain.margin / 2 and gain.error_gain < SELECTION.min_error_gain
+    is_extended = previous.blend_round_count > 0 and (gain.is_negative or is_probably_negative)
     is_blended = retained and gain.points <= gain.margin
     return Selection(
         trained_source=trained_source,

@@ -62,9 +62,7 @@ def test_node_that_is_much_worse_in_the_mesh_serves_local_also_after_a_restart(s
 
 
 def test_gain_is_reported_once_local_has_trained_and_is_positive_beside_a_rich_peer(monkeypatch):
-    monkeypatch.setattr(
-        local_model, "LOCAL", local_model.LocalParameters(first_round_count=0, interval_round_range=(1, 1))
-    )
+    monkeypatch.setattr(local_model, "LOCAL", local_model.LocalParameters(interval_round_range=(1, 1)))
     simulation = create_line(100, 3000)
     host = simulation.hosts[0]
     run_round(simulation, 20)
@@ -79,9 +77,7 @@ def test_gain_is_reported_once_local_has_trained_and_is_positive_beside_a_rich_p
 
 
 def test_gain_is_near_zero_for_a_node_that_trains_alone(monkeypatch):
-    monkeypatch.setattr(
-        local_model, "LOCAL", local_model.LocalParameters(first_round_count=0, interval_round_range=(1, 1))
-    )
+    monkeypatch.setattr(local_model, "LOCAL", local_model.LocalParameters(interval_round_range=(1, 1)))
     simulation = create_line(500)
     run_round(simulation, 45)
     assert simulation.hosts[0].get_status().mesh_gain is None  # 500 rows need more than 45 updates.

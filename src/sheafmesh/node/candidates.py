@@ -8,17 +8,16 @@ from typing import NamedTuple
 import numpy as np
 
 from sheafmesh.config import NodeConfig
-from sheafmesh.data.buffer import SampleBuffer
 from sheafmesh.model.encoders import get_prototype
 from sheafmesh.model.failures import EncoderError
 from sheafmesh.model.parameters import LIMITS
 from sheafmesh.model.predictor import Predictor
-from sheafmesh.model.state import TrainingPlan, TrainingResult
+from sheafmesh.model.state import TrainingResult
 from sheafmesh.model.validation import PARAMETERS as VALIDATION
 from sheafmesh.model.validation import ScoredRows, estimate_score
 from sheafmesh.node import checkpoint
 from sheafmesh.node.definition import describe_model
-from sheafmesh.node.local_model import LabelCoupler, LocalModel
+from sheafmesh.node.local_model import LocalModel, SharedRound
 from sheafmesh.node.retained_model import RetainedModel
 from sheafmesh.node.saved_model import SavedModel
 from sheafmesh.node.selection import (
@@ -49,18 +48,6 @@ class JumpParameters:
 
 
 JUMP = JumpParameters()
-
-
-class SharedRound(NamedTuple):
-    """A round of the SHARED candidate. `encoders` are the logs' weights, including those of retired logs."""
-
-    round: int
-    result: TrainingResult
-    encoders: Mapping[str, FloatArray]
-    plan: TrainingPlan
-    coupler: LabelCoupler
-    sheaf_state: bytes
-    is_serving: bool
 
 
 class RoundCandidates(NamedTuple):
@@ -102,15 +89,13 @@ class CandidateTrainer:
         row_count = min(row_count, len(batch), VALIDATION.max_scored_row_count)
         self._validation = batch.select_rows(np.arange(row_count) * len(batch) // row_count), Predictor(self._config)
 
-    def train_round(self, selection: Selection, shared: SharedRound, buffer: SampleBuffer) -> RoundCandidates:
+    def train_round(self, selection: Selection, shared: SharedRound) -> RoundCandidates:
         """Fit the candidates that `selection`, which is the last round's, needs or may switch to."""
         candidates = {Source.SHARED: self._create_candidate(Source.SHARED, shared.result)}
         records: dict[Source, Mapping[str, bytes]] = {}
         local = retained = None
-        is_local_chosen = selection.trained_source is Source.LOCAL
-        self._local.observe_logs(shared.result, shared.encoders, shared.plan, buffer, is_local_chosen)
-        arguments = (shared.plan, buffer, shared.coupler, is_local_chosen)
-        if result := self._local.train_round(candidates[Source.SHARED], *arguments):
+        is_scored = bool(candidates[Source.SHARED].task_scores)
+        if result := self._local.train_round(shared, selection.trained_source is Source.LOCAL, is_scored):
             candidates[Source.LOCAL] = self._create_candidate(Source.LOCAL, result)
             records[Source.LOCAL] = self._local.encode_records(result)
             gain = compare_candidates(self._tasks, candidates[Source.SHARED], candidates[Source.LOCAL])
@@ -119,13 +104,10 @@ class CandidateTrainer:
         trained = candidates[select_trained_source(selection, local)]
         has_jumped = self._update_retained_model(selection, trained, shared)
         if self._retained:
-            result = self._retained.fit_heads(shared.round, buffer, shared.coupler)
+            result = self._retained.fit_heads(shared, selection.evidence)
             candidates[Source.RETAINED] = self._create_candidate(Source.RETAINED, result)
             records[Source.RETAINED] = self._retained.encode_records()
-            # A row without the added sensors says nothing about them.
-            counts = [buffer.count_distinct_samples(sensor) for sensor in self._retained.added_sensors]
-            fraction = min([1.0, *(count / max(len(buffer.samples), 1) for count in counts)])
-            retained = self._compare_retained(trained, candidates[Source.RETAINED], fraction)
+            retained = self._compare_retained(trained, candidates[Source.RETAINED], self._retained.added_row_fraction)
         evidence = {sensor: round(item.learned) for sensor, item in shared.plan.evidence.items()}
         observation = Observation(evidence, local, retained, has_jumped)
         return RoundCandidates(candidates, observation, records, self._baseline_gain)

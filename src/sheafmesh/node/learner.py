@@ -4,14 +4,13 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 
 from sheafmesh.config import NodeConfig
-from sheafmesh.data.buffer import SampleBuffer
 from sheafmesh.model.scheduling import Scheduler
 from sheafmesh.model.state import TrainingPlan, TrainingResult
 from sheafmesh.model.trainer import Trainer
 from sheafmesh.node import checkpoint
-from sheafmesh.node.candidates import RoundCandidates, SharedRound
+from sheafmesh.node.candidates import RoundCandidates
 from sheafmesh.node.engines import STALKS
-from sheafmesh.node.local_model import LabelCoupler
+from sheafmesh.node.local_model import LabelCoupler, SharedRound
 from sheafmesh.node.saved_model import encode_arrays
 from sheafmesh.node.selection import Candidate, Source
 from sheafmesh.sheaf.coupling import Sheaf
@@ -31,7 +30,7 @@ class JobInput:
     projections: Mapping[str, bytes]
     get_training_plan: Callable[[], TrainingPlan]
     is_serving: bool = True
-    train_candidates: Callable[[SharedRound, SampleBuffer], RoundCandidates] | None = None
+    train_candidates: Callable[[SharedRound], RoundCandidates] | None = None
 
 
 @dataclass(frozen=True)
@@ -82,6 +81,6 @@ class Learner:
         projections = self._sheaf.build_messages(self._sheaf_budget_bytes, training.rotation_report)
         sheaf_state, coupler = self._sheaf.encode_state(), LabelCoupler(self._sheaf.label_sections)
         records = {checkpoint.PRIVATE_RECORD: encode_arrays(self._private), checkpoint.SHEAF_RECORD: sheaf_state}
-        shared = SharedRound(job.round, training, encoders, plan, coupler, sheaf_state, job.is_serving)
-        fitted = job.train_candidates(shared, self._trainer.buffer) if job.train_candidates else None
+        shared = SharedRound(job.round, training, encoders, plan, self._trainer.buffer, coupler, sheaf_state)
+        fitted = job.train_candidates(shared) if job.train_candidates else None
         return JobResult(job.round, training, records, projections, self._sheaf.get_link_weights(), fitted)

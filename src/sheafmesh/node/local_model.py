@@ -9,6 +9,7 @@ import zlib
 from collections.abc import Mapping
 from dataclasses import dataclass
 from math import inf
+from typing import NamedTuple
 
 import msgspec
 
@@ -22,7 +23,6 @@ from sheafmesh.model.trainer import Trainer
 from sheafmesh.node import checkpoint
 from sheafmesh.node.checkpoint import LocalEncoder, LocalState
 from sheafmesh.node.saved_model import encode_arrays
-from sheafmesh.node.selection import Candidate
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.privacy import compute_budget
 from sheafmesh.tasks.stalk import Matrix
@@ -37,9 +37,8 @@ class LocalParameters:
     min_update_count: int = 20
     rows_per_update: int = 16
     """A set of samples earns `min_update_count` updates and one per `rows_per_update`. New rows earn their fraction."""
-    first_round_count: int = 32
     interval_round_range: tuple[int, int] = (2, 32)
-    """After the node's first `first_round_count`, an idle LOCAL is fitted once in n rounds if the node has 1 / n of a
+    """After the longest interval from a start, an idle LOCAL is fitted once in n rounds if the node has 1 / n of a
     log's evidence, since the mesh then has little to add,"""
     max_forward_round_fraction: float = 2.5e-5
     """and never if one row's forward pass takes more than this fraction of a round at the nominal speed."""
@@ -61,6 +60,18 @@ class LabelCoupler:
         return self._sections.get(task)
 
 
+class SharedRound(NamedTuple):
+    """A round of the SHARED candidate. `encoders` are the logs' weights, including those of retired logs."""
+
+    round: int
+    result: TrainingResult
+    encoders: Mapping[str, FloatArray]
+    plan: TrainingPlan
+    buffer: SampleBuffer
+    coupler: LabelCoupler
+    sheaf_state: bytes
+
+
 class LocalModel:
     """Only the worker thread calls it. `required_evidence` has the sensors whose logs have less than that."""
 
@@ -74,7 +85,7 @@ class LocalModel:
         self._due_update_count, self._label_checksum = state.due_update_count, state.label_checksum
         row_flops = sum(get_prototype(config.fleet, sensor).cost.flops for sensor in config.sensors)
         round_flops = config.fleet.round_seconds * LIMITS.nominal_flops_per_second
-        self._wait_round_count = LOCAL.first_round_count
+        self._wait_round_count = LOCAL.interval_round_range[1]
         self._is_affordable = row_flops <= LOCAL.max_forward_round_fraction * round_flops
         self._trainer: Trainer | None = None
         self._row_stop: int | None = None
@@ -85,41 +96,13 @@ class LocalModel:
         """Whether the model is what the node would have alone. One with fewer updates would flatter the mesh."""
         return not self.required_evidence and self._missing_update_count <= 0
 
-    def observe_logs(
-        self,
-        shared: TrainingResult,
-        encoders: Mapping[str, FloatArray],
-        plan: TrainingPlan,
-        buffer: SampleBuffer,
-        is_chosen: bool,
-    ) -> None:
-        """Compare each log's evidence with the node's labels. `encoders` are the logs' weights, retired ones too."""
-        for sensor, retired in plan.retired_logs.items():
-            self._weights[sensor], self.required_evidence[sensor] = encoders[sensor], retired.evidence
-            self._grant_updates(buffer)
-            self._private, self._due_update_count = shared.model.private, 0
-        for sensor, evidence in plan.evidence.items():
-            update, required = shared.updates.get(sensor), self.required_evidence.get(sensor, 0.0)
-            # A holder without a budget gives the log all that it would learn alone.
-            is_limited = update and compute_budget(update.trained_fraction * update.label_count) < inf
-            label_count = update.label_count if update and is_limited else 0
-            own_evidence = max(min(label_count, LOCAL.sufficient_evidence), label_count / 2)
-            if own_evidence and (required or evidence.expected < own_evidence):
-                if not required and not (is_chosen and not self.required_evidence):
-                    self._weights[sensor] = encoders[sensor]
-                    self._private = self._private if is_chosen else shared.model.private
-                    self._due_update_count = max(self._due_update_count, LOCAL.min_update_count)
-                self.required_evidence[sensor] = required = max(required, own_evidence)
-            if evidence.learned >= required:
-                self.required_evidence.pop(sensor, None)
-
-    def train_round(
-        self, shared: Candidate, plan: TrainingPlan, buffer: SampleBuffer, coupler: LabelCoupler, is_chosen: bool
-    ) -> TrainingResult | None:
+    def train_round(self, shared: SharedRound, is_chosen: bool, is_scored: bool) -> TrainingResult | None:
         """Fit the heads and take an update that is due. Return None in a round in which an idle LOCAL does neither."""
+        plan, buffer = shared.plan, shared.buffer
+        self._observe_logs(shared, is_chosen)
         is_active = is_chosen or bool(self.required_evidence)
         self._wait_round_count -= 1
-        is_comparable = self._is_affordable and plan.evidence and shared.task_scores
+        is_comparable = self._is_affordable and plan.evidence and is_scored
         if not is_active and (self._wait_round_count > 0 or not is_comparable):
             return None
         min_interval, max_interval = LOCAL.interval_round_range
@@ -131,9 +114,9 @@ class LocalModel:
         self._grant_updates(buffer)
         own = {sensor: self._weights[sensor] for sensor in self.required_evidence or self._config.sensors}
         result = self._trainer.train_round(
-            {**shared.model.encoders, **own},
+            {**shared.result.model.encoders, **own},
             self._private,
-            coupler if is_active else None,
+            shared.coupler if is_active else None,
             TrainingPlan(is_frozen=self._due_update_count < 1),
         )
         self._private = result.model.private
@@ -152,6 +135,27 @@ class LocalModel:
             )
             for sensor in self.required_evidence or self._config.sensors
         }
+
+    def _observe_logs(self, shared: SharedRound, is_chosen: bool) -> None:
+        """Compare each log's evidence with the node's labels."""
+        for sensor, retired in shared.plan.retired_logs.items():
+            self._weights[sensor], self.required_evidence[sensor] = shared.encoders[sensor], retired.evidence
+            self._grant_updates(shared.buffer)
+            self._private, self._due_update_count = shared.result.model.private, 0
+        for sensor, evidence in shared.plan.evidence.items():
+            update, required = shared.result.updates.get(sensor), self.required_evidence.get(sensor, 0.0)
+            # A holder without a budget gives the log all that it would learn alone.
+            is_limited = update and compute_budget(update.trained_fraction * update.label_count) < inf
+            label_count = update.label_count if update and is_limited else 0
+            own_evidence = max(min(label_count, LOCAL.sufficient_evidence), label_count / 2)
+            if own_evidence and (required or evidence.expected < own_evidence):
+                if not required and not (is_chosen and not self.required_evidence):
+                    self._weights[sensor] = shared.encoders[sensor]
+                    self._private = self._private if is_chosen else shared.result.model.private
+                    self._due_update_count = max(self._due_update_count, LOCAL.min_update_count)
+                self.required_evidence[sensor] = required = max(required, own_evidence)
+            if evidence.learned >= required:
+                self.required_evidence.pop(sensor, None)
 
     def _grant_updates(self, buffer: SampleBuffer) -> None:
         """All rows count as new after a deletion or a relabelling, so that the encoders unlearn the earlier labels."""

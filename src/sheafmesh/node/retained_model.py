@@ -10,13 +10,12 @@ from dataclasses import replace
 import msgspec
 
 from sheafmesh.config import NodeConfig
-from sheafmesh.data.buffer import SampleBuffer
-from sheafmesh.model.heads import HeadCoupler
-from sheafmesh.model.state import TrainingPlan, TrainingResult
+from sheafmesh.model.state import LogEvidence, TrainingPlan, TrainingResult
 from sheafmesh.model.trainer import Trainer
 from sheafmesh.node import checkpoint
 from sheafmesh.node.definition import describe_model
 from sheafmesh.node.engines import STALKS
+from sheafmesh.node.local_model import SharedRound
 from sheafmesh.node.saved_model import encode_arrays
 from sheafmesh.sheaf.coupling import Sheaf
 
@@ -29,7 +28,8 @@ class RetainedModel:
         self._model = saved.restore_state(config)
         self._config = self._model.config or config
         self._definition = describe_model(self._config, saved.definition.digests)
-        self.added_sensors = [sensor for sensor in config.sensors if sensor not in self._config.sensors]
+        self.added_row_fraction = 1.0  # Of the samples. A row without the added sensors says nothing about them.
+        self._added_sensors = [sensor for sensor in config.sensors if sensor not in self._config.sensors]
         self._sheaf_state = sheaf_state = records[checkpoint.RETAINED_SHEAF_RECORD]
         # The first heads may hold sketches of samples that are deleted later, so only the latest ones are stored.
         self._records = checkpoint.encode_retained_model(msgspec.structs.replace(saved, private=b""), sheaf_state)
@@ -37,15 +37,18 @@ class RetainedModel:
         self._trainer: Trainer | None = None
         self._withdrawn_row_count = 0
 
-    def fit_heads(self, round_number: int, buffer: SampleBuffer, label_coupler: HeadCoupler) -> TrainingResult:
-        """Return the model with heads for `buffer`. A former LOCAL has no sheaf, and uses `label_coupler`."""
+    def fit_heads(self, shared: SharedRound, evidence: Mapping[str, int]) -> TrainingResult:
+        """Return the model with heads for the round's samples. `evidence` is that behind its encoders."""
+        buffer, logs = shared.buffer, {sensor: LogEvidence(count, count) for sensor, count in evidence.items()}
+        fractions = (buffer.count_distinct_samples(name) / max(len(buffer.samples), 1) for name in self._added_sensors)
+        self.added_row_fraction = min([1.0, *fractions])
         self._trainer = self._trainer or Trainer(self._config, 0, buffer=buffer)
-        self._sheaf.start_round(round_number, {}, {})
+        self._sheaf.start_round(shared.round, {}, {})
         # After a deletion or a relabelling, one series of steps replaces the stepped weights, which had those labels.
-        model, plan = self._model, TrainingPlan(is_frozen=buffer.withdrawn_row_count == self._withdrawn_row_count)
+        plan = TrainingPlan(is_frozen=buffer.withdrawn_row_count == self._withdrawn_row_count, evidence=logs)
         self._withdrawn_row_count = buffer.withdrawn_row_count
-        coupler = self._sheaf if self._sheaf_state else label_coupler
-        result = self._trainer.train_round(model.encoders, model.private, coupler, plan)
+        coupler = self._sheaf if self._sheaf_state else shared.coupler  # A former LOCAL has no sheaf.
+        result = self._trainer.train_round(self._model.encoders, self._model.private, coupler, plan)
         self._model = replace(result.model, config=self._config)
         return replace(result, model=self._model)
 

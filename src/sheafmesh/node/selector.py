@@ -14,12 +14,12 @@ import msgspec
 from msgspec import structs
 
 from sheafmesh.config import NodeConfig
-from sheafmesh.data.buffer import SampleBuffer
 from sheafmesh.model.state import ModelState
 from sheafmesh.model.validation import TaskScore, compute_mean_score
 from sheafmesh.node import checkpoint
-from sheafmesh.node.candidates import CandidateTrainer, RoundCandidates, SharedRound
+from sheafmesh.node.candidates import CandidateTrainer, RoundCandidates
 from sheafmesh.node.definition import get_log_ids
+from sheafmesh.node.local_model import SharedRound
 from sheafmesh.node.reports import Gain, Report
 from sheafmesh.node.rollout import GainPool
 from sheafmesh.node.saved_model import PinnedModel
@@ -94,7 +94,7 @@ class Selector:
         self._is_promotion_requested = self.selection.is_rollout_open
         return self._is_promotion_requested
 
-    def prepare_training(self) -> Callable[[SharedRound, SampleBuffer], RoundCandidates]:
+    def prepare_training(self) -> Callable[[SharedRound], RoundCandidates]:
         """Return the function that fits a round's candidates. Those of a failed commit are kept as well."""
         is_blend_pending = self._committing.selection.blend_round_count > self.selection.blend_round_count
         return partial(self.trainer.train_round, (self._committing if is_blend_pending else self._durable).selection)

@@ -7,7 +7,7 @@ import torch
 from scipy.special import diric
 
 from sheafmesh.config import EncoderDefinition, FleetDefinition, NodeConfig, TaskDefinition
-from sheafmesh.model.heads import HeadFit, solve_ridge
+from sheafmesh.model.heads import fit_ridge
 from sheafmesh.node.engines import STALKS
 from sheafmesh.sheaf.coupling import Sheaf
 
@@ -73,8 +73,7 @@ class SheafNode:
         self.fits = {}
         for task in self.config.tasks:
             targets = self.compute_targets(task, angles if label_angles is None else label_angles)
-            head, outputs = solve_ridge(torch.from_numpy(features), torch.from_numpy(targets), 0.1)
-            self.fits[task] = HeadFit(features, targets, 0.1, head.numpy(), outputs.numpy())
+            self.fits[task] = fit_ridge(torch.from_numpy(features), torch.from_numpy(targets), 0.1)
 
     def run_round(self, round_number, peer_ids, received=None, budget_bytes=BUDGET_BYTES, rotation_report=0.0, **state):
         self.sheaf.start_round(round_number, dict.fromkeys(peer_ids, b"secret"), received or {}, **state)

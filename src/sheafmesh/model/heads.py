@@ -29,17 +29,12 @@ class HeadFit:
     ridge: float
     head: FloatArray
     held_out_outputs: FloatArray
+    whitened: Matrix  # X times a root of A, so that the product of two rows is their leverage.
 
     @cached_property
     def gram(self) -> FloatArray:
         """X^T X + ridge I."""
         return self.features.T @ self.features + self.ridge * np.eye(self.features.shape[1], dtype=np.float32)
-
-    @cached_property
-    def inverse_gram(self) -> Matrix:
-        """A. The leverage of a kernel's rows is near 1, so it needs float64."""
-        features = torch.from_numpy(self.features).double()
-        return _invert_gram(features, self.ridge).numpy()
 
     def compute_explained_variance(self) -> float:
         """Return 1 minus the leave-one-out error of the head over that of the mean target, or 0 if that is negative."""
@@ -75,8 +70,20 @@ def fit_task_head(task: Task, features: Tensor, labels: FloatArray) -> HeadFit:
         # Targets that equal the masked fit's outputs leave that fit unchanged.
         targets = torch.where(is_missing, features @ solve_masked_ridge(features, targets, RIDGE)[0].mT, targets)
     targets = torch.from_numpy(task.smooth_targets(targets.numpy()))
-    head, held_out_outputs = solve_ridge(features, targets, RIDGE)
-    return HeadFit(features.numpy(), targets.numpy(), RIDGE, head.numpy(), held_out_outputs.numpy())
+    return fit_ridge(features, targets, RIDGE)
+
+
+def fit_ridge(features: Tensor, targets: Tensor, ridge: float) -> HeadFit:
+    """Solve in the precision of `features`. A kernel's leverages are near 1, so it needs float64."""
+    gram = features.T @ features
+    gram.diagonal().add_(ridge)
+    root = torch.linalg.cholesky_ex(gram).L
+    whitened, targets = torch.linalg.solve_triangular(root.T, features, upper=True, left=False), targets.to(gram.dtype)
+    products = targets.T @ whitened
+    head = torch.linalg.solve_triangular(root, products, upper=False, left=False)
+    outputs = targets - (targets - whitened @ products.T) / (1 - whitened.square().sum(dim=1, keepdim=True))
+    features32, targets32, head32, outputs32 = (item.float().numpy() for item in (features, targets, head, outputs))
+    return HeadFit(features32, targets32, ridge, head32, outputs32, whitened.numpy())
 
 
 def calibrate_head(head: FloatArray, calibration: Calibration) -> FloatArray:
@@ -88,9 +95,10 @@ def calibrate_head(head: FloatArray, calibration: Calibration) -> FloatArray:
 
 def predict_without_block(fit: HeadFit, block: slice) -> FloatArray:
     """Return the outputs for the rows `block` of the head that is fitted on all other rows of `fit`."""
-    features = fit.features[block]
-    leverages, targets = features @ fit.inverse_gram @ features.T, fit.targets[block]
-    residuals = np.linalg.solve(np.eye(len(features)) - leverages, targets - features @ fit.head.T)
+    whitened, targets = fit.whitened[block], fit.targets[block]
+    residuals = np.linalg.solve(
+        np.eye(len(targets)) - whitened @ whitened.T, targets - fit.features[block] @ fit.head.T
+    )
     return np.asarray(targets - residuals, np.float32)
 
 
@@ -108,13 +116,8 @@ def solve_ridge(features: Tensor, targets: Tensor, ridge: float) -> tuple[Tensor
 
     A row whose features are all zero has no effect, so problems of different sizes can be padded.
     """
-    projected = features @ _invert_gram(features, ridge)
+    gram = features.mT @ features + ridge * torch.eye(features.shape[-1], dtype=features.dtype)
+    projected = features @ torch.linalg.inv(gram)
     head = targets.mT @ projected
     leverage = (projected * features).sum(dim=-1, keepdim=True)
     return head, targets - (targets - features @ head.mT) / (1 - leverage)
-
-
-def _invert_gram(features: Tensor, ridge: float) -> Tensor:
-    gram = features.mT @ features + ridge * torch.eye(features.shape[-1], dtype=features.dtype)
-    inverse: Tensor = torch.linalg.inv(gram)
-    return inverse

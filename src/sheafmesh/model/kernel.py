@@ -27,8 +27,8 @@ class KernelParameters:
     prior_precision: float = 0.7
     learning_rate: float = 0.15
     moment_rates: tuple[float, float] = (0.4, 0.1)
-    max_step_count: int = 8  # A round's tuning steps are this times `HeadProgress.rate`, and one more for new rows.
-    readings_step_count: int = 24  # That problem changes only with the rows, so it is tuned at once.
+    first_step_count: int = 16
+    max_step_count: int = 3  # A later round's tuning steps are this times `HeadProgress.rate`, and one for new rows.
     # The kernels' weight rises from 0 to 1 over this range of the variance that the linear head leaves unexplained.
     unexplained_range: tuple[float, float] = (0.33, 0.43)
     # Encoders memorise few labels, which hides that variance. This over their label count is added to it.

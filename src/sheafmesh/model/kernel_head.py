@@ -63,6 +63,11 @@ class KernelFit(NamedTuple):
     prior_head: FloatArray
     fit: HeadFit
 
+    @property
+    def unbiased_fraction(self) -> float:
+        """That of the leave-one-out gain of two such heads. Their tuning flatters about two rows a hyperparameter."""
+        return max(1 - 4 * self.features.tuning[0].size / len(self.fit.targets), 0)
+
     def find_rows(self, block: slice) -> slice:
         """Return the rows of `fit` that are in `block` of the task's rows."""
         return slice(self.is_complete[: block.start].sum(), self.is_complete[: block.stop].sum())
@@ -112,9 +117,7 @@ def fit_kernel_head(
     layers = layers if is_present.all() else layers[rows][:, torch.from_numpy(is_used)]
     scales = task.get_feature_scales(layers.shape[3])
     kernel = compute_kernel_features(PRIORS[source], values, layers, scales, residuals, tuning, step_count)
-    values = torch.cat([values, kernel.values], dim=1)
-    head, outputs = heads.solve_ridge(values.double(), residuals.double(), kernel.ridge)
-    fit = HeadFit(values.numpy(), residuals.numpy(), kernel.ridge, head.float().numpy(), outputs.float().numpy())
+    fit = heads.fit_ridge(torch.cat([values, kernel.values], dim=1).double(), residuals, kernel.ridge)
     return KernelFit(list(itertools.compress(sensors, is_used)), is_complete, kernel, prior_head, fit)
 
 
@@ -141,7 +144,12 @@ def compute_source_weights(kernels: Mapping[str, KernelFit], is_untrained: NDArr
     readings, others = kernels[READINGS].fit, [kernel for source, kernel in kernels.items() if source != READINGS]
     error = float(np.square(readings.held_out_outputs - readings.targets).sum(axis=1).mean())
     precision = PARAMETERS.prior_row_count * error + 1e-30
-    evidence = precision * PARAMETERS.readings_weight * readings.compute_explained_variance()
+    # Leave-one-out error flatters the encoders, so the weight that it gives the readings is a lower bound.
+    outputs = kernels[SHARED].predict_held_out()
+    changes = readings.held_out_outputs - outputs
+    min_weight = np.clip(np.vdot(readings.targets - outputs, changes) / (np.vdot(changes, changes) + 1e-30), 0, 1)
+    prior_weight = PARAMETERS.readings_weight * readings.compute_explained_variance()
+    evidence = precision * max(prior_weight, float(min_weight) * kernels[READINGS].unbiased_fraction)
     for block in list_blocks(is_untrained):
         outputs = np.mean([kernel.predict_held_out(block) for kernel in others], axis=0)
         changes = kernels[READINGS].predict_held_out(block) - outputs

@@ -12,7 +12,7 @@ import numpy as np
 from sheafmesh.storage.types import FloatArray
 
 PROGRESS_KEY = "heads/progress"  # In `ModelState.private`: the result of `HeadProgress.encode_array`.
-AVERAGED_ROUND_COUNT = 5
+AVERAGED_ROUND_COUNT = 8
 
 
 class HeadProgress(NamedTuple):
@@ -35,5 +35,5 @@ def advance_progress(private: Mapping[str, FloatArray], changed_fraction: float)
     if PROGRESS_KEY not in private or changed_fraction >= 1:
         return HeadProgress()
     age_rounds, unexplained_fraction = int(private[PROGRESS_KEY][0]) + 1, float(private[PROGRESS_KEY][1])
-    rate = (AVERAGED_ROUND_COUNT / (AVERAGED_ROUND_COUNT + age_rounds)) ** 2 + changed_fraction
+    rate = (AVERAGED_ROUND_COUNT / (AVERAGED_ROUND_COUNT + age_rounds)) ** 3 + changed_fraction
     return HeadProgress(age_rounds, unexplained_fraction, min(rate, 1))

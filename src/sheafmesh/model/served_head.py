@@ -88,9 +88,8 @@ def fit_served_head(
         prior_head = compute_prior_head(fit, coupled_head)
         for source, features in {**sources, READINGS: sources[SHARED]}.items():
             tuning = private.get(f"{TUNING_KEY_PREFIX}{name}/{source}")
-            step_count = round(PARAMETERS.max_step_count * (1 if tuning is None else rate)) + (readings_fit is None)
-            if source == READINGS:
-                step_count = PARAMETERS.readings_step_count if tuning is None else 1
+            step_count = round(PARAMETERS.max_step_count * rate) + (readings_fit is None)
+            step_count = PARAMETERS.first_step_count if tuning is None else step_count
             arguments = task, source, config.sensors, features, fit.targets, prior_head, tuning, step_count
             kernels[source] = readings_fit if readings_fit and source == READINGS else fit_kernel_head(*arguments)
         fractions = compute_source_weights(kernels, np.isin(rows, untrained_rows))
@@ -99,9 +98,8 @@ def fit_served_head(
         shared, unmemorised = (kernels[source].predict_held_out() for source in (SHARED, READINGS))
         is_complete = kernels[SHARED].is_complete
         changes = shared + fractions[READINGS] * (unmemorised - shared) - held_out_outputs[is_complete]
-        # The tuning flatters these two, by about two rows a hyperparameter. That would displace the code head.
-        unbiased_fraction = max(1 - 4 * kernels[SHARED].features.tuning[0].size / len(changes), 0)
-        held_out_outputs[is_complete] += weight * unbiased_fraction * changes
+        # The tuning's bias would displace the code head.
+        held_out_outputs[is_complete] += weight * kernels[SHARED].unbiased_fraction * changes
     code = None
     if label_stalk and (readings := {sensor: samples.inputs[sensor][rows] for sensor in list_code_sensors(config)}):
         codes = label_stalk.encode_labels(labels, section)

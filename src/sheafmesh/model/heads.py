@@ -82,7 +82,9 @@ def fit_ridge(features: Tensor, targets: Tensor, ridge: float) -> HeadFit:
     products = targets.T @ whitened
     head = torch.linalg.solve_triangular(root, products, upper=False, left=False)
     outputs = targets - (targets - whitened @ products.T) / (1 - whitened.square().sum(dim=1, keepdim=True))
-    features32, targets32, head32, outputs32 = (item.float().numpy() for item in (features, targets, head, outputs))
+    features32, targets32, head32, outputs32 = (
+        item.float().contiguous().numpy() for item in (features, targets, head, outputs)
+    )
     return HeadFit(features32, targets32, ridge, head32, outputs32, whitened.numpy())
 
 

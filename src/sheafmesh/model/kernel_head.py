@@ -201,6 +201,11 @@ def load_kernel_heads(task: Task, name: str, sensors: Sequence[str], private: Ma
     return nn.ModuleDict({source: KernelHead(task, name, source, sensors, private) for source in sources})
 
 
+def has_kernel_head(private: Mapping[str, FloatArray]) -> bool:
+    """Return whether any task has one."""
+    return any(key.startswith(KERNEL_KEY_PREFIX) for key in private)
+
+
 def get_kernel_prefix(task: str, source: str) -> str:
     """Return the start of the keys of one kernel head."""
     return f"{KERNEL_KEY_PREFIX}{task}/{source}/"

@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from sheafmesh.model.kernel_head import has_kernel_head
 from sheafmesh.storage.types import FloatArray
 
 PROGRESS_KEY = "heads/progress"  # In `ModelState.private`: the result of `HeadProgress.encode_array`.
@@ -31,8 +32,9 @@ def advance_progress(private: Mapping[str, FloatArray], changed_fraction: float)
     """Return the progress of the round after that of `private`.
 
     From a `changed_fraction` of 1 on, as after an edit of the samples, a large batch or a lost fork, it starts anew.
+    So it does while there is no kernel head, which is all that it concerns.
     """
-    if PROGRESS_KEY not in private or changed_fraction >= 1:
+    if PROGRESS_KEY not in private or not has_kernel_head(private) or changed_fraction >= 1:
         return HeadProgress()
     age_rounds, unexplained_fraction = int(private[PROGRESS_KEY][0]) + 1, float(private[PROGRESS_KEY][1])
     rate = (AVERAGED_ROUND_COUNT / (AVERAGED_ROUND_COUNT + age_rounds)) ** 3 + changed_fraction

@@ -11,10 +11,10 @@ import torch
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.model.embeddings import EmbeddingCache, select_head_rows
-from sheafmesh.model.kernel_head import KERNEL_KEY_PREFIX, STEPPED_KEY_PREFIX
+from sheafmesh.model.kernel_head import STEPPED_KEY_PREFIX, has_kernel_head
 from sheafmesh.model.layers import sketch_rows
 from sheafmesh.model.parameters import LIMITS
-from sheafmesh.model.progress import HeadProgress
+from sheafmesh.model.progress import PROGRESS_KEY, HeadProgress
 from sheafmesh.model.rows import SensorRows
 from sheafmesh.model.scheduling import Scheduler
 from sheafmesh.storage.types import FloatArray
@@ -26,22 +26,18 @@ DELTA_SCALE = 3.5
 MAX_DELTA_SCALE = 1.7
 FOLLOWING_RATE = 0.7  # Of a served encoder's movement, over its distance from the stepped weights.
 SKETCH_SIZE = 256
-DELTA_NORM = 1.3  # Typical. It is added to a distance, so that the node's own update never counts as a jump.
 # Each prediction reads the stepped weights too, and each checkpoint writes them.
 MAX_PARAMETER_COUNT = 2**19
 
 
 def measure_movement(private: Mapping[str, FloatArray], served: Mapping[str, FloatArray]) -> float:
     """Return the served encoders' part of `advance_progress`'s `changed_fraction`, since the round of `private`."""
-    ratios = [0.0]
-    for sensor, weights in served.items():
-        if (origin := private.get(f"{STEPPED_KEY_PREFIX}{sensor}/origin")) is not None:
-            movement, distance = (
-                np.linalg.norm(_sketch_weights(item) - origin)
-                for item in (weights, private[STEPPED_KEY_PREFIX + sensor])
-            )
-            ratios.append(FOLLOWING_RATE * float(movement / (distance + DELTA_NORM)))
-    return max(ratios)
+    ratios = (
+        float(np.linalg.norm(_sketch_weights(weights) - reference[:SKETCH_SIZE]) / (reference[-1] + 1e-30))
+        for sensor, weights in served.items()
+        if (reference := private.get(f"{STEPPED_KEY_PREFIX}{sensor}/reference")) is not None
+    )
+    return FOLLOWING_RATE * max(ratios, default=0)
 
 
 def average_steps(
@@ -51,26 +47,27 @@ def average_steps(
     deltas: Mapping[str, FloatArray],
     progress: HeadProgress,
 ) -> dict[str, FloatArray]:
-    """Return the entries that follow those of `private`, or none if it has no kernel. An age of 0 discards them.
+    """Return the entries that follow those of `private`, or none if its heads are linear.
 
     Without `deltas`, as in a frozen model, the stored weights remain.
     """
-    age_rounds, unexplained_fraction, rate = progress
-    has_kernel = any(key.startswith(KERNEL_KEY_PREFIX) for key in private)
-    if (age_rounds and not has_kernel) or sum(map(len, served.values())) > MAX_PARAMETER_COUNT:
+    is_linear = PROGRESS_KEY in private and not has_kernel_head(private)
+    if is_linear or sum(map(len, served.values())) > MAX_PARAMETER_COUNT:
         return {}
     keys = {sensor: STEPPED_KEY_PREFIX + sensor for sensor in served}
     is_stored = all(np.shape(private.get(key, ())) == served[sensor].shape for sensor, key in keys.items())
     if not deltas:
         return {key: private[key] for key in private if key.startswith(STEPPED_KEY_PREFIX) and is_stored}
-    scale = np.float32(min(DELTA_SCALE * unexplained_fraction, MAX_DELTA_SCALE))
+    scale = np.float32(min(DELTA_SCALE * progress.unexplained_fraction, MAX_DELTA_SCALE))
     arrays: dict[str, FloatArray] = {}
     for sensor, key in keys.items():
         average = stepped = start_weights[sensor] + scale * deltas.get(sensor, 0)
         if is_stored:
-            average = private[key] + rate * (stepped - private[key])
+            average = private[key] + progress.rate * (stepped - private[key])
         arrays[key] = average.astype("float16")
-        arrays[f"{key}/origin"] = _sketch_weights(served[sensor])
+        # The delta's norm keeps the node's own update from counting as a jump.
+        distance = np.linalg.norm(average - served[sensor]) + np.linalg.norm(deltas.get(sensor, 0))
+        arrays[f"{key}/reference"] = np.append(_sketch_weights(served[sensor]), np.float32(distance))
     return arrays
 
 

@@ -13,13 +13,7 @@ from sheafmesh.model.fitting import create_initial_fusion, fit_input_stages
 from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.head_trainer import HeadTrainer
 from sheafmesh.model.heads import HeadCoupler
-from sheafmesh.model.kernel_head import (
-    STEPPED,
-    TUNING_KEY_PREFIX,
-    KernelContext,
-    get_kernel_prefix,
-    list_kernel_sensors,
-)
+from sheafmesh.model.kernel_head import STEPPED, KernelContext, get_kernel_prefix, list_kernel_sensors
 from sheafmesh.model.rows import SensorRows, TrainingSet
 from sheafmesh.model.scheduling import NominalScheduler, Scheduler
 from sheafmesh.model.state import EncoderUpdate, ModelState, TrainingPlan, TrainingResult
@@ -81,8 +75,7 @@ class Trainer:
             private,
             measure_movement(private, encoders),
         )
-        if not (progress := self._head_trainer.progress).age_rounds:
-            private = {key: array for key, array in private.items() if not key.startswith(TUNING_KEY_PREFIX)}
+        progress = self._head_trainer.progress
         fitted_private = self._load_samples(private)
         training_set = TrainingSet(config, self._sensors, corrected.labels, indices)
         start_weights = {**encoders, **plan.encoders}
@@ -100,9 +93,8 @@ class Trainer:
         stepped_features = self._stepped.compute_task_features(
             self._sensors, buffer.samples.labels, stepped_weights, fusion, self._scheduler
         )
-        context = KernelContext(
-            private, progress.rate, min((item.learned for item in plan.evidence.values()), default=0)
-        )
+        label_count = min((item.learned for item in plan.evidence.values()), default=0)
+        context = KernelContext(private if progress.age_rounds else {}, progress.rate, label_count)
         fitted = self._head_trainer.fit_heads(task_features, stepped_features, coupler, context)
         if any(list_kernel_sensors(get_kernel_prefix(name, STEPPED), fitted.heads) for name in config.tasks):
             fitted_private |= stepped_weights
@@ -133,7 +125,7 @@ class Trainer:
         return {sensor: EncoderUpdate(np.zeros_like(encoders[sensor]), 0, withdrawn_count=count) for sensor in encoders}
 
     def _load_samples(self, private: Mapping[str, FloatArray]) -> dict[str, FloatArray]:
-        """Return the input stages' states for the buffered samples, and the kernels' tuning states of `private`."""
+        """Return the input stages' states for the buffered samples."""
         config, samples, first_row = self._config, self.buffer.samples, self.buffer.dropped_row_count
         state_keys = {get_state_key(sensor) for sensor in config.sensors}
         if samples is not self._loaded_samples:
@@ -143,4 +135,4 @@ class Trainer:
                 sensor: SensorRows(config, sensor, samples, self._input_states, first_row, self._sensors.get(sensor))
                 for sensor in config.sensors
             }
-        return {key: array for key, array in private.items() if key.startswith(TUNING_KEY_PREFIX)} | self._input_states
+        return dict(self._input_states)

@@ -149,6 +149,20 @@ def test_restarted_trainer_changes_the_outputs_no_more_than_another_round():
     assert restarted < 1.5 * continued
 
 
+def test_heads_settle_on_fixed_encoders_and_follow_new_rows():
+    samples = render_samples(CONFIG, 90)
+    trainer = create_trainer(CONFIG, samples.select_rows(slice(60)))
+    models = [fit_rounds(trainer, 1).model]
+    for round_count in (4, 25, 20):
+        models.append(fit_rounds(trainer, round_count, models[-1].private).model)
+    trainer.add_samples(samples.select_rows(slice(60, 90)))
+    models.append(fit_rounds(trainer, 1, models[-1].private).model)
+
+    weights = [model.private[STEPPED_KEY_PREFIX + "radar"].astype(np.float32) for model in models]
+    early, _, late, new = np.linalg.norm(np.diff(weights, axis=0), axis=1)
+    assert late < 0.15 * early < 0.5 * new
+
+
 def test_heads_on_another_branch_are_those_of_a_first_round():
     samples, other_encoders = render_samples(CONFIG, 100), create_encoders(build_config(CONFIG.sensors, seed=1))
     trainer = create_trainer(CONFIG, samples)

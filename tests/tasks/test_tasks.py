@@ -30,6 +30,18 @@ def fit_and_predict(task, features, labels):
     return task.convert_outputs(torch.from_numpy(fit.features @ head.T)).numpy()
 
 
+@pytest.mark.parametrize("blocked_count", [0, 10])
+def test_weak_blockage_head_predicts_blockage_as_often_as_it_is_labelled(blocked_count):
+    task, labels = build_task("blockage"), np.zeros((100, 8), np.float32)
+    labels[:blocked_count], labels[-5:, 0] = 1, np.nan
+    outputs = np.linspace([0.15] * 8, 0, 100, dtype=np.float32)
+
+    offset = task.calibrate_outputs(outputs, labels).offset
+    probabilities = task.convert_outputs(torch.from_numpy(outputs + offset + 1e-4)).numpy()
+
+    np.testing.assert_array_equal((probabilities > 0.5).sum(axis=0), blocked_count)
+
+
 def test_fleet_without_a_tasks_table_has_beam_and_blockage(tmp_path):
     text = format_toml(CONFIG)
     (tmp_path / "node.toml").write_text(text[: text.index("[fleet.tasks")].replace('"beam"', '"Beam"'))

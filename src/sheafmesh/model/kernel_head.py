@@ -148,7 +148,7 @@ def compute_source_weights(kernels: Mapping[str, KernelFit], is_untrained: NDArr
     outputs = kernels[SHARED].predict_held_out()
     changes = readings.held_out_outputs - outputs
     min_weight = np.clip(np.vdot(readings.targets - outputs, changes) / (np.vdot(changes, changes) + 1e-30), 0, 1)
-    prior_weight = PARAMETERS.readings_weight * readings.compute_explained_variance()
+    prior_weight = PARAMETERS.readings_weight * readings.compute_explained_variance() ** 2
     evidence = precision * max(prior_weight, float(min_weight) * kernels[READINGS].unbiased_fraction)
     for block in list_blocks(is_untrained):
         outputs = np.mean([kernel.predict_held_out(block) for kernel in others], axis=0)

@@ -13,7 +13,7 @@ from sheafmesh.model.kernel_head import has_kernel_head
 from sheafmesh.storage.types import FloatArray
 
 PROGRESS_KEY = "heads/progress"  # In `ModelState.private`: the result of `HeadProgress.encode_array`.
-AVERAGED_ROUND_COUNT = 8
+AVERAGED_ROUND_COUNT = 6
 
 
 class HeadProgress(NamedTuple):

@@ -11,6 +11,7 @@ import torch
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.model.embeddings import EmbeddingCache, select_head_rows
+from sheafmesh.model.kernel import PARAMETERS
 from sheafmesh.model.kernel_head import STEPPED_KEY_PREFIX, has_kernel_head
 from sheafmesh.model.layers import sketch_rows
 from sheafmesh.model.parameters import LIMITS
@@ -30,14 +31,18 @@ SKETCH_SIZE = 256
 MAX_PARAMETER_COUNT = 2**19
 
 
-def measure_movement(private: Mapping[str, FloatArray], served: Mapping[str, FloatArray]) -> float:
-    """Return the served encoders' part of `advance_progress`'s `changed_fraction`, since the round of `private`."""
+def measure_movement(private: Mapping[str, FloatArray], served: Mapping[str, FloatArray], label_count: float) -> float:
+    """Return the served encoders' part of `advance_progress`'s `changed_fraction`, since the round of `private`.
+
+    Encoders with a small `label_count` move by memorising, so only their large movements count.
+    """
     ratios = (
         float(np.linalg.norm(_sketch_weights(weights) - reference[:SKETCH_SIZE]) / (reference[-1] + 1e-30))
         for sensor, weights in served.items()
         if (reference := private.get(f"{STEPPED_KEY_PREFIX}{sensor}/reference")) is not None
     )
-    return FOLLOWING_RATE * max(ratios, default=0)
+    movement = FOLLOWING_RATE * max(ratios, default=0)
+    return movement * max(movement, 1 - PARAMETERS.memorised_label_count / max(label_count, 1))
 
 
 def average_steps(

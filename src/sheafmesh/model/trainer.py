@@ -67,13 +67,10 @@ class Trainer:
             return TrainingResult(ModelState(encoders, {}), self._create_empty_updates(encoders), None)
         torch.default_generator.manual_seed(int(self._rng.integers(2**63)))
         self._scheduler.start_job()
+        label_count = min((item.learned for item in plan.evidence.values()), default=0)
+        movement = measure_movement(private, encoders, label_count)
         corrected, indices = self._head_trainer.start_round(
-            buffer.samples,
-            buffer.dropped_row_count,
-            buffer.row_digests,
-            neighbor_reports,
-            private,
-            measure_movement(private, encoders),
+            buffer.samples, buffer.dropped_row_count, buffer.row_digests, neighbor_reports, private, movement
         )
         progress = self._head_trainer.progress
         fitted_private = self._load_samples(private)
@@ -93,7 +90,6 @@ class Trainer:
         stepped_features = self._stepped.compute_task_features(
             self._sensors, buffer.samples.labels, stepped_weights, fusion, self._scheduler
         )
-        label_count = min((item.learned for item in plan.evidence.values()), default=0)
         context = KernelContext(private if progress.age_rounds else {}, progress.rate, label_count)
         fitted = self._head_trainer.fit_heads(task_features, stepped_features, coupler, context)
         if any(list_kernel_sensors(get_kernel_prefix(name, STEPPED), fitted.heads) for name in config.tasks):

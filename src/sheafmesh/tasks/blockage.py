@@ -67,11 +67,17 @@ class BlockageTask(Task):
     def calibrate_outputs(self, held_out_outputs: FloatArray, labels: FloatArray) -> Calibration:
         """Decide halfway between the outputs that maximise accuracy and balanced accuracy, and at 0.5 at most.
 
-        These are 0.5 and the frequency of blockage. A threshold below 0.5 favours F1 of a rare class.
+        These are 0.5 and the frequency of blockage. A threshold below 0.5 favours F1 of a rare class. A weak head's
+        outputs may all lie below that, so it is lowered until blockage is predicted as often as it is labelled.
         """
-        blocked_counts = np.nansum(labels, axis=0) + PRIOR_ROW_COUNT * PRIOR_FREQUENCY
-        frequencies = blocked_counts / ((~np.isnan(labels)).sum(axis=0) + PRIOR_ROW_COUNT)
-        return Calibration(offset=(OUTPUT_THRESHOLD - np.minimum(0.25 + frequencies / 2, 0.5)).astype(np.float32))
+        blocked_counts = np.nansum(labels, axis=0)
+        frequencies = (blocked_counts + PRIOR_ROW_COUNT * PRIOR_FREQUENCY) / (
+            (~np.isnan(labels)).sum(axis=0) + PRIOR_ROW_COUNT
+        )
+        descending = -np.sort(-np.where(np.isnan(labels), -np.inf, held_out_outputs), axis=0)
+        quantiles = descending[blocked_counts.round().astype(np.intp) - 1, np.arange(self.output_size)]
+        thresholds = np.minimum(0.25 + frequencies / 2, np.where(blocked_counts < 1, 0.5, quantiles.clip(max=0.5)))
+        return Calibration(offset=(OUTPUT_THRESHOLD - thresholds).astype(np.float32))
 
     def convert_outputs(self, outputs: "Tensor") -> "Tensor":
         return (LOGIT_SCALE * (outputs - OUTPUT_THRESHOLD)).sigmoid()

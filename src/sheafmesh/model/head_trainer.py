@@ -75,7 +75,7 @@ class HeadTrainer:
         """
         rows, previous_rows = range(first_row, first_row + len(samples)), self._drift.rows
         new_row_count = min(rows.stop - previous_rows.stop, len(rows)) if previous_rows else 0
-        self.progress = advance_progress(private, new_row_count / max(len(rows) - new_row_count, 1) + movement)
+        self.progress = advance_progress(private, new_row_count / max(len(rows) - new_row_count, 1), movement)
         if first_row >= previous_rows.stop:  # All rows were replaced. Hold out the same ones as after a restart.
             self._origin_row = first_row
         if not previous_rows or not private:

@@ -28,7 +28,6 @@ class KernelParameters:
     learning_rate: float = 0.15
     moment_rates: tuple[float, float] = (0.4, 0.1)
     first_step_count: int = 16
-    max_step_count: int = 3  # A later round's tuning steps are this times `HeadProgress.rate`, and one for new rows.
     # The kernels' weight rises from 0 to 1 over this range of the variance that the linear head leaves unexplained.
     unexplained_range: tuple[float, float] = (0.37, 0.45)
     # Encoders memorise few labels, which hides that variance. This over their label count is added to it.

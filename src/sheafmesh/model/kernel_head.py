@@ -41,14 +41,14 @@ PRIORS = {SHARED: ENCODER_PRIOR, STEPPED: ENCODER_PRIOR, READINGS: READINGS_PRIO
 
 
 class KernelContext(NamedTuple):
-    """`private` is the previous round's, and `rate` is `HeadProgress.rate`.
+    """`private` is the previous round's.
 
     The encoders have learned from `encoder_label_count` labels of all nodes,
     but not from the samples at `untrained_rows`. `readings_fit` is the previous round's, if it is still valid.
     """
 
     private: Mapping[str, FloatArray] = {}
-    rate: float = 1.0
+    tuning_step_count: int = 0
     encoder_label_count: float = 0.0
     untrained_rows: NDArray[np.intp] = np.zeros(0, np.intp)
     readings_fit: "KernelFit | None" = None

@@ -14,6 +14,7 @@ from sheafmesh.storage.types import FloatArray
 
 PROGRESS_KEY = "heads/progress"  # In `ModelState.private`: the result of `HeadProgress.encode_array`.
 AVERAGED_ROUND_COUNT = 6
+MAX_STEP_COUNT = 3
 
 
 class HeadProgress(NamedTuple):
@@ -22,20 +23,21 @@ class HeadProgress(NamedTuple):
     age_rounds: int = 0
     unexplained_fraction: float = 1.0
     rate: float = 1.0
+    tuning_step_count: int = 0  # Of a kernel that has been tuned before.
 
     def encode_array(self) -> FloatArray:
         """Return what the next round needs."""
         return np.array([self.age_rounds, self.unexplained_fraction], np.float32)
 
 
-def advance_progress(private: Mapping[str, FloatArray], changed_fraction: float) -> HeadProgress:
+def advance_progress(private: Mapping[str, FloatArray], new_row_ratio: float, movement: float) -> HeadProgress:
     """Return the progress of the round after that of `private`.
 
-    From a `changed_fraction` of 1 on, as after an edit of the samples, a large batch or a lost fork, it starts anew.
-    So it does while there is no kernel head, which is all that it concerns.
+    `new_row_ratio` is of new rows to earlier ones, and `movement` is the result of `stepped.measure_movement`. If they
+    sum to 1, as after an edit of the samples or a lost fork, or if `private` has no kernel head, it starts anew.
     """
-    if PROGRESS_KEY not in private or not has_kernel_head(private) or changed_fraction >= 1:
+    if PROGRESS_KEY not in private or not has_kernel_head(private) or new_row_ratio + movement >= 1:
         return HeadProgress()
     age_rounds, unexplained_fraction = int(private[PROGRESS_KEY][0]) + 1, float(private[PROGRESS_KEY][1])
-    rate = (AVERAGED_ROUND_COUNT / (AVERAGED_ROUND_COUNT + age_rounds)) ** 3 + changed_fraction
-    return HeadProgress(age_rounds, unexplained_fraction, min(rate, 1))
+    rate = min((AVERAGED_ROUND_COUNT / (AVERAGED_ROUND_COUNT + age_rounds)) ** 3 + new_row_ratio + movement, 1)
+    return HeadProgress(age_rounds, unexplained_fraction, rate, round(MAX_STEP_COUNT * rate) + (new_row_ratio > 0))

@@ -77,7 +77,7 @@ def fit_served_head(
     context: KernelContext | None = None,
 ) -> ServedHead:
     """Fit the task `name` on the rows of `samples` that each of `sources` lists."""
-    private, rate, encoder_label_count, untrained_rows, readings_fit = context or KernelContext()
+    private, due_step_count, encoder_label_count, untrained_rows, readings_fit = context or KernelContext()
     task, rows = get_tasks(config)[name], sources[SHARED].rows
     labels, label_stalk = samples.labels[name][rows], task.create_label_stalk()
     fit = heads.fit_task_head(task, sources[SHARED].values, labels)
@@ -88,8 +88,7 @@ def fit_served_head(
         prior_head = compute_prior_head(fit, coupled_head)
         for source, features in {**sources, READINGS: sources[SHARED]}.items():
             tuning = private.get(f"{TUNING_KEY_PREFIX}{name}/{source}")
-            step_count = round(PARAMETERS.max_step_count * rate) + (readings_fit is None)
-            step_count = PARAMETERS.first_step_count if tuning is None else step_count
+            step_count = PARAMETERS.first_step_count if tuning is None else due_step_count
             arguments = task, source, config.sensors, features, fit.targets, prior_head, tuning, step_count
             kernels[source] = readings_fit if readings_fit and source == READINGS else fit_kernel_head(*arguments)
         fractions = compute_source_weights(kernels, np.isin(rows, untrained_rows))

@@ -32,7 +32,7 @@ MAX_PARAMETER_COUNT = 2**19
 
 
 def measure_movement(private: Mapping[str, FloatArray], served: Mapping[str, FloatArray], label_count: float) -> float:
-    """Return the served encoders' part of `advance_progress`'s `changed_fraction`, since the round of `private`.
+    """Return how far the served encoders have moved since the round of `private`. 1 or more is a jump.
 
     Encoders with a small `label_count` move by memorising, so only their large movements count.
     """

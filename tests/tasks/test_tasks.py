@@ -197,11 +197,12 @@ def test_class_probabilities_follow_the_evidence():
     assert uncertain.max(axis=1).mean() < 0.4
 
 
-def test_block_prediction_equals_a_fit_without_the_block():
+@pytest.mark.parametrize("start", [30, 45])
+def test_block_prediction_equals_a_fit_without_the_block(start):
     task, features = build_task("beam", beam_count=4), create_features(50)
     labels = task.convert_labels(np.random.default_rng(0).integers(4, size=50))
     fit = fit_task_head(task, features, labels)
 
-    expected = fit.features[30:] @ fit_task_head(task, features[:30], labels[:30]).head.T
+    expected = fit.features[start:] @ fit_task_head(task, features[:start], labels[:start]).head.T
 
-    np.testing.assert_allclose(predict_without_block(fit, slice(30, 50)), expected, atol=1e-4)
+    np.testing.assert_allclose(predict_without_block(fit, slice(start, 50)), expected, atol=1e-4)

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.model import validation
-from sheafmesh.model.heads import HeadCoupler, HeadFit
+from sheafmesh.model.heads import HeadCoupler
 from sheafmesh.model.kernel_head import READINGS, SHARED, STEPPED, KernelContext, KernelFit
 from sheafmesh.model.progress import PROGRESS_KEY, HeadProgress, advance_progress
 from sheafmesh.model.served_head import ServedHead, fit_served_head
@@ -109,7 +109,7 @@ class HeadTrainer:
         samples = SampleBatch(self._samples.inputs, labels)
         context = context._replace(untrained_rows=np.flatnonzero(self._is_untrained))
         heads: dict[str, FloatArray] = {}
-        fits, scores, scored_rows = {}, {}, {}
+        errors, scores, scored_rows = np.zeros(2), {}, {}
         for name, features in task_features.items():
             rows, scorer = features.rows, self._scorers[name]
             sources, stepped = {SHARED: features}, stepped_features.get(name)
@@ -125,14 +125,14 @@ class HeadTrainer:
             context = context._replace(readings_fit=readings_fit if is_unchanged else None)
             head = fit_served_head(self._config, name, sources, samples, coupler, context)
             self._readings_fits[name] = problem, head.kernels.get(READINGS)
-            fits[name], heads = head.fit, heads | head.encode_arrays(name)
+            errors, heads = errors + head.fit.compute_errors(), heads | head.encode_arrays(name)
             inputs = _ScoringInputs(head, rows + self._drift.rows.start)
             scorer.predict_arrivals(inputs, int(rows.searchsorted(self._first_arrival)), self._drift.round_count)
             if scored := scorer.select_rows(inputs, self._is_held_out[rows], labels[name], self._drift.rows.start):
                 scored_rows[name] = scored
                 if score := scorer.estimate_score(scored):
                     scores[name] = score
-        unexplained_fraction = _compute_unexplained_fraction(fits)
+        unexplained_fraction = float(errors[0] / errors[1]) if errors[0] < errors[1] else 1.0
         progress = self.progress._replace(unexplained_fraction=unexplained_fraction).encode_array()
         return HeadResult(
             heads | {ARRIVALS_KEY: tracking.encode_arrivals(self._drift), PROGRESS_KEY: progress} if heads else heads,
@@ -213,13 +213,3 @@ class _Scorer:
             _logger.warning(message, self._node_id, self._name, self._best_score, points)
         if has_fallen or points - score.margin > self._best_lower_bound:
             self._best_score, self._best_lower_bound = points, points - score.margin
-
-
-def _compute_unexplained_fraction(fits: Mapping[str, HeadFit]) -> float:
-    """Compare the heads' leave-one-out error with that of answering the mean target."""
-    error = baseline_error = 0.0
-    for fit in fits.values():
-        row_count = len(fit.targets)
-        error += float(np.square(fit.held_out_outputs - fit.targets).sum())
-        baseline_error += float(fit.targets.var(axis=0).sum()) * row_count**3 / max(row_count - 1, 1) ** 2
-    return error / baseline_error if error < baseline_error else 1.0

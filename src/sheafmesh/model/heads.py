@@ -36,11 +36,15 @@ class HeadFit:
         """X^T X + ridge I."""
         return self.features.T @ self.features + self.ridge * np.eye(self.features.shape[1], dtype=np.float32)
 
-    def compute_explained_variance(self) -> float:
-        """Return 1 minus the leave-one-out error of the head over that of the mean target, or 0 if that is negative."""
+    def compute_errors(self) -> tuple[float, float]:
+        """Return the squared leave-one-out errors of the head and of the mean target."""
         row_count = len(self.targets)
         error = float(np.square(self.held_out_outputs - self.targets).sum())
-        baseline_error = float(self.targets.var(axis=0).sum()) * row_count**3 / max(row_count - 1, 1) ** 2
+        return error, float(self.targets.var(axis=0).sum()) * row_count**3 / max(row_count - 1, 1) ** 2
+
+    def compute_explained_variance(self) -> float:
+        """Return 1 minus the ratio of `compute_errors`, or 0 if that is negative."""
+        error, baseline_error = self.compute_errors()
         return 1 - error / baseline_error if error < baseline_error else 0.0
 
     def estimate_independence(self) -> float:
@@ -98,9 +102,11 @@ def calibrate_head(head: FloatArray, calibration: Calibration) -> FloatArray:
 def predict_without_block(fit: HeadFit, block: slice) -> FloatArray:
     """Return the outputs for the rows `block` of the head that is fitted on all other rows of `fit`."""
     whitened, targets = fit.whitened[block], fit.targets[block]
-    residuals = np.linalg.solve(
-        np.eye(len(targets)) - whitened @ whitened.T, targets - fit.features[block] @ fit.head.T
-    )
+    residuals, (row_count, size) = targets - fit.features[block] @ fit.head.T, whitened.shape
+    if row_count <= size:
+        residuals = np.linalg.solve(np.eye(row_count) - whitened @ whitened.T, residuals)
+    else:  # The same, by Woodbury's identity.
+        residuals = residuals + whitened @ np.linalg.solve(np.eye(size) - whitened.T @ whitened, whitened.T @ residuals)
     return np.asarray(targets - residuals, np.float32)
 
 

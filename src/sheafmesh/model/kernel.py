@@ -135,7 +135,10 @@ def _compute_gradient(
     gaussians = (amplitudes.log()[:, None, None] - widths.T[:, None] @ flat_distances).exp_()
     matrix = gram + gaussians.sum(dim=0).view_as(gram)
     matrix.diagonal().add_(ridge)
-    inverse = torch.linalg.inv_ex(matrix).inverse
+    root, is_singular = torch.linalg.cholesky_ex(matrix)
+    if is_singular:  # By rounding, under a very small ridge.
+        return PARAMETERS.prior_precision * log_ratios
+    inverse = torch.cholesky_inverse(root)
     dual, diagonal = inverse @ targets, inverse.diagonal()[:, None]
     residuals = dual / diagonal
     errors = residuals.square().sum(dim=1, keepdim=True)

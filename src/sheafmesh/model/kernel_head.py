@@ -41,10 +41,9 @@ PRIORS = {SHARED: ENCODER_PRIOR, STEPPED: ENCODER_PRIOR, READINGS: READINGS_PRIO
 
 
 class KernelContext(NamedTuple):
-    """`private` is the previous round's.
+    """`private` is the previous round's, and so is `readings_fit` if its rows have not changed.
 
-    The encoders have learned from `encoder_label_count` labels of all nodes,
-    but not from the samples at `untrained_rows`. `readings_fit` is the previous round's, if it is still valid.
+    The encoders have learned from `encoder_label_count` labels of all nodes, but not from `untrained_rows`.
     """
 
     private: Mapping[str, FloatArray] = {}

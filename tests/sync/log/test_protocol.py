@@ -1,14 +1,14 @@
 import dataclasses
-import random
-from collections import Counter
+from itertools import groupby
 
 import pytest
 
 from sheafmesh.node.definition import get_layouts
 from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
-from sheafmesh.sync.log import builder, candidate, chain, entry
+from sheafmesh.sync.log import builder, chain, entry, rotation
 from sheafmesh.sync.log.entry import GENESIS, Entry, EntryFields
 from sheafmesh.sync.outer import Replica
+from sheafmesh.testbed.simulator.simulation import create_simulation
 from tests.sync.log.support import (
     UNLIMITED_SAMPLE_COUNT,
     count_events,
@@ -198,15 +198,19 @@ def test_node_whose_peers_are_removed_is_in_sync_on_its_own():
     assert [status.is_in_sync for status in get_encoder_statuses(simulation).values()] == [True, False]
 
 
-def test_sequencer_role_moves_where_most_holders_are_beyond_the_horizon(monkeypatch):
-    monkeypatch.setattr(entry, "SUMS", dataclasses.replace(entry.SUMS, sufficient_contributor_count=3))
-    parameters = dataclasses.replace(candidate.ELECTION, rotation_fraction=0.9, min_rotation_link_score=0)
-    monkeypatch.setattr(candidate, "ELECTION", parameters)
-    simulation = create_line(["camera"] * 24, round_seconds=1.5)
-    run_round(simulation, 15)
-    handover_count, election_count = (count_events(simulation, name) for name in ("handovers", "elections"))
-    run_round(simulation, 42)
-    assert count_events(simulation, "handovers") >= handover_count + 2
+@pytest.mark.parametrize(("round_seconds", "is_deep"), [(1.5, True), (10, False)])
+def test_sequencer_role_moves_only_where_most_holders_are_beyond_the_horizon(monkeypatch, round_seconds, is_deep):
+    for module in (entry, rotation):
+        monkeypatch.setattr(module, "SUMS", dataclasses.replace(entry.SUMS, sufficient_contributor_count=3))
+    simulation = create_line(["camera"] * 24, round_seconds=round_seconds)
+    run_round(simulation, 5)
+    election_count, sequencers = count_events(simulation, "elections"), []
+    for round_number in range(6, 27):
+        run_round(simulation, round_number)
+        sequencers.append(get_encoder_statuses(simulation)[0].sequencer)
+    successor_indices = [simulation.deployment.city.index_by_id[node_id] for node_id, _ in groupby(sequencers)][1:]
+    assert len(successor_indices) >= 2 if is_deep else not successor_indices
+    assert all(4 <= index < 20 for index in successor_indices)
     assert count_events(simulation, "elections") == election_count
 
 
@@ -242,13 +246,14 @@ def test_holder_that_missed_one_entry_serves_the_next_in_its_round():
     assert len({status.entry_hash for status in get_encoder_statuses(simulation).values()}) == 1
 
 
-def test_rotation_draws_a_holder_in_proportion_to_its_labels_whatever_its_id():
-    generator = random.Random(0)
-    holders = {f"{area}-{index}": candidate.Candidate(7, None, generator) for area in "az" for index in range(200)}
-    for node_id, holder in holders.items():
-        holder.set_label_count(299 if node_id.startswith("a") else 99)
-    winners = (max((holder.draw_rotation_score(), node_id) for node_id, holder in holders.items()) for _ in range(400))
-    assert Counter(node_id[0] for _, node_id in winners)["a"] == pytest.approx(300, abs=30)
+def test_holder_with_the_most_labels_starts_the_log():
+    groups = [
+        {"name": name, "node_count": node_count, "sensor_sets": ["camera"], "sample_count_range": [label_count] * 2}
+        for name, node_count, label_count in (("poor", 12, 30), ("rich", 1, 1000))
+    ]
+    simulation = create_simulation(group=groups)
+    run_round(simulation, 2)
+    assert {status.sequencer for status in get_encoder_statuses(simulation).values()} == {"rich-0"}
 
 
 def test_hub_with_spare_budget_serves_all_its_leaves_early_in_the_round():

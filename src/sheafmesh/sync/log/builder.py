@@ -3,11 +3,11 @@
 import random
 from math import ceil, floor
 
-from sheafmesh.sync.log.candidate import Candidate
 from sheafmesh.sync.log.entry import FRACTION_UNITS, GENESIS, MAX_FRACTION, Entry, EntryFields
 from sheafmesh.sync.log.lag import compute_fleet_lag
 from sheafmesh.sync.log.messages import SubtreeStatistics
-from sheafmesh.sync.log.parameters import CATCH_UP, ELECTION, ENTRIES
+from sheafmesh.sync.log.parameters import CATCH_UP, ENTRIES
+from sheafmesh.sync.log.rotation import is_handover_due
 from sheafmesh.sync.log.store import ObjectStore
 from sheafmesh.sync.log.sums import Part
 from sheafmesh.sync.outer import build_entry_factor
@@ -16,7 +16,7 @@ from sheafmesh.sync.progress import Progress
 
 _ORIGIN_DRAW_COUNT = 1000
 # Even the first entry of a term is a snapshot entry if the last one is this far back.
-FORCED_SNAPSHOT_INTERVAL = CATCH_UP.max_snapshot_interval + ELECTION.min_term_length
+FORCED_SNAPSHOT_INTERVAL = CATCH_UP.max_snapshot_interval + 3
 
 
 class EntryBuilder:
@@ -26,12 +26,10 @@ class EntryBuilder:
         self,
         node_id: str,
         store: ObjectStore,
-        candidate: Candidate,
         generator: random.Random,
         modality_budget_bytes: float,
         pretrained_fraction: float,
     ) -> None:
-        self._candidate = candidate
         self._pretrained_fraction = pretrained_fraction
         self._generator = generator
         self._node_id = node_id
@@ -67,6 +65,7 @@ class EntryBuilder:
         mean_path_delay, mean_holder_count = _update_statistics_means(
             parent, SubtreeStatistics() if is_new_term else statistics
         )
+        best_holder = statistics.best_holder
         fields = EntryFields(
             index=index,
             origin=self._choose_origin(head, time),
@@ -76,7 +75,7 @@ class EntryBuilder:
             term=parent.term + is_new_term,
             term_start_index=term_start_index,
             sequencer=self._node_id,
-            successor=None if is_new_term else self._candidate.choose_successor(parent, statistics.best_holder),
+            successor=best_holder[1] if best_holder and not is_new_term and is_handover_due(parent) else None,
             weight=weight,
             mean_contributor_count=_update_mean(parent.mean_contributor_count, contributor_count),
             mean_holder_count=mean_holder_count,
@@ -143,4 +142,4 @@ def _update_statistics_means(parent: EntryFields, statistics: SubtreeStatistics)
 
 
 def _update_mean(mean: int, count: int) -> int:
-    return ceil((2 * mean + count) / 3)
+    return ceil((2 * mean + count) / 3) if mean else count

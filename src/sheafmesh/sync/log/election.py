@@ -6,9 +6,8 @@ it failed, and long elsewhere, where it usually means that a link is flapping.
 """
 
 import random
-from math import floor, inf, log
+from math import floor, inf, log1p
 
-from sheafmesh.sync.log.candidate import Candidate
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.parameters import ELECTION
 from sheafmesh.sync.log.state import FloodPosition
@@ -16,37 +15,42 @@ from sheafmesh.sync.log.timeout import PartitionTimeout
 
 
 class Election:
-    """One holder's timer for its next entry."""
+    """One holder's timer for its next entry. The holder sets `label_count`."""
 
     def __init__(
-        self, node_id: str, candidate: Candidate, channel: Channel, timeout: PartitionTimeout, generator: random.Random
+        self, node_id: str, link_count: int, channel: Channel, timeout: PartitionTimeout, generator: random.Random
     ) -> None:
-        self._append_time = inf
+        self.label_count = 0
+        self._link_count = link_count
+        self._due_time = inf
+        self._max_jitter = self._random_priority = 0.0
         self._awaited_position: FloodPosition | None = None
         self._timeout = timeout
         self._last_election_time = -inf
         self._node_id = node_id
         self._channel = channel
         self._generator = generator
-        self._candidate = candidate
 
     @property
     def append_time(self) -> float:
-        """When this holder appends an entry to its head, unless another arrives first."""
+        """When this holder appends an entry to its head, unless another arrives first.
+
+        Its odds of going first grow with the square of its labels times its links.
+        """
         position = self._awaited_position
-        return self._append_time + (self._timeout.get_remaining_rounds(position) if position else 0.0)
+        priority = 2 * log1p(self.label_count * self._link_count) + self._random_priority
+        jitter = self._max_jitter * max(0.0, 1 - priority / ELECTION.max_priority)
+        return self._due_time + jitter + (self._timeout.get_remaining_rounds(position) if position else 0.0)
 
     def record_election(self, time: float) -> None:
         """Note that this holder has started a term without a handover."""
         self._last_election_time = time
 
-    def schedule_at(self, time: float) -> None:
-        """Append at `time`."""
-        self._append_time, self._awaited_position = time, None
-
-    def schedule_after(self, time: float) -> None:
-        """Append shortly after `time`, or after the fleet's epoch if that is later."""
-        self.schedule_at(max(0.0, time) + self._draw_jitter())
+    def schedule_at(self, time: float, max_jitter: float = 0.0) -> None:
+        """Append at most `max_jitter` after `time`, or after the fleet's epoch if that is later."""
+        self._due_time, self._max_jitter, self._awaited_position = max(0.0, time), max_jitter, None
+        # An exponential tail puts few holders ahead of the others, however many there are.
+        self._random_priority = self._generator.expovariate(1.0)
 
     def schedule_for_position(self, position: FloodPosition, is_sequencer: bool) -> None:
         """Restart the timeout for a new head."""
@@ -55,21 +59,17 @@ class Election:
         if self._node_id == successor or (is_sequencer and successor is None):
             self.schedule_at(round_start + 1)
             return
+        self._link_count = len(self._channel.port.get_live_peers())
         # A single link fails more often than the sequencer does.
-        uses_short_timeout = len(self._channel.port.get_live_peers()) > 1
+        uses_short_timeout = self._link_count > 1
         # A slow mesh would otherwise fork again in every round.
         uses_short_timeout &= position.arrival_time - self._last_election_time > self._timeout.rounds
         uses_short_timeout &= self._timeout.rounds < ELECTION.flapping_timeout_rounds
         if uses_short_timeout and position.holder_depth <= 1 and position.depth <= 2 and successor is None:
             due_time = max(position.arrival_time, round_start) + ELECTION.failover_timeout_rounds
-            self.schedule_at(due_time + ELECTION.failover_jitter_fraction * self._draw_jitter())
+            self.schedule_at(due_time, ELECTION.failover_jitter_rounds)
         elif uses_short_timeout and position.holder_depth <= 2:
-            self.schedule_after(position.arrival_time + ELECTION.backup_timeout_rounds)
+            self.schedule_at(position.arrival_time + ELECTION.backup_timeout_rounds, 1.0)
         else:
-            self.schedule_after(position.arrival_time)
+            self.schedule_at(position.arrival_time, 1.0)
             self._awaited_position = position
-
-    def _draw_jitter(self) -> float:
-        """Return a delay from 0 to 1 that is short for few holders, of any number, and only for well-linked ones."""
-        random_part = max(0.0, 1 + log(1 - self._generator.random()) / 6)
-        return (random_part + 1 - self._candidate.get_link_score() / ELECTION.max_link_score) / 2

@@ -14,6 +14,7 @@ from sheafmesh.sync.log.lag import LagMeter
 from sheafmesh.sync.log.messages import SubtreeStatistics
 from sheafmesh.sync.log.parameters import SUMS
 from sheafmesh.sync.log.relay import Participant, Relay
+from sheafmesh.sync.log.rotation import compute_successor_score, is_handover_due
 from sheafmesh.sync.log.sequencer import Sequencer
 from sheafmesh.sync.log.state import Role
 from sheafmesh.sync.log.weights import HolderWeights
@@ -56,16 +57,18 @@ class Holder(Participant):
 
     def extend_statistics(self, statistics: SubtreeStatistics, time: float) -> SubtreeStatistics:
         position = self._state.position
-        holder_fraction = min(1.0, (statistics.holder_count + 1) / (1 + position.head.fields.mean_holder_count))
-        self._sequencer.candidate.update_score(position, holder_fraction)
-        is_candidate = self._state.role is Role.FOLLOWER
+        best_holder = None
+        if self._state.role is Role.FOLLOWER and is_handover_due(position.head.fields):
+            label_count = statistics.labels.label_count + self._labels.label_count
+            link_count = len(self._relay.channel.port.get_live_peers())
+            best_holder = compute_successor_score(position, label_count, link_count), self._node_id
         own_statistics = SubtreeStatistics(
             holder_count=1,
             late_count=int(position.is_late),
             path_delay_sum=position.path_delay,
             lag_sum=round(self._lag_meter.mean_lag * FRACTION_UNITS),
             needs_snapshot=self._follower.needs_snapshot,
-            best_holder=(self._sequencer.candidate.get_score(position), self._node_id) if is_candidate else None,
+            best_holder=best_holder,
             labels=self._labels if self._state.is_at_head and time < self._labels_expiry_time else LabelSummary(),
         )
         return statistics.merge(own_statistics)
@@ -111,7 +114,7 @@ class Holder(Participant):
         has_lost_fork, self._weights.trained = self.has_lost_fork(weights), weights
         base = weights.chain.tip
         if update is not None:
-            self._sequencer.candidate.set_label_count(update.label_count)
+            self._sequencer.election.label_count = update.label_count
             self._labels = self._contributor.summarize_labels(update, base, has_lost_fork)
             self._labels_expiry_time = time + SUMS.label_lifetime_rounds
         self._follower.take_replay(weights)

@@ -118,7 +118,9 @@ class ElectionParameters:
 
     backup_timeout_rounds: float = 3.0
     failover_timeout_rounds: float = 1.1
-    failover_jitter_fraction: float = 0.35
+    failover_jitter_rounds: float = 0.35
+    # The logarithm of a holder's odds at which it has no jitter, as with about 3,000 labels and 6 links.
+    max_priority: float = 20.0
     # A holder whose partition timeout has grown to this is behind a flapping link, and uses no shorter one.
     flapping_timeout_rounds: float = 8.0
 
@@ -130,21 +132,9 @@ class ElectionParameters:
     timeout_decay_rounds: float = 0.03
     max_tracked_term_count: int = 4
 
-    # A term is this many entries old before its sequencer hands the role over.
-    min_term_length: int = 3
-    # In a fleet with a horizon, a handover loses the contributions to one entry.
-    large_fleet_term_length: int = 8
-    # A holder's score as a sequencer is in tenths of a link.
-    max_link_score: int = 70
-    hop_score: int = 4
-    score_smoothing: float = 0.3
-    # In the units of `Candidate.get_score`.
-    min_handover_gain: int = 18
-    # Where fewer than this fraction of the holders are within the horizon, the role moves after every few entries.
-    rotation_fraction: float = 0.33
-    # A successor that gets the entry by this phase appends the next one on time.
-    latest_successor_phase: float = 0.7
-    min_rotation_link_score: int = 45
+    # The sequencer hands its role over after this many entries, if the average holder's sum takes this long.
+    min_term_length: int = 7
+    min_rotation_path_delay_rounds: float = 0.2
 
 
 @dataclass(frozen=True)

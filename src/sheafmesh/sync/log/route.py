@@ -14,14 +14,9 @@ from sheafmesh.sync.log.state import FloodPosition
 
 
 def is_beyond_horizon(position: FloodPosition) -> bool:
-    """Return whether this node's sum would be late, in a fleet that has enough contributors without it.
-
-    A term's first entry starts in mid-round, so its arrival says nothing about the distance.
-    """
-    fields = position.head.fields
+    """Return whether this node's sum would be late, in a fleet that has enough contributors without it."""
     return_phase = position.arrival_delay + SUMS.min_collection_rounds + _compute_return_rounds(position.path_delay)
-    is_distant = return_phase > SUMS.latest_deadline_phase and fields.index > fields.term_start_index
-    return is_distant and fields.has_sufficient_contributors
+    return return_phase > SUMS.latest_deadline_phase and position.head.fields.has_sufficient_contributors
 
 
 def compute_deadline(position: FloodPosition) -> float:

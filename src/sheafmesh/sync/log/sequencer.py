@@ -4,7 +4,6 @@ from math import inf
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.sync.log.builder import EntryBuilder
-from sheafmesh.sync.log.candidate import Candidate
 from sheafmesh.sync.log.chain import Replay
 from sheafmesh.sync.log.election import Election
 from sheafmesh.sync.log.parameters import ELECTION, FLOOD
@@ -16,31 +15,30 @@ class Sequencer:
     """Every holder has one, whatever its role."""
 
     def __init__(self, config: NodeConfig, relay: Relay, pretrained_fraction: float) -> None:
-        self.candidate = Candidate(len(config.peers), relay.channel, relay.generator)
         self._relay = relay
         self._remaining_poll_count = 0
-        self._election = Election(config.id, self.candidate, relay.channel, relay.flood.timeout, relay.generator)
+        self.election = Election(config.id, len(config.peers), relay.channel, relay.flood.timeout, relay.generator)
         modality_budget_bytes = config.fleet.budget_bytes / len(config.fleet.encoders)
         self._builder = EntryBuilder(
-            config.id, relay.store, self.candidate, relay.generator, modality_budget_bytes, pretrained_fraction
+            config.id, relay.store, relay.generator, modality_budget_bytes, pretrained_fraction
         )
 
     def get_timer(self) -> float:
         """Return when `append_if_due` next has work."""
-        return self._election.append_time if self._relay.state.is_at_head else inf
+        return self.election.append_time if self._relay.state.is_at_head else inf
 
     def restart_timeout(self, time: float) -> None:
         """Wait for a neighbour's head before appending to this node's own chain."""
-        self._election.schedule_after(time + ELECTION.boot_timeout_rounds)
-        self._relay.advance_timer(self._election.append_time)
+        self.election.schedule_at(time + ELECTION.boot_timeout_rounds, 1.0)
+        self._relay.advance_timer(self.election.append_time)
 
     def schedule_election(self, time: float) -> None:
         """Restart the timeout for a new head. After an expired head, the election is due at once."""
         state = self._relay.state
         self._remaining_poll_count = FLOOD.election_poll_count if state.position.upstream else 0
-        self._election.schedule_for_position(state.position, state.role is Role.SEQUENCER)
+        self.election.schedule_for_position(state.position, state.role is Role.SEQUENCER)
         if not state.position.is_flooded:
-            self._election.schedule_after(time)
+            self.election.schedule_at(time, 1.0)
 
     def append_if_due(self, replay: Replay | None, time: float) -> None:
         """Append an entry, or first poll for one that was lost. `replay` is the holder's latest."""
@@ -51,12 +49,12 @@ class Sequencer:
             else:
                 self._remaining_poll_count -= 1
                 relay.downloader.poll_peers(relay.state.position.upstream)
-                self._election.schedule_at(time + relay.channel.compute_timeout(1))
+                self.election.schedule_at(time + relay.channel.compute_timeout(1))
 
     def _append_entry(self, replay: Replay | None, time: float) -> None:
         relay, role, position = self._relay, self._relay.state.role, self._relay.state.position
         if role is Role.FOLLOWER:
-            self._election.record_election(time)
+            self.election.record_election(time)
             relay.channel.port.count_event("elections")
         elif role is Role.SUCCESSOR:
             relay.channel.port.count_event("handovers")

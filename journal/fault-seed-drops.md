@@ -86,6 +86,7 @@ evidence would accept any architecture. So there is no safe default, and the sta
 | to 80 | 1.0 | 0.0 | -0.5 | -0.7 |
 | to 200 | 0.2 | -0.1 | -0.1 | -0.3 |
 
+- **A switch to it on the score needs a lower error too.** In seed 7695, six rows gave an untrained LOCAL a significant lead of 67 points.
 - **It cannot be deleted.** Even with the head on the readings, four nodes with 18 samples lose 4.2 points of top-1 on 256 features
   without it, and 8.6 on images (`benchmarks.small_fleets`, seeds 1 and 2).
 

@@ -87,7 +87,8 @@ def test_only_rows_that_both_candidates_scored_count():
 @pytest.mark.parametrize(
     ("previous", "gain", "is_log_weaker", "expected"),
     [
-        (Source.SHARED, Comparison(-21, 6, 500), False, Source.LOCAL),
+        (Source.SHARED, Comparison(-21, 6, 500, -40, 10), False, Source.LOCAL),
+        (Source.SHARED, Comparison(-67, 63, 6, 0, 54), False, Source.SHARED),
         (Source.SHARED, Comparison(-4, 6, 500), False, Source.SHARED),
         (Source.LOCAL, Comparison(-4, 6, 500), False, Source.LOCAL),
         (Source.LOCAL, Comparison(-2, 6, 500), False, Source.SHARED),
@@ -169,7 +170,7 @@ def test_promotion_waits_for_the_catch_up_and_a_pin_hides_it():
 
 
 def test_local_does_not_displace_a_blend():
-    observation = Observation(local=LocalObservation(Comparison(-21, 6, 500), False), retained=EQUAL)
+    observation = Observation(local=LocalObservation(Comparison(-21, 6, 500, -40, 10), False), retained=EQUAL)
     selection = select_candidate(Selection(), Observation(retained=EQUAL, has_jumped=True), MESH)
 
     sources = run_rounds(selection, observation, MESH, SELECTION.blend_round_count + 1)

@@ -216,9 +216,11 @@ def select_trained_source(previous: Selection, local: LocalObservation | None) -
     # LOCAL is compared with SHARED alone, which is at its worst during a blend.
     if local is None or (previous.blend_round_count and not (is_local or local.is_log_weaker)):
         return Source.SHARED
-    points, margin = local.gain[:2]
-    threshold = margin if local.is_log_weaker else -margin / 2 if is_local else -margin
-    return Source.LOCAL if points < threshold else Source.SHARED
+    gain = local.gain
+    threshold = gain.margin if local.is_log_weaker else -gain.margin / 2 if is_local else -gain.margin
+    # A few rows give a significant score by chance, so a switch on the score alone needs a lower error too.
+    is_confirmed = local.is_log_weaker or is_local or gain.error_gain < -gain.error_margin / 2
+    return Source.LOCAL if gain.points < threshold and is_confirmed else Source.SHARED
 
 
 def _is_superseded(previous: Selection, observation: Observation, mesh: MeshState, gain: Comparison) -> bool:

@@ -350,3 +350,32 @@ A differential test drew sensors, encoders (MLP, CNN, variable length), blends, 
 - An encoder that mixes rows (`batch_first=False`) would answer from other requests of its batch. A new fleet refuses it. Adapters are not checked.
 
 The adaptive admission limit went at the same time. A fixed bound on a batch's requests and FLOPs needs no clock, and has four constants fewer.
+
+## The CPU time of a round
+
+`district` on real processes, seed 1, 30 rounds on one 8-core machine. The figures are a thread's CPU time around each function.
+
+| ms for each node and round | before | after the first row below |
+| --- | --- | --- |
+| local steps | 56 | 25 |
+| the rest of the job, mostly the heads | 46 | 76, with a third kernel |
+| mesh loop | 48 | 49 |
+| HTTP | 17 | 14 |
+| storage | 3 | 4 |
+
+**Wrong guesses:** the checkpoints take 3 ms, recordings 0.4, and the flood's timers 2.5. The mesh loop has no large item: its 40 datagrams take
+0.6 ms each, four times as long as with warm caches.
+
+| change | gain by itself |
+| --- | --- |
+| the objective's gradient written out, and a plain MLP's passes in NumPy | A small node's step took 3.2 ms. The first made it 2.5, and both 1.0. A rooftop's went from 15 to 10. |
+| a square as a product, not `powf` | 2.8 of the 3.8 ms for reloading one program of a rooftop |
+| programs of 1 and 4 rows, without 8 | One recording and one reload fewer. A row of a large batch takes 29 us in place of 25. |
+| a cached response header, and one check of the values | 2 of 28 us a request, and four releases of the GIL a pass |
+
+- Over 300 steps of training, the gradients stayed within 0.0004 of autograd's. Recording the step as a program was not built. It would
+  take about 65 ms for each new row count, and keep 2 MB of activations.
+- `torch.autograd.grad` imports SymPy if it gets `grad_outputs`, which takes 1 s.
+- Prefetching the panels gained 5 to 15% with cold caches, and was left out.
+- **Training is chaotic.** A change of 2e-7 in the initial weights failed one of three tests in 4 of 8 runs, on the old code too.
+  They now use the mean of the later rounds' weights.

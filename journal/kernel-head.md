@@ -1,5 +1,7 @@
 # The kernel heads
 
+[memorised-rows.md](memorised-rows.md) has the later changes: a head on the readings, the rate of the stepped weights, and another gate.
+
 ## Problem
 
 On the ray-traced city the mesh stopped at half of the gap to a central trainer, and its data-rich nodes scored below
@@ -142,7 +144,7 @@ That misses the target of 90%. Both ends have the same head, so the rest is the 
 | `long_faults.py --no-faults`, seeds 0 to 31: fleets over the 2-point limit; mean score from round 50 | 6 and 76.2; without kernels 4 and 74.8 |
 | ten cameras, top-1 at round 20, seeds 1 to 3 | 58.9; without kernels 59.1 |
 
-## Not solved
+## Not solved at that time
 
 A lone node whose encoder only memorises (an embedding table on quantised positions, 200 rows) scores 71 in its first round
 and 46 from the twelfth, against 20 and 40 with the linear head. Its leave-one-out error falls, so the tuning moves from the

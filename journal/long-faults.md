@@ -78,6 +78,8 @@ against 5.2 on 139. It was dropped.
 
 ## Fault-free fleets with the kernel heads
 
+[memorised-rows.md](memorised-rows.md) has the cause and the fix. This section is from before it.
+
 The kernel heads raise the poor nodes by 1.5 points (69.6 to 71.1 on 22 fleets), and make them less steady: 14 of 45 fleets
 broke the 2-point limit at 0dff9d2, by at most 5.0 points, against 11 of 120 before. Most are nodes with 10 to 60 blockage labels
 that peak between rounds 20 and 45. Replayed samples were one cause (`sample-buffer.md`). These were tried on 24 fleets that had

@@ -44,6 +44,7 @@ The weight is a least-squares one, since squared error over all outputs resolves
 | A head on the untrained encoder in place of the readings | The same on the city, 2 less on the table, and a third encoder pass. |
 | The untrained rows also weigh the stepped head against the shared one | City +0.1, but 9 of 30 small fleets fail, not 5. |
 | Correlated rows count less | Sites +0.3, camera -0.3. |
+| A prior weight of 0.5 x the readings' explained variance, **or of 0.5 x its square** | The square gains `district` 0.3 at round 10. A prior of 0 loses 0.1 on the city, and leaves a node under 12 rows without the head. |
 | **The prior is at least the leave-one-out weight against the shared head** | No change on these. It is for an encoder that is too narrow to learn the task. |
 | The references ignore the untrained rows, on which their encoders have trained | `local` +0.1 and -0.1, `central` 0.0 and -0.1 on seeds 1 and 2, so they keep the node's rule. |
 
@@ -72,6 +73,21 @@ cause. Without it 32 fail.
 | its square plus the shared weights' movement | 17 | 71.2 | 83.7 | 44.0 |
 | half of that movement, and no tuning after round 10 | 11 | 71.2 | 83.7 | 43.9 |
 
+In the product, the slow tail of the square still cost 3 to 4 points between rounds 20 and 90. The tuning now takes its steps from
+the same rate. Rows below are simulations of 16 fleets that had failed at some commit, and replays of the city and lidar at round 30.
+
+| rate | fail | city | lidar |
+| --- | --- | --- | --- |
+| (8 / (8 + age))^3 + movement | 6 | 71.6 | 43.8 |
+| with the movement squared | 4 | 71.4 | 43.0 |
+| that, and steps from the served weights, not the trained ones | 4 | | |
+| that with 5 in place of 8 | 2 | 71.2 | 42.3 |
+| no movement | | 71.3 | 42.7 |
+
+The product has 6, and counts a small movement by 1 - 600 / the encoders' labels. So a large fleet's heads follow its encoders, and a
+small fleet's do not. Lidar is a small fleet that does learn: in simulation the square costs it 1.4 points at round 30 (45.5 to 44.1,
+seeds 1 to 3). The city gave 70.5 and 70.6 on two seeds, and `district` 83.6 and 83.5 on three.
+
 A restart discarded the average and its age, which cost 2 to 10 points for some rounds. Both are now in the checkpoint.
 A first rule for a jump of the encoder compared its movement with its distance from the stepped weights. A node that trains alone
 moves by that distance in every round, so its heads started anew every other round.
@@ -82,6 +98,11 @@ A weak head's outputs lie near the threshold, where a small shift moves F1 by se
 the slope is 0, and that threshold is lower for a weaker head. Lowering it by 0.3 / sqrt(rows) gained the city 0.5 at round 5 and 0.2
 at round 30, and small fleets 0.2. It cost `district` 0.1. Twice that cost `district` 0.7. The prior frequency of blockage, 0.1
 in place of 0.24, has the same effect with no new rule.
+
+A node with 17 labels still fell from an F1 of 57 to under 10, as the shared encoder trained on beams and all its outputs shrank below
+the threshold. The threshold is now at most the quantile of the leave-one-out outputs that predicts blockage as often as it is labelled.
+That raised the node from 16 to 35 at round 30, and changed the city and `district` by 0.1 at most. A limit of the mean plus half a deviation
+gained 0.3 more on the city, but a weak head would then predict a rare blockage on a third of the rows.
 
 ## When the kernels drop out
 
@@ -97,4 +118,11 @@ up to round 10, and 0.3 at round 20. Their gain follows the variance that the li
 | 800 / labels, from 0.5 to 0.6 | 0.23 | 10% |
 | 400 / labels and the untrained rows' excess error, from 0.4 to 0.5 | 0.13 | 19% |
 
-The product starts at 0.33. The stricter gates rely on the city's few labels, and would switch off gains of 10 points in a large one.
+The product has 600 / labels, from 0.37 to 0.45, which costs the city about 0.1. The stricter gates rely on the city's few labels, and would
+switch off gains of 10 points in a large one.
+
+## A lone node on raw positions
+
+Two of twelve splits stay 8 to 9 points of score below five nearest neighbours, whatever the head. On the one-drive and three-drive splits
+of seeds 1 to 3 the least gain is -9.6. It is -8.5 if the readings' weight stays at its prior, -8.9 with the readings alone, -8.4 with narrower
+kernels as well, and -9.3 with a prior 14 times as strong. Top-1 is within 8 in all. None was kept, since a fixed weight costs the cameras a point.

@@ -11,8 +11,8 @@ format or add a check are not listed.
 
 | check | change | evidence |
 | --- | --- | --- |
-| `test_layer_trains_serves_and_exports` | Its gain of 10 points is measured on the linear head, not on the served model. | This hid a real loss: with a sparse embedding the served score falls from 71 to 46 (`kernel-head.md`). The served model may now lose at most 2 points, and that case is a strict expected failure. The kernels raise round 1 to about 77, so an LSTM and a transformer gain only 3 points, and a frozen transformer loses 0.4. |
-| `test_training_improves_both_tasks`, `test_encoder_whose_step_takes_several_rounds_still_learns` | The same. | This hid a loss with the default encoders: in the first, 60 rounds take the served blockage score from 82.3 to 78.6, which is now a strict expected failure, and beam from 85.6 to 85.2. The linear heads start at 67.3 and 60.8. The second gained 7.6 points. The served model must now exceed the linear head's start by the original margins, and lose at most 2 points in the first and none in the second. |
+| `test_layer_trains_serves_and_exports` | Its gain of 10 points is measured on the linear head, not on the served model. | This hid a real loss: with a sparse embedding the served score falls from 71 to 46 (`kernel-head.md`). The served model may now lose at most 2 points, which it does in no case since the head on the readings (`memorised-rows.md`). The kernels raise round 1 to about 77, so an LSTM and a transformer gain only 3 points, and a frozen transformer loses 0.4. |
+| `test_training_improves_both_tasks`, `test_encoder_whose_step_takes_several_rounds_still_learns` | The same. | This hid a loss with the default encoders: in the first, 60 rounds take the served blockage score from 82.3 to 78.6 until the head on the readings, and beam from 85.6 to 85.2. The linear heads start at 67.3 and 60.8. The second gained 7.6 points. The served model must now exceed the linear head's start by the original margins, and lose at most 2 points in the first and none in the second. |
 | Shared antenna, `test_coupling.py` | An error ratio under 0.4 became one under 1.1. | The original gives 1.08. That gain came from sending a whole head, which promise 3 forbids. A first replacement could not fail: 0.66 with the key and 0.58 without, against 0.7. The test now has a control without the key. |
 | Agreement 8 rounds after a heal | The served encoders are equal by then, but the answers need not be. | With 420 labels, the two losing nodes still blend with RETAINED. A blend lasts 10 rounds, or as long as RETAINED is better. |
 | `test_nodes_of_a_site_share_a_frame...` | It runs on format version 2 only. | In version 3, two halves of one site's coordinates get frames that differ by up to 0.24, at a deviation of 0.51. `normalization.md` measured no loss from that. |

@@ -96,3 +96,18 @@ failed at some commit, and none was kept. The last two rows ran after the kernel
 
 At ea8de63, 29 of all 120 fleets fail without faults, three by over 5 points and one by 9.4 (seed 37). The poor nodes' mean is
 72.8, against 71.8 before. Of the 25 schedules of at most 160 rounds, 7 fail with their faults, by at most 4.9 points.
+
+## What moves when nothing changes
+
+We traced the served weights of seeds 40, 66, 71 and 139. Once the poor nodes' budgets are spent, the branch is anchored at a
+training fraction of 0.2 to 0.5, and still drifts linearly: by 10 to 20% of its norm in 400 rounds. A cut-off rich node does the
+same, and the poor side meets the whole drift at the heal. So both day-long shapes have one cause.
+
+| change | evidence |
+| --- | --- |
+| A training fraction of 0 on every anchored branch (not kept) | The drift ends, and seed 66 passes. But a fleet that loses 6% of its weight for good would never learn again. |
+| The served average converges unless labels are fresh ([shared encoder](shared-encoder.md)) | Seed 139 loses 3.0 points in 2,000 rounds, by fluctuation, and has no trend. |
+| Freshness is durable | A power cut had made every label fresh: seed 15 lost 4 points afterwards. |
+| The stepped weights and the kernels' tuning resume after a restart, and settle ([kernel head](kernel-head.md)) | Of 10 schedules with faults cut to 80 rounds, 9 failed before this and the previous row, and 2 after. |
+
+Our guess that the anchor needed a new rule was wrong: it is unchanged.

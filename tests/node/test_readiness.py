@@ -64,6 +64,21 @@ def test_nodes_on_replaced_disks_become_ready_at_the_head_of_the_log(sensor_sets
     assert all(host.node.served.is_in_sync for host in holders)
 
 
+def test_wiped_node_commits_one_round_on_the_fetched_encoder_before_it_serves():
+    simulation = create_line(["radar"] * 2)
+    simulation.run_until(20.99)
+    transmit_datagram = block_downloads(simulation)
+    (host,) = wipe_hosts(simulation, [1])
+    simulation.run_until(25.99)
+    simulation.links.transmit_datagram = transmit_datagram
+    while get_entry_index(host) < 20:
+        assert simulation.time < 35
+        simulation.run_until(simulation.time + 1)
+
+    assert host.node.served is None
+    wait_until_ready(simulation, [host], 1)
+
+
 def test_outdated_node_that_cannot_finish_its_catch_up_serves_its_own_encoders_at_the_bound():
     simulation = create_line(["radar"] * 2)
     simulation.run_until(10)

@@ -291,8 +291,7 @@ class Node:
         self._uncommitted_records |= self._result.records
         self._uncommitted_records[records.MARKS_RECORD] = self._ledger.encode_marks(current_round)
         self._uncommitted_records[records.MESH_ROUND_RECORD] = records.encode_mesh_round(mesh_round)
-        if is_fitted:
-            self._readiness.finish_round(self._result.get_candidates().observation.evidence, now)
+        self._readiness.finish_round(self._result.get_candidates().observation.evidence, bool(is_fitted), now)
         selection_changes = self._select_candidate(now)
         self._uncommitted_records |= self._readiness.encode_records()
         round_number = self._rounds.claim_round(mesh_round)

@@ -104,8 +104,9 @@ class Readiness:
         self._clock = clock
         self._reports = reports
         self._stored_round = checkpoint.decode_mesh_round(records)
+        self._committed_statuses = engine.get_status()
         # The other engines have no catch-up.
-        sensors = [sensor for sensor, status in engine.get_status().items() if status.entry_index is not None]
+        sensors = [sensor for sensor, status in self._committed_statuses.items() if status.entry_index is not None]
         self._stored_states = _decode_states(records, sensors)
         self._timeout_seconds = READINESS.timeout_rounds * config.fleet.round_seconds
         bound_rounds = compute_reconvergence_bound_rounds(config.fleet, get_layouts(config.fleet), 0)
@@ -200,15 +201,19 @@ class Readiness:
         (announced_hops, announced), self._announced_evidence = self._announced_evidence, (radius_hops, attested)
         return radius_hops > announced_hops or not set(attested) <= set(announced)
 
-    def finish_round(self, log_evidence: Mapping[str, int], now: float) -> None:
-        """Advance the states for the encoders that are about to be committed, which have `log_evidence`."""
+    def finish_round(self, log_evidence: Mapping[str, int], is_fitted: bool, now: float) -> None:
+        """Advance the states for the encoders that are about to be committed, which have `log_evidence`.
+
+        None advances unless the heads were fitted on enough of the stored samples.
+        """
         self.observe_mesh(now)
         self.is_disk_outdated &= self.is_catching_up
         self._is_overdue = now >= self._outdated_deadline
         statuses = self._engine.get_status()
         for sensor in self._list_unverified_sensors():
-            if not self._is_awaiting_replacement(sensor, log_evidence.get(sensor, 0), now):
+            if is_fitted and not self._is_awaiting_replacement(sensor, log_evidence.get(sensor, 0), now):
                 self._set_state(sensor, self._compute_next_state(sensor, statuses[sensor], now))
+        self._committed_statuses = statuses
 
     def encode_records(self) -> dict[str, bytes | None]:
         """Return the durable form of the states."""
@@ -244,8 +249,13 @@ class Readiness:
             is_fleet_log and state is EncoderState.PROVISIONAL
         )
         is_overdue = self._is_overdue and state is EncoderState.OUTDATED and self._stored_round is not None
-        if is_overdue or (has_evidence and self._is_caught_up(sensor, status, now)):
+        if is_overdue:
             return EncoderState.VERIFIED
+        if has_evidence and self._is_caught_up(sensor, status, now):
+            # The first heads on an encoder that is mostly new to the node score up to 2.4 points below the second.
+            committed_index = self._committed_statuses[sensor].entry_index or 0
+            has_jumped = (status.entry_index or 0) > 2 * committed_index + READINESS.max_lag_entries
+            return state if has_jumped else EncoderState.VERIFIED
         attested = self._reports.list_live_subjects(self._clock.get_time(now))
         if Subject(sensor) in attested or (
             state is EncoderState.EMPTY and Subject(sensor, Claim.UNVERIFIED) in attested

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 import torch
 
-from sheafmesh.model.heads import solve_ridge
+from sheafmesh.model.heads import fit_ridge, solve_ridge
 from sheafmesh.model.state import ModelState
 from sheafmesh.model.trainer import Trainer
 from sheafmesh.storage.types import SampleBatch
@@ -22,6 +22,8 @@ def test_leave_one_out_outputs_equal_refits_without_each_row():
     features, targets = torch.randn(12, 5, generator=generator), torch.randn(12, 3, generator=generator)
 
     _, outputs = solve_ridge(features, targets, 0.5)
+
+    np.testing.assert_allclose(fit_ridge(features, targets, 0.5).held_out_outputs, outputs, atol=1e-4)
 
     for index in range(12):
         is_kept = torch.arange(12) != index

@@ -71,8 +71,9 @@ def fit_task_head(task: Task, features: Tensor, labels: FloatArray) -> HeadFit:
     """Fit a head on the finite fused `features` and the stored `labels` of one or more labelled rows."""
     features, targets = scale_task_features(task, features), torch.from_numpy(task.compute_targets(labels))
     if (is_missing := targets.isnan()).any():
-        # Targets that equal the masked fit's outputs leave that fit unchanged.
-        targets = torch.where(is_missing, features @ solve_masked_ridge(features, targets, RIDGE)[0].mT, targets)
+        # Each column is fitted on its known rows. Targets that equal those outputs leave that fit unchanged.
+        heads, _ = solve_ridge(features * ~is_missing.T[..., None], targets.nan_to_num().T[..., None], RIDGE)
+        targets = torch.where(is_missing, features @ heads[:, 0].T, targets)
     targets = torch.from_numpy(task.smooth_targets(targets.numpy()))
     return fit_ridge(features, targets, RIDGE)
 
@@ -108,15 +109,6 @@ def predict_without_block(fit: HeadFit, block: slice) -> FloatArray:
     else:  # The same, by Woodbury's identity.
         residuals = residuals + whitened @ np.linalg.solve(np.eye(size) - whitened.T @ whitened, whitened.T @ residuals)
     return np.asarray(targets - residuals, np.float32)
-
-
-def solve_masked_ridge(features: Tensor, targets: Tensor, ridge: float) -> tuple[Tensor, Tensor]:
-    """Return `solve_ridge` of one problem in which each column of `targets` is fitted on its rows without NaN."""
-    is_known = ~targets.isnan()
-    if is_known.all():
-        return solve_ridge(features, targets, ridge)
-    heads, outputs = solve_ridge(features * is_known.T[..., None], targets.nan_to_num().T[..., None], ridge)
-    return heads[:, 0], outputs[..., 0].T
 
 
 def solve_ridge(features: Tensor, targets: Tensor, ridge: float) -> tuple[Tensor, Tensor]:

@@ -60,10 +60,17 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
     fleet_weight: _Count = 0  # `known_stored_weight` for the step plan. It is 0 in the entries of release 0.2.0.
     # Of the holders' weight (`freshness.py`). It is None in the entries of earlier releases.
     fresh_percentage: Annotated[int, msgspec.Meta(ge=0, le=100)] | None = None
+    # Of `known_stored_weight`: what remains after withdrawals that no step has followed, as when budgets are spent.
+    valid_percentage: Annotated[int, msgspec.Meta(ge=0, le=100)] = 100
 
     @property
     def evidence(self) -> float:
         return self.scaled_evidence_root**2 / UNITS**2
+
+    @property
+    def valid_evidence(self) -> float:
+        """`evidence` without the labels that have been withdrawn. A weight is the square root of a label count."""
+        return self.evidence * (self.valid_percentage / 100) ** 2
 
     @property
     def evidence_level(self) -> int:
@@ -88,6 +95,12 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
         growth = min(PARAMETERS.evidence_growth_fraction * distance, PARAMETERS.max_evidence_growth)
         scaled_root = self.scaled_evidence_root + int(UNITS * growth)
         return replace(self, scaled_evidence_root=scaled_root, mean_label_count=mean_label_count)
+
+    def record_withdrawals(self, withdrawn_weight: int) -> "Progress":
+        """Return the state after an entry that is no step, and so unlearns nothing."""
+        valid_weight = self._subtract_withdrawn_weight(withdrawn_weight).known_stored_weight
+        percentage = 100 * valid_weight // self.known_stored_weight if self.known_stored_weight else 100
+        return replace(self, valid_percentage=min(self.valid_percentage, percentage))
 
     def record_freshness(self, fresh_weight: int, holder_weight: int) -> "Progress":
         """Return the state after a step whose survey has these weights."""
@@ -128,6 +141,7 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
             known_stored_weight=known_weight,
             fleet_weight=known_weight,
             anchoring=anchoring,
+            valid_percentage=100,
         )
 
     def _subtract_withdrawn_weight(self, withdrawn_weight: int) -> "Progress":

@@ -6,7 +6,9 @@ import pytest
 
 from sheafmesh.model.state import EncoderUpdate
 from sheafmesh.storage.types import SampleSelection
+from sheafmesh.sync.log.labels import LabelSummary
 from sheafmesh.sync.log.withdrawals import WithdrawalCounter
+from sheafmesh.sync.progress import UNITS, Progress
 from tests.sync.log.support import run_round
 from tests.sync.log.test_forks import compute_distance, create_fleet, get_weights_after
 
@@ -61,3 +63,13 @@ def test_encoder_trains_on_the_remaining_labels_after_a_holder_deletes_all_of_it
     simulation.hosts[0].edit_samples(lambda store: store.delete_samples(SampleSelection()))
     weights = get_weights_after(simulation, 31, index=1)
     assert compute_distance(get_weights_after(simulation, 60, index=1), weights) > 0.5
+
+
+def test_withdrawn_labels_stop_counting_as_learned_until_a_step_follows():
+    trained = Progress(30, 10 * UNITS, known_stored_weight=10)
+    survey = LabelSummary(label_count=25, holder_weight=5, stored_weight=5, withdrawn_weight=5)
+
+    stalled = LabelSummary().advance_progress(survey.advance_progress(trained, weight=0), weight=0)
+
+    assert (stalled.evidence, stalled.valid_evidence) == (100, 25)
+    assert survey.advance_progress(stalled, weight=5).valid_evidence == 100

@@ -129,8 +129,8 @@ class LogEngine:
                 weights[sensor] = self._empty_context.initial_weights[sensor]
                 self._retired_logs[sensor] = RetiredLog(progress.evidence, weights[sensor])
             else:
-                expected = _predict_evidence(tip) if is_limited else inf
-                evidence[sensor] = LogEvidence(progress.evidence, expected, self._holders[sensor].has_lost_fork(item))
+                learned, expected = progress.valid_evidence, _predict_evidence(tip) if is_limited else inf
+                evidence[sensor] = LogEvidence(learned, expected, self._holders[sensor].has_lost_fork(item))
         return TrainingPlan(weights, step_count, evidence=evidence, retired_logs=dict(self._retired_logs))
 
     def finish_training(self, updates: Mapping[str, EncoderUpdate], time: float) -> None:
@@ -179,4 +179,4 @@ def _predict_evidence(tip: Entry) -> float:
     if tip.index < _SURVEY_ENTRY_COUNT:
         return inf
     is_stalled = tip.index - progress.step_count >= _SURVEY_ENTRY_COUNT
-    return progress.evidence if is_stalled else max(progress.evidence, progress.mean_label_count)
+    return progress.valid_evidence if is_stalled else max(progress.evidence, progress.mean_label_count)

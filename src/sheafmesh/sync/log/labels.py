@@ -58,6 +58,8 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
         if weight:
             progress = progress.record_step(weight, self.holder_weight, self.stored_weight, self.withdrawn_weight)
             progress = progress.record_freshness(self.fresh_weight, self.holder_weight)
+        else:
+            progress = progress.record_withdrawals(self.withdrawn_weight)
         return progress.record_labels(self.label_count)
 
     def merge(self, other: "LabelSummary") -> "LabelSummary":

@@ -105,3 +105,73 @@ The heal again took 25 rounds. On three of the cut-off machines, 2 to 47 of 240 
 176 after 15 and 210 to 237 after 20, and the majority stayed in sync. A simulated area of the same size healed in 12. One
 difference is that the real winner's sequencers keep moving, which changes the routes of the catch-up; holding them still
 while holders lag is the next thing to try.
+
+## Why the third run took 55 rounds
+
+Its records show an overloaded testbed first. All 169 `availability` violations were failed requests in round 1, on 23 of the 48
+machines, whose last first model was committed after 0.55 to 2.4 rounds. Alone, a first job took 0.15 s on average and 0.9 s on a
+rooftop. We had blamed the placement, but each of 24 machines had 1 to 15 rooftops. The simulated city has 99% of its holders on one
+log by round 3, where the real one had 16 sequencers at round 6. Of its 1,393 elections, about 900 are those of round 0 in simulation too.
+A node's job had doubled in CPU since the second run, and a contribution that waits 0.3 round for a core loses a third of the horizon.
+
+## Reach matters more than count
+
+Lockstep on `city-12000`, seed 1, 940 bytes, with privacy and without the sheaf. Of the eligible nodes 60% contribute in each round. Points
+on 96 nodes after round n's training, so a simulated fleet is one or two rounds later. The target is near 84.3. One seed each.
+
+| eligible nodes | contributions per round | 8 | 12 | 16 | 20 | 24 |
+| --- | --- | --- | --- | --- | --- | --- |
+| nearest 10%, median root | 760 | 78.8 | 81.0 | 81.9 | 82.6 | 83.2 |
+| the same, moving 30 to 45 hops every 8 entries at no cost | 840 | 78.8 | 81.0 | 82.2 | 83.9 | 84.5 |
+| nearest 10%, most central root | 780 | 79.6 | 81.9 | 83.0 | 84.0 | 84.0 |
+| a random 10% | 900 | 80.8 | 82.5 | 83.9 | 84.3 | 84.6 |
+| nearest 35%, most central root | 2,900 | 81.5 | 83.0 | 84.3 | 84.8 | 85.4 |
+| within 22 hops; a distant successor every 8 entries (before) | 880 | 80.3 | 81.9 | 82.4 | 83.8 | 84.4 |
+| **within 22 hops; the successor carries the most labels x hops** | 1,490 | 80.2 | 82.8 | 84.1 | 84.9 | |
+| the same every 5 entries | 1,560 | 80.2 | 82.9 | 84.0 | 85.1 | |
+
+In the last three rows only the successor's subtree counts in a handover's entry. So a slower round for the whole city cannot pay: three
+times the contributors save one or two steps of 17.
+
+The mean distance to all nodes is 39 hops from a rooftop, and 30 from the best of 80 nodes. On 30 simulated flood trees, the holder with the greatest
+depth x subtree has 31.6; the tree's median, which we used before, has 36.5; and the holder closest to the other three sequencers has 34.1.
+The protocol chooses less well (34, 34, 36 and 47 hops in one full-size run), because distant surveys take several rounds to arrive.
+
+## Handovers in shallow meshes are gone
+
+The role used to move to a better-linked or more central holder in any mesh. Share of contributions on time, with random updates:
+
+| | seeds | with handovers | without |
+| --- | --- | --- | --- |
+| `district`, 20 rounds | 1 to 8 | 0.82 | 0.82 |
+| `city-1000`, 14 rounds | 1 to 4 | 0.73 | 0.74 |
+| `sequencer-kills`, 60 rounds | 1 to 4 | 0.75 | 0.76 |
+| `valley`, 110 rounds | 1 to 5 | 0.59 | 0.59 |
+
+Both columns have the new election, in which the odds of going first grow with (labels x links)^2. Before it, `valley`'s logs could start at
+its label-poor end. **Wrong guess:** a first version delayed even the richest holder by 0.15 round, which halved the first step's contributors in the deep mesh.
+
+## Start-up loses no round
+
+In `district` one log has all holders before round 1, and its first step is appended at time 1.0. A deep mesh's far holders get each entry up to a round later.
+The first collection is on a random basis, so we let the first entry carry its sequencer's own factor. Lockstep, `district`, seeds 1 to 5:
+
+| first entry | round 2 | 4 | 6 | 8 | 10 |
+| --- | --- | --- | --- | --- | --- |
+| empty (kept) | 66.8 | 73.6 | 77.2 | 78.9 | 80.0 |
+| gives only the basis | 68.8 | 74.5 | 77.7 | 79.2 | 80.0 |
+| is also a step | 69.6 | 75.1 | 77.8 | 79.3 | 80.0 |
+
+The gain is gone before the target, so it was not built.
+
+## Real processes against the simulator
+
+`district` on 8 idle cores at `--speed 2`, and simulated:
+
+| round | 6 | 10 | 14 | 18 |
+| --- | --- | --- | --- | --- |
+| seed 1, real / simulated | 72.9 / 73.5 | 78.2 / 78.8 | 81.1 / 81.0 | 82.3 / 82.3 |
+| seed 2 | 75.0 / 74.8 | 79.9 / 80.0 | 82.0 / 82.2 | 83.4 / 83.4 |
+
+The median job ended at phase 0.30 against 0.14, still before the deadlines. The earlier difference of 2 to 5 rounds was measured at `--speed 4`
+with two fleets on one machine; a shortage of cores is the likely cause, which we did not reproduce separately.

@@ -71,3 +71,119 @@ it, they gained 0.03 to 0.04, but they do not model that conditioning, so this i
 | The full rate for 12 steps, not 8 | city +0.3, lidar -2.3, `district` equal |
 | An alignment weight of 0.03, not 0.1 | city +0.2, `district` equal |
 | Local steps from 30 down to 8 | lidar 47.4 against 47.0 |
+
+## Regressions without a fault: the encoder's part
+
+Fleets are seeds 0 to 39 of `benchmarks/long_faults.py --no-faults`. *Linear* is a ridge head without the sheaf, fitted on the
+served shared encoder, so it shows the encoder alone. A fleet *fails* if a group loses over 2 points.
+
+| simulated, 100 rounds | served models that fail | linear heads that fail |
+| --- | --- | --- |
+| release 0.3.0 | 10 | 6 |
+| `encoder.privacy=off` | 7 | 3 |
+| snapshots 8 to 30 times finer | 10 | 5 |
+| and the served encoder frozen after step 20 | 9 | 1 |
+
+So within 100 rounds the heads lose their points whatever the encoder does. On the ray-traced city that holds entirely: on seeds
+1 and 3 a rich node's served score fell from 83 to 79 and from 87 to 82, while its linear head rose from 55 to 73 and from 76 to 81.
+
+The encoder's own loss is slower. The served average had a least rate of 0.01, so it followed the trained weights for ever. Once the
+poor holders' budgets are spent, those are trained by the rich node alone.
+
+| lockstep, linear | rounds | fleets that fail | mean score, round 50 / last |
+| --- | --- | --- | --- |
+| release 0.3.0 | 800 | 25 of 39 | 73.1 / 72.3 |
+| no least rate | 400 | 8 | 73.1 / 73.0 |
+| and the average slows from step 10, not 15 | 400 | 3 | 73.1 / 73.1 |
+| or from step 6 | 400 | 2 | 72.9 / 72.8 |
+| **from step 10, and a least rate in proportion to the fresh labels** | 800 | 2 of 38 | 73.0 / 73.0 |
+
+A fleet with a stream of samples needs the least rate, hence `sync/freshness.py`. It reads the fingerprint that updates already had,
+which is a MinHash, so nothing counts arrivals. Lidar (45.0 against 45.1 at round 50) and the cameras (equal) did not change.
+The remaining failures have a task that no rich node labels, and 20 to 60 labels.
+
+**Wrong guess:** the snapshot at entry 64, where several curves dip. They dip as far with a finer grid.
+
+## Ceilings
+
+Lockstep at 4f492f9, seeds 1 to 3, served / linear. Whole matrices cost more of a privacy budget, and the step sizes were not retuned.
+
+| | default | no privacy | whole matrices | both |
+| --- | --- | --- | --- | --- |
+| city, round 30 | 70.5 / 63.5 | 71.1 / 65.7 | 71.1 / 64.6 | 70.7 / 66.4 |
+| lidar, round 50 | 45.6 / 44.9 | 46.2 / 46.5 | 47.1 / 46.3 | 45.1 / 45.4 |
+| `district`, round 12, linear | 81.1 | 81.9 | 81.3 | 82.5 |
+
+On the city, 3 points of the linear head become 0.2 of the served score, so the limit there is the head. On lidar neither is the limit.
+
+## Where the first rounds of `district` went
+
+Seeds 1 to 3 at 4f492f9, in points. The target is near 82.1, and one point there is about three rounds.
+
+| | round 6 | 8 | 10 | 12 |
+| --- | --- | --- | --- | --- |
+| lockstep, linear, whole matrices without privacy | 80.9 | 81.9 | 82.3 | 82.5 |
+| 1,650 bytes without privacy | 78.7 | 80.4 | 81.3 | 81.9 |
+| 1,650 bytes | 78.0 | 79.7 | 80.5 | 81.1 |
+| 1,300 bytes | 77.3 | 79.3 | 80.1 | 80.5 |
+| 1,000 bytes | 76.2 | 78.5 | 79.6 | 80.2 |
+| simulated, linear | 73.8 | 77.0 | 78.6 | 79.6 |
+| simulated, served | 75.4 | 78.2 | 80.0 | 81.2 |
+
+Against lockstep at 1,650 bytes, the simulator lost 3.5 rounds: 1 because a score counts the previous round's commit, about 1.5 to
+entries that started at 940 bytes, and about 1 to lost sums. The election cost none. Even the top row is flat from round 8, so more bytes
+were not enough: the updates themselves had to improve.
+
+## Tuning all constants together
+
+One constant at a time had found nothing, since a run's noise is as large as any single gain. So each run drew every constant from
+three levels, and a regression gave the slopes: 160 lockstep runs of `district` for 27 factors, then 100 and 76 around the result. A
+slope is the gain at round 10 from the middle level to the third, with a standard error of 0.05.
+
+| factor | levels | slope |
+| --- | --- | --- |
+| local steps | 10, 14, 20 | +0.36 |
+| training ridge | 0.2, 0.4, 0.8 | +0.27 |
+| alignment weight | 0.15, 0.07, 0.03 | +0.25 |
+| decay of the error feedback | 0.8, 0.5, 0.2 | +0.16, and flat below 0.5 |
+| SNR of half weight | 0.07, 0.2, 0.6 | +0.11 |
+| local momentum | 0, 0.5, 0.75 | +0.18 |
+| local step norm | 0.45, 0.65, 0.9 | +0.29 |
+| rows of a step, at most | 192, 320, 512 | +0.29, and negative above |
+| input noise for an MLP | 0, 0.12, 0.25 | -0.36 |
+
+Under 0.1: smaller initial weights, outer steps by layer, the weight decay, the outer momentum, the spectrum's exponent, the averaging,
+the length of the full rate, weights by a higher power of the labels, sensor dropout, local gradients normalised by layer, annealed
+local steps, and subsets of a poor node's rows. The rows mattered only on four nodes, which showed that the rich nodes' updates carry the fleet.
+
+| change | where | by itself: without, with |
+| --- | --- | --- |
+| The training ridge is 0.8 times the embeddings' variance, not 0.3 | `model/objective.py` | lidar, round 50: 43.7, 53.6; `district`, round 10: 81.1, 81.4 |
+| Each sensor has a head's loss of its own, besides the fusion's | the same | `district`, simulated, round 10: 81.2, 81.8 |
+| The alignment weight is 0.02, not 0.1 | `model/parameters.py` | the same: 81.5, 81.8 |
+| The local step norm is 0.9, not 0.6 | the same | the same: 81.2, 81.8; city, round 8: 69.4, 70.0 |
+| Local steps follow the root of the rows, from 4 to 20 | `model/steps.py` | `district`: +0.3, at 15% less training time |
+| Every encoder has local momentum | `model/preconditioner.py` | `district`: +0.35 (twice the slope) |
+| The outer step is 0.58, not 0.48 | `sync/plan.py` | `district`, round 10: 81.1, 81.5 (at 0.6) |
+| The error feedback decays by 0.4, and half weight is at an SNR of 0.25 | `sync/` | the slopes above |
+
+A fixed ridge of 0.7 gains as much on `district`, and costs lidar 2.3. Lidar's embeddings start nearly equal, so any fixed ridge
+left its heads at the mean target. The variance's lower limit matters there: 0.05, 0.01, 0.002 and 0.0003 gave 49.2, 53.9, 54.9 (one seed)
+and 53.6 (two). The same scaling of the served linear head's ridge gained nothing. The references share the objective; `central` on `district`
+scored 82.9 before and 82.8 after (seed 1).
+
+A design of 342 simulated small fleets showed the cost. With 28 steps on the rich node, its task crowds out the others (-0.5 against
+equal counts), and so does a half weight at 0.4 (-0.3). Hence the limit of 20 and the value 0.25.
+
+| check | before | after |
+| --- | --- | --- |
+| `district`, simulated, seeds 1 to 3, round 8 / 12 (28 steps at most) | 78.7 / 81.5 | 79.9 / 82.7 |
+| city, simulated, seeds 1 to 3, round 8 / 20 (likewise) | 68.6 / 70.8 | 70.0 / 71.5 |
+| cameras, lockstep, served top-1 at round 20 (likewise) | 58.1 | 59.2 |
+| 40 small fleets, simulated: score at round 10 / 60; fleets that fail | 74.2 / 75.9; 2 | 74.7 / 75.7; 4 |
+| ResNet-18 on one real node, seeds 1 to 3, mean of 20 rounds: points, top-1 | 93.3, 47.6 | 93.1, 48.8 |
+| `bad-labels`, seed 1: rounds to the target | | 11 |
+| `benchmarks.reading_privacy` as above: the attacks' gains, against a limit of 0.1 | 0.02 to 0.06 | 0.04 to 0.07 |
+
+The attacks model the new ridge and the momentum. Around the new constants, a design of 14 factors on the late district's nodes had no slope
+above 0.1 at rounds 16 and 24. Slowing a small fleet's average from step 6, or whatever its weight, did not reduce its failures further.

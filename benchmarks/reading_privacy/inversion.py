@@ -11,7 +11,7 @@ from benchmarks.reading_privacy.capture import Observation, Transcript
 from benchmarks.reading_privacy.unmixing import Matrix
 from sheafmesh.model.fusion import BIAS_FEATURE
 from sheafmesh.model.heads import solve_ridge
-from sheafmesh.model.parameters import STEPS
+from sheafmesh.model.objective import compute_ridge
 from sheafmesh.tasks import get_tasks
 from sheafmesh.tasks.features import scale_task_features
 
@@ -50,8 +50,9 @@ def compute_layer_gradients(
         layer_inputs.append(functional.pad(values, (0, 1), value=1.0))
         values = layer_inputs[-1] @ matrix.mT
     features = functional.pad(functional.normalize(values, dim=-1), (0, 1), value=BIAS_FEATURE)
+    ridges = torch.tensor([compute_ridge(rows[:, :-1]) for rows in features.detach().numpy()])[:, None, None]
     loss = sum(
-        (solve_ridge(scale_task_features(task, features), labels[name], STEPS.ridge)[1] - labels[name]).square().sum()
+        (solve_ridge(scale_task_features(task, features), labels[name], ridges)[1] - labels[name]).square().sum()
         for name, task in get_tasks(transcript.config).items()
     )
     gradients = list(torch.autograd.grad(loss, values, create_graph=True))

@@ -29,7 +29,7 @@ from sheafmesh.sync.feedback import RESIDUAL_DECAY
 class UnrollingParameters:
     """journal/reading-privacy-review.md has the effect of each."""
 
-    # The node takes 10. Beyond 4, the estimate converges too slowly.
+    # The node takes 4 to 20. Beyond 4, the estimate converges too slowly.
     step_count: int = 4
     rounds_per_iteration: int = 6
     learning_rate: float = 0.1
@@ -40,6 +40,12 @@ class UnrollingParameters:
 
 
 PARAMETERS = UnrollingParameters()
+
+
+def normalize_matrices(matrices: list[Tensor]) -> list[Tensor]:
+    """Scale each round's (rounds, rows, columns) `matrices` to a joint norm of 1."""
+    norms = sum(matrix.square().sum(dim=(1, 2), keepdim=True) for matrix in matrices).sqrt()
+    return [matrix / norms for matrix in matrices]
 
 
 class UnrolledModel:
@@ -54,12 +60,17 @@ class UnrolledModel:
         """Return each matrix's (rounds, rows, columns) change. The weights between steps count as constants."""
         weights = [torch.from_numpy(np.stack(item)) for item in zip(*(item.weights for item in batch), strict=True)]
         deltas = [torch.zeros_like(matrix) for matrix in weights]
+        momenta = list(deltas)
         for _ in range(self._parameters.step_count):
             moved = [matrix + delta.detach() for matrix, delta in zip(weights, deltas, strict=True)]
             layers = compute_layer_gradients(self._transcript, moved, readings, labels)
             gradients = [gradient.mT @ inputs for gradient, inputs in layers]
-            scale = STEPS.step_norm / sum(item.square().sum(dim=(1, 2), keepdim=True) for item in gradients).sqrt()
-            deltas = [delta - scale * gradient for delta, gradient in zip(deltas, gradients, strict=True)]
+            gradients = normalize_matrices(gradients)
+            momenta = [STEPS.momentum * old + new for old, new in zip(momenta, gradients, strict=True)]
+            steps = normalize_matrices(
+                [STEPS.momentum * old + new for old, new in zip(momenta, gradients, strict=True)]
+            )
+            deltas = [delta - STEPS.step_norm * step for delta, step in zip(deltas, steps, strict=True)]
         return deltas
 
     def compute_log_likelihood(self, indices: Sequence[int], readings: Tensor, labels: dict[str, Tensor]) -> Tensor:

@@ -1,3 +1,5 @@
+import itertools
+
 import numpy as np
 import pytest
 import torch
@@ -142,12 +144,28 @@ def test_loss_and_gradients_equal_the_definition_with_missing_readings_and_label
 
     means = embeddings.sum(dim=1, keepdim=True) / is_present.sum(dim=1)[:, None, None]
     expected = STEPS.alignment_weight * ((embeddings - means).square().sum(dim=-1) * is_present).sum()
-    for name, task in tasks.items():
-        rows = np.isfinite(labels[name]).all(axis=1)
-        features = scale_task_features(task, fuse_embeddings(embeddings, is_kept, fusion)[rows])
-        values = torch.from_numpy(task.compute_targets(labels[name][rows]))
-        expected = expected + (solve_ridge(features, values, STEPS.ridge)[1] - values).square().sum()
+    single_sensors = [is_present & mask for mask in torch.eye(sensor_count, dtype=torch.bool) if sensor_count > 1]
+    for is_used, (name, task) in itertools.product([is_kept, *single_sensors], tasks.items()):
+        fused, has_reading = fuse_embeddings(embeddings, is_used, fusion), is_used.any(dim=1).numpy()
+        ridge = STEPS.relative_ridge * fused[has_reading, :-1].var(dim=0, correction=0).sum().item()
+        is_labelled = np.isfinite(labels[name]).all(axis=1)
+        values = torch.from_numpy(task.compute_targets(labels[name][is_labelled])[has_reading[is_labelled]])
+        rows = is_labelled & has_reading
+        outputs_without_row = solve_ridge(scale_task_features(task, fused[rows]), values, ridge)[1]
+        expected = expected + (outputs_without_row - values).square().sum()
     assert loss.value == pytest.approx(expected.item(), rel=1e-3)
     output_gradient, fusion_gradient = torch.autograd.grad(expected, (outputs, fusion), materialize_grads=True)
     assert_close(loss.output_gradient[is_present.T], output_gradient[is_present.T].numpy())
     assert_close(loss.fusion_gradient, fusion_gradient.numpy())
+
+
+@pytest.mark.parametrize("deviation", [0.3, 0.02])
+def test_loss_sees_the_labels_in_embeddings_with_a_large_common_part(deviation):
+    rng, task = np.random.default_rng(0), get_tasks(build_config())["blockage"]
+    flags = rng.random((60, 1)) < 0.5
+    outputs = np.float32(1 + deviation * (flags * rng.standard_normal(16) + 0.1 * rng.standard_normal((60, 16))))
+    targets = objective.prepare_targets(task, np.float32(flags.repeat(task.label_size, axis=1)), 16)
+
+    loss = objective.compute_loss(outputs[None], np.ones((1, 60), np.bool_), np.zeros((1, 17), np.float32), [targets])
+
+    assert loss.value < 0.6 * targets.values.var() * targets.values.size

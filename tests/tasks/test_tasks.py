@@ -166,13 +166,13 @@ def test_each_output_is_fitted_on_the_rows_that_have_it():
     losses, gradients = zip(
         *(
             compute_head_loss(
-                features.numpy(), prepare_targets(single_task, labels[:, [column]], features.shape[1] - 1)
+                features.numpy(), prepare_targets(single_task, labels[:, [column]], features.shape[1] - 1), 0.3
             )
             for column, _ in columns
         ),
         strict=True,
     )
-    loss, gradient = compute_head_loss(features.numpy(), prepare_targets(task, labels, features.shape[1] - 1))
+    loss, gradient = compute_head_loss(features.numpy(), prepare_targets(task, labels, features.shape[1] - 1), 0.3)
     assert loss == pytest.approx(sum(losses), rel=1e-4)
     np.testing.assert_allclose(gradient, sum(gradients), rtol=1e-3, atol=1e-3, equal_nan=False)
 

@@ -8,7 +8,7 @@ The gradient is written out, because autograd costs more than the arithmetic on 
 (journal/serving.md). A test holds it equal to that of `fusion.py` and `heads.py`.
 """
 
-from collections.abc import Iterable
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -56,14 +56,24 @@ def prepare_targets(task: Task, labels: FloatArray, embedding_size: int) -> Task
     return TaskTargets(np.nan_to_num(problems), scales * ~np.isnan(problems[..., :1]))
 
 
-def compute_head_loss(features: FloatArray, targets: TaskTargets) -> tuple[float, FloatArray]:
+def compute_ridge(embeddings: FloatArray) -> float:
+    """Return the penalty for these unit `embeddings`: a multiple of their variance, which the gradient takes as fixed.
+
+    Readings with a common background start with nearly equal embeddings. A fixed penalty would leave their head at the
+    mean target, and the encoder with almost no signal (journal/shared-encoder.md).
+    """
+    mean = embeddings.mean(axis=0)
+    return STEPS.relative_ridge * max(1 - float(mean @ mean), STEPS.min_embedding_variance)
+
+
+def compute_head_loss(features: FloatArray, targets: TaskTargets, ridge: float) -> tuple[float, FloatArray]:
     """Return the summed squared leave-one-out error of a ridge head on the fused `features`, and its gradient.
 
     With P = X (X^T X + ridge I)^-1 and H = P X^T, the residuals are R = (Y - H Y) / (1 - diag H). For
     U = R / (1 - diag H) and S = diag(U R^T) - U Y^T, half the gradient is (I - H) (S + S^T) P.
     """
     x, y = features * targets.scales, targets.values
-    p = _invert_regularized(x @ x.mT) @ x if x.shape[1] < x.shape[2] else x @ _invert_regularized(x.mT @ x)
+    p = _invert_gram(x @ x.mT, ridge) @ x if x.shape[1] < x.shape[2] else x @ _invert_gram(x.mT @ x, ridge)
     head, complements = y.mT @ p, 1 - _multiply_rows(p, x)
     residuals = (y - x @ head.mT) / complements
     u = residuals / complements
@@ -84,8 +94,10 @@ def drop_sensors(is_present: Mask) -> Mask:
 
 
 @np.errstate(all="ignore")  # An encoder's NaN or overflow reaches the gradients, which the caller checks.
-def compute_loss(outputs: FloatArray, is_present: Mask, fusion: FloatArray, tasks: Iterable[TaskTargets]) -> Loss:
-    """Return one node's loss: each task's error, plus the misalignment of the sensors.
+def compute_loss(outputs: FloatArray, is_present: Mask, fusion: FloatArray, tasks: Sequence[TaskTargets]) -> Loss:
+    """Return one node's loss: each task's error on the fusion and on each sensor, plus the sensors' misalignment.
+
+    The fusion relies on the easiest sensor, so by itself it would leave the other encoders little to learn.
 
     The encoders' `outputs` are (sensors, rows, embedding), and zero where `is_present` is false. Every row has a
     reading. `fusion` is (sensors, embedding + 1).
@@ -97,9 +109,8 @@ def compute_loss(outputs: FloatArray, is_present: Mask, fusion: FloatArray, task
         attention = np.exp(logits - logits.max(axis=0))[..., None]
         attention /= attention.sum(axis=0)
         fused, fused_factors = _normalize_vectors((attention * embeddings).sum(axis=0))
-    features = np.concatenate([fused, np.full((len(fused), 1), BIAS_FEATURE, fused.dtype)], axis=1)
-    values, gradients = zip(*(compute_head_loss(features, targets) for targets in tasks), strict=True)
-    value, gradient, fusion_gradient = sum(values), sum(gradients[1:], gradients[0])[:, :-1], np.zeros_like(fusion)
+    value, gradient = _compute_task_losses(fused, np.ones(len(fused), np.bool_), tasks)
+    fusion_gradient = np.zeros_like(fusion)
     if is_fused:
         gradient = _project_gradient(gradient, fused, fused_factors)
         slopes = _multiply_rows(embeddings, gradient)
@@ -110,7 +121,23 @@ def compute_loss(outputs: FloatArray, is_present: Mask, fusion: FloatArray, task
         means = sums / is_present.sum(axis=0, dtype=sums.dtype)[:, None]
         value += STEPS.alignment_weight * float(np.count_nonzero(is_present) - np.vdot(sums, means))
         gradient = attention * gradient + slopes * queries - 2 * STEPS.alignment_weight * means
+        for index, has_reading in enumerate(is_present):
+            sensor_value, sensor_gradient = _compute_task_losses(embeddings[index], has_reading, tasks)
+            value += sensor_value
+            gradient[index] += sensor_gradient
     return Loss(value, _project_gradient(gradient, embeddings, output_factors), fusion_gradient)
+
+
+def _compute_task_losses(
+    embeddings: FloatArray, has_reading: Mask, tasks: Sequence[TaskTargets]
+) -> tuple[float, FloatArray]:
+    """Return the tasks' summed loss on the rows with a reading, and its gradient for the unit `embeddings`."""
+    features = np.concatenate([embeddings, np.full((len(embeddings), 1), BIAS_FEATURE, embeddings.dtype)], axis=1)
+    if not has_reading.all():
+        tasks = [TaskTargets(*(array * has_reading[:, None] for array in targets)) for targets in tasks]
+    ridge = compute_ridge(embeddings[has_reading])
+    values, gradients = zip(*(compute_head_loss(features, targets, ridge) for targets in tasks), strict=True)
+    return sum(values), sum(gradients[1:], gradients[0])[:, :-1]
 
 
 def _multiply_rows(first: FloatArray, second: FloatArray) -> FloatArray:
@@ -119,8 +146,8 @@ def _multiply_rows(first: FloatArray, second: FloatArray) -> FloatArray:
     return products[..., None]
 
 
-def _invert_regularized(grams: FloatArray) -> FloatArray:
-    return np.asarray(np.linalg.inv(grams + STEPS.ridge * np.eye(grams.shape[-1], dtype=grams.dtype)))
+def _invert_gram(grams: FloatArray, ridge: float) -> FloatArray:
+    return np.asarray(np.linalg.inv(grams + ridge * np.eye(grams.shape[-1], dtype=grams.dtype)))
 
 
 def _normalize_vectors(values: FloatArray) -> tuple[FloatArray, FloatArray]:

@@ -43,8 +43,12 @@ class WorkLimits:
 class StepParameters:
     """The local optimizer and its objective."""
 
+    # At `reference_row_count` rows. The count follows the root of the rows, up to `max_row_ratio` times as many.
     step_count: int = 10
-    step_norm: float = 0.6
+    reference_row_count: int = 100
+    max_row_ratio: int = 4
+    min_step_count: int = 4
+    step_norm: float = 0.9
     # The fraction of the steps' total movement that an update proposes. It keeps a delta's norm near 1.3.
     delta_scale: float = 0.63
     momentum: float = 0.7
@@ -57,9 +61,10 @@ class StepParameters:
     fusion_decay: float = 0.004
     sensor_dropout: float = 0.4
     pixel_noise: float = 0.5
-    alignment_weight: float = 0.1
-    # Three times the served heads' penalty, which conditions the encoders' gradient better.
-    ridge: float = 0.3
+    alignment_weight: float = 0.02
+    # The heads' penalty over the variance of the unit embeddings, which counts as at least the minimum.
+    relative_ridge: float = 0.8
+    min_embedding_variance: float = 0.001
 
 
 @dataclass(frozen=True)

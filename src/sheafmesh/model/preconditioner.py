@@ -1,4 +1,4 @@
-"""Turns a new CNN's gradients into the directions of its local steps. An MLP gains nothing (journal/shared-encoder.md).
+"""Turns gradients into the directions of local steps. Only a new CNN gains from 2 and 3 (journal/shared-encoder.md).
 
 1. Nesterov momentum within a series of steps.
 2. Each column of a matrix is divided by the root of its mean square, so that a rarely active input, such as a marker
@@ -17,7 +17,7 @@ _EPSILON = 1e-30
 
 
 class Preconditioner:
-    """Holds the momentum and the columns' second moments. One thread at a time may use it."""
+    """Holds the momentum and the columns' second moments. With an empty `layout`, it applies only the momentum."""
 
     def __init__(self, layout: EncoderLayout) -> None:
         self._layout = layout

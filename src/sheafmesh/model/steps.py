@@ -8,6 +8,7 @@ Invariants:
 """
 
 import logging
+import math
 import threading
 from collections.abc import Mapping
 from functools import partial
@@ -25,6 +26,12 @@ from sheafmesh.model.state import RowIndices
 from sheafmesh.storage.types import FloatArray
 
 _logger = logging.getLogger(__name__)
+
+
+def scale_step_count(step_count: int, row_count: int) -> int:
+    """Return the steps for `row_count` rows, given those for `STEPS.reference_row_count`."""
+    ratio = min(row_count / STEPS.reference_row_count, STEPS.max_row_ratio)
+    return max(STEPS.min_step_count, round(step_count * math.sqrt(ratio)))
 
 
 class LocalOptimizer:
@@ -107,11 +114,11 @@ class LocalOptimizer:
         return steps, gradients.fusions[0]
 
     def _precondition_gradient(self, sensor: str, gradient: FloatArray) -> None:
-        prototype = get_prototype(self._samples.config.fleet, sensor)
-        if prototype.is_convolutional:
-            if sensor not in self._preconditioners:
-                self._preconditioners[sensor] = Preconditioner(prototype.weight_map.layout)
-            self._preconditioners[sensor].transform_gradient(gradient, is_last_step=self._remaining_step_count == 1)
+        if sensor not in self._preconditioners:
+            prototype = get_prototype(self._samples.config.fleet, sensor)
+            layout = prototype.weight_map.layout if prototype.is_convolutional else ()
+            self._preconditioners[sensor] = Preconditioner(layout)
+        self._preconditioners[sensor].transform_gradient(gradient, is_last_step=self._remaining_step_count == 1)
 
     def _finish_series(self) -> None:
         for sensor, delta in self._subtract_start_weights().items():

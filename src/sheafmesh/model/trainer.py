@@ -18,7 +18,7 @@ from sheafmesh.model.rows import SensorRows, TrainingSet
 from sheafmesh.model.scheduling import NominalScheduler, Scheduler
 from sheafmesh.model.state import EncoderUpdate, ModelState, TrainingPlan, TrainingResult
 from sheafmesh.model.stepped import SteppedEmbeddings, average_steps, measure_movement
-from sheafmesh.model.steps import LocalOptimizer
+from sheafmesh.model.steps import LocalOptimizer, scale_step_count
 from sheafmesh.storage.types import FloatArray, SampleBatch
 
 
@@ -78,7 +78,7 @@ class Trainer:
         start_weights = {**encoders, **plan.encoders}
         fusion = private.get(FUSION_KEY, create_initial_fusion(config))
         if not plan.is_frozen:
-            step_count = self._scheduler.limit_step_count(plan.step_count)
+            step_count = self._scheduler.limit_step_count(scale_step_count(plan.step_count, len(indices)))
             self._optimizer.start_round(start_weights, fusion, training_set, step_count)
             self._scheduler.run_steps(self._optimizer.take_step)
             fusion = self._optimizer.fusion

@@ -12,7 +12,7 @@ from sheafmesh.model.state import EncoderUpdate
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.lowrank import Basis, FactorCodec
 
-RESIDUAL_DECAY = 0.6
+RESIDUAL_DECAY = 0.4
 
 
 class ErrorFeedback:

@@ -17,8 +17,8 @@ class PlanParameters:
     full_rate_step_count: int = 8
     rate_exponent: float = 0.7
     min_rate: float = 0.1
-    # The holders' local steps follow the rate, within this range.
-    local_step_count_range: tuple[int, int] = (5, 20)
+    # The local steps of a holder of the reference size follow the rate, within this range.
+    local_step_count_range: tuple[int, int] = (3, 10)
     # Most accuracy is gained in this many steps, so lag limits the rate only after them.
     learning_step_count: int = 40
     # Above this mean lag of the holders, in entries, the rate is limited by its inverse square: lags have a long tail.
@@ -26,7 +26,7 @@ class PlanParameters:
     min_lagging_rate: float = 0.008
 
     # At a rate of 1 in a fleet of `reference_weight`: the singular value of each side of a rank-1 step, and the decay.
-    step_size: float = 0.48
+    step_size: float = 0.58
     weight_decay: float = 0.07
     reference_weight: int = 400
     # A larger fleet's mean is less noisy, so its step is larger and its decay weaker, by these powers of its weight.

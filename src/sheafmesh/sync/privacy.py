@@ -36,7 +36,7 @@ class PrivacyParameters:
     # The output side `A` of a factor has no rows in the span of the inputs, and gets this multiple of the SNR.
     output_snr_ratio: float = 4.0
     # The SNR at which a contribution has half its weight, and at which half its labels count as present on a branch.
-    half_weight_snr: float = 0.15
+    half_weight_snr: float = 0.25
     half_label_snr: float = 0.05
     # A factor costs its SNR if no matrix has more than this many rows of `reference_row_size` inputs; else more.
     reference_row_count: int = 5

@@ -112,6 +112,8 @@ def compute_distances(block: slice, row_count: int) -> NDArray[np.intp]:
 
 def estimate_independent_lag(features: FloatArray) -> int | None:
     """Return the distance in rows at which `features`, in order of arrival, stop repeating, or None if they do not."""
+    # Over all rows: a trained encoder can map the latest scenes to one point, and leave only their noise.
+    random_distance = 2 * float(features.var(axis=0).sum())
     features = features[-PARAMETERS.max_scored_row_count :]
     reference_lag = min(PARAMETERS.reference_lag, len(features) // 2)
 
@@ -119,7 +121,6 @@ def estimate_independent_lag(features: FloatArray) -> int | None:
         distances = np.square(features[lag:] - features[:-lag]).sum(axis=1)
         return float(distances.mean() + standard_errors * distances.std() / math.sqrt(len(distances)))
 
-    random_distance = 2 * float(features.var(axis=0).sum())
     reference = min(compute_variogram(reference_lag), random_distance)
     if reference < PARAMETERS.min_reference_fraction * random_distance:
         return None

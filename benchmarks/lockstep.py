@@ -29,7 +29,7 @@ from sheafmesh.sync import outer, privacy
 from sheafmesh.sync.feedback import ErrorFeedback
 from sheafmesh.sync.freshness import FreshnessTracker
 from sheafmesh.sync.log.labels import LabelSummary
-from sheafmesh.sync.lowrank import Factor, FactorCodec, needs_fine_encoding
+from sheafmesh.sync.lowrank import Factor, FactorCodec
 from sheafmesh.sync.plan import compute_step_plan
 from sheafmesh.sync.progress import Progress
 from sheafmesh.sync.snapshot import decode_snapshot, encode_snapshot
@@ -124,8 +124,7 @@ class EncoderLog:
                 continue
             partial = sums[index]
             if index in changed and self.options.entry_bytes:
-                is_fine = needs_fine_encoding(partial.contributor_count, len(self.feedback))
-                encoded = self.codec.encode_sum(partial.factor, self.basis, is_fine)
+                encoded = self.codec.encode_sum(partial.factor, self.basis, partial.contributor_count)
                 partial.factor = self.codec.decode_sum(encoded, self.basis, partial.weight)
             if parent in sums:
                 changed.add(parent)

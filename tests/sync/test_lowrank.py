@@ -10,7 +10,6 @@ from sheafmesh.sync.lowrank import (
     MAX_DELTA_RMS,
     FactorCodec,
     get_tag,
-    needs_fine_encoding,
 )
 
 LAYOUT = ((40, 129), (1, 40), (40, 41), (3, 4))
@@ -117,18 +116,18 @@ def test_the_largest_contributions_survive_100_hops():
     contribution = CODEC.project(draw_delta(), basis)
     total = np.zeros_like(contribution)
     for weight in range(1, 101):
-        data = CODEC.encode_sum(total + contribution, basis, needs_fine_encoding(weight, 1000))
+        data = CODEC.encode_sum(total + contribution, basis, weight)
         total = CODEC.decode_sum(data, basis, weight)
     assert total @ contribution / (contribution @ contribution) == pytest.approx(100, rel=0.15)
     assert compute_relative_error(total, 100 * contribution) < 1
 
 
-def test_a_fine_sum_takes_more_bytes_and_has_under_half_the_error():
+def test_a_sum_of_eight_takes_more_bytes_and_has_under_half_the_error():
     basis = CODEC.derive_basis(b"", 0, 1020)
     factor = CODEC.project(draw_delta(), basis)
-    coarse, fine = (CODEC.encode_sum(factor, basis, is_fine) for is_fine in (False, True))
+    coarse, fine = (CODEC.encode_sum(factor, basis, count) for count in (1, 8))
     coarse_error, fine_error = (compute_relative_error(CODEC.decode_sum(x, basis, 1), factor) for x in (coarse, fine))
-    assert basis.max_bytes < len(fine) <= basis.fine_sum_bytes
+    assert basis.max_bytes < len(fine) <= 1.8 * basis.max_bytes
     assert fine_error < 0.5 * coarse_error
 
 

@@ -32,10 +32,9 @@ MAX_DELTA_RMS = 0.02
 LATE_DISCOUNT = 0.25
 # Rank is worth more than precision, down to the rate at which the sums' quantisation noise takes over.
 _BITS_PER_VALUE = 2.0
-# Most of that noise comes from the few sums of many contributors, so these are fine: they get more bytes than an entry.
-_FINE_SUM_BYTES_RATIO = 1.8
-_FINE_SUM_CONTRIBUTOR_COUNT = 16
-_FINE_SUM_CONTRIBUTOR_SHARE = 0.12
+# Each hop adds that noise in proportion to its sum, so a sum gets more bytes for each doubling of its contributors.
+_SUM_GROWTH_PER_DOUBLING = 0.25
+_MAX_SUM_BYTES_RATIO = 2.2
 _MAX_RANK = 128
 # A matrix's rank is proportional to cost^-exponent, where the cost of one rank is rows + columns values.
 _RANK_COST_EXPONENT = 0.6
@@ -78,11 +77,6 @@ class Basis:
     shape: FactorShape
     layout: EncoderLayout
     parts: Sequence[tuple[FloatArray, ...]]
-
-    @property
-    def fine_sum_bytes(self) -> int:
-        """The limit for a sum that is encoded with `is_fine`."""
-        return int(_FINE_SUM_BYTES_RATIO * self.max_bytes)
 
     @functools.cached_property
     def subspaces(self) -> tuple[Subspace | None, ...]:
@@ -154,9 +148,12 @@ class FactorCodec:
                 np.subtract(matrix, left.T @ right, out=output)
         return residual
 
-    def encode_sum(self, factor: Factor, basis: Basis, is_fine: bool = False) -> bytes:
-        """Return `factor` in at most `basis.max_bytes` or `basis.fine_sum_bytes`. The error has zero mean."""
-        max_bytes = basis.fine_sum_bytes if is_fine else basis.max_bytes
+    def encode_sum(
+        self, factor: Factor, basis: Basis, contributor_count: int = 1, free_bytes: float = math.inf
+    ) -> bytes:
+        """Return `factor` with an error of zero mean. It exceeds `basis.max_bytes` only within `free_bytes`."""
+        ratio = min(1 + _SUM_GROWTH_PER_DOUBLING * math.log2(max(1, contributor_count)), _MAX_SUM_BYTES_RATIO)
+        max_bytes = max(basis.max_bytes, int(min(ratio * basis.max_bytes, free_bytes)))
         codes = encode_blocks_within(factor, basis.shape.block_sizes, max_bytes - _HEADER_BYTES)
         return bytes([basis.shape.level, 0]) + codes
 
@@ -198,11 +195,6 @@ class FactorCodec:
             raise ValueError(f"factor has rank level {level}, but the layout has only {len(self._shapes)} levels")
         shape = self._shapes[level]
         return decode_blocks(data[_HEADER_BYTES:], shape.block_sizes), shape
-
-
-def needs_fine_encoding(contributor_count: int, fleet_contributor_count: int) -> bool:
-    """Return whether a sum's quantisation noise would matter in the fleet's total, or compound along a deep path."""
-    return contributor_count >= min(_FINE_SUM_CONTRIBUTOR_COUNT, _FINE_SUM_CONTRIBUTOR_SHARE * fleet_contributor_count)
 
 
 def get_tag(encoded_factor: bytes) -> int:

@@ -1,8 +1,5 @@
-import dataclasses
-
 import pytest
 
-from sheafmesh.sync.log import download
 from sheafmesh.sync.log.entry import Kind
 from sheafmesh.sync.log.messages import Chunk, Request
 from tests.sync.log.support import (
@@ -16,11 +13,6 @@ from tests.sync.log.support import (
 )
 
 
-@pytest.fixture
-def push_at_any_depth(monkeypatch):
-    monkeypatch.setattr(download, "FLOOD", dataclasses.replace(download.FLOOD, min_push_path_delay_rounds=0))
-
-
 def list_entry_receivers(sent_messages):
     """Return the receiver of each copy of an entry."""
     chunks = [(peer_id, message) for peer_id, message in sent_messages if isinstance(message, Chunk)]
@@ -31,18 +23,20 @@ def get_head_indices(simulation):
     return [host.node._engine._holders["camera"]._state.position.head.index for host in simulation.hosts.values()]
 
 
-@pytest.mark.parametrize(("round_seconds", "request_count"), [(10, 3 * 11), (0.8, 0)])
-def test_only_a_deep_mesh_pushes_and_each_node_gets_one_copy(sent_messages, round_seconds, request_count):
+@pytest.mark.parametrize("round_seconds", [10, 0.8])
+def test_only_the_near_ends_of_a_line_pull_and_each_node_gets_one_copy(sent_messages, round_seconds):
     simulation = create_line(["camera"] * 12, round_seconds=round_seconds, sample_count=UNLIMITED_SAMPLE_COUNT)
     run_round(simulation, 20)
     sent_messages.clear()
     run_round(simulation, 23)
+    ends = [get_relay(simulation, index).state.position for index in (0, 11)]
+    request_count = 3 * sum(min(2, end.depth) for end in ends if end.path_delay <= 250)
     assert sum(isinstance(message, Request) and message.attempt > 0 for _, message in sent_messages) == request_count
     assert len(set(get_head_indices(simulation))) == 1
     assert len(list_entry_receivers(sent_messages)) == 3 * 11
 
 
-def test_entry_goes_around_a_failed_link_early_in_its_round(push_at_any_depth):
+def test_entry_goes_around_a_failed_link_early_in_its_round():
     simulation = create_line(["camera"] * 12, "geometric", sample_count=UNLIMITED_SAMPLE_COUNT)
     run_round(simulation, 14)
     statuses = get_encoder_statuses(simulation)
@@ -53,13 +47,15 @@ def test_entry_goes_around_a_failed_link_early_in_its_round(push_at_any_depth):
     assert set(get_head_indices(simulation)) == {statuses[deepest_index].entry_index + 1}
 
 
-def test_entries_cross_a_link_whose_return_direction_is_down(push_at_any_depth):
+def test_push_to_a_subtree_ends_when_its_sum_cannot_return():
     simulation = create_line(["camera"] * 7, sample_count=UNLIMITED_SAMPLE_COUNT)
     run_round(simulation, 14)
     end_index = max((0, 6), key=lambda index: get_encoder_statuses(simulation)[index].depth)
-    simulation.blocked_links.add((end_index, 1 if end_index == 0 else 5))
-    run_round(simulation, 17)
-    assert len(set(get_head_indices(simulation))) == 1
+    head_index = get_head_indices(simulation)[end_index]
+    simulation.blocked_links.add((2, 3) if end_index == 0 else (4, 3))
+    run_round(simulation, 16)
+    assert get_head_indices(simulation)[3] == head_index + 2
+    assert get_head_indices(simulation)[end_index] == head_index + 1
 
 
 def test_entry_is_not_sent_to_a_subtree_without_a_holder(sent_messages):

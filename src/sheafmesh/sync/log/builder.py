@@ -111,25 +111,22 @@ class EntryBuilder:
     def _choose_factor_bytes(
         self, parent: EntryFields, progress: Progress, statistics: SubtreeStatistics, max_rate: float
     ) -> int:
-        """Grow entries while they arrive on time, and shrink them while holders are late or lag, or relays are busy."""
+        """Increase the size additively, and decrease it in proportion to the late sums and the overloaded links."""
         max_bytes, holder_count = self._max_factor_bytes, max(1, statistics.holder_count, parent.mean_holder_count)
-        is_early = progress.step_count < ENTRIES.full_size_step_count
-        factor_bytes = parent.next_factor_bytes
-        is_restart = is_early and progress.step_count < parent.progress.step_count and not statistics.overloaded_count
-        if not factor_bytes or is_restart:
-            return max(self._store.codec.minimum_bytes, int(ENTRIES.initial_factor_fraction * max_bytes))
         is_lagging = statistics.lagging_count > ENTRIES.max_lagging_fraction * holder_count
-        is_slow = max_rate < ENTRIES.min_full_size_rate or (is_lagging and not is_early)
-        min_bytes = max_bytes * (ENTRIES.catch_up_factor_fraction if is_slow else ENTRIES.reduced_factor_fraction)
-        late_fraction = 1.0 if is_slow or is_lagging else statistics.late_count / holder_count
-        # Smaller entries do not mend failing links, so only a relay's budget takes them below `min_bytes`.
-        growth = max(
-            ENTRIES.growth_factor - ENTRIES.late_gain * late_fraction,
-            min(ENTRIES.growth_factor, min_bytes / factor_bytes),
-        )
-        growth -= ENTRIES.overload_gain * statistics.overloaded_count / holder_count
-        factor_bytes = min(int(factor_bytes * max(growth, ENTRIES.max_shrink_factor)), int(max_bytes))
-        return max(self._store.codec.minimum_bytes, int(ENTRIES.min_factor_fraction * max_bytes), factor_bytes)
+        factor_bytes = min(max_bytes, parent.next_factor_bytes + ENTRIES.increase_fraction * max_bytes)
+        if not parent.next_factor_bytes:
+            factor_bytes = ENTRIES.initial_factor_fraction * max_bytes
+        if max_rate < ENTRIES.min_full_size_rate or (
+            is_lagging and progress.step_count >= ENTRIES.full_size_step_count
+        ):
+            factor_bytes = min(factor_bytes, ENTRIES.catch_up_factor_fraction * max_bytes)
+        # Smaller entries do not mend failing links, so only a relay's budget takes them below `reduced_bytes`.
+        reduced_bytes = min(factor_bytes, ENTRIES.reduced_factor_fraction * max_bytes)
+        late_fraction = 1.0 if is_lagging else min(1.0, statistics.late_count / holder_count)
+        factor_bytes = max(reduced_bytes, factor_bytes * (1 - ENTRIES.decrease_gain * late_fraction))
+        factor_bytes *= 1 - ENTRIES.decrease_gain * min(1.0, statistics.overloaded_count / holder_count)
+        return max(self._store.codec.minimum_bytes, int(factor_bytes))
 
 
 def _update_statistics_means(parent: EntryFields, statistics: SubtreeStatistics) -> tuple[int, int]:

@@ -5,9 +5,10 @@
     backlog        an upstream neighbour, or a holder at the head  it sends nothing for a quarter round
     next entries   the parent                                      the parent changes
 
-A node asks for the next entries, a *standing request*, in a deep mesh and after an entry was late. They are then
-pushed, which takes one direction of the link, and relays fetch them while the link is down. A request is sent when its
-objects change, when its credit is nearly used, and as a *poll* while something is overdue.
+A node asks for the next entries, a *standing request*, while several holders depend on it and after an entry was late.
+They are then pushed without admission, which takes one direction of the link, and relays fetch them while the link is
+down. So the trunk of the tree is stable, and only its leaves adapt to the budgets. A request is sent when its objects
+change, when its credit is nearly used, and as a *poll* while something is overdue.
 """
 
 from collections import Counter, defaultdict
@@ -17,7 +18,7 @@ from math import inf
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import FRACTION_UNITS, Kind, ObjectKey
 from sheafmesh.sync.log.flood import Flood
-from sheafmesh.sync.log.messages import Announcement, Chunk, Request, SubtreeStatistics, create_spans
+from sheafmesh.sync.log.messages import Announcement, Chunk, Request, Span, SubtreeStatistics, create_spans
 from sheafmesh.sync.log.parameters import CATCH_UP, FLOOD, SUMS
 from sheafmesh.sync.log.state import LogState, Role
 from sheafmesh.sync.log.store import ObjectStore
@@ -52,7 +53,8 @@ class Downloader:
         self._backlog_time = self._progress_time = -inf
         self._received_bytes = 0
 
-        self._standing_request: tuple[str, ObjectKey] | None = None
+        self._standing_request: tuple[str, Span] | None = None
+        self._is_trunk = False
         self._standing_end_time = -inf
         self._usual_delay = self._late_time = self._poll_time = inf
 
@@ -62,6 +64,9 @@ class Downloader:
         if time > self._late_time + FLOOD.late_rounds and position.head.is_in_term_of(previous.head):
             self._standing_end_time = time + FLOOD.standing_rounds
         self._position, self._head_request, self.timer = position, None, -inf
+        if position.upstream and self._standing_request == (position.upstream[0], Span(position.head.key)):
+            self._standing_request = None
+        self._is_trunk = False
         self._attempt_counts.clear()
         self._first_request_times.clear()
         self._late_time = self._poll_time = inf
@@ -71,6 +76,12 @@ class Downloader:
             # Each further announcer makes it less likely that all announcements were lost.
             delay = (len(position.upstream) - 1) * FLOOD.poll_rounds
             self._poll_time = self._channel.compute_poll_time(max(time, self._late_time + delay))
+
+    def record_subtree(self, holder_count: int) -> None:
+        """Have the next entry pushed if several holders need it. That request shares a datagram with the offer."""
+        next_key = (Kind.ENTRY, self._position.head.term_id, self._position.head.index + 1)
+        is_requested = any(next_key in upload.pending for upload in self._flood.uploads.values())
+        self._is_trunk, self.timer = is_requested or holder_count >= FLOOD.trunk_holder_count, -inf
 
     def poll_peers(self, peer_ids: Iterable[str]) -> None:
         """Ask neighbours to announce their heads again."""
@@ -128,7 +139,7 @@ class Downloader:
         needs_next = self._state.role is not Role.RELAY or bool(standing_keys)
         if self._head_request is None and (needs_next or self._position.served_peers):
             self.timer = min(self.timer, self._poll_upstream(time))
-        standing_request = self._choose_standing_request(time) if needs_next else None
+        standing_request = self._choose_standing_request(time) if needs_next or self._is_trunk else None
         if standing_request != self._standing_request:
             for peer_id, _ in filter(None, (self._standing_request, standing_request)):
                 self._due_peers.setdefault(peer_id, False)
@@ -161,15 +172,18 @@ class Downloader:
         is_recent = fields.logged_bytes < CATCH_UP.snapshot_request_fraction * self._store.snapshot_bytes
         return is_recent and fields.snapshot_index >= fields.term_start_index > 0
 
-    def _choose_standing_request(self, time: float) -> tuple[str, ObjectKey] | None:
+    def _choose_standing_request(self, time: float) -> tuple[str, Span] | None:
         """Ask the parent for the entries after the head, or an announcer for those after a head that does not come."""
         head, request = self._position.head, self._head_request
         if request and request[1][1] != head.term_id and self._attempt_counts[request] > FLOOD.forcing_attempt:
             self._standing_end_time = time + FLOOD.standing_rounds
-            return request
-        is_deep = head.fields.mean_path_delay >= FLOOD.min_push_path_delay_rounds * FRACTION_UNITS
-        if self._position.upstream and (is_deep or time < self._standing_end_time):
-            return self._position.upstream[0], (Kind.ENTRY, head.term_id, head.index + 1)
+            return request[0], Span(request[1], FLOOD.standing_entry_count)
+        is_distant = self._position.path_delay > FLOOD.distant_rounds * FRACTION_UNITS
+        entry_count = (
+            FLOOD.standing_entry_count if is_distant or time < self._standing_end_time else int(self._is_trunk)
+        )
+        if self._position.upstream and entry_count:
+            return self._position.upstream[0], Span((Kind.ENTRY, head.term_id, head.index + 1), entry_count)
         return None
 
     def _list_head_requests(self, demand: dict[ObjectKey, int], time: float) -> list[tuple[str, ObjectKey]]:
@@ -265,7 +279,7 @@ class Downloader:
         needs_credit = bool(masks) and not has_credit
         (self._peers_without_credit.add if needs_credit else self._peers_without_credit.discard)(peer_id)
         is_head_source = self._head_request is not None and self._head_request[0] == peer_id
-        standing_peer_id, standing_key = self._standing_request or (None, None)
+        standing_peer_id, standing_span = self._standing_request or (None, None)
         # The children's state goes to one neighbour only, so that it counts once.
         is_reported = peer_id == (self._backlog_source or standing_peer_id)
         needs_snapshot = self.needs_snapshot or (children.needs_snapshot and not self.has_recent_snapshot())
@@ -273,7 +287,7 @@ class Downloader:
             self._modality,
             create_spans(masks),
             self._attempt_counts[self._head_request] if self._head_request and is_head_source else 0,
-            standing_key if peer_id == standing_peer_id else None,
+            standing_span if peer_id == standing_peer_id else None,
             has_credit,
             self._due_peers.pop(peer_id, False) or needs_credit,
             is_reported and needs_snapshot,

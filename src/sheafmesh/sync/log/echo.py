@@ -88,10 +88,14 @@ class Echo:
         self._acknowledged_names: deque[int] = deque(maxlen=SUMS.acknowledged_name_count)
         self._last_sum_rounds = [-1] * MAX_SUM_COUNT
         self._outgoing: _OutgoingSum | None = None
+        self._position = position
         self.start_position(position)
 
     def start_position(self, position: FloodPosition) -> None:
-        """Begin to collect for a new head."""
+        """Begin to collect for a new head. The contributions that are still here have missed it."""
+        if position.head.is_in_term_of(self._position.head):
+            late_count = self._accumulator.get_contributor_count()
+            self._statistics = self._statistics.merge(SubtreeStatistics(late_count=late_count))
         self.deadline = compute_deadline(position) if position.upstream else inf
         self._position = position
         self._route = Route(position, self._channel)
@@ -170,7 +174,7 @@ class Echo:
         if outgoing is not None and key == outgoing.offer.key:
             self._route.confirm_peer(peer_id)
             self._accumulator.discard_unusable(self._position.head, time)
-            free_bytes = channel.port.get_free_bytes(Priority.UPDATE) - channel.reserved_bytes
+            free_bytes = channel.port.get_free_bytes(Priority.UPDATE) - channel.reserved_bytes // 2
             if outgoing.offer.contributor_count and (
                 body := self._accumulator.take_sum(outgoing.basis_entry, free_bytes)
             ):
@@ -216,6 +220,9 @@ class Echo:
         has_subtree = position.served_peers or contributor_count or self._statistics.holder_count
         if not position.upstream or (is_contribution_pending is None and not has_subtree):
             return inf
+        request_time = max((incoming.start_time for incoming in self._incoming.values()), default=-inf)
+        if time < (arrival_time := request_time + self._channel.compute_timeout(1)):
+            return arrival_time
         if self._sum_index:
             return -inf if self._is_worth_sending(contributor_count, time) else inf
         if is_contribution_pending or not position.served_peers <= position.finished_peers:
@@ -244,8 +251,8 @@ class Echo:
     def _is_worth_sending(self, contributor_count: int, time: float) -> bool:
         if not contributor_count or self._sum_index >= MAX_SUM_COUNT or self._route.is_exhausted:
             return False
-        is_large = contributor_count >= SUMS.large_sum_fraction * self._position.head.fields.mean_contributor_count
-        return is_large or self._channel.has_spare_bytes(SUMS.fine_sum_headroom * self._get_message_bytes(), time)
+        is_large = contributor_count >= SUMS.large_sum_count
+        return is_large or self._channel.has_spare_bytes(SUMS.small_sum_headroom * self._get_message_bytes(), time)
 
     def _finish_child(self, peer_id: str, offer: Offer) -> None:
         self._statistics = self._statistics.merge(offer.statistics)

@@ -1,8 +1,8 @@
 """The downward half of a round: a new entry floods the mesh, and its path becomes the tree for the sums.
 
 A node fetches the greatest head that its neighbours announce, and then announces it in turn, to a few neighbours at a
-time. The neighbours that had the head earlier are its *upstream*. That relation follows time, so it has no cycle, and
-there is no routing table to repair. A node admits a child only if the entry fits in its budget, and otherwise stays
+time. The neighbours that had the head earlier, or over a shorter path, are its *upstream*, so there is no routing
+table to repair. A node admits a child only if the entry fits in its budget, and otherwise stays
 silent, so that the child asks another announcer. A node without the sensor first fetches only the header, which
 reserves a place, and the entry if a child asks for it. So the tree leads to holders only.
 """
@@ -51,7 +51,10 @@ class Flood:
         if known is not None and announcement.order < known.order and announcement.round == known.round:
             return
         put_item(self.announcements, peer_id, announcement, FLOOD.max_neighbor_count)
-        head = self._state.position.head
+        position, head = self._state.position, self._state.position.head
+        is_closer = announcement.key == head.key and announcement.path_delay < position.path_delay
+        if is_closer and peer_id not in position.upstream:
+            position.upstream += (peer_id,)
         is_lesser = announcement.order < head.order
         if is_lesser and time > announcement.round > head.fields.round + ELECTION.min_partition_timeout_rounds:
             # A lesser branch is growing next to this node, so waiting for an outage to end delays their agreement.
@@ -137,7 +140,11 @@ class Flood:
         self._unannounced_peers = peer_ids = self.list_uninformed_peers(key) if position.is_flooded else []
         self._generator.shuffle(peer_ids)
         peer_ids.sort(key=lambda peer_id: peer_id in self.announcements and not self.announcements[peer_id].is_at_head)
+        parent = self._store.get_header(position.head.fields.parent) or position.head
         for peer_id, upload in list(self.uploads.items()):
+            # After a handover, the entry has another term than the one that the standing requests name.
+            if mask := upload.pending.pop((Kind.ENTRY, parent.term_id, key[2]), 0):
+                upload.pending[key] = mask
             if time > upload.request_time + FLOOD.standing_entry_count:
                 del self.uploads[peer_id]
             elif position.is_flooded and key in upload.pending and peer_id not in position.upstream:

@@ -15,6 +15,7 @@ from sheafmesh.sync.log.messages import SubtreeStatistics
 from sheafmesh.sync.log.parameters import SUMS
 from sheafmesh.sync.log.relay import Participant, Relay
 from sheafmesh.sync.log.rotation import compute_successor_score, is_handover_due
+from sheafmesh.sync.log.route import is_beyond_horizon
 from sheafmesh.sync.log.sequencer import Sequencer
 from sheafmesh.sync.log.state import Role
 from sheafmesh.sync.log.weights import HolderWeights
@@ -64,7 +65,7 @@ class Holder(Participant):
             best_holder = compute_successor_score(position, label_count, link_count), self._node_id
         own_statistics = SubtreeStatistics(
             holder_count=1,
-            late_count=int(position.is_late),
+            late_count=int(is_beyond_horizon(position)),
             path_delay_sum=position.path_delay,
             lag_sum=round(self._lag_meter.mean_lag * FRACTION_UNITS),
             needs_snapshot=self._follower.needs_snapshot,

@@ -68,7 +68,7 @@ class Request(Message, tag=1, frozen=True):
 
     spans: tuple[Span, ...]
     attempt: Count = 0
-    standing_key: ObjectKey | None = None  # The first of the entries that may not exist yet.
+    standing_span: Span | None = None  # Entries that may not exist yet.
     has_credit: bool = True
     needs_answer: bool = False
     needs_snapshot: bool = False
@@ -98,7 +98,7 @@ class SubtreeStatistics(msgspec.Struct, array_like=True, frozen=True):
 
     holder_count: Count = 0
     lagging_count: Count = 0  # The greatest number of lagging holders whose requests reach one node.
-    late_count: Count = 0  # Of the holders that got their head late.
+    late_count: Count = 0  # Of the contributions that missed the last entry, or would miss the next.
     path_delay_sum: Count = 0
     lag_sum: Count = 0  # Of the holders' `LagMeter.mean_lag`, in units of a `Fraction`.
     overloaded_count: Count = 0  # Of the children whose chunks wait for their parent's budget.

@@ -13,7 +13,6 @@ class FloodParameters:
     expiry_margin_rounds: int = 2
     # For its expiry, a head that arrives late counts as at most this old.
     max_head_age_at_arrival_rounds: int = 2
-    fetch_rounds: float = 1.5
     message_lifetime_rounds: float = 0.4
     max_neighbor_count: int = 256
 
@@ -23,22 +22,24 @@ class FloodParameters:
     # A child is admitted only if the budget's window lets the entry leave within this time.
     lookahead_rounds: float = 0.03
     budget_poll_rounds: float = 0.04
+    overload_phase: float = 0.6
     # A child that asks this often has no other source.
     forcing_attempt: int = 3
     reservation_timeouts: float = 7.0
     batch_size: int = 2
     batch_timeouts: float = 0.7
     # After this time, a node announces its head even if it can admit no child.
-    max_announcement_delay_rounds: float = 0.2
+    max_announcement_delay_rounds: float = 0.06
     # What each relay that must first fetch the entry adds to a request's timeout.
     fetch_hop_timeouts: float = 0.6
     in_flight_timeouts: float = 0.5
     reorder_timeouts: float = 0.25
     credit_timeouts: float = 2.0
 
-    # A node keeps a standing request while the average holder's sum takes at least this long to the sequencer,
-    min_push_path_delay_rounds: float = 0.16
-    # and for `standing_rounds` after an entry that was this late.
+    # A node has a standing request for one entry if its subtree has this many holders,
+    trunk_holder_count: int = 3
+    # and for several if its path delay is this long, and during `standing_rounds` after an entry that was this late.
+    distant_rounds: float = 0.25
     late_rounds: float = 0.7
     standing_rounds: float = 16.0
     # How many entries a standing request names, and for how many rounds any request stays open.
@@ -85,8 +86,8 @@ class SumParameters:
 
     sum_fetch_rounds: float = 0.8
     acknowledged_name_count: int = 16
-    # A further sum with this fraction of the contributors may take the budget's reserve.
-    large_sum_fraction: float = 0.03
+    # A further sum with this many contributors may take the budget's reserve.
+    large_sum_count: int = 12
 
     earliest_deadline_phase: float = 0.65
     latest_deadline_phase: float = 0.93
@@ -101,8 +102,8 @@ class SumParameters:
     retry_backoff_steps: int = 4
 
     max_part_count: int = 32
-    # A sum is encoded finely only if the free budget holds this many such sums.
-    fine_sum_headroom: int = 3
+    # A smaller further sum is sent only if the spare budget holds this many.
+    small_sum_headroom: int = 3
     # The fraction of the fleet's contributors that a part needs, by how many rounds it is older than the head.
     min_fractions_by_age: tuple[float, ...] = (0.0, 0.0, 0.03, 0.15)
 
@@ -144,21 +145,16 @@ class EntryParameters:
     # The greatest factor is this fraction of a modality's budget, less the overhead. The next four are fractions of it.
     factor_budget_fraction: float = 0.265
     factor_overhead_bytes: int = 465
-    initial_factor_fraction: float = 0.57
-    reduced_factor_fraction: float = 0.55  # While holders get entries after `late_phase`, or lag in the first steps.
+    initial_factor_fraction: float = 0.75
+    increase_fraction: float = 0.06
+    reduced_factor_fraction: float = 0.55  # The least for late sums, and the most for lag in the first steps.
     catch_up_factor_fraction: float = 0.22
-    min_factor_fraction: float = 0.12  # While relays are overloaded.
-    late_phase: float = 0.3
     max_lagging_fraction: float = 0.1
     # Most accuracy is gained in this many steps from the start of the rate schedule, so lag does not shrink them.
     full_size_step_count: int = 24
     # A step that lag limits to less than this rate gains little from more bytes, and short entries are replayed sooner.
     min_full_size_rate: float = 0.05
-    # The next size's ratio is `growth_factor`, less the gains times the fractions of late and overloaded holders.
-    growth_factor: float = 1.08
-    late_gain: float = 0.8
-    overload_gain: float = 0.6
-    max_shrink_factor: float = 0.6
+    decrease_gain: float = 0.5
     new_log_entry_count: int = 6
     min_snapshot_interval: int = 4
 

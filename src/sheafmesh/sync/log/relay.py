@@ -128,7 +128,9 @@ class Relay:
         below = replace(
             below, needs_snapshot=needs_snapshot, overloaded_count=self._uploader.count_overloaded_peers(time)
         )
-        return self._participant.extend_statistics(self.echo.take_statistics().merge(below), time)
+        statistics = self._participant.extend_statistics(self.echo.take_statistics().merge(below), time)
+        self.downloader.record_subtree(statistics.holder_count)
+        return statistics
 
     def start_flood(self, time: float) -> None:
         """Start the round of a head that `state` has just taken."""

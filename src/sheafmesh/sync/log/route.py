@@ -81,6 +81,7 @@ class Route:
             return peer_id, self._channel.compute_timeout(), False
         # An outage may end, and one hop upstream is progress even if the sum then waits for the next round.
         self._retry_count += 1
+        self._attempt_counts = Counter({peer: self._attempt_counts[peer] for peer in self._position.upstream})
         peer_id = self._position.upstream[(self._retry_count - 1) % len(self._position.upstream)]
         return peer_id, self._channel.compute_timeout(SUMS.retry_backoff_steps + self._retry_count - 1), True
 

@@ -24,7 +24,6 @@ from enum import Enum, auto
 from math import inf
 
 from sheafmesh.sync.log.entry import GENESIS, Entry
-from sheafmesh.sync.log.parameters import ENTRIES
 
 
 class Role(Enum):
@@ -64,11 +63,6 @@ class FloodPosition:
     @property
     def arrival_delay(self) -> float:
         return max(0.0, self.arrival_time - self.head.fields.round)
-
-    @property
-    def is_late(self) -> bool:
-        """Whether the head came late in its round. A term's first entry starts in mid-round."""
-        return self.arrival_delay > ENTRIES.late_phase and self.head.index > self.head.fields.term_start_index
 
 
 class LogState:

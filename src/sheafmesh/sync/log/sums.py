@@ -13,7 +13,7 @@ from sheafmesh.sync.log.entry import Entry
 from sheafmesh.sync.log.messages import Sum
 from sheafmesh.sync.log.parameters import SUMS
 from sheafmesh.sync.log.store import ObjectStore
-from sheafmesh.sync.lowrank import Basis, Factor, needs_fine_encoding
+from sheafmesh.sync.lowrank import Basis, Factor
 from sheafmesh.sync.privacy import add_noise
 
 
@@ -119,9 +119,7 @@ class Accumulator:
         total, basis = self.take_total(entry), self._store.get_basis(entry)
         if total is None:
             return None
-        is_large = needs_fine_encoding(total.contributor_count, entry.fields.mean_contributor_count)
-        is_fine = is_large and free_bytes >= SUMS.fine_sum_headroom * basis.fine_sum_bytes
-        factor = total.encoded or self._store.codec.encode_sum(total.values, basis, is_fine)
+        factor = total.encoded or self._store.codec.encode_sum(total.values, basis, total.contributor_count, free_bytes)
         return Sum(total.weight, total.contributor_count, total.oldest_round, factor)
 
     def _is_convertible(self, part: Part, entry: Entry) -> bool:

@@ -37,13 +37,12 @@ class Upload:
         """Take the neighbour's latest request, less the chunks that it cannot have received when it asked."""
         pending = self.pending
         self.request, self.request_time, self.pending = request, time, expand_spans(request.spans)
-        self.standing_keys = []
-        if (key := request.standing_key) is not None:
-            self.standing_keys = [(Kind.ENTRY, key[1], key[2] + offset) for offset in range(FLOOD.standing_entry_count)]
-            # An entry is pushed once. If that is lost, the neighbour names it in its spans.
-            skipped_keys = {key for _, key, _ in self.in_flight} - pending.keys()
-            standing_masks = {key: pending.get(key, -1) for key in self.standing_keys if key not in skipped_keys}
-            self.pending = standing_masks | self.pending
+        self.standing_keys = [*expand_spans(filter(None, [request.standing_span]))]
+        # An entry is pushed once. If that is lost, the neighbour names it in its spans.
+        skipped_keys = {key for _, key, _ in self.in_flight} - pending.keys()
+        self.pending = {
+            key: pending.get(key, -1) for key in self.standing_keys if key not in skipped_keys
+        } | self.pending
         if request.has_credit:
             self.credit_bytes = CATCH_UP.credit_fraction * channel.budget_bytes
         for send_time, key, index in self.in_flight:
@@ -86,7 +85,7 @@ class Uploader:
         return sum(bool(upload.admitted_key and upload.pending.get(upload.admitted_key)) for upload in uploads)
 
     def count_overloaded_peers(self, time: float) -> int:
-        """Return the number of neighbours whose chunks wait for this node's budget, in any modality."""
+        """Return the number of neighbours whose chunks have recently waited for the budget, in any modality."""
         items = (item for uploads in self.uploads.values() for item in uploads.items())
         return len({peer_id for peer_id, upload in items if time <= upload.overload_end_time})
 
@@ -107,8 +106,9 @@ class Uploader:
             data, copy_time = blob.chunks[index], self._copy_time if chunk_class > 1 else -inf
             send_time = max(self._channel.port.get_send_time(priority, len(data)), copy_time)
             self.timer = min(send_time, time + FLOOD.budget_poll_rounds)
-            for *_, waiting, _ in choices if send_time > self.timer else ():
-                waiting.overload_end_time = max(waiting.overload_end_time, self.timer + FLOOD.budget_poll_rounds)
+            # The window releases the last round's bytes late, so a wait early in a round is no overload.
+            for *_, waiting, _ in choices if send_time > self.timer and time % 1 > FLOOD.overload_phase else ():
+                waiting.overload_end_time = time + FLOOD.overload_phase
             if self.timer <= time:
                 if upload.announcement is not None:
                     self._channel.send_message(peer_id, upload.announcement, time, priority)

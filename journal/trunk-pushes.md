@@ -1,0 +1,88 @@
+# Admission by the window, and pushes along the trunk
+
+Figures are simulated at 0.1M parameters and 32,000 bytes per round unless stated. *On time* is the share of holders whose
+contribution reaches the next entry, with random updates in place of training. One seed's noise is about 0.07.
+`python -m benchmarks.log_protocol` measures it. A *heal* ends when every holder has once been within 4 entries of the head.
+
+## A missed entry took four rounds
+
+A real `district` run ended with a disagreement of 0.068 and no fault. The simulator shows 0.06 to 0.09 in rounds 22 to 30 on two of three
+seeds. Holders were 3 or 4 entries behind with all links up, and reported that. They had missed one entry, and their parent gave backlog only
+the 6% of its budget that it had not committed. Idle neighbours had the entry, but only a node that was itself downloading advertised.
+
+The budget's window already holds the last round's traffic, which is all that the commitments predicted. So a node now admits a child if the
+window keeps a reserve, backlog takes what is left, and a source that sends nothing for a quarter round is replaced.
+
+| seeds 1 to 8, mean heal in rounds | `valley` | one bridge, 25-round cut |
+| --- | --- | --- |
+| commitments and advertisements | 29 | 17 |
+| the window alone, in place of commitments | 22 | |
+| and sources in turn, and one poll per round after an answer | 22 | 14 |
+| and no advertisements (kept) | 22 | 14 |
+| ... but holders do not wait for a requested snapshot (4 seeds) | 30 | |
+
+Sources in turn raise the share of holders within 4 entries before the cut from 0.68 to 0.72. The wait for a push before a pull made no
+difference and is gone. Removing the pacing of copies, the credit or the longer timeout behind relays gave heals of 27 to 30 against 25, so they stay.
+
+## The slow valley
+
+Seed 202 took 85 rounds to the target. The oldest new log won, and its sequencer was at the far end. One late entry then raised the town's
+timeout to 11 rounds, and the town, with 80% of the labels, took no step in rounds 4 to 20. A log now starts at a holder with many labels
+([deep meshes](deep-meshes.md)). Its heal was slow because the first hub behind the bridge spent 13 kB per round on polls and their answers.
+
+## Where the bytes go
+
+`district`, bytes per node and round, mean node and busiest 5%. The first pair is release 0.3.0 on seed 1, with factors of 1,280 bytes.
+The second is this design on seeds 1, 3 and 5, with 1,440.
+
+| | mean | busiest | mean | busiest |
+| --- | --- | --- | --- | --- |
+| entries and backlog | 3,490 | 10,280 | 4,540 | 12,650 |
+| sums | 4,110 | 5,380 | 4,320 | 5,280 |
+| datagram headers | 3,760 | 6,260 | 3,850 | 5,970 |
+| announcements and entry headers | 1,060 | 1,810 | 1,050 | 1,650 |
+| requests, offers and readiness reports | 830 | 1,240 | 820 | 1,200 |
+| projections | 1,910 | 60 | 1,750 | 20 |
+| total | 15,160 | 25,030 | 16,330 | 26,750 |
+
+The prototype's busiest nodes have about 2,000 bytes less control traffic, and its sequencers never change. The larger difference is timing.
+The window releases a hub's bytes at the phase at which it spent them in the last round, so a hub that was late once stays late.
+A tree that changes in every round asks for bytes at other phases. Such a hub withheld its announcements for 0.2 round, and every hop added that.
+
+## Pushes along the trunk
+
+A node whose sum has three holders requests the next entry together with its offer. The trunk then repeats the last round's tree and
+timing, needs no announcements, and only the leaves adapt to the budgets.
+
+| `district`, factors of 1,650 bytes, six seeds; each row adds to the one above | on time |
+| --- | --- |
+| admission by the window | 0.37 |
+| a node waits for sums in flight, and retries silent neighbours | 0.47 |
+| announcements wait 0.03 round for the budget, not 0.2 | 0.44 |
+| entries may fill the window to 98%, not 94% | 0.48 |
+| no fine sums at busy nodes | 0.57 |
+| **pushes to subtrees of 8% of the holders, or of 3 holders** | 0.74 |
+| only further sums of many contributors take the reserve | 0.75 |
+
+A request for one entry in place of eight gained 0.02, since a link that could not return the sum is not used again.
+On `city-1000` the same pushes gave 0.50 against 0.26 at 1,650 bytes. At 1,100 bytes they lose, 0.65 against 0.74: the flood takes
+0.15 round instead of 0.26, but the tree is deeper and only one direction of a link is verified.
+
+## What failed
+
+| on time; the first row of each block is its reference | `district` | `city-1000` |
+| --- | --- | --- |
+| 1,650 bytes | 0.74 | |
+| a reserve of 0 or 20% of the budget, not 10% | 0.58, 0.62 | |
+| announcing to all neighbours at once | 0.65 | |
+| large subtrees hold their sums until the deadline | 0.68 | |
+| deadlines spread over the whole round | 0.64 to 0.71 | |
+| a node without an upstream accepts a sum while it has any untried neighbour | 0.66 | |
+| 1,400 and 1,200 bytes | 0.80 | 0.55 to 0.61 |
+| deadlines 0.3 round earlier | 0.73 | lower on the one seed that was read |
+| deadlines 0.15 round later | 0.75 | 0.54 against 0.55 |
+| the trunk pulls, with priority, in place of pushes | 0.80 | 0.64 against 0.61 |
+| hellos say which children still owe a sum, and parents stop waiting for the others | 0.78 | 0.57 against 0.55 |
+
+We expected the last row to give the prototype's gain, whose parents wait only for granted children. The sums that are lost are
+large ones whose link near the sequencer has failed, with no neighbour outside their own subtree.

@@ -113,3 +113,9 @@ def test_evidence_grows_without_steps_only_on_a_branch_that_has_trained():
     young = advance_steps(Progress(), 5, 1000, 100)
     assert young.record_labels(1000).evidence > young.evidence
     assert Progress().record_labels(1000) == Progress()
+
+
+def test_schedule_moves_further_back_the_more_of_the_labels_are_new():
+    old = advance_steps(Progress(), 1000, 1000, 100)
+    few_new, many_new = (advance_steps(old, 2, 10 * weight, weight).step_count for weight in (140, 1000))
+    assert many_new <= 3 < 10 <= few_new < 20

@@ -34,7 +34,7 @@ class ProgressParameters:
     # If the weight of new or withdrawn labels exceeds this fraction of the others', the anchor is relaxed to
     # their fraction of the total,
     restart_weight_fraction: float = 0.25
-    # and the rate schedule moves back to this many steps per square root of the evidence.
+    # and the rate schedule moves back to this many steps per square root of the evidence, times the others' fraction.
     restart_step_ratio: float = 0.5
     weight_smoothing_step_count: int = 64
     # An entry's weight is at most this multiple of `mean_weight`.
@@ -121,7 +121,8 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
         root = self.scaled_evidence_root / UNITS
         if changed_weight > PARAMETERS.restart_weight_fraction * known_weight:
             kept_fraction = known_weight / max(1, self.known_stored_weight)
-            step_count = min(step_count, math.ceil(PARAMETERS.restart_step_ratio * kept_fraction * root) + 1)
+            known_fraction = known_weight / max(1, self.known_stored_weight, confirmed_weight)
+            step_count = min(step_count, math.ceil(PARAMETERS.restart_step_ratio * known_fraction * root) + 1)
             anchoring = anchoring.relax(changed_weight / max(confirmed_weight, known_weight + changed_weight))
             known_weight = max(known_weight, confirmed_weight)
             # The mean of the smaller fleet would give the larger one too strong a weight decay.

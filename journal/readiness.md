@@ -80,6 +80,7 @@ The audit saw a restored node refuse for 24 rounds against a bound of 20. On rea
 | A restored node took the new log as soon as it had more evidence than the backup, although the pooled gain was -7. | Its own gain must then be at least 0. | It had lost 6.8 points. |
 | A node that was catching up repeated its job without a commit while its samples arrived. | It commits, and only its readiness waits. | The stalls of 2.7 to 3.4 rounds are gone. |
 | The first job of a rollout fits two candidates: 1.3 to 2 s on three sensors, even under a pin. | A frozen model is served after a commit of its round number, before any job. | 83 refused requests in one run, then none. |
+| A wiped node's first heads on the fetched encoder scored up to 2.4 points below its second. | It becomes ready one commit after a jump that more than doubles the entry index. | The second heads are within 1.2 points of the earlier score in 4 wipes. |
 
 **A wiped node cannot always keep both promises.** If the new encoder learns slowly or is worse, the node has nothing as good as
 before to serve at the bound. On an overloaded machine it served 6.6 points lower for 15 rounds.
@@ -87,6 +88,10 @@ before to serve at the bound. On an overloaded machine it served 6.6 points lowe
 | option | why not |
 | --- | --- |
 | Wait until the pooled gain is above -2. | It took 35 rounds in that run. On 100 rows the gain's error is 4 points, so a third of the waits would never end. |
+| Stop at the bound if no link has been down for 8 rounds. | Fault seeds 7538, 7673 and 7819 (3 of 900) refuse past the bound, since a one-unit encoder earns evidence slowly. This passed none of them, and served that encoder sooner in a test. They still fail. |
 | Fetch the retained encoders from a neighbour. | It would keep both promises. But the node lacks their definition, so it would import a factory that a peer names. It also needs a second transfer protocol, and a rule against sending LOCAL weights. |
 
 We first blamed the kernel heads for the audit's drops in a rollout. The scores by round showed a young log instead.
+
+Open: a node whose job lasts several rounds is never in sync at its commit, so with an empty disk and a verified neighbour it never
+becomes ready. We saw that once, with rounds of 0.25 s on an overloaded machine.

@@ -4,7 +4,6 @@ import importlib
 import sys
 import tomllib
 from dataclasses import dataclass
-from functools import cached_property
 from pathlib import Path
 
 import numpy as np
@@ -18,31 +17,30 @@ from audit.samples import INITIAL_BATCH_INDEX, Arrays, SampleSource
 class RecordedSource(SampleSource):
     """The first batch is the site's `train.npz`. Later batches repeat test rows without labels."""
 
-    site_directory: Path
-
-    @cached_property
-    def _test_set(self) -> Arrays:
-        arrays = self._load_arrays("test")
-        return {name: arrays[name].astype(np.float32) for name in self.input_shapes} | {
-            "beam": arrays["beam"].argmax(axis=1)
-        }
+    training_set: Arrays
+    test_set: Arrays
 
     def create_batch(self, batch_index: int) -> Arrays:
         if batch_index != INITIAL_BATCH_INDEX:
             return (batch := super().create_batch(batch_index)) | {"beam": np.full(len(batch["id"]), -1)}
-        arrays = self._load_arrays("train")
-        return {"id": np.array([f"train-{index}" for index in range(len(arrays["beam"]))]), **arrays}
+        sample_ids = [f"train-{index}" for index in range(len(self.training_set["beam"]))]
+        return {"id": np.array(sample_ids), **self.training_set}
 
     def create_test_set(self, name: str = "test") -> Arrays:
-        return self._test_set
+        return self.test_set
 
     def _render_rows(self, row_count: int, generator: np.random.Generator) -> Arrays:
-        rows = generator.integers(len(self._test_set["beam"]), size=row_count)
-        return {name: values[rows] for name, values in self._test_set.items()}
+        rows = generator.integers(len(self.test_set["beam"]), size=row_count)
+        return {name: values[rows] for name, values in self.test_set.items()}
 
-    def _load_arrays(self, split: str) -> Arrays:
-        with np.load(self.site_directory / f"{split}.npz") as archive:
-            return {name: archive[name] for name in [*self.input_shapes, "beam"]}
+
+def _load_source(site_directory: Path, node_id: str, sensor: str, seed: int) -> RecordedSource:
+    """The files are read before any client starts, since `np.load` is not thread-safe in Python 3.11."""
+    with np.load(site_directory / "train.npz") as train, np.load(site_directory / "test.npz") as test:
+        training_set = {name: train[name] for name in (sensor, "beam")}
+        test_set = {sensor: test[sensor].astype(np.float32), "beam": test["beam"].argmax(axis=1)}
+    shapes, beam_count = {sensor: list(test_set[sensor].shape[1:])}, training_set["beam"].shape[1]
+    return RecordedSource(seed, node_id, shapes, ["beam"], beam_count, True, training_set, test_set)
 
 
 def load_installation(dataset_directory: Path, sensor: str, seed: int) -> Installation:
@@ -50,9 +48,10 @@ def load_installation(dataset_directory: Path, sensor: str, seed: int) -> Instal
     model = tomllib.loads((dataset_directory / "model.toml").read_text())
     site_directories = sorted((dataset_directory / "sites").iterdir())
     node_ids = [f"{sensor}-{index}" for index in range(len(site_directories))]
-    with np.load(site_directories[0] / "train.npz") as archive:
-        beam_count = archive["beam"].shape[1]
-    shapes = {sensor: model["encoders"][sensor]["input_shape"]}
+    sources = {
+        node_id: _load_source(directory, node_id, sensor, seed)
+        for node_id, directory in zip(node_ids, site_directories, strict=True)
+    }
     return Installation(
         inventory={
             node_id: (sensor, "beam", "+".join(node_ids[index - offset] for offset in (1, 2)))
@@ -60,12 +59,9 @@ def load_installation(dataset_directory: Path, sensor: str, seed: int) -> Instal
         },
         diameter_hops=(len(node_ids) + 2) // 4,
         model=model | {"encoders": {sensor: model["encoders"][sensor]}, "seed": seed},
-        beam_count=beam_count,
+        beam_count=sources[node_ids[0]].beam_count,
         module_directory=dataset_directory,
-        sources={
-            node_id: RecordedSource(seed, node_id, shapes, ["beam"], beam_count, True, directory)
-            for node_id, directory in zip(node_ids, site_directories, strict=True)
-        },
+        sources=sources,
     )
 
 

@@ -307,3 +307,15 @@ def test_restart_into_a_rollout_serves_the_stored_model_under_a_new_round_before
     np.testing.assert_equal(dict(served.model.private), dict(before.model.private))
     fleet.simulation.run_until(before.round + 3.99)
     assert (host.node.served.round, host.get_status().counters["trained_rounds"]) == (before.round + 3, 1)
+
+
+def test_disk_stays_current_through_starts_that_each_end_before_a_job(fleet):
+    host, smaller = fleet.hosts[0], replace(fleet.encoders["radar"], arguments={"hidden_sizes": [4]})
+    first_round = host.node.served.round + 2
+    for round_number in range(first_round, first_round + 8, 2):
+        host.kill_process()
+        fleet.simulation.run_until(round_number + 0.1)
+        fleet.change_encoders(host, radar=smaller)
+        fleet.simulation.run_until(round_number + 0.9)
+
+        assert (host.node.served.round, host.node.served.sources) == (round_number, (Source.RETAINED,))

@@ -281,7 +281,9 @@ class Node:
             return None
         current_round = max(0, floor(self._advance_time(now)))
         if self._resumed_model:
-            self._commit = replace(self._commit, round=self._rounds.claim_round(current_round))
+            # Without the mesh round, the disk would look outdated after a few starts that each end before a job does.
+            changes = {**self._commit.records, records.MESH_ROUND_RECORD: records.encode_mesh_round(current_round)}
+            self._commit = Commit(self._rounds.claim_round(current_round), changes, ())
             self._phase = _Phase.COMMITTING
             return self._commit
         # A first round may have waited for the clock. It is committed under the round in which it is reported.

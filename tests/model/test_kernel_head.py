@@ -7,12 +7,16 @@ import torch
 from sheafmesh.config import EncoderDefinition
 from sheafmesh.model import kernel
 from sheafmesh.model.export import export_model
+from sheafmesh.model.fitting import compute_task_features
 from sheafmesh.model.heads import fit_task_head
 from sheafmesh.model.kernel_head import KERNEL_KEY_PREFIX, STEPPED_KEY_PREFIX, compute_prior_head
+from sheafmesh.model.mixing import compute_kernel_weight
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.state import LogEvidence, TrainingPlan
 from sheafmesh.node.saved_model import encode_arrays
 from sheafmesh.sheaf.pull import Prior, pull_head
+from sheafmesh.storage.types import SampleBatch
+from sheafmesh.tasks import get_tasks
 from sheafmesh.tasks.regression import RegressionTask
 from sheafmesh.testbed.scoring import score_model
 from tests.model.support import (
@@ -197,6 +201,29 @@ def test_kernel_drops_out_unless_the_encoders_may_have_memorised_the_rows(learne
         assert any(key.startswith(prefix) for key in private) == has_kernel
 
 
+def test_kernel_that_gains_on_the_untrained_rows_stays_as_the_encoders_learn_from_more_labels():
+    config, rng = build_config(("camera",), ("beam",), beam_count=24), np.random.default_rng(0)
+    frequencies = rng.normal(0, 3, (*config.get_input_shape("camera"), 2))
+
+    def draw_samples(row_count):
+        latents = rng.uniform(size=(row_count, 2))
+        readings = np.sin(np.inner(latents, frequencies) + frequencies[..., 0]).astype(np.float32)
+        return SampleBatch({"camera": readings}, {"beam": np.eye(24, dtype="f4")[(24 * latents[:, 0]).astype(int)]})
+
+    encoders = train_averaged_model(config, draw_samples(1_500), 10).encoders
+    samples, test_samples = draw_samples(1_500), draw_samples(2_000)
+    trainer, private, scores = create_trainer(config, samples), {}, []
+    for label_count in (100, 100, 100, 50_000, 50_000):
+        plan = TrainingPlan(evidence={"camera": LogEvidence(label_count, np.inf)})
+        model = trainer.train_round(encoders, private, None, plan).model
+        private, scores = model.private, [*scores, score_model(config, model, test_samples).beam]
+
+    features = compute_task_features(config, encoders, private["fusion"], samples)["beam"].values
+    linear = fit_task_head(get_tasks(config)["beam"], features, samples.labels["beam"])
+    assert compute_kernel_weight(linear, 50_000) == 0
+    assert scores[-1] > max(scores[2] - 0.5, score_model(config, remove_kernel_heads(model), test_samples).beam + 2)
+
+
 def test_prior_mean_of_a_pull_is_the_weighted_section():
     rng = np.random.default_rng(0)
     features, section = rng.standard_normal((10, 49), np.float32) / 7, rng.standard_normal((32, 49))
@@ -234,6 +261,6 @@ def test_kernel_that_is_tuned_on_few_rows_does_not_displace_the_code_head(monkey
 
     key = "code/beam/position/weight"
     actual = fit_code_weight()
-    monkeypatch.setattr("sheafmesh.model.served_head.compute_kernel_weight", lambda *_: 0.0)
+    monkeypatch.setattr("sheafmesh.model.served_head.compute_source_weights", lambda *_: {})
 
     assert actual == fit_code_weight()

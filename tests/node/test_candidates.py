@@ -33,7 +33,7 @@ def render_samples(simulation, row_count):
 @pytest.fixture
 def untrained_log(monkeypatch):
     """No update reaches the log. The node has no peers, so label evidence does not favour LOCAL."""
-    monkeypatch.setattr(served_head, "compute_kernel_weight", lambda *_: 0.0)  # A kernel head would hide the encoder.
+    monkeypatch.setattr(served_head, "compute_source_weights", lambda *_: {})  # A kernel head would hide the encoder.
     finish_training = LogEngine.finish_training
     monkeypatch.setattr(LogEngine, "finish_training", lambda self, _, time: finish_training(self, {}, time))
 

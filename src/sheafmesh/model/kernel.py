@@ -28,14 +28,6 @@ class KernelParameters:
     learning_rate: float = 0.15
     moment_rates: tuple[float, float] = (0.4, 0.1)
     first_step_count: int = 16
-    # The kernels' weight rises from 0 to 1 over this range of the variance that the linear head leaves unexplained.
-    unexplained_range: tuple[float, float] = (0.37, 0.45)
-    # Encoders memorise few labels, which hides that variance. This over their label count is added to it.
-    memorised_label_count: float = 600.0
-    # The prior weight of the head on the readings is this times the square of the variance that it explains. That
-    # belief is as strong as `prior_row_count` untrained rows.
-    readings_weight: float = 0.5
-    prior_row_count: float = 5.0
     max_prior_norm_ratio: float = 2.0  # Of the prior mean to the coupled head.
 
 

@@ -1,8 +1,7 @@
 """Kernel heads: ridge regression on the linear head's features and those of `kernel.py`, around the sheaf's pull.
 
 A task has one on the shared encoders, one on the readings alone, and may have one on the stepped weights, which include
-the node's own local steps. Encoders memorise the rows that they train on, and leave-one-out error cannot detect that.
-The readings cannot be memorised, so their head takes over as far as the untrained rows favour it.
+the node's own local steps. `mixing.py` weights them.
 Each head is stored as a correction to the linear head, which alone answers a row without the kernel's sensors.
 The centres are sketches of stored samples, so every fit chooses them anew.
 """
@@ -28,7 +27,6 @@ from sheafmesh.model.kernel import (
     KernelFeatures,
     compute_kernel_features,
 )
-from sheafmesh.model.validation import list_blocks
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks import Task
 from sheafmesh.tasks.features import TaskFeatures, scale_task_features
@@ -44,10 +42,11 @@ class KernelContext(NamedTuple):
     """`private` is the previous round's, and so is `readings_fit` if its rows have not changed.
 
     The encoders have learned from `encoder_label_count` labels of all nodes, but not from `untrained_rows`.
+    Without a `tuning_step_count`, the tuning starts anew.
     """
 
     private: Mapping[str, FloatArray] = {}
-    tuning_step_count: int = 0
+    tuning_step_count: int | None = None
     encoder_label_count: float = 0.0
     untrained_rows: NDArray[np.intp] = np.zeros(0, np.intp)
     readings_fit: "KernelFit | None" = None
@@ -67,16 +66,12 @@ class KernelFit(NamedTuple):
         """That of the leave-one-out gain of two such heads. Their tuning flatters about two rows a hyperparameter."""
         return max(1 - 4 * self.features.tuning[0].size / len(self.fit.targets), 0)
 
-    def find_rows(self, block: slice) -> slice:
-        """Return the rows of `fit` that are in `block` of the task's rows."""
-        return slice(self.is_complete[: block.start].sum(), self.is_complete[: block.stop].sum())
-
     def predict_held_out(self, block: slice | None = None) -> FloatArray:
         """Return the outputs for the complete rows of `block` without their labels, or for each without its own."""
         if block is None:
             rows, outputs = slice(None), self.fit.held_out_outputs
         else:
-            rows = self.find_rows(block)
+            rows = slice(self.is_complete[: block.start].sum(), self.is_complete[: block.stop].sum())
             outputs = heads.predict_without_block(self.fit, rows)
         return outputs + self.fit.features[rows, : self.prior_head.shape[1]] @ self.prior_head.T
 
@@ -128,34 +123,6 @@ def compute_prior_head(linear: HeadFit, coupled_head: FloatArray) -> FloatArray:
     mean = (coupled_head - linear.head) @ linear.gram / linear.ridge
     max_norm = PARAMETERS.max_prior_norm_ratio * float(np.linalg.norm(coupled_head))
     return np.asarray(mean * max_norm / max(float(np.linalg.norm(mean)), max_norm, 1e-30), np.float32)
-
-
-def compute_kernel_weight(linear: HeadFit, encoder_label_count: float) -> float:
-    """Return the kernels' weight in the outputs. It is 0, and none is fitted, if `linear` leaves them little to add."""
-    hidden_fraction = PARAMETERS.memorised_label_count / max(encoder_label_count, len(linear.targets))
-    return float(
-        np.interp(1 - linear.compute_explained_variance() + hidden_fraction, PARAMETERS.unexplained_range, (0, 1))
-    )
-
-
-def compute_source_weights(kernels: Mapping[str, KernelFit], is_untrained: NDArray[np.bool_]) -> dict[str, float]:
-    """Return weights that sum to 1. That of `READINGS` is the posterior mean, given the untrained rows' errors."""
-    readings, others = kernels[READINGS].fit, [kernel for source, kernel in kernels.items() if source != READINGS]
-    error = float(np.square(readings.held_out_outputs - readings.targets).sum(axis=1).mean())
-    precision = PARAMETERS.prior_row_count * error + 1e-30
-    # Leave-one-out error flatters the encoders, so the weight that it gives the readings is a lower bound.
-    outputs = kernels[SHARED].predict_held_out()
-    changes = readings.held_out_outputs - outputs
-    min_weight = np.clip(np.vdot(readings.targets - outputs, changes) / (np.vdot(changes, changes) + 1e-30), 0, 1)
-    prior_weight = PARAMETERS.readings_weight * readings.compute_explained_variance() ** 2
-    evidence = precision * max(prior_weight, float(min_weight) * kernels[READINGS].unbiased_fraction)
-    for block in list_blocks(is_untrained):
-        outputs = np.mean([kernel.predict_held_out(block) for kernel in others], axis=0)
-        changes = kernels[READINGS].predict_held_out(block) - outputs
-        evidence += float(np.vdot(readings.targets[kernels[READINGS].find_rows(block)] - outputs, changes))
-        precision += float(np.vdot(changes, changes))
-    weight = float(np.clip(np.nan_to_num(evidence / precision), 0, 1))
-    return dict.fromkeys(kernels, (1 - weight) / len(others)) | {READINGS: weight}
 
 
 class KernelHead(nn.Module):

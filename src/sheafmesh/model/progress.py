@@ -23,7 +23,7 @@ class HeadProgress(NamedTuple):
     age_rounds: int = 0
     unexplained_fraction: float = 1.0
     rate: float = 1.0
-    tuning_step_count: int = 0  # Of a kernel that has been tuned before.
+    tuning_step_count: int | None = None  # Of a kernel that has been tuned since the start.
 
     def encode_array(self) -> FloatArray:
         """Return what the next round needs."""

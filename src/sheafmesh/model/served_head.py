@@ -18,12 +18,12 @@ from sheafmesh.model.kernel_head import (
     TUNING_KEY_PREFIX,
     KernelContext,
     KernelFit,
-    compute_kernel_weight,
     compute_prior_head,
-    compute_source_weights,
     fit_kernel_head,
     get_kernel_prefix,
 )
+from sheafmesh.model.mixing import compute_kernel_weight, compute_source_weights
+from sheafmesh.model.progress import PROGRESS_KEY
 from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks import Calibration, get_tasks
 from sheafmesh.tasks.features import TaskFeatures
@@ -43,9 +43,10 @@ class ServedHead(NamedTuple):
         """Return the entries of `ModelState.private`."""
         arrays = {task: heads.calibrate_head(self.coupled_head, self.calibration)}
         scale = np.reshape(self.calibration.scale, (-1, 1)).astype(np.float32)
-        for source, kernel in self.kernels.items():
+        for source, weight in self.weights.items():
+            kernel = self.kernels[source]
             added_head = -sum(self.weights.values()) * scale * self.coupled_head * (source == SHARED)
-            arrays |= kernel.encode_arrays(get_kernel_prefix(task, source), self.weights[source] * scale, added_head)
+            arrays |= kernel.encode_arrays(get_kernel_prefix(task, source), weight * scale, added_head)
             arrays[f"{TUNING_KEY_PREFIX}{task}/{source}"] = kernel.features.tuning
         return arrays | self.code.encode_arrays(task) if self.code else arrays
 
@@ -84,21 +85,21 @@ def fit_served_head(
     section = coupler.couple_labels(name, labels) if coupler and label_stalk else None
     coupled_head = coupler.couple_head(name, fit, labels) if coupler else fit.head
     kernels, weights, held_out_outputs = {}, {}, fit.held_out_outputs.copy()
-    if weight := compute_kernel_weight(fit, encoder_label_count):
+    min_weight = compute_kernel_weight(fit, encoder_label_count)
+    # Kernels are tried at the start, and stay while they have a weight. After that, only `min_weight` brings them back.
+    if min_weight or PROGRESS_KEY not in private or f"{TUNING_KEY_PREFIX}{name}/{SHARED}" in private:
         prior_head = compute_prior_head(fit, coupled_head)
         for source, features in {**sources, READINGS: sources[SHARED]}.items():
-            tuning = private.get(f"{TUNING_KEY_PREFIX}{name}/{source}")
-            step_count = PARAMETERS.first_step_count if tuning is None else due_step_count
+            tuning = None if due_step_count is None else private.get(f"{TUNING_KEY_PREFIX}{name}/{source}")
+            step_count = PARAMETERS.first_step_count if tuning is None else due_step_count or 0
             arguments = task, source, config.sensors, features, fit.targets, prior_head, tuning, step_count
             kernels[source] = readings_fit if readings_fit and source == READINGS else fit_kernel_head(*arguments)
-        fractions = compute_source_weights(kernels, np.isin(rows, untrained_rows))
-        weights = {source: weight * fraction for source, fraction in fractions.items()}
-        # The stepped weights have just trained on the rows, which flatters their head.
-        shared, unmemorised = (kernels[source].predict_held_out() for source in (SHARED, READINGS))
-        is_complete = kernels[SHARED].is_complete
-        changes = shared + fractions[READINGS] * (unmemorised - shared) - held_out_outputs[is_complete]
-        # The tuning's bias would displace the code head.
-        held_out_outputs[is_complete] += weight * kernels[SHARED].unbiased_fraction * changes
+        weights = compute_source_weights(fit, kernels, np.isin(rows, untrained_rows), min_weight)
+    for source, weight in weights.items():
+        # The stepped weights have just trained on the rows, and the tuning's bias would displace the code head.
+        kernel = kernels[SHARED if source == STEPPED else source]
+        changes = kernel.predict_held_out() - fit.held_out_outputs[kernel.is_complete]
+        held_out_outputs[kernel.is_complete] += weight * kernel.unbiased_fraction * changes
     code = None
     if label_stalk and (readings := {sensor: samples.inputs[sensor][rows] for sensor in list_code_sensors(config)}):
         codes = label_stalk.encode_labels(labels, section)

@@ -11,9 +11,9 @@ import torch
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.model.embeddings import EmbeddingCache, select_head_rows
-from sheafmesh.model.kernel import PARAMETERS
 from sheafmesh.model.kernel_head import STEPPED_KEY_PREFIX, has_kernel_head
 from sheafmesh.model.layers import sketch_rows
+from sheafmesh.model.mixing import MEMORISED_LABEL_COUNT
 from sheafmesh.model.parameters import LIMITS
 from sheafmesh.model.progress import PROGRESS_KEY, HeadProgress
 from sheafmesh.model.rows import SensorRows
@@ -42,7 +42,7 @@ def measure_movement(private: Mapping[str, FloatArray], served: Mapping[str, Flo
         if (reference := private.get(f"{STEPPED_KEY_PREFIX}{sensor}/reference")) is not None
     )
     movement = FOLLOWING_RATE * max(ratios, default=0)
-    return movement * max(movement, 1 - PARAMETERS.memorised_label_count / max(label_count, 1))
+    return movement * max(movement, 1 - MEMORISED_LABEL_COUNT / max(label_count, 1))
 
 
 def average_steps(

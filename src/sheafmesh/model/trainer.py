@@ -90,7 +90,7 @@ class Trainer:
         stepped_features = self._stepped.compute_task_features(
             self._sensors, buffer.samples.labels, stepped_weights, fusion, self._scheduler
         )
-        context = KernelContext(private if progress.age_rounds else {}, progress.tuning_step_count, label_count)
+        context = KernelContext(private, progress.tuning_step_count, label_count)
         fitted = self._head_trainer.fit_heads(task_features, stepped_features, coupler, context)
         if any(list_kernel_sensors(get_kernel_prefix(name, STEPPED), fitted.heads) for name in config.tasks):
             fitted_private |= stepped_weights

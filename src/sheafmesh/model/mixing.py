@@ -1,0 +1,66 @@
+"""The weights of a task's kernel heads against each other and against its linear head.
+
+Encoders memorise the rows that they train on, and leave-one-out error cannot detect that. So each weight has a prior,
+and its evidence is the squared error on the rows that no encoder has trained on (journal/memorised-rows.md).
+"""
+
+from collections.abc import Mapping
+
+import numpy as np
+from numpy.typing import NDArray
+
+from sheafmesh.model.heads import HeadFit, predict_without_block
+from sheafmesh.model.kernel_head import READINGS, SHARED, KernelFit
+from sheafmesh.model.validation import list_blocks
+from sheafmesh.storage.types import FloatArray
+
+# The kernels' weight rises from 0 to 1 over this range of the variance that the linear head leaves unexplained,
+UNEXPLAINED_RANGE = (0.37, 0.45)
+# to which this over the encoders' label count is added for what they have memorised,
+MEMORISED_LABEL_COUNT = 600
+# or over this range of the error that the kernels remove, as if they removed none on this many more rows.
+GAIN_RANGE = (0.13, 0.23)
+GAIN_ROW_COUNT = 30
+# The readings' prior weight is this times the square of the variance that they explain, and is worth this many rows.
+READINGS_WEIGHT = 0.5
+READINGS_ROW_COUNT = 5
+
+
+def compute_kernel_weight(linear: HeadFit, encoder_label_count: float) -> float:
+    """Return the least total weight of the kernels. It needs no fit of them."""
+    hidden_fraction = MEMORISED_LABEL_COUNT / max(encoder_label_count, len(linear.targets))
+    return float(np.interp(1 - linear.compute_explained_variance() + hidden_fraction, UNEXPLAINED_RANGE, (0, 1)))
+
+
+def compute_source_weights(
+    linear: HeadFit, kernels: Mapping[str, KernelFit], is_untrained: NDArray[np.bool_], min_total: float
+) -> dict[str, float]:
+    """Return the weight of each of `kernels`, or none if their total is 0. The linear head has the rest."""
+    blocks, is_complete = list_blocks(is_untrained) or [slice(0, 0)], kernels[SHARED].is_complete
+    targets = linear.targets[is_untrained & is_complete]
+    residuals = {key: targets - np.concatenate(list(map(fit.predict_held_out, blocks))) for key, fit in kernels.items()}
+    readings_residuals = residuals.pop(READINGS)
+    encoder_residuals = np.mean(list(residuals.values()), axis=0)
+    weight = _fit_weight(encoder_residuals, readings_residuals, *_compute_readings_prior(kernels))
+    error = np.square(encoder_residuals + weight * (readings_residuals - encoder_residuals)).sum()
+    linear_outputs = np.concatenate([predict_without_block(linear, block)[is_complete[block]] for block in blocks])
+    gain = np.nan_to_num(1 - error / (np.square(targets - linear_outputs).sum() + 1e-30))
+    total = max(min_total, float(np.interp(gain * len(targets) / (len(targets) + GAIN_ROW_COUNT), GAIN_RANGE, (0, 1))))
+    weights = dict.fromkeys(residuals, total * (1 - weight) / len(residuals)) | {READINGS: total * weight}
+    return weights if total else {}
+
+
+def _compute_readings_prior(kernels: Mapping[str, KernelFit]) -> tuple[float, float]:
+    """Return the mean and the precision. Leave-one-out error flatters the encoders, so it gives a lower bound."""
+    fit, shared = kernels[READINGS].fit, kernels[SHARED]
+    residuals = fit.targets - fit.held_out_outputs
+    min_weight = shared.unbiased_fraction * _fit_weight(fit.targets - shared.predict_held_out(), residuals)
+    precision = READINGS_ROW_COUNT * float(np.square(residuals).sum(axis=1).mean())
+    return max(READINGS_WEIGHT * fit.compute_explained_variance() ** 2, min_weight), precision
+
+
+def _fit_weight(first: FloatArray, second: FloatArray, mean: float = 0.0, precision: float = 0.0) -> float:
+    """Return the posterior mean of the weight of the `second` residuals in a mixture with the `first`."""
+    changes = first - second
+    evidence = float(np.vdot(first, changes)) + precision * mean
+    return float(np.clip(np.nan_to_num(evidence / (float(np.vdot(changes, changes)) + precision + 1e-30)), 0, 1))

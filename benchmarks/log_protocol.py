@@ -3,7 +3,8 @@
     python benchmarks/log_protocol.py scenarios/city-1000.toml --rounds 30 --workers 8
 
 Each row covers `--interval` rounds. Per holder and round: `sent` contributions were made, `counted` reached an entry
-(the roofline is 1), `expired` were dropped as stale or off the branch, and `lost` were bound to a link that failed.
+(the roofline is 1), `late` were moved to a later entry's basis, `expired` were dropped as stale or off the branch, and
+`lost` were bound to a link that failed.
 `--constant FLOOD.batch_size=99` replaces a value of `sync/log/parameters.py`.
 `led` is the share of holders that follow the sequencer with the most followers.
 """
@@ -91,6 +92,10 @@ def install_probes(stack, counts):
         counts["expired"] += weight - accumulator.get_weight()
         return result
 
+    def convert_part(method, accumulator, part, entry):
+        counts["late"] += part.weight * (part.entry.hash != entry.hash)
+        return method(accumulator, part, entry)
+
     def take_sum(method, accumulator, *arguments):
         body = method(accumulator, *arguments)
         counts["bound"] += body.weight if body else 0
@@ -105,6 +110,7 @@ def install_probes(stack, counts):
 
     wrap_method(Accumulator, "add_part", add_part)
     wrap_method(Accumulator, "discard_unusable", discard_unusable)
+    wrap_method(Accumulator, "_convert_part", convert_part)
     wrap_method(Accumulator, "take_sum", take_sum)
     wrap_method(EntryBuilder, "build_entry", build_entry)
     wrap_method(Exchange, "count_event", lambda method, exchange, name: counts.update([name]))
@@ -131,7 +137,7 @@ def print_rows(directory, interval):
             f"round {end_round:3}",
             *(
                 f"{name} {row[name] / row['holders']:.2f}"
-                for name in ("sent", "counted", "expired", "lost", "in_sync", "led")
+                for name in ("sent", "counted", "late", "expired", "lost", "in_sync", "led")
             ),
             f"depth {row['depth'] / row['holders']:4.1f} path_delay {row['path_delay'] / weight / 1000:.2f}",
             f"factor {row['factor'] / weight:4.0f} bytes {row['bytes'] / row['nodes']:5.0f}",

@@ -21,7 +21,7 @@ class Priority(IntEnum):
 
 # The share of the budget up to which each class may fill the window. The rest is headroom for the other classes.
 # An entry has other sources and a sum has none, so updates may use more than entries.
-_WINDOW_SHARES = (0.999, 0.98, 0.99, 0.94, 0.55)
+_WINDOW_SHARES = (0.999, 0.98, 0.99, 0.94, 0.75)
 # The window is slightly longer than a round, to cover the difference between two machines' clock rates.
 _WINDOW_ROUNDS = 1.001
 

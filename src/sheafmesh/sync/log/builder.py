@@ -123,9 +123,9 @@ class EntryBuilder:
             factor_bytes = min(factor_bytes, ENTRIES.catch_up_factor_fraction * max_bytes)
         # Smaller entries do not mend failing links, so only a relay's budget takes them below `reduced_bytes`.
         reduced_bytes = min(factor_bytes, ENTRIES.reduced_factor_fraction * max_bytes)
-        late_fraction = 1.0 if is_lagging else min(1.0, statistics.late_count / holder_count)
-        factor_bytes = max(reduced_bytes, factor_bytes * (1 - ENTRIES.decrease_gain * late_fraction))
-        factor_bytes *= 1 - ENTRIES.decrease_gain * min(1.0, statistics.overloaded_count / holder_count)
+        late_fraction = 1.0 if is_lagging else statistics.late_count / holder_count
+        factor_bytes = max(reduced_bytes, factor_bytes * (1 - late_fraction))
+        factor_bytes *= 1 - ENTRIES.overload_gain * min(1.0, statistics.overloaded_count / holder_count)
         return max(self._store.codec.minimum_bytes, int(factor_bytes))
 
 

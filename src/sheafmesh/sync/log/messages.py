@@ -1,6 +1,7 @@
 """The messages of the log engine. A payload is a MessagePack list of them."""
 
 from collections.abc import Iterable, Mapping
+from functools import cached_property
 from itertools import islice
 from typing import Annotated
 
@@ -24,7 +25,7 @@ class Message(msgspec.Struct, array_like=True, frozen=True):
     modality: Count
 
 
-class Announcement(Message, tag=0, frozen=True):
+class Announcement(Message, tag=0, frozen=True, dict=True):
     """The sender follows this head, whose chunks come next if it `is_pushed`. `FloodPosition` defines the depths."""
 
     term_id: Count
@@ -42,11 +43,11 @@ class Announcement(Message, tag=0, frozen=True):
     is_pushed: bool = False
     one_way_rounds: Count = 0
 
-    @property
+    @cached_property
     def order(self) -> BranchOrder:
         return BranchOrder(-self.origin, self.evidence_level, self.support, self.term, self.term_id)
 
-    @property
+    @cached_property
     def key(self) -> ObjectKey:
         return Kind.ENTRY, self.term_id, self.entry_index
 

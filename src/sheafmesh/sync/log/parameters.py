@@ -154,7 +154,7 @@ class EntryParameters:
     full_size_step_count: int = 24
     # A step that lag limits to less than this rate gains little from more bytes, and short entries are replayed sooner.
     min_full_size_rate: float = 0.05
-    decrease_gain: float = 0.5
+    overload_gain: float = 0.5
     new_log_entry_count: int = 6
     min_snapshot_interval: int = 4
 

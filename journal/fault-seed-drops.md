@@ -31,8 +31,20 @@ Beam points of the moved group in `drift-small`, seeds 1 and 2. The turn is at r
 | 1e-6, 0.01 | 80.4, 74.1 | 80.6, 77.1 | 81.9, 85.3 | 82.8, 85.4 |
 | 1e-5, 0.003 | 80.4, 74.1 | 80.6, 78.4 | 81.9, 85.1 | 82.8, 85.4 |
 
-At 1e-5, two outliers still turned a node, so we took 1e-6 and 0.003. The cost falls on a node that gets no report and few labels:
-in `benchmarks/drift_heads.py` it scores 76.5 instead of 81.0 after a small turn, and 50.8 instead of 64.6 after a large one.
+At 1e-5, two outliers still turned a node, so we first took 1e-6 and 0.003. `drift-small` had hidden the cost, which falls on nodes with few
+new labels. Without a report, `benchmarks/drift_heads.py` gave 76.5 instead of 81.0 after a small turn, and 50.8 instead of 64.6 after a large one.
+These are beam points in `drift`, seed 1, of the centre and the buses:
+
+| odds before the last 3 rows; before earlier ones; reporting | round 150 | 170 | fault seeds with a false turn |
+| --- | --- | --- | --- |
+| 7e-4, 7e-4, 0.06 (before) | 65.0, 70.4 | 74.3, 77.7 | 335, 516, 768 |
+| 1e-6, 7e-4, 0.06 | 65.2, 69.0 | 72.5, 77.7 | 118, 335, 850 |
+| 1e-6, 1e-6, 0.06 | 64.4, 69.0 | 72.5, 69.3 | 118, 335 |
+| 1e-6, 1e-6, 0.003 | 57.5, 59.2 | 72.2, 69.3 | 118 |
+| **1e-6, 3e-5, 0.003** | not measured | not measured | 118 |
+
+The seeds ran on different commits, and the first row on all 1,000. We chose a slower recovery over a wrong answer on an unchanged site.
+In 118 a neighbour with shuffled labels reports a turn, and two ordinary rows then move the labels by one beam.
 
 ## Discontinuities
 
@@ -94,3 +106,17 @@ evidence would accept any architecture. So there is no safe default, and the sta
 
 2 + 100 / sqrt(labels) is now capped at 22 points for beams and 52 for F1, and a node with both tasks gets the mean. On 2,809 nodes that added
 no failure. A cap of 43 for F1 and 18 for beams added one, and a factor of 80 added eight.
+
+## What remains
+
+| kind | seeds | why it stays |
+| --- | --- | --- |
+| The shared encoder gets slowly worse for one site or task. | 571, 4434, 7527, 7764 | Retaining the best earlier model would need a significance test on the same few rows in every round, and would keep healthy nodes blended. Not built. |
+| A blend ends on a winner that is worse here, and under 15 rows cannot show it. | 219, 995, 6502 | A permanent blend would double the CPU, and never be in sync. |
+| A wiped node refuses past the bound during a rollout to a far worse encoder. | 7538, 7673, 7819 | [Readiness](readiness.md). |
+
+In seed 118, a group of 32 rows that had just begun to train also looked like a residual change, at log odds of 21, and cost about 2 points.
+
+**The upgrade from release 0.1.0** (`benchmarks.fleet_upgrade --stages upgrade_release`, real processes). The largest drop of a node was 2.9, 1.3
+and 2.8 on seeds 2, 1 and 3 at 181c1f0: a node with 30 samples, for 5 to 10 rounds, while its new kernel heads moved. With the heads that settle, at
+fec0e2d, seed 2 gave 1.4.

@@ -37,7 +37,10 @@ from sheafmesh.tasks.drift.changepoints import ChangePoint, Segment
 from sheafmesh.tasks.drift.reports import RotationPrior
 
 # Prior odds of a turn at one change point. They bound the rate of false turns, which cost up to 50 points.
-UNREPORTED_ODDS = 1e-6
+UNREPORTED_ODDS = 3e-5
+# The same before the last few rows, where two outliers, which are more frequent than the model says, would suffice.
+LATE_UNREPORTED_ODDS = 1e-6
+LATE_ROW_COUNT = 3
 REPORTED_ODDS = 2.0  # For a report weight of 1.
 REPORTING_ODDS = 0.003  # Over all recent change points, for the node's own report. An error only raises others' prior.
 MIN_REPORTING_ROWS = 2  # After the turn. Otherwise two neighbours' outliers would confirm each other.
@@ -130,7 +133,7 @@ def _build_history(powers: FloatArray, change_points: Sequence[ChangePoint], ind
 
 def _compute_hazards(indices: NDArray[np.intp], prior: RotationPrior, row_count: int) -> Matrix:
     """Return the prior probability of a turn at each of `indices`. A report counts for the nearest one."""
-    odds = np.full(len(indices), UNREPORTED_ODDS)
+    odds = np.where(indices < row_count - LATE_ROW_COUNT, UNREPORTED_ODDS, LATE_UNREPORTED_ODDS)
     for row, weight in prior.report_weights.items():
         if indices[0] <= row < row_count:
             odds[np.abs(indices - row).argmin()] += REPORTED_ODDS * weight

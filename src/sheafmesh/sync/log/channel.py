@@ -47,6 +47,11 @@ class Channel:
             self.port.get_send_time(Priority.ENTRY, byte_count + self.reserved_bytes) <= time + FLOOD.lookahead_rounds
         )
 
+    def get_max_sum_bytes(self) -> int:
+        """Return how far a sum may grow: into half of the reserve, and while it leaves within the least timeout."""
+        free_bytes = self.port.get_free_bytes(Priority.UPDATE) - self.reserved_bytes / 2
+        return int(min(free_bytes, FLOOD.min_timeout_rounds * self._uplink_bytes_per_round))
+
     def estimate_hop_rounds(self, factor_bytes: int) -> float:
         """Return the time from this node's offer of a sum until its parent has that sum."""
         return self._round_trip + factor_bytes / self._uplink_bytes_per_round

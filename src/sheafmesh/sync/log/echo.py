@@ -174,9 +174,8 @@ class Echo:
         if outgoing is not None and key == outgoing.offer.key:
             self._route.confirm_peer(peer_id)
             self._accumulator.discard_unusable(self._position.head, time)
-            free_bytes = channel.port.get_free_bytes(Priority.UPDATE) - channel.reserved_bytes // 2
             if outgoing.offer.contributor_count and (
-                body := self._accumulator.take_sum(outgoing.basis_entry, free_bytes)
+                body := self._accumulator.take_sum(outgoing.basis_entry, channel.get_max_sum_bytes())
             ):
                 outgoing.blob = Blob.split_data(msgspec.msgpack.encode(body))
                 self._sent_sums.append(outgoing)

@@ -65,7 +65,7 @@ class Holder(Participant):
             best_holder = compute_successor_score(position, label_count, link_count), self._node_id
         own_statistics = SubtreeStatistics(
             holder_count=1,
-            late_count=int(is_beyond_horizon(position)),
+            late_count=int(is_beyond_horizon(position) or self.is_contribution_pending()),
             path_delay_sum=position.path_delay,
             lag_sum=round(self._lag_meter.mean_lag * FRACTION_UNITS),
             needs_snapshot=self._follower.needs_snapshot,

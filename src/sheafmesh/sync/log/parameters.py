@@ -22,6 +22,7 @@ class FloodParameters:
     # A child is admitted only if the budget's window lets the entry leave within this time.
     lookahead_rounds: float = 0.03
     budget_poll_rounds: float = 0.04
+    # A chunk that waits for the budget after this phase marks its link as overloaded, for as long again.
     overload_phase: float = 0.6
     # A child that asks this often has no other source.
     forcing_attempt: int = 3

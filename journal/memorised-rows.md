@@ -121,8 +121,47 @@ up to round 10, and 0.3 at round 20. Their gain follows the variance that the li
 The product has 600 / labels, from 0.37 to 0.45, which costs the city about 0.1. The stricter gates rely on the city's few labels, and would
 switch off gains of 10 points in a large one.
 
+That gate alone was wrong. On the audit's clean data the linear head explains 83% and the kernels still halve its error, so a node fell from
+96.5 to 93.4 as the log's evidence grew. Kernels now also keep the weight that their gain on the untrained rows earns, from 13 to 23% of the linear
+head's error. That needs their fits, so it can keep them but never brings them back. It changes the replays by 0.1 at most.
+
+## With the later local optimizer
+
+Its deltas are 1.5 times as long. Round 30, or 20 for `district`, with no gate.
+
+| scale of the delta | city | `district` | camera | lidar | small fleets |
+| --- | --- | --- | --- | --- | --- |
+| **as before** | 72.1 | 83.8 | 59.1 | 53.5 | 76.9 |
+| 0.65 times | 71.7 | 84.0 | 59.2 | 53.9 | 76.9 |
+| 1.4 times | 72.2 | 83.3 | 58.9 | 53.0 | 76.8 |
+| 1.2 for every node | 71.8 | 83.9 | 58.9 | 53.8 | 76.8 |
+| the shared kernel alone | 69.6 | 84.2 | 59.7 | 54.3 | 76.5 |
+| the linear head | 67.0 | 84.3 | 60.0 | 40.5 | 75.9 |
+
+The cameras stay a point below their linear head. On seeds 1 to 8 at round 20, in simulation, with the first change in all rows:
+
+| change | top-1 | verdict |
+| --- | --- | --- |
+| **The readings' prior weight times the rows' independence** | 58.4, with about the same tuning steps | Kept. It gains 0.3 in replay, and `lone_node.py` does not change. |
+| Tuning steps by the root of the rate, at most 4 / 8 a round | 58.6 / 58.7 (six seeds) | Not kept. With 4, `test_consecutive_copies_do_not_raise_the_score[30]` fails by 0.5 points. We did not establish whether that is bias or chance. |
+| The first of those, and half the credit in the gate | 58.6 | The kernels stay on for 80% of the cameras. |
+
+With 3 in place of 6 in the rate, 3 of 16 hard fleets fail in replay, against 5. In simulation 9 of 102 failed, against 12 of 116, and lidar
+loses 0.8 in replay, so 6 stays. In the failures that we decomposed, the linear head mostly falls too, between rounds 5 and 30: the shared encoder
+moves away from a poor node's task, and the stepped head can hold only its own half.
+
+## Results
+
+| check | before | after |
+| --- | --- | --- |
+| Fault-free small fleets over 2 points, seeds 0 to 119 | 29 to 32 | 7 with the earlier local optimizer; 12 of 116 with the later one |
+| `district`, ms of `fit_heads` per node in rounds 1 to 10 / 11 to 20 / 21 to 30 (seed 1, simulated) | 45 / 38 / not run | 44 / 27 / 16 |
+| `sheaf_sites.py codebooks`, recorded order, seeds 101 to 104: the sheaf's gain at 10 / 20 / 40 labels | +6.3 / +5.4 / +2.8 | +7.3 / +6.4 / +3.8 |
+| `sheaf_ablation.py tasks` on the city, 30 rounds: beam and blockage when the other task joins | -1.3 and +0.7 (seeds 201 to 203) | -1.0 and +0.2 (seeds 1 to 3) |
+
 ## A lone node on raw positions
 
 Two of twelve splits stay 8 to 9 points of score below five nearest neighbours, whatever the head. On the one-drive and three-drive splits
 of seeds 1 to 3 the least gain is -9.6. It is -8.5 if the readings' weight stays at its prior, -8.9 with the readings alone, -8.4 with narrower
 kernels as well, and -9.3 with a prior 14 times as strong. Top-1 is within 8 in all. None was kept, since a fixed weight costs the cameras a point.
+With the later local optimizer, all twelve splits of those seeds give a mean gain of 0.3 and a least gain of -8.0.

@@ -56,7 +56,9 @@ def _compute_readings_prior(kernels: Mapping[str, KernelFit]) -> tuple[float, fl
     residuals = fit.targets - fit.held_out_outputs
     min_weight = shared.unbiased_fraction * _fit_weight(fit.targets - shared.predict_held_out(), residuals)
     precision = READINGS_ROW_COUNT * float(np.square(residuals).sum(axis=1).mean())
-    return max(READINGS_WEIGHT * fit.compute_explained_variance() ** 2, min_weight), precision
+    # Along a trajectory, a row's neighbours flatter the readings too.
+    weight = READINGS_WEIGHT * fit.compute_explained_variance() ** 2 * fit.estimate_independence()
+    return max(weight, min_weight), precision
 
 
 def _fit_weight(first: FloatArray, second: FloatArray, mean: float = 0.0, precision: float = 0.0) -> float:

@@ -379,3 +379,52 @@ The adaptive admission limit went at the same time. A fixed bound on a batch's r
 - Prefetching the panels gained 5 to 15% with cold caches, and was left out.
 - **Training is chaotic.** A change of 2e-7 in the initial weights failed one of three tests in 4 of 8 runs, on the old code too.
   They now use the mean of the later rounds' weights.
+
+With the heads' own savings a node took 141 ms: 50 in the mesh loop, 48 in the job, 25 in the steps and 14 in HTTP. At 1776d29, on a busier host,
+it took 162. **The 100 ms are missed.** Half the datagrams, and heads that are not refitted in every round, would be needed.
+
+## The loaded fleet again
+
+- A fixed delay of 50 ms after a lease timeout put the p99 over 50 ms by itself. Batches are now spaced by 50 ms for each round of the latest
+  wait for a core. A node with few requests seldom notices, and one with 500 a second makes 850 to 1,500 passes in a round in place of 3,900.
+- A node loads a new model at its commit, not at the next request. That request was 1.5% of those of a node at 9 requests/s.
+- On a saturated machine most jobs reached the lease's timeout together. A node may now use more leases the longer it waits.
+
+These were measured together. The variants below ran on one machine with all ten busy nodes, which is past saturation. Hosts differed
+more than variants: the same code gave the busy nodes a p99 of 108, 166 and 1,328 ms. So none was kept.
+
+| variant | busy nodes' p99, ms |
+| --- | --- |
+| leases for half or three quarters of the cores at first | 2,332; 1,961 |
+| a GIL switch interval of 2 ms | 215, 279 |
+| that, and the executor keeps the GIL | 117 |
+
+`sheafmesh cluster scenarios/city-1000-load.toml --seed 201 --hosts ...`, cut to 20 rounds, on six 8-core machines, one run each. The references
+were not trained, so the rounds are those to a mean score. No run had a failed request or an `availability` violation.
+
+| run | p99 of the busy group, ms | the other groups | rounds to 82, 84 and 85 | simulated |
+| --- | --- | --- | --- | --- |
+| de84dc4 | 38 | 17 to 36 | 11, 15, 18 | 11, 14, 16 |
+| 1776d29 | 112 | 18 to 56 | 9, 12, 15 | 8, 11, 12 |
+| 1776d29, the machine with six busy nodes loses power in round 7 and serves again from 14 | 29 | 17 to 25 | 11, 17, 19 | 8, 11, 12 without the loss |
+
+The p99 is met in two runs of three. The miss is in rounds 2 and 3, when every node fits its kernels and records its programs. The rounds are within
+1.25 times the simulated ones, except with the power loss, where they are 1.4 to 1.6 times those of a simulation without it.
+
+## 10,000 requests/s again
+
+The roofline for one row is 22 us in the kernel and 12 in the program, or 29,000 requests/s on one core. Python adds 25 us, and uvloop the rest. A busy host
+doubles the program's time: four rows took 47 us in one minute and 94 in another. The HTTP thread is then saturated even between jobs.
+
+| `prediction_latency.py --no-faults --client encoded` | p99 at 10,000 requests/s, ms |
+| --- | --- |
+| before these changes | 56, 70, 194 |
+| after them | 66, 78, 88, 98, 108, 143 |
+| a GIL switch interval of 0.02 or 1 ms | 89; 83 |
+| the executor keeps the GIL, with intervals of 0.2, 1, 5 and 20 ms | 46; 64; 81; 54 |
+| that, with a long interval only during a batch | 136 |
+| all reads of an iteration without releasing the GIL, through a second epoll and ctypes | 48, 79, 87 |
+| a third program of 8 or 16 rows | 77; 50 |
+
+**It is missed**, and no variant is outside the noise. Panels aligned to cache lines gained nothing. A server that reads on another core without the GIL, such as
+Granian, is the next thing to try. It would replace both request paths, and was not measured.

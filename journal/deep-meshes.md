@@ -136,6 +136,21 @@ times the contributors save one or two steps of 17.
 The mean distance to all nodes is 39 hops from a rooftop, and 30 from the best of 80 nodes. On 30 simulated flood trees, the holder with the greatest
 depth x subtree has 31.6; the tree's median, which we used before, has 36.5; and the holder closest to the other three sequencers has 34.1.
 The protocol chooses less well (34, 34, 36 and 47 hops in one full-size run), because distant surveys take several rounds to arrive.
+A second run chose 36, 37, 37 and 50, and that last log then had 5 to 77 contributors. So the score also has the contributions that pass through the
+holder in this round. On a quarter-size city of the same depth in time (random updates, seeds 1 and 2, four sensors):
+
+| score, times links | contributors to the handover's entry | to each of the next three |
+| --- | --- | --- |
+| depth x labels | 12 | 166 |
+| depth^2 x contributions | 23 | 172 |
+| **depth^2 x contributions x labels** | 26 | 157 |
+
+The last column is within the noise, and the full size was not run with the kept score in simulation. Contributions alone stayed on one side of a line.
+Keeping the standing requests across a handover took its flood from 0.60 round to 0.42. Pushes from a log's second entry on took rounds 1 and 2 from
+3 to 6% of the holders to 9 to 11%. Restarting the path delay at the successor added about 10 contributors to its first entry, and was not kept.
+
+With the later local optimizer, rotation gains 0.2 and 0.6 at round 20 in lockstep (19 hops, seeds 1 and 2). Step sizes of 0.44 and 0.78 in place
+of 0.58, and 16 steps at the full rate in place of 8, gained nothing. A return factor of 1.5 and two other detour rules counted no more.
 
 ## Handovers in shallow meshes are gone
 

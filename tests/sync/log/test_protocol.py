@@ -202,7 +202,7 @@ def test_node_whose_peers_are_removed_is_in_sync_on_its_own():
 def test_sequencer_role_moves_only_where_most_holders_are_beyond_the_horizon(monkeypatch, round_seconds, is_deep):
     for module in (entry, rotation):
         monkeypatch.setattr(module, "SUMS", dataclasses.replace(entry.SUMS, sufficient_contributor_count=3))
-    simulation = create_line(["camera"] * 24, round_seconds=round_seconds)
+    simulation = create_line(["camera"] * 24, round_seconds=round_seconds, sample_count=UNLIMITED_SAMPLE_COUNT)
     run_round(simulation, 5)
     election_count, sequencers = count_events(simulation, "elections"), []
     for round_number in range(6, 27):

@@ -60,9 +60,10 @@ class Holder(Participant):
         position = self._state.position
         best_holder = None
         if self._state.role is Role.FOLLOWER and is_handover_due(position.head.fields):
-            label_count = statistics.labels.label_count + self._labels.label_count
+            contributor_count = self._relay.accumulator.get_contributor_count()
             link_count = len(self._relay.channel.port.get_live_peers())
-            best_holder = compute_successor_score(position, label_count, link_count), self._node_id
+            score = compute_successor_score(position, contributor_count, statistics.labels.label_count, link_count)
+            best_holder = (score, self._node_id) if score else None
         own_statistics = SubtreeStatistics(
             holder_count=1,
             late_count=int(is_beyond_horizon(position) or self.is_contribution_pending()),

@@ -1,7 +1,7 @@
 """To whom the sequencer hands its role in a mesh so deep that no node receives most holders' sums in time.
 
-The role keeps moving to the holder that carries the most labels over the most hops. Such a holder is central, and has
-other districts within its horizon. A handover loses most of one step, and gains nothing in a shallower mesh.
+The role keeps moving to a distant holder through which many contributions pass in time. Such a holder is central, and
+has other districts within its horizon. A handover loses most of one step, and gains nothing in a shallower mesh.
 journal/deep-meshes.md has the measurements.
 """
 
@@ -19,6 +19,10 @@ def is_handover_due(head: EntryFields) -> bool:
     )
 
 
-def compute_successor_score(position: FloodPosition, subtree_label_count: int, link_count: int) -> int:
-    """Return a holder's score. The greatest in the statistics is the successor's."""
-    return position.depth * subtree_label_count * link_count
+def compute_successor_score(position: FloodPosition, contributor_count: int, label_count: int, link_count: int) -> int:
+    """Return the score of a holder whose subtree has these counts. The greatest in the statistics is the successor's.
+
+    Labels draw the role toward the districts beyond the horizon. Their surveys arrive in bursts, which the
+    contributions of this round correct.
+    """
+    return position.depth**2 * contributor_count * label_count * link_count

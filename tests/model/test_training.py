@@ -3,6 +3,7 @@ import pytest
 import torch
 
 from sheafmesh.model.heads import fit_ridge, solve_ridge
+from sheafmesh.model.kernel_head import STEPPED_KEY_PREFIX
 from sheafmesh.model.state import ModelState
 from sheafmesh.model.trainer import Trainer
 from sheafmesh.storage.types import SampleBatch
@@ -51,7 +52,9 @@ def test_one_round_refits_the_heads_after_the_encoders_change():
     samples, test_samples = render_samples(config, 300), render_samples(config, 1000, seed=1)
     first, second = train_model(config, samples, 30), train_model(build_config(seed=1), samples, 30)
 
-    stale = ModelState(second.encoders, first.private)
+    # The stepped weights are encoders too, so a model with stale heads has the second one's.
+    stepped_weights = {key: array for key, array in second.private.items() if key.startswith(STEPPED_KEY_PREFIX)}
+    stale = ModelState(second.encoders, {**first.private, **stepped_weights})
     refitted = train_one_round(config, samples, second.encoders, first.private).model
 
     def compute_loss_points(model, select_heads):
@@ -59,9 +62,9 @@ def test_one_round_refits_the_heads_after_the_encoders_change():
         return expected - actual
 
     # The kernel on the readings does not depend on the encoders, so it may hide stale linear heads.
-    assert compute_loss_points(stale, remove_kernel_heads) > 20
-    assert compute_loss_points(refitted, remove_kernel_heads) < 2
-    assert compute_loss_points(refitted, lambda model: model) < 2
+    for select_heads in (lambda model: model, remove_kernel_heads):
+        assert compute_loss_points(stale, select_heads) > 20
+        assert compute_loss_points(refitted, select_heads) < 2
 
 
 def test_equal_seeds_give_equal_updates():

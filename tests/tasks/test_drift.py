@@ -426,7 +426,7 @@ def test_neighbor_with_a_rotation_corroborates_one_new_label(
     scores = [score_after_exchange(model, neighbor_site, label_count, arrival_round, seed) for seed in range(1, 16)]
 
     # Three seeds in five must exceed the limit.
-    statistics = np.mean(scores), np.mean(scores[:9]), np.median(scores[:9]), sorted(scores)[6]
+    statistics = np.mean(scores), np.mean(scores[:9]), np.median(scores[:9]), np.median(scores[:5]), sorted(scores)[6]
     assert min(statistics) > 40 if is_followed else max(scores) < 15
 
 

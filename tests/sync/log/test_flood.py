@@ -47,6 +47,15 @@ def test_entry_goes_around_a_failed_link_early_in_its_round():
     assert set(get_head_indices(simulation)) == {statuses[deepest_index].entry_index + 1}
 
 
+def test_entries_cross_a_distant_link_whose_return_direction_is_down():
+    simulation = create_line(["camera"] * 7, round_seconds=0.8, sample_count=UNLIMITED_SAMPLE_COUNT)
+    run_round(simulation, 14)
+    end_index = max((0, 6), key=lambda index: get_encoder_statuses(simulation)[index].depth)
+    simulation.blocked_links.add((end_index, 1 if end_index == 0 else 5))
+    run_round(simulation, 17)
+    assert len(set(get_head_indices(simulation))) == 1
+
+
 def test_push_to_a_subtree_ends_when_its_sum_cannot_return():
     simulation = create_line(["camera"] * 7, sample_count=UNLIMITED_SAMPLE_COUNT)
     run_round(simulation, 14)

@@ -4,8 +4,9 @@
 
 Several tests of release 0.2.0 had been weakened to pass. This review, by a model that wrote none of the changes, read every
 change since cba8f12 to `tests/`, `testbed/`, `scenarios/`, `audit/` and the benchmarks' pass conditions. Where an assertion had
-become weaker, the original was run on the current code. If it passed, it was restored. Changes that only rename, follow a new
-format or add a check are not listed.
+become weaker, the original was run on the current code. If it passed, it was restored. A second review, by another such model, did
+the same for the changes since 4f492f9, and brought the first list up to date. Changes that only rename, follow a new format or add a
+check are not listed.
 
 ## Checks that remain more lenient
 
@@ -17,15 +18,18 @@ format or add a check are not listed.
 | Agreement 8 rounds after a heal | The served encoders are equal by then, but the answers need not be. | With 420 labels, the two losing nodes still blend with RETAINED. A blend lasts 10 rounds, or as long as RETAINED is better. |
 | `test_nodes_of_a_site_share_a_frame...` | It runs on format version 2 only. | In version 3, two halves of one site's coordinates get frames that differ by up to 0.24, at a deviation of 0.51. `normalization.md` measured no loss from that. |
 | `test_noisy_frames_of_a_scene_count_once...` | Frames with different labels no longer count as distinct. | Intended: it is stricter for privacy, and the opposite assertion replaces it. |
+| The `model` fixture of `test_drift.py`, and the encoders of `test_kernel_drops_out...` | The mean of rounds 16 to 30, not the last iterate. Seeds and limits are unchanged. | A node also serves an average. The last iterate passes at abc735d, and under 5 of 6 perturbations of its initial weights by 2e-7. In the sixth, 5 flipped blockage labels in 100 made the optional drift correction move a label by 0.57, against a limit of 0.5. The result would depend on the CPU, so it was not restored. |
+| `test_selection.py`: a switch to LOCAL, and a longer blend | A lower score no longer suffices; the squared error must agree. | Intended (`selection.md`). The original cases give no error, and fail. Each has a new case with the opposite outcome. |
+| `test_local_does_not_displace_a_blend` | LOCAL is first better one round after the fork. | In the fork's own round, the node now blends LOCAL with RETAINED. |
+| Overload | No test bounds the CPU time of admitted requests. | `test_admission.py` went with the adaptive limit. Tests cover the fixed bounds on a batch's requests and FLOPs; only `prediction_latency.py` measures their effect. |
 
 These checks are new, so they replace nothing, but they are wider than the promise:
 
 | check | limit |
 | --- | --- |
-| `answers` in the fault schedules | 2 + 100 / sqrt(labels) points in place of 2: 6.5 at 500 labels and 37 at 8. With one blocked sample or none it cannot fail. A promoted node is exempt to the end, and a corrected one for 10 rounds. |
-| `python -m audit changes` | A catch-up may take the fleet's bound of 20 rounds. The limit was 13 until a run took 18.2. The contract allows the bound, and `run` keeps 13. |
-| `test_no_file_holds_a_deleted_reading` | In a database too large for an online vacuum, 10 of 2,400 deleted readings may remain until the next start. |
-| The references | Checkpoints are ranked with heads fitted once, and the winner is tested after 5 head rounds. On four pooled fits 0, 5, 8 and 30 rounds gave 89.3, 89.0, 88.9 and 88.8, so 5 is no handicap, but `central` may be 0.3 below its best. |
+| `answers` in the fault schedules | 2 + 100 / sqrt(labels) points in place of 2, as a mean over the node's tasks: 6.5 at 500 labels, at most 22 for beams and 52 for blockage. A promoted node is exempt to the end, and a corrected one for 10 rounds. |
+| `python -m audit changes`, `rollout` and `shard` | A catch-up may take the fleet's bound of about 20 rounds. The limit was 13 until a run took 18.2. The contract allows the bound, and `run` keeps 13. `shard` does not check the budget, since its links have no proxy. |
+| The references | Checkpoints are ranked with heads fitted once, and the winner is tested after 5 head rounds. On four pooled fits 0, 5, 8 and 30 rounds gave 89.3, 89.0, 88.9 and 88.8, so 5 is no handicap, but `central` may be 0.3 below its best. They share the node's objective, whose change took `central` on `district` from 82.9 to 82.8. |
 
 ## The weakenings of release 0.2.0
 
@@ -47,14 +51,17 @@ These checks are new, so they replace nothing, but they are wider than the promi
 | --- | --- |
 | `test_one_round_refits_the_heads_after_the_encoders_change` | Its control had moved to the linear head. It applies to the served model again, whose stale heads now get the new stepped weights as well as the new encoders. |
 | A lone node's gain over training alone is near zero | Deleted with `test_solo_baseline.py`. It is now in `test_candidates.py`. |
-| `test_only_a_node_with_spare_budget_advertises_its_chunks` | Deleted with the old flood, although the new one has the same condition. |
+| `test_only_a_node_with_spare_budget_advertises_its_chunks` | Deleted with the old flood, although the new one had the same condition. Advertisements have since gone; a test of their purpose, a second source for a missed entry, replaces it. |
 
 ## Restored after this review
 
 | check | now |
 | --- | --- |
 | `reconvergence` and `max_disagreement` skipped a node that served LOCAL, RETAINED or a pin. | Its stored log is probed. A planted bug behind a pin is found. In a rollout, each version of an encoder is compared by itself. |
-| `test_neighbor_with_a_rotation_corroborates_one_new_label`: seeds 1 to 9, from 1 to 5. | Both medians and the mean must exceed 40. Seed 2 is still not followed. |
+| `test_neighbor_with_a_rotation_corroborates_one_new_label`: seeds 1 to 9, from 1 to 5. | The medians of seeds 1 to 5 and 1 to 9, the means of 9 and 15 seeds, and 9 of those 15 must exceed 40. One to three seeds are not followed. The first median was dropped again at 357bffb, and restored: it held under all 6 perturbations, once with only 42. |
+| `test_no_file_holds_a_deleted_reading` allowed 10 of 2,400 in a large database. | It allows none. |
+| The control of `test_one_round_refits_the_heads...` moved to the linear head again at f1bfe39. | Both heads have it. The served model loses 26 to 34 points with stale heads, against a limit of 20. |
+| The test of entries over a one-way link went with the parameter that it patched, at ff4c7fd. | It is back, with rounds of 0.8 s, at which the defaults push to a distant node. At 10 s such a node is no longer pushed to, and has its own test. |
 | Tests on `create_line` had empty entries from round 10. | The default is 420 samples, which have no privacy limit. |
 | Two outside reproductions no longer reached their cases. | Two tests do: one fails if a rollout deletes another sensor's LOCAL encoder, and one if a gain is reported after 30 updates. Both bugs were planted. |
 
@@ -75,3 +82,7 @@ These checks are new, so they replace nothing, but they are wider than the promi
 | The cut-off node's gain is measured from its best earlier score | Stricter. |
 | The references and the rivals | Their heads come from the node's `Trainer`, so they have its kernels, and their encoders its layout. |
 | `test_reserve.py`: a file system of 8 MiB, from 4 | Another writer still fills it, and a case with larger commits was added. |
+| `test_core_lease.py` on a virtual clock | It still tests one lease per core, a release and the timeout, and adds the growth of the limit. |
+| `test_fine_sums.py`, `test_lowrank.py`: a sum's size follows its contributors | Exact size ranges replace a boolean, and the error limits are unchanged. |
+| `test_sequencer_role_moves_only_where...`: rounds 6 to 26, from 16 to 42 | It needs as many handovers in fewer rounds, patches two constants fewer, and has a control. |
+| The privacy attacks model the new ridge and momentum | An attack with the old objective would have been weaker. |

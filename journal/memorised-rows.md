@@ -154,7 +154,8 @@ moves away from a poor node's task, and the stepped head can hold only its own h
 
 | check | before | after |
 | --- | --- | --- |
-| Fault-free small fleets over 2 points, seeds 0 to 119 | 29 to 32 | 7 with the earlier local optimizer; 12 of 116 with the later one |
+| `long_faults.py --no-faults`, seeds 0 to 119: fleets over 2 points, and the largest loss | 29 and 9.4 | 11 and 5.0 at 76bcbf6; 7 and 6.2 with the earlier local optimizer, by a script that scores the same rounds |
+| `lone_node.py`, seeds 201 to 203: mean / least gain in score, and in top-1 | +0.1 / -9.6, +0.8 / -7.4 | +0.7 / -7.6, +1.5 / -3.4 at 76bcbf6 |
 | `district`, ms of `fit_heads` per node in rounds 1 to 10 / 11 to 20 / 21 to 30 (seed 1, simulated) | 45 / 38 / not run | 44 / 27 / 16 |
 | `sheaf_sites.py codebooks`, recorded order, seeds 101 to 104: the sheaf's gain at 10 / 20 / 40 labels | +6.3 / +5.4 / +2.8 | +7.3 / +6.4 / +3.8 |
 | `sheaf_ablation.py tasks` on the city, 30 rounds: beam and blockage when the other task joins | -1.3 and +0.7 (seeds 201 to 203) | -1.0 and +0.2 (seeds 1 to 3) |

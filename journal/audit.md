@@ -156,3 +156,33 @@ Changes to tests and checkers since 8aaee8e, judged by reading unless a run is n
 - `availability`: a node that was restored during a rollout refused for 24.4 rounds, above its bound of 20. In `run`, two
   requests were refused just after a start's exempt round.
 - `progress`, open: a node that catches up while its samples are supplied again went 2.7 and 3.4 rounds without a commit.
+
+## Rollouts on recordings, and several machines
+
+[Readiness](readiness.md#a-lost-disk-during-a-rollout) has the causes of the earlier `availability` and `progress` failures.
+
+| commit | run | result |
+| --- | --- | --- |
+| 64d1730 | `run`, seed 3 | All 32 pass. |
+| the same | `changes`, seed 2 | Only `node_regression` **fails**, in one round, by 2.1 points. |
+| 67a8dce | `changes`, seed 1 | Both regression checks **fail**, in three single rounds: 2.1, 2.1 and 2.9 points. The rest pass. |
+| before 980ec9f | `shard` on two machines, with a power loss at round 98 | `availability` **fails** at the start of the rollout, which has been fixed since; it was not repeated. The other 15 pass. |
+
+**Ten real camera processes**, with rounds of 3 s: `python -m audit rollout DATASET --seed N`. Each node has about 300 test rows, so
+2 points are 6 of them. All other checks pass, and the table gives the largest losses of top-1.
+
+| seed | commit | the fleet's mean | one node, from its best earlier level | one node, from the start of the rollout |
+| --- | --- | --- | --- | --- |
+| 201 | 181c1f0 | 1.1 | 3.5 | 2.0 |
+| 202 | cc6b449 | 1.2 | 3.4 | 3.2 |
+| 203 | abc735d | 1.7 | 4.1 | 3.4 |
+
+The mean stays within 2 points, and `node_regression` fails. A node that keeps its disk loses at most 0.9 points to the rollout. The
+larger losses are of wiped and restored nodes, which serve another encoder, and of a decline from a peak near round 30 without any fault.
+A first run of seed 203 ended with a crash of the audit's client in `np.load`.
+
+Before the fixes, seeds 1 and 2 also failed `availability`. RETAINED had lost up to 2.8 points at once, since it was refitted without
+its stepped average and without its log's evidence.
+
+We built `shard` in place of extending `attach`: a cluster rewrites each node's configuration at every start, and its test sets and
+its authority's key exist only inside the testbed, which the audit must not import.

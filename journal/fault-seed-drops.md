@@ -41,9 +41,9 @@ These are beam points in `drift`, seed 1, of the centre and the buses:
 | 1e-6, 7e-4, 0.06 | 65.2, 69.0 | 72.5, 77.7 | 118, 335, 850 |
 | 1e-6, 1e-6, 0.06 | 64.4, 69.0 | 72.5, 69.3 | 118, 335 |
 | 1e-6, 1e-6, 0.003 | 57.5, 59.2 | 72.2, 69.3 | 118 |
-| **1e-6, 3e-5, 0.003** | not measured | not measured | 118 |
+| **1e-6, 3e-5, 0.003** | 59.3, 59.0 | 72.8, 77.9 | 118 |
 
-The seeds ran on different commits, and the first row on all 1,000. We chose a slower recovery over a wrong answer on an unchanged site.
+The seeds ran on different commits, and the first row on all 1,000. At round 200 the last row equals the first within 0.2 points. We chose a slower recovery over a wrong answer on an unchanged site.
 In 118 a neighbour with shuffled labels reports a turn, and two ordinary rows then move the labels by one beam.
 
 ## Discontinuities
@@ -109,11 +109,15 @@ no failure. A cap of 43 for F1 and 18 for beams added one, and a factor of 80 ad
 
 ## What remains
 
+With the code of 5a5e307, 6 of the seeds 0 to 999 fail under the tighter limit: 42, 131, 219, 492, 579 and 995.
+
 | kind | seeds | why it stays |
 | --- | --- | --- |
-| The shared encoder gets slowly worse for one site or task. | 571, 4434, 7527, 7764 | Retaining the best earlier model would need a significance test on the same few rows in every round, and would keep healthy nodes blended. Not built. |
+| The shared encoder gets slowly worse for one site or task. | 42, 571, 4434, 7527, 7764 | Retaining the best earlier model would need a significance test on the same few rows in every round, and would keep healthy nodes blended. Not built. |
 | A blend ends on a winner that is worse here, and under 15 rows cannot show it. | 219, 995, 6502 | A permanent blend would double the CPU, and never be in sync. |
-| A wiped node refuses past the bound during a rollout to a far worse encoder. | 7538, 7673, 7819 | [Readiness](readiness.md). |
+| A rollout accepts an encoder that is 7 points worse. | 492 | Its own 83 rows gave +2 points and 13% more error, both within the margin. |
+| A head's weights move with two new rows. | 579 | [Kernel head](kernel-head.md). |
+| A node is wiped during a rollout to a far worse encoder. It serves that, or refuses past the bound. | 131, 7538, 7673, 7819 | [Readiness](readiness.md). |
 
 In seed 118, a group of 32 rows that had just begun to train also looked like a residual change, at log odds of 21, and cost about 2 points.
 

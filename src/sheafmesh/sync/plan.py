@@ -7,6 +7,7 @@ for ever. journal/outer-optimizer.md, journal/lagging-holders.md and journal/sha
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from sheafmesh.model.parameters import STEPS
 from sheafmesh.sync.progress import Progress
 
 
@@ -17,8 +18,6 @@ class PlanParameters:
     full_rate_step_count: int = 8
     rate_exponent: float = 0.7
     min_rate: float = 0.1
-    # The local steps of a holder of the reference size follow the rate, within this range.
-    local_step_count_range: tuple[int, int] = (3, 10)
     # Most accuracy is gained in this many steps, so lag limits the rate only after them.
     learning_step_count: int = 40
     # Above this mean lag of the holders, in entries, the rate is limited by its inverse square: lags have a long tail.
@@ -71,7 +70,6 @@ def compute_step_plan(progress: Progress, lag: float = 0.0, weight: int = 0, ent
     weight_fraction, fleet_size = weight / mean_weight or 1.0, mean_weight / PARAMETERS.reference_weight
     max_rate = _compute_lag_limit(lag, step_count) if step_count > PARAMETERS.learning_step_count else 1.0
     rate = min(_compute_scheduled_rate(step_count) * weight_fraction, max_rate)
-    min_local_count, max_local_count = PARAMETERS.local_step_count_range
     fleet_factor = min(fleet_size, PARAMETERS.max_weight_ratio) ** PARAMETERS.step_weight_exponent
     return StepPlan(
         rate=rate,
@@ -80,7 +78,7 @@ def compute_step_plan(progress: Progress, lag: float = 0.0, weight: int = 0, ent
         vector_rate=progress.training_fraction * min(1.0, weight_fraction),
         weight_decay=rate * PARAMETERS.weight_decay / fleet_size**PARAMETERS.decay_weight_exponent,
         averaging_rate=_compute_averaging_rate(progress, entry_capacity),
-        local_step_count=max(min_local_count, round(max_local_count * _compute_scheduled_rate(step_count))),
+        local_step_count=round(STEPS.step_count * _compute_scheduled_rate(step_count)),
     )
 
 

@@ -14,7 +14,7 @@ def test_holders_take_fewer_local_steps_once_their_log_is_long(monkeypatch):
     monkeypatch.setattr(plan, "PARAMETERS", plan.PlanParameters(full_rate_step_count=2, rate_exponent=2))
     run_round(create_line(["camera"] * 2, sample_count=UNLIMITED_SAMPLE_COUNT), 10)
     assert step_counts[:4] == [20] * 4
-    assert step_counts[-4:] == [6] * 4
+    assert step_counts[-4:] == [4] * 4
 
 
 def test_steps_follow_the_root_of_the_rows_within_limits():

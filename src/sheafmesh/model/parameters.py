@@ -48,7 +48,7 @@ class StepParameters:
     reference_row_count: int = 100
     max_row_ratio: int = 4
     min_step_count: int = 4
-    step_norm: float = 0.9
+    step_norm: float = 0.6
     # The fraction of the steps' total movement that an update proposes. It keeps a delta's norm near 1.3.
     delta_scale: float = 0.63
     momentum: float = 0.7

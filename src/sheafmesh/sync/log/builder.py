@@ -11,6 +11,7 @@ from sheafmesh.sync.log.rotation import is_handover_due
 from sheafmesh.sync.log.store import ObjectStore
 from sheafmesh.sync.log.sums import Part
 from sheafmesh.sync.outer import build_entry_factor
+from sheafmesh.sync.plan import PARAMETERS as PLAN
 from sheafmesh.sync.plan import compute_step_plan
 from sheafmesh.sync.progress import Progress
 
@@ -115,11 +116,13 @@ class EntryBuilder:
         max_bytes, holder_count = self._max_factor_bytes, max(1, statistics.holder_count, parent.mean_holder_count)
         is_lagging = statistics.lagging_count > ENTRIES.max_lagging_fraction * holder_count
         factor_bytes = min(max_bytes, parent.next_factor_bytes + ENTRIES.increase_fraction * max_bytes)
-        if not parent.next_factor_bytes:
+        is_early = progress.step_count < ENTRIES.full_size_step_count
+        # A new log has not been overloaded yet, so it must find the limit slowly.
+        if progress.step_count <= PLAN.full_rate_step_count and not (statistics.overloaded_count or parent.origin):
+            factor_bytes += ENTRIES.early_recovery_fraction * (max_bytes - factor_bytes)
+        if not parent.next_factor_bytes or (is_early and progress.step_count < parent.progress.step_count):
             factor_bytes = ENTRIES.initial_factor_fraction * max_bytes
-        if max_rate < ENTRIES.min_full_size_rate or (
-            is_lagging and progress.step_count >= ENTRIES.full_size_step_count
-        ):
+        if max_rate < ENTRIES.min_full_size_rate or (is_lagging and not is_early):
             factor_bytes = min(factor_bytes, ENTRIES.catch_up_factor_fraction * max_bytes)
         # Smaller entries do not mend failing links, so only a relay's budget takes them below `reduced_bytes`.
         reduced_bytes = min(factor_bytes, ENTRIES.reduced_factor_fraction * max_bytes)

@@ -153,6 +153,8 @@ class EntryParameters:
     max_lagging_fraction: float = 0.1
     # Most accuracy is gained in this many steps from the start of the rate schedule, so lag does not shrink them.
     full_size_step_count: int = 24
+    # At the full rate, an entry without overload also regains this fraction of what it lacks, as after a join.
+    early_recovery_fraction: float = 0.4
     # A step that lag limits to less than this rate gains little from more bytes, and short entries are replayed sooner.
     min_full_size_rate: float = 0.05
     overload_gain: float = 0.5

@@ -1,0 +1,23 @@
+import random
+from unittest.mock import Mock
+
+from sheafmesh.sync.log.builder import EntryBuilder
+from sheafmesh.sync.log.entry import EntryFields
+from sheafmesh.sync.log.messages import SubtreeStatistics
+from sheafmesh.sync.progress import Progress
+
+
+def choose_factor_bytes(parent_step_count, step_count, overloaded_count=0):
+    builder = EntryBuilder("a", Mock(codec=Mock(minimum_bytes=100)), random.Random(0), 8_000, 0.0)
+    parent = EntryFields(origin=0, progress=Progress(parent_step_count), next_factor_bytes=200)
+    statistics = SubtreeStatistics(holder_count=20, overloaded_count=overloaded_count)
+    return builder._choose_factor_bytes(parent, Progress(step_count), statistics, max_rate=1.0)
+
+
+def test_small_entries_recover_quickly_only_in_the_first_steps_and_without_overload():
+    assert choose_factor_bytes(5, 6) > 800
+    assert max(choose_factor_bytes(100, 101), choose_factor_bytes(5, 6, overloaded_count=1)) < 320
+
+
+def test_restart_of_the_schedule_restores_the_initial_size():
+    assert choose_factor_bytes(100, 3) > 1_200

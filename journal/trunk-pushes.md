@@ -111,13 +111,30 @@ The size now grows additively, so it recovers from a catch-up in 13 entries, not
 ## 5M parameters
 
 `scenarios/large-model-district.toml` has 100 nodes and 160,000 bytes per round. With admission by the window alone, seed 1 reached the target
-at round 17. The limit is time: training takes 0.21 round, and 10 kB take 0.04 round on the slowest uplinks.
+at round 17. At 40ab5d7, which also has the next local optimizer, seed 201 reached it at round 10. The limit is time: training takes 0.21 round, and 10 kB take 0.04 round on the slowest uplinks.
 
 | seeds 1 and 2, with a smaller model of the same timing | on time | factor bytes |
 | --- | --- | --- |
 | the pull flood | 0.78 | 6,320 |
 | trunk pushes and graded sums | 0.60 | 7,760 |
 | **and a sum grows only while it leaves within 0.012 round, and an untrained holder counts as late** | 0.77 | 6,910 |
+
+## Failing links
+
+Real training. Release 0.3.0 against 40ab5d7, whose learning and elections have changed too.
+
+| | 0.3.0 | 40ab5d7 |
+| --- | --- | --- |
+| `benchmarks/failing_links.py`, seeds 101 to 130: meshes that pass | 28 | 30 |
+| the lowest gap that a group closes | 59% | 87% |
+| the longest heal, of its bound | 37 of 61 | 57 of 61 |
+| `valley`, seeds 1 to 7 and 202: heals (at 106a7cf) | 24 17 24 34 29 34 39 34 | 24 16 24 34 34 39 29 24 |
+
+No heal passed its bound. After 20 rounds the copies are probed only every fifth round. On seed 116 of release 0.3.0, an area spent its privacy
+budget on a losing branch. On seed 118, two nodes lost 3 points before any fault, with all copies in agreement.
+
+The heal of 57 rounds is seed 106, where one node joins two bridges that work about half of the time. Holders that stall there ask for a new
+snapshot every 12 to 20 entries, so the hub carries several in part. That is the next thing to fix behind failing links.
 
 ## What failed
 

@@ -152,7 +152,7 @@ slope is the gain at round 10 from the middle level to the third, with a standar
 | rows of a step, at most | 192, 320, 512 | +0.29, and negative above |
 | input noise for an MLP | 0, 0.12, 0.25 | -0.36 |
 
-Under 0.1: smaller initial weights, outer steps by layer, the weight decay, the outer momentum, the spectrum's exponent, the averaging,
+Under 0.1: smaller initial weights, outer steps by layer, the weight decay, the averaging,
 the length of the full rate, weights by a higher power of the labels, sensor dropout, local gradients normalised by layer, annealed
 local steps, and subsets of a poor node's rows. The rows mattered only on four nodes, which showed that the rich nodes' updates carry the fleet.
 
@@ -161,7 +161,6 @@ local steps, and subsets of a poor node's rows. The rows mattered only on four n
 | The training ridge is 0.8 times the embeddings' variance, not 0.3 | `model/objective.py` | lidar, round 50: 43.7, 53.6; `district`, round 10: 81.1, 81.4 |
 | Each sensor has a head's loss of its own, besides the fusion's | the same | `district`, simulated, round 10: 81.2, 81.8 |
 | The alignment weight is 0.02, not 0.1 | `model/parameters.py` | the same: 81.5, 81.8 |
-| The local step norm is 0.9, not 0.6 | the same | the same: 81.2, 81.8; city, round 8: 69.4, 70.0 |
 | Local steps follow the root of the rows, from 4 to 20 | `model/steps.py` | `district`: +0.3, at 15% less training time |
 | Every encoder has local momentum | `model/preconditioner.py` | `district`: +0.35 (twice the slope) |
 | The outer step is 0.58, not 0.48 | `sync/plan.py` | `district`, round 10: 81.1, 81.5 (at 0.6) |
@@ -175,7 +174,7 @@ scored 82.9 before and 82.8 after (seed 1).
 A design of 342 simulated small fleets showed the cost. With 28 steps on the rich node, its task crowds out the others (-0.5 against
 equal counts), and so does a half weight at 0.4 (-0.3). Hence the limit of 20 and the value 0.25.
 
-| check | before | after |
+| check, with a local step norm of 0.9 | before | after |
 | --- | --- | --- |
 | `district`, simulated, seeds 1 to 3, round 8 / 12 (28 steps at most) | 78.7 / 81.5 | 79.9 / 82.7 |
 | city, simulated, seeds 1 to 3, round 8 / 20 (likewise) | 68.6 / 70.8 | 70.0 / 71.5 |
@@ -187,3 +186,40 @@ equal counts), and so does a half weight at 0.4 (-0.3). Hence the limit of 20 an
 
 The attacks model the new ridge and the momentum. Around the new constants, a design of 14 factors on the late district's nodes had no slope
 above 0.1 at rounds 16 and 24. Slowing a small fleet's average from step 6, or whatever its weight, did not reduce its failures further.
+
+**Wrong guess: a local step norm of 0.9.** It gained `district` 0.6 and the city 0.6 in the first runs, and was the default for 20 minutes. With
+momentum it overshoots on a small network. A lone node with 8,000 rows of a checkerboard on two inputs, linear head, in lockstep:
+
+| step | 3 | 10 | 30 | 70 |
+| --- | --- | --- | --- | --- |
+| release 0.3.0's constants | 87 | 84 | 82 | 82 |
+| norm 0.9 | 81 | 74 | 60 | 57 |
+| norm 0.9 without momentum | 84 | 81 | 84 | 84 |
+| norm 0.7 (one of three seeds falls to 81 by step 150) | 86 | 81 | 85 | 85 |
+| **norm 0.6** | 85 | 86 | 86 | 87 |
+
+With the new flood, `district` scores the same at both norms (81.7 and 81.6 at round 10), and the city 0.6 less at round 8. None of the
+tuning data sets had shown the overshoot. The steps follow the rows only under a log: LOCAL has no outer optimizer, and lost 4 points with 4 steps.
+
+## The late district
+
+From scratch, its nodes score in 10 lockstep steps what took 40 rounds after a join. The joiners need 8 rounds to fetch the pilot's log, and that
+traffic shrank the entries to 200 bytes. The schedule and the privacy budgets then ran on for 14 to 27 rounds of small entries. Simulated with the
+join at round 100, seeds 1 and 2, whose targets were 82.6 and 81.0 at 471839e:
+
+| each row adds to the last | 20 rounds after the join |
+| --- | --- |
+| release 0.3.0 | 79.5, 77.2 |
+| the new local optimizer | 78.3, 78.1 |
+| additive growth of the entries ([flood](trunk-pushes.md)) | 79.5, 80.4 |
+| the schedule moves back in proportion to the new labels (`sync/progress.py`) | 80.4, 80.6 |
+| a restart restores the entries' initial size (`sync/log/builder.py`) | 82.0, 81.3 |
+| **at the full rate, entries regain 40% of what they lack** | 82.6, 81.7 |
+
+With that recovery in all of the first 24 steps it was 82.6 and 82.0, but a new log on an overloaded star then left a leaf 6 entries behind,
+against 4 in one run without it. So it is limited to a log past its first entries. What remains is the catch-up, which is 8 of the 20 rounds.
+
+## Result on real processes
+
+`sheafmesh cluster` on `district` for 16 rounds at `--speed 2` on 8 cores, seeds 1 to 3, with the new flood and a step norm of 0.9: 11, 10 and 9 rounds to
+the target, no violation, and 0.12 to 0.13 core-seconds per node and round. Simulated at 471839e, those seeds took 13, 12 and 13.

@@ -46,6 +46,9 @@ These are beam points in `drift`, seed 1, of the centre and the buses:
 The seeds ran on different commits, and the first row on all 1,000. At round 200 the last row equals the first within 0.2 points. We chose a slower recovery over a wrong answer on an unchanged site.
 In 118 a neighbour with shuffled labels reports a turn, and two ordinary rows then move the labels by one beam.
 
+With index labels, the confirmation of a turn counted only exact hits. A true turn with 30 new labels gave a statistic of 1.7 to 2.6 against the
+threshold of 2.4, and was missed in 5 of 7 runs. An adjacent beam now counts half, which gives 4.0 to 4.3. False turns on real lidar were not measured again.
+
 ## Discontinuities
 
 The change of a node's score in one round, on 203 seeds before the fix:

@@ -26,8 +26,11 @@ def compute_gain_statistic(features: FloatArray, powers: FloatArray, aligned: Fl
     """
     old, new = features[:first_new_row].astype(np.float64), features[first_new_row:]
     projection = np.linalg.solve(old.T @ old + RIDGE * np.eye(old.shape[1]), old.T)
+    # An index label has no power beside its beam, so near misses would give no evidence.
+    is_index = np.count_nonzero(powers, axis=1, keepdims=True) == 1
+    received = powers + is_index * (np.roll(powers, 1, axis=1) + np.roll(powers, -1, axis=1)) / 2
     before, after = (
-        powers[np.arange(first_new_row, len(powers)), (new @ (projection @ labels[:first_new_row])).argmax(axis=1)]
+        received[np.arange(first_new_row, len(powers)), (new @ (projection @ labels[:first_new_row])).argmax(axis=1)]
         for labels in (powers, aligned)
     )
     gains = (after - before).astype(np.float64)

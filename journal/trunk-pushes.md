@@ -130,11 +130,15 @@ Real training. Release 0.3.0 against 40ab5d7, whose learning and elections have 
 | the longest heal, of its bound | 37 of 61 | 57 of 61 |
 | `valley`, seeds 1 to 7 and 202: heals (at 106a7cf) | 24 17 24 34 29 34 39 34 | 24 16 24 34 34 39 29 24 |
 
+Seeds 201 to 230 all pass at cb3a86a, where the lowest gap is 83% and heals take 7 to 30 rounds.
 No heal passed its bound. After 20 rounds the copies are probed only every fifth round. On seed 116 of release 0.3.0, an area spent its privacy
 budget on a losing branch. On seed 118, two nodes lost 3 points before any fault, with all copies in agreement.
 
 The heal of 57 rounds is seed 106, where one node joins two bridges that work about half of the time. Holders that stall there ask for a new
 snapshot every 12 to 20 entries, so the hub carries several in part. That is the next thing to fix behind failing links.
+
+A hub with six leaves that hold every sensor carries about 950 bytes. The size swings between 330 and 1,300 there, and a leaf is up to 5 entries
+behind after each overshoot. `test_entry_size_follows_what_the_mesh_carries` reads one round of that cycle, so its result depends on the phase.
 
 ## What failed
 

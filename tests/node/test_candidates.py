@@ -85,7 +85,13 @@ def test_gain_is_near_zero_for_a_node_that_trains_alone(monkeypatch):
 
     status = simulation.hosts[0].get_status()
     assert status.served_sources == (Source.SHARED,)
-    assert abs(status.mesh_gain.points) < status.mesh_gain.margin / 2
+    # The status has 45 held-out rows, each worth 2.2 points, so the gain itself is measured on new rows.
+    host, samples = simulation.hosts[0], render_samples(simulation, 2_000)
+    candidates = host.node._committed_result.get_candidates().candidates
+    shared, local = (score_model(host.config, candidates[key].model, samples) for key in (Source.SHARED, Source.LOCAL))
+    gain = shared.points - local.points
+    assert abs(gain) < 3
+    assert max(abs(status.mesh_gain.points), abs(status.mesh_gain.points - gain)) < status.mesh_gain.margin
 
 
 @pytest.mark.usefixtures("untrained_log")

@@ -166,6 +166,7 @@ Changes to tests and checkers since 8aaee8e, judged by reading unless a run is n
 | 64d1730 | `run`, seed 3 | All 32 pass. |
 | the same | `changes`, seed 2 | Only `node_regression` **fails**, in one round, by 2.1 points. |
 | 67a8dce | `changes`, seed 1 | Both regression checks **fail**, in three single rounds: 2.1, 2.1 and 2.9 points. The rest pass. |
+| 67a8dce | `changes`, seed 3 | Only `node_regression` **fails**, on two nodes, by 2.3 and 2.5 points. |
 | before 980ec9f | `shard` on two machines, with a power loss at round 98 | `availability` **fails** at the start of the rollout, which has been fixed since; it was not repeated. The other 15 pass. |
 
 **Ten real camera processes**, with rounds of 3 s: `python -m audit rollout DATASET --seed N`. Each node has about 300 test rows, so

@@ -111,3 +111,26 @@ same, and the poor side meets the whole drift at the heal. So both day-long shap
 | The stepped weights and the kernels' tuning resume after a restart, and settle ([kernel head](kernel-head.md)) | Of 10 schedules with faults cut to 80 rounds, 9 failed before this and the previous row, and 2 after. |
 
 Our guess that the anchor needed a new rule was wrong: it is unchanged.
+
+## The 200 schedules
+
+`python benchmarks/long_faults.py --seed-count 200`, with and without `--no-faults`. The eight costliest ran at 6de77b2, and the
+rest at 181c1f0. Both precede the new local optimizer and the last changes to the heads. A whole day takes 40 minutes or more.
+
+| | finished | fail | a group loses over 5 points |
+| --- | --- | --- | --- |
+| without faults | 200 | 19 | seeds 34, 90, 107 and 175, by 6.4 to 8.9 |
+| with faults | 196 | 36 | those four by as much, and seeds 60, 86 and 154, by 5.8, 5.6 and 11.2 |
+
+**Both targets are missed.** Every failure is a `regression`. Seeds 1, 40, 71 and 91 had not finished. The erosion is gone: seeds 66 and
+196 pass a whole day with the rich node cut off, and seed 139 loses 3.0 points by fluctuation, from 9.1. A control ends at round 100, so
+it has less time to fail.
+
+| remaining shape | seeds |
+| --- | --- |
+| A lost fork against a branch that trained apart, or on another task. The blend is absent or does not cover the first rounds. | 11, 31, 90 |
+| A node with 12 to 21 labels fluctuates by 2 to 4 points over hundreds of rounds, probably with the sheaf's sections. | 34, 60, 146 |
+| A wiped node with few labels scores below its earlier level just after its catch-up. | 72, 111, 163 |
+| A late joiner changes from LOCAL to a young log. | 86 |
+
+Seed 154 was not examined.

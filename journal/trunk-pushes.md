@@ -130,7 +130,8 @@ Real training. Release 0.3.0 against 40ab5d7, whose learning and elections have 
 | the longest heal, of its bound | 37 of 61 | 57 of 61 |
 | `valley`, seeds 1 to 7 and 202: heals (at 106a7cf) | 24 17 24 34 29 34 39 34 | 24 16 24 34 34 39 29 24 |
 
-Seeds 201 to 230 all pass at cb3a86a, where the lowest gap is 83% and heals take 7 to 30 rounds.
+Seeds 201 to 230 all pass at cb3a86a, where the lowest gap is 83% and heals take 7 to 30 rounds. At 4b0eef4, 29 of them pass, with a lowest gap of 77%.
+Seed 214 has two `regression` violations: during a partition, four nodes score 2.1 points below their earlier mean until the heal. That was not traced.
 No heal passed its bound. After 20 rounds the copies are probed only every fifth round. On seed 116 of release 0.3.0, an area spent its privacy
 budget on a losing branch. On seed 118, two nodes lost 3 points before any fault, with all copies in agreement.
 

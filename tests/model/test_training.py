@@ -3,7 +3,7 @@ import pytest
 import torch
 
 from sheafmesh.model.heads import fit_ridge, solve_ridge
-from sheafmesh.model.kernel_head import STEPPED_KEY_PREFIX
+from sheafmesh.model.kernel_head import READINGS, STEPPED_KEY_PREFIX
 from sheafmesh.model.state import ModelState
 from sheafmesh.model.trainer import Trainer
 from sheafmesh.storage.types import SampleBatch
@@ -61,10 +61,15 @@ def test_one_round_refits_the_heads_after_the_encoders_change():
         expected, actual = (score_model(config, select_heads(item), test_samples).points for item in (second, model))
         return expected - actual
 
-    # The kernel on the readings does not depend on the encoders, so it may hide stale linear heads.
-    for select_heads in (lambda model: model, remove_kernel_heads):
-        assert compute_loss_points(stale, select_heads) > 20
-        assert compute_loss_points(refitted, select_heads) < 2
+    def remove_readings_kernel(model):
+        return ModelState(model.encoders, {key: x for key, x in model.private.items() if f"/{READINGS}/" not in key})
+
+    # The kernel on the readings does not depend on the encoders, so it hides a part of the stale heads' loss.
+    assert compute_loss_points(stale, remove_kernel_heads) > 20
+    assert compute_loss_points(stale, remove_readings_kernel) > 20
+    assert compute_loss_points(stale, lambda model: model) > 10
+    assert compute_loss_points(refitted, remove_kernel_heads) < 2
+    assert compute_loss_points(refitted, lambda model: model) < 2
 
 
 def test_equal_seeds_give_equal_updates():

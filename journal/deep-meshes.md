@@ -190,3 +190,20 @@ The gain is gone before the target, so it was not built.
 
 The median job ended at phase 0.30 against 0.14, still before the deadlines. The earlier difference of 2 to 5 rounds was measured at `--speed 4`
 with two fleets on one machine; a shortage of cores is the likely cause, which we did not reproduce separately.
+
+## The fourth run
+
+`city-12000.toml` for 50 rounds at 4b0eef4, seed 201, on 48 machines of 8 cores with `--external-partitions --speed 0.7`. One run.
+That speed gives each node 1.4 times the CPU of the earlier runs, so the gain from 55 rounds is that of the speed, of cheaper jobs, of a
+better local optimizer and of the protocol together. They were not separated on real processes.
+
+| round | 5 | 10 | 15 | 20 | 25 | 35 | 45 | 50 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| gap closed, % | 56 | 78 | 88 | 92 | 94 | 97 | 98 | 98 |
+| disagreement | 0.68 | 0.26 | 0.09 | 0.07 | 0.03 | 0.29 | 0.18 | 0.060 |
+
+The target came at round 18, between `local` at 60.2 and `central` at 86.6. There was no violation, the p99 was 31 ms, and a node took
+0.098 core-seconds per round. Of the 1,614 elections, about 1,200 are round 0's in simulation.
+
+**The heal was not seen to its end.** The real cut of `west` was planned for rounds 25 to 33, and lasted from 25.2 to 36.5. At round 50, 1,515 of the
+1,554 nodes on its machines were in sync, and the disagreement was still above 0.05, so the report fails `max_disagreement`. The bound of 53 rounds was not judged.

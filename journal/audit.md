@@ -187,3 +187,34 @@ its stepped average and without its log's evidence.
 
 We built `shard` in place of extending `attach`: a cluster rewrites each node's configuration at every start, and its test sets and
 its authority's key exist only inside the testbed, which the audit must not import.
+
+## After the trunk pushes and the new objective
+
+Every run had default settings and idle virtual machines of 8 cores. None was repeated, and no check was changed.
+cfc0f0a differs from 4b0eef4 in one function of the drift correction.
+
+| commit, seed | run | result | largest drop of a node |
+| --- | --- | --- | --- |
+| 4b0eef4, 301 | `run` | 31 of 32. `node_regression` **fails** in one round. | 2.2 |
+| cfc0f0a, 302 | `run` | 30 of 32. Both regression checks **fail**, in three rounds and two. | 2.3 |
+| 4b0eef4, 301 | `changes` | All 17 pass. | 1.6 |
+| cfc0f0a, 302 | `changes` | 16 of 17. `progress` **fails** once. | 1.9 |
+| 4b0eef4, 301 | `shard`, 6 power losses | 15 of 16. `progress` **fails** once. | 2.0 |
+| cfc0f0a, 302 | `shard`, 2 power losses | 15 of 16. `progress` **fails** once. | 1.8 |
+
+[The release checks](release-checks.md#power-loss-during-operations) describe the last two. No run lost a sample, lowered a round,
+gave two answers under one version or refused a request that it owed an answer.
+
+Both regressions are open, and are on `west-pole`, a camera node with about 540 samples.
+
+- Seed 301: it fell from 89.8 to 88.0 in round 202, and stayed there for the 3 scored rounds that remained. It was in sync, had restarted 10
+  rounds before, and had just received 6 samples. No fault was active. The cause was not isolated.
+- Seed 302: it fell from 92.3 to 90.8 in rounds 116 to 123, after another node's restore and wipe. After its own wipe it scored
+  90.0 to 91.2, and it was back at 92 by round 168.
+
+Its score often moves by 0.8 points between two rounds without a fault, and the baseline is its best mean. So the limit leaves
+little for a fault. The next step is to refit its heads on the recorded samples with fixed encoders, which separates the two.
+
+The failure of `changes` is open too. `east-roof`, with three sensors, restarted into the rollout. Its first two jobs took about 3.5 and 2.7
+rounds of 1.25 s, against a limit of 2.5, while other nodes restarted. It answered from its pin throughout. `shard` found the same with seed 302.
+Since a frozen model answers before its first job, `progress` now observes that job.

@@ -1,8 +1,9 @@
-# Checking release 0.3.0 from outside
+# Checking a release from outside
 
 The tests open archived data directories. They do not show that `pip` can upgrade a running fleet, that a fleet survives a real
 loss of power, or that the manual's commands run. These checks were written without the implementation's authors.
 Each is one run on one seed, on virtual machines of 8 cores. Release 0.1.0 is 8aaee8e, and 0.2.0 is cba8f12.
+The runs at 4b0eef4, e9596a0 and cfc0f0a follow release 0.3.0; the others precede it.
 
 ## Upgrading with pip
 
@@ -34,14 +35,18 @@ The code blocks of release 0.2.0's deployment, API, data, changes, tasks and mod
 | 0.1.0, 2 | 90631c5 | 84.2, 84.6 | 3.8 | 1 |
 | 0.2.0, 1 | ea8de63 | 85.2, 85.4 | 1.7 | 0 |
 | 0.1.0, 2 | ea8de63 | 84.0, 85.0 | 3.2 | 1 |
+| 0.2.0, 301 | 4b0eef4 | 84.4, 84.3 | 1.3, but 3.2 when a sensor is added | 1 |
+| 0.1.0, 302 | e9596a0 | 83.7, 84.4 | 1.8 | 0 |
 
-The runs at ea8de63 lost none of 22,718 samples, and none of 70,159 requests failed outside a restart.
+The runs at ea8de63 lost none of 22,718 samples, and none of 70,159 requests failed outside a restart. The last two lost none of
+21,028, and none of 65,630 failed. They restart each node from another source tree; the upgrade with `pip` was not repeated.
 
 | finding | outcome |
 | --- | --- |
 | Nodes with 30 samples lost 3 to 5 points at the upgrade, and did not regain them. | Fixed: the kernel heads get the sheaf's whole prior. |
 | A node with 20 samples fell from 58 to 40 over 350 rounds with 5 restarts; release 0.2.0 held 58 over 70 rounds with 2. Its saved models showed the code head's weight falling from 0.54 to 0.16: it was compared with a kernel that had been tuned on the same rows. | Fixed: the kernel's gain is discounted on few rows. The same case then ended at 58.5 after about 120 rounds and 2 restarts; the long one was not repeated. |
-| From 0.1.0, a node with 100 samples is up to 3.2 points lower just after its upgrade, and 1.8 higher when the stage ends. | Open. The benchmark's limit is 2. |
+| From 0.1.0, a node with 100 samples is up to 3.2 points lower just after its upgrade, and 1.8 higher when the stage ends. | 1.8 at e9596a0, on another seed. The benchmark's limit is 2. |
+| At 4b0eef4, the node whose newest 300 of 1,100 labels are permuted fell from 64.2 to 58.9 on beams when it restarted into a rollout. It stayed there while it served RETAINED, until good samples arrived. | Open. The drift correction takes such labels for a change: one `Trainer` on fixed encoders falls from 90 or 91 to 46, 52 and 67 on three seeds, and stays at 90 or 91 without the correction. Release 0.2.0 also scored 64. A restart did not move that trainer's score, so the further 5 points are not explained. |
 | At 90631c5, one node never ended a rollout, at a gain of -0.5. The machine was overloaded. | Not seen after the new selection. |
 | The new `ingest` gets status 405 from a node of 0.1.0 if its rows have no ids. | An upgrade step: nodes before clients. |
 
@@ -67,6 +72,26 @@ their losses away from that probe, so their reports do not show that this case g
 
 A run of `audit/cluster.toml` on two cores of an overloaded machine failed `availability`, `progress` and `reconvergence`. The manual asks for 4
 idle cores. `attach` does not score the nodes or apply pins, deletions and rollouts; `python -m audit changes` does, on one machine.
+
+## Power loss during operations
+
+    python -m audit prepare runs/fleet --hosts A,B,C
+    python -m audit shard runs/fleet --host-index I --seed N --output DATA/shard
+
+Nine nodes on three machines had rounds of 2 s, and were scored in every round. A machine's programs were started again about 10 to 25 s
+after its loss. The three histories were checked together.
+
+| commit, seed | a machine lost power during | checks | observations |
+| --- | --- | --- | --- |
+| 4b0eef4, 301 | a deletion, a rollout's installation, an unpin, a promotion and a revocation, and just before a pin | All but `progress` pass. The largest drop is 2.0, and agreement took 8.3 rounds of 19.4. | 14,591 of acknowledged samples; 85,054 requests |
+| cfc0f0a, 302 | a rollout's installation and a restore | All but `progress` pass. The largest drop is 1.8, and agreement took 2.3 rounds. | 10,080; 82,204 |
+
+The second run was to have two more losses, which the machines' controller refused while it was busy. `progress` allows 2.5 rounds without a commit.
+
+| failure | cause | state |
+| --- | --- | --- |
+| Seed 301: the revoked node made no commit for 6 rounds after its start. The check counts 4.3. | Its disk was outdated, and no neighbour accepted it. A first commit waits for a neighbour's time until the timeout, and no further round trains until then. By the code, any node that starts late and cut off does the same. | Open. The wait to answer is documented, but the manual also says that the node trains meanwhile. |
+| Seed 302: a node that had restarted into a rollout kept one round for 2.6 rounds, and was then wiped. | Its first job, which fits two candidates, had not ended 3.7 rounds after its first answer. Another node was restarting on that machine. It answered from RETAINED throughout. | Open. Why the job took over 7 s is not known. |
 
 ## The manual
 

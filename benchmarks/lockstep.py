@@ -159,7 +159,8 @@ class Fleet:
                 compute_step_plan(self.logs[sensor].progress).local_step_count for sensor in config.sensors
             )
             start_seconds = time.process_time()
-            result = trainer.train_round(served, self.models[index].private, None, TrainingPlan(trained, step_count))
+            plan = TrainingPlan(trained, step_count, has_outer_optimizer=True)
+            result = trainer.train_round(served, self.models[index].private, None, plan)
             self.training_seconds += time.process_time() - start_seconds
             self.models[index] = result.model
             for sensor, update in result.updates.items():

@@ -57,7 +57,7 @@ def run_lone_node(config, samples, round_count):
     )
     models, factor = [ModelState({}, {})], b""
     for index in range(round_count):
-        plan = TrainingPlan({"position": replica.weights})
+        plan = TrainingPlan({"position": replica.weights}, has_outer_optimizer=True)
         result = trainer.train_round({"position": replica.served_weights}, models[-1].private, None, plan)
         models.append(result.model)
         delta, weight = outer.weigh_update(result.updates["position"])

@@ -38,7 +38,9 @@ def test_small_encoder_of_a_label_rich_holder_does_not_diverge():
     replica = outer.Replica.create(create_initial_weights(FLEET, "position"))
 
     for index in range(25):
-        plan = TrainingPlan({"position": replica.weights}, compute_step_plan(progress).local_step_count)
+        plan = TrainingPlan(
+            {"position": replica.weights}, compute_step_plan(progress).local_step_count, has_outer_optimizer=True
+        )
         result = trainer.train_round({"position": replica.served_weights}, private, None, plan)
         private, basis = result.model.private, codec.derive_basis(encoded, index, ENTRY_BYTES)
         delta, weight = outer.weigh_update(result.updates["position"])

@@ -96,10 +96,13 @@ class TrainingPlan:
     """The weights to train from, where they differ from the served ones, and the number of local steps.
 
     A round that `is_frozen` takes no step. `evidence` and `retired_logs` are for the node's private model.
+    With `has_outer_optimizer`, `step_count` is scaled by the node's rows. Without, as in LOCAL, the local steps are all
+    the training that a small node gets.
     """
 
     encoders: Mapping[str, FloatArray] = field(default_factory=dict)
     step_count: int = STEPS.step_count
+    has_outer_optimizer: bool = False
     is_frozen: bool = False
     evidence: Mapping[str, LogEvidence] = field(default_factory=dict)
     retired_logs: Mapping[str, RetiredLog] = field(default_factory=dict)

@@ -78,8 +78,9 @@ class Trainer:
         start_weights = {**encoders, **plan.encoders}
         fusion = private.get(FUSION_KEY, create_initial_fusion(config))
         if not plan.is_frozen:
-            # Without an outer optimizer, as in LOCAL, the local steps are all the training that a small node gets.
-            step_count = scale_step_count(plan.step_count, len(indices)) if plan.encoders else plan.step_count
+            step_count = (
+                scale_step_count(plan.step_count, len(indices)) if plan.has_outer_optimizer else plan.step_count
+            )
             step_count = self._scheduler.limit_step_count(step_count)
             self._optimizer.start_round(start_weights, fusion, training_set, step_count)
             self._scheduler.run_steps(self._optimizer.take_step)

@@ -92,7 +92,8 @@ class GossipEngine:
         return compute_weights
 
     def get_training_plan(self) -> TrainingPlan:
-        return TrainingPlan({sensor: step.replica.weights for sensor, step in self._steps.items()})
+        weights = {sensor: step.replica.weights for sensor, step in self._steps.items()}
+        return TrainingPlan(weights, has_outer_optimizer=True)
 
     def finish_training(self, updates: Mapping[str, EncoderUpdate], time: float) -> None:
         steps, self._steps = self._steps, {}

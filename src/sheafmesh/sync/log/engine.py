@@ -131,7 +131,9 @@ class LogEngine:
             else:
                 learned, expected = progress.valid_evidence, _predict_evidence(tip) if is_limited else inf
                 evidence[sensor] = LogEvidence(learned, expected, self._holders[sensor].has_lost_fork(item))
-        return TrainingPlan(weights, step_count, evidence=evidence, retired_logs=dict(self._retired_logs))
+        return TrainingPlan(
+            weights, step_count, has_outer_optimizer=True, evidence=evidence, retired_logs=dict(self._retired_logs)
+        )
 
     def finish_training(self, updates: Mapping[str, EncoderUpdate], time: float) -> None:
         self._advance_time(time)

@@ -240,7 +240,8 @@ class Host:
         self._read_clock()
         try:
             step(self.node)
-            self._drain_outputs(self.node)
+            if self.node is not None:  # The step may have stopped the process.
+                self._drain_outputs(self.node)
         except _InjectedCrashError:
             self.restart_process()
         except Exception as error:

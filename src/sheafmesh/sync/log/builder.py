@@ -112,14 +112,17 @@ class EntryBuilder:
     def _choose_factor_bytes(
         self, parent: EntryFields, progress: Progress, statistics: SubtreeStatistics, max_rate: float
     ) -> int:
-        """Increase the size additively, and decrease it in proportion to the late sums and the overloaded links."""
+        """Increase the size gradually, and decrease it in proportion to the late sums and the overloaded links."""
         max_bytes, holder_count = self._max_factor_bytes, max(1, statistics.holder_count, parent.mean_holder_count)
         is_lagging = statistics.lagging_count > ENTRIES.max_lagging_fraction * holder_count
-        factor_bytes = min(max_bytes, parent.next_factor_bytes + ENTRIES.increase_fraction * max_bytes)
         is_early = progress.step_count < ENTRIES.full_size_step_count
+        factor_bytes, increase_bytes = float(parent.next_factor_bytes), ENTRIES.increase_fraction * max_bytes
         # A new log has not been overloaded yet, so it must find the limit slowly.
         if progress.step_count <= PLAN.full_rate_step_count and not (statistics.overloaded_count or parent.origin):
-            factor_bytes += ENTRIES.early_recovery_fraction * (max_bytes - factor_bytes)
+            increase_bytes += ENTRIES.early_recovery_fraction * (max_bytes - factor_bytes - increase_bytes)
+        else:  # Overload is reported several entries late, so a small size grows in proportion to itself.
+            increase_bytes *= min(1.0, factor_bytes / (ENTRIES.initial_factor_fraction * max_bytes))
+        factor_bytes = min(max_bytes, factor_bytes + increase_bytes)
         if not parent.next_factor_bytes or (is_early and progress.step_count < parent.progress.step_count):
             factor_bytes = ENTRIES.initial_factor_fraction * max_bytes
         if max_rate < ENTRIES.min_full_size_rate or (is_lagging and not is_early):

@@ -157,7 +157,7 @@ class EntryParameters:
     early_recovery_fraction: float = 0.4
     # A step that lag limits to less than this rate gains little from more bytes, and short entries are replayed sooner.
     min_full_size_rate: float = 0.05
-    overload_gain: float = 0.5
+    overload_gain: float = 0.65
     new_log_entry_count: int = 6
     min_snapshot_interval: int = 4
 

@@ -17,7 +17,7 @@ from sheafmesh.tasks import get_tasks
 from sheafmesh.tasks.base import LabelHistory
 from sheafmesh.tasks.beam.rotation import align_beam_powers
 from sheafmesh.tasks.beam.task import CHANGE_MODEL
-from sheafmesh.tasks.drift import reports, tracking
+from sheafmesh.tasks.drift import reports, residual, tracking
 from sheafmesh.tasks.drift.changepoints import list_change_points
 from sheafmesh.tasks.drift.reports import RotationPrior
 from sheafmesh.tasks.drift.residual import remove_residual_change
@@ -160,6 +160,14 @@ def test_blockage_head_follows_a_moved_obstacle(model):
     assert score_heads(model, corrected, new_site).blockage > score_heads(model, samples, new_site).blockage + 5
 
 
+def test_random_new_labels_do_not_replace_the_older_ones(model):
+    samples = render_history((SITE, 1100))
+    for labels in samples.labels.values():
+        labels[800:] = np.random.default_rng(0).permutation(labels[800:])
+
+    assert not estimate_for_model(model, samples).labels
+
+
 def test_few_surprising_blockage_labels_do_not_invert_the_others(model):
     samples = render_history((SITE, 100))
     blockage = samples.labels["blockage"].copy()
@@ -282,7 +290,8 @@ def remove_change(features, targets, held_out_count=0):
     return remove_residual_change(CHANGE_MODEL, history, list_change_points(features, targets))
 
 
-def test_held_out_rows_that_the_encoder_fits_worse_are_not_a_change():
+def test_held_out_rows_that_the_encoder_fits_worse_are_not_a_change(monkeypatch):
+    monkeypatch.setattr(residual, "_is_noise", lambda *_: False)  # It rejects these rows too.
     rng = np.random.default_rng(0)
     angles = rng.uniform(0.2, 0.8, 500)
     _, targets = create_index_labelled_rows(angles)

@@ -23,6 +23,7 @@ from sheafmesh.tasks.features import RIDGE
 CHANGE_LOG_PRIOR = -3.0
 MIN_NEW_ROWS = 16  # A residual head on fewer rows gains nothing on average, and costs some nodes 30 points.
 MIN_PROBABILITY = 0.1
+MIN_CORRELATION_Z = 2.0
 
 
 class ChangeModel(NamedTuple):
@@ -64,9 +65,23 @@ def remove_residual_change(
     log_odds = (np.array(evidences) - null_evidence) * [new.independence for _, new in change_points]
     log_odds += CHANGE_LOG_PRIOR - np.log(len(changes))
     probabilities = np.exp(log_odds - np.logaddexp.reduce(log_odds, initial=0))
-    if probabilities.sum() < MIN_PROBABILITY:
+    new_rows = change_points[int(probabilities.argmax())].new.rows
+    if probabilities.sum() < MIN_PROBABILITY or _is_noise(history.features[new_rows], history.labels[new_rows]):
         return history.labels
     corrected = history.labels.copy()
     for probability, change, (old, _) in zip(probabilities, changes, change_points, strict=True):
         corrected[old.rows] -= history.features[old.rows] @ (probability * change).astype(np.float32)
     return corrected
+
+
+def _is_noise(features: FloatArray, labels: FloatArray) -> bool:
+    """Return whether leave-one-out predictions of `labels` have no significant correlation with them.
+
+    Random labels differ from the old ones too, and a correction would replace those with their mean.
+    """
+    centered = labels - labels.mean(axis=0)
+    projection = np.linalg.solve(features.T @ features + RIDGE * np.eye(features.shape[1]), features.T)
+    leverages = np.einsum("ij,ji->i", features, projection)[:, None]
+    products = (centered * (features @ (projection @ centered) - leverages * centered) / (1 - leverages)).sum(axis=1)
+    products = products[len(products) // 2 :]  # The change point may precede the change.
+    return bool(products.sum() <= MIN_CORRELATION_Z * np.linalg.norm(products))

@@ -191,7 +191,8 @@ its authority's key exist only inside the testbed, which the audit must not impo
 ## After the trunk pushes and the new objective
 
 Every run had default settings and idle virtual machines of 8 cores. None was repeated, and no check was changed.
-cfc0f0a differs from 4b0eef4 in one function of the drift correction.
+cfc0f0a differs from 4b0eef4 in one function of the drift correction. Later changes, to the entry size (ef3f630) and to the drift
+correction (ff3453b), were not audited.
 
 | commit, seed | run | result | largest drop of a node |
 | --- | --- | --- | --- |

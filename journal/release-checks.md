@@ -46,7 +46,7 @@ The runs at ea8de63 lost none of 22,718 samples, and none of 70,159 requests fai
 | Nodes with 30 samples lost 3 to 5 points at the upgrade, and did not regain them. | Fixed: the kernel heads get the sheaf's whole prior. |
 | A node with 20 samples fell from 58 to 40 over 350 rounds with 5 restarts; release 0.2.0 held 58 over 70 rounds with 2. Its saved models showed the code head's weight falling from 0.54 to 0.16: it was compared with a kernel that had been tuned on the same rows. | Fixed: the kernel's gain is discounted on few rows. The same case then ended at 58.5 after about 120 rounds and 2 restarts; the long one was not repeated. |
 | From 0.1.0, a node with 100 samples is up to 3.2 points lower just after its upgrade, and 1.8 higher when the stage ends. | 1.8 at e9596a0, on another seed. The benchmark's limit is 2. |
-| At 4b0eef4, the node whose newest 300 of 1,100 labels are permuted fell from 64.2 to 58.9 on beams when it restarted into a rollout. It stayed there while it served RETAINED, until good samples arrived. | Open. The drift correction takes such labels for a change: one `Trainer` on fixed encoders falls from 90 or 91 to 46, 52 and 67 on three seeds, and stays at 90 or 91 without the correction. Release 0.2.0 also scored 64. A restart did not move that trainer's score, so the further 5 points are not explained. |
+| At 4b0eef4, the node whose newest 300 of 1,100 labels are permuted fell from 64.2 to 58.9 on beams when it restarted into a rollout. It stayed there while it served RETAINED, until good samples arrived. | The drift correction took such labels for a change: one `Trainer` on fixed encoders fell from 90 or 91 to 46, 52 and 67 on three seeds. Release 0.2.0 also scored 64. That is fixed at ff3453b, where two new seeds stay at 89 and 91. A restart did not move that trainer's score, so the further 5 points are not explained, and the benchmark was not run on the fix. |
 | At 90631c5, one node never ended a rollout, at a gain of -0.5. The machine was overloaded. | Not seen after the new selection. |
 | The new `ingest` gets status 405 from a node of 0.1.0 if its rows have no ids. | An upgrade step: nodes before clients. |
 

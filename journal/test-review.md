@@ -87,3 +87,4 @@ These checks are new, so they replace nothing, but they are wider than the promi
 | `test_fine_sums.py`, `test_lowrank.py`: a sum's size follows its contributors | Exact size ranges replace a boolean, and the error limits are unchanged. |
 | `test_sequencer_role_moves_only_where...`: rounds 6 to 26, from 16 to 42 | It needs as many handovers in fewer rounds, patches two constants fewer, and has a control. |
 | The privacy attacks model the new ridge and momentum | An attack with the old objective would have been weaker. |
+| `test_held_out_rows_that_the_encoder_fits_worse...` turns the new noise test off | Both assertions are unchanged, and still isolate the held-out test. With the noise test on, the control would fail and the main assertion could not. |

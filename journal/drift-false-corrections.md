@@ -42,3 +42,17 @@ report has weight 0.3 on each of the last three rows.
 
 The last column remains: one outlier that arrives after a report looks like a turn. On 84 nodes of the 8-beam case, 7 of
 252 estimates rotated before, and none does now.
+
+## Random new labels
+
+With 300 shuffled labels after 800 good ones, the residual head took the noise for a change, and replaced the good labels with its mean.
+The score fell from 90 to between 46 and 68. A real change leaves the new labels predictable, so the most probable change point must now pass that test.
+
+| the new rows are noise if | shuffled histories that keep 89 to 91 points |
+| --- | --- |
+| their mean beats their own head's leave-one-out error | 3 of 3; but it also rejects index labels with an error of one beam |
+| those predictions correlate with the labels by under one standard error | 4 of 6: the change point may lie before the noise |
+| **by under two, on the newer half of the rows** | 10 of 10 |
+
+`benchmarks/drift_heads.py` gives the same scores with and without it, on seeds 101 and 102. Its cases are rotations; the cost for other
+changes with few new labels was not measured.

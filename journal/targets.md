@@ -1,42 +1,115 @@
 # Targets of release 0.3.0
 
-Three values are seeds 201 to 203 at 8f64502, simulated, unless stated. One later commit changes behaviour: 4aeb04b, in catch-up.
-`T SCENARIO N` stands for `python -m benchmarks.targets runs/t SCENARIO --round-count N --workers 8`. The *released target* is that of
-cba8f12 on the same seed: 65.50, 67.11 and 64.61 on the tuning sites, and 63.27, 63.56 and 67.74 on the holdout sites. Pass it to
-`sheafmesh simulate --target-score`. cba8f12 reached none of the six in 75 rounds.
+Three values are seeds 201 to 203 at 4b0eef4, simulated, unless stated. Three later commits change behaviour, and few figures include them:
+2ffe2fc and ff3453b in the drift correction, and ef3f630 in the entry size under overload. "Damped" marks a repeat with the latter's rule.
+`T SCENARIO N` stands for `python -m benchmarks.targets runs/t SCENARIO --round-count N --workers 8`.
+
+The *released target* is that of cba8f12 on the same seed: 65.50, 67.11 and 64.61 on the tuning sites, and 63.27, 63.56 and 67.74 on the
+holdout sites. On the holdout sites of a second city (`benchmarks.raytraced_city --seed 31`) it is 63.38, 63.54 and 65.09. Pass it to
+`sheafmesh simulate --target-score`. cba8f12 reached none of the nine.
+
+**The references moved with the local optimizer, which they share.** Since 8f64502, `central` fell by 0.4 to 0.8 on the synthetic city, which
+lowers those targets; "earlier target" is that of 8f64502. On the ray-traced city `central` rose by 0.9 to 2.9, and `local` fell by 0.6 to 2.6, which
+flatters the worst tenth.
 
 ## Learning
 
 | target | cba8f12 | measured | command | verdict, and the bottleneck |
 | --- | --- | --- | --- | --- |
-| Ray-traced city, released target in 8 rounds | never | tuning 6, 8, 8; holdout 6, 4, 4 | `T tuning.toml 30`, `T holdout.toml 30` | Met in simulation. Missed on real processes (below). |
-| The same, target in 30 | never | tuning never (87, 86, 71% of the gap); holdout 12, never (90%), 20 | the same | Missed on 4 of 6. The new head raises `local` by 4 to 6 points and `central` by 2 to 5. The ceiling without privacy was not measured again. |
-| Its worst tenth at most 1 below `local` | 5 to 27 | tuning 5.6, 5.0, 8.2; holdout 2.1, 11.6, 2.1 | the same | Missed. 2 to 30 held-out rows cannot resolve 5 points ([selection](selection.md)). Four runs have 1 to 4 `regression` violations. |
-| Cameras, top-1 59 at round 20 | 57.2 | 59.7, 59.2, 59.8 | `T deepsense5-camera/scenario.toml 25` | Met in simulation; not run on real nodes. Seeds 1 to 3 gave 58.1 in lockstep. |
-| Lidar, 70% at round 50 | 40% | 64, 110, 88% | `T raymobtime-lidar/scenario.toml 50` | Met on two seeds. `central` ranges from 50 to 54. |
-| Early partition, target by round 70 | 75, 80, never | holds from round 70 on all three | `simulate early-partition.toml` | Met. |
-| Late district, 20 rounds from the join | 25 to 45 | 39, 44, 44 | `simulate late-district.toml` | Missed. It was 24, 29, 29 before 99e8b45; the difference was not traced. |
-| No task loses when the other joins | blockage -8.8 | blockage +0.7, beam -1.3 | `benchmarks/sheaf_ablation.py tasks` | Missed for beams ([kernel head](kernel-head.md)). |
-| Lone node against five neighbours, never 8 below | 14 below | top-1 mean +0.8, worst -7.4; score +0.1, -9.6 | `benchmarks/lone_node.py` | Met for top-1 only. |
+| Ray-traced city, released target in 8 rounds | never | tuning 4, 5, 5; holdout 5, 3, 4; second city 4, 4, 5 | `T tuning.toml 30`, `T holdout.toml 30` | Met. |
+| The same, target in 30 | never | tuning 20, 21, never (80%); holdout 11, 7, never (89%); second city 15, 11, 15 | the same | Met on 7 of 9, none with a violation. Whole matrices and no privacy gain at most 0.6, so the heads are the limit ([shared encoder](shared-encoder.md)). |
+| Its worst tenth at most 1 below `local`, or as far as `central`'s | 2 to 27 | tuning 2.6, 1.6, 3.8 (`central` 2.1, 1.6, 2.1); holdout 0.6, 1.1, 6.2 (0.7, 4.5, 4.4); second city 0.0, 1.5, 0.0 (0.2, 0.8, 3.7) | the same | Met on 4 of 9, and tied on one. A blend with LOCAL gained under a point at twice the CPU ([selection](selection.md)). |
+| Cameras, top-1 59 at round 20 | 57.2 | 58.1, 58.6, 58.2; on real processes at b88a4b2, 58.8, 59.5, 59.0 | `T deepsense5-camera/scenario.toml 25` | Missed; it was 59.2 to 59.8 at 8f64502. The linear head alone scores about a point more ([memorised rows](memorised-rows.md)). |
+| Lidar, 70% at round 50 | 40% | 99, 97, 91% | `T raymobtime-lidar/scenario.toml 50` | Met. |
+| Early partition, target by round 70 | 75, 80, never | 6, 7, 8, and held after the heal; damped the same | `simulate early-partition.toml` | Met. Seed 201 has a `reconvergence` violation, 0.059 at the bound, which the damped run has not. It was not traced. |
+| Late district, 20 rounds from the join | 25 to 45 | 19, 29, 19; damped 19, 24, 24 | `simulate late-district.toml` | Met on two seeds, and damped on one; every fifth round is scored. The catch-up takes 8 rounds. |
+| No task loses when the other joins | blockage -8.8 | beam -0.1, blockage -0.9 | `benchmarks/sheaf_ablation.py tasks` | Missed narrowly; seeds range from -1.5 to +0.9. |
+| Lone node against five neighbours, never 8 below | 14 below | mean +0.7, worst -7.6, at 76bcbf6 | `benchmarks/lone_node.py` | Met narrowly; seeds 1 to 3 give -8.0. |
 
 ## Network and cost
 
 | target | cba8f12 | measured | command | verdict, and the bottleneck |
 | --- | --- | --- | --- | --- |
-| `district` in 12 rounds | 20, scored every fifth round | 15, 13, 15 | `T scenarios/district.toml 30` | Missed. No gain on real processes (below). |
-| `city-1000` in 12 | 20, likewise | 18 and 16; seed 203 did not finish | `T scenarios/city-1000.toml 25` | Missed. Sums arrive late, so entries stay near 930 bytes ([admission](budget-admission.md)). |
-| 12,000 real processes in 20 | 30 at 8aaee8e | 55 | below | Missed, and slower than 8aaee8e. The deep mesh was not tuned. |
-| 5M at 100 nodes in 25 | 35 at 26 nodes | not run | | Unknown. |
-| Valley in 45 | 35, 90, never | 23, 85, 29, at 6bba69b | `simulate valley.toml` | Met on two seeds. |
-| Its heal: median 28, within the bound | 40, often past it | 39, 34, 49 of 40, 42, 70 | the same | Bound met, median missed. |
-| 30 meshes with failing links | 21 pass | 15 of the 15 that finished | `benchmarks/failing_links.py DIRECTORY` | Half run. |
-| CPU of a prediction, as 8aaee8e | twice | 0.46 ms against 0.50, at 6e6b83d | [serving](serving.md) | Met. |
-| 10,000 requests/s at a p99 of 10 ms | | p99 64 to 131 ms; 8aaee8e 54 to 79 on the same busy machines | `benchmarks/prediction_latency.py --client encoded` | Missed: Python per request. |
-| `district`, 0.10 core-seconds and 50 MiB | 0.10, 31 | 0.17, 39 | below | CPU missed: 20 early local steps, the kernel heads and the flood's timers. |
-| 1,000 loaded processes, p99 50 ms | 11 s | 45 to 59 ms, the busy group 128, at f75252c; 2 s or more with a power loss, before the last fix | `cluster scenarios/city-1000-load.toml` on 6 machines | Missed: CPU. |
-| `sync/log` has fewer lines | 3,784 | 3,783 | `wc -l` | Barely. |
+| `district` in 12 rounds | 17, 18, 14 on real processes | 10, 9, 9, damped the same; earlier target 12, 11, 10, damped 12, 13, 10 | `T scenarios/district.toml 30` | Met. Real processes are below. |
+| `city-1000` in 12 | 20, scored every fifth round | 12, 12, 12, damped 13, 12, 11; earlier target of the first two 14, 14, damped 15, 14 | `T scenarios/city-1000.toml 20` | Borderline, and missed against the earlier target. Large sums return through trees of 25 hops ([trunk pushes](trunk-pushes.md)). |
+| 12,000 real processes in 20 | 30 at 8aaee8e | 18; no violation; one run, at `--speed 0.7` | [deep meshes](deep-meshes.md#the-fourth-run) | Met, with 1.4 times the CPU. The run ended before its heal did, at a disagreement of 0.060, so its report fails. |
+| 5M at 100 nodes in 25 | 35 at 26 nodes | 10; seed 201 at 40ab5d7 | `simulate scenarios/large-model-district.toml` | Met on one seed. |
+| Valley in 45 | 35, 90, never | 16, 35, 24; damped 16, 35, 25 | `simulate valley.toml` | Met. |
+| Its heal: median 28, within the bound | 40, often past it | 29, 24, 44 of 40, 42, 70; damped 29, 29, 54 | the same | Bound met, median missed. It was 26.5 at 106a7cf, on eight mostly tuning seeds. Seed 203 fails the scenario's `max_disagreement`. |
+| 30 meshes with failing links | 21 pass | 29; the lowest gap is 77% | `benchmarks/failing_links.py DIRECTORY --first-seed 201` | Missed by one `regression` of 2.1 points. No heal passed its bound. |
+| Entries of 1,600 bytes | | about 1,300 | [trunk pushes](trunk-pushes.md) | Missed: the hubs' budgets. In `city-1000`, 950 to 1,650 bytes score the same. |
+| CPU of a prediction, as 8aaee8e | twice | 0.72 and 1.00 times, at 1569ace and 67a8dce | [serving](serving.md) | Met. |
+| 10,000 requests/s at a p99 of 10 ms | | p99 66 to 143 ms | `benchmarks/prediction_latency.py --client encoded` | Missed: the HTTP thread is saturated. No other server library was tried. |
+| `district`, 0.10 core-seconds and 50 MiB | 0.10, 31 | below | | CPU missed: the mesh loop, the heads and the steps ([serving](serving.md)). |
+| 1,000 loaded processes, p99 50 ms | 11 s | 38, 112, and 29 with a power loss, before the last optimizer | `cluster scenarios/city-1000-load.toml` on 6 machines | Met on 2 of 3 runs: CPU in rounds 2 and 3. |
+| Their rounds, 1.25 times the simulated | | within it; with the power loss 1.4 to 1.6 | the same | Missed with the power loss. |
+| `sync/log` has fewer lines | 3,784 | 3,691 | `wc -l` | Met. |
 
 ### Real processes, old and new alternately
+
+b5bdf87 has the node of cba8f12, and scores every round. On one 32-core machine, seeds 201 to 203, with `sheafmesh cluster` on the holdout city
+and on `district` at once, for 22 rounds at `--speed 2.5`:
+
+| | b5bdf87 | 4b0eef4 |
+| --- | --- | --- |
+| city, rounds to the released target | never | 6, 3, 7 |
+| city, rounds to the target | never | 16, 10, not by round 22 |
+| city, score at round 22 | 59.0, 59.2, 62.8 | 69.2, 71.3, 71.9 |
+| city, worst tenth below `local` | 9.0, 18.9, 18.3 | 1.1, 9.4, 4.9 |
+| city, CPU seconds per node and round | 0.26, 0.29, 0.27 | 0.45, 0.41, 0.46 |
+| `district`, rounds to the target | 18, 17, 16 | 10, 9, 9 |
+| `district`, rounds to b5bdf87's target | 18, 17, 16 | 12, 11, 10 |
+| `district`, CPU seconds | 0.100, 0.111, 0.100 | 0.134, 0.125, 0.133 |
+| `district`, MiB | 31, 31, 31 | 39, 38, 39 |
+| `district`, p99 in ms | 10, 12, 10 | 20, 20, 22 |
+
+No run had a violation, and all six runs of the city fail an expectation. Rounds to an earlier target were read from scores rounded to 0.1.
+The old commit's run of seed 202 waited 43 s for the host's CPU.
+
+The `baseline` commit, d753a12, ran alternately with b5bdf87 on `district` alone, for 30 rounds at `--speed 4`:
+
+| | `baseline` | b5bdf87 |
+| --- | --- | --- |
+| rounds to the target | never; it scores 53.7, 54.2, 53.3 | 17, 18, 14 |
+| CPU seconds per node and round | 0.060, 0.058, 0.060 | 0.097, 0.096, 0.097 |
+
+## Faults
+
+| target | measured | command | verdict |
+| --- | --- | --- | --- |
+| The 44 reproductions exit with 0 | all, at b88a4b2; two no longer reach their case, which tests cover | each script | Met. |
+| 1,000 and 10,000 fault seeds pass | 61 of 10,775 fail, among 20000 to 35099: 51 score drops, 5 refusals past the bound, 3 rollbacks, and 2 errors of the simulator, fixed in 5449ca3 | `benchmarks/fault_seeds.py` | Missed ([causes](fault-seed-drops.md)). |
+| 3 of 120 fault-free fleets break the 2-point limit | 11, worst 7.8; 29 at ea8de63, and 11 at cba8f12 | `benchmarks/long_faults.py --no-faults` | Missed: the shared encoder moves away from poor nodes' tasks. |
+| 200 long schedules | 41 of 200 fail with faults, the 8 longest at 6de77b2; 23 of the 172 that finished fail without; 7 lose over 5 points, the worst 8.1 | `benchmarks/long_faults.py` | Missed ([long faults](long-faults.md)). Seed 154 fails `reconvergence`, and was not read. |
+| Ten real cameras within 2 points through a rollout | mean 1.1, 1.2, 1.7; worst node 3.5, 3.4, 4.1; three commits | `python -m audit rollout DATASET` | Met on the mean only. |
+| Audit on one machine, and on three with power loss | 1 of 6 runs passes every check. Two lose 2.2 and 2.3 points, and three fail `progress`. No lost sample or rollback. | `python -m audit run`, `changes`, `shard` | Missed ([audit](audit.md)). |
+| Upgrades | from 8aaee8e every stage passes; from cba8f12 a node with shuffled labels loses 2.2 points as it gains a sensor | [release checks](release-checks.md) | One miss, not repeated after ff3453b. |
+| No test is more lenient | several remain, with no expected failure | [test review](test-review.md) | Missed. |
+| Under 22,000 lines and 550 constants | 27,170 lines with the baselines, from 23,220; constants up by 8% | | Missed ([code size](code-size.md)). |
+| Docs of at most 15,000 words | 14,780, and 440 in the README | `wc -w docs/*.md` | Met without the README. |
+
+`drift` passes on seed 201. `drift-small` closes 87% of its gap where it expects 90%, and closed 85% at 4f492f9. `bad-labels` passes.
+
+## Known wrong answers
+
+- A node that is wiped during a rollout to a far worse encoder refuses past the bound (seeds 20309, 25587), or answers 43 points lower (131). Only
+  fetching the old encoder from a peer would keep both promises.
+- Seeds 25321, 27120 and 33946 report a lower round than before. Each has a restored disk and a wrong clock, the node's or its neighbours',
+  in an order that the search does not exempt. We read only their events.
+- A neighbour's false report of a rotation can turn a node's labels (seed 118).
+- An empty node whose jobs last several rounds never becomes ready beside a verified peer.
+- A lone node with 8,000 rows scores 82, against 88 with `encoder.sync=none`. After a mass deletion the encoder stays about 5 points behind.
+
+## Next steps
+
+1. Let a wiped node fetch the retained encoder in a rollout, and trace the rollbacks.
+2. Find why `central` lost half a point on the synthetic city, and `local` up to 2.6 on the ray-traced one.
+3. Weigh the linear head against the kernels on consecutive frames, for the cameras.
+4. One quantiser grid for all sums; and at 12,000 nodes, a run that is long enough for its heal.
+
+## Earlier runs
+
+### Real processes at ea8de63, old and new alternately
 
 b5bdf87 has the node of cba8f12 and scores every round. Three runs each of seed 201 on one 32-core machine, with both fleets at once:
 `sheafmesh cluster` on the holdout city for 25 rounds at `--speed 3`, and on `district` for 30 at `--speed 4`. No run had a violation.
@@ -57,9 +130,9 @@ Two of the new commit's runs waited 56 and 101 s for the host's CPU.
 The new `district` curve was flat for its last 7 to 9 rounds, which simulation does not show. The scorer stopped reading checkpoints
 on time once 8 rounds awaited evaluation, which fits that length, and would flatter the new commit's later rounds. Its queue is now bounded by
 bytes; the comparison was not repeated. One run of 8f64502 at `--speed 2` on 8 cores, whose scorer kept up, had no flat end. It reached the
-target at round 17, with one `availability` violation. The `baseline` commit was not run.
+target at round 17, with one `availability` violation.
 
-### 12,000 processes
+### 12,000 processes at 8f64502
 
 `city-12000.toml` for 65 rounds with a partition of `west` in rounds 28 to 35, seed 201, on 48 machines with `--external-partitions`. The real
 cut came late, from round 30.5 to 38.3, and left 54 of the area's 1,554 nodes connected. The heal of 19 rounds counts from round 36. The references are from f68c522.
@@ -70,28 +143,3 @@ cut came late, from round 30.5 to 38.3, and left 54 of the area's 1,554 nodes co
 | disagreement | 0.90 | 0.16 | 0.09 | 0.30 | 0.03 | 0.015 | 0.014 |
 
 It had 1,393 elections, a p99 of 91 ms, and 169 `availability` violations. The first was on the machine with the rooftops, whose load average reached 35.
-
-## Faults
-
-| target | measured | command | verdict |
-| --- | --- | --- | --- |
-| The 44 reproductions exit with 0 | all; two of them no longer reach their case, which tests cover | each script | Met. |
-| 1,000 fault seeds pass | 16 fail, at 0e7ef89: 17, 33, 219, 335, 458, 516, 574, 652, 703, 712, 765, 768, 778, 817, 834, 889 | `benchmarks/fault_seeds.py` | Missed. Seed 17 is a late election, and the others that were read are score drops. That check allows 2 + 100 / sqrt(labels) points. 10,000 were not run. |
-| 3 of 120 fault-free fleets break the 2-point limit | 29, worst 9.4, at ea8de63; 11 at cba8f12 | `benchmarks/long_faults.py --no-faults` | Missed, and worse since the kernel heads. Five variants failed ([long faults](long-faults.md)). |
-| 200 long schedules | 7 of the 25 shortest fail, worst 4.9 | `benchmarks/long_faults.py` | Mostly not run. |
-| Ten cameras within 2 points through a rollout | mean -0.6, -0.4, -1.1; one node -3.2 | `benchmarks/rollout_faults.py` | Met on the mean, simulated. |
-| Audit on one machine | 30 of 32 checks; `audit changes` fails availability, progress and regression | `python -m audit run --seed 2` | Missed ([audit](audit.md)). |
-| Audit on three machines with power loss | 9 of 9 | [release checks](release-checks.md) | Met, without accuracy or operations. |
-| Upgrades | data and programs hold; from 8aaee8e one node drops 3.2 points | the same | One miss. |
-| No test is more lenient | eight remain, and two strict expected failures | [test review](test-review.md) | Missed. |
-| Under 22,000 lines and 550 constants | 26,900 lines, from 23,220; constants up by about 9% | | Missed. |
-
-Known wrong answers: a lone node's served blockage score falls from 82.3 to 78.6 as it trains, and from 71 to 46 with a memorising encoder; seed 768
-drops a node from 39 to 4 for a moment as it switches from `local` to `shared`; seed 458 drops one from 78 to 47 for three rounds on joining a young branch.
-
-## Next steps
-
-1. Weigh the kernel heads on held-out rows, or add a head on the readings alone. The fluctuation, the lone node's loss and most failing seeds point there.
-2. Record the gradient step as a program, or return `local_step_count_range` to (5, 10), which costs lidar about 1.3 points.
-3. Trace the late district's slowdown, and repeat the comparison on real processes.
-4. Tune the flood at 12,000 nodes, where the first 20 rounds go to elections and forks.

@@ -166,3 +166,20 @@ large ones whose link near the sequencer has failed, with no neighbour outside t
 - **Hellos inside other datagrams** would save about as much. By the tables above, 6% more bytes are worth under 0.1 point.
 - **Snapshots as differences, and the accuracy cost of frequent snapshots.** Snapshots stay on request.
 - **One quantiser grid for all sums.** Adding would then be exact, so noise would not compound. It is the next thing to measure.
+
+## Damping the size under overload
+
+The cycle above failed `test_hub_that_cannot_serve_every_leaf_makes_entries_shrink`, with a lag of 4 against 3. Overload is reported several
+entries late, and meanwhile the size grew by 100 bytes a round, on a hub that carries about 500. The largest lag of a leaf in rounds 20 to 44, one run each:
+
+| rule | 6 leaves | 8 leaves |
+| --- | --- | --- |
+| a fixed increase, and a decrease of up to 50% | 5 | 7 |
+| a decrease of up to 65%; of up to 80% | 4; 4 | 5; 5 |
+| no increase while a holder lags or a link is overloaded | 6 | 6 |
+| below the initial size, an increase in proportion to the size | 3 | 4 |
+| that, and no increase while a holder lags | 2 | 1 |
+| **that increase, and a decrease of up to 65%** | 1 | 3 |
+
+We did not take the fifth row, since behind failing links some holder nearly always lags. In the first 20 rounds every rule has lags of 5 to 8,
+because the initial size is too large for such a hub. [The targets](targets.md) have the scenarios that were repeated. Those runs also damped the increase in a schedule's first steps, by at most 50 bytes.

@@ -19,7 +19,7 @@ flatters the worst tenth.
 | Ray-traced city, released target in 8 rounds | never | tuning 4, 5, 5; holdout 5, 3, 4; second city 4, 4, 5 | `T tuning.toml 30`, `T holdout.toml 30` | Met. |
 | The same, target in 30 | never | tuning 20, 21, never (80%); holdout 11, 7, never (89%); second city 15, 11, 15 | the same | Met on 7 of 9, none with a violation. Whole matrices and no privacy gain at most 0.6, so the heads are the limit ([shared encoder](shared-encoder.md)). |
 | Its worst tenth at most 1 below `local`, or as far as `central`'s | 2 to 27 | tuning 2.6, 1.6, 3.8 (`central` 2.1, 1.6, 2.1); holdout 0.6, 1.1, 6.2 (0.7, 4.5, 4.4); second city 0.0, 1.5, 0.0 (0.2, 0.8, 3.7) | the same | Met on 4 of 9, and tied on one. A blend with LOCAL gained under a point at twice the CPU ([selection](selection.md)). |
-| Cameras, top-1 59 at round 20 | 57.2 | 58.1, 58.6, 58.2; on real processes at b88a4b2, 58.8, 59.5, 59.0 | `T deepsense5-camera/scenario.toml 25` | Missed; it was 59.2 to 59.8 at 8f64502. The linear head alone scores about a point more ([memorised rows](memorised-rows.md)). |
+| Cameras, top-1 59 at round 20 | 57.2 | 58.1, 58.6, 58.2; on real processes at b88a4b2, 58.8, 59.5, 59.0 | `T deepsense5-camera/scenario.toml 25` | Borderline on real processes, with a mean of 59.1. Missed in simulation, where it was 59.2 to 59.8 at 8f64502. The linear head alone scores about a point more ([memorised rows](memorised-rows.md)). |
 | Lidar, 70% at round 50 | 40% | 99, 97, 91% | `T raymobtime-lidar/scenario.toml 50` | Met. |
 | Early partition, target by round 70 | 75, 80, never | 6, 7, 8, and held after the heal; damped the same | `simulate early-partition.toml` | Met. Seed 201 has a `reconvergence` violation, 0.059 at the bound, which the damped run has not. It was not traced. |
 | Late district, 20 rounds from the join | 25 to 45 | 19, 29, 19; damped 19, 24, 24 | `simulate late-district.toml` | Met on two seeds, and damped on one; every fifth round is scored. The catch-up takes 8 rounds. |

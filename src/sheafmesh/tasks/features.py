@@ -35,6 +35,11 @@ def scale_task_features(task: Task, features: "Tensor") -> "Tensor":
     return features * features.new_tensor([*task.get_feature_scales(features.shape[-1] - 1).tolist(), 1.0])
 
 
+def compute_ridge_projection(features: NDArray[np.floating]) -> NDArray[np.floating]:
+    """Return the (features, rows) matrix that maps the rows' targets to their ridge head."""
+    return np.linalg.solve(features.T @ features + RIDGE * np.eye(features.shape[1]), features.T)
+
+
 def partition_features(embedding_size: int, *, favors_first_quarter: bool) -> FloatArray:
     """Return feature scales of 1 on the first quarter of the embedding or on the rest, and smaller ones elsewhere.
 

@@ -7,7 +7,7 @@ neither: it compares the power that the picks would have received with and witho
 import numpy as np
 
 from sheafmesh.storage.types import FloatArray
-from sheafmesh.tasks.features import RIDGE
+from sheafmesh.tasks.features import compute_ridge_projection
 
 MAIN_LOBE_BEAM_COUNT = 3
 
@@ -25,7 +25,7 @@ def compute_gain_statistic(features: FloatArray, powers: FloatArray, aligned: Fl
     It is normalised by the gains' root sum of squares, so n rows give at most sqrt(n), however large their gains are.
     """
     old, new = features[:first_new_row].astype(np.float64), features[first_new_row:]
-    projection = np.linalg.solve(old.T @ old + RIDGE * np.eye(old.shape[1]), old.T)
+    projection = compute_ridge_projection(old)
     # An index label has no power beside its beam, so near misses would give no evidence.
     is_index = np.count_nonzero(powers, axis=1, keepdims=True) == 1
     received = powers + is_index * (np.roll(powers, 1, axis=1) + np.roll(powers, -1, axis=1)) / 2

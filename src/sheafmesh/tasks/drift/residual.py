@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks.base import LabelHistory
 from sheafmesh.tasks.drift.changepoints import ChangePoint
-from sheafmesh.tasks.features import RIDGE
+from sheafmesh.tasks.features import RIDGE, compute_ridge_projection
 
 CHANGE_LOG_PRIOR = -3.0
 MIN_NEW_ROWS = 16  # A residual head on fewer rows gains nothing on average, and costs some nodes 30 points.
@@ -80,7 +80,7 @@ def _is_noise(features: FloatArray, labels: FloatArray) -> bool:
     Random labels differ from the old ones too, and a correction would replace those with their mean.
     """
     centered = labels - labels.mean(axis=0)
-    projection = np.linalg.solve(features.T @ features + RIDGE * np.eye(features.shape[1]), features.T)
+    projection = compute_ridge_projection(features)
     leverages = np.einsum("ij,ji->i", features, projection)[:, None]
     products = (centered * (features @ (projection @ centered) - leverages * centered) / (1 - leverages)).sum(axis=1)
     products = products[len(products) // 2 :]  # The change point may precede the change.

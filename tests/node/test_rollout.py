@@ -191,12 +191,17 @@ def test_promotion_survives_a_kill_before_the_new_encoder_is_ready(fleet):
     fleet.finish_rollouts(10)
 
 
-def test_disk_from_before_a_finished_rollout_never_serves_its_old_encoder(fleet):
-    host, larger = fleet.hosts[3], replace(fleet.encoders["radar"], arguments={"hidden_sizes": [96, 96]})
-    image = host.store.copy_image()
-    for item in fleet.hosts:
-        fleet.restart_node(item, radar=larger)
+def roll_out_larger_encoder(fleet):
+    larger = replace(fleet.encoders["radar"], arguments={"hidden_sizes": [96, 96]})
+    for host in fleet.hosts:
+        fleet.restart_node(host, radar=larger)
     fleet.finish_rollouts(150)
+
+
+def test_disk_from_before_a_finished_rollout_never_serves_its_old_encoder(fleet):
+    host = fleet.hosts[3]
+    image = host.store.copy_image()
+    roll_out_larger_encoder(fleet)
 
     host.replace_disk(image)
     host.start_process()
@@ -226,11 +231,9 @@ def test_old_disk_waits_for_an_unfinished_rollout_at_most_for_the_bound(fleet, m
 
 
 def test_old_disk_that_cannot_fetch_the_new_log_serves_its_retained_encoder_at_the_bound(fleet):
-    host, larger = fleet.hosts[3], replace(fleet.encoders["radar"], arguments={"hidden_sizes": [96, 96]})
+    host = fleet.hosts[3]
     image = host.store.copy_image()
-    for item in fleet.hosts:
-        fleet.restart_node(item, radar=larger)
-    fleet.finish_rollouts(150)
+    roll_out_larger_encoder(fleet)
     transmit_datagram = block_downloads(fleet.simulation, sender_index=2)
     host.replace_disk(image)
     host.start_process()

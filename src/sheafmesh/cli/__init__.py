@@ -67,3 +67,5 @@ def main() -> None:
         app(prog_name="sheafmesh")
     except _INPUT_ERRORS as error:
         exit_with_error(error, EXIT_BAD_INPUT)
+    except OSError as error:
+        exit_with_error(error)

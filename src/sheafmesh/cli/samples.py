@@ -70,7 +70,8 @@ def export_samples(
     until: UntilOption = None,
 ) -> None:
     """Write samples to a file that ingest, evaluate and relabel read."""
-    from sheafmesh.runtime.samples.batches import write_samples
+    from sheafmesh.runtime.samples.batches import encode_samples
+    from sheafmesh.storage.files import write_output_file
     from sheafmesh.storage.reader import open_reader
 
     config = load_node_config(config_path)
@@ -80,8 +81,7 @@ def export_samples(
         sample_ids, batch = reader.export_samples(_build_selection(ids, since, until))
     if not sample_ids:
         raise InputError("no stored sample is selected")
-    with output_path.open("wb") as file:
-        write_samples(file, sample_ids, batch)
+    write_output_file(output_path, encode_samples(sample_ids, batch))
     print(f"Wrote {len(sample_ids)} samples of node {config.id} to {output_path}.")
 
 

@@ -9,6 +9,7 @@ from sheafmesh.config import VARIABLE_LENGTH, NodeConfig
 from sheafmesh.data.readings import create_example_readings
 from sheafmesh.model.network import NodeModel, copy_encoder
 from sheafmesh.model.state import ModelState
+from sheafmesh.storage.files import write_output_file
 
 
 def export_model(config: NodeConfig, model: ModelState, output_path: Path) -> None:
@@ -34,10 +35,7 @@ def export_model(config: NodeConfig, model: ModelState, output_path: Path) -> No
     _remove_dtype_assertions(program)
     content = io.BytesIO()
     torch.export.save(program, content)
-    try:
-        output_path.write_bytes(content.getvalue())
-    except OSError as error:
-        raise ValueError(f"cannot write {output_path}: {error.strerror}") from error
+    write_output_file(output_path, content.getvalue())
 
 
 def _remove_dtype_assertions(program: torch.export.ExportedProgram) -> None:

@@ -28,7 +28,7 @@ class SelectionSizeError(StorageError):
     """Only the first `row_count` of the selected samples fit the size limit."""
 
     def __init__(self, row_count: int) -> None:
-        super().__init__(f"the samples exceed the size limit; use offset with limit={row_count}")
+        super().__init__(f"the samples exceed the size limit; page with after and limit={row_count}")
 
 
 class UnknownSampleError(StorageError):

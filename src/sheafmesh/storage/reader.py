@@ -14,7 +14,7 @@ from sheafmesh.config import Peer
 from sheafmesh.storage import schema
 from sheafmesh.storage.errors import CorruptStorageError, SelectionSizeError, StorageError, UnknownSampleError
 from sheafmesh.storage.ragged import pad_readings
-from sheafmesh.storage.sample_encoding import StoredSample, decode_sample, stack_samples
+from sheafmesh.storage.sample_encoding import StackedSize, StoredSample, decode_sample, stack_samples
 from sheafmesh.storage.types import AppliedUpdate, Checkpoint, SampleBatch, SampleSelection, SampleSummary
 
 BUSY_TIMEOUT_SECONDS = 2.0
@@ -88,12 +88,12 @@ class StoreReader:
     ) -> tuple[list[str], SampleBatch]:
         """Return the ids and the unpadded content of a page of the selected samples. Its first may have any size."""
         sample_ids: list[str] = []
-        samples, size_bytes = [], 0
+        samples, size = [], StackedSize()
         with self._begin_transaction() as manifest:
             self._check_sample_count(manifest)
             for sample_id, checksum, value in self._select_samples("id, checksum, value", selection, offset, limit):
                 samples.append(decode_sample(schema.verify_row("samples", sample_id, checksum, value)))
-                if (size_bytes := size_bytes + len(value)) > max_bytes and sample_ids:
+                if size.add_sample(sample_id, samples[-1]) > max_bytes and sample_ids:
                     raise SelectionSizeError(len(sample_ids))
                 sample_ids.append(sample_id)
         return sample_ids, stack_samples(samples)
@@ -102,11 +102,11 @@ class StoreReader:
         """Describe a page of the selected samples."""
         summaries = []
         with self._begin_transaction():
-            rows = self._select_samples("arrival_time, id, checksum, value", selection, offset, limit)
-            for arrival_time, sample_id, checksum, value in rows:
+            rows = self._select_samples("rowid, arrival_time, id, checksum, value", selection, offset, limit)
+            for sequence, arrival_time, sample_id, checksum, value in rows:
                 inputs, labels = decode_sample(schema.verify_row("samples", sample_id, checksum, value))
                 label_values = {name: array.decode_values() for name, array in labels.items()}
-                summaries.append(SampleSummary(sample_id, arrival_time, tuple(inputs), label_values))
+                summaries.append(SampleSummary(sample_id, arrival_time, tuple(inputs), label_values, sequence))
         return summaries
 
     @contextmanager
@@ -137,6 +137,7 @@ class StoreReader:
     def _build_condition(self, selection: SampleSelection) -> tuple[str, list[float]]:
         """Return a WHERE clause and its parameters. Raise `UnknownSampleError` for an id that is not stored."""
         bounds = {"arrival_time >= ?": selection.since, "arrival_time < ?": selection.until}
+        bounds["rowid > ?"] = selection.after_sequence
         parameters = {clause: bound for clause, bound in bounds.items() if bound is not None}
         clauses = ["1", *parameters]
         if selection.ids is not None:

@@ -1,7 +1,8 @@
 """A sample as the value of a database row. Equal samples give equal bytes, whatever their dtype and padding."""
 
+import math
 from collections.abc import Container, Iterator, Mapping, Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -87,6 +88,30 @@ def round_sample(value: bytes) -> bytes:
             for arrays in decode_sample(value)
         ]
     )
+
+
+class StackedSize:
+    """The size of samples as arrays, in which one wide row widens all rows. The padding of readings is left out."""
+
+    def __init__(self) -> None:
+        self._row_count = 0
+        self._row_bytes: dict[str, int] = {}
+        self._readings: dict[str, tuple[int, np.dtype[Any]]] = {}
+
+    def add_sample(self, sample_id: str, sample: StoredSample) -> int:
+        """Count `sample`, and return the bytes of all samples so far."""
+        self._row_count += 1
+        sizes = {name: len(array.data) for name, array in sample.labels.items()} | {"id": np.str_(sample_id).nbytes}
+        self._row_bytes |= {name: max(size, self._row_bytes.get(name, 0)) for name, size in sizes.items()}
+        for name, array in sample.inputs.items():
+            values = array.decode_values()
+            value_count, dtype = self._readings.get(name, (0, values.dtype))
+            self._readings[name] = value_count + values.size, np.promote_types(dtype, values.dtype)
+        size_bytes = self._row_count * sum(self._row_bytes.values())
+        for name, (value_count, dtype) in self._readings.items():
+            is_even = name in sample.inputs and value_count == self._row_count * math.prod(sample.inputs[name].shape)
+            size_bytes += value_count * (dtype if is_even else np.promote_types(dtype, np.float16)).itemsize
+        return size_bytes
 
 
 def stack_samples(samples: Sequence[StoredSample], padded_sensors: Container[str] = ()) -> SampleBatch:

@@ -56,6 +56,7 @@ class SampleSelection:
     ids: Sequence[str] | None = None
     since: float | None = None
     until: float | None = None
+    after_sequence: int | None = None
 
 
 class SampleSummary(NamedTuple):
@@ -65,6 +66,7 @@ class SampleSummary(NamedTuple):
     arrival_time: float
     sensors: tuple[str, ...]
     labels: Mapping[str, FloatArray]
+    sequence: int  # Orders the samples, and does not change when others are removed.
 
 
 class AppliedUpdate(NamedTuple):

@@ -11,7 +11,7 @@ from sheafmesh.config import InputError, NodeConfig
 from sheafmesh.node.saved_model import PinnedModel, SavedModel, decode_saved_model, save_model
 from sheafmesh.node.status import ServedModel
 from sheafmesh.storage.errors import StorageError
-from sheafmesh.storage.files import replace_file, sync_path
+from sheafmesh.storage.files import PRIVATE_MODE, replace_file, sync_path
 
 # Earlier releases kept a pin in this file. Their checkpoint had the pin only from the next commit on.
 LEGACY_PIN_FILENAME = "pinned.model"
@@ -129,10 +129,9 @@ class ModelArchive:
 
     def _write_file(self, path: Path, record: bytes) -> None:
         try:
-            replace_file(path, zlib.crc32(record).to_bytes(_CHECKSUM_BYTES) + record)
+            replace_file(path, zlib.crc32(record).to_bytes(_CHECKSUM_BYTES) + record, PRIVATE_MODE)
             sync_path(self._directory)
         except OSError as error:
-            path.with_suffix(".new").unlink(missing_ok=True)
             raise StorageError(f"cannot write {path.name}: {error.strerror}") from error
 
 

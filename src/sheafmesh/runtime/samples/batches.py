@@ -6,7 +6,7 @@ import re
 import time
 from collections.abc import Mapping, Sequence
 from datetime import UTC, datetime
-from typing import IO, Any, NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -39,15 +39,10 @@ class SampleRequest(NamedTuple):
     previous_ids: list[list[str]] | None
 
 
-def write_samples(file: IO[bytes], sample_ids: Sequence[str], batch: SampleBatch) -> None:
-    """Write samples as an `.npz` archive."""
-    write_npz(file, {"id": np.array(sample_ids, dtype=str), **batch.inputs, **batch.labels})
-
-
 def encode_samples(sample_ids: Sequence[str], batch: SampleBatch) -> bytes:
     """Return the body of a `POST /v1/samples` request."""
     buffer = io.BytesIO()
-    write_samples(buffer, sample_ids, batch)
+    write_npz(buffer, {"id": np.array(sample_ids, dtype=str), **batch.inputs, **batch.labels})
     return buffer.getvalue()
 
 
@@ -104,10 +99,11 @@ def describe_samples(summaries: Sequence[SampleSummary]) -> list[dict[str, Any]]
             )
             if seconds
             else None,
+            "sequence": sequence,
             "sensors": sensors,
             "labels": {task: [None if v != v else v for v in values.tolist()] for task, values in labels.items()},
         }
-        for sample_id, seconds, sensors, labels in summaries
+        for sample_id, seconds, sensors, labels, sequence in summaries
     ]
 
 

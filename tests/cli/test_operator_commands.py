@@ -7,7 +7,6 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from sheafmesh.cli import main
 from sheafmesh.config import InputError, load_fleet_definition, load_node_config
 from sheafmesh.runtime.client import NodeRequestError, create_client
 from sheafmesh.runtime.keys import load_identity
@@ -22,24 +21,6 @@ roof,127.0.0.1:7401,radar+position,beam+blockage,pole+bus,4,1500.5
 pole,127.0.0.1:7402,position,beam,,4,
 bus,127.0.0.1:7403,radar,blockage,pole,,
 """
-
-
-@pytest.fixture
-def run_command(tmp_path, monkeypatch, capsys):
-    """Return a function that runs a command line beside a new fleet and returns its output."""
-
-    def run_arguments(command_line, expected_status=0, returns_stderr=False):
-        monkeypatch.setattr(sys, "argv", ["sheafmesh", *command_line.split()])
-        with pytest.raises(SystemExit) as exit_info:
-            main()
-        output = capsys.readouterr()
-        assert exit_info.value.code == expected_status, output
-        return output.err if expected_status or returns_stderr else output.out
-
-    monkeypatch.chdir(tmp_path)
-    Path("inventory.csv").write_text(INVENTORY)
-    run_arguments("init fleet --sensor radar=2x3 --sensor position=2 --round-seconds 0.5")
-    return run_arguments
 
 
 def read_fleet_files():

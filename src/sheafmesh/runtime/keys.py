@@ -3,20 +3,24 @@
 import os
 import re
 import stat
+import tempfile
 from pathlib import Path
 
 from sheafmesh.config import InputError, NodeConfig
 from sheafmesh.mesh.identity import Identity
+from sheafmesh.storage.files import sync_path
 
 MIN_TOKEN_LENGTH = 16
 
 
 def write_private_file(path: Path, data: bytes) -> None:
-    """Create `path` with mode 600, durably. An existing file is never replaced."""
-    with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
+    """Create `path` with mode 600, durably, and whole or not at all. An existing file is never replaced."""
+    with tempfile.NamedTemporaryFile(dir=path.parent, prefix=f".{path.name}.") as file:
         file.write(data)
         file.flush()
         os.fsync(file.fileno())
+        path.hardlink_to(file.name)
+    sync_path(path.parent)
 
 
 def read_private_file(path: Path | str) -> bytes:

@@ -6,6 +6,7 @@ files get no key that the operator's files lack, so a node with an earlier relea
 """
 
 import hashlib
+import os
 import secrets
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -23,14 +24,16 @@ from sheafmesh.mesh.revocation import Revocation
 from sheafmesh.runtime.fleet.certificates import CertificateAuthority
 from sheafmesh.runtime.fleet.changes import describe_changes
 from sheafmesh.runtime.fleet.inventory import Inventory
-from sheafmesh.runtime.fleet.revocations import REVOCATIONS_FILENAME, encode_revocations
+from sheafmesh.runtime.fleet.revocations import REVOCATIONS_FILENAME, decode_revocations, encode_revocations
 from sheafmesh.runtime.keys import load_identity, read_private_file, write_private_file
-from sheafmesh.storage.files import replace_file
+from sheafmesh.storage.files import lock_directory, replace_file, sync_path
 
 FLEET_FILENAME = "fleet.toml"
 AUTHORITY_FILENAME = "authority.key"
 REGISTRY_FILENAME = "registry.toml"
 NODE_FILENAME = "node.toml"
+CELLS_FILENAME = "enrolled-cells.toml"
+IDENTITY_FILENAME = "identity.key"
 TOKEN_FILENAME = "http.token"
 ROOT_CERTIFICATE_FILENAME = "ca.crt"
 ISSUED_TLS_FILES = TlsFiles(certificate_file="tls.crt", key_file="tls.key")
@@ -54,6 +57,15 @@ class Registry(msgspec.Struct, kw_only=True, forbid_unknown_fields=True, omit_de
     def list_retired_ids(self) -> set[str]:
         """Return the nodes that are revoked or have left the inventory."""
         return self.list_revoked_ids() | set(self.removed_ids)
+
+
+class EnrolledCells(msgspec.Struct, kw_only=True):
+    """A node's inventory cells. They distinguish the inventory's values in `node.toml` from the operator's."""
+
+    address: str
+    beam_count: int | None = None
+    uplink_kbps: float | None = None
+    http_address: str | None = None
 
 
 @dataclass(frozen=True)
@@ -93,28 +105,50 @@ def enroll_nodes(
     """Write `directory/nodes/ID/` for each node of `inventory` whose key is not revoked, or is in `reissued_ids`.
 
     With `is_tls_enabled`, each node that has no `tls` table gets one, and a certificate from the fleet's authority.
-    With `is_dry_run`, nothing is written.
+    Once the fleet has such nodes, so does each new one. With `is_dry_run`, nothing is written.
     """
+    if (descriptor := lock_directory(directory)) is None:
+        raise InputError(f"{directory} is in use by another enroll")
+    try:
+        return _enroll_nodes(directory, inventory, revoked_ids, reissued_ids, is_tls_enabled, is_dry_run)
+    finally:
+        os.close(descriptor)
+
+
+def _enroll_nodes(
+    directory: Path,
+    inventory: Inventory,
+    revoked_ids: Sequence[str],
+    reissued_ids: Sequence[str],
+    is_tls_enabled: bool,
+    is_dry_run: bool,
+) -> EnrollmentResult:
     fleet = configuration.load_fleet_definition(directory / FLEET_FILENAME)
     authority = _load_authority(directory, fleet)
-    registry = _load_registry(directory, fleet, [*revoked_ids, *reissued_ids])
+    registry = _load_registry(directory, fleet, authority, [*revoked_ids, *reissued_ids])
     for node_id in reissued_ids:
         if node_id not in inventory.nodes or node_id in revoked_ids:
             raise InputError(f"--reissue {node_id!r}: the node must be in the inventory, and not in --revoke")
     fleet = replace(fleet, revoked_keys=tuple(registry.revoked_keys))
     excluded_ids = registry.list_revoked_ids() - set(reissued_ids)
     node_ids = [node_id for node_id in inventory.nodes if node_id not in excluded_ids]
-    tables = [_build_node_table(directory / "nodes" / i, inventory, i, excluded_ids) for i in node_ids]
-    if is_tls_enabled:
-        tables = [{"tls": msgspec.to_builtins(ISSUED_TLS_FILES)} | table for table in tables]
-    configs = [_validate_node_table(table, fleet, inventory) for table in tables]
+    cells = read_enrolled_cells(directory)
+    tables = [_build_node_table(directory / "nodes" / i, inventory, i, excluded_ids, cells.get(i)) for i in node_ids]
     issued_ids = [node_id for node_id in node_ids if node_id not in registry.issued_keys or node_id in reissued_ids]
+    tls_table = msgspec.to_builtins(ISSUED_TLS_FILES)
+    has_tls = (directory / ROOT_CERTIFICATE_FILENAME).exists() or any(table.get("tls") == tls_table for table in tables)
+    for table in tables:
+        if is_tls_enabled or (has_tls and not (directory / "nodes" / table["id"] / NODE_FILENAME).exists()):
+            table.setdefault("tls", tls_table)
+    configs = [_validate_node_table(table, fleet, inventory) for table in tables]
     changes = describe_changes(directory / "nodes", configs)
     removed_ids = sorted(registry.issued_keys.keys() - inventory.nodes.keys())
     if newly_removed_ids := sorted(set(removed_ids) - registry.list_retired_ids()):
         changes["Removed from the inventory and from `status --fleet`. A key is valid until --revoke."] = (
             newly_removed_ids
         )
+    if exposed_ids := _list_exposed_ids(directory / "nodes", configs, revoked_ids, reissued_ids):
+        changes["The token_file holds the token of a revoked node. Replace it, and restart the node."] = exposed_ids
     registry.removed_ids = removed_ids
     result = EnrollmentResult(configs, issued_ids, sorted(excluded_ids & inventory.nodes.keys()), changes)
     if is_dry_run:
@@ -124,15 +158,29 @@ def enroll_nodes(
     if revoked_keys := [bytes.fromhex(key) for key in registry.revoked_keys]:
         revocations = [Revocation(key, authority.sign_revocation(key)) for key in revoked_keys]
         replace_file(directory / REVOCATIONS_FILENAME, encode_revocations(revocations))
+    sync_path(directory)
     fleet_table = read_toml(directory / FLEET_FILENAME) | {"revoked_keys": fleet.revoked_keys}
     for table, config in zip(tables, configs, strict=True):
         node_directory = directory / "nodes" / config.id
+        if config.id in reissued_ids:  # Before the key, so that an interrupted run leaves the node revoked.
+            (node_directory / TOKEN_FILENAME).unlink(missing_ok=True)
+            if config.tls == ISSUED_TLS_FILES:
+                (node_directory / ISSUED_TLS_FILES.certificate_file).unlink(missing_ok=True)
         _write_node_files(node_directory, table, fleet_table, config)
         if config.id not in registry.issued_keys or config.id in reissued_ids:
             registry.issued_keys[config.id] = _issue_key(node_directory, config, authority)
     _write_toml(directory / REGISTRY_FILENAME, registry)
     _issue_certificates(directory, CertificateAuthority(fleet.name, authority.seed), inventory, configs, issued_ids)
+    cells |= {i: msgspec.convert(inventory.nodes[i], EnrolledCells, from_attributes=True) for i in node_ids}
+    _write_toml(directory / CELLS_FILENAME, cells)
+    sync_path(directory)
     return result
+
+
+def read_enrolled_cells(directory: Path) -> dict[str, EnrolledCells]:
+    """Return the cells with which each node was last enrolled."""
+    path = directory / CELLS_FILENAME
+    return convert_table(read_toml(path), dict[str, EnrolledCells], path) if path.exists() else {}
 
 
 def read_registry(directory: Path) -> Registry:
@@ -148,25 +196,73 @@ def _load_authority(directory: Path, fleet: FleetDefinition) -> Authority:
     return authority
 
 
-def _load_registry(directory: Path, fleet: FleetDefinition, revoked_ids: Sequence[str]) -> Registry:
-    """Return the registry, with the fleet's `revoked_keys` and the keys of `revoked_ids` revoked."""
+def _load_registry(
+    directory: Path, fleet: FleetDefinition, authority: Authority, revoked_ids: Sequence[str]
+) -> Registry:
+    """Return the registry, with the keys of `revoked_ids` revoked. It may be a backup, so the other files add to it."""
+    registry_path, nodes_directory = directory / REGISTRY_FILENAME, directory / "nodes"
+    if not registry_path.exists():
+        for path in nodes_directory.glob(f"*/{FLEET_FILENAME}"):
+            if not path.with_name(IDENTITY_FILENAME).exists():
+                raise InputError(
+                    f"{registry_path} is missing, so the key of node {path.parent.name!r} is unknown; restore the "
+                    f"file, or create it empty to issue new keys to all nodes without an {IDENTITY_FILENAME}"
+                )
     registry = read_registry(directory)
+    revoked_keys = {*registry.revoked_keys, *fleet.revoked_keys}
+    if (path := directory / REVOCATIONS_FILENAME).exists():
+        revoked_keys |= {key.hex() for key, _ in decode_revocations(path.read_bytes())}
+    for path in {path.read_bytes(): path for path in nodes_directory.glob(f"*/{FLEET_FILENAME}")}.values():
+        revoked_keys |= set(read_toml(path).get("revoked_keys", ()))
+    for path in nodes_directory.glob(f"*/{IDENTITY_FILENAME}"):
+        node_id = path.parent.name
+        is_unknown = node_id not in registry.issued_keys or registry.issued_keys[node_id] in revoked_keys
+        if is_unknown and (key := _read_certified_key(path, node_id, authority)):
+            registry.issued_keys[node_id] = key
     for node_id in revoked_ids:
         if node_id not in registry.issued_keys:
-            raise InputError(f"node {node_id!r} has no key in {directory / REGISTRY_FILENAME}")
-    revoked_keys = {*registry.revoked_keys, *fleet.revoked_keys, *(registry.issued_keys[i] for i in revoked_ids)}
-    return replace(registry, revoked_keys=sorted(revoked_keys))
+            raise InputError(f"node {node_id!r} has no key in {registry_path}")
+    return replace(registry, revoked_keys=sorted(revoked_keys | {registry.issued_keys[i] for i in revoked_ids}))
+
+
+def _read_certified_key(path: Path, node_id: str, authority: Authority) -> str | None:
+    """Return the public key of an identity file, or None unless `authority` has issued one there for `node_id`."""
+    if not _has_content(path):
+        return None
+    identity = load_identity(path)
+    return identity.public_key if authority.issue_identity(node_id, identity.secret_key) == identity else None
+
+
+def _has_content(path: Path) -> bool:
+    return path.exists() and path.stat().st_size > 0
+
+
+def _list_exposed_ids(
+    nodes_directory: Path, configs: Sequence[NodeConfig], revoked_ids: Sequence[str], reissued_ids: Sequence[str]
+) -> list[str]:
+    """Return the nodes that keep a token which a revoked or reissued node had."""
+
+    def read_token(node_id: str, filename: str | None) -> bytes:
+        path = nodes_directory / node_id / (filename or "")
+        return path.read_bytes().strip() if path.is_file() else b""
+
+    paths = filter(Path.exists, (nodes_directory / i / NODE_FILENAME for i in (*revoked_ids, *reissued_ids)))
+    tokens = {read_token(path.parent.name, read_toml(path).get("token_file")) for path in paths} - {b""}
+    kept_configs = (item for item in configs if item.id not in reissued_ids or item.token_file != TOKEN_FILENAME)
+    return [config.id for config in kept_configs if tokens and read_token(config.id, config.token_file) in tokens]
 
 
 def _build_node_table(
-    node_directory: Path, inventory: Inventory, node_id: str, excluded_ids: set[str]
+    node_directory: Path, inventory: Inventory, node_id: str, excluded_ids: set[str], cells: EnrolledCells | None
 ) -> dict[str, Any]:
     """Return the existing `node.toml`, if any, with the inventory's values in place of its own."""
     node = inventory.nodes[node_id]
     _, port = configuration.parse_address(node.address)
     table: dict[str, Any] = {"id": node.id, "fleet": FLEET_FILENAME, "http_address": f"127.0.0.1:{port}"}
     if (node_directory / NODE_FILENAME).exists():
-        table |= read_toml(node_directory / NODE_FILENAME)
+        old_table = read_toml(node_directory / NODE_FILENAME)
+        cleared_values = {key: getattr(cells, key, None) for key in old_table if getattr(node, key, None) is None}
+        table |= {key: value for key, value in old_table.items() if value != cleared_values.get(key)}
     candidates = inventory.list_candidates(node_id)
     inventory_values = {
         "id": node.id,
@@ -214,7 +310,8 @@ def _write_node_files(
             encoders[sensor] = encoders[sensor] | {"pretrained_weights": filename}
     _write_toml(node_directory / FLEET_FILENAME, fleet_table | {"encoders": encoders})
     _write_toml(node_directory / NODE_FILENAME, table)
-    if config.token_file == TOKEN_FILENAME and not (node_directory / TOKEN_FILENAME).exists():
+    if config.token_file == TOKEN_FILENAME and not _has_content(node_directory / TOKEN_FILENAME):
+        (node_directory / TOKEN_FILENAME).unlink(missing_ok=True)
         write_private_file(node_directory / TOKEN_FILENAME, secrets.token_urlsafe().encode())
 
 
@@ -231,12 +328,9 @@ def _copy_weights(path: Path, node_directory: Path, sensor: str) -> str:
 def _issue_key(node_directory: Path, config: NodeConfig, authority: Authority) -> str:
     """Return the public key of a new identity file, or of one that an interrupted run left unregistered."""
     path = node_directory / Path(config.identity_file).name
-    if path.exists():
-        identity = load_identity(path)
-        is_certified = authority.issue_identity(config.id, identity.secret_key) == identity
-        if is_certified and identity.public_key not in config.fleet.revoked_keys:
-            return identity.public_key
-        path.unlink()
+    if (key := _read_certified_key(path, config.id, authority)) and key not in config.fleet.revoked_keys:
+        return key
+    path.unlink(missing_ok=True)
     identity = authority.issue_identity(config.id)
     write_private_file(path, identity.to_bytes())
     return identity.public_key

@@ -14,22 +14,30 @@ import aiohttp
 import msgspec
 import uvloop
 
-from sheafmesh.config import InputError, Peer, convert_table, parse_address, read_toml
-from sheafmesh.runtime.fleet.enrollment import NODE_FILENAME, ROOT_CERTIFICATE_FILENAME, read_registry
+from sheafmesh.config import InputError, Peer, TlsFiles, convert_table, parse_address, read_toml
+from sheafmesh.runtime.fleet.enrollment import (
+    ISSUED_TLS_FILES,
+    NODE_FILENAME,
+    ROOT_CERTIFICATE_FILENAME,
+    read_enrolled_cells,
+    read_registry,
+)
 from sheafmesh.runtime.keys import load_token
-from sheafmesh.runtime.tls import create_client_context
+from sheafmesh.runtime.tls import create_client_context, create_pinned_context
 
 CLUSTER_FILENAME = "nodes.json"
 MAX_CONCURRENT_REQUESTS = 2048
+_WILDCARD_HOSTS = ("0.0.0.0", "::")
 
 
 class Endpoint(msgspec.Struct, frozen=True):
     """Where a node's API is. An item of a cluster's `nodes.json` converts to it."""
 
     id: str
-    url: str
+    url: str | None  # None if the node has no fixed address.
     token: str | None = None
     ca_file: str | None = None
+    certificate_file: str | None = None  # If set, no other certificate is trusted.
 
 
 @dataclass(frozen=True)
@@ -50,9 +58,11 @@ class _NodeFile(msgspec.Struct):
 
     id: str
     http_address: str = "127.0.0.1:8000"
+    listen_address: str = "0.0.0.0:0"
     peers: tuple[Peer, ...] = ()
+    candidates: tuple[Peer, ...] = ()
     token_file: str | None = None
-    tls: dict[str, str] | None = None
+    tls: TlsFiles | None = None
 
 
 def list_endpoints(directory: Path) -> list[Endpoint]:
@@ -68,17 +78,20 @@ def list_endpoints(directory: Path) -> list[Endpoint]:
     retired_ids = read_registry(directory).list_retired_ids()
     paths = [path for path in paths if path.parent.name not in retired_ids]
     nodes = [convert_table(read_toml(path), _NodeFile, path) for path in paths]
-    mesh_addresses = {peer.id: peer.address for node in nodes for peer in node.peers}
+    mesh_addresses = {peer.id: peer.address for node in nodes for peer in (*node.candidates, *node.peers)}
+    mesh_addresses |= {node_id: cells.address for node_id, cells in read_enrolled_cells(directory).items()}
     root_path = directory / ROOT_CERTIFICATE_FILENAME
     ca_file = str(root_path) if root_path.exists() else None
     endpoints = []
     for path, node in zip(paths, nodes, strict=True):
         host, port = parse_address(node.http_address)
-        if host in ("0.0.0.0", "::"):
-            host = parse_address(mesh_addresses[node.id])[0] if node.id in mesh_addresses else "localhost"
+        if host in _WILDCARD_HOSTS:
+            host = parse_address(mesh_addresses.get(node.id, node.listen_address))[0]
         url = f"{'https' if node.tls else 'http'}://{f'[{host}]' if ':' in host else host}:{port}"
         token = None if node.token_file is None else load_token(path.parent / node.token_file)
-        endpoints.append(Endpoint(node.id, url, token, ca_file))
+        certificate_path = path.with_name(ISSUED_TLS_FILES.certificate_file)
+        pinned_file = str(certificate_path) if node.tls == ISSUED_TLS_FILES and certificate_path.exists() else None
+        endpoints.append(Endpoint(node.id, None if host in _WILDCARD_HOSTS else url, token, ca_file, pinned_file))
     return endpoints
 
 
@@ -100,8 +113,10 @@ def poll_endpoints(endpoints: Sequence[Endpoint], timeout_seconds: float) -> lis
 
 
 async def _poll_endpoint(session: aiohttp.ClientSession, endpoint: Endpoint) -> PollResult:
+    if endpoint.url is None:
+        return PollResult(endpoint.id, None, "its address is unknown")
     headers = {} if endpoint.token is None else {"Authorization": f"Bearer {endpoint.token}"}
-    url, context = f"{endpoint.url}/v1/status", _get_tls_context(endpoint.ca_file)
+    url, context = f"{endpoint.url}/v1/status", _get_tls_context(endpoint.ca_file, endpoint.certificate_file)
     try:
         async with session.get(url, headers=headers, ssl=context, allow_redirects=False) as response:
             response.raise_for_status()
@@ -120,7 +135,9 @@ async def _poll_endpoint(session: aiohttp.ClientSession, endpoint: Endpoint) -> 
 
 
 @cache
-def _get_tls_context(ca_file: str | None) -> ssl.SSLContext:
+def _get_tls_context(ca_file: str | None, certificate_file: str | None) -> ssl.SSLContext:
+    if certificate_file:
+        return create_pinned_context(certificate_file)
     context = create_client_context(ca_file)
     context.load_default_certs()  # For the nodes that have a certificate from a public authority.
     return context

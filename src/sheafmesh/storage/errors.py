@@ -22,6 +22,7 @@ class SampleConflictError(StorageError):
 
     def __init__(self, row_index: int, sample_id: str) -> None:
         super().__init__(f"row {row_index}: id {sample_id!r} already names a different sample")
+        self.row_index = row_index
 
 
 class SelectionSizeError(StorageError):

@@ -2,6 +2,7 @@
 
 import csv
 import io
+import re
 import sys
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
@@ -18,13 +19,15 @@ Row = tuple[int, list[str]]
 class CsvTable(NamedTuple):
     """The header, and the first line number and the trimmed cells of each row below it.
 
-    `is_terminated` is false if the file ends in its last row, without a line end or a closing quote.
+    `is_terminated` is false if the file ends in its last row, without a line end or a closing quote. `comments`
+    are the rows that start with `COMMENT_PREFIX`.
     """
 
     headings: list[str]
     rows: list[Row]
     delimiter: str
     is_terminated: bool
+    comments: list[Row]
 
 
 def read_csv_table(
@@ -57,17 +60,21 @@ def _build_table(
     while len(rows) > 1 and is_header(_remove_comment_prefix(rows[1][1])):
         del rows[0]
     headings = _remove_comment_prefix(rows[0][1])
-    for line_number, cells in rows:
+    for line_number, cells in _read_untrimmed_rows(lines, delimiter, rows[0][0]):
         # A cell that a stray quote opened holds the delimiters of a whole row. A JSON list may span lines.
-        for cell in cells:
-            if "\n" in cell and cell.count(delimiter) >= len(headings) - 1 and cell[0] + cell[-1] != "[]":
+        for cell in (cell for cell in cells if "\n" in cell):
+            if cell.count(delimiter) >= len(headings) - 1 and not re.fullmatch(r"\s*\[.*\]\s*", cell, re.DOTALL):
                 raise InputError(f"line {line_number}: the quote before {cell!r:.60} is not closed in its row")
     last_line_number = rows[-1][0]
     if [*_read_rows([*lines[last_line_number - 1 :], "end"], delimiter)][-1][1] != ["end"]:  # A quote absorbs it.
         raise InputError(f"line {last_line_number}: a quote is not closed before the end of the file")
+    comments = [row for row in rows[1:] if row[1][0].startswith(COMMENT_PREFIX) and row[1] != rows[0][1]]
+    for line_number, cells in comments:
+        if is_header(other := _remove_comment_prefix(cells)) and other != headings:
+            raise InputError(f"line {line_number} is a second header, {other!s:.80}; give each table a file of its own")
     body = [row for row in rows[1:] if not row[1][0].startswith(COMMENT_PREFIX) and row[1] != headings]
     is_terminated = lines[-1].endswith(("\n", '"')) or not body or body[-1][0] < len(lines)
-    return CsvTable(headings, body, delimiter, is_terminated)
+    return CsvTable(headings, body, delimiter, is_terminated, comments)
 
 
 def _remove_comment_prefix(cells: list[str]) -> list[str]:
@@ -77,12 +84,17 @@ def _remove_comment_prefix(cells: list[str]) -> list[str]:
 
 def _read_rows(lines: Sequence[str], delimiter: str) -> Iterator[Row]:
     """Yield each row that is not empty."""
-    reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True)
-    line_number = 1
-    for row in reader:
+    for line_number, row in _read_untrimmed_rows(lines, delimiter):
         cells = list(map(str.strip, row))
         if delimiter == " " and cells[:1] == [COMMENT_PREFIX.strip()] and len(cells) > 1:
             cells[:2] = [COMMENT_PREFIX + cells[1]]
         if any(cells):
             yield line_number, cells
-        line_number = reader.line_num + 1
+
+
+def _read_untrimmed_rows(lines: Sequence[str], delimiter: str, first_line_number: int = 1) -> Iterator[Row]:
+    reader = csv.reader(lines[first_line_number - 1 :], delimiter=delimiter, skipinitialspace=True)
+    line_number = first_line_number
+    for row in reader:
+        yield line_number, row
+        line_number = first_line_number + reader.line_num

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from sheafmesh.config import InputError, check_unique, prefix_input_errors
 from sheafmesh.runtime.samples.archives import read_npz, unpack_arrays
-from sheafmesh.runtime.samples.files.columns import ArraySpecification
+from sheafmesh.runtime.samples.files.columns import ArraySpecification, log_ignored_headings
 from sheafmesh.runtime.samples.files.csv_file import read_csv_arrays
 from sheafmesh.runtime.samples.files.matlab import read_matlab_arrays
 from sheafmesh.runtime.samples.files.parquet import read_parquet_arrays
@@ -65,5 +65,8 @@ def _read_npy_arrays(paths: Sequence[Path], specification: ArraySpecification) -
 
 
 def _rename_arrays(arrays: Mapping[str, NDArray[Any]], specification: ArraySpecification) -> Arrays:
-    """Without `--columns`, every array must have one of the node's names, which validation checks."""
-    return specification.join_arrays(arrays) if specification.columns else dict(arrays)
+    """Without `--columns`, every array must have one of the fleet's names, which validation checks."""
+    if specification.columns:
+        return specification.join_arrays(arrays)
+    log_ignored_headings([name for name in arrays if name in specification.other_names])
+    return {name: array for name, array in arrays.items() if name not in specification.other_names}

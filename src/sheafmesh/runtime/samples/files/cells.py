@@ -4,6 +4,7 @@ import json
 import re
 import unicodedata
 from collections.abc import Sequence
+from decimal import Decimal
 from typing import Any
 
 import numpy as np
@@ -16,6 +17,7 @@ from sheafmesh.tasks.labels import BOOLEAN_WORDS, MISSING_WORDS
 
 _DECIMAL_COMMA = re.compile(r"[-+]?[0-9]*,[0-9]+(e[-+]?[0-9]+)?")
 _THOUSANDS_COMMA = re.compile(r"[-+]?[1-9][0-9]{0,2},[0-9]{3}")
+_EXPONENT_NUMBER = re.compile(r"-?[0-9](?:[.,][0-9]+)?[eE]\+[0-9]{2}")
 
 
 class CellParser:
@@ -33,7 +35,9 @@ class CellParser:
         """
         allows_text = is_only and column_type.kind is ColumnKind.LABEL
         has_names = allows_text and column_type.classes and not any(cell.startswith("[") for cell in cells)
-        if has_names or column_type.kind is ColumnKind.ID:
+        if column_type.kind is ColumnKind.ID:
+            return self._parse_ids(heading, cells)
+        if has_names:
             return np.array(cells)
         text = "".join(cells)
         try:
@@ -59,6 +63,18 @@ class CellParser:
                 f"{self._first_comma_cell} may have a decimal or a thousands separator; "
                 "write all numbers with decimal points and without thousands separators"
             )
+
+    def _parse_ids(self, heading: str, cells: Sequence[str]) -> NDArray[Any]:
+        """Return the text of each id. An integer that was written as a float is the same id as in any other format."""
+        if all(re.fullmatch(r"-?[0-9]+\.0+", cell) for cell in cells):
+            return np.array([cell.partition(".")[0] for cell in cells])
+        sample_ids = list(cells)
+        for index, cell in enumerate(cells):
+            if _EXPONENT_NUMBER.fullmatch(cell) and (value := Decimal(cell.replace(",", "."))) == int(value):
+                if int(value.as_tuple().exponent) > 0 or abs(value) >= 2**53:
+                    raise InputError(f"{self._describe_cell(heading, index, cell)} is rounded; write all digits of ids")
+                sample_ids[index] = str(int(value))
+        return np.array(sample_ids)
 
     def _parse_cell(self, heading: str, index: int, cell: str) -> Any:
         """Return None, a boolean, a number, a list, or `cell` if it is none of these."""

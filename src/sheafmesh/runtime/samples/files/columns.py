@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sheafmesh.config import VARIABLE_LENGTH, InputError, NodeConfig, check_unique
-from sheafmesh.runtime.samples.arrays import pad_missing_rows
+from sheafmesh.runtime.samples.arrays import COMPLEX_PART_COUNT, pad_missing_rows
 from sheafmesh.runtime.samples.files.headings import (
     Suffix,
     find_suffix,
@@ -56,11 +56,15 @@ class ColumnType(NamedTuple):
 
 @dataclass(frozen=True)
 class ArraySpecification:
-    """The type of each of a node's arrays, the column patterns that the user gave for some, and `--growing`."""
+    """The type of each of a node's arrays, the column patterns that the user gave for some, and `--growing`.
+
+    `other_names` are the fleet's sensors and tasks that the node lacks.
+    """
 
     types: Mapping[str, ColumnType]
     columns: Mapping[str, Sequence[str]] = field(default_factory=dict)
     is_growing: bool = False
+    other_names: frozenset[str] = frozenset()
 
     @classmethod
     def from_config(
@@ -76,7 +80,7 @@ class ArraySpecification:
             if name not in types or not separator or name in columns:
                 raise InputError(f"--columns {option!r}: expected NAME=COLUMN,... once for a NAME of {list(types)}")
             columns[name] = [pattern.strip() for pattern in patterns.split(",") if patterns]
-        return cls(types, columns, is_growing)
+        return cls(types, columns, is_growing, frozenset({*config.fleet.encoders, *config.fleet.tasks} - types.keys()))
 
     def is_known_heading(self, heading: str) -> bool:
         """Return whether `heading` belongs to one of the arrays."""
@@ -100,8 +104,7 @@ class ArraySpecification:
                 groups[name] = self._order_headings(name, suffixes)
         used_headings = {heading for group in groups.values() for heading in group}
         check_unique("columns", (heading for heading in headings if heading in used_headings))
-        if ignored_headings := [heading for heading in other_headings if heading not in used_headings]:
-            logger.warning("note: ignored, as no sensor or task of the node: %.200s", ", ".join(ignored_headings))
+        log_ignored_headings([heading for heading in other_headings if heading not in used_headings])
         return {name: group for name, group in groups.items() if group}
 
     def join_arrays(self, arrays: Mapping[str, NDArray[Any]]) -> dict[str, NDArray[Any]]:
@@ -148,7 +151,15 @@ class ArraySpecification:
         return headings
 
 
+def log_ignored_headings(headings: Sequence[str]) -> None:
+    """Tell the user which columns or arrays of a file are not read, if any."""
+    if headings:
+        logger.warning("note: ignored, as no sensor or task of the node: %.200s", ", ".join(headings))
+
+
 def _reshape_flat_rows(array: NDArray[Any], shape: tuple[int, ...]) -> NDArray[Any]:
+    if array.dtype.kind == "c":  # The axis of the real and imaginary parts is added later.
+        shape = shape[:-1] if shape[-1:] == (COMPLEX_PART_COUNT,) else shape[1:]
     if array.ndim != 2 or len(shape) < 2:
         return array
     length, remainder = divmod(array.shape[1], math.prod(shape[1:]))

@@ -2,6 +2,7 @@
 
 import logging
 import re
+import statistics
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
@@ -9,14 +10,20 @@ from typing import Any
 from numpy.typing import NDArray
 
 from sheafmesh.config import InputError
-from sheafmesh.runtime.samples.csv_tables import CsvTable, Row, read_csv_table
+from sheafmesh.runtime.samples.csv_tables import COMMENT_PREFIX, CsvTable, Row, read_csv_table
 from sheafmesh.runtime.samples.files.cells import CellParser
 from sheafmesh.runtime.samples.files.columns import ArraySpecification, ColumnKind, ColumnType
 from sheafmesh.tasks.labels import BOOLEAN_WORDS, MISSING_WORDS
 
 logger = logging.getLogger(__name__)
 
-_SUMMARY_WORDS = frozenset(("total", "totals", "subtotal", "grand total", "sum", "average", "mean"))
+_TOTAL = r"(?:(?:sub[- ]?)?totals?|sum|average|avg|mean)"
+_STATISTIC = rf"(?:{_TOTAL}|median|min(?:imum)?|max(?:imum)?|count|st(?:d|d?dev)|(?:25|50|75)%)"
+_SUMMARY_LABEL = re.compile(rf"(?:grand |overall )?{_STATISTIC}[.:]?", re.IGNORECASE)
+# As a spreadsheet's Subtotal command labels a group.
+_GROUP_LABEL = re.compile(rf"(?:.+ )?{_STATISTIC}[.:]?|{_TOTAL}:? .+", re.IGNORECASE)
+_TOTAL_LABEL = re.compile(rf"(?:.+ )?(?:sub[- ]?)?totals?:?|{_TOTAL}:?", re.IGNORECASE)
+_NUMBER = re.compile(r"[-+.,:/0-9eE]+")
 _NUMBER_START = re.compile(r"\W*\d")
 _THOUSANDS_POINT = re.compile(r"[-+]?[1-9][0-9]{0,2}\.[0-9]{3}")
 _DELIMITED_NUMBER = re.compile(r"[,;\t|]\s*[-+.]?\d")
@@ -63,23 +70,28 @@ def _select_sample_rows(table: CsvTable, types: Mapping[int, ColumnType]) -> lis
     rows, skipped_rows = list(table.rows), []
     if rows and _is_unit_row(rows[0][1], types):
         skipped_rows.append(rows.pop(0))
-    summary_words = _SUMMARY_WORDS - {name.casefold() for name in (types[0].classes if 0 in types else ())}
-    summary_rows = {line: cells[0] for line, cells in rows if cells[0].casefold().rstrip(":") in summary_words}
-    while rows and (_is_footer(rows[-1][1]) or rows[-1][0] in summary_rows):
-        summary_rows.pop(rows[-1][0], None)
+    summary_labels = _find_summary_labels(rows, types)
+    while rows and (_is_footer(rows[-1][1]) or _is_final_summary(rows[-1], summary_labels)):
+        summary_labels.pop(rows[-1][0], None)
         skipped_rows.append(rows.pop())
-    for line_number, word in summary_rows.items():
+    for line_number, label in summary_labels.items():
         raise InputError(
-            f"line {line_number} starts with {word!r}, so it may be a sample or a summary of other rows; "
-            "remove the summaries, or put another column first"
+            f"the text of line {line_number} starts with {label!r:.80}, so it may be a sample or a summary of other "
+            "rows; remove the summaries, or put another column first that holds text"
         )
+    skipped_rows += _list_commented_rows(table, types)
     if skipped_rows:
-        logger.warning("note: ignored, as units, totals or footers: lines %.200s", sorted(dict(skipped_rows)))
+        logger.warning("note: ignored, as units, totals, footers or comments: lines %.200s", sorted(dict(skipped_rows)))
     if not rows:
         raise InputError("there are no rows below the header")
     # Between spaces an empty cell leaves no trace, so any absent cell may have shifted the others.
     headings = [heading for heading in table.headings if heading] if table.delimiter == " " else table.headings
-    used_count = len(headings) if table.delimiter == " " else max(types, default=0) + 1
+    usual_count = max(statistics.multimode(len(cells) for _, cells in rows))
+    used_count = max(index for index, heading in enumerate(headings) if heading) + 1
+    # Rows may omit ignored notes at their end if most do. An omitted number may have moved to the column before it.
+    has_optional_number = any(_NUMBER.fullmatch(cell) for _, cells in rows for cell in cells[usual_count:])
+    if table.delimiter != " " and not has_optional_number:
+        used_count = max(min(usual_count, used_count), max(types, default=0) + 1)
     line_number, cells = rows[-1]
     is_open = not table.is_terminated and rows[-1] is table.rows[-1]
     if is_open and (len(cells) < used_count or not _is_last_cell_complete(rows, types)):
@@ -90,8 +102,41 @@ def _select_sample_rows(table: CsvTable, types: Mapping[int, ColumnType]) -> lis
     for line_number, cells in rows:
         if len(cells) > len(headings) and any(cells[len(headings) :]):
             raise InputError(f"line {line_number}: more cells than headings, at {cells[len(headings) :]!s:.80}")
-        if len(cells) < used_count:
+        # Where rows end in a delimiter, one that has lost a cell still has as many as there are headings.
+        if len(cells) < used_count or (len(cells) < usual_count and not cells[used_count - 1]):
             raise InputError(f"line {line_number}: {len(cells)} cells for {len(headings)} headings: {cells!s:.80}")
+    return rows
+
+
+def _find_summary_labels(rows: Sequence[Row], types: Mapping[int, ColumnType]) -> dict[int, str]:
+    """Return the label of each row that may summarise others, by line number. A label is a row's first text."""
+    classes = {name.casefold() for column_type in types.values() for name in column_type.classes}
+    labels = {}
+    for line_number, cells in rows:
+        label = next((cell for cell in cells if cell and not _NUMBER.fullmatch(cell)), "")
+        # After numbers, a word such as `max` is more likely a setting.
+        pattern = _GROUP_LABEL if label == next(filter(None, cells)) else _TOTAL_LABEL
+        if pattern.fullmatch(label) and label.casefold() not in classes:
+            labels[line_number] = label
+    return labels
+
+
+def _is_final_summary(row: Row, summary_labels: Mapping[int, str]) -> bool:
+    """Return whether `row` starts with the name of a statistic that starts no earlier row."""
+    label = next(filter(None, row[1]))
+    is_label = summary_labels.get(row[0]) == label and _SUMMARY_LABEL.fullmatch(label) is not None
+    return is_label and list(summary_labels.values()).count(label) == 1
+
+
+def _list_commented_rows(table: CsvTable, types: Mapping[int, ColumnType]) -> list[Row]:
+    """Return the comments that have a cell for each heading, or raise if the `#` of one may be a number sign."""
+    rows = [row for row in table.comments if len(row[1]) == len(table.headings)]
+    for line_number, cells in rows:
+        if 0 not in types and cells[0].removeprefix(COMMENT_PREFIX).isdecimal():
+            raise InputError(
+                f"line {line_number} starts with {cells[0]!r:.80}, so it may be a sample or a comment; "
+                "remove the line or its #"
+            )
     return rows
 
 

@@ -73,8 +73,12 @@ def order_suffixes(suffixes: Sequence[Suffix], shape: tuple[int, ...], horizons:
     extents, indices = tuple(max(axis) + 1 for axis in axes), list(zip(*axes, strict=True))
     if math.prod(extents) != len(suffixes) or sorted(indices) != list(product(*map(range, extents))):
         return None
-    if shape[:1] == (VARIABLE_LENGTH,):
+    if is_variable := shape[:1] == (VARIABLE_LENGTH,):
         shape = (len(suffixes) // math.prod(shape[1:]), *shape[1:])
+    if len(axes) == 2 and suffixes[0].words[0] in _AXES and extents[::-1] == shape:  # Points, as x0, y0, x1, y1.
+        if extents == shape and not is_variable:
+            return None
+        extents, indices = shape, [index[::-1] for index in indices]
     is_flat = min(len(extents), len(shape)) <= 1 and math.prod(shape) == len(suffixes)
     return sorted(range(len(indices)), key=indices.__getitem__) if axes and (is_flat or extents == shape) else None
 

@@ -20,8 +20,12 @@ def read_parquet_arrays(path: Path, specification: ArraySpecification) -> dict[s
         try:
             parquet_file = pyarrow.parquet.ParquetFile(file)
             fields = [part for field in parquet_file.schema_arrow for part in field.flatten()]
-            groups = specification.group_headings([field.name for field in fields])
-            table = parquet_file.read(list({heading for group in groups.values() for heading in group})).flatten()
+            ranges = _read_index_ranges(parquet_file)
+            groups = specification.group_headings([*(field.name for field in fields), *ranges])
+            headings = {heading for group in groups.values() for heading in group}
+            table = parquet_file.read(list(headings - ranges.keys())).flatten()
+            for heading in headings & ranges.keys():
+                table = table.append_column(heading, pyarrow.array(ranges[heading]))
         except (pyarrow.ArrowException, OSError) as error:
             raise InputError(f"not a Parquet file: {error!s:.200}") from error
     arrays = {}
@@ -29,6 +33,18 @@ def read_parquet_arrays(path: Path, specification: ArraySpecification) -> dict[s
         columns = [_convert_column(key, table[key].combine_chunks(), specification.types[name]) for key in group]
         arrays[name] = specification.join_columns(name, columns)
     return arrays
+
+
+def _read_index_ranges(parquet_file: Any) -> dict[str, range]:
+    """pandas keeps an index of evenly spaced integers in the metadata, and ignores one of another length."""
+    schema = parquet_file.schema_arrow
+    indices = [index for index in (schema.pandas_metadata or {}).get("index_columns", ()) if isinstance(index, dict)]
+    ranges = {index["name"]: range(index["start"], index["stop"], index["step"]) for index in indices}
+    return {
+        name: values
+        for name, values in ranges.items()
+        if isinstance(name, str) and name not in schema.names and len(values) == parquet_file.metadata.num_rows
+    }
 
 
 def _convert_column(heading: str, column: Any, column_type: ColumnType) -> NDArray[Any]:

@@ -1,0 +1,27 @@
+"""Finds the ids that name different samples within one command's files."""
+
+import sys
+from collections import Counter
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from sheafmesh.config import InputError, NodeConfig
+from sheafmesh.storage.errors import SampleConflictError
+from sheafmesh.storage.memory import MemoryStore
+from sheafmesh.storage.types import SampleBatch
+
+
+def check_repeated_ids(config: NodeConfig, files: Sequence[tuple[str, list[str], SampleBatch]]) -> None:
+    """Raise `InputError` if an empty store would refuse a row of `files`, each of which has a name, ids and samples."""
+    counts = Counter(sample_id for _, sample_ids, _ in files for sample_id in sample_ids)
+    settings = replace(config.settings.storage, sample_limit_bytes=sys.maxsize)
+    with MemoryStore() as store:
+        for name, sample_ids, batch in files:
+            if not (indices := [index for index, sample_id in enumerate(sample_ids) if counts[sample_id] > 1]):
+                continue
+            try:
+                store.add_samples([sample_ids[index] for index in indices], batch.select_rows(indices), settings, 0.0)
+            except SampleConflictError as error:
+                row_index = indices[error.row_index]
+                raise InputError(f"{name}: {SampleConflictError(row_index, sample_ids[row_index])}") from error

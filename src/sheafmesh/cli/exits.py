@@ -5,8 +5,6 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import NoReturn
 
-from sheafmesh.config import InputError
-
 EXIT_SUCCESS = 0
 EXIT_FAILURE = 1  # A promise, an expectation or an operation failed.
 EXIT_BAD_INPUT = 2
@@ -18,19 +16,22 @@ def exit_with_error(error: Exception | str, exit_status: int = EXIT_FAILURE) -> 
     sys.exit(exit_status)
 
 
+def get_exit_status(error: Exception) -> int:
+    """Return the status for a failure of a node or a store. A request that a node refused is bad input."""
+    from sheafmesh.runtime.client import NodeRequestError
+    from sheafmesh.storage.errors import UnknownSampleError
+
+    is_refused = isinstance(error, NodeRequestError) and error.status in (400, 404, 421)
+    return EXIT_BAD_INPUT if is_refused or isinstance(error, UnknownSampleError) else EXIT_FAILURE
+
+
 @contextmanager
 def report_errors() -> Iterator[None]:
-    """Report a request that a node refused as bad input, and any other failure of a node or a store with status 1."""
+    """Exit with one line of error if a node or a store fails."""
     from sheafmesh.runtime.client import NodeRequestError
-    from sheafmesh.storage.errors import StorageError, UnknownSampleError
+    from sheafmesh.storage.errors import StorageError
 
     try:
         yield
-    except UnknownSampleError as error:
-        raise InputError(str(error)) from error
-    except NodeRequestError as error:
-        if error.status in (400, 404):
-            raise InputError(str(error)) from error
-        exit_with_error(error)
-    except StorageError as error:
-        exit_with_error(error)
+    except (NodeRequestError, StorageError) as error:
+        exit_with_error(error, get_exit_status(error))

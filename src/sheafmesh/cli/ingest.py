@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from sheafmesh.cli.exits import exit_with_error
+from sheafmesh.cli.exits import exit_with_error, get_exit_status
 from sheafmesh.cli.parameters import ColumnsOption, ConfigArgument, SampleFilesArgument, UrlOption
 from sheafmesh.config import load_node_config
 
@@ -33,10 +33,12 @@ def run_ingest_command(
     """
     from sheafmesh.runtime.client import NodeRequestError
     from sheafmesh.runtime.ingestion import open_node, read_sample_files
+    from sheafmesh.runtime.samples.conflicts import check_repeated_ids
     from sheafmesh.storage.errors import StorageError
 
     config = load_node_config(config_path)
     files = read_sample_files(config, paths, columns or (), is_growing)
+    check_repeated_ids(config, files)
     totals: Counter[str] = Counter()
     prefix = ""
     try:
@@ -46,7 +48,7 @@ def run_ingest_command(
                 totals.update(node.add_samples(sample_ids, batch, restore_deleted))
     except (NodeRequestError, StorageError) as error:
         stored = f" ({totals['added_count']} samples of the files before it are stored)" * bool(totals["added_count"])
-        exit_with_error(f"{prefix}{error}{stored}")
+        exit_with_error(f"{prefix}{error}{stored}", get_exit_status(error))
     print(f"Stored {totals['added_count']} samples in {node.location}; {totals['duplicate_count']} were already there.")
     for key, note in _NOTES.items():
         if totals[key]:

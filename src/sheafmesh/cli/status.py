@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Annotated, Any
 import typer
 
 from sheafmesh.cli.evaluate import format_metrics
-from sheafmesh.cli.exits import exit_with_error
+from sheafmesh.cli.exits import exit_with_error, get_exit_status
 from sheafmesh.cli.fleet_status import format_fleet_table, format_gain
 from sheafmesh.config import InputError, load_node_config
 
@@ -98,7 +98,7 @@ def _fetch_status(client: "NodeClient", is_watching: bool) -> Any:
     except NodeRequestError as error:
         if is_watching:
             return {"error": str(error)}
-        exit_with_error(error)
+        exit_with_error(error, get_exit_status(error))
 
 
 def _render_status(status: dict[str, Any]) -> "RenderableType":

@@ -5,30 +5,43 @@ import io
 import json
 import re
 import ssl
+import time
 from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from dataclasses import replace
+from functools import partial
+from operator import itemgetter
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 from urllib.parse import urlencode, urlsplit
 
 import msgspec
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from sheafmesh.config import InputError, NodeConfig, Peer, load_node_config, parse_address
-from sheafmesh.runtime.http.tensors import JSON_LENGTH_HEADER, MAX_BATCH_ROWS, NUMPY_TYPES
+from sheafmesh.config import InputError, NodeConfig, Peer, check_unique, load_node_config, parse_address
+from sheafmesh.runtime.http.tensors import (
+    JSON_LENGTH_HEADER,
+    MAX_BATCH_ROWS,
+    MAX_JSON_BYTES,
+    NODE_HEADER,
+    NUMPY_TYPES,
+    format_node_header,
+)
 from sheafmesh.runtime.keys import load_node_token
 from sheafmesh.runtime.samples.archives import unpack_arrays, write_npz
 from sheafmesh.runtime.samples.arrays import convert_readings, convert_to_array, split_complex_values
 from sheafmesh.runtime.samples.batches import (
     MAX_SAMPLE_ROWS,
     PREVIOUS_IDS_NAME,
+    build_selection,
     convert_samples,
     encode_samples,
     validate_samples,
 )
 from sheafmesh.runtime.tls import create_pinned_context
-from sheafmesh.storage.ragged import get_lengths, is_ragged, iterate_dense_groups
+from sheafmesh.storage.ragged import build_ragged, get_lengths, is_ragged, iterate_dense_groups
 from sheafmesh.storage.reader import ALL_SAMPLES
 from sheafmesh.storage.sample_ids import derive_previous_ids, has_derived_ids
 from sheafmesh.storage.types import FloatArray, Readings, SampleBatch, SampleSelection
@@ -48,6 +61,10 @@ __all__ = [
 
 REQUEST_TIMEOUT_SECONDS = 30.0
 REQUEST_SIZE_BYTES = 4 * 2**20
+# After a request has timed out. At 200 kbps, it takes a third of the time that a node allows for a body.
+SLOW_LINK_REQUEST_SIZE_BYTES = 256 * 2**10
+MAX_ID_LIST_BYTES = MAX_JSON_BYTES - 1024
+ResultT = TypeVar("ResultT")
 _DATATYPES = {np.dtype(code): name for name, code in NUMPY_TYPES.items()} | {np.dtype(bool): "BOOL"}
 
 
@@ -84,7 +101,8 @@ def decode_inference_response(body: bytes, headers: Mapping[str, str]) -> tuple[
 class NodeClient:
     """A blocking client of the node at `url`. Its methods raise `NodeRequestError`.
 
-    An `https` URL is verified with `tls_context`, or else with the system's authorities.
+    An `https` URL is verified with `tls_context`, or else with the system's authorities. With `config`, any other
+    node refuses the requests.
     """
 
     def __init__(
@@ -95,7 +113,9 @@ class NodeClient:
         config: NodeConfig | None = None,
     ) -> None:
         try:
-            self._url = urlsplit(url if "://" in url else f"http://{url}")
+            self._url = urlsplit(url if "://" in url else f"{'https' if tls_context else 'http'}://{url}")
+            if tls_context and self._url.scheme != "https":
+                raise ValueError("expected https://host:port for a node with a certificate")
             if self._url.scheme not in ("http", "https") or not self._url.hostname or self._url.port == 0:
                 raise ValueError("expected http://host:port")
         except ValueError as error:
@@ -104,6 +124,8 @@ class NodeClient:
         self.config = config
         self._tls_context = tls_context
         self._headers = {} if token is None else {"Authorization": f"Bearer {token}"}
+        if config is not None:
+            self._headers[NODE_HEADER] = format_node_header(config)
 
     def get_status(self) -> Any:
         """Return the parsed body of `GET /v1/status`."""
@@ -114,10 +136,8 @@ class NodeClient:
         converted = _convert_arrays(arrays)
         if "id" not in arrays and self.config is not None:
             # Equal rows are numbered across the whole input, of which the node sees one request at a time.
-            try:
+            with _convert_input_errors():
                 return self.add_samples(*validate_samples(self.config, converted), restore_deleted)
-            except InputError as error:
-                raise NodeRequestError(str(error), http.client.BAD_REQUEST) from error
         query = urlencode({"derive_ids": "id" not in arrays, "restore_deleted": restore_deleted})
         return self._send_rows("POST", f"/v1/samples?{query}", converted)
 
@@ -134,21 +154,30 @@ class NodeClient:
 
     def relabel_samples(self, sample_ids: Sequence[str], labels: Mapping[str, ArrayLike]) -> int:
         """Replace the labels of the tasks in `labels`, and return the number of samples that changed."""
-        return self._send_rows("PATCH", "/v1/samples", _convert_arrays({"id": sample_ids, **labels}))["changed_count"]
+        arrays = _convert_arrays({"id": sample_ids, **labels})
+        if _count_request_rows(_measure_rows(arrays), MAX_SAMPLE_ROWS, SLOW_LINK_REQUEST_SIZE_BYTES) < len(sample_ids):
+            # A refusal of a later request would leave the earlier ones applied.
+            with _convert_input_errors():
+                check_unique("id", arrays["id"].tolist())
+            self._send_rows("PATCH", "/v1/samples?dry_run=true", arrays)
+        return self._send_rows("PATCH", "/v1/samples", arrays)["changed_count"]
 
     def delete_samples(self, selection: SampleSelection) -> int:
         """Delete the selected samples, and return their number."""
-        body = _encode_selection(selection, all=selection == SampleSelection())
-        return int(self._request_json("DELETE", "/v1/samples", body)["deleted_count"])
+        parts = _split_selection(selection)
+        for part in parts[1:]:  # Raises for an unknown id, before anything is deleted.
+            self._request_json("GET", "/v1/samples", _encode_selection(part, limit=1))
+        bodies = (_encode_selection(part, all=part == ALL_SAMPLES) for part in parts)
+        return sum(self._request_json("DELETE", "/v1/samples", body)["deleted_count"] for body in bodies)
 
     def list_samples(self, selection: SampleSelection = ALL_SAMPLES) -> list[dict[str, Any]]:
-        """Return the id, the time of arrival, the sensors and the labels of the selected samples."""
+        """Return the id, the time of arrival, the sensors and the labels of the selected samples, oldest first."""
         samples: list[dict[str, Any]] = []
-        while page := self._request_json("GET", "/v1/samples", _encode_selection(selection, offset=len(samples)))[
-            "samples"
-        ]:
-            samples += page
-        return samples
+        for part in _split_selection(selection):
+            while page := self._request_json("GET", "/v1/samples", _encode_selection(part))["samples"]:
+                samples += page
+                part = replace(part, after_sequence=page[-1]["sequence"])
+        return sorted(samples, key=itemgetter("sequence"))
 
     def list_models(self) -> Any:
         """Return the parsed body of `GET /v1/models`."""
@@ -175,13 +204,10 @@ class NodeClient:
         """Return the last durable round that answered, and the (rows, outputs) values."""
         arrays = {name: self._convert_readings(name, values) for name, values in inputs.items()}
         _count_rows(arrays)
-        path = f"/v2/models/{task}/infer"
         row_indices, answers = [], []
-        for indices, group in iterate_dense_groups(arrays):
+        for indices, group in iterate_dense_groups({name: _fill_missing_rows(rows) for name, rows in arrays.items()}):
             row_indices.append(indices)
-            for _, chunk in _split_rows(group, MAX_BATCH_ROWS):
-                request = encode_inference_request({name: split_complex_values(rows) for name, rows in chunk.items()})
-                answers.append(decode_inference_response(*self._send_request("POST", path, *request)))
+            answers += _send_in_parts(partial(self._send_prediction, task), group, MAX_BATCH_ROWS)
         return answers[-1][0], np.concatenate([values for _, values in answers])[np.concatenate(row_indices).argsort()]
 
     def evaluate(self, arrays: Mapping[str, ArrayLike]) -> dict[str, Metrics]:
@@ -202,16 +228,23 @@ class NodeClient:
             return array
         return convert_readings(name, array, self.config.get_input_shape(name))
 
+    def _send_prediction(self, task: str, start: int, inputs: Mapping[str, Readings]) -> tuple[int, FloatArray]:
+        request = encode_inference_request({name: split_complex_values(rows) for name, rows in inputs.items()})
+        return decode_inference_response(*self._send_request("POST", f"/v2/models/{task}/infer", *request))
+
     def _send_rows(self, method: str, path: str, arrays: Mapping[str, NDArray[Any]]) -> dict[str, int]:
         """Send the rows in as many requests as their size needs, and return the summed counts."""
-        totals: Counter[str] = Counter()
-        for start, chunk in _split_rows(arrays, MAX_SAMPLE_ROWS):
+
+        def send_part(start: int, part: Mapping[str, NDArray[Any]]) -> Any:
             body = io.BytesIO()
-            write_npz(body, chunk, max_padding_bytes=0)
+            write_npz(body, part, max_padding_bytes=0)
             try:
-                counts = self._request_json(method, path, body.getvalue())
+                return self._request_json(method, path, body.getvalue())
             except NodeRequestError as error:
-                raise _renumber_row(error, start) from error
+                raise _renumber_row(error, start, is_stored="dry_run" not in path) from error
+
+        totals: Counter[str] = Counter()
+        for counts in _send_in_parts(send_part, arrays, MAX_SAMPLE_ROWS):
             del totals["sample_count"]
             totals.update(counts)
         return dict(totals)
@@ -248,6 +281,23 @@ class NodeClient:
         return content, dict(response.headers)
 
 
+@contextmanager
+def _convert_input_errors() -> Iterator[None]:
+    """Report bad input as the node would have."""
+    try:
+        yield
+    except InputError as error:
+        raise NodeRequestError(str(error), http.client.BAD_REQUEST) from error
+
+
+def _fill_missing_rows(readings: Readings) -> Readings:
+    """Give the missing rows of a ragged array the shape of its shortest reading, since that may be a fixed shape."""
+    if not is_ragged(readings) or not get_lengths(readings).any():
+        return readings
+    missing_row = np.full(min(row.shape for row in readings if len(row)), np.nan, np.float16)
+    return build_ragged([row if len(row) else missing_row for row in readings])
+
+
 def _convert_arrays(arrays: Mapping[str, ArrayLike]) -> dict[str, NDArray[Any]]:
     return unpack_arrays({name: convert_to_array(name, values) for name, values in arrays.items()})
 
@@ -260,8 +310,8 @@ def _count_rows(arrays: Mapping[str, NDArray[Any]]) -> int:
     return row_count
 
 
-def _split_rows(arrays: Mapping[str, NDArray[Any]], max_row_count: int) -> Iterator[tuple[int, dict[str, Any]]]:
-    """Yield the index of the first row and the arrays of each request."""
+def _measure_rows(arrays: Mapping[str, NDArray[Any]]) -> NDArray[np.int64]:
+    """Return the bytes of each row."""
     row_bytes = np.zeros(_count_rows(arrays), np.int64)
     for array in arrays.values():
         if is_ragged(array) and get_lengths(array).any():
@@ -269,23 +319,61 @@ def _split_rows(arrays: Mapping[str, NDArray[Any]], max_row_count: int) -> Itera
             row_bytes += np.maximum(sizes, sizes[sizes > 0].min())  # The node pads a missing row of fixed shape.
         else:
             row_bytes += array.nbytes // len(array)
-    offsets, start = np.append(0, row_bytes.cumsum()), 0
+    return row_bytes
+
+
+def _count_request_rows(row_bytes: NDArray[np.int64], max_row_count: int, max_bytes: int) -> int:
+    return max(int(row_bytes[:max_row_count].cumsum().searchsorted(max_bytes, "right")), 1)
+
+
+def _send_in_parts(
+    send_part: Callable[[int, Mapping[str, NDArray[Any]]], ResultT],
+    arrays: Mapping[str, NDArray[Any]],
+    max_row_count: int,
+) -> list[ResultT]:
+    """Call `send_part` with the index of the first row and the arrays of each request. It must be safe to retry."""
+    row_bytes, max_bytes = _measure_rows(arrays), REQUEST_SIZE_BYTES
+    results, start = [], 0
     while start < len(row_bytes):
-        stop = int(offsets.searchsorted(offsets[start] + REQUEST_SIZE_BYTES, "right")) - 1
-        stop = min(max(stop, start + 1), start + max_row_count)
-        yield start, {name: array[start:stop] for name, array in arrays.items()}
-        start = stop
+        stop, start_time = start + _count_request_rows(row_bytes[start:], max_row_count, max_bytes), time.monotonic()
+        try:
+            results.append(send_part(start, {name: array[start:stop] for name, array in arrays.items()}))
+            start = stop
+        except NodeRequestError as error:
+            is_unanswered = error.status is None and time.monotonic() - start_time >= REQUEST_TIMEOUT_SECONDS
+            max_bytes = SLOW_LINK_REQUEST_SIZE_BYTES
+            can_shrink = start + _count_request_rows(row_bytes[start:], max_row_count, max_bytes) < stop
+            if not (can_shrink and (is_unanswered or error.status == http.client.REQUEST_TIMEOUT)):
+                raise
+    return results
 
 
-def _renumber_row(error: NodeRequestError, start: int) -> NodeRequestError:
+def _renumber_row(error: NodeRequestError, start: int, is_stored: bool) -> NodeRequestError:
     """Make the error of a request that began at row `start` name the row of the whole input."""
     message = re.sub(r"\brow ([0-9]+):", lambda match: f"row {start + int(match[1])}:", str(error), count=1)
-    progress = f" (the first {start} rows are stored, and sending them again is safe)" if start else ""
+    progress = f" (the first {start} rows are stored, and sending them again is safe)" if start and is_stored else ""
     return NodeRequestError(message + progress, error.status)
 
 
+def _split_selection(selection: SampleSelection) -> list[SampleSelection]:
+    """Return selections that each fit in a request. Times are validated here, because JSON writes NaN as null."""
+    with _convert_input_errors():
+        if isinstance(selection.ids, str | bytes):
+            raise InputError(f"ids = {selection.ids!r:.140}: expected a list of ids")
+        parsed = build_selection(selection.ids, selection.since, selection.until)
+    parsed = replace(parsed, after_sequence=selection.after_sequence)
+    return [replace(parsed, ids=ids) for ids in _split_ids(list(dict.fromkeys(parsed.ids)))] if parsed.ids else [parsed]
+
+
+def _split_ids(ids: list[str]) -> list[list[str]]:
+    if len(ids) == 1 or len(msgspec.json.encode(ids)) <= MAX_ID_LIST_BYTES:
+        return [ids]
+    return _split_ids(ids[: len(ids) // 2]) + _split_ids(ids[len(ids) // 2 :])
+
+
 def _encode_selection(selection: SampleSelection, **parameters: int) -> bytes:
-    return msgspec.json.encode({"id": selection.ids, "since": selection.since, "until": selection.until, **parameters})
+    table = {"id": selection.ids, "since": selection.since, "until": selection.until, "after": selection.after_sequence}
+    return msgspec.json.encode({key: value for key, value in (table | parameters).items() if value is not None})
 
 
 def connect_node(config_path: Path | str, url: str | None = None) -> NodeClient:
@@ -298,7 +386,5 @@ def create_client(config: NodeConfig, url: str | None = None) -> NodeClient:
     host, port = parse_address(config.http_address)
     host = {"0.0.0.0": "127.0.0.1", "::": "::1"}.get(host, host)
     url = url or (f"[{host}]:{port}" if ":" in host else f"{host}:{port}")
-    if config.tls is None:
-        return NodeClient(url, load_node_token(config), config=config)
-    tls_context = create_pinned_context(config.tls.certificate_file)
-    return NodeClient(url if "://" in url else f"https://{url}", load_node_token(config), tls_context, config)
+    tls_context = None if config.tls is None else create_pinned_context(config.tls.certificate_file)
+    return NodeClient(url, load_node_token(config), tls_context, config)

@@ -1,10 +1,14 @@
-"""Refusals of a request that is above a limit."""
+"""Refusals of a request."""
 
 from sheafmesh.config import InputError
 
 
 class SizeLimitError(InputError):
     """A request exceeds a stated size limit."""
+
+
+class MisdirectedRequestError(InputError):
+    """A request names another node than the one that received it."""
 
 
 class OverloadError(Exception):

@@ -15,6 +15,7 @@ from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.errors import OverloadError
 from sheafmesh.runtime.fleet.revocations import decode_revocations, encode_revocations
 from sheafmesh.runtime.http import tensors
+from sheafmesh.runtime.http.bodies import read_body
 from sheafmesh.runtime.http.metrics import CONTENT_TYPE, NodeMetrics
 from sheafmesh.runtime.http.middleware import (
     RESPONSE_ENCODINGS,
@@ -22,7 +23,6 @@ from sheafmesh.runtime.http.middleware import (
     RequestGuard,
     build_json_response,
     convert_reply,
-    read_body,
 )
 from sheafmesh.runtime.http.model_routes import ModelRoutes
 from sheafmesh.runtime.http.predictions import PredictionService

@@ -18,7 +18,9 @@ from typing import NamedTuple, cast
 
 from aiohttp import web
 
-from sheafmesh.runtime.http.middleware import RESPONSE_ENCODINGS, SMALL_BODY_BYTES, Reply, RequestGuard
+from sheafmesh.runtime.errors import MisdirectedRequestError
+from sheafmesh.runtime.http.bodies import SMALL_BODY_BYTES
+from sheafmesh.runtime.http.middleware import RESPONSE_ENCODINGS, Reply, RequestGuard
 from sheafmesh.runtime.http.predictions import PredictionService
 from sheafmesh.runtime.http.tensors import JSON_LENGTH_HEADER, Headers
 
@@ -55,6 +57,12 @@ class PredictionEndpoint:
         """Return the protocol of a new connection."""
         return _PredictionConnection(self)
 
+    def list_active_descriptors(self) -> set[int]:
+        """Return the sockets with a request in progress, which has timeouts of its own."""
+        transports = [request.transport for request in self.guard.active_requests.values()]
+        transports += [item for item in self.transports if cast(_PredictionConnection, item.get_protocol()).is_active]
+        return {item.get_extra_info("socket").fileno() for item in transports if item and not item.is_closing()}
+
     def close(self) -> None:
         """Close the connections that aiohttp does not own."""
         for transport in list(self.transports):
@@ -66,6 +74,10 @@ class PredictionEndpoint:
             return None
         task, fields = match[1].decode(), [line.partition(":") for line in match[2].decode().split("\r\n")[1:]]
         headers = {name.lower(): value.strip() for name, _, value in fields}
+        try:
+            self.guard.check_access(headers)
+        except (web.HTTPException, MisdirectedRequestError):
+            return None
         length = headers.get("content-length", "")
         is_plain = (
             task in self._tasks
@@ -76,7 +88,6 @@ class PredictionEndpoint:
             and headers.get("accept-encoding") not in RESPONSE_ENCODINGS
             and length.isdigit()
             and int(length) <= SMALL_BODY_BYTES
-            and self.guard.is_authorized(headers.get("authorization", ""))
         )
         return _Head(task, int(length), headers.get(JSON_LENGTH_HEADER.lower())) if is_plain else None
 
@@ -97,6 +108,10 @@ class _PredictionConnection(asyncio.Protocol):
         self._buffer = b""
         self._start_time: float | None = None
         self._timer: asyncio.TimerHandle | None = None
+
+    @property
+    def is_active(self) -> bool:
+        return self._start_time is not None or self._timer is not None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)

@@ -4,7 +4,8 @@ uvloop's own server accepts one connection per loop iteration. Under overload an
 would wait for seconds in the kernel's backlog instead of being answered or refused (journal/serving.md).
 
 A connection's *idle time* is the time since the node last sent data on it, which the kernel keeps. It grows while a
-client sends nothing, sends a request or a TLS handshake byte by byte, or does not read its response.
+client sends nothing, sends a request or a TLS handshake byte by byte, or does not read its response. The idle timeout
+spares a connection with an admitted request in progress.
 """
 
 import asyncio
@@ -56,7 +57,9 @@ class HttpListener:
         create_protocol: Callable[[], asyncio.Protocol],
         get_tls_context: Callable[[], ssl.SSLContext | None],
         limits: ConnectionLimits,
+        list_active_descriptors: Callable[[], set[int]] = set,
     ) -> None:
+        self._list_active_descriptors = list_active_descriptors
         self._socket = listening_socket
         self._create_protocol = create_protocol
         self._get_tls_context = get_tls_context
@@ -102,8 +105,9 @@ class HttpListener:
 
     def _close_idle_connections(self) -> None:
         timeout_seconds = self._limits.idle_timeout_seconds
+        active_descriptors = self._list_active_descriptors()
         for idle_seconds, connection in self._list_idle_times():
-            if idle_seconds > timeout_seconds:
+            if idle_seconds > timeout_seconds and connection.fileno() not in active_descriptors:
                 self._close_connection(connection)
         self._timer: asyncio.TimerHandle = self._loop.call_later(timeout_seconds / 5, self._close_idle_connections)
 

@@ -1,8 +1,8 @@
 """What every HTTP route shares: authentication, body limits, and errors as `{"error": message}`."""
 
-import asyncio
 import hmac
 import logging
+import re
 import time
 from collections.abc import Mapping
 from typing import Any, NamedTuple
@@ -12,12 +12,12 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler, Middleware
 
-from sheafmesh.config import InputError
+from sheafmesh.config import InputError, is_loopback_host
 from sheafmesh.model.failures import EncoderError
-from sheafmesh.runtime.errors import OverloadError, SizeLimitError
+from sheafmesh.runtime.errors import MisdirectedRequestError, OverloadError, SizeLimitError
+from sheafmesh.runtime.http.bodies import RESERVE_LARGE_BODY, check_body_size
 from sheafmesh.runtime.http.metrics import NodeMetrics
-from sheafmesh.runtime.http.tensors import JSON_HEADERS, Headers
-from sheafmesh.runtime.samples.batches import MAX_BODY_BYTES
+from sheafmesh.runtime.http.tensors import JSON_HEADERS, NODE_HEADER, Headers
 from sheafmesh.storage.errors import (
     SampleConflictError,
     SelectionSizeError,
@@ -29,9 +29,6 @@ from sheafmesh.storage.errors import (
 logger = logging.getLogger(__name__)
 
 PUBLIC_ROUTES = frozenset({"live", "ready"})
-BODY_TIMEOUT_SECONDS = 30.0
-# At most MAX_LARGE_BODIES bodies above SMALL_BODY_BYTES, or of unknown size, are in memory at a time.
-SMALL_BODY_BYTES = 256 * 2**10
 MAX_LARGE_BODIES = 8
 LOG_INTERVAL_SECONDS = 10.0
 # Most HTTP clients accept several encodings by default. A response is compressed only if exactly one is accepted.
@@ -41,6 +38,7 @@ RESPONSE_ENCODINGS = ("gzip", "deflate")
 _ERROR_STATUSES: Mapping[type[Exception], int] = {
     SizeLimitError: 413,
     SelectionSizeError: 413,
+    MisdirectedRequestError: 421,
     InputError: 400,
     OverloadError: 429,
     UnknownSampleError: 404,
@@ -69,25 +67,27 @@ def build_json_response(body: Any, status: int = 200) -> web.Response:
     return web.Response(body=msgspec.json.encode(body), status=status, content_type="application/json")
 
 
-async def read_body(request: web.Request) -> bytes:
-    """Return the decompressed body, of at most `MAX_BODY_BYTES`."""
-    try:
-        if request.content.is_eof():
-            return await request.read()
-        return await asyncio.wait_for(request.read(), BODY_TIMEOUT_SECONDS)
-    except TimeoutError:
-        raise web.HTTPRequestTimeout(text=f"the body did not arrive within {BODY_TIMEOUT_SECONDS:g} s") from None
-    except (web.RequestPayloadError, HttpProcessingError, ConnectionError) as error:
-        raise InputError(f"cannot read the body: {' '.join(str(error).split()):.200}") from error
+def _is_local_host(authority: str) -> bool:
+    """Return whether the author of a web page cannot own the host: an IP address, or a name outside the public DNS."""
+    host = re.sub(r":[0-9]*\Z", "", authority.lower())
+    return re.fullmatch(r"[0-9.]+|\[.*\]|[^.]*|(.*\.)?localhost\.?", host) is not None
+
+
+def _is_loopback_origin(origin: str) -> bool:
+    match = re.fullmatch(r"https?://\[?(.*?)\]?(:[0-9]+)?", origin)
+    return match is not None and is_loopback_host(match[1])
 
 
 class RequestGuard:
-    """Admits requests, and counts and logs their outcomes."""
+    """Admits requests, and counts and logs their outcomes. `node_header` is this node's value of `NODE_HEADER`."""
 
-    def __init__(self, token: str | None, metrics: NodeMetrics) -> None:
+    def __init__(self, token: str | None, metrics: NodeMetrics, node_header: str = "") -> None:
+        self._node_header = node_header
         self._token = None if token is None else token.encode()
         self.metrics = metrics
-        self._large_body_count = 0
+        # Of the admitted requests that await their response, by `id`.
+        self.active_requests: dict[int, web.Request] = {}
+        self._large_request_ids: set[int] = set()
         self._next_log_times: dict[tuple[str, int], float] = {}
 
     def build_middleware(self) -> Middleware:
@@ -100,7 +100,7 @@ class RequestGuard:
             route = route.partition(".")[0]
             try:
                 if route not in PUBLIC_ROUTES:
-                    self._check_token(request)
+                    self.check_access(request.headers)
                 response = await self._call_handler(request, handler)
             except Exception as error:
                 response = convert_reply(self.build_error_reply(route, error))
@@ -109,36 +109,56 @@ class RequestGuard:
 
         return guard_request
 
-    def is_authorized(self, authorization: str) -> bool:
-        """Return whether this value of the Authorization header gives access to all routes."""
-        if self._token is None:
-            return True
-        scheme, _, token = authorization.partition(" ")
-        return scheme.lower() == "bearer" and hmac.compare_digest(token.encode(errors="replace"), self._token)
-
-    def _check_token(self, request: web.Request) -> None:
-        if not self.is_authorized(request.headers.get("Authorization", "")):
-            raise web.HTTPUnauthorized(
-                text="expected the header 'Authorization: Bearer TOKEN' with the content of this node's token_file",
-                headers={"WWW-Authenticate": "Bearer"},
+    def check_access(self, headers: Mapping[str, str]) -> None:
+        """Raise unless `headers`, which are looked up in lower case, give access to all routes."""
+        if self._token is not None:
+            scheme, _, token = headers.get("authorization", "").partition(" ")
+            if scheme.lower() != "bearer" or not hmac.compare_digest(token.encode(errors="replace"), self._token):
+                raise web.HTTPUnauthorized(
+                    text="expected the header 'Authorization: Bearer TOKEN' with the content of this node's token_file",
+                    headers={"WWW-Authenticate": "Bearer"},
+                )
+        else:
+            # A browser on this machine sends the requests of any web page.
+            for name, is_allowed in (("host", _is_local_host), ("origin", _is_loopback_origin)):
+                if name in headers and not is_allowed(headers[name]):
+                    raise web.HTTPForbidden(
+                        text=f"{name.title()} {headers[name]!a:.80} is not local, and this node has no token_file"
+                    )
+        if (expected := headers.get(NODE_HEADER.lower(), self._node_header)) != self._node_header:
+            node_id, expected_id = (value.partition(" ")[0] for value in (self._node_header, expected))
+            raise MisdirectedRequestError(
+                f"this is node {node_id!r}, but the configuration is for node {expected_id!a:.80}"
+                + " of another fleet" * (node_id == expected_id)
             )
 
     async def _call_handler(self, request: web.Request, handler: Handler) -> web.StreamResponse:
-        size_bytes = request.content_length
-        if size_bytes is not None and size_bytes > MAX_BODY_BYTES:
-            raise SizeLimitError(f"Content-Length {size_bytes} exceeds the limit of {MAX_BODY_BYTES} bytes")
-        is_size_unknown = request.body_exists and (size_bytes is None or "Content-Encoding" in request.headers)
-        if not is_size_unknown and (size_bytes or 0) <= SMALL_BODY_BYTES:
-            return await handler(request)
-        if is_size_unknown and request.content.is_eof() and request.content.total_bytes <= SMALL_BODY_BYTES:
-            return await handler(request)
-        if self._large_body_count >= MAX_LARGE_BODIES:
-            raise OverloadError(f"{MAX_LARGE_BODIES} requests with large bodies are in progress")
-        self._large_body_count += 1
+        request[RESERVE_LARGE_BODY] = lambda: self._reserve_large_body(id(request))
+        self.active_requests[id(request)] = request
         try:
+            check_body_size(request, request.content_length or 0)
             return await handler(request)
         finally:
-            self._large_body_count -= 1
+            del self.active_requests[id(request)]
+            self._large_request_ids.discard(id(request))
+
+    def _reserve_large_body(self, request_id: int) -> None:
+        if len(self._large_request_ids - {request_id}) >= MAX_LARGE_BODIES:
+            raise OverloadError(f"{MAX_LARGE_BODIES} requests with large bodies are in progress")
+        self._large_request_ids.add(request_id)
+
+    def filter_server_log(self, record: logging.LogRecord) -> bool:
+        """Replace aiohttp's traceback for malformed HTTP, which quotes the request and so may hold the token."""
+        error = record.exc_info[1] if record.exc_info else None
+        if isinstance(error, HttpProcessingError | web.RequestPayloadError):
+            self._log_refusal("unknown", 400, f"malformed HTTP ({type(error).__name__})")
+            return False
+        return True
+
+    def _log_refusal(self, route: str, status: int, message: str, cause: BaseException | None = None) -> None:
+        if time.monotonic() >= self._next_log_times.get((route, status), 0):
+            self._next_log_times[route, status] = time.monotonic() + LOG_INTERVAL_SECONDS
+            logger.warning("%s request refused with %d: %.300r", route, status, message, exc_info=cause)
 
     def build_error_reply(self, route: str, error: BaseException) -> Reply:
         """Return the response to a request that failed with `error`, and log it at a limited rate."""
@@ -151,10 +171,7 @@ class RequestGuard:
             is_internal = not isinstance(error, tuple(_ERROR_STATUSES))
             message = "internal error; see the node's log" if is_internal else str(error)
         message = message.encode(errors="backslashreplace").decode()
-        if time.monotonic() >= self._next_log_times.get((route, status), 0):
-            self._next_log_times[route, status] = time.monotonic() + LOG_INTERVAL_SECONDS
-            cause = error if status == 500 else None
-            logger.warning("%s request refused with %d: %.300r", route, status, message, exc_info=cause)
+        self._log_refusal(route, status, message, error if status == 500 else None)
         if status in (429, 503):
             headers["Retry-After"] = "1"
         return Reply(status, msgspec.json.encode({"error": message}), tuple(headers.items()))

@@ -10,7 +10,8 @@ from msgspec import Meta
 from sheafmesh.config import Section, convert_table
 from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.http import tensors
-from sheafmesh.runtime.http.middleware import build_json_response, read_body
+from sheafmesh.runtime.http.bodies import read_body
+from sheafmesh.runtime.http.middleware import build_json_response
 
 
 class _PinRequest(Section, frozen=True, kw_only=True):

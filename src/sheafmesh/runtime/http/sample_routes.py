@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import Callable
+from dataclasses import replace
 from typing import Annotated, Any, TypeVar
 
 from aiohttp import HttpVersion11, web
@@ -11,20 +12,27 @@ from msgspec import Meta
 from sheafmesh.config import InputError, Section, convert_table
 from sheafmesh.data.loading import load_training_samples
 from sheafmesh.runtime.daemon.driver import NodeDriver
-from sheafmesh.runtime.http.middleware import build_json_response, read_body
+from sheafmesh.runtime.http.bodies import read_body
+from sheafmesh.runtime.http.middleware import build_json_response
 from sheafmesh.runtime.http.tensors import parse_json
 from sheafmesh.runtime.samples import batches
+from sheafmesh.storage.reader import NO_LIMIT
 from sheafmesh.storage.store import Store
 from sheafmesh.storage.types import SampleSelection
 
 ResultT = TypeVar("ResultT")
 # A long deletion sends an interim response at this interval, so that neither end's timeout closes the connection.
 KEEP_ALIVE_SECONDS = 15.0
+LAST_SEQUENCE_HEADER = "Sheafmesh-Last-Sequence"
 
 
 class _AdditionQuery(Section, frozen=True, kw_only=True):
     derive_ids: bool = False
     restore_deleted: bool = False
+
+
+class _RelabellingQuery(Section, frozen=True, kw_only=True):
+    dry_run: bool = False
 
 
 class _SelectionQuery(Section, frozen=True, kw_only=True):
@@ -42,16 +50,22 @@ class _DeletionQuery(_SelectionQuery, frozen=True, kw_only=True):
 
 class _PageQuery(_SelectionQuery, frozen=True, kw_only=True):
     offset: Annotated[int, Meta(ge=0, lt=2**63 - 1)] = 0
-    limit: Annotated[int, Meta(ge=1, le=batches.MAX_SAMPLE_ROWS)] = batches.MAX_SAMPLE_ROWS
+    limit: Annotated[int, Meta(ge=1, le=batches.MAX_SAMPLE_ROWS)] | None = None
+    after: Annotated[int, Meta(ge=0, lt=2**63 - 1)] | None = None
+
+    def build_selection(self) -> SampleSelection:
+        return replace(super().build_selection(), after_sequence=self.after)
 
 
 async def _read_query(request: web.Request, query_type: type[ResultT], has_json_body: bool = True) -> ResultT:
-    """Return the parameters of the URL, and of the JSON body if there is one."""
-    table: dict[str, Any] = {
-        key: request.query.getall(key) if key == "id" else request.query[key] for key in request.query
-    }
+    """Return the parameters of the URL, and of the JSON body if there is one. None may have two values."""
+    items: list[tuple[str, Any]] = [item for item in request.query.items() if item[0] != "id"]
     if has_json_body and (body := await read_body(request)):
-        table |= convert_table(parse_json(body), dict[str, Any], "request")
+        items += convert_table(parse_json(body), dict[str, Any], "request").items()
+    table: dict[str, Any] = {"id": request.query.getall("id")} if "id" in request.query else {}
+    for key, value in items:
+        if table.setdefault(key, value) != value and value is not None:
+            raise InputError(f"{key!a:.80} has two values, {table[key]!a:.80} and {value!a:.80}")
     return convert_table(table, query_type, "request", strict=False)
 
 
@@ -84,22 +98,34 @@ class SampleRoutes:
         return await self._withdraw_samples(request, "deleted_count", lambda store: store.begin_deletion(selection))
 
     async def relabel_samples(self, request: web.Request) -> web.Response:
-        body = await read_body(request)
+        query, body = await _read_query(request, _RelabellingQuery, has_json_body=False), await read_body(request)
+        if query.dry_run:
+            await self._read_store(
+                lambda store: store.load_sample_ids(SampleSelection(ids=batches.decode_labels(self._config, body)[0]))
+            )
+            return build_json_response({"changed_count": 0, "sample_count": self._driver.manifest.sample_count})
         return await self._withdraw_samples(
             request, "changed_count", lambda store: store.relabel_samples(*batches.decode_labels(self._config, body))
         )
 
     async def list_samples(self, request: web.Request) -> web.Response:
         query = await _read_query(request, _PageQuery)
-        page = query.build_selection(), query.offset, query.limit
+        page = query.build_selection(), query.offset, query.limit or batches.MAX_SAMPLE_ROWS
         summaries = await self._read_store(lambda store: batches.describe_samples(store.list_samples(*page)))
         return build_json_response({"samples": summaries, "layouts": self._driver.manifest.sample_layouts})
 
     async def export_samples(self, request: web.Request) -> web.Response:
         query = await _read_query(request, _PageQuery)
-        page = query.build_selection(), query.offset, query.limit, batches.MAX_BODY_BYTES
-        body = await self._read_store(lambda store: batches.encode_samples(*store.export_samples(*page)))
-        return web.Response(body=body, content_type="application/octet-stream")
+        page = query.build_selection(), query.offset, query.limit or NO_LIMIT, batches.MAX_BODY_BYTES
+
+        def export_page(store: Store) -> tuple[bytes, dict[str, str]]:
+            sample_ids, batch = store.export_samples(*page)
+            last_samples = store.list_samples(SampleSelection(ids=sample_ids[-1:]))
+            headers = {LAST_SEQUENCE_HEADER: str(last_samples[0].sequence)} if last_samples else {}
+            return batches.encode_samples(sample_ids, batch), headers
+
+        body, headers = await self._read_store(export_page)
+        return web.Response(body=body, content_type="application/octet-stream", headers=headers)
 
     async def _withdraw_samples(self, request: web.Request, key: str, begin: Callable[[Store], int]) -> web.Response:
         """Answer with the result of `begin` under `key`, once the old content is erased."""

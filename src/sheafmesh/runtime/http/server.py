@@ -1,6 +1,7 @@
 """The HTTP thread. It has its own event loop, so no request waits for the node's work on an entry or a snapshot."""
 
 import asyncio
+import logging
 import socket
 from collections.abc import AsyncIterator
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -16,7 +17,10 @@ from sheafmesh.runtime.http.listener import ConnectionLimits, HttpListener, open
 from sheafmesh.runtime.http.metrics import NodeMetrics
 from sheafmesh.runtime.http.middleware import RequestGuard
 from sheafmesh.runtime.http.predictions import PredictionService
+from sheafmesh.runtime.http.tensors import format_node_header
 from sheafmesh.runtime.tls import ServerCertificate
+
+logger = logging.getLogger(__name__)
 
 SHUTDOWN_TIMEOUT_SECONDS = 2.0
 
@@ -45,15 +49,27 @@ async def _run_server(
     certificate: ServerCertificate,
     stop_request: Future[None],
 ) -> None:
-    guard, service = RequestGuard(token, NodeMetrics(driver)), PredictionService(driver)
+    guard = RequestGuard(token, NodeMetrics(driver), format_node_header(driver.config))
+    service = PredictionService(driver)
+    logger.addFilter(guard.filter_server_log)
     runner = web.AppRunner(
-        build_application(driver, service, guard), access_log=None, shutdown_timeout=SHUTDOWN_TIMEOUT_SECONDS
+        build_application(driver, service, guard),
+        access_log=None,
+        logger=logger,
+        auto_decompress=False,
+        shutdown_timeout=SHUTDOWN_TIMEOUT_SECONDS,
     )
     await runner.setup()
     assert runner.server is not None
     try:
         endpoint = PredictionEndpoint(driver.config.tasks, service, guard, runner.server)
-        listener = HttpListener(listening_socket, endpoint.create_protocol, certificate.get_context, ConnectionLimits())
+        listener = HttpListener(
+            listening_socket,
+            endpoint.create_protocol,
+            certificate.get_context,
+            ConnectionLimits(),
+            endpoint.list_active_descriptors,
+        )
         with closing(endpoint), closing(listener):
             await asyncio.wrap_future(stop_request)
     finally:

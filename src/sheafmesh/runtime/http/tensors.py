@@ -19,6 +19,7 @@ from sheafmesh.storage.types import FloatArray, Readings
 from sheafmesh.tasks import get_tasks
 
 JSON_LENGTH_HEADER = "Inference-Header-Content-Length"
+NODE_HEADER = "Sheafmesh-Node"
 MAX_JSON_BYTES = 2**20
 MAX_BATCH_ROWS = 4096
 MAX_CACHED_HEADERS = 64
@@ -88,6 +89,11 @@ class _BinaryLayout(NamedTuple):
 
     request: InferenceRequest
     tensors: list[tuple[str, int, list[int]]]
+
+
+def format_node_header(config: NodeConfig) -> str:
+    """Return the value of `NODE_HEADER` that names this node, and no node of another fleet."""
+    return f"{config.id} {config.fleet.authority_key}"
 
 
 def parse_json(data: bytes) -> Any:

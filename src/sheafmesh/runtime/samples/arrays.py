@@ -17,12 +17,28 @@ _FLOAT32_MAX = float(np.finfo(np.float32).max)
 
 
 def convert_to_array(name: str, values: ArrayLike) -> NDArray[Any]:
-    """Return `values` as one array, which is ragged if rows of numbers differ in length. None is a missing row."""
+    """Return `values` as one array, which is ragged if rows of numbers differ in length. None is a missing row.
+
+    A masked value is missing too.
+    """
+    if np.ma.is_masked(values):
+        masked: Any = np.ma.asarray(values)
+        if masked.dtype.kind in "biufc":
+            return np.where(masked.mask, np.nan, masked.data)
+        values = masked.tolist()
+    elif _has_masked_item(values):
+        return stack_rows(name, list(values))  # type: ignore[arg-type]
     try:
         array = np.asarray(values)
     except ValueError:
         return stack_rows(name, list(values))  # type: ignore[arg-type]
     return stack_rows(name, array.tolist()) if array.dtype == object and array.ndim else array
+
+
+def _has_masked_item(values: object) -> bool:
+    if not isinstance(values, list | tuple):
+        return bool(np.ma.is_masked(values))
+    return not set(map(type, values)) <= {float, int, str} and any(map(_has_masked_item, values))
 
 
 def stack_rows(name: str, rows: Sequence[Any]) -> NDArray[Any]:

@@ -29,6 +29,10 @@ MAX_ID_LENGTH = 128
 # The (rows, layouts) result of `derive_previous_ids`, for a request that holds a part of a file.
 PREVIOUS_IDS_NAME = "id:previous"
 _AGE_UNIT_SECONDS = {"s": 1, "m": 60, "h": 3600, "d": 86400}
+# `datetime.fromisoformat` takes any character between the date and the time, and reads 14.5 as 14:00:00.5.
+_ISO_TIME = re.compile(
+    r"\d{4}(-?)(\d\d\1\d\d|W\d\d(\1\d)?)([Tt ]\d\d(:?\d\d(:?\d\d([.,]\d+)?)?)?( ?(Z|[-+]\d\d(:?\d\d)?))?)?", re.ASCII
+)
 
 
 class SampleRequest(NamedTuple):
@@ -112,6 +116,9 @@ def build_selection(
 ) -> SampleSelection:
     """Return a selection. A time is Unix seconds, ISO 8601 text or an age such as `2h`."""
     sample_ids = None if ids is None else list(map(str, ids))
+    for sample_id in sample_ids or ():
+        if not sample_id.isprintable():
+            raise InputError(f"id = {sample_id!a:.140}: expected printable characters")
     return SampleSelection(ids=sample_ids, since=_parse_time("since", since), until=_parse_time("until", until))
 
 
@@ -120,12 +127,14 @@ def _parse_time(name: str, value: float | str | None) -> float | None:
         return None
     text = str(value).strip()
     if match := re.fullmatch(r"([0-9]{1,9}(?:\.[0-9]+)?)([smhd])", text):
-        return time.time() - float(match[1]) * _AGE_UNIT_SECONDS[match[2]]
+        return max(time.time() - float(match[1]) * _AGE_UNIT_SECONDS[match[2]], 0.0)
     # Shorter numbers are a year or a date, and longer ones are milliseconds.
     if re.fullmatch(r"(0|[0-9]{9,10})(\.[0-9]+)?", text):
         return float(text)
     try:
-        return datetime.fromisoformat(text).timestamp()
+        if not _ISO_TIME.fullmatch(text):
+            raise ValueError("not ISO 8601")
+        return max(datetime.fromisoformat(text).timestamp(), 0.0)
     except (ValueError, OverflowError) as error:
         raise InputError(
             f"{name} = {text!r:.80}: expected a time such as 2025-03-01T14:00:00Z, Unix seconds, or an age such as 2h"

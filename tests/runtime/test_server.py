@@ -1,0 +1,63 @@
+"""The HTTP server in this process, on a mock of the node."""
+
+import asyncio
+from concurrent.futures import Future
+from contextlib import asynccontextmanager
+from functools import partial
+from unittest.mock import Mock
+
+import uvloop
+
+from sheafmesh.runtime.http import server
+from sheafmesh.runtime.http.listener import ConnectionLimits, open_listening_socket
+from sheafmesh.runtime.tls import ServerCertificate
+from tests.runtime.support import TIMEOUT_SECONDS, find_free_address
+from tests.support import CONFIG
+
+
+@asynccontextmanager
+async def serve_mock_node():
+    """Yield a function that opens a connection."""
+    listening_socket, stop_request = open_listening_socket(find_free_address()), Future()
+    task = asyncio.create_task(
+        server._run_server(Mock(config=CONFIG), None, listening_socket, ServerCertificate(CONFIG), stop_request)
+    )
+    try:
+        async with asyncio.timeout(TIMEOUT_SECONDS):
+            yield partial(asyncio.open_connection, *listening_socket.getsockname())
+    finally:
+        stop_request.set_result(None)
+        await task
+
+
+def test_malformed_requests_are_logged_once_and_without_their_content(caplog, monkeypatch):
+    monkeypatch.setattr("sheafmesh.runtime.http.middleware.LOG_INTERVAL_SECONDS", TIMEOUT_SECONDS)
+
+    async def send_requests():
+        async with serve_mock_node() as connect:
+            for _ in range(5):
+                reader, writer = await connect()
+                writer.write(b"GET /v1/status HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer secret-value\r\r\n\r\n")
+                assert b" 400 " in await reader.readline()
+                writer.close()
+
+    uvloop.run(send_requests())
+    assert len(caplog.records) == 1
+    assert "secret-value" not in caplog.text
+
+
+def test_idle_timeout_spares_a_request_in_progress(monkeypatch):
+    monkeypatch.setattr(server, "ConnectionLimits", partial(ConnectionLimits, idle_timeout_seconds=2))
+
+    async def send_slow_request():
+        async with serve_mock_node() as connect:
+            reader, writer = await connect()
+            writer.write(b"PUT /v1/peers HTTP/1.1\r\nHost: node\r\nContent-Length: 2\r\n\r\n{")
+            idle_reader, _idle_writer = await connect()
+            assert await idle_reader.read() == b""
+            assert not reader.at_eof()
+            writer.write(b"}")
+            assert b" 400 " in await reader.readline()
+            writer.close()
+
+    uvloop.run(send_slow_request())

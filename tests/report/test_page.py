@@ -194,6 +194,18 @@ def test_the_loss_of_weak_nodes_is_announced_and_does_not_raise_the_curve(tmp_pa
     expect(page.locator("#map-round")).to_have_text("round 11")
 
 
+def test_the_page_shows_what_was_not_measured(tmp_path, open_report):
+    synthetic = SyntheticRun(tmp_path, expect={"min_group_gap_closed": 0.84})
+    block = synthetic.add_models(lambda _, index: 75.14 if index < 10 else 80.0).recorder.block
+    block.scores[:] = [score for score in block.scores if score.node]
+    block.probes[:] = [probe for probe in block.probes if not 8 <= probe.round <= 12]
+    page = open_report(synthetic)
+
+    expect(page.locator("#disagreement polyline")).to_have_count(3)
+    expect(page.locator(".figure.failed > strong")).to_have_text(["83.8%"])
+    expect(page.locator(".figure", has_text="from local to central")).to_contain_text("without 1 not serving")
+
+
 def test_a_failed_card_shows_the_figure_that_failed(tmp_path, open_report):
     conditions = {"min_gap_closed": 0.9, "deadline_round": 10, "max_worst_decile_harm": 1.0}
     page = open_report(SyntheticRun(tmp_path, expect=conditions).add_models(lambda number, _: 35.0 + 2.25 * number))

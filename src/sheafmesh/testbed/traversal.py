@@ -23,7 +23,7 @@ class TraversalModel:
 
     def __init__(self, city: City, graph: "nx.Graph[int]", start_time: float) -> None:
         self._start_time = start_time
-        self._node_count = len(graph)
+        self._is_absent = ~np.isin(np.arange(len(city.nodes)), list(graph))
         edges = np.array(graph.edges, np.int64).reshape(-1, 2)
         self._senders, self._receivers = np.concatenate([edges, edges[:, ::-1]]).T
         pairs = zip(self._senders.tolist(), self._receivers.tolist(), strict=True)
@@ -31,7 +31,7 @@ class TraversalModel:
         self._switch_times = np.array([direction.switch_time for direction in self._directions])
         self._is_up = np.array([direction.is_up for direction in self._directions], bool)
         self._usable_links: list[NDArray[np.bool_]] = []
-        first_end = _find_farthest_node(graph, 0)
+        first_end = _find_farthest_node(graph, min(graph))
         self._sources = (first_end, _find_farthest_node(graph, first_end))
 
     def compute_waiting_rounds(self, transfer_rounds: Sequence[float]) -> float | None:
@@ -50,7 +50,7 @@ class TraversalModel:
 
     def _find_end_step(self, source: int, first_step: int, part_count: int) -> int:
         """Return the step at which all nodes have `part_count` parts, if each receives at most one per step."""
-        received = np.zeros(self._node_count, np.int64)
+        received = np.where(self._is_absent, part_count, 0)
         received[source] = part_count
         last_step = first_step + part_count + round(MAX_WAITING_ROUNDS / STEP_ROUNDS)
         for step in range(first_step, last_step):

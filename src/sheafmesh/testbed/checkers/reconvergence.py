@@ -3,6 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterable
+from itertools import pairwise
 from typing import Literal
 
 import numpy as np
@@ -15,6 +16,9 @@ from sheafmesh.testbed.record.schedule import HEALING_KINDS, Heal
 
 # Nodes that start at a heal have no copy in the probes before this, so agreement until then says nothing of them.
 RESTART_ROUNDS = 2
+_INTERRUPTING_KINDS = (*HEALING_KINDS, "pause", "full_disk")
+# During the other interrupting events, the targets do not run.
+_RUNNING_KINDS = ("partition", "one_way", "full_disk")
 
 HealVerdict = Literal["passed", "failed", "not judged"]
 
@@ -65,6 +69,7 @@ def _find_agreed_round(run: Run, heal: Heal, worst: dict[int, float]) -> int | N
     """Return the first round by which consecutive probes in agreement have included every node of the heal.
 
     Those are the event's targets and the nodes that ran when it ended. A node that is down or not ready is not probed.
+    One that stays down is not waited for, if one of the targets has been seen.
     """
     event, city = heal.event, run.deployment.city
     is_cut = event.kind in ("partition", "one_way")
@@ -75,14 +80,42 @@ def _find_agreed_round(run: Run, heal: Heal, worst: dict[int, float]) -> int | N
         if city.is_target(event, node, event.end_time) or run.is_up(node, event.end_time)
     ]
     is_probed = np.array([run.is_serving(node, np.array(rounds, float), 0.0) for node in nodes], bool)
+    last_round = run.scenario.round_count
+    is_target = np.array([city.is_target(event, node, event.end_time) for node in nodes], bool)
+    stop_times = np.array(
+        [max((end for start, end in run.up_intervals[node] if start < last_round), default=0) for node in nodes]
+    )
     is_seen = np.zeros(len(nodes), bool)
     for number, column in zip(rounds, is_probed.reshape(len(nodes), len(rounds)).T, strict=True):
         if worst[number] > run.deployment.fleet.disagreement_threshold:
             is_seen[:] = False
         elif not run.observations.totals.get(f"unready_nodes.{number}"):
             is_seen |= column
-            if is_seen.all():
+            if is_seen.all() or ((is_seen | (stop_times <= number)).all() and is_seen[is_target].any()):
                 return number
+    return None
+
+
+def _find_restarted_bound(run: Run, heal: Heal, worst: dict[int, float]) -> tuple[int, float] | None:
+    """Return the first conclusive probe after the running nodes have been connected for a whole bound.
+
+    Each later fault restarts the bound. The search ends at the next heal, which has a verdict of its own.
+    """
+    city, threshold = run.deployment.city, run.deployment.fleet.disagreement_threshold
+    heal_round, agreed_round = heal.event.end_time, _find_agreed_round(run, heal, worst) or math.inf
+    events = [item for item in run.scenario.events if item.kind in _INTERRUPTING_KINDS and item.end_time > heal_round]
+    next_heal_round = min((event.end_time for event in events if event.kind in HEALING_KINDS), default=math.inf)
+    times = {max(time, heal_round) for event in events for time in (event.start_time, event.end_time)}
+    for start, stop in pairwise([*sorted(times), run.scenario.round_count]):
+        active_events = [event for event in events if event.start_time <= start < event.end_time]
+        if start >= next_heal_round or any(event.kind in _RUNNING_KINDS for event in active_events):
+            continue
+        targets = (n for n in range(len(city.nodes)) if any(city.is_target(event, n, start) for event in active_events))
+        absent_nodes = [node for node in targets if not run.is_up(node, (start + stop) / 2)]
+        bound_round = start + (run.schedule.build_heal(heal.event, start, absent_nodes).bound_rounds or math.inf)
+        for number, value in worst.items():
+            if bound_round <= number <= stop and (value > threshold or number >= agreed_round):
+                return number, value
     return None
 
 
@@ -95,7 +128,7 @@ def _evaluate_heal(run: Run, heal: Heal, worst: dict[int, float]) -> HealOutcome
         (
             event.start_time
             for event in run.scenario.events
-            if event.kind in (*HEALING_KINDS, "pause", "full_disk") and event.end_time > heal_round
+            if event.kind in _INTERRUPTING_KINDS and event.end_time > heal_round
         ),
         default=math.inf,
     )
@@ -117,6 +150,10 @@ def _evaluate_heal(run: Run, heal: Heal, worst: dict[int, float]) -> HealOutcome
         reason = f"disagreement is {value:.3f} at the bound of {heal.bound_rounds} rounds; the threshold is {threshold}"
     elif agreed_round is not None and agreed_round <= min(next_cut_round, bound_round):
         verdict, reason = "passed", "the copies agreed before the bound"
+    elif restarted := _find_restarted_bound(run, heal, worst):
+        number, value = restarted
+        verdict = "passed" if value <= threshold else "failed"
+        reason = f"disagreement is {value:.3f} at the restarted bound, round {number}"
     else:
         reason = "another cut began before the bound" if next_cut_round < bound_round else "the run ended first"
     return HealOutcome(

@@ -36,6 +36,7 @@ from sheafmesh.testbed.cluster.shard import (
 )
 from sheafmesh.testbed.cluster.supervisor import run_supervisor
 from sheafmesh.testbed.deployment import Deployment
+from sheafmesh.testbed.record.format import update_manifest
 from sheafmesh.testbed.report.reference_rounds import train_references
 from sheafmesh.testbed.scenario import Scenario
 
@@ -67,6 +68,7 @@ def run_shard(scenario: Scenario, options: ClusterOptions, console: Console) -> 
             background = resources.enter_context(closing(WorkerPool()))
             background.start_worker("sheafmesh-refs", partial(_cache_references, deployment))
         _follow_run(workers, shard, console)
+        update_manifest(options.output_directory, is_running=False)
 
 
 def _open_gateway(options: ClusterOptions, resources: ExitStack) -> socket.socket | None:

@@ -24,7 +24,7 @@ from sheafmesh.testbed.cluster.shard import (
 )
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.plan import BOOT_TIME
-from sheafmesh.testbed.record.format import Manifest, write_manifest
+from sheafmesh.testbed.record.format import Manifest, update_manifest, write_manifest
 from sheafmesh.testbed.scenario import Scenario
 
 MAX_CLOCK_SKEW_ROUNDS = 0.1
@@ -91,6 +91,7 @@ def _start_session(
         max(MAX_CLOCK_SKEW_ROUNDS * deployment.fleet.round_seconds, MIN_CLOCK_SKEW_SECONDS),
     )
     state = session.Session(run_digest, options.host_index, epoch_unix_seconds, http_ports)
+    update_manifest(options.output_directory, epoch_unix_seconds=epoch_unix_seconds)
     session.save_session(options, state)
     return state
 
@@ -118,6 +119,7 @@ def _write_initial_files(deployment: Deployment, options: ClusterOptions, node_i
         speed=options.speed,
         shard_index=options.host_index,
         shard_count=options.host_count,
+        is_running=True,
     )
     write_manifest(options.output_directory, manifest)
     for index in node_indices:

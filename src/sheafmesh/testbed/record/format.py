@@ -55,6 +55,8 @@ class Manifest(Struct, frozen=True, kw_only=True):
     speed: float = 1.0
     shard_index: int = 0
     shard_count: int = 1
+    epoch_unix_seconds: float | None = None  # Distinguishes the runs of one scenario.
+    is_running: bool = False  # Stays true if the shard stops before the end of the run.
 
 
 class ProcessEvent(Struct, frozen=True, array_like=True, order=True):
@@ -150,9 +152,19 @@ def write_manifest(output_directory: Path, manifest: Manifest) -> None:
     directory.mkdir(parents=True, exist_ok=True)
     for path in directory.glob("*.part"):
         path.unlink()
+    _replace_manifest(directory, manifest)
+    sync_path(output_directory)
+
+
+def update_manifest(output_directory: Path, **fields: Any) -> None:
+    """Change `fields` of a shard's manifest durably."""
+    manifest = msgspec.structs.replace(read_manifest(output_directory), **fields)
+    _replace_manifest(output_directory / RECORD_DIRECTORY_NAME, manifest)
+
+
+def _replace_manifest(directory: Path, manifest: Manifest) -> None:
     replace_file(directory / MANIFEST_NAME, msgspec.json.format(msgspec.json.encode(manifest)))
     sync_path(directory)
-    sync_path(output_directory)
 
 
 def read_manifest(output_directory: Path) -> Manifest:

@@ -40,6 +40,7 @@ class Record:
     observations: Block = field(default_factory=Block)
     tables: dict[str, IntTable] = field(default_factory=dict)
     interrupted_parts: list[InterruptedPart] = field(default_factory=list)
+    unfinished_shards: list[int] = field(default_factory=list)
     missing_shards: list[int] = field(default_factory=list)
 
 
@@ -49,13 +50,14 @@ def load_record(directories: Sequence[Path]) -> Record:
     record = Record(msgspec.structs.replace(manifests[0], shard_index=0))
     shard_directories: dict[int, Path] = {}
     for directory, manifest in zip(directories, manifests, strict=True):
-        for name in ("mode", "scenario", "overrides", "speed", "shard_count"):
+        for name in ("mode", "scenario", "overrides", "speed", "shard_count", "epoch_unix_seconds"):
             if getattr(manifest, name) != getattr(record.manifest, name):
                 raise InputError(f"{directory} and {directories[0]} are not shards of one run: {name} differs")
         if manifest.shard_index in shard_directories:
             other = shard_directories[manifest.shard_index]
             raise InputError(f"{directory} and {other} both hold shard_index {manifest.shard_index}")
         shard_directories[manifest.shard_index] = directory
+    record.unfinished_shards = sorted(manifest.shard_index for manifest in manifests if manifest.is_running)
     record.missing_shards = sorted(set(range(record.manifest.shard_count)) - set(shard_directories))
 
     tables: defaultdict[str, list[IntTable]] = defaultdict(list)

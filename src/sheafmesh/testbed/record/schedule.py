@@ -1,6 +1,7 @@
 """Which nodes are scored, probed and searched for leaks, and in which rounds. All shards derive the same schedule."""
 
 import math
+from collections.abc import Collection
 from functools import cached_property
 from itertools import pairwise
 from typing import NamedTuple
@@ -97,7 +98,9 @@ class Schedule:
         """The heals within the run, in time order."""
         events = [event for event in self._scenario.events if event.kind in HEALING_KINDS]
         events.sort(key=lambda event: event.end_time)
-        return [self._build_heal(event) for event in events if event.end_time <= self._scenario.round_count]
+        return [
+            self.build_heal(event, event.end_time) for event in events if event.end_time <= self._scenario.round_count
+        ]
 
     @cached_property
     def probed_rounds(self) -> set[int]:
@@ -128,14 +131,16 @@ class Schedule:
         )
         return max([stable_bound_rounds, *(heal.bound_rounds or 0 for heal in self.heals)])
 
-    def _build_heal(self, event: Event) -> Heal:
+    def build_heal(self, event: Event, time: int, absent_nodes: Collection[int] = ()) -> Heal:
+        """Return the heal of `event`, with the bound from `time` on of the fleet without `absent_nodes`."""
         later_rounds = range(event.end_time, self._scenario.round_count + 1)
         first_evaluated_round = next((number for number in later_rounds if not self.is_exempt(number)), None)
-        graph = self._build_graph(event.end_time)
+        graph = self._build_graph(time)
+        graph.remove_nodes_from(absent_nodes)
         diameter_hops = _estimate_diameter(graph)
         if diameter_hops is None:
             return Heal(event, None, None, None, first_evaluated_round)
-        fleet, traversal = self._deployment.fleet, TraversalModel(self._deployment.city, graph, event.end_time)
+        fleet, traversal = self._deployment.fleet, TraversalModel(self._deployment.city, graph, time)
         layouts = get_layouts(fleet)
         least_rounds = compute_least_transfer_rounds(fleet, layouts)
         waiting_rounds = traversal.compute_waiting_rounds(list_transfer_rounds(fleet, layouts))
@@ -152,7 +157,7 @@ class Schedule:
 
 def _estimate_diameter(graph: "nx.Graph[int]") -> int | None:
     """Return a lower bound from two breadth-first searches, which errs toward a stricter reconvergence bound."""
-    return int(nx.approximation.diameter(graph, seed=0)) if nx.is_connected(graph) else None
+    return int(nx.approximation.diameter(graph, seed=0)) if graph and nx.is_connected(graph) else None
 
 
 def _allocate_sample(sizes: list[int]) -> list[int]:

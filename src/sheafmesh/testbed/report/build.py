@@ -113,9 +113,13 @@ def _list_record_failures(run: Run) -> list[str]:
     failures = []
     if run.record.missing_shards:
         failures.append(f"shards {run.record.missing_shards} of {run.manifest.shard_count} are missing")
+    if run.record.unfinished_shards:
+        failures.append(f"shards {run.record.unfinished_shards} did not finish the run")
     planned = {action.node_index for action in run.deployment.plan.actions if action.kind == ActionKind.START}
     if absent := sorted(planned - set(run.up_intervals)):
         failures.append(f"{len(absent)} nodes never started, among them {run.deployment.node_ids[absent[0]]}")
+    if count := round(run.observations.totals.get("emulator_overflowed_datagrams", 0)):
+        failures.append(f"the emulator's socket buffers overflowed: {count} datagrams escaped the budget check")
     last_round = run.scenario.round_count
     observations = run.observations
     if last_round not in {probe.round for probe in observations.probes} | {
@@ -129,8 +133,6 @@ def _list_notes(run: Run, references: References) -> list[str]:
     notes = []
     if run.record.interrupted_parts:
         notes.append(f"{len(run.record.interrupted_parts)} recorders were interrupted; each lost up to one round")
-    if count := round(run.observations.totals.get("emulator_overflowed_datagrams", 0)):
-        notes.append(f"the emulator's socket buffers overflowed: {count} datagrams were lost and not charged")
     if count := round(run.observations.totals.get("late_snapshots", 0)):
         notes.append(f"the machine was overloaded: {count} sets of checkpoints were read over half a round late")
     if count := round(run.observations.totals.get("skipped_requests", 0)):

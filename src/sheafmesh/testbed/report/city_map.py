@@ -95,6 +95,7 @@ def _build_frame(run: Run, round_number: int, scores: ScoreSet) -> dict[str, Any
     for node in city.nodes:
         if not any(start < end_time <= end for start, end in run.up_intervals.get(node.index, ())):
             states[node.index] |= NodeState.DOWN.value
+            held_out_scores[node.index] = NO_SCORE
     events = run.scenario.events
     event_indices = [index for index, event in enumerate(events) if event.start_time < end_time <= event.end_time]
     cut_links: set[tuple[int, int]] = set()

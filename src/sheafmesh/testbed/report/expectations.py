@@ -61,11 +61,17 @@ def evaluate_expectations(
         }
         return [(value, f"round {number}: {text}") for number, (value, text) in measurements.items()]
 
+    group_names = {run.deployment.city.nodes[index].group.name for index in run.schedule.scored_weights}
+    unscored_groups: list[Measurement] = [
+        (None, f"round {number}: no node of group {name} was scored")
+        for number, scores in evaluated_sets.items()
+        for name in sorted(group_names - scores.split_groups().keys())
+    ]
     is_timed = run.manifest.mode == "cluster" and run.manifest.speed == 1
     all_exempt = "every scored round from the deadline on is exempt"
     conditions = (
         ("min_gap_closed", measure_rounds(_measure_gap), all_exempt),
-        ("min_group_gap_closed", measure_rounds(_measure_group_gap), all_exempt),
+        ("min_group_gap_closed", measure_rounds(_measure_group_gap) + unscored_groups, all_exempt),
         ("max_worst_decile_harm", measure_rounds(_measure_harm), all_exempt),
         ("max_disagreement", _measure_disagreement(run, disagreements), ""),
         ("max_p99_ms", _measure_latency(run, latencies) if is_timed else [], "it needs a cluster at speed 1"),

@@ -24,6 +24,7 @@ def render_page(run: Run, report: Report, score_sets: Mapping[int, ScoreSet]) ->
         "latency_by_round": measure_round_latency(run),
         "events": run.scenario.events,
         "expect": run.scenario.expect,
+        "probed_rounds": sorted(run.schedule.probed_rounds),
         "disagreement_threshold": run.deployment.fleet.disagreement_threshold,
     }
     script = "\n".join(_read_asset(name) for name in SCRIPT_NAMES)

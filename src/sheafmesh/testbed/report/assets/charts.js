@@ -92,14 +92,26 @@ function drawChart(width, readout, series, options) {
     const position = { x: scaleX(tick), y: CHART_HEIGHT - 6, "text-anchor": "middle" };
     svg.append(createSvgElement("text", position, tick ? String(tick) : "round 0"));
   }
-  for (const { points, color, isDashed } of [...series].reverse()) {
-    // The first point is doubled, so that a series of one point shows as a dot.
-    const path = [points[0], ...points].map(([round, value]) => `${scaleX(round)},${scaleY(value)}`).join(" ");
+  for (const { points, color, isDashed, segments = [points] } of [...series].reverse()) {
     const style = `stroke: ${color}; stroke-dasharray: ${isDashed ? "4 5" : "none"}`;
-    svg.append(createSvgElement("polyline", { class: "series", points: path, style }));
+    for (const segment of segments) {
+      // The first point is doubled, so that a segment of one point shows as a dot.
+      const path = [segment[0], ...segment].map(([round, value]) => `${scaleX(round)},${scaleY(value)}`).join(" ");
+      svg.append(createSvgElement("polyline", { class: "series", points: path, style }));
+    }
   }
   bindCursor(svg, readout, series, options, scaleX);
   return svg;
+}
+
+// Returns the runs of consecutive points that have a value.
+function splitAtMissingValues(points) {
+  const segments = [[]];
+  for (const point of points) {
+    if (isMissing(point[1])) segments.push([]);
+    else segments.at(-1).push(point);
+  }
+  return segments.filter((segment) => segment.length);
 }
 
 // Appends a chart that follows its section's width, or hides the section if nothing was measured.

@@ -47,16 +47,20 @@ function listCards() {
   const harm = report.worst_decile_harm;
   const formatHarm = (points) => (isMissing(points) ? "–" : `${formatNumber(Math.abs(points), 1)} ${points > 0 ? "below" : "above"}`);
   const formatDisagreement = (value) => formatNumber(value, 3);
+  const formatExactShare = (value) => formatShare(value, Number.isInteger(100 * value) ? 0 : 1);
+  const unscoredCount = report.curve.at(-1).unscored_node_count;
+  const omission = unscoredCount > 0 ? `; without ${formatNumber(unscoredCount)} not serving` : "";
+  const groupFailure = describeFailure("Gap closed by a group", "min_group_gap_closed", formatExactShare);
   const formatLatency = (value) => formatNumber(value, 1, " ms");
   return [
     describeViolations("Score regressions", "regression", "groups and rounds over 2 points down") ||
-      ["Mesh score", formatNumber(mesh, 1), `local ${formatNumber(local, 1)}, central ${formatNumber(central, 1)}`],
-    describeFailure("Gap closed", "min_gap_closed", formatShare) ||
-      describeFailure("Gap closed by a group", "min_group_gap_closed", formatShare) ||
-      ["Gap closed", formatShare(report.gap_closed), "from local to central"],
+      ["Mesh score", formatNumber(mesh, 1), `local ${formatNumber(local, 1)}, central ${formatNumber(central, 1)}${omission}`],
+    describeFailure("Gap closed", "min_gap_closed", formatExactShare) ||
+      ["Gap closed", formatShare(report.gap_closed), `from local to central${omission}`],
+    ...(groupFailure ? [groupFailure] : []),
     ["Rounds to target", formatNumber(report.rounds_to_target), report.rounds_to_target ? "90% of the gap" : "90% not reached"],
     describeFailure("Worst tenth against local", "max_worst_decile_harm", formatHarm) ||
-      ["Worst tenth against local", formatHarm(harm), "points, last round"],
+      ["Worst tenth against local", formatHarm(harm), `points, last round${omission}`],
     describeViolations("Heals past the bound", "reconvergence", "encoders that still disagreed") ||
       describeFailure("Disagreement", "max_disagreement", formatDisagreement) ||
       ["Disagreement", formatDisagreement(report.curve.at(-1).disagreement), "worst encoder, last round"],
@@ -99,9 +103,10 @@ function renderCharts() {
   }
 
   const sensors = [...new Set(Object.values(report.disagreement_by_round).flatMap(Object.keys))].sort();
-  const disagreementRows = listRows(report.disagreement_by_round);
+  const disagreementRows = listRows({ ...Object.fromEntries(data.probed_rounds.map((round) => [round, {}])), ...report.disagreement_by_round });
   const colors = listDistinctColors(sensors.length);
   const disagreements = sensors.map((name, index) => createSeries(name, colors[index], disagreementRows, name));
+  for (const series of disagreements) series.segments = splitAtMissingValues(series.points);
   const threshold = { label: "threshold", value: data.disagreement_threshold };
   appendChart("disagreement", disagreements, { ...common, digits: 4, logFloor: 0.001, limit: threshold });
 

@@ -110,3 +110,12 @@ def test_fleet_status_refuses_the_certificate_of_a_revoked_node(run_command):
         run_command(f"{ENROLL} --reissue a")
         Path("fleet").rename("reissued")  # A process reads each path once.
         assert "CERTIFICATE_VERIFY_FAILED" in poll_endpoints(list_endpoints(Path("reissued")), TIMEOUT_SECONDS)[0].error
+
+
+def test_dry_run_names_changed_links_and_addresses(run_command):
+    write_inventory(*ROWS)
+    run_command(ENROLL)
+    write_inventory(ROWS[0], ROWS[1].replace("127.0.0.3", "127.0.0.4"))
+    output = run_command(f"{ENROLL} --dry-run")
+    assert "peers changes.\n  Nodes (1): a\n" in output
+    assert "listen_address changes.\n  Nodes (1): b\n" in output

@@ -4,11 +4,12 @@ import asyncio
 from concurrent.futures import Future
 from contextlib import asynccontextmanager
 from functools import partial
-from unittest.mock import Mock
+from threading import current_thread
+from unittest.mock import MagicMock, Mock
 
 import uvloop
 
-from sheafmesh.runtime.http import server
+from sheafmesh.runtime.http import batching, server
 from sheafmesh.runtime.http.listener import ConnectionLimits, open_listening_socket
 from sheafmesh.runtime.tls import ServerCertificate
 from tests.runtime.support import TIMEOUT_SECONDS, find_free_address
@@ -61,3 +62,19 @@ def test_idle_timeout_spares_a_request_in_progress(monkeypatch):
             writer.close()
 
     uvloop.run(send_slow_request())
+
+
+def test_large_response_is_encoded_outside_the_event_loop(monkeypatch):
+    predictor = MagicMock()
+    predictor.select_predictor.return_value = predictor, {}
+    predictor.get_row_cost.return_value.flops = 1.0
+    monkeypatch.setattr(batching, "Predictor", Mock(return_value=predictor))
+
+    async def find_encoding_thread():
+        result, request = asyncio.Future(), Mock(row_count=batching.MAX_INLINE_ROWS + 1)
+        batching.PredictionBatcher(CONFIG).submit_request(
+            Mock(), request, result.set_result, lambda _: current_thread()
+        )
+        return await result
+
+    assert uvloop.run(find_encoding_thread()).name.startswith("prediction")

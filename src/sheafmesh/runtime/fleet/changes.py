@@ -6,11 +6,11 @@ from collections.abc import Iterator, Sequence
 from functools import cache
 from pathlib import Path
 
-from msgspec.structs import replace
-
-from sheafmesh.config import FleetDefinition, NodeConfig, load_fleet_definition, read_toml
+from sheafmesh.config import FleetDefinition, NodeConfig, convert_table, load_fleet_definition, read_toml
 
 _LINK_FIELDS = ("epoch_unix_seconds", "round_seconds")
+_OTHER_FLEET_FIELDS = ("budget_bytes", "max_stale_rounds", "disagreement_threshold")
+_OTHER_NODE_FIELDS = ("peers", "candidates", "listen_address", "http_address", "uplink_kbps", "token_file", "tls")
 _ROLLOUT = "Each serves its present model until the new one scores at least as well."
 
 
@@ -25,11 +25,9 @@ def describe_changes(nodes_directory: Path, configs: Sequence[NodeConfig]) -> di
         if (content := fleet_path.read_bytes()) not in fleets:
             old_fleet = load_fleet_definition(fleet_path)
             fleets[content] = old_fleet, _find_replaced_sensors(old_fleet, config.fleet)
-        table = read_toml(node_path)
-        old = replace(
-            config,
-            fleet=fleets[content][0],
-            **{key: table[key] for key in ("sensors", "tasks", "beam_count") if key in table},
+        required_values = {"id": config.id, "sensors": config.sensors, "tasks": config.tasks}
+        old = convert_table(
+            required_values | read_toml(node_path) | {"fleet": fleets[content][0]}, NodeConfig, node_path
         )
         for description in _describe_node_changes(old, config, fleets[content][1]):
             changes[description].append(config.id)
@@ -56,6 +54,13 @@ def _describe_node_changes(old: NodeConfig, new: NodeConfig, replaced_sensors: s
     for name in _LINK_FIELDS:
         if getattr(old.fleet, name) != getattr(new.fleet, name):
             yield f"{name} changes. A link stays down until both ends have restarted."
+    for old_section, new_section, names in (
+        (old.fleet, new.fleet, _OTHER_FLEET_FIELDS),
+        (old, new, _OTHER_NODE_FIELDS),
+    ):
+        for name in names:
+            if getattr(old_section, name) != getattr(new_section, name):
+                yield f"The value of {name} changes."
     if old.fleet.name != new.fleet.name:
         yield f"name changes. A node refuses to start with the data directory of fleet {old.fleet.name!r}."
     for sensor in new.fleet.encoders:

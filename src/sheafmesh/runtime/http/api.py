@@ -196,7 +196,7 @@ class InferenceRoutes:
         """Return the shapes of one row of the inputs and of the output, by tensor name."""
         input_shapes = {sensor: self._config.get_input_shape(sensor) for sensor in self._config.sensors}
         definition = get_tasks(self._config)[task]
-        return input_shapes, {definition.output_name: (definition.output_size,)}
+        return input_shapes, {definition.output_name: (int(definition.output_size),)}
 
 
 class ManagementRoutes:

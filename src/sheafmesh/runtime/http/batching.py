@@ -15,6 +15,7 @@ from collections.abc import Callable, Hashable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
+from typing import Any
 
 import numpy as np
 
@@ -35,8 +36,13 @@ MAX_INLINE_FLOPS = 2.5e8
 # The least time between two batches, for each round that the latest job has waited for a core.
 BATCH_INTERVAL_SECONDS = 0.05
 
-ResultCallback = Callable[[FloatArray | BaseException], None]
+ResultCallback = Callable[[Any], None]
+ResultEncoder = Callable[[FloatArray], Any]
 _PendingRequest = tuple[ModelState, InferenceRequest, ResultCallback]
+
+
+def _encode_result(encode: ResultEncoder, callback: ResultCallback, result: FloatArray | BaseException) -> None:
+    callback(result if isinstance(result, BaseException) else encode(result))
 
 
 class PredictionBatcher:
@@ -61,18 +67,24 @@ class PredictionBatcher:
         if self._pending_count >= MAX_PENDING_REQUESTS or self._pending_flops >= MAX_PENDING_FLOPS:
             raise OverloadError(f"{self._pending_count} prediction requests are already waiting")
 
-    def submit_request(self, model: ModelState, request: InferenceRequest, callback: ResultCallback) -> None:
-        """Call `callback` later with the (row_count, outputs) values, or with the error of the forward pass."""
+    def submit_request(
+        self, model: ModelState, request: InferenceRequest, callback: ResultCallback, encode: ResultEncoder = np.asarray
+    ) -> None:
+        """Call `callback` later with `encode` of the (row_count, outputs) values, or with the forward pass's error."""
         if (key := (id(model), request.input_format)) != self._last_key:
             predictor, inputs = self._predictor.select_predictor(model, request.inputs)
             self._last_key, self._last_row_flops = key, predictor.get_row_cost(inputs).flops
         flops = request.row_count * self._last_row_flops
         if request.row_count > MAX_INLINE_ROWS or flops > MAX_INLINE_FLOPS:
-            self._submit_to_thread(model, request, callback)
+            self._submit_to_thread(
+                lambda: encode(self._predictor.predict(model, request.task, request.inputs)), callback
+            )
             return
         if not self._pending:
             self._loop.call_later(self._next_batch_time - time.monotonic(), self._run_pending_requests)
-        self._pending[key, request.task, request.is_complete].append((model, request, callback))
+        self._pending[key, request.task, request.is_complete].append(
+            (model, request, partial(_encode_result, encode, callback))
+        )
         self._pending_count += 1
         self._pending_flops += flops
 
@@ -84,16 +96,14 @@ class PredictionBatcher:
                     self._inline_predictor.predict(model, request.task, request.inputs, request.is_complete)
         self._recent_requests.clear()
 
-    def _submit_to_thread(self, model: ModelState, request: InferenceRequest, callback: ResultCallback) -> None:
+    def _submit_to_thread(self, compute_result: Callable[[], Any], callback: ResultCallback) -> None:
         if self._large_request_count >= MAX_PENDING_LARGE_REQUESTS:
             raise OverloadError(f"{MAX_PENDING_LARGE_REQUESTS} large prediction requests are already waiting")
         self._large_request_count += 1
-        future = self._loop.run_in_executor(
-            self._executor, self._predictor.predict, model, request.task, request.inputs
-        )
+        future = self._loop.run_in_executor(self._executor, compute_result)
         future.add_done_callback(partial(self._finish_large_request, callback))
 
-    def _finish_large_request(self, callback: ResultCallback, future: asyncio.Future[FloatArray]) -> None:
+    def _finish_large_request(self, callback: ResultCallback, future: asyncio.Future[Any]) -> None:
         self._large_request_count -= 1
         callback(future.exception() or future.result())
 

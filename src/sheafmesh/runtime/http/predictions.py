@@ -50,17 +50,12 @@ class PredictionService:
             raise web.HTTPServiceUnavailable(
                 text=f"model {task} is not ready for {', '.join(request.inputs)}: {reason}"
             )
-        self._batcher.submit_request(served.model, request, partial(_encode_reply, served, request, callback))
+        self._batcher.submit_request(served.model, request, callback, partial(_encode_reply, served, request))
 
     def _load_served_model(self) -> None:
         if served := self._node.served:
             self._batcher.load_model(served.model)
 
 
-def _encode_reply(
-    served: ServedModel, request: tensors.InferenceRequest, callback: ReplyCallback, values: FloatArray | BaseException
-) -> None:
-    if isinstance(values, BaseException):
-        callback(values)
-    else:
-        callback(Reply(200, *tensors.encode_inference_response(request, values, served.round, served.is_in_sync)))
+def _encode_reply(served: ServedModel, request: tensors.InferenceRequest, values: FloatArray) -> Reply:
+    return Reply(200, *tensors.encode_inference_response(request, values, served.round, served.is_in_sync))

@@ -1,0 +1,28 @@
+# Columns x0, y0, z0, ... are stored transposed
+
+- State: fixed
+- Rank: 2
+- Promises: P94
+- Scripts: `point_columns_are_transposed`
+- Found by: an independent model that tested the other testers' leads
+- Tests: `tests/runtime/test_file_content.py::test_coordinates_before_point_indices`
+
+## How it showed
+
+Three points were stored as (x0, x1, x2), (y0, y1, y2) and (z0, z1, z2).
+
+## Cause
+
+The words of a suffix were taken as axes in their order, which fits a shape of 3 x 3.
+
+## Fix
+
+A coordinate's name is the last axis where the shape allows it. A fixed square shape is ambiguous, and refused.
+
+## Cost
+
+None.
+
+## Attempts that failed
+
+None.

@@ -1,10 +1,12 @@
 """Trains a fleet of three nodes with the installed release, and archives it: python create_fleet.py ARCHIVE.tar.xz
 
 `release-VERSION.tar.xz` is the result for each release. The node `bus` is killed, so it keeps a write-ahead log.
+From 0.3.0, `corrected/` has copies of two nodes with deletions, relabellings and an interrupted deletion.
 The archive holds no keys: the authority's seed is 32 zero bytes.
 """
 
 import json
+import shutil
 import subprocess
 import sys
 import tarfile
@@ -21,7 +23,10 @@ from sheafmesh.config import load_node_config
 from sheafmesh.mesh.identity import Authority
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.node.checkpoint import restore_model
+from sheafmesh.storage import sample_writer
+from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.reader import open_reader
+from sheafmesh.storage.types import SampleSelection
 
 COMMAND = [sys.executable, "-m", "sheafmesh"]
 TRAINING_SECONDS = 60
@@ -77,6 +82,18 @@ def describe_node(config):
     }
 
 
+def correct_samples(config_path, sample_ids):
+    for command, rows, *options in (
+        ("delete", samples.DELETED_ROWS),
+        ("relabel", samples.REPLACED_BEAM_ROWS, "--label=beam=0"),
+        ("relabel", samples.REMOVED_BLOCKAGE_ROWS, "--label=blockage=" + ",".join(["nan"] * 8)),
+    ):
+        run_command("samples", command, config_path, *(f"--id={key}" for key in sample_ids[rows]), *options)
+    sample_writer.DELETION_STEP_ROW_COUNT = 5
+    with DiskStore(load_node_config(config_path)) as store:
+        store.begin_deletion(SampleSelection(ids=sample_ids[samples.PENDING_ROWS]))
+
+
 def filter_member(member):
     is_omitted = Path(member.name).name in OMITTED_FILENAMES
     return None if is_omitted else member.replace(uid=0, gid=0, uname="", gname="", deep=False)
@@ -89,5 +106,9 @@ with tempfile.TemporaryDirectory() as name:
         node_directory = Path(name, "nodes", node_id)
         expected = describe_node(load_node_config(node_directory / "node.toml"))
         (node_directory / "expected.json").write_text(json.dumps(expected))
+        if node_id in samples.CORRECTED_NODE_IDS:
+            copy = shutil.copytree(node_directory, Path(name, "corrected", node_id))
+            correct_samples(copy / "node.toml", expected["sample_ids"])
     with tarfile.open(sys.argv[1], "w:xz") as archive:
-        archive.add(Path(name, "nodes"), "nodes", filter=filter_member)
+        for member in ("nodes", "corrected"):
+            archive.add(Path(name, member), member, filter=filter_member)

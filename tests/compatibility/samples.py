@@ -5,6 +5,10 @@ import numpy as np
 BEAM_COUNT = 8
 NODE_IDS = ("roof", "pole", "bus")
 TEST_SEED = 99
+# The rows that `create_fleet.py` corrects, in a copy of the nodes `CORRECTED_NODE_IDS`.
+CORRECTED_NODE_IDS = ("roof", "pole")
+DELETED_ROWS, PENDING_ROWS = slice(15, 35), slice(100, 120)
+REPLACED_BEAM_ROWS, REMOVED_BLOCKAGE_ROWS = slice(40, 45), slice(45, 50)
 
 
 def create_arrays(seed, row_count):

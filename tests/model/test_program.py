@@ -47,7 +47,7 @@ FUNCTIONS = {
 
 def record_program(function, row_count, tensors, store):
     examples = {"x": np.zeros((row_count, *ROW_SHAPE), np.float32)}
-    return Program(lambda inputs: function(inputs["x"]), examples, tensors, store)
+    return Program(lambda inputs: [function(inputs["x"])], examples, tensors, store)
 
 
 @pytest.mark.parametrize("row_count", [1, 6])
@@ -57,7 +57,7 @@ def test_program_repeats_the_function_on_other_inputs(name, row_count):
     program = record_program(function, row_count, [], WeightStore([]))
 
     inputs = [rng.standard_normal((count, *ROW_SHAPE), np.float32) for count in (row_count, 1, row_count + 2)]
-    outputs = [program.run_steps({"x": values}) for values in inputs]
+    outputs = [program.run_steps({"x": values})[0] for values in inputs]
 
     for values, actual in zip(inputs, outputs, strict=True):
         np.testing.assert_allclose(actual, function(torch.tensor(values)).numpy(), rtol=1e-5, atol=1e-5)
@@ -92,6 +92,6 @@ def test_programs_follow_the_weights_in_their_store_and_not_the_module():
         for tensor in tensors:
             tensor.copy_(draw_tensor(*tensor.shape))
         for program in programs:
-            np.testing.assert_allclose(program.run_steps({"x": values.numpy()}), expected.numpy(), atol=1e-5)
+            np.testing.assert_allclose(program.run_steps({"x": values.numpy()})[0], expected.numpy(), atol=1e-5)
         store.load_tensors(tensors)
         expected = function(values)

@@ -9,6 +9,7 @@ from sheafmesh.model.cost import measure_cost
 from sheafmesh.model.encoders import build_mlp_encoder
 from sheafmesh.model.parameters import LIMITS
 from sheafmesh.model.predictor import Predictor
+from sheafmesh.model.rows import get_row_cost
 from sheafmesh.storage.ragged import build_ragged
 from sheafmesh.storage.types import SampleBatch
 from tests.data.support import build_config
@@ -59,9 +60,11 @@ def test_adapter_sees_bounded_chunks_and_each_row_once():
         np.random.default_rng(0),
     )
     images = rng.integers(256, size=(120, 512, 512), dtype=np.uint8)
+    get_row_cost(config, "sensor", 512)  # Runs all probes of the adapter.
+    INPUT_SHAPES.clear()
 
     model = train_rounds(config, images, rng.integers(BEAM_COUNT, size=120), 2).model
-    assert sum(shape[0] for shape in INPUT_SHAPES) <= len(images) + 4  # Two probes have two rows each.
+    assert sum(shape[0] for shape in INPUT_SHAPES) <= len(images)
     Predictor(config).predict(model, "beam", {"sensor": images})
     assert 8 * max(shape.numel() for shape in INPUT_SHAPES) <= LIMITS.chunk_activation_bytes
 

@@ -9,7 +9,9 @@ import torch
 from torch import Tensor, nn
 
 from sheafmesh.config import VARIABLE_LENGTH, AdapterDefinition, NodeConfig
+from sheafmesh.data.independence import FIRST_CHECKED_VERSION, RowDependenceError, verify_independent_rows
 from sheafmesh.data.readings import create_example_readings, matches_input_shape
+from sheafmesh.tasks.isolation import USER_ERRORS
 
 MAX_CACHED_ADAPTERS = 32
 
@@ -52,23 +54,35 @@ def get_adapter(config: NodeConfig, sensor: str) -> nn.Module | None:
     """Return the node's float64 adapter for `sensor`, if it has one. Raise `ValueError` if it is unusable."""
     if sensor not in config.adapters:
         return None
-    fields = (sensor, config.adapters[sensor], config.fleet.encoders[sensor].input_shape)
+    fields = (sensor, config.adapters[sensor], config.fleet.encoders[sensor].input_shape, config.fleet.format_version)
     return _build_adapter(msgspec.msgpack.encode(fields))
 
 
 @functools.lru_cache(MAX_CACHED_ADAPTERS)
 def _build_adapter(cache_key: bytes) -> nn.Module:
-    sensor, definition, output_shape = msgspec.msgpack.decode(
-        cache_key, type=tuple[str, AdapterDefinition, tuple[int, ...]]
+    sensor, definition, output_shape, version = msgspec.msgpack.decode(
+        cache_key, type=tuple[str, AdapterDefinition, tuple[int, ...], int]
     )
     prefix = f"adapters.{sensor}.factory {definition.factory!r}"
     try:
         factory = pkgutil.resolve_name(definition.factory)
         adapter: nn.Module = factory(definition.input_shape, output_shape, **definition.arguments)
-        adapter.double().eval().requires_grad_(False)
-        shape = tuple(adapter(torch.from_numpy(create_example_readings(definition.input_shape, 2)).double()).shape)
-    except Exception as error:  # The factory and the module are the user's code.
+        adapter.double().requires_grad_(False).eval()
+        example = torch.from_numpy(create_example_readings(definition.input_shape, 2)).double()
+        shape = tuple(adapter(example.clone()).shape)
+        if version >= FIRST_CHECKED_VERSION and matches_input_shape(shape, (2, *output_shape)):
+            _verify_adapter_rows(adapter, example)
+    except USER_ERRORS as error:  # The factory and the module are the user's code.
         raise ValueError(f"{prefix} failed for input_shape {list(definition.input_shape)}: {error}") from error
     if not matches_input_shape(shape, (2, *output_shape)):
         raise ValueError(f"{prefix} maps 2 rows to shape {shape}, expected {(2, *output_shape)} for the encoder")
     return adapter
+
+
+def _verify_adapter_rows(adapter: nn.Module, example: Tensor) -> None:
+    try:
+        verify_independent_rows(adapter, example.uniform_(generator=torch.Generator().manual_seed(0)))
+    except RowDependenceError:
+        raise
+    except USER_ERRORS:  # An adapter may refuse random values as implausible.
+        return

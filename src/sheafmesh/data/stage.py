@@ -9,8 +9,11 @@ from torch import Tensor, nn
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.adapters import get_adapter
-from sheafmesh.data.readings import matches_input_shape
-from sheafmesh.storage.types import FloatArray
+from sheafmesh.data.module_copy import copy_module
+from sheafmesh.data.readings import find_usable_readings, has_variable_length, matches_input_shape
+from sheafmesh.storage.ragged import iterate_dense_groups, pad_readings
+from sheafmesh.storage.types import FloatArray, Readings
+from sheafmesh.tasks.isolation import isolate_failures
 
 # Normalised values are exact up to this magnitude and grow logarithmically beyond it, which bounds an outlier's effect.
 LINEAR_LIMIT = 8.0
@@ -43,30 +46,57 @@ class InputStage(nn.Module):
     """Maps readings of any real dtype to the encoder's float32 input: the adapter, then the normalisation in `state`.
 
     Readings are cast to float32 only after their offset is subtracted, so float64 coordinates keep their precision.
+    An instance with an adapter belongs to one thread.
     """
 
     state: Tensor | None
 
     def __init__(self, config: NodeConfig, sensor: str, state: FloatArray | None = None) -> None:
         super().__init__()
-        self.adapter = get_adapter(config, sensor)
+        self.adapter = None if (adapter := get_adapter(config, sensor)) is None else copy_module(adapter)
         self._encoder_input_shape = config.fleet.encoders[sensor].input_shape
         self.register_buffer("state", None if state is None else torch.tensor(state))
 
     def adapt_readings(self, readings: Tensor) -> Tensor:
-        """Return the readings in the encoder's shape, in a float dtype that holds them exactly."""
+        """Return the readings in the encoder's shape, in a float dtype that holds them exactly.
+
+        The result may be `readings` itself, which an adapter never gets, since it may write to its input.
+        """
         if self.adapter is not None:
-            adapted: Tensor = self.adapter(readings.double())
-            if not matches_input_shape(
-                adapted.shape, expected_shape := (readings.shape[0], *self._encoder_input_shape)
-            ):
-                raise ValueError(f"the adapter returned shape {tuple(adapted.shape)}, expected {expected_shape}")
-            return adapted
+            expected_shape = (readings.shape[0], *self._encoder_input_shape)
+            readings = self.adapter(copy_tensor(readings.double())).contiguous()
+            if not matches_input_shape(readings.shape, expected_shape):
+                raise ValueError(f"the adapter returned shape {tuple(readings.shape)}, expected {expected_shape}")
         return readings.double() if readings.dtype in _WIDE_DTYPES else readings.float()
 
+    def normalize_readings(self, adapted: Tensor) -> Tensor:
+        """Return the encoder's input for a result of `adapt_readings`. It may be `adapted` itself."""
+        return adapted.float() if self.state is None else normalize_values(adapted, self.state)
+
     def forward(self, readings: Tensor) -> Tensor:
-        values = self.adapt_readings(readings)
-        return values.float() if self.state is None else normalize_values(values, self.state)
+        return self.normalize_readings(self.adapt_readings(readings))
+
+
+def copy_tensor(values: Tensor) -> Tensor:
+    """Return a copy for a user's module, which may write to it or call `view` on it."""
+    return values.clone(memory_format=torch.contiguous_format)
+
+
+def adapt_stored_readings(config: NodeConfig, sensor: str, readings: Readings) -> Tensor:
+    """Return `InputStage.adapt_readings` for an encoder of fixed shape, with NaN where the adapter fails."""
+    stage = InputStage(config, sensor)
+    if stage.adapter is None:
+        return stage.adapt_readings(torch.tensor(readings))
+    adapted = torch.full((len(readings), *config.fleet.encoders[sensor].input_shape), torch.nan, dtype=torch.float64)
+
+    def adapt_rows(indices: NDArray[np.intp]) -> Tensor:
+        return stage.adapt_readings(torch.from_numpy(pad_readings(readings[indices]))).double()
+
+    usable_indices = np.flatnonzero(find_usable_readings(readings, has_variable_length(config, sensor)))
+    for group, _ in iterate_dense_groups({sensor: readings[usable_indices]}):
+        for indices, values in isolate_failures(adapt_rows, usable_indices[group], lambda *_: None):
+            adapted[indices] = values
+    return adapted
 
 
 def normalize_values(values: Tensor, state: Tensor) -> Tensor:

@@ -1,7 +1,8 @@
 """Decides which requests get a `Program`, and checks each program against the module for every model.
 
 A model with the structure of the previous one keeps its programs, which get the new weights. The module answers the
-first request, and each program is used only if it gives the same result.
+first request. A program is used only if it gives the module's features, head outputs and predictions for that request
+and for variations of it, in consecutive runs. A softmax or a small unit could hide an error in the predictions alone.
 """
 
 import logging
@@ -10,8 +11,10 @@ from collections.abc import Callable, Hashable, Mapping
 from concurrent.futures import Executor, Future, wait
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 
 import numpy as np
+import torch
 from torch import Tensor, nn
 
 from sheafmesh.data.readings import MAX_READING_MAGNITUDE
@@ -19,6 +22,7 @@ from sheafmesh.model.cost import Cost
 from sheafmesh.model.program import Program, WeightStore
 from sheafmesh.model.state import ModelState
 from sheafmesh.storage.types import FloatArray, Readings
+from sheafmesh.tasks.isolation import USER_ERRORS
 
 # Recording a program takes about as long as this many calls of the module.
 CALLS_BEFORE_RECORDING = 10
@@ -28,7 +32,9 @@ _MAX_ACTIVATION_BYTES = 2**21
 _MAX_CHUNKED_FLOPS = 3e8
 _MAX_FORMAT_COUNT = 16
 _ROW_COUNTS = (1, 4)
-_TOLERANCE = 1e-4
+_TOLERANCE = 1e-4  # Relative to the largest magnitude of each result.
+# Each value of a check's row shrinks by a random fraction, up to that row's entry. It keeps its sign and its range.
+_CHECK_VARIATIONS = (0.0, 1.0, 1e-5, 0.1, 0.0, 1e-3)
 _BASE_ATTRIBUTES = frozenset(vars(nn.Module()))
 
 _logger = logging.getLogger(__name__)
@@ -53,8 +59,8 @@ class _Family:
     def run_program(self, capacity: int, inputs: Inputs) -> FloatArray | None:
         """Return None if the recording has failed, or on any error, which the module then reports."""
         with suppress(Exception):
-            if (program := self.futures[capacity].result()) and np.isfinite(values := program.run_steps(inputs)).all():
-                return values
+            if program := self.futures[capacity].result():
+                return values if np.isfinite(values := program.run_steps(inputs)[0]).all() else None
         return None
 
     def list_unchecked_programs(self) -> list[int]:
@@ -62,13 +68,16 @@ class _Family:
         is_recorded = all(future.done() for future in self.futures.values())
         return [count for count in self.futures if is_recorded and count not in self.verdicts]
 
-    def check_programs(self, inputs: Inputs, expected: FloatArray) -> None:
-        """Give each finished recording its verdict, from enough of the rows of `inputs` to fill the largest."""
-        indices = np.arange(_ROW_COUNTS[-1]) % len(expected)
-        for capacity in self.list_unchecked_programs():
-            used = indices[: max(capacity, len(expected))]
-            values = self.run_program(capacity, {name: rows[used] for name, rows in inputs.items()})
-            self.verdicts[capacity] = values is not None and np.allclose(values, expected[used], _TOLERANCE, _TOLERANCE)
+    def check_programs(self, inputs: Inputs, run_module: Callable[[dict[str, Tensor]], list[Tensor]]) -> None:
+        """Give each finished recording its verdict, from variations of the rows of `inputs`."""
+        capacities = self.list_unchecked_programs()
+        self.verdicts |= dict.fromkeys(capacities, False)
+        if programs := {count: program for count in capacities if (program := self.futures[count].result())}:
+            with suppress(*USER_ERRORS), torch.no_grad():
+                rows = _vary_rows(inputs)
+                expected = [item.numpy() for item in run_module({name: torch.tensor(x) for name, x in rows.items()})]
+                for capacity, program in programs.items():
+                    self.verdicts[capacity] = all(map(_is_close, program.run_steps(rows, len(expected)), expected))
 
     def is_reusable(self, structure: Hashable) -> bool:
         """A recording in progress reads `store`, and a program that has failed a check is recorded again."""
@@ -114,10 +123,11 @@ class ProgramCache:
             values = family.run_program(max(count for count, verdict in family.verdicts.items() if verdict), inputs)
         if values is None:
             values = run_module()
-            with suppress(RuntimeError):  # A user's module may hold a tensor that cannot be copied.
+            with suppress(Exception):  # A user's module may hold a value that cannot be copied or described.
                 family = family or self._create_family(model, task, inputs, key, is_frequent)
-            if family:
-                family.check_programs(inputs, values)
+            if family and family.list_unchecked_programs():
+                module = self._load_module(model, inputs, (task,))
+                family.check_programs(inputs, partial(_list_results, module, task, is_complete))
         is_due = is_frequent and family is not None and capacity not in family.futures
         if family and is_due and self._get_row_cost(inputs).activation_bytes * capacity <= _MAX_ACTIVATION_BYTES:
             rows = {name: item[[0] * capacity] for name, item in inputs.items()}
@@ -149,10 +159,31 @@ class ProgramCache:
         try:
             module = self._load_module(model, inputs, (task,))
             tensors = _describe_module(module)[1]
-            return Program(lambda rows: module(rows, is_complete)[task], examples, tensors, store)
-        except Exception:  # The layers are the user's choice, and the module itself has worked.
+            return Program(partial(_list_results, module, task, is_complete), examples, tensors, store)
+        except USER_ERRORS:  # The layers are the user's choice, and the module itself has worked.
             _logger.info("predictions of task %s run without a program", task, exc_info=True)
             return None
+
+
+def _list_results(module: nn.Module, task: str, is_complete: bool, inputs: dict[str, Tensor]) -> list[Tensor]:
+    """Return the predictions, and then the intermediate results that a check compares."""
+    intermediates: list[Tensor] = []
+    return [module(inputs, is_complete, intermediates)[task], *intermediates]
+
+
+def _vary_rows(inputs: Inputs) -> dict[str, Readings]:
+    generator, varied = np.random.default_rng(1), {}
+    for name, readings in inputs.items():
+        rows = readings[np.arange(len(_CHECK_VARIATIONS)) % len(readings)]
+        # Zeros stay zeros, so the first row is random throughout.
+        rows[0] = 2 * generator.random(rows.shape[1:])
+        varied[name] = (rows * (1 - (generator.random(rows.shape).T * _CHECK_VARIATIONS).T)).astype(rows.dtype)
+    return varied
+
+
+def _is_close(actual: FloatArray, expected: FloatArray) -> bool:
+    tolerance = _TOLERANCE * np.abs(expected[np.isfinite(expected)]).max(initial=0)
+    return actual.shape == expected.shape and np.allclose(actual, expected, 0, tolerance, equal_nan=True)
 
 
 def _describe_module(module: nn.Module) -> tuple[Hashable, list[Tensor]]:
@@ -160,8 +191,10 @@ def _describe_module(module: nn.Module) -> tuple[Hashable, list[Tensor]]:
     parts: list[object] = []
     tensors: dict[int, Tensor] = {}
     for layer in module.modules():
+        if isinstance(layer, torch.jit.ScriptModule):
+            raise TypeError("TorchScript may read values and fuse operators without the dispatcher")
         attributes = {name: value for name, value in vars(layer).items() if name not in _BASE_ATTRIBUTES}
-        for name, value in (attributes | layer._parameters | layer._buffers).items():
+        for name, value in (*attributes.items(), *layer._parameters.items(), *layer._buffers.items()):
             if isinstance(value, Tensor):
                 tensors[id(value)] = value
                 parts.append((name, value.shape, value.dtype, len(tensors)))

@@ -22,7 +22,7 @@ from torch import Tensor, nn
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.readings import MAX_READING_MAGNITUDE, find_usable_readings
-from sheafmesh.data.stage import Frame, InputStage
+from sheafmesh.data.stage import Frame, adapt_stored_readings, normalize_values
 from sheafmesh.model.heads import HeadFit
 from sheafmesh.storage.types import FloatArray, Readings
 from sheafmesh.tasks.stalk import LabelCode, Matrix
@@ -82,14 +82,14 @@ class CodeFit(NamedTuple):
 class CodeHead(nn.Module):
     """Blends a code head into a linear head's outputs."""
 
-    def __init__(self, config: NodeConfig, sensor: str, model: CodeModel) -> None:
+    def __init__(self, sensor: str, model: CodeModel) -> None:
         super().__init__()
         self.sensor = sensor
-        self.basis = _ReadingBasis(config, sensor, model.frame)
+        self.basis = _ReadingBasis(model.frame)
         self.arrays = nn.ParameterList(nn.Parameter(torch.tensor(array), False) for array in model[1:])
 
     def forward(self, outputs: Tensor, inputs: dict[str, Tensor]) -> Tensor:
-        """A row whose reading is missing keeps its `outputs`."""
+        """`inputs` have passed their adapters. A row whose reading is missing keeps its `outputs`."""
         coefficients, covariance, noise, centres, log_weights, weight = self.arrays
         basis = self.basis(inputs[self.sensor])
         variances = (basis @ covariance * basis).sum(dim=1) + noise
@@ -102,14 +102,12 @@ class _AbsentCodeHead(nn.Module):
         return outputs
 
 
-def load_code_head(
-    config: NodeConfig, task: str, sensors: Sequence[str], private: Mapping[str, FloatArray]
-) -> nn.Module:
+def load_code_head(task: str, sensors: Sequence[str], private: Mapping[str, FloatArray]) -> nn.Module:
     """Return the task's `CodeHead` in `private`, or one with no effect if it has none that needs only `sensors`."""
     for sensor in sensors:
         keys = [f"{CODE_KEY_PREFIX}{task}/{sensor}/{name}" for name in CodeModel._fields]
         if keys[0] in private:
-            return CodeHead(config, sensor, CodeModel(*(private[key] for key in keys)))
+            return CodeHead(sensor, CodeModel(*(private[key] for key in keys)))
     return _AbsentCodeHead()
 
 
@@ -150,24 +148,25 @@ def _decode_codes(codes: Tensor, variances: Tensor, centres: Tensor, log_weights
 
 
 class _ReadingBasis(nn.Module):
-    """Maps raw readings to the normalised values z, the Taylor expansion of the Gaussian kernel at z, and a bias.
+    """Maps adapted readings to the normalised values z, the Taylor expansion of the Gaussian kernel at z, and a bias.
 
     A row that counts as missing becomes NaN.
     """
 
+    frame: Tensor
     exponents: Tensor
     scales: Tensor
 
-    def __init__(self, config: NodeConfig, sensor: str, frame: FloatArray) -> None:
+    def __init__(self, frame: FloatArray) -> None:
         super().__init__()
-        self.stage = InputStage(config, sensor, frame)
+        self.register_buffer("frame", torch.tensor(frame))
         exponents = _list_exponents(frame[0].size)
         self.register_buffer("exponents", torch.tensor(exponents))
         self.register_buffer("scales", torch.tensor([math.prod(map(math.factorial, row)) ** -0.5 for row in exponents]))
 
     def forward(self, readings: Tensor) -> Tensor:
         is_usable = readings.flatten(1).float().abs().amax(dim=1, keepdim=True) <= MAX_READING_MAGNITUDE
-        values = self.stage(readings).flatten(1).where(is_usable, math.nan)
+        values = normalize_values(readings, self.frame).flatten(1).where(is_usable, math.nan)
         scaled = values / PARAMETERS.kernel_width
         envelope = (-scaled.square().sum(dim=1, keepdim=True) / 2).exp()
         expansion = envelope * self.scales * scaled[:, None].pow(self.exponents).prod(dim=2)
@@ -198,14 +197,15 @@ class _Regression(NamedTuple):
 def _regress_readings(config: NodeConfig, sensor: str, readings: Readings, targets: Matrix) -> list[_Regression]:
     """Regress with one scale for all values of a reading, as for coordinates, and with one for each."""
     with torch.no_grad():
-        values = InputStage(config, sensor).adapt_readings(torch.tensor(readings)).double().numpy()
+        adapted = adapt_stored_readings(config, sensor, readings)
+        values = adapted.double().numpy()
         values = values[find_usable_readings(values)][-PARAMETERS.max_row_count :]
         if len(values) < PARAMETERS.min_row_count or not (deviations := values.std(axis=0)).max() > 1e-30:
             return []
         regressions, largest = [], deviations.max()
         for scale in (np.full_like(deviations, largest), np.where(deviations > 1e-9 * largest, deviations, largest)):
             frame = Frame(values.mean(axis=0), scale).encode_state()
-            basis = _ReadingBasis(config, sensor, frame)(torch.tensor(readings)).double().numpy()
+            basis = _ReadingBasis(frame)(adapted).double().numpy()
             variances = np.ones((len(PARAMETERS.kernel_variances), basis.shape[1]))
             variances[:, scale.size : -1] = np.array(PARAMETERS.kernel_variances)[:, None]
             if np.isfinite(basis).all(axis=1).sum() >= PARAMETERS.min_row_count:

@@ -4,7 +4,7 @@ A light encoder computes all of them again whenever its weights change. A heavy 
 round, the most outdated first, and moves the others by the linear map that best explains how those changed.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from functools import partial
 
 import numpy as np
@@ -16,7 +16,7 @@ from sheafmesh.data.readings import has_variable_length
 from sheafmesh.model.failures import EncoderError, isolate_failures
 from sheafmesh.model.fusion import fuse_embeddings, stack_embeddings
 from sheafmesh.model.heads import solve_ridge
-from sheafmesh.model.layers import LAYER_COUNT, find_last_layer, run_encoder, sketch_rows
+from sheafmesh.model.layers import LAYER_COUNT, run_encoder, sketch_rows
 from sheafmesh.model.parameters import LIMITS
 from sheafmesh.model.rows import SensorRows
 from sheafmesh.model.scheduling import Scheduler
@@ -26,6 +26,7 @@ from sheafmesh.tasks import find_labelled_rows
 from sheafmesh.tasks.features import RIDGE, TaskFeatures
 
 _PENDING = -1
+_FIRST_CHUNK_ROWS = 32
 
 
 class _SensorEmbeddings:
@@ -75,8 +76,7 @@ class _SensorEmbeddings:
         if (self.versions[due] == _PENDING).any():
             chunk_rows = rows.uncached_cost.get_chunk_rows()
             deadline = deadline if is_serving and was_present.any() else late_deadline
-        for start in range(0, len(due), chunk_rows):
-            chunk = due[start : start + chunk_rows]
+        for chunk in _split_due_rows(due, chunk_rows, rows.has_user_code):
             scheduler.record_work(rows.count_flops(indices[chunk]))
             self._compute_rows(rows, weights, indices, chunk)
             cosines = np.vecdot(old_values[chunk, 0], self.values[chunk, 0])
@@ -162,12 +162,23 @@ def select_head_rows(sensors: Mapping[str, SensorRows], labels: Mapping[str, Flo
     return {task: np.flatnonzero(find_labelled_rows(values))[-row_count:] for task, values in labels.items()}
 
 
+def _split_due_rows(due: RowIndices, max_row_count: int, has_user_code: bool) -> Iterator[RowIndices]:
+    """Yield the chunks between which the deadline is checked.
+
+    The operator count may miss any part of the time of user code, so its chunks have a quarter of the finished rows.
+    """
+    start = 0
+    while start < len(due):
+        row_count = min(max(start // 4, _FIRST_CHUNK_ROWS), max_row_count) if has_user_code else max_row_count
+        yield due[start : (start := start + row_count)]
+
+
 def _embed_rows(rows: SensorRows, weights: FloatArray, indices: RowIndices) -> FloatArray:
     encoder = rows.get_encoder()
     encoder.bind(weights)
     with torch.no_grad():
         run = partial(encoder.resume_pass, rows.load_features(indices), len(indices))
-        outputs, hidden = run_encoder(run, find_last_layer(encoder.module))
+        outputs, hidden = run_encoder(run, encoder.module, encoder.prototype.last_layer)
     if outputs.shape != (expected_shape := (len(indices), rows.embedding_size)):
         raise EncoderError(f"the outputs have shape {tuple(outputs.shape)}, expected {expected_shape}")
     return torch.cat([stack_embeddings([outputs]), hidden[:, None]], dim=1).numpy()

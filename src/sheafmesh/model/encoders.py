@@ -8,6 +8,7 @@ import functools
 import threading
 import zlib
 from collections.abc import Iterator
+from operator import attrgetter
 
 import msgspec
 import numpy as np
@@ -16,10 +17,12 @@ from torch import Tensor
 from torch.utils.checkpoint import checkpoint
 
 from sheafmesh.config import EncoderDefinition, FleetDefinition
+from sheafmesh.data.module_copy import copy_module
+from sheafmesh.data.stage import copy_tensor
 from sheafmesh.model.cnn import build_image_encoder
 from sheafmesh.model.dense import is_plain_mlp
 from sheafmesh.model.mlp import build_mlp_encoder
-from sheafmesh.model.prototype import Prototype, build_prototype, copy_module, set_training_mode
+from sheafmesh.model.prototype import Prototype, build_prototype, set_training_mode
 from sheafmesh.model.state import EncoderLayout
 from sheafmesh.storage.types import FloatArray
 
@@ -71,9 +74,10 @@ class Encoder:
             if slot.factorization:
                 self._factors = tensor, self.prototype.weight_map.get_mixing_view(array)
                 tensor = slot.factorization.multiply_factors(*self._factors)
-            getattr(layer, slot.name).data = tensor if slot.is_parameter else tensor.clone()
+            is_read_only = slot.is_parameter and not self.prototype.is_user_code
+            getattr(layer, slot.name).data = tensor if is_read_only else copy_tensor(tensor)
         for name, values in self.prototype.counters.items():
-            self.module.get_buffer(name).data = values.clone()
+            attrgetter(name)(self.module).data = values.clone()
         if is_training and not self.module.training:
             set_training_mode(self.module, self.prototype.frozen_layers)
         elif not is_training and self.module.training:
@@ -90,7 +94,7 @@ class Encoder:
 
         def run(rows: Tensor) -> Tensor:
             # The module may write to its input.
-            return split.resume_pass(self.module, rows) if split else self.module(rows.clone())
+            return split.resume_pass(self.module, rows) if split else self.module(copy_tensor(rows))
 
         if len(features) <= chunk_rows:
             return run(features)

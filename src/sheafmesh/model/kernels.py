@@ -74,7 +74,9 @@ def _build_concatenation(result: Array, parts: Sequence[Array], axis: int = 0) -
 
 
 def _build_padding(result: Array, values: Array, widths: Sequence[int], _value: float = 0) -> Steps:
-    """`widths` has a pair for each of the last axes, the last first."""
+    """`widths` has a pair for each of the last axes, the last first. A negative one crops."""
+    if min(widths, default=0) < 0:
+        return []
     starts = [0] * (values.ndim - len(widths) // 2) + list(widths[-2::-2])
     inner = tuple(slice(start, start + size) for start, size in zip(starts, values.shape, strict=True))
     return build_copy(result, result.copy()) + build_copy(result[inner], values)
@@ -85,6 +87,8 @@ def _build_convolution(result: Array, images: Array, filters: Array, bias: Array
     strides, padding, dilation, is_transposed, _, group_count = options
     if len(strides) != 2 or len(padding) != 2 or max(dilation) > 1 or is_transposed or group_count > 1:
         return []
+    if not np.shares_memory(matrix := filters.reshape(len(filters), -1), filters):  # A copy would keep these values.
+        return []
     padded = np.pad(images, [(0, 0), (0, 0), *zip(padding, padding, strict=True)])
     interior = padded[:, :, padding[0] :, padding[1] :][:, :, : images.shape[2], : images.shape[3]]
     windows = sliding_window_view(padded, filters.shape[2:], (2, 3))[:, :, :: strides[0], :: strides[1]]
@@ -94,7 +98,7 @@ def _build_convolution(result: Array, images: Array, filters: Array, bias: Array
     return [
         *build_copy(interior, images),
         *build_copy(columns, windows),
-        *_build_product(matrices[1], filters.reshape(len(filters), -1), matrices[0]),
+        *_build_product(matrices[1], matrix, matrices[0]),
         *build_step(Opcode.ADD, result, product, 0 if bias is None else bias[:, None, None]),
     ]
 

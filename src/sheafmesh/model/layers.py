@@ -31,21 +31,36 @@ def sketch_readings(inputs: Tensor, is_variable_length: bool, size: int) -> Tens
     return inputs.new_zeros(inputs.shape[0], size) if is_variable_length else sketch_rows(inputs, size)
 
 
-def find_last_layer(module: nn.Module) -> nn.Module | None:
-    """Return the encoder's last linear layer, unless that is frozen: its input may then be a placeholder."""
-    layers = [layer for layer in module.modules() if isinstance(layer, nn.Linear)]
-    return layers[-1] if layers and any(parameter.requires_grad for parameter in layers[-1].parameters()) else None
+def find_last_layer(module: nn.Module, inputs: Tensor) -> str | None:
+    """Return the name of the encoder's last linear layer, if a pass gives it one vector for each row of `inputs`.
+
+    A layer that is applied to each element of a reading has no fixed number of inputs, and a frozen one may get a
+    placeholder. The choice holds for all passes, so a row's sketch does not depend on the size of its batch.
+    """
+    layers = [(name, layer) for name, layer in module.named_modules() if isinstance(layer, nn.Linear)]
+    if not layers or not any(parameter.requires_grad for parameter in layers[-1][1].parameters()):
+        return None
+    calls = _record_inputs(lambda: module(inputs.clone()), layers[-1][1])[1]
+    return layers[-1][0] if [values.shape[:-1] for values in calls] == [inputs.shape[:1]] else None
 
 
-def run_encoder(run: Callable[[], Tensor], last_layer: nn.Module | None) -> tuple[Tensor, Tensor]:
-    """Return the outputs of `run`, and the sketch of the input that `last_layer` gets in it."""
-    calls: list[tuple[Tensor, ...]] = []
-    with last_layer.register_forward_pre_hook(lambda _, inputs: calls.append(inputs)) if last_layer else nullcontext():
-        outputs = torch.atleast_2d(run())  # type: ignore[no-untyped-call]
-    # A layer that is applied to each element of a reading has no fixed number of inputs.
-    if len(calls) != 1 or len(calls[0]) != 1 or calls[0][0].shape[:-1] != outputs.shape[:1]:
+def run_encoder(run: Callable[[], Tensor], module: nn.Module, last_layer: str | None) -> tuple[Tensor, Tensor]:
+    """Return the outputs of `run`, and the sketch of the input that the submodule `last_layer` gets in it."""
+    outputs, calls = _record_inputs(run, None if last_layer is None else module.get_submodule(last_layer))
+    if not calls:
         return outputs, torch.zeros_like(outputs)
-    return outputs, sketch_rows(calls[0][0].float(), outputs.shape[1])
+    # `squeeze()` removes the axis of a single row, and an encoder may split a large batch.
+    parts = [values.reshape(-1, values.shape[-1]) for values in calls]
+    hidden = parts[0] if len(parts) == 1 else torch.cat(parts)
+    if hidden.shape[0] != outputs.shape[0]:
+        return outputs, torch.zeros_like(outputs)
+    return outputs, sketch_rows(hidden.float(), outputs.shape[1])
+
+
+def _record_inputs(run: Callable[[], Tensor], layer: nn.Module | None) -> tuple[Tensor, list[Tensor]]:
+    calls: list[Tensor] = []
+    with nullcontext() if layer is None else layer.register_forward_pre_hook(lambda _, inputs: calls.extend(inputs)):
+        return torch.atleast_2d(run()), calls  # type: ignore[no-untyped-call]
 
 
 @cache

@@ -14,12 +14,12 @@ from torch.nn import functional
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.readings import MAX_READING_MAGNITUDE, has_variable_length
-from sheafmesh.data.stage import InputStage, get_state_key
+from sheafmesh.data.stage import InputStage, copy_tensor, get_state_key
 from sheafmesh.model.code_head import load_code_head
 from sheafmesh.model.encoders import Encoder, get_prototype
 from sheafmesh.model.fusion import FUSION_KEY, fuse_embeddings, stack_embeddings
 from sheafmesh.model.kernel_head import STEPPED, STEPPED_KEY_PREFIX, load_kernel_heads
-from sheafmesh.model.layers import find_last_layer, run_encoder, sketch_readings
+from sheafmesh.model.layers import run_encoder, sketch_readings
 from sheafmesh.model.state import ModelState
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks import get_tasks
@@ -30,6 +30,7 @@ class NodeModel(nn.Module):
     """Maps the readings of `encoders`' sensors to the predictions of each of `tasks` that has a head in `private`."""
 
     fusion: Tensor
+    stages: Any  # An `InputStage` for each sensor.
     kernel_heads: Any  # For each task, its heads by source.
 
     def __init__(
@@ -55,7 +56,7 @@ class NodeModel(nn.Module):
             nn.Parameter(scale_task_features(task, torch.tensor(private[name])), requires_grad=False)
             for name, task in self.tasks.items()
         )
-        self.code_heads = nn.ModuleList(load_code_head(config, name, self.sensors, private) for name in self.tasks)
+        self.code_heads = nn.ModuleList(load_code_head(name, self.sensors, private) for name in self.tasks)
         self.kernel_heads = nn.ModuleList(
             load_kernel_heads(task, name, self.sensors, private) for name, task in self.tasks.items()
         )
@@ -63,31 +64,34 @@ class NodeModel(nn.Module):
             copy_encoder(config, sensor, private[STEPPED_KEY_PREFIX + sensor].astype(np.float32))
             for sensor in (encoders if any(STEPPED in heads for heads in self.kernel_heads) else ())
         )
-        self._last_layers = {encoder: find_last_layer(encoder) for encoder in (*self.encoders, *self.stepped_encoders)}
+        self._last_layers = [get_prototype(config.fleet, sensor).last_layer for sensor in encoders]
 
-    def forward(self, inputs: dict[str, Tensor], is_complete: bool = False) -> dict[str, Tensor]:
+    def forward(
+        self, inputs: dict[str, Tensor], is_complete: bool = False, intermediates: list[Tensor] | None = None
+    ) -> dict[str, Tensor]:
         """Return the predictions for readings of any real dtype. One with a NaN or a huge value counts as missing.
 
-        A caller that knows that none is missing saves half the operators with `is_complete`.
+        A caller that knows that none is missing saves half the operators with `is_complete`. The fused features and
+        the outputs before `Task.convert_outputs` are appended to `intermediates`. Nothing writes to `inputs`.
         """
-        blended = {}
-        if self.blend is not None:  # An encoder may write to its input.
-            blended = self.blend.compute_outputs({name: rows.clone() for name, rows in inputs.items()}, is_complete)
-        outputs = self.compute_outputs(inputs, is_complete)
-        outputs |= {name: (outputs[name] + blended[name]) / 2 for name in outputs.keys() & blended.keys()}
+        intermediates = [] if intermediates is None else intermediates
+        blended = {} if self.blend is None else self.blend.compute_outputs(inputs, is_complete, intermediates)
+        outputs = self.compute_outputs(inputs, is_complete, intermediates)
+        outputs |= {name: (outputs[name] + blended[name]) / 2 for name in outputs if name in blended}
         return {name: task.convert_outputs(outputs[name]) for name, task in self.tasks.items()}
 
-    def compute_outputs(self, inputs: dict[str, Tensor], is_complete: bool = False) -> dict[str, Tensor]:
+    def compute_outputs(
+        self, inputs: dict[str, Tensor], is_complete: bool = False, intermediates: list[Tensor] | None = None
+    ) -> dict[str, Tensor]:
         """Return each task's outputs before `Task.convert_outputs`."""
-        values, is_present = self._run_stages(inputs, is_complete)
+        adapted, values, is_present = self._run_stages(inputs, is_complete)
         sketches = None
         if any(map(len, self.kernel_heads)):
             parts = zip(values, self.variable_length_flags, strict=True)
             sketches = [sketch_readings(rows, flag, self.fusion.shape[1] - 1) for rows, flag in parts]
-        # An encoder may write to its input.
-        copies = [rows.clone() for rows in values[: len(self.stepped_encoders)]]
-        shared = self._run_encoders(self.encoders, values, is_present, sketches)
-        stepped = self._run_encoders(self.stepped_encoders, copies, is_present, sketches) if copies else shared
+        shared = stepped = self._run_encoders(self.encoders, values, is_present, sketches)
+        if self.stepped_encoders:
+            stepped = self._run_encoders(self.stepped_encoders, values, is_present, sketches)
         outputs = {}
         for name, head, kernel_heads, code_head in zip(
             self.tasks, self.heads.parameters(), self.kernel_heads, self.code_heads, strict=True
@@ -95,29 +99,46 @@ class NodeModel(nn.Module):
             result = functional.linear(shared[0], head)
             for source, kernel_head in kernel_heads.items():
                 result = result + kernel_head(*(stepped if source == STEPPED else shared), is_present)
-            outputs[name] = code_head(result, inputs)
+            outputs[name] = code_head(result, adapted)
+        if intermediates is not None:
+            intermediates += [shared[0], stepped[0], *outputs.values()]
         return outputs
 
     def compute_features(self, inputs: dict[str, Tensor], is_complete: bool = False) -> Tensor:
         """Return the fused features, (rows, embedding + 1). An encoder's NaN reaches them."""
-        return self._run_encoders(self.encoders, *self._run_stages(inputs, is_complete), None)[0]
+        return self._run_encoders(self.encoders, *self._run_stages(inputs, is_complete)[1:], None)[0]
 
-    def _run_stages(self, inputs: dict[str, Tensor], is_complete: bool) -> tuple[list[Tensor], Tensor | None]:
-        """Return each encoder's inputs, which are 0 for a missing reading, and (rows, sensors) of the present ones."""
-        values = [stage(inputs[sensor]) for sensor, stage in zip(self.sensors, self.stages, strict=True)]
-        if is_complete:
-            return values, None
-        presence = list(map(_find_present_rows, map(inputs.__getitem__, self.sensors), self.variable_length_flags))
-        parts = zip(values, presence, strict=True)
-        return [rows.where(mask.view(-1, *[1] * (rows.ndim - 1)), 0) for rows, mask in parts], torch.stack(presence, 1)
+    def _run_stages(
+        self, inputs: dict[str, Tensor], is_complete: bool
+    ) -> tuple[dict[str, Tensor], list[Tensor], Tensor | None]:
+        """Return the adapted readings, each encoder's inputs, and (rows, sensors) of the present readings.
+
+        Adapters and encoders get zeros for a missing reading, which stays missing among the adapted ones.
+        """
+        adapted, values, presence = {}, [], []
+        for sensor, stage, is_variable_length in zip(
+            self.sensors, self.stages, self.variable_length_flags, strict=True
+        ):
+            readings = inputs[sensor]
+            if is_complete:
+                adapted[sensor] = stage.adapt_readings(readings)
+                values.append(stage.normalize_readings(adapted[sensor]))
+                continue
+            presence.append(mask := _find_present_rows(readings, is_variable_length))
+            readings = readings if stage.adapter is None else _fill_missing_rows(readings.double(), mask, 0)
+            adapted[sensor] = _fill_missing_rows(stage.adapt_readings(readings), mask, torch.nan)
+            values.append(_fill_missing_rows(stage.normalize_readings(adapted[sensor]), mask, 0))
+        return adapted, values, torch.stack(presence, 1) if presence else None
 
     def _run_encoders(
         self, encoders: nn.ModuleList, values: list[Tensor], is_present: Tensor | None, sketches: list[Tensor] | None
     ) -> tuple[Tensor, Tensor | None]:
         """Return the fused features and, given the readings' `sketches`, the (rows, sensors, layers, size)."""
         parts = [
-            run_encoder(partial(encoder, rows), self._last_layers[encoder]) if sketches else (encoder(rows), rows)
-            for encoder, rows in zip(encoders, values, strict=True)
+            run_encoder(partial(encoder, copy_tensor(rows)), encoder, last_layer)
+            if sketches
+            else (encoder(copy_tensor(rows)), rows)
+            for encoder, rows, last_layer in zip(encoders, values, self._last_layers, strict=True)
         ]
         embeddings = stack_embeddings([outputs for outputs, _ in parts])
         embeddings = embeddings if is_present is None else embeddings.where(is_present.unsqueeze(2), 0)
@@ -133,8 +154,12 @@ def copy_encoder(config: NodeConfig, sensor: str, weights: FloatArray) -> nn.Mod
     encoder = Encoder(get_prototype(config.fleet, sensor))
     encoder.bind(weights)
     for parameter in encoder.parameters:
-        parameter.data = parameter.data.clone(memory_format=torch.contiguous_format)
+        parameter.data = copy_tensor(parameter.data)
     return encoder.module
+
+
+def _fill_missing_rows(rows: Tensor, is_present: Tensor, value: float) -> Tensor:
+    return rows.where(is_present.view(-1, *[1] * (rows.ndim - 1)), value)
 
 
 def _find_present_rows(readings: Tensor, is_variable_length: bool) -> Tensor:

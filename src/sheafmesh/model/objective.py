@@ -23,6 +23,10 @@ from sheafmesh.tasks.features import scale_task_features
 
 Mask = NDArray[np.bool_]
 
+# No built-in task reaches it: one of n standardised values is below the root of n.
+MAX_TARGET_SCALE = 100.0
+_TYPICAL_QUANTILE = 0.9
+
 
 class TaskTargets(NamedTuple):
     """One task's ridge problems: one for all outputs, or one for each output if some values are missing.
@@ -43,12 +47,23 @@ class Loss(NamedTuple):
     fusion_gradient: FloatArray
 
 
+def limit_targets(targets: FloatArray) -> FloatArray:
+    """Return a user's `targets` at unit scale and with NaN for outliers, if any is beyond `MAX_TARGET_SCALE`.
+
+    All tasks share one gradient of a fixed norm, so such a target would displace all other rows and tasks.
+    """
+    if not ((magnitudes := np.abs(targets)) > MAX_TARGET_SCALE).any():
+        return targets
+    scale = max(float(np.quantile(magnitudes[magnitudes > 0], _TYPICAL_QUANTILE, method="lower")), 1.0)
+    return np.where(magnitudes > MAX_TARGET_SCALE * scale, np.float32(np.nan), targets / scale)
+
+
 def prepare_targets(task: Task, labels: FloatArray, embedding_size: int) -> TaskTargets | None:
     """Return the targets for a batch's stored `labels`, or None if no row is labelled."""
     is_labelled = find_labelled_rows(labels)
     if not is_labelled.any():
         return None
-    targets = task.compute_targets(labels[is_labelled])
+    targets = limit_targets(task.compute_targets(labels[is_labelled]))
     values = np.full((len(labels), targets.shape[1]), np.nan, np.float32)
     values[is_labelled] = targets
     problems = values.T[..., None] if np.isnan(targets).any() else values[None]

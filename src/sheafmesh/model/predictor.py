@@ -3,7 +3,7 @@
 import threading
 from collections.abc import Callable, Mapping
 from concurrent.futures import Executor
-from functools import lru_cache, partial
+from functools import cached_property, lru_cache, partial
 
 import numpy as np
 import torch
@@ -18,9 +18,12 @@ from sheafmesh.model.failures import EncoderError
 from sheafmesh.model.native import LIBRARY
 from sheafmesh.model.network import NodeModel
 from sheafmesh.model.rows import get_row_cost
-from sheafmesh.model.state import ModelState
+from sheafmesh.model.state import ModelState, RowIndices
 from sheafmesh.storage.ragged import is_ragged, iterate_dense_groups
 from sheafmesh.storage.types import FloatArray, Readings
+from sheafmesh.tasks import get_tasks
+from sheafmesh.tasks.guard import GuardedTask
+from sheafmesh.tasks.isolation import USER_ERRORS, describe_error, has_user_code, isolate_failures
 
 
 class _ThreadState(threading.local):
@@ -85,12 +88,41 @@ class Predictor:
         predictor, inputs = self.select_predictor(model, inputs)
         return predictor._run_chunks(predictor._get_module(model, inputs, self._config.tasks), inputs)
 
+    def predict_rows(self, model: ModelState, inputs: Mapping[str, Readings]) -> dict[str, FloatArray]:
+        """Return `predict_tasks`, with NaN for each row and task that would fail as a request of its own."""
+        row_count = len(next(iter(inputs.values())))
+        outputs = {
+            name: np.full((row_count, task.output_size), np.nan, np.float32)
+            for name, task in get_tasks(self._config).items()
+            if name in model.private
+        }
+        if not outputs:
+            return {}
+        predictor, inputs = self.select_predictor(model, inputs)
+        module = predictor._get_module(model, inputs, self._config.tasks)
+
+        def predict_part(indices: RowIndices) -> dict[str, FloatArray]:
+            return predictor._run_chunks(module, {name: rows[indices] for name, rows in inputs.items()}, False)
+
+        for indices, part in isolate_failures(predict_part, np.arange(row_count), lambda *_: None):
+            for name, values in part.items():
+                outputs[name][indices] = np.where(np.isfinite(values).all(axis=1, keepdims=True), values, np.nan)
+        return outputs
+
     def compute_features(self, model: ModelState, inputs: Mapping[str, Readings]) -> Tensor:
         """Return the fused features, (rows, embedding + 1)."""
         module = self._get_module(model, inputs, ())
         return torch.from_numpy(
             self._run_chunks(lambda *arguments: {"": module.compute_features(*arguments)}, inputs)[""]
         )
+
+    def has_user_code(self, inputs: Mapping[str, Readings], task: str) -> bool:
+        """Return whether a user's adapter, encoder or task takes part in a prediction."""
+        return task in self._user_tasks or any(has_user_code(self._config, sensor) for sensor in inputs)
+
+    @cached_property
+    def _user_tasks(self) -> set[str]:
+        return {name for name, task in get_tasks(self._config).items() if isinstance(task, GuardedTask)}
 
     def get_row_cost(self, inputs: Mapping[str, Readings]) -> Cost:
         """Return the cost of one row of the dense `inputs`."""
@@ -111,10 +143,16 @@ class Predictor:
         return thread.modules[sensors, tasks]
 
     def _run_chunks(
-        self, function: Callable[[dict[str, Tensor], bool], dict[str, Tensor]], inputs: Mapping[str, Readings]
+        self,
+        function: Callable[[dict[str, Tensor], bool], dict[str, Tensor]],
+        inputs: Mapping[str, Readings],
+        requires_finite: bool = True,
     ) -> dict[str, FloatArray]:
         if any(map(is_ragged, inputs.values())):
-            groups = [(indices, self._run_chunks(function, group)) for indices, group in iterate_dense_groups(inputs)]
+            groups = [
+                (indices, self._run_chunks(function, group, requires_finite))
+                for indices, group in iterate_dense_groups(inputs)
+            ]
             order = np.argsort(np.concatenate([indices for indices, _ in groups]))
             return {name: np.concatenate([outputs[name] for _, outputs in groups])[order] for name in groups[0][1]}
         row_count, chunk_rows = len(next(iter(inputs.values()))), self.get_row_cost(inputs).get_chunk_rows()
@@ -125,15 +163,16 @@ class Predictor:
                     function(_select_tensors(inputs, slice(start, start + chunk_rows)), is_complete)
                     for start in range(0, max(row_count, 1), chunk_rows)
                 ]
-        except Exception as error:  # An encoder is the user's code.
-            raise EncoderError(f"the encoders of {', '.join(inputs)} raised {type(error).__name__}: {error}") from error
+        except USER_ERRORS as error:  # An encoder is the user's code.
+            raise EncoderError(f"the encoders of {', '.join(inputs)} raised {describe_error(error)}") from error
         outputs = {name: np.concatenate([chunk[name].numpy() for chunk in chunks]) for name in chunks[0]}
-        for values in outputs.values():
+        for name, values in outputs.items():
             if len(values) != row_count:
                 raise EncoderError(f"the encoders of {', '.join(inputs)} gave {len(values)} rows for {row_count}")
-            if not np.isfinite(values).all():
+            if requires_finite and not np.isfinite(values).all():
                 row = int(np.isfinite(values).all(axis=1).argmin())
-                raise EncoderError(f"the encoders of {', '.join(inputs)} gave NaN or infinity for row {row}")
+                task = f" or task {name}" if name in self._user_tasks else ""
+                raise EncoderError(f"the encoders of {', '.join(inputs)}{task} gave NaN or infinity for row {row}")
         return outputs
 
     def _validate_inputs(self, inputs: Mapping[str, Readings]) -> None:
@@ -156,5 +195,5 @@ def encode_readings(fleet: FleetDefinition, sensor: str, weights: FloatArray, in
 
 
 def _select_tensors(inputs: Mapping[str, Readings], rows: slice) -> dict[str, Tensor]:
-    """Return copies, since an encoder may write to its input."""
+    """Return copies, since a tensor cannot share a read-only array."""
     return {sensor: torch.from_numpy(readings[rows].copy()) for sensor, readings in inputs.items()}

@@ -2,9 +2,12 @@
 
 The buffers are the tensors of the recorded pass, so a view costs nothing. An operator that depends on the weights alone
 runs once for each model. One without a kernel runs in PyTorch. journal/serving.md has the alternatives.
+
+Invariant: a run reads only its inputs, the weights, constants, and what it has written itself. A pass is refused if it
+writes to the weights, or to a storage whose earlier values a step needs and no step of the same run restores.
 """
 
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import Any
@@ -20,6 +23,15 @@ from sheafmesh.model.native import Array, Call, PanelCache, Step, fuse_steps
 from sheafmesh.storage.types import FloatArray, Readings
 
 _VALUE_DEPENDENT_TAGS = frozenset({Tag.data_dependent_output, Tag.dynamic_output_shape})
+# An operator of these kinds is a pure function of its arguments. Any other may keep state or branch on values.
+_PURE_TAGS = frozenset({Tag.core, Tag.pointwise, Tag.reduction})
+_OTHER_PURE_OPERATORS = frozenset(
+    """
+    _scaled_dot_product_flash_attention_for_cpu _unsafe_view _weight_norm_interface adaptive_max_pool2d addmv baddbmm
+    copy dot empty_like fill full_like glu hardswish hardtanh leaky_relu masked_fill mv native_batch_norm new_empty
+    new_full new_ones new_zeros ones_like roll unsafe_split zero zeros_like
+    """.split()  # noqa: SIM905
+)
 # These hand a tensor's values to other code without an operator.
 _EXPORT_METHODS = frozenset({"numpy", "tolist", "data_ptr", "untyped_storage", "__array__", "__dlpack__"})
 
@@ -43,12 +55,13 @@ class WeightStore:
 class Program:
     """`function` for inputs in the formats of `examples`, in chunks of as many rows, which must be independent.
 
-    It reads `store` in place of `tensors`. The constructor raises `ValueError` if the operators depend on any values.
+    `function` returns its result and then any intermediate results, each with one row for each row of the inputs.
+    It reads `store` in place of `tensors`. The constructor raises `ValueError` if the pass cannot be repeated.
     """
 
     def __init__(
         self,
-        function: Callable[[dict[str, Tensor]], Tensor],
+        function: Callable[[dict[str, Tensor]], Sequence[Tensor]],
         examples: Mapping[str, Readings],
         tensors: list[Tensor],
         store: WeightStore,
@@ -58,22 +71,24 @@ class Program:
         recorder = _Recorder(list(inputs.values()), dict(zip(map(id, tensors), store.copies, strict=True)))
         with torch.no_grad(), recorder, _ExportGuard():
             outputs = function(inputs)
-        self._outputs = outputs.numpy()
+        self._outputs = [values.numpy() for values in outputs]
         self._calls, packing_calls = fuse_steps(recorder.input_steps, store.panel_cache)
         weight_calls, constant_packing_calls = fuse_steps(recorder.weight_steps, {})
         store.update_calls += constant_packing_calls + weight_calls + packing_calls
 
-    def run_steps(self, inputs: Mapping[str, Readings]) -> FloatArray:
-        """Return the function's result for `inputs`, as a new array. One thread may call it at a time."""
+    def run_steps(self, inputs: Mapping[str, Readings], output_count: int = 1) -> list[FloatArray]:
+        """Return the function's first `output_count` results, as new arrays. One thread may call it at a time."""
         row_count, chunks = len(next(iter(inputs.values()))), []
-        for start in range(0, row_count, capacity := len(self._outputs)):
+        for start in range(0, row_count, capacity := len(self._outputs[0])):
             count = min(capacity, row_count - start)
             for name, readings in inputs.items():
                 self._inputs[name][:count] = readings[start : start + count]
+                if count < capacity:  # No row of an earlier call may take part in this one.
+                    self._inputs[name][count:] = readings[start]
             for call in self._calls:
                 call()
-            chunks.append(self._outputs[:count].copy())
-        return chunks[0] if len(chunks) == 1 else np.concatenate(chunks)
+            chunks.append([values[:count].copy() for values in self._outputs[:output_count]])
+        return chunks[0] if len(chunks) == 1 else list(map(np.concatenate, zip(*chunks, strict=True)))
 
 
 class _ExportGuard(TorchFunctionMode):
@@ -93,6 +108,9 @@ class _Recorder(TorchDispatchMode):  # type: ignore[no-untyped-call]
         self._weights_by_id = weights_by_id
         self._input_dependent = _index_tensors(inputs)
         self._weight_dependent = _index_tensors(list(weights_by_id.values()))
+        self._weight_addresses = set(self._weight_dependent)
+        self._read_by_input_steps: dict[int, Tensor] = {}
+        self._read_by_weight_steps: dict[int, Tensor] = {}
 
     @classmethod
     def _should_skip_dynamo(cls) -> bool:
@@ -100,28 +118,63 @@ class _Recorder(TorchDispatchMode):  # type: ignore[no-untyped-call]
 
     def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         args, kwargs = _map_tensors(lambda tensor: self._weights_by_id.get(id(tensor), tensor), [args, kwargs or {}])
-        if func.is_view or Tag.inplace_view in func.tags:
+        if func.is_view:
             return func(*args, **kwargs)
-        addresses = _index_tensors([args, list(kwargs.values())]).keys()
-        if not addresses.isdisjoint(self._input_dependent):
-            variables, steps = self._input_dependent, self.input_steps
-        elif not addresses.isdisjoint(self._weight_dependent):
-            variables, steps = self._weight_dependent, self.weight_steps
+        arguments, written = _index_tensors([args, list(kwargs.values())]), _index_written_tensors(func, args, kwargs)
+        if not self._weight_addresses.isdisjoint(written):
+            raise ValueError(f"{func} writes to a tensor of the module")
+        if Tag.inplace_view in func.tags and "resize" not in func.__name__ and "set_" not in func.__name__:
+            return func(*args, **kwargs)
+        if not arguments.keys().isdisjoint(self._input_dependent):
+            variables, steps, read = self._input_dependent, self.input_steps, self._read_by_input_steps
+        elif not arguments.keys().isdisjoint(self._weight_dependent):
+            variables, steps, read = self._weight_dependent, self.weight_steps, self._read_by_weight_steps
         else:
+            self._verify_writes(func, written.keys())
             return func(*args, **kwargs)
-        if not _VALUE_DEPENDENT_TAGS.isdisjoint(func.tags):
-            raise ValueError(f"the result of {func} may select a code path or a shape by the inputs' values")
-        is_mutable = func._schema.is_mutable
-        if is_mutable and not _index_tensors(args[0]).keys() <= variables.keys():
-            values = torch.empty(0, dtype=args[0].dtype).set_(args[0].untyped_storage()).numpy()
+        _verify_operator(func)
+        self._verify_writes(func, written.keys() - variables.keys())
+        for address in written.keys() - variables.keys():
+            values = torch.empty(0, dtype=written[address].dtype).set_(written[address].untyped_storage()).numpy()
             steps += build_copy(values, initial_values := values.copy())
-            if _get_address(args[0]) in self._weight_dependent:
+            if address in self._weight_dependent:
                 self.weight_steps += build_copy(initial_values, values)
+        if steps is self.weight_steps:
+            self._verify_writes(func, written.keys())
         result = func(*args, **kwargs)
-        if not (results := _index_tensors(result)).keys() <= addresses or is_mutable:
-            variables |= results
+        if not (results := _index_tensors(result)).keys() <= arguments.keys() or written:
+            variables |= results | written
+            read |= arguments
             steps += _build_steps(func, args, kwargs, result, variables)
         return result
+
+    def _verify_writes(self, operator: Any, addresses: Iterable[int]) -> None:
+        """Refuse a write to `addresses` if an earlier step would read the new values when it is repeated."""
+        for address in addresses:
+            is_constant = address not in self._weight_dependent
+            if address in self._read_by_input_steps or (is_constant and address in self._read_by_weight_steps):
+                raise ValueError(f"{operator} overwrites values that an earlier operator has read")
+
+
+def _verify_operator(operator: Any) -> None:
+    if not _VALUE_DEPENDENT_TAGS.isdisjoint(operator.tags):
+        raise ValueError(f"the result of {operator} may select a code path or a shape by the inputs' values")
+    is_listed = (name := _get_name(operator)) in KERNEL_BUILDERS or name in _OTHER_PURE_OPERATORS
+    if operator.namespace != "aten" or (_PURE_TAGS.isdisjoint(operator.tags) and not is_listed):
+        raise ValueError(f"{operator} is not known to be a pure function of its arguments")
+
+
+def _get_name(operator: Any) -> str:
+    """Return the name without the overload, and without the underscore of an in-place form."""
+    return str(operator.overloadpacket.__name__.removesuffix("_"))
+
+
+def _index_written_tensors(operator: Any, args: Any, kwargs: Any) -> dict[int, Tensor]:
+    parameters = operator._schema.arguments
+    values = dict(zip((item.name for item in parameters), args, strict=False)) | kwargs
+    return _index_tensors(
+        [values.get(item.name) for item in parameters if item.alias_info and item.alias_info.is_write]
+    )
 
 
 def _build_steps(
@@ -133,7 +186,7 @@ def _build_steps(
             array.flags.writeable = False
         return array
 
-    if builder := KERNEL_BUILDERS.get(operator.overloadpacket.__name__.removesuffix("_")):
+    if builder := KERNEL_BUILDERS.get(_get_name(operator)):
         with suppress(TypeError):  # The overload has other arguments than the builder, or other dtypes.
             if steps := builder(*_map_tensors(convert_tensor, [result, *args]), **kwargs):
                 return steps

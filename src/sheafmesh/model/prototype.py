@@ -1,8 +1,6 @@
 """Builds an encoder's module, and learns by probe passes how it may be trained and what it costs."""
 
-import copy
 import pkgutil
-from collections import OrderedDict
 from collections.abc import Mapping
 from contextlib import nullcontext
 from dataclasses import dataclass, replace
@@ -13,14 +11,18 @@ import torch
 from torch import Tensor, nn
 
 from sheafmesh.config import VARIABLE_LENGTH, EncoderDefinition
+from sheafmesh.data.independence import FIRST_CHECKED_VERSION, verify_independent_rows
+from sheafmesh.data.module_copy import copy_module
 from sheafmesh.model.cnn import select_factory
 from sheafmesh.model.cost import Cost, measure_cost
 from sheafmesh.model.factorization import find_factorization
 from sheafmesh.model.frozen import FrozenSplit, find_split, record_calls, verify_split
+from sheafmesh.model.layers import find_last_layer
 from sheafmesh.model.layout import WeightMap, assign_scales, assign_slots
 from sheafmesh.model.pretraining import find_pretrained_layers, has_trained_statistics, sample_matrices
 from sheafmesh.model.seeding import PortableSampling
 from sheafmesh.storage.types import FloatArray
+from sheafmesh.tasks.isolation import USER_ERRORS, is_user_factory
 
 PROBE_LENGTH = 64  # Of a variable-length reading.
 _PROBE_ROW_COUNT = 2
@@ -33,6 +35,7 @@ class Prototype:
 
     `frozen_layers` stay in evaluation mode. `counters` are the initial values of the buffers that training changes and
     that are not in the flat vector. `split` ends the frozen layers, and `resumed_cost` is that of a pass from there.
+    `last_layer` names the submodule whose input the kernel heads take.
     """
 
     module: nn.Module
@@ -43,6 +46,8 @@ class Prototype:
     cost: Cost
     resumed_cost: Cost
     split: FrozenSplit | None = None
+    last_layer: str | None = None
+    is_user_code: bool = True
 
     @property
     def is_convolutional(self) -> bool:
@@ -64,10 +69,11 @@ def build_prototype(field_name: str, definition: EncoderDefinition, embedding_si
         frozen_layers = _list_frozen_layers(module)
         with torch.no_grad():
             inputs = _create_probe(definition, _PROBE_ROW_COUNT, PROBE_LENGTH)
-            output_shape = tuple(module.eval()(inputs.clone()).shape)
-            if version > 2 and output_shape == (len(inputs), embedding_size):  # Earlier logs keep their encoders.
-                _verify_independent_rows(module, inputs)
-    except Exception as error:  # The factory and the module are the user's code.
+            module.eval()  # An override of `train` may return None.
+            output_shape = tuple(module(inputs.clone()).shape)
+            if version >= FIRST_CHECKED_VERSION and output_shape == (len(inputs), embedding_size):
+                verify_independent_rows(module, inputs)
+    except USER_ERRORS as error:  # The factory and the module are the user's code.
         raise ValueError(f"{failure}: {error}") from error
     if output_shape != (len(inputs), embedding_size):
         raise ValueError(
@@ -86,17 +92,12 @@ def build_prototype(field_name: str, definition: EncoderDefinition, embedding_si
     is_factorized = version > 2 and not pretrained_layers and definition.pretrained_weights is None
     try:
         prototype = _probe_module(module, frozen_layers, pretrained_layers, inputs, version, is_factorized)
-        return _add_split(prototype, inputs, _create_probe(definition, _PROBE_ROW_COUNT + 2, PROBE_LENGTH + 1))
-    except Exception as error:
+        prototype = _add_split(prototype, inputs, _create_probe(definition, _PROBE_ROW_COUNT + 2, PROBE_LENGTH + 1))
+        with torch.no_grad():
+            last_layer = find_last_layer(copy_module(module), inputs)
+        return replace(prototype, last_layer=last_layer, is_user_code=is_user_factory(definition.factory))
+    except USER_ERRORS as error:
         raise ValueError(f"{failure} in training mode: {error}") from error
-
-
-def copy_module(module: nn.Module) -> nn.Module:
-    """Return a copy whose parameters share the memory of the original's. Replace their `data`; never write to it."""
-    shared = {id(tensor): nn.Parameter(tensor.data, tensor.requires_grad) for tensor in module.parameters()}
-    # Most of a generic copy's time goes to each layer's empty dictionaries of hooks.
-    hooks = [value for layer in module.modules() for value in vars(layer).values() if type(value) is OrderedDict]
-    return copy.deepcopy(module, shared | {id(value): OrderedDict() for value in hooks if not value})
 
 
 def set_training_mode(module: nn.Module, frozen_layers: tuple[str, ...]) -> None:
@@ -109,16 +110,6 @@ def set_training_mode(module: nn.Module, frozen_layers: tuple[str, ...]) -> None
 def _create_probe(definition: EncoderDefinition, row_count: int, length: int) -> Tensor:
     """Return distinct rows in [0, 1), which are also valid as indices."""
     return torch.rand(row_count, *(length if size == VARIABLE_LENGTH else size for size in definition.input_shape))
-
-
-def _verify_independent_rows(module: nn.Module, inputs: Tensor) -> None:
-    """Requests share a batch, so a module that mixes rows would answer from other clients' readings."""
-    outputs = []
-    for others in (inputs, inputs / 2):
-        with torch.random.fork_rng(devices=[]):
-            outputs.append(module(torch.cat([others, inputs[:1] / 4, others]))[len(inputs)])
-    if not torch.allclose(outputs[0], outputs[1], rtol=1e-4, atol=1e-4, equal_nan=True):
-        raise ValueError("in evaluation mode, a row's outputs depend on the other rows; axis 0 must be the batch axis")
 
 
 def _load_weights(module: nn.Module, path: str, field_name: str) -> None:
@@ -154,13 +145,8 @@ def _probe_module(
     # Each layer's statistics presume those of the layers before it, so a deep network fails while they are on their way
     # to new values: ResNet-18 fell from 65 to 26 points (journal/learning-core.md).
     frozen_layers += tuple(name for name in pretrained_layers if has_trained_statistics(module.get_submodule(name)))
-    buffers, changed_names = dict(module.named_buffers()), set()
-    if buffers:
-        trained = copy_module(module)
-        set_training_mode(trained, frozen_layers)
-        with torch.no_grad():
-            trained(inputs.clone())
-        changed_names = {name for name, values in buffers.items() if not values.equal(trained.get_buffer(name))}
+    buffers = dict(module.named_buffers())
+    changed_names = _list_changing_buffers(module, frozen_layers, inputs) if buffers else set()
     if version == 1:
         shared_names = {name for name in buffers if name.rpartition(".")[2] in _VERSION_1_BUFFER_SUFFIXES}
         weight_map = assign_slots(module, shared_names)
@@ -173,6 +159,20 @@ def _probe_module(
     counters = {name: buffers[name] for name in changed_names - shared_names}
     cost = measure_cost(module, inputs.clone())
     return Prototype(module, weight_map, weight_map.read_weights(module), frozen_layers, counters, cost, cost)
+
+
+def _list_changing_buffers(module: nn.Module, frozen_layers: tuple[str, ...], inputs: Tensor) -> set[str]:
+    """Return the names of the buffers that training changes, except for caches, whose shape follows the batch's."""
+    trained = copy_module(module)
+    set_training_mode(trained, frozen_layers)
+    with torch.no_grad():
+        trained(inputs.clone())
+        results = dict(trained.named_buffers())
+        shapes = {name: old.shape for name, old in module.named_buffers() if not old.equal(results.get(name, old))}
+        if shapes:
+            with torch.random.fork_rng(devices=[]):  # The initial weights depend on the generator's later values.
+                trained(torch.cat([inputs, inputs]))
+    return {name for name, values in trained.named_buffers() if values.shape == shapes.get(name)}
 
 
 def _add_split(prototype: Prototype, inputs: Tensor, other_inputs: Tensor) -> Prototype:

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from functools import cached_property, lru_cache
+from functools import cached_property, lru_cache, partial
 from typing import NamedTuple, cast
 
 import numpy as np
@@ -19,13 +19,14 @@ from sheafmesh.model.augmentation import is_color_image
 from sheafmesh.model.cost import BACKWARD_COST_RATIO, Cost, add_costs, measure_cost
 from sheafmesh.model.encoders import Encoder, get_encoder, get_prototype
 from sheafmesh.model.failures import FailedRows
-from sheafmesh.model.objective import TaskTargets, prepare_targets
+from sheafmesh.model.objective import TaskTargets, limit_targets, prepare_targets
 from sheafmesh.model.parameters import LIMITS, STEPS
 from sheafmesh.model.prototype import PROBE_LENGTH
 from sheafmesh.model.state import RowIndices
 from sheafmesh.storage.ragged import get_lengths, group_by_length, pad_readings
 from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks import find_labelled_rows, get_tasks
+from sheafmesh.tasks.isolation import has_user_code
 
 # The participation ratio of the rows' squared errors is a third of the rows for one Gaussian target.
 _MIN_PARTICIPATION_FRACTION = 1 / 3
@@ -52,8 +53,10 @@ class SensorRows:
         self.state = private.get(get_state_key(sensor))
         self.failures: FailedRows = previous.failures if previous else FailedRows(config.id, sensor)
         self._fleet, self._sensor = config.fleet, sensor
+        self.has_user_code = has_user_code(config, sensor)
         self._readings = samples.inputs.get(sensor, np.empty((0, 1), np.float32))
-        self._stage = InputStage(config, sensor, self.state)
+        self._create_stage = partial(InputStage, config, sensor, self.state)
+        self._stage = self._create_stage()
         self._prototype = get_prototype(config.fleet, sensor)
         self.lengths = get_lengths(self._readings) if sensor in samples.inputs else np.zeros(len(samples), np.intp)
         self._mean_length = max(float(self.lengths.sum(where=self.is_usable)) / max(self.is_usable.sum(), 1), 1)
@@ -138,7 +141,8 @@ class SensorRows:
             if self._stage.adapter is None:
                 return cast(Tensor, self._stage(readings))
             chunk_rows = self._stage_cost.scale_rows(readings.shape[1] / self._mean_length).get_chunk_rows()
-            return torch.cat([self._stage(chunk) for chunk in torch.split(readings, chunk_rows)])
+            stage = self._create_stage()  # Threads must not share an adapter, which may keep tensors in attributes.
+            return torch.cat([stage(chunk).clone() for chunk in torch.split(readings, chunk_rows)])
 
 
 class SensorBatch(NamedTuple):
@@ -181,7 +185,7 @@ class TrainingSet:
         for name, task in get_tasks(self.config).items():
             labels = self.labels[name][indices]
             if (has_label := find_labelled_rows(labels)).any():
-                targets = np.ma.masked_invalid(task.compute_targets(labels[has_label]))
+                targets = np.ma.masked_invalid(limit_targets(task.compute_targets(labels[has_label])))
                 errors[has_label] += np.square(targets.anom(axis=0).filled(0)).sum(axis=1)
                 is_labelled |= has_label
         participation_ratio = float(errors.sum() ** 2 / max(errors @ errors, 1e-30))

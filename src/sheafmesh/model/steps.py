@@ -24,6 +24,7 @@ from sheafmesh.model.preconditioner import Preconditioner
 from sheafmesh.model.rows import Batch, SensorBatch, SensorRows, TrainingSet
 from sheafmesh.model.state import RowIndices
 from sheafmesh.storage.types import FloatArray
+from sheafmesh.tasks.isolation import USER_ERRORS
 
 _logger = logging.getLogger(__name__)
 
@@ -78,7 +79,7 @@ class LocalOptimizer:
         try:
             batch = self._load_batch(samples, indices)
             steps, fusion_gradient = self._compute_step(batch, weights, fusion) if batch else ({}, None)
-        except Exception as error:  # Encoders and tasks are the user's code.
+        except USER_ERRORS as error:  # Encoders and tasks are the user's code.
             steps, fusion_gradient = {}, None
             self._handle_failure(samples, indices, weights, error)
         with self._lock:
@@ -143,7 +144,7 @@ class LocalOptimizer:
         return self._full_batch[1]
 
     def _handle_failure(
-        self, samples: TrainingSet, indices: RowIndices, weights: Mapping[str, FloatArray], error: Exception
+        self, samples: TrainingSet, indices: RowIndices, weights: Mapping[str, FloatArray], error: BaseException
     ) -> None:
         """Exclude the rows on which an encoder fails. If there are none, the fault is in a task or its labels."""
         self._full_batch = None

@@ -3,7 +3,9 @@
 import logging
 import math
 from collections.abc import Callable
+from copy import deepcopy
 from functools import partial
+from operator import index
 from statistics import mode
 from typing import TYPE_CHECKING, Any, TypeVar
 
@@ -20,6 +22,7 @@ if TYPE_CHECKING:
     from torch import Tensor
 
 ResultT = TypeVar("ResultT")
+Shape = tuple[int | None, ...]  # None matches any size.
 
 # The square of a larger target would overflow float32 in a sum over rows.
 MAX_TARGET_MAGNITUDE = 1e12
@@ -37,9 +40,9 @@ class GuardedTask(Task):
     """
 
     def __init__(self, name: str, task: Task) -> None:
-        self.output_size, self.output_name = task.output_size, task.output_name
-        self.depends_on_antenna = task.depends_on_antenna
-        self._name, self._task, self._label_size = name, task, task.label_size
+        self.output_size, self.output_name = index(task.output_size), task.output_name
+        self.depends_on_antenna = bool(task.depends_on_antenna)
+        self._name, self._task, self._label_size = name, task, index(task.label_size)
 
     @property
     def label_size(self) -> int:
@@ -47,7 +50,7 @@ class GuardedTask(Task):
 
     def convert_labels(self, array: NDArray[Any]) -> FloatArray:
         try:
-            return np.asarray(self._task.convert_labels(array), np.float32)
+            return _convert_result(self._task.convert_labels(array.copy()))
         except ValueError:
             raise
         except USER_ERRORS as error:
@@ -55,7 +58,7 @@ class GuardedTask(Task):
 
     def compute_targets(self, labels: FloatArray) -> FloatArray:
         def count_targets(row: NDArray[np.intp]) -> int:
-            return np.size(self._task.compute_targets(labels[row]))
+            return _convert_result(self._task.compute_targets(labels[row])).size
 
         probe_rows = _select_probe_rows(np.arange(len(labels)))
         sizes = [self.call_hook("compute_targets", partial(count_targets, row), 0) for row in probe_rows]
@@ -73,7 +76,7 @@ class GuardedTask(Task):
             return self._task.convert_outputs(outputs)
 
         def convert_rows(rows: FloatArray) -> Any:
-            return self._task.convert_outputs(torch.from_numpy(rows)).detach()
+            return self._task.convert_outputs(torch.from_numpy(rows))
 
         return torch.from_numpy(
             self._map_rows("convert_outputs", convert_rows, outputs.detach().numpy(), self.output_size)
@@ -115,8 +118,12 @@ class GuardedTask(Task):
     def correct_labels(self, history: LabelHistory, prior: RotationPrior) -> CorrectedLabels:
         def check(values: Any) -> CorrectedLabels:
             result = CorrectedLabels(*values)
-            _check_finite(np.append(result.labels[np.isfinite(history.labels)], result.rotation_probability))
-            return result._replace(labels=result.labels.astype(np.float32, copy=False))
+            labels = _convert_result(result.labels).reshape(history.labels.shape)
+            _check_finite(
+                np.append(labels[np.isfinite(history.labels)], probability := float(result.rotation_probability))
+            )
+            is_unchanged = np.array_equal(labels, history.labels, equal_nan=True)
+            return CorrectedLabels(history.labels if is_unchanged else labels, bool(result.is_rotated), probability)
 
         return self._call_optional("correct_labels", check, history, prior)
 
@@ -135,7 +142,7 @@ class GuardedTask(Task):
 
     def _call_optional(self, hook: str, check: Callable[[Any], ResultT], *arguments: Any) -> ResultT:
         """Return `check` of the user's result for copies of `arguments`, or else the result of the default hook."""
-        copies = [value.copy() if isinstance(value, np.ndarray) else value for value in arguments]
+        copies = deepcopy(arguments)
         default: ResultT = getattr(Task, hook)(self, *arguments)
         return self.call_hook(hook, lambda: check(getattr(self._task, hook)(*copies)), default)
 
@@ -145,7 +152,7 @@ class GuardedTask(Task):
         def map_part(rows: NDArray[np.intp]) -> FloatArray:
             if len(rows) == size > 1:  # The shape would not reveal a transposed result.
                 return np.concatenate([map_part(row) for row in rows[:, None]])
-            result = np.asarray(function(values[rows])).astype(np.float32)
+            result = _convert_result(function(values[rows]))
             if len(rows) > 1 and result.shape[:1] != rows.shape:
                 raise ValueError(f"its result has shape {result.shape}, expected {(len(rows), size)}")
             return result.reshape(len(rows), size)
@@ -172,30 +179,36 @@ class _GuardedStalk:
         self._task, self._stalk = task, stalk
 
     def align_section(self, received: Matrix, section: Matrix | None) -> Matrix | None:
-        return self._compute_matrix("align_section", received, section)
+        shape = (None, None) if section is None else section.shape
+        return self._compute_matrix("align_section", shape, received, section)
 
     def compute_contribution(self, labels: FloatArray) -> Matrix | None:
-        return self._compute_matrix("compute_contribution", labels)
+        return self._compute_matrix("compute_contribution", (None, None), labels)
 
     def compute_harmonics(self, labels: FloatArray, count: int) -> Matrix | None:
-        return self._compute_matrix("compute_harmonics", labels, count)
+        return self._compute_matrix("compute_harmonics", (self._count_targets(labels), None), labels, count)
 
     def encode_labels(self, labels: FloatArray, section: Matrix | None) -> list[LabelCode]:
         def encode() -> list[LabelCode]:
-            codes = list(self._stalk.encode_labels(labels, section))
-            for code in codes:
-                _check_finite(code.codes, (len(labels),))
-                _check_finite(code.centres)
-            return codes
+            shape = (self._count_targets(labels),)
+            return [
+                LabelCode(
+                    _check_matrix(codes, (len(labels),)),
+                    _check_matrix(centres, shape),
+                    np.broadcast_to(_convert_result(log_weights, np.float64), shape).copy(),
+                )
+                for codes, centres, log_weights in self._stalk.encode_labels(*deepcopy((labels, section)))
+            ]
 
         return self._task.call_hook("encode_labels", encode, [])
 
-    def _compute_matrix(self, hook: str, *arguments: object) -> Matrix | None:
+    def _count_targets(self, labels: FloatArray) -> int:
+        return int(self._task.compute_targets(labels[_select_probe_rows(np.arange(len(labels)))[:, 0]]).shape[1])
+
+    def _compute_matrix(self, hook: str, shape: Shape, *arguments: object) -> Matrix | None:
         def compute() -> Matrix | None:
-            matrix: Matrix | None = getattr(self._stalk, hook)(*arguments)
-            if matrix is not None:
-                _check_finite(matrix)
-            return matrix
+            matrix = getattr(self._stalk, hook)(*deepcopy(arguments))
+            return None if matrix is None else _check_matrix(matrix, shape)
 
         return self._task.call_hook(hook, compute, None)
 
@@ -205,9 +218,24 @@ def _select_probe_rows(rows: NDArray[np.intp]) -> NDArray[np.intp]:
     return rows[:: max(len(rows) // PROBE_ROW_COUNT, 1), None]
 
 
+def _convert_result(values: Any, dtype: type[np.floating[Any]] = np.float32) -> NDArray[Any]:
+    """Return a hook's array, tensor or list as a new array."""
+    return np.array(values.detach().double().numpy() if hasattr(values, "detach") else values, dtype)
+
+
+def _check_matrix(values: Any, shape: Shape) -> Matrix:
+    """Return `values` as float64. Raise `ValueError` unless they are finite and have `shape`."""
+    _check_finite(matrix := _convert_result(values, np.float64))
+    if matrix.ndim != len(shape) or any(
+        size not in (None, actual) for size, actual in zip(shape, matrix.shape, strict=True)
+    ):
+        raise ValueError(f"its result has shape {matrix.shape}, expected {shape}")
+    return matrix
+
+
 def _check_finite(values: Any, shape: tuple[int, ...] | None = None) -> FloatArray:
     """Return `values` as float32, broadcast to `shape`. Raise `ValueError` if one is not finite."""
-    array = np.asarray(values, np.float32)
+    array = _convert_result(values)
     if not np.isfinite(array).all():
         raise ValueError(f"its result contains {array[~np.isfinite(array)][0]}")
     return array if shape is None else np.broadcast_to(array, shape).copy()

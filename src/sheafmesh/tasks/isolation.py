@@ -6,9 +6,22 @@ from typing import TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
+from sheafmesh.config import NodeConfig
+
 ResultT = TypeVar("ResultT")
 RowIndices = NDArray[np.intp]
 USER_ERRORS = (Exception, SystemExit)
+
+
+def is_user_factory(factory: str) -> bool:
+    """Return whether the `factory` of an encoder or an adapter names code outside this package."""
+    return not factory.startswith("sheafmesh.")
+
+
+def has_user_code(config: NodeConfig, sensor: str) -> bool:
+    """Return whether the readings of `sensor` pass through a user's adapter or encoder."""
+    definitions = (config.adapters.get(sensor), config.fleet.encoders[sensor])
+    return any(is_user_factory(definition.factory) for definition in definitions if definition)
 
 
 def describe_error(error: BaseException) -> str:

@@ -4,6 +4,9 @@ A forward pass of a few rows is bound by reading the weights and by call overhea
 count. Batches form while the loop is busy. They are also spaced out in proportion to the time for which training has
 waited for a core, so a busy machine delays requests before it delays the log.
 
+A request that passes through a user's adapter, encoder or task has a pass of its own. No probe can show that such code
+keeps rows apart for all readings: `if x.max() > 1: x = x / 255` does so for most.
+
 A request waits in the kernel for at most one iteration, which reads all requests and then runs their batch. So the
 limits on a batch bound the latency of answers and of refusals alike.
 """
@@ -58,7 +61,7 @@ class PredictionBatcher:
         self._pending: defaultdict[Hashable, list[_PendingRequest]] = defaultdict(list)
         self._pending_count, self._pending_flops = 0, 0.0
         self._last_key: Hashable = None
-        self._last_row_flops = 0.0
+        self._last_row_flops, self._last_has_user_code = 0.0, False
         self._large_request_count = 0
         self._executor = ThreadPoolExecutor(1, "prediction")
 
@@ -71,9 +74,10 @@ class PredictionBatcher:
         self, model: ModelState, request: InferenceRequest, callback: ResultCallback, encode: ResultEncoder = np.asarray
     ) -> None:
         """Call `callback` later with `encode` of the (row_count, outputs) values, or with the forward pass's error."""
-        if (key := (id(model), request.input_format)) != self._last_key:
+        if (key := (id(model), request.input_format, request.task)) != self._last_key:
             predictor, inputs = self._predictor.select_predictor(model, request.inputs)
             self._last_key, self._last_row_flops = key, predictor.get_row_cost(inputs).flops
+            self._last_has_user_code = predictor.has_user_code(inputs, request.task)
         flops = request.row_count * self._last_row_flops
         if request.row_count > MAX_INLINE_ROWS or flops > MAX_INLINE_FLOPS:
             self._submit_to_thread(
@@ -82,9 +86,8 @@ class PredictionBatcher:
             return
         if not self._pending:
             self._loop.call_later(self._next_batch_time - time.monotonic(), self._run_pending_requests)
-        self._pending[key, request.task, request.is_complete].append(
-            (model, request, partial(_encode_result, encode, callback))
-        )
+        group_key = self._pending_count if self._last_has_user_code else (key, request.is_complete)
+        self._pending[group_key].append((model, request, partial(_encode_result, encode, callback)))
         self._pending_count += 1
         self._pending_flops += flops
 

@@ -1,0 +1,87 @@
+"""Copies a user's module, so that each thread and each set of weights has an instance of its own.
+
+Calling the factory again would not do: it may draw random constants, download weights or return a cached module.
+"""
+
+import copy
+import copyreg
+import gc
+from collections import OrderedDict
+from collections.abc import Iterator
+from contextlib import suppress
+from types import CellType, FunctionType, ModuleType
+from typing import Any
+
+from torch import Tensor, nn
+
+_CONTAINER_TYPES = (dict, list, tuple, set, nn.Module)
+_PICKLE_PROTOCOL = 4
+
+
+def copy_module(module: nn.Module) -> nn.Module:
+    """Return a copy whose parameters share the memory of the original's. Replace their `data`; never write to it.
+
+    Unlike `copy.deepcopy`, it rebinds lambdas and hooks to the copy, and accepts tensors with a `grad_fn`.
+    """
+    memo: dict[int, Any] = {}
+    functions: list[FunctionType] = []
+    cells: dict[int, CellType] = {}
+    for value in (values := list(_list_reachable_values(module))):
+        if isinstance(value, nn.Parameter):
+            if not nn.parameter.is_lazy(value):
+                memo[id(value)] = nn.Parameter(value.data, value.requires_grad)
+        elif isinstance(value, Tensor):
+            if not value.is_leaf:
+                memo[id(value)] = value.detach().clone()
+        elif isinstance(value, FunctionType):
+            functions.append(value)
+            closure = tuple(cells.setdefault(id(cell), CellType()) for cell in value.__closure__ or ())
+            memo[id(value)] = FunctionType(value.__code__, value.__globals__, value.__name__, None, closure)
+        elif type(value) is OrderedDict and not value:  # Empty hook tables take most of a generic copy's time.
+            memo[id(value)] = OrderedDict()
+        elif not _is_copyable(value):
+            memo[id(value)] = value
+    memo[id(memo)] = values  # The key under which `deepcopy` keeps originals alive.
+    result = copy.deepcopy(module, memo)
+    for function in functions:
+        for name in ("__defaults__", "__kwdefaults__", "__dict__"):
+            setattr(memo[id(function)], name, copy.deepcopy(getattr(function, name), memo))
+        for cell in function.__closure__ or ():
+            with suppress(ValueError):  # The cell is empty.
+                cells[id(cell)].cell_contents = copy.deepcopy(cell.cell_contents, memo)
+    return result
+
+
+def _list_reachable_values(module: nn.Module) -> Iterator[object]:
+    """Yield each object that `module` refers to, also through the variables of nested functions and lambdas."""
+    pending: list[object] = [module]
+    visited_ids: set[int] = set()
+    while pending:
+        if id(value := pending.pop()) in visited_ids or isinstance(value, str | int | float | type | None):
+            continue
+        visited_ids.add(id(value))
+        if isinstance(value, FunctionType):
+            if "<" not in value.__code__.co_qualname:  # A global function may be compared by identity.
+                continue
+            pending += [value.__defaults__, value.__kwdefaults__, vars(value)]
+            pending += gc.get_referents(*value.__closure__ or ())
+        elif not isinstance(value, Tensor) and _is_copyable(value):
+            pending += gc.get_referents(value)
+        yield value
+
+
+def _is_copyable(value: object) -> bool:
+    """Return False for a Python module, a lock, an open file and the like, which all copies share."""
+    if isinstance(value, ModuleType):
+        return False
+    if (
+        isinstance(value, _CONTAINER_TYPES)
+        or hasattr(type(value), "__deepcopy__")
+        or type(value) in copyreg.dispatch_table
+    ):
+        return True
+    try:
+        value.__reduce_ex__(_PICKLE_PROTOCOL)
+    except Exception:  # The class is the user's choice.
+        return False
+    return True

@@ -1,5 +1,6 @@
 """The steps before a shard starts: capacity, directories, host assignment and the agreement on an epoch."""
 
+import asyncio
 import os
 import re
 import socket
@@ -9,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import replace
 from pathlib import Path
+from unittest.mock import MagicMock
 
 import psutil
 import pytest
@@ -17,6 +19,7 @@ from sheafmesh.cli.demo import DEMO_SCENARIO_PATH, DEMO_SPEED
 from sheafmesh.config import InputError
 from sheafmesh.testbed.city import City
 from sheafmesh.testbed.cluster import capacity, rendezvous, session
+from sheafmesh.testbed.cluster.agent import NodeAgent
 from sheafmesh.testbed.cluster.capacity import Machine, verify_capacity
 from sheafmesh.testbed.cluster.options import DEFAULT_HOST_PORT, ClusterOptions, parse_hosts
 from sheafmesh.testbed.cluster.shard import assign_hosts, reserve_port
@@ -115,3 +118,20 @@ def test_shards_of_different_runs_are_both_refused():
     for future in start_rendezvous(["run", "another run"]):
         with pytest.raises(InputError, match="shards 0 and 1 differ"):
             future.result()
+
+
+def test_small_area_gets_a_host_of_its_own_under_external_partitions():
+    groups = [{"name": f"{area}-nodes", "node_count": count, "areas": [area]} for area, count in (("a", 4), ("b", 1))]
+    city = City(parse_scenario({"group": groups, "bridges": [["a", "b", 1]]}))
+    assert assign_hosts(city, 2, True) == [0, 0, 0, 0, 1]
+    with pytest.raises(InputError, match="a host for each of 2 areas"):
+        assign_hosts(city, 1, True)
+
+
+def test_resumed_agent_knows_that_the_disk_was_replaced(tmp_path):
+    shard, recorder = MagicMock(), MagicMock()
+    shard.get_node_directory.return_value, shard.get_data_directory.return_value = tmp_path, tmp_path / "data"
+    asyncio.run(NodeAgent(shard, 0, 0, None, recorder).note_replaced_disk())
+    for is_disk_kept in (False, True):
+        asyncio.run(NodeAgent(shard, 0, 0, None, recorder).inspect_disk())
+        assert recorder.submit_call.call_args.args[-1] == is_disk_kept

@@ -1,3 +1,5 @@
+from dataclasses import replace
+
 from sheafmesh.cli.fleet_status import format_fleet_table
 from sheafmesh.runtime.monitoring.health import HealthLimits, assess_fleet
 from sheafmesh.runtime.monitoring.polling import PollResult
@@ -88,3 +90,8 @@ def test_low_score_counts_only_beyond_both_margins():
 def test_node_without_a_score_is_not_counted_as_healthy():
     table = format_fleet_table(assess_beside_hub(held_out_score=None), 0)
     assert table.startswith("3 nodes: 2 healthy, 1 without a score")
+
+
+def test_node_that_was_polled_earlier_is_not_late():
+    later = [replace(create_result(node_id, ["first"], round=110), reply_time_rounds=10.0) for node_id in "ab"]
+    assert not any(node.problems for node in assess_fleet([create_result("first", "ab"), *later], HealthLimits()))

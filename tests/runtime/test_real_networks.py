@@ -161,3 +161,8 @@ def test_bus_without_a_link_has_a_link_series_that_is_down(tmp_path):
     config = build_config(tmp_path, candidates=(Peer(id="absent", address=find_free_address()),))
     with NodeProcess(config) as node:
         assert b'sheafmesh_link_up{peer=""} 0.0' in node.send_request("GET", "/metrics")[1]
+
+
+def test_host_without_its_guests_reports_a_link_that_is_down(tmp_path):
+    with NodeProcess(build_config(tmp_path, max_guest_links=4)) as node:
+        assert b'sheafmesh_link_up{peer=""} 0.0' in node.send_request("GET", "/metrics")[1]

@@ -55,3 +55,9 @@ def test_surges_multiply_and_clock_steps_apply_at_a_boot():
     )
     assert [plan.get_request_rate_hz(0, time) for time in (1.9, 2, 5.9, 6, 7)] == [2, 6, 12, 4, 2]
     assert [plan.get_clock_offset_seconds(0, time) for time in list_times(plan, ActionKind.START)] == [0, -60]
+
+
+def test_nested_restores_each_use_their_own_copy():
+    plan = build_plan(("restore_disk", [3, 18], {}), ("restore_disk", [11, 13], {}))
+    kinds = (ActionKind.COPY_DISK, ActionKind.RESTORE_DISK)
+    assert [action.copy_index for action in plan.actions if action.kind in kinds] == [0, 1, 1, 0]

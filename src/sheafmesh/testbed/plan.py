@@ -37,7 +37,7 @@ class ActionKind(StrEnum):
     """SIGKILL, and the data directory is erased. All samples so far are supplied again after the next start."""
     COPY_DISK = "copy_disk"
     RESTORE_DISK = "restore_disk"
-    """SIGKILL, and the latest copy replaces the data directory. Samples are supplied again, as after `WIPE`."""
+    """SIGKILL, and the event's copy replaces the data directory. Samples are supplied again, as after `WIPE`."""
     FREE_DISK = "free_disk"
     FILL_DISK = "fill_disk"
     """Every write fails until `FREE_DISK`, also after a restart."""
@@ -61,6 +61,7 @@ class Action(NamedTuple):
     time: float
     kind: ActionKind
     node_index: int
+    copy_index: int = 0  # Pairs a `COPY_DISK` with its `RESTORE_DISK`.
 
 
 class Plan:
@@ -133,8 +134,8 @@ class Plan:
                 case "full_disk":
                     self.full_disk_intervals[index].append((event.start_time, event.end_time))
                 case "restore_disk":
-                    self.actions.append(Action(instant, ActionKind.COPY_DISK, index))
-                    self._add_downtime(ActionKind.RESTORE_DISK, index, event.end_time - 0.2)
+                    self.actions.append(Action(instant, ActionKind.COPY_DISK, index, event_index))
+                    self._add_downtime(ActionKind.RESTORE_DISK, index, event.end_time - 0.2, copy_index=event_index)
                 case "clock_step":
                     # A node reads its wall clock at boot only, so the step takes effect through a restart.
                     self._clock_steps[index].append(event)
@@ -151,8 +152,10 @@ class Plan:
                 self.actions.append(Action(round_number, kinds[rng.integers(len(kinds))], targets[position]))
                 self.actions.append(Action(round_number + 1, ActionKind.DISARM_CRASH, targets[position]))
 
-    def _add_downtime(self, kind: ActionKind, index: int, time: float, end_time: float | None = None) -> None:
-        self.actions.append(Action(time, kind, index))
+    def _add_downtime(
+        self, kind: ActionKind, index: int, time: float, end_time: float | None = None, copy_index: int = 0
+    ) -> None:
+        self.actions.append(Action(time, kind, index, copy_index))
         self.down_intervals[index].append((time, time + RESTART_DELAY_ROUNDS if end_time is None else end_time))
 
     def _add_interval_actions(self) -> None:

@@ -59,8 +59,8 @@ class NodeMetrics(Collector):
                 yield GaugeMetricFamily(f"sheafmesh_{name}", description, value)
         links, encoders = status.links, status.encoders.items()
         link_states = {link.peer_id: link.is_up for link in links}
-        if not links and self._driver.config.candidates:
-            link_states[""] = False  # A bus without links needs a series, or no alert on the maximum covers it.
+        if not links and (self._driver.config.candidates or self._driver.config.max_guest_links):
+            link_states[""] = False  # A node without links needs a series, or no alert on the maximum covers it.
         for name, description, label, values in (
             ("link_up", "1 if the peer was heard recently.", "peer", link_states),
             ("sheaf_weight", "Coupling weight.", "peer", {link.peer_id: link.sheaf_weight for link in links}),

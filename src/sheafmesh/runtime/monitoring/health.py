@@ -44,7 +44,7 @@ class NodeHealth:
 def assess_fleet(results: Sequence[PollResult], limits: HealthLimits) -> list[NodeHealth]:
     """Return every node's health: by its most severe problem, and then by ascending score."""
     statuses = {result.id: result.status for result in results if result.status is not None}
-    fleet = _FleetView(statuses, len(results))
+    fleet = _FleetView(statuses, {result.id: result.reply_time_rounds for result in results})
     nodes = [
         fleet.assess_silent_node(result)
         if result.status is None
@@ -62,8 +62,8 @@ def assess_fleet(results: Sequence[PollResult], limits: HealthLimits) -> list[No
 class _FleetView:
     """The figures of the whole fleet with which one node is compared."""
 
-    def __init__(self, statuses: Mapping[str, Status], node_count: int) -> None:
-        self._node_count = node_count
+    def __init__(self, statuses: Mapping[str, Status], reply_times: Mapping[str, float]) -> None:
+        self._node_count = len(reply_times)
         heard = {(i, link["peer_id"]) for i, status in statuses.items() for link in status["links"] if link["is_up"]}
         self._listener_counts = Counter(peer_id for _, peer_id in heard)
         graph = nx.empty_graph(statuses)
@@ -71,8 +71,10 @@ class _FleetView:
         components = list(nx.connected_components(graph))
         self._component_sizes = {node_id: len(component) for component in components for node_id in component}
         self._main_component: set[str] = max(components, key=len, default=set())
-        rounds = [status["round"] for status in statuses.values() if status["round"] is not None]
-        self._median_round = statistics.median_high(rounds or [0])
+        # A poll can take many rounds, so each node's round counts relative to the time at which it was read.
+        offsets = {i: status["round"] - reply_times[i] for i, status in statuses.items() if status["round"] is not None}
+        median_offset = statistics.median_high(offsets.values() or [0])
+        self._round_lags = {node_id: round(median_offset - offset) for node_id, offset in offsets.items()}
         scores = defaultdict(list)
         for status in statuses.values():
             if status["held_out_score"] is not None:
@@ -108,7 +110,7 @@ class _FleetView:
         size = self._component_sizes[status["id"]]
         if self._node_count > 1 and (size == 1 or status["id"] not in self._main_component):
             yield "cut off", "alone" if size == 1 else f"in a component of {size} nodes"
-        if status["round"] is not None and (lag := self._median_round - status["round"]) > limits.max_round_lag:
+        if (lag := self._round_lags.get(status["id"], 0)) > limits.max_round_lag:
             yield "late", f"{lag} rounds behind the fleet"
         elif (late_fraction := status.get("late_round_fraction", 0)) > limits.max_late_round_fraction:
             yield "late", f"in {late_fraction:.0%} of its recent rounds"

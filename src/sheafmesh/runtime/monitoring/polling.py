@@ -1,8 +1,10 @@
 """Fetches the status of every node of a fleet directory, or of a running `cluster`, concurrently."""
 
 import asyncio
+import math
 import resource
 import ssl
+import time
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cache
@@ -14,8 +16,9 @@ import aiohttp
 import msgspec
 import uvloop
 
-from sheafmesh.config import InputError, Peer, TlsFiles, convert_table, parse_address, read_toml
+from sheafmesh.config import InputError, Peer, TlsFiles, convert_table, load_fleet_definition, parse_address, read_toml
 from sheafmesh.runtime.fleet.enrollment import (
+    FLEET_FILENAME,
     ISSUED_TLS_FILES,
     NODE_FILENAME,
     ROOT_CERTIFICATE_FILENAME,
@@ -38,19 +41,21 @@ class Endpoint(msgspec.Struct, frozen=True):
     token: str | None = None
     ca_file: str | None = None
     certificate_file: str | None = None  # If set, no other certificate is trusted.
+    round_seconds: float = math.inf
 
 
 @dataclass(frozen=True)
 class PollResult:
     """The body of the node's `GET /v1/status`, or else the reason why there is none.
 
-    `is_ready` is the answer of `GET /v2/health/ready`.
+    `is_ready` is the answer of `GET /v2/health/ready`. `reply_time_rounds` is when the status arrived.
     """
 
     id: str
     status: dict[str, Any] | None
     error: str = ""
     is_ready: bool = False
+    reply_time_rounds: float = 0.0
 
 
 class _NodeFile(msgspec.Struct):
@@ -82,6 +87,7 @@ def list_endpoints(directory: Path) -> list[Endpoint]:
     mesh_addresses |= {node_id: cells.address for node_id, cells in read_enrolled_cells(directory).items()}
     root_path = directory / ROOT_CERTIFICATE_FILENAME
     ca_file = str(root_path) if root_path.exists() else None
+    round_seconds = load_fleet_definition(directory / FLEET_FILENAME).round_seconds
     endpoints = []
     for path, node in zip(paths, nodes, strict=True):
         host, port = parse_address(node.http_address)
@@ -91,7 +97,9 @@ def list_endpoints(directory: Path) -> list[Endpoint]:
         token = None if node.token_file is None else load_token(path.parent / node.token_file)
         certificate_path = path.with_name(ISSUED_TLS_FILES.certificate_file)
         pinned_file = str(certificate_path) if node.tls == ISSUED_TLS_FILES and certificate_path.exists() else None
-        endpoints.append(Endpoint(node.id, None if host in _WILDCARD_HOSTS else url, token, ca_file, pinned_file))
+        endpoints.append(
+            Endpoint(node.id, None if host in _WILDCARD_HOSTS else url, token, ca_file, pinned_file, round_seconds)
+        )
     return endpoints
 
 
@@ -121,6 +129,7 @@ async def _poll_endpoint(session: aiohttp.ClientSession, endpoint: Endpoint) -> 
         async with session.get(url, headers=headers, ssl=context, allow_redirects=False) as response:
             response.raise_for_status()
             status = msgspec.json.decode(await response.read(), type=dict[str, Any])
+        reply_time_rounds = time.monotonic() / endpoint.round_seconds
         async with session.get(f"{endpoint.url}/v2/health/ready", ssl=context, allow_redirects=False) as response:
             is_ready = response.status == HTTPStatus.OK
     except TimeoutError:
@@ -131,7 +140,7 @@ async def _poll_endpoint(session: aiohttp.ClientSession, endpoint: Endpoint) -> 
         return PollResult(endpoint.id, None, f"{endpoint.url}: {error.__cause__ or error}")
     if status.get("id") != endpoint.id:
         return PollResult(endpoint.id, None, f"{endpoint.url} is node {status.get('id')!r:.60}")
-    return PollResult(endpoint.id, status, is_ready=is_ready)
+    return PollResult(endpoint.id, status, is_ready=is_ready, reply_time_rounds=reply_time_rounds)
 
 
 @cache

@@ -12,6 +12,7 @@ from sheafmesh.config import Peer
 from sheafmesh.node.status import NodeStatus
 from sheafmesh.runtime.client import encode_samples
 from sheafmesh.storage.errors import StorageError
+from sheafmesh.storage.files import sync_path
 from sheafmesh.storage.reader import open_reader
 from sheafmesh.storage.types import AppliedUpdate
 from sheafmesh.testbed.cluster.recording import BackgroundRecorder
@@ -41,7 +42,8 @@ class NodeAgent:
         self._recorder = recorder
         self._next_sample_round = 0
         self._commit_index = 0
-        self._is_disk_kept = True
+        # Exists from a wipe or a restore until the next inspection, also if the launcher is killed between them.
+        self._replacement_marker = shard.get_node_directory(index) / "data-replaced"
         self.peers_changed = asyncio.Event()
 
     async def fetch_status(self) -> NodeStatus | None:
@@ -114,7 +116,8 @@ class NodeAgent:
         await self.inspect_updates()
         checkpoint_round, sample_ids = await asyncio.to_thread(self._load_disk_state)
         numbers = [int(sample_id) for sample_id in sample_ids if sample_id.isascii() and sample_id.isdigit()]
-        time, is_disk_kept, self._is_disk_kept = self._shard.get_time(), self._is_disk_kept, True
+        time, is_disk_kept = self._shard.get_time(), not self._replacement_marker.exists()
+        self._replacement_marker.unlink(missing_ok=True)
         self._recorder.submit_call(Recorder.record_disk, self._id, time, checkpoint_round, numbers, is_disk_kept)
 
     async def skip_stored_updates(self) -> None:
@@ -123,7 +126,9 @@ class NodeAgent:
 
     async def note_replaced_disk(self) -> None:
         """Start over with a disk that the testbed has erased or restored."""
-        self._next_sample_round, self._is_disk_kept = 0, False
+        self._next_sample_round = 0
+        self._replacement_marker.touch()
+        await asyncio.to_thread(sync_path, self._replacement_marker.parent)
         await self.skip_stored_updates()
 
     def _publish_status(self, status: NodeStatus) -> None:

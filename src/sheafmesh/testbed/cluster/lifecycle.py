@@ -48,7 +48,6 @@ class NodeLifecycle:
         self._agent = agent
         self._row = shard.table[index]
         self._data_directory = shard.get_data_directory(index)
-        self._copy_directory = shard.get_node_directory(index) / "data-copy"
         self._lock = asyncio.Lock()
         self._process_id = 0
         self._exit_task: asyncio.Task[None] | None = None
@@ -59,9 +58,9 @@ class NodeLifecycle:
         self._is_kill_expected = False
         self._is_disk_full = False
 
-    def submit_action(self, kind: ActionKind) -> None:
+    def submit_action(self, kind: ActionKind, copy_index: int = 0) -> None:
         """Apply `kind` after the actions that were submitted before it."""
-        self._services.tasks.create_task(self._apply_in_order(kind))
+        self._services.tasks.create_task(self._apply_in_order(kind, copy_index))
 
     async def record_host_loss(self, loss_time: float) -> None:
         """Record that the node died with the shard's previous launcher."""
@@ -76,11 +75,12 @@ class NodeLifecycle:
                 self._restart_task.cancel()
             await self._agent.inspect_disk()
 
-    async def _apply_in_order(self, kind: ActionKind) -> None:
+    async def _apply_in_order(self, kind: ActionKind, copy_index: int) -> None:
         async with self._lock:
-            await self._apply_action(kind)
+            await self._apply_action(kind, copy_index)
 
-    async def _apply_action(self, kind: ActionKind) -> None:
+    async def _apply_action(self, kind: ActionKind, copy_index: int) -> None:
+        copy_directory = self._shard.get_node_directory(self._index) / f"data-copy-{copy_index}"
         match kind:
             case ActionKind.START:
                 await self._start_process()
@@ -93,11 +93,11 @@ class NodeLifecycle:
             case ActionKind.WIPE | ActionKind.RESTORE_DISK:
                 await self._kill_process()
                 await self._agent.inspect_disk()
-                source = self._copy_directory if kind is ActionKind.RESTORE_DISK else None
+                source = copy_directory if kind is ActionKind.RESTORE_DISK else None
                 await asyncio.to_thread(disks.replace_directory, self._data_directory, source)
                 await self._agent.note_replaced_disk()
             case ActionKind.COPY_DISK:
-                await asyncio.to_thread(disks.copy_database, self._data_directory, self._copy_directory)
+                await asyncio.to_thread(disks.copy_database, self._data_directory, copy_directory)
             case ActionKind.FILL_DISK | ActionKind.FREE_DISK:
                 self._is_disk_full = kind is ActionKind.FILL_DISK
                 if self._process_id:

@@ -128,10 +128,14 @@ def assign_hosts(city: City, host_count: int, are_areas_separate: bool = False) 
     nodes = sorted(city.nodes, key=lambda node: (area_ranks[node.area], node.position))
     runs = [list(run) for _, run in groupby(nodes, lambda node: node.area)] if are_areas_separate else [nodes]
     bounds = [round(count * host_count / len(nodes)) for count in accumulate(map(len, runs), initial=0)]
+    if len(runs) > host_count:
+        raise InputError(f"--external-partitions needs a host for each of {len(runs)} areas, not {host_count}")
+    for index in range(1, len(runs)):
+        bounds[index] = min(max(bounds[index], bounds[index - 1] + 1), host_count - (len(runs) - index))
     host_indices = [0] * len(nodes)
     for run, (first_index, end_index) in zip(runs, pairwise(bounds), strict=True):
         for rank, node in enumerate(run):
-            host_indices[node.index] = min(first_index + rank * (end_index - first_index) // len(run), host_count - 1)
+            host_indices[node.index] = first_index + rank * (end_index - first_index) // len(run)
     return host_indices
 
 

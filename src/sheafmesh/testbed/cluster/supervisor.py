@@ -37,7 +37,7 @@ async def run_supervisor(shard: Shard, nodes: Slice, fork_channel: socket.socket
         flush_task = tasks.create_task(_flush_periodically(shard, recorder))
         for action in list_actions(shard, nodes.node_indices, shard.get_time()):
             await shard.sleep_until(action.time if action.time > BOOT_TIME else -math.inf)
-            lifecycles[action.node_index].submit_action(action.kind)
+            lifecycles[action.node_index].submit_action(action.kind, action.copy_index)
         while not shard.is_stopping[0]:
             await asyncio.sleep(STOP_POLL_SECONDS)
         flush_task.cancel()

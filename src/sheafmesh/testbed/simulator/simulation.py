@@ -67,11 +67,11 @@ class Simulation:
         """Datagrams for other shards, which the caller removes."""
         self._queue: list[tuple[float, int, int, Callable[[], None]]] = []
         self._sequences = dict.fromkeys([_ROUND_SOURCE, _PLAN_SOURCE, *indices], 0)
-        self._disk_images: dict[int, bytes] = {}
+        self._disk_images: dict[tuple[int, int], bytes] = {}
         self.schedule_call(0, _ROUND_SOURCE, partial(self._start_round, 0))
-        for time, kind, index in deployment.plan.actions:
+        for time, kind, index, copy_index in deployment.plan.actions:
             if index in self.hosts:
-                self.schedule_call(time, _PLAN_SOURCE, partial(self.apply_action, kind, index))
+                self.schedule_call(time, _PLAN_SOURCE, partial(self.apply_action, kind, index, copy_index))
 
     def get_next_time(self) -> float:
         """Return the time of the next event."""
@@ -107,7 +107,7 @@ class Simulation:
         deliver: Callable[[], None] = partial(self.hosts[receiver].receive_datagram, data, format_address(sender))
         heapq.heappush(self._queue, (arrival_time, sender, sequence, deliver))
 
-    def apply_action(self, kind: ActionKind, index: int) -> None:
+    def apply_action(self, kind: ActionKind, index: int, copy_index: int = 0) -> None:
         """Do one step of a plan to node `index`, now."""
         host = self.hosts[index]
         match kind:
@@ -118,9 +118,9 @@ class Simulation:
             case ActionKind.WIPE:
                 host.replace_disk()
             case ActionKind.COPY_DISK:
-                self._disk_images[index] = host.store.copy_image()
+                self._disk_images[index, copy_index] = host.store.copy_image()
             case ActionKind.RESTORE_DISK:
-                host.replace_disk(self._disk_images[index])
+                host.replace_disk(self._disk_images[index, copy_index])
             case ActionKind.FILL_DISK | ActionKind.FREE_DISK:
                 host.is_disk_full = kind is ActionKind.FILL_DISK
                 host.supply_samples()

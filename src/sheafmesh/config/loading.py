@@ -11,10 +11,18 @@ from sheafmesh.config.schema import EncoderDefinition, FleetDefinition, NodeConf
 from sheafmesh.config.tables import InputError, convert_table, prefix_input_errors, read_toml
 from sheafmesh.config.validation import validate_fleet, validate_node_config
 
+# The definitions that `enroll` has replaced in a node's directory. The field is a serial number.
+EARLIER_FLEET_FILENAME = "fleet.earlier-{}.toml"
+
 
 def load_fleet_definition(path: Path) -> FleetDefinition:
-    """Read and validate a `fleet.toml`. One without `format_version` keeps the encoders of version 2."""
-    return convert_fleet({"format_version": 2} | read_toml(path), path)
+    """Read and validate a `fleet.toml`."""
+    return _convert_deployed_fleet(read_toml(path), path)
+
+
+def list_earlier_fleet_paths(node_directory: Path) -> list[Path]:
+    """Return the files of a node's earlier definitions, oldest first."""
+    return sorted(node_directory.glob(EARLIER_FLEET_FILENAME.format("*")))
 
 
 def load_node_config(path: Path | str) -> NodeConfig:
@@ -25,7 +33,7 @@ def load_node_config(path: Path | str) -> NodeConfig:
     if isinstance(table.get("fleet"), str):
         table["fleet"] = load_fleet_definition(directory / table["fleet"])
     elif "fleet" in table:
-        table["fleet"] = convert_fleet(table["fleet"], path)
+        table["fleet"] = _convert_deployed_fleet(table["fleet"], path)
     config = convert_table(table, NodeConfig, path)
     task_names = {name.lower(): name for name in config.fleet.tasks}
     config = replace(config, tasks=tuple(task_names.get(name.lower(), name) for name in config.tasks))
@@ -36,6 +44,7 @@ def load_node_config(path: Path | str) -> NodeConfig:
     return replace(
         config,
         tls=tls,
+        earlier_fleets=tuple(map(load_fleet_definition, list_earlier_fleet_paths(directory))),
         data_directory=str(directory / config.data_directory),
         identity_file=str(directory / config.identity_file),
         token_file=None if config.token_file is None else str(directory / config.token_file),
@@ -72,3 +81,8 @@ def convert_fleet(table: Any, path: Path) -> FleetDefinition:
         if encoder.pretrained_weights is not None
     }
     return replace(fleet, encoders=fleet.encoders | encoders)
+
+
+def _convert_deployed_fleet(table: Any, path: Path) -> FleetDefinition:
+    """A definition without `format_version` keeps the encoders of version 2."""
+    return convert_fleet({"format_version": 2} | table if isinstance(table, dict) else table, path)

@@ -1,7 +1,7 @@
 """Fits a round's LOCAL and RETAINED candidates beside SHARED, and compares them. It runs on the worker thread."""
 
 import logging
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -31,6 +31,7 @@ from sheafmesh.node.selection import (
     compare_candidates,
     select_trained_source,
 )
+from sheafmesh.node.substitute_model import SubstituteModel
 from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks import find_labelled_rows, get_tasks
 
@@ -76,6 +77,8 @@ class CandidateTrainer:
         self._definition = describe_model(config, digests)
         self._local = LocalModel(config, digests, records)
         self._retained = RetainedModel(config, records) if checkpoint.RETAINED_MODEL_RECORD in records else None
+        self._substitute = SubstituteModel(config, digests)
+        self._substitute_records: Mapping[str, bytes] = {}
         self._retained_evidence: Mapping[str, float] = {}
         self._previous: _TrainedRound | None = None
         self._baseline_gain: Comparison | None = None
@@ -89,11 +92,16 @@ class CandidateTrainer:
         row_count = min(row_count, len(batch), VALIDATION.max_scored_row_count)
         self._validation = batch.select_rows(np.arange(row_count) * len(batch) // row_count), Predictor(self._config)
 
-    def train_round(self, selection: Selection, shared: SharedRound) -> RoundCandidates:
-        """Fit the candidates that `selection`, which is the last round's, needs or may switch to."""
+    def train_round(
+        self, selection: Selection, served_log_ids: Collection[int], shared: SharedRound
+    ) -> RoundCandidates:
+        """Fit the candidates that `selection`, which is the last round's, needs or may switch to.
+
+        `served_log_ids` are the logs that other holders serve, if the node may need a substitute for RETAINED.
+        """
         candidates = {Source.SHARED: self._create_candidate(Source.SHARED, shared.result)}
         records: dict[Source, Mapping[str, bytes]] = {}
-        local = retained = None
+        local = retained = substitute_gain = None
         is_scored = bool(candidates[Source.SHARED].task_scores)
         if result := self._local.train_round(shared, selection.trained_source is Source.LOCAL, is_scored):
             candidates[Source.LOCAL] = self._create_candidate(Source.LOCAL, result)
@@ -107,9 +115,14 @@ class CandidateTrainer:
             result = self._retained.fit_heads(shared, selection.evidence)
             candidates[Source.RETAINED] = self._create_candidate(Source.RETAINED, result)
             records[Source.RETAINED] = self._retained.encode_records()
-            retained = self._compare_retained(trained, candidates[Source.RETAINED], self._retained.added_row_fraction)
+            retained = self._compare_retained(trained, candidates[Source.RETAINED], self._retained)
+        elif substitute := self._substitute.train_round(shared, served_log_ids):
+            result, self._substitute_records = substitute
+            candidates[Source.RETAINED] = self._create_candidate(Source.RETAINED, result)
+            records[Source.RETAINED] = self._substitute_records
+            substitute_gain = compare_candidates(self._tasks, trained, candidates[Source.RETAINED])
         evidence = {sensor: round(item.learned) for sensor, item in shared.plan.evidence.items()}
-        observation = Observation(evidence, local, retained, has_jumped)
+        observation = Observation(evidence, local, retained, has_jumped, substitute_gain)
         return RoundCandidates(candidates, observation, records, self._baseline_gain)
 
     def _update_retained_model(self, selection: Selection, trained: Candidate, shared: SharedRound) -> bool:
@@ -125,7 +138,10 @@ class CandidateTrainer:
             _TrainedRound(shared.round, trained, evidence | own_evidence, shared.sheaf_state if is_shared else b""),
         )
         if selection.is_rollout_open:
+            self._retained = self._retained or RetainedModel(self._config, self._substitute_records)
             return False
+        if self._retained and self._retained.blend:  # `trained` continues the later half.
+            self._retained = self._retained.blend
         if not selection.blend_round_count or _is_outgrown(self._retained_evidence, evidence):
             self._retained = None
         if previous is None:
@@ -144,12 +160,15 @@ class CandidateTrainer:
             self._retained_evidence = lost_evidence
         return True
 
-    def _compare_retained(self, trained: Candidate, retained: Candidate, row_fraction: float) -> RetainedObservation:
+    def _compare_retained(self, trained: Candidate, retained: Candidate, model: RetainedModel) -> RetainedObservation:
+        row_fraction = model.added_row_fraction
         gain, arrival_gain = (compare_candidates(self._tasks, trained, retained, flag) for flag in (False, True))
         return RetainedObservation(
             (gain._replace(row_count=row_fraction * gain.row_count), arrival_gain),
             has_readings=row_fraction > 0 and bool(trained.model.private),
             is_validated=self._validation is not None and gain.row_count > 0,
+            is_undone=model.definition.digests == self._definition.digests,
+            is_blend=model.blend is not None,
         )
 
     def _create_candidate(self, source: Source, result: TrainingResult) -> Candidate:

@@ -3,8 +3,8 @@
 An engine's record and a LOCAL encoder are stored under the digest of their definition, so two versions never mix.
 """
 
-import dataclasses
 from collections.abc import Mapping
+from enum import Enum
 from typing import NamedTuple
 
 import msgspec
@@ -33,7 +33,7 @@ from sheafmesh.node.saved_model import (
     select_private,
     split_legacy_copies,
 )
-from sheafmesh.node.selection import Selection, Source
+from sheafmesh.node.selection import Selection, Source, blend_models
 from sheafmesh.storage.types import Checkpoint, FloatArray
 
 OWNER_RECORD = "owner"
@@ -53,9 +53,19 @@ RETAINED_MODEL_RECORD = "previous/model"
 RETAINED_SHEAF_RECORD = "previous/sheaf"
 RETAINED_PRIVATE_RECORD = "previous/private"
 RETAINED_RECORDS = (RETAINED_MODEL_RECORD, RETAINED_SHEAF_RECORD, RETAINED_PRIVATE_RECORD)
-GAINS_RECORD = "gains"
+_BLEND_KEYS = {key: f"{key}/blend" for key in RETAINED_RECORDS}  # Those of the earlier half of a retained blend.
+GAINS_RECORD = "rollout_gains"
+SERVING_RECORD = "serving"
 _ENGINE_RECORD_PREFIX = "encoder/"
 _LOCAL_RECORD_PREFIX = "local/"
+
+
+class ServingState(Enum):
+    """Whether a commit's model is served, and otherwise whether any on this disk has been."""
+
+    SERVING = b"serving"
+    CATCHING_UP = b"catching_up"
+    NEVER_SERVED = b"never_served"
 
 
 class LocalEncoder(NamedTuple):
@@ -103,19 +113,24 @@ def convert_records(config: NodeConfig, digests: Mapping[str, str], checkpoint: 
     retained = decode_retained_model(records).definition if selection.is_rollout_open else None
     if retained and not (is_compared and list_usable_sensors(config, retained)):
         retained = None
-    if retained is None and (selection.is_rollout_open or stored != describe_model(config, digests)):
-        records = {key: value for key, value in records.items() if key not in RETAINED_RECORDS}
-        selection = replace(selection, is_rollout_open=False, blend_round_count=0)
-    if new_sensors and is_compared and retained is None and list_usable_sensors(config, stored):
-        records |= _retain_trained_model(config, stored, checkpoint.round, records)
-    if any(sensor in stored.digests for sensor in new_sensors):
+    if retained is None and (selection.is_rollout_open or new_sensors):
+        is_retained = new_sensors and is_compared and list_usable_sensors(config, stored)
+        served = _retain_served_model(config, stored, checkpoint.round, records) if is_retained else {}
+        retained_keys = (*RETAINED_RECORDS, *_BLEND_KEYS.values())
+        records = {key: value for key, value in records.items() if key not in retained_keys} | served
+        selection = Selection(
+            trained_source=selection.trained_source,
+            pinned_round=selection.pinned_round,
+            is_rollout_open=bool(served),
+            evidence=selection.evidence,
+        )
+    if any(sensor in stored.digests for sensor in new_sensors) or len(new_sensors) == len(config.sensors):
         # These are in the space of the replaced encoder.
         replaced_keys = (PRIVATE_RECORD, SHEAF_RECORD, LOCAL_STATE_RECORD)
         records = {key: value for key, value in records.items() if key not in replaced_keys}
         records[SENSORS_RECORD] = msgspec.json.encode([name for name in stored.digests if name not in new_sensors])
     if new_sensors:
-        is_open = RETAINED_MODEL_RECORD in records
-        selection = replace(selection, is_rollout_open=is_open, is_promoted=False, passed_round_count=0)
+        selection = replace(selection, is_promoted=False, passed_round_count=0)
         # The encoders of the last configuration and of the retained model remain, so that the change can be undone.
         kept = {*digests.values(), *stored.digests.values(), *(retained or stored).digests.values()}
         records = {
@@ -123,6 +138,11 @@ def convert_records(config: NodeConfig, digests: Mapping[str, str], checkpoint: 
             for key, value in records.items()
             if not key.startswith((_ENGINE_RECORD_PREFIX, _LOCAL_RECORD_PREFIX)) or key.split("/")[1] in kept
         }
+    is_undone = retained and all(retained.digests.get(sensor) == digests[sensor] for sensor in config.sensors)
+    if is_undone and decode_sensors(records) != config.sensors:
+        source = Source.SHARED if records[RETAINED_SHEAF_RECORD] else Source.LOCAL
+        records |= _resume_retained_model(config, digests, records, source)
+        selection = replace(selection, trained_source=source)
     return records | {SELECTION_RECORD: msgspec.msgpack.encode(selection)}
 
 
@@ -152,9 +172,17 @@ def decode_selection(records: Mapping[str, bytes]) -> Selection:
     return msgspec.msgpack.decode(record, type=Selection) if record else Selection()
 
 
+def decode_serving_state(records: Mapping[str, bytes]) -> ServingState:
+    """Return the state of the last commit. Earlier releases stored only the states of the encoders."""
+    if SERVING_RECORD in records:
+        return ServingState(records[SERVING_RECORD])
+    is_waiting = "empty" in _decode_encoder_states(records).values() and not decode_selection(records).is_frozen
+    return ServingState.NEVER_SERVED if is_waiting or not records else ServingState.SERVING
+
+
 def select_selection_records(records: Mapping[str, bytes], digests: Mapping[str, str]) -> dict[str, bytes]:
     """Return the choice and the records of the candidates other than SHARED."""
-    keys = (SELECTION_RECORD, PINNED_RECORD, GAINS_RECORD, LOCAL_STATE_RECORD, *RETAINED_RECORDS)
+    keys = (SELECTION_RECORD, PINNED_RECORD, GAINS_RECORD, LOCAL_STATE_RECORD, *RETAINED_RECORDS, *_BLEND_KEYS.values())
     return {key: records[key] for key in (*keys, *map(get_local_key, digests.values())) if key in records}
 
 
@@ -237,9 +265,21 @@ def encode_retained_model(saved: SavedModel, sheaf_state: bytes) -> dict[str, by
     return {RETAINED_MODEL_RECORD: msgspec.msgpack.encode(saved), RETAINED_SHEAF_RECORD: sheaf_state}
 
 
+def encode_blend_records(records: Mapping[str, bytes]) -> dict[str, bytes]:
+    """Return the records that make the RETAINED candidate in `records` the earlier half of a retained blend."""
+    return {blend_key: records[key] for key, blend_key in _BLEND_KEYS.items() if key in records}
+
+
+def select_blend_records(records: Mapping[str, bytes]) -> dict[str, bytes]:
+    """Return the inverse of `encode_blend_records`, which is empty unless a blend is retained."""
+    return {key: records[blend_key] for key, blend_key in _BLEND_KEYS.items() if blend_key in records}
+
+
 def decode_retained_model(records: Mapping[str, bytes]) -> SavedModel:
     """Return the RETAINED candidate, which must exist, with its latest heads."""
     saved = decode_saved_model(records[RETAINED_MODEL_RECORD])
+    if blend_records := select_blend_records(records):
+        saved = replace(saved, blend=decode_retained_model(blend_records))
     if RETAINED_PRIVATE_RECORD not in records:
         return saved
     definition, private = msgspec.msgpack.decode(records[RETAINED_PRIVATE_RECORD], type=tuple[ModelDefinition, bytes])
@@ -265,14 +305,15 @@ def restore_selected_model(
         return PinnedModel.restore(config, records[PINNED_RECORD]).model
     if any(stored.adapters.get(name) != config.adapters.get(name) for name in stored.digests if name in config.sensors):
         raise ValueError("the stored model has other adapters; run the node once with the new ones")
-    retained = decode_retained_model(records).restore_state(config) if Source.RETAINED in sources else None
-    if retained and len(sources) == 1:
+    if sources == (Source.RETAINED,):
+        retained = decode_retained_model(records).restore_fitted_state(config)
         return retained if retained.private else None
     if (sensors := decode_sensors(records)) != config.sensors:
         raise ValueError(f"the stored model has sensors {list(sensors)}; run the node once with the new ones")
     model = _restore_trained_model(config, digests, records, encoders)
-    blend = dataclasses.replace(retained, config=None) if retained else None
-    return dataclasses.replace(model, blend=blend) if model.private else None
+    if Source.RETAINED in sources:
+        model = blend_models(model, decode_retained_model(records).restore_state(config))
+    return model if model.private else None
 
 
 def restore_encoders(
@@ -293,23 +334,52 @@ def _restore_trained_model(
     return ModelState({**encoders, **{name: item.decode_weights() for name, item in local_encoders.items()}}, private)
 
 
-def _retain_trained_model(
+def _retain_served_model(
     config: NodeConfig, definition: ModelDefinition, round_number: int, records: Mapping[str, bytes]
 ) -> dict[str, bytes]:
     """Return the records that make the stored model of `definition` the RETAINED candidate, if it has heads.
 
     A node that was still catching up from an empty disk has an untrained model, which it never served.
     """
-    if READINESS_RECORD in records and "empty" in msgspec.msgpack.decode(records[READINESS_RECORD]).values():
+    if decode_serving_state(records) is ServingState.NEVER_SERVED:
         return {}
     applied = apply_definition(config, definition)
     encoders = restore_encoders(applied, definition.digests, records)
     model = _restore_trained_model(applied, definition.digests, records, encoders)
-    applied_definition = replace(describe_model(applied, definition.digests), tasks=definition.tasks)
+    selection = decode_selection(records)
+    # The definition keeps the sensors that the node has lost, since the heads were fitted with them.
+    fitted_config = replace(applied, sensors=tuple(definition.digests))
+    model = ModelState(model.encoders, select_private(fitted_config, applied.sensors, dict(model.private)))
     # The sheaf's sections are in the space of the shared encoders.
-    sheaf_state = records.get(SHEAF_RECORD, b"") if decode_selection(records).trained_source is Source.SHARED else b""
-    saved = SavedModel.create(round_number, applied_definition, model)
-    return encode_retained_model(saved, sheaf_state) if model.private else {}
+    sheaf_state = records.get(SHEAF_RECORD, b"") if selection.trained_source is Source.SHARED else b""
+    saved = SavedModel.create(round_number, definition, model)
+    blend_records = encode_blend_records(records) if len(selection.unpinned_sources) > 1 else {}
+    return encode_retained_model(saved, sheaf_state) | blend_records if model.private else {}
+
+
+def _resume_retained_model(
+    config: NodeConfig, digests: Mapping[str, str], records: Mapping[str, bytes], source: Source
+) -> dict[str, bytes]:
+    """Return the records with which `source` continues the RETAINED candidate, after a change has been undone."""
+    model = decode_retained_model(records).restore_state(config)
+    resumed_states = {sensor: "empty" for sensor in config.sensors if sensor not in decode_sensors(records)}
+    changes = {
+        SENSORS_RECORD: msgspec.json.encode(config.sensors),
+        READINESS_RECORD: msgspec.msgpack.encode(_decode_encoder_states(records) | resumed_states),
+        PRIVATE_RECORD: encode_arrays(model.private),
+        SHEAF_RECORD: records[RETAINED_SHEAF_RECORD],
+        LOCAL_STATE_RECORD: msgspec.msgpack.encode(LocalState(encode_arrays(model.private))),
+    }
+    if source is Source.LOCAL:
+        stored, _ = decode_local_model(config, digests, records)
+        for sensor, weights in model.encoders.items():
+            encoder = LocalEncoder.create(weights, stored[sensor].evidence if sensor in stored else 0.0)
+            changes[get_local_key(digests[sensor])] = msgspec.msgpack.encode(encoder)
+    return changes
+
+
+def _decode_encoder_states(records: Mapping[str, bytes]) -> dict[str, str]:
+    return msgspec.msgpack.decode(records[READINESS_RECORD], type=dict[str, str]) if READINESS_RECORD in records else {}
 
 
 def _convert_legacy_selection(definition: ModelDefinition, records: Mapping[str, bytes]) -> dict[str, bytes]:

@@ -57,7 +57,6 @@ from sheafmesh.node.readiness import READINESS, Readiness
 from sheafmesh.node.reports import ReportTable
 from sheafmesh.node.rounds import RoundCounter
 from sheafmesh.node.saved_model import PinnedModel
-from sheafmesh.node.selection import MeshState
 from sheafmesh.node.selector import Selector
 from sheafmesh.node.status import LinkStatus, NodeStatus, ServedModel
 from sheafmesh.storage.types import Checkpoint, Commit, FloatArray, SampleBatch
@@ -128,7 +127,8 @@ class Node:
         self._reports = ReportTable(log_ids, READINESS.timeout_rounds)
         self._readiness = Readiness(config, stored, self._reports, self._engine, self._transport, self._clock, now)
         self._learner = Learner(config, private, stored.get(records.SHEAF_RECORD), seed, scheduler)
-        self._readiness.rollout_evidence = self._selector.rollout_evidence
+        self._announce_rollout()
+        self._has_served = records.decode_serving_state(stored) is not records.ServingState.NEVER_SERVED
 
         self._phase = _Phase.IDLE
         self._new_samples: list[SampleBatch] = []
@@ -256,7 +256,7 @@ class Node:
             self._exchange.take_projections(),
             self._engine.get_training_plan,
             self.served is not None and not self._readiness.is_catching_up,
-            self._selector.prepare_training(),
+            self._selector.prepare_training(self._reports.list_served_log_ids(time)),
         )
         return partial(self._learner.run_round, job)
 
@@ -283,6 +283,7 @@ class Node:
         if self._resumed_model:
             # Without the mesh round, the disk would look outdated after a few starts that each end before a job does.
             changes = {**self._commit.records, records.MESH_ROUND_RECORD: records.encode_mesh_round(current_round)}
+            changes |= self._encode_serving_state(is_frozen=True)
             self._commit = Commit(self._rounds.claim_round(current_round), changes, ())
             self._phase = _Phase.COMMITTING
             return self._commit
@@ -293,8 +294,7 @@ class Node:
         self._uncommitted_records |= self._result.records
         self._uncommitted_records[records.MARKS_RECORD] = self._ledger.encode_marks(current_round)
         self._uncommitted_records[records.MESH_ROUND_RECORD] = records.encode_mesh_round(mesh_round)
-        self._readiness.finish_round(self._result.get_candidates().observation.evidence, bool(is_fitted), now)
-        selection_changes = self._select_candidate(now)
+        selection_changes = self._select_candidate(bool(is_fitted), now)
         self._uncommitted_records |= self._readiness.encode_records()
         round_number = self._rounds.claim_round(mesh_round)
         self._commit = Commit(round_number, self._uncommitted_records | selection_changes, self._ledger.take_updates())
@@ -317,7 +317,7 @@ class Node:
         self._exchange.count_event("commits")
         self._committed_result, self._committed_at = result, now
         self._selector.finish_commit(is_durable=True)
-        self._readiness.rollout_evidence = self._selector.rollout_evidence
+        self._announce_rollout()
         model = self._selector.get_model()
         self._rounds.record_commit(self._commit.round, model is not None)
         self._uncommitted_records.clear()
@@ -391,15 +391,28 @@ class Node:
                 return records.restore_selected_model(self._config, self._digests, stored, encoders)
         return None
 
-    def _select_candidate(self, now: float) -> dict[str, bytes | None]:
-        """Decide which model the round's commit names, and return the record changes for that."""
+    def _select_candidate(self, is_fitted: bool, now: float) -> dict[str, bytes | None]:
+        """Decide which model the round's commit names and whether it serves, and return the record changes for that."""
         reports = list(self._reports.get_recent_reports(self._clock.get_time(now)).values())
-        is_in_sync = all(item.is_in_sync or item.entry_index is None for item in self._engine.get_status().values())
-        mesh = MeshState(self._readiness.is_catching_up, is_in_sync, self._readiness.has_missed_rollout(now))
-        changes = self._selector.prepare_commit(self._result.get_candidates(), mesh, reports)
-        if self._selector.is_rollout_ending:
+        fitted = self._result.get_candidates()
+        self._readiness.rejected_sensors = self._selector.gain_pool.list_rejected_sensors(reports)
+        self._readiness.finish_round(fitted.observation.evidence, is_fitted, now)
+        mesh = self._readiness.get_mesh_state(fitted.observation.evidence, now)
+        changes = self._selector.prepare_commit(fitted, mesh._replace(is_serving=self.served is not None), reports)
+        selection = self._selector.prepared_selection
+        if self._selector.selection.is_rollout_open and not selection.is_rollout_open:
             self._readiness.verify_provisional_encoders()
-        return changes
+        return changes | self._encode_serving_state(selection.is_frozen)
+
+    def _encode_serving_state(self, is_frozen: bool) -> dict[str, bytes]:
+        state = records.ServingState.CATCHING_UP if self._has_served else records.ServingState.NEVER_SERVED
+        if self._readiness.may_serve(is_frozen):
+            state, self._has_served = records.ServingState.SERVING, True
+        return {records.SERVING_RECORD: state.value}
+
+    def _announce_rollout(self) -> None:
+        self._readiness.rollout_evidence = self._selector.rollout_evidence
+        self._readiness.retained_log_ids = self._selector.retained_log_ids
 
     def _encode_report(self, now: float) -> bytes:
         reports = self._reports.get_recent_reports(self._clock.get_time(now))

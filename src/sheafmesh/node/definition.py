@@ -99,8 +99,8 @@ def list_usable_sensors(config: NodeConfig, definition: ModelDefinition) -> tupl
     """Return the sensors of `definition` that the node still has, and whose readings an adapter can pass on."""
     return tuple(
         sensor
-        for sensor, encoder in definition.encoders.items()
-        if sensor in config.sensors
+        for sensor in config.sensors
+        if (encoder := definition.encoders.get(sensor))
         if has_same_input(config, definition, sensor)
         or config.get_input_shape(sensor) == (definition.adapters.get(sensor) or encoder).input_shape
     )

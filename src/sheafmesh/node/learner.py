@@ -81,6 +81,7 @@ class Learner:
         projections = self._sheaf.build_messages(self._sheaf_budget_bytes, training.rotation_report)
         sheaf_state, coupler = self._sheaf.encode_state(), LabelCoupler(self._sheaf.label_sections)
         records = {checkpoint.PRIVATE_RECORD: encode_arrays(self._private), checkpoint.SHEAF_RECORD: sheaf_state}
-        shared = SharedRound(job.round, training, encoders, plan, self._trainer.buffer, coupler, sheaf_state)
+        buffer = self._trainer.buffer
+        shared = SharedRound(job.round, training, encoders, plan, buffer, coupler, sheaf_state, neighbor_reports)
         fitted = job.train_candidates(shared) if job.train_candidates else None
         return JobResult(job.round, training, records, projections, self._sheaf.get_link_weights(), fitted)

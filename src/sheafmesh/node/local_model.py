@@ -6,7 +6,7 @@ all encoders and trains in some rounds, as the node would alone. It never produc
 """
 
 import zlib
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from math import inf
 from typing import NamedTuple
@@ -47,6 +47,11 @@ class LocalParameters:
 LOCAL = LocalParameters()
 
 
+def count_earned_updates(row_count: int) -> int:
+    """Return the number of updates with which a node trains alone on `row_count` samples."""
+    return LOCAL.min_update_count + row_count // LOCAL.rows_per_update
+
+
 class LabelCoupler:
     """Reads the sheaf's label sections. Its head sections do not apply, since they rest on the shared encoders."""
 
@@ -70,6 +75,7 @@ class SharedRound(NamedTuple):
     buffer: SampleBuffer
     coupler: LabelCoupler
     sheaf_state: bytes
+    neighbor_reports: Sequence[float]
 
 
 class LocalModel:
@@ -118,6 +124,7 @@ class LocalModel:
             self._private,
             shared.coupler if is_active else None,
             TrainingPlan(is_frozen=self._due_update_count < 1),
+            shared.neighbor_reports,
         )
         self._private = result.model.private
         if result.updates:
@@ -164,7 +171,7 @@ class LocalModel:
         if row_stop == self._row_stop or not row_count:
             return
         checksum = zlib.crc32(b"".join(labels.tobytes() for labels in buffer.samples.labels.values()))
-        update_count = LOCAL.min_update_count + row_count // LOCAL.rows_per_update
+        update_count = count_earned_updates(row_count)
         if self._row_stop is None:
             self._missing_update_count = self._due_update_count if checksum == self._label_checksum else update_count
             self._row_stop = row_stop if checksum == self._label_checksum else 0

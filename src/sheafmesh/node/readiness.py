@@ -18,11 +18,11 @@ PROVISIONAL encoder is served but never reported as in sync: the fleet's log may
 A new log is untrained at first. So while an encoder is being replaced and no holder serves its log, a node with an
 outdated disk stays EMPTY until that log or its own RETAINED candidate has the evidence of the other holders' RETAINED.
 With a RETAINED it waits at most for the reconvergence bound. Without one it waits that long, and longer only while
-the log has under half of that evidence or a neighbour has another version.
+the log has under half of that evidence, a neighbour has another version, or the holders nearby have rejected the log.
 """
 
 import logging
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 from enum import StrEnum
 from math import inf
@@ -37,7 +37,7 @@ from sheafmesh.mesh.transport import Transport
 from sheafmesh.node import checkpoint
 from sheafmesh.node.definition import get_layouts
 from sheafmesh.node.reports import MAX_RADIUS_HOPS, Claim, Gain, ReportTable, Subject
-from sheafmesh.node.selection import SELECTION
+from sheafmesh.node.selection import SELECTION, MeshState
 from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
 from sheafmesh.sync.engine import EncoderStatus, SyncEngine
 
@@ -85,7 +85,7 @@ class Readiness:
     """One incarnation's readiness. `now` is monotonic seconds, which stay valid when the mesh clock steps.
 
     `is_disk_outdated` lasts from a start without a current disk until the round after the catch-up. The node keeps
-    `rollout_evidence` equal to `Selector.rollout_evidence`.
+    `rollout_evidence` and `retained_log_ids` equal to those of `Selector`, and `rejected_sensors` to those of its pool.
     """
 
     def __init__(
@@ -121,6 +121,8 @@ class Readiness:
         self._was_disk_outdated = checkpoint.OUTDATED_RECORD in records
         self.is_disk_outdated = self._was_disk_outdated or not self._is_disk_current()
         self.rollout_evidence: Mapping[str, int] = {}
+        self.retained_log_ids: Mapping[str, int] = {}
+        self.rejected_sensors: Collection[str] = ()
 
     @property
     def is_catching_up(self) -> bool:
@@ -161,14 +163,21 @@ class Readiness:
         evidence = dict.fromkeys(self._reports.list_replaced_sensors(time), 0)
         evidence |= {} if self.is_disk_outdated else self.rollout_evidence
         values |= {Subject(sensor, Claim.REPLACEMENT): value for sensor, value in evidence.items()}
+        values |= {Subject(sensor, Claim.RETAINED): log_id for sensor, log_id in self.retained_log_ids.items()}
         return self._reports.encode_report(self._compute_radius(now), values, gains, time)
 
-    def has_missed_rollout(self, now: float) -> bool:
-        """Return whether the disk is outdated, and other holders serve the new encoders or better RETAINED ones."""
-        attested = self._reports.list_live_subjects(self._clock.get_time(now))
-        return self.is_disk_outdated and all(
-            Subject(sensor) in attested or evidence < self._get_required_evidence(sensor, now)
-            for sensor, evidence in self.rollout_evidence.items()
+    def get_mesh_state(self, log_evidence: Mapping[str, int], now: float) -> MeshState:
+        """Return what the selection needs to know, after `finish_round` with the same `log_evidence`."""
+        attested, retained = self._reports.list_live_subjects(self._clock.get_time(now)), self.rollout_evidence
+        required = {sensor: self._get_required_evidence(sensor, now) for sensor in retained}
+        is_behind = all(Subject(sensor) in attested or retained[sensor] < required[sensor] for sensor in retained)
+        return MeshState(
+            is_catching_up=self.is_catching_up,
+            is_in_sync=all(item.is_in_sync or item.entry_index is None for item in self._engine.get_status().values()),
+            has_missed_rollout=self.is_disk_outdated and is_behind,
+            is_overdue=self._is_overdue,
+            is_log_unproved=any(self._is_log_unproved(name, log_evidence.get(name, 0), now) for name in retained),
+            is_retained_weak=any(2 * retained[sensor] < required[sensor] for sensor in self.retained_log_ids),
         )
 
     def verify_provisional_encoders(self) -> None:
@@ -226,15 +235,25 @@ class Readiness:
     def _is_awaiting_replacement(self, sensor: str, log_evidence: int, now: float) -> bool:
         time, is_compared = self._clock.get_time(now), self._config.settings.encoder.rollout == "compared"
         is_waiting = is_compared and self.is_disk_outdated and self._states[sensor] is EncoderState.EMPTY
-        if not is_waiting or self._reports.get_live_attestation(Subject(sensor), time):
+        if not is_waiting:
             return False
-        is_replaced = self._reports.get_live_attestation(Subject(sensor, Claim.REPLACEMENT), time) is not None
-        is_blocked = sensor in self._reports.list_replaced_sensors(time)
-        required_evidence = self._get_required_evidence(sensor, now)
+        if not self.rollout_evidence and self._is_log_unproved(sensor, log_evidence, now):
+            return True
+        if self._is_overdue or self._reports.get_live_attestation(Subject(sensor), time):
+            return False
         if self.rollout_evidence:
-            return max(self.rollout_evidence.get(sensor, 0), log_evidence) < required_evidence and not self._is_overdue
+            return max(self.rollout_evidence.get(sensor, 0), log_evidence) < self._get_required_evidence(sensor, now)
+        return self._reports.get_live_attestation(Subject(sensor, Claim.REPLACEMENT), time) is not None
+
+    def _is_log_unproved(self, sensor: str, log_evidence: int, now: float) -> bool:
+        """A holder that serves a rejected log has been promoted, possibly on trial."""
+        time = self._clock.get_time(now)
+        attested = self._reports.list_live_subjects(time)
+        if sensor in self.rejected_sensors and Subject(sensor, Claim.RETAINED) in attested:
+            return True
         # Evidence trails accuracy: it reaches half within the smallest bound, and 90% only some 10 entries later.
-        return 2 * log_evidence < required_evidence or is_blocked or (is_replaced and not self._is_overdue)
+        is_untrained = 2 * log_evidence < self._get_required_evidence(sensor, now)
+        return Subject(sensor) not in attested and (is_untrained or sensor in self._reports.list_replaced_sensors(time))
 
     def _get_required_evidence(self, sensor: str, now: float) -> float:
         attestation = self._reports.get_live_attestation(Subject(sensor, Claim.REPLACEMENT), self._clock.get_time(now))

@@ -8,7 +8,7 @@ Each hello carries a `Report` with three things:
   outdated or its sequencer has failed, makes an *unverified* attestation, which travels separately.
   A *replacement* attestation says that the log is part of an unfinished change of encoders, so that its weights may be
   untrained. Its value is the evidence of the encoder that a holder serves meanwhile, or 0 from a node whose neighbour
-  has another version of the encoder.
+  has another version of the encoder. A *retained* attestation has the id of that encoder's log.
 - The *connected radius*: 0 at a node with a link that is down, and otherwise one more than the least of its
   neighbours'. It reaches `MAX_RADIUS_HOPS` only if no link within that distance is down, however slowly it spreads.
   A link to a peer that does not know all of the node's logs counts as down.
@@ -50,7 +50,7 @@ class Report(msgspec.Struct, array_like=True, frozen=True, omit_defaults=True):
     """`attestations` has a round and a value of each `Claim`, for each log that the sender knows."""
 
     radius_hops: _Count
-    attestations: dict[int, tuple[_EncodedAttestation, _EncodedAttestation, _EncodedAttestation]]
+    attestations: dict[int, tuple[_EncodedAttestation, _EncodedAttestation, _EncodedAttestation, _EncodedAttestation]]
     gains: dict[int, Gain] = {}
 
 
@@ -60,6 +60,7 @@ class Claim(IntEnum):
     UNVERIFIED = 0
     VERIFIED = 1
     REPLACEMENT = 2
+    RETAINED = 3
 
 
 class Subject(NamedTuple):
@@ -70,7 +71,7 @@ class Subject(NamedTuple):
 
 
 class Attestation(NamedTuple):
-    """In `round`, a holder had the entry index `value`, or that evidence for `Claim.REPLACEMENT`."""
+    """In `round`, a holder had the entry index `value`, or that evidence or log id for the claims of a rollout."""
 
     round: int
     value: int
@@ -143,6 +144,17 @@ class ReportTable:
             if log_id not in report.attestations
         }
 
+    def list_served_log_ids(self, time: float) -> set[int]:
+        """Return the logs whose encoders holders serve, by the neighbours' reports. This node need not know them."""
+        log_ids = set()
+        for report in self.get_recent_reports(time).values():
+            for log_id, items in report.attestations.items():
+                if retained := items[Claim.RETAINED.value]:
+                    log_ids.add(retained[1])
+                elif items[Claim.VERIFIED.value]:
+                    log_ids.add(log_id)
+        return log_ids
+
     def encode_report(
         self, radius_hops: int, own_values: Mapping[Subject, int], gains: Mapping[int, Gain], time: float
     ) -> bytes:
@@ -153,6 +165,7 @@ class ReportTable:
             (item.round % _ROUND_MODULUS, item.value) if item and time - item.round < _MAX_AGE_ROUNDS else None
             for item in map(latest.get, self._subjects)
         ]
-        log_ids = [self._log_ids[subject.sensor] for subject in self._subjects[::3]]
-        attestations = dict(zip(log_ids, zip(items[::3], items[1::3], items[2::3], strict=True), strict=True))
+        log_ids = [self._log_ids[subject.sensor] for subject in self._subjects[::4]]
+        claims = zip(items[::4], items[1::4], items[2::4], items[3::4], strict=True)
+        attestations = dict(zip(log_ids, claims, strict=True))
         return msgspec.msgpack.encode(Report(radius_hops, attestations, dict(gains)))

@@ -1,60 +1,91 @@
-"""Pools the gains of new encoders over RETAINED with the neighbours', since one node's rows are too few."""
+"""Pools the gains of new encoders over RETAINED with the neighbours', since one node's rows are too few.
+
+A gain compares two whole models, so its key names all their encoders and tasks, and only equal keys are pooled.
+A *loss* is a significantly negative gain, or 0. Its key is the id of a new log. It never ends a rollout, and only keeps
+a node without a RETAINED candidate from serving that log.
+"""
 
 import math
+import zlib
 from collections.abc import Iterable, Mapping, Sequence
 
 import msgspec
 
+from sheafmesh.config import NodeConfig
+from sheafmesh.node.definition import get_log_ids
 from sheafmesh.node.reports import Gain, Report
 from sheafmesh.node.selection import SELECTION, Comparison
 
-# The factor on the neighbours' pooled rows. A node's own rows return to it, so they count up to 2.8 times.
-HOP_DISCOUNT = 0.8
 _GAIN_COUNT = 2  # The length of `RetainedObservation.gains`.
+# A report has at most this many gains: the node's own, and those of its neighbours with the most rows.
+_MAX_REPORTED_GAIN_COUNT = 8
+# A log whose pooled loss is below this is rejected.
+_MIN_LOSS_POINTS = -2.0
 
 
 class GainPool:
-    """Every node has one, to pass on its peers' gains. A gain's key names a log and an index into the gains.
+    """Every node has one, to pass on its peers' gains.
 
     A node keeps reporting the gain with which it switched, for the nodes that have few rows or are changed later.
     """
 
-    def __init__(self, log_ids: Mapping[str, int], new_sensors: Sequence[str], record: bytes | None) -> None:
-        indices = range(_GAIN_COUNT)
-        self._known_keys = [_GAIN_COUNT * log_id + index for log_id in log_ids.values() for index in indices]
-        self._new_keys = [[_GAIN_COUNT * log_ids[name] + index for name in new_sensors] for index in indices]
+    def __init__(self, config: NodeConfig, digests: Mapping[str, str], record: bytes | None) -> None:
+        self._tasks, self._log_ids = sorted(config.tasks), get_log_ids(digests)
+        self._digests = {sensor: digests[sensor] for sensor in config.sensors}
         self._own_gains = msgspec.msgpack.decode(record, type=dict[int, Gain]) if record else {}
+        self._compared_keys: list[int] = []
         self.record = record
 
     def pool_gains(self, reports: Sequence[Report]) -> dict[int, Gain]:
-        """Return this node's gains, combined with those in its neighbours' `reports`."""
-        pooled = {}
-        for key in self._known_keys:
-            gains = [report.gains[key] for report in reports if key in report.gains]
-            if gains or key in self._own_gains:
-                # The neighbours' rows overlap, so only the largest count is taken.
-                row_count = HOP_DISCOUNT * max((item.row_count for item in gains), default=0.0)
-                neighbor_gain = _combine_gains(gains)._replace(row_count=row_count)
-                gain = _combine_gains([neighbor_gain, self._own_gains.get(key, Gain())])
-                if gain.row_count >= 1:
-                    pooled[key] = gain._replace(row_count=math.floor(gain.row_count))
-        return pooled
+        """Return the gains and losses for this node's report, combined with those in its neighbours' `reports`."""
+        loss_keys = set(self._log_ids.values())
+        keys = {key for report in reports for key in report.gains if key not in report.attestations}
+        pooled = {key: self._pool_gain(key, reports) for key in sorted(keys | loss_keys | self._own_gains.keys())}
+        gain_keys = [key for key in pooled if key not in loss_keys]
+        gain_keys.sort(key=lambda key: (key not in self._own_gains, -pooled[key].row_count))
+        reported_keys = loss_keys.union(gain_keys[:_MAX_REPORTED_GAIN_COUNT])
+        return {key: gain for key, gain in pooled.items() if key in reported_keys and gain.row_count}
 
-    def add_own_gains(self, gains: Sequence[Comparison], reports: Sequence[Report]) -> tuple[Gain, ...]:
-        """Take this round's `gains`, and return each one pooled, as a mean over the new encoders."""
-        for keys, gain in zip(self._new_keys, gains, strict=True):
-            self._own_gains |= dict.fromkeys(keys, Gain(gain.points, gain.row_count, gain.error_gain))
-        pooled = self.pool_gains(reports)
-        sums = [_combine_gains(pooled.get(key, Gain()) for key in keys) for keys in self._new_keys]
-        return tuple(gain._replace(row_count=gain.row_count / max(len(self._new_keys[0]), 1)) for gain in sums)
+    def list_rejected_sensors(self, reports: Sequence[Report]) -> list[str]:
+        """Return the sensors whose encoder the nodes nearby have found worse than their retained one."""
+        return [name for name, key in self._log_ids.items() if self._pool_gain(key, reports).points < _MIN_LOSS_POINTS]
+
+    def add_own_gains(
+        self,
+        retained_digests: Mapping[str, str],
+        gains: Sequence[Comparison],
+        reports: Sequence[Report],
+        is_reported: bool,
+    ) -> tuple[Gain, ...]:
+        """Take this round's `gains` over the encoders `retained_digests`, and return each one pooled."""
+        checksum = zlib.crc32(msgspec.msgpack.encode((retained_digests, self._digests, self._tasks), order="sorted"))
+        self._compared_keys = [checksum ^ index for index in range(_GAIN_COUNT)]
+        own_gains = {
+            key: Gain(gain.points, gain.row_count, gain.error_gain)
+            for key, gain in zip(self._compared_keys, gains, strict=True)
+        }
+        losses = {
+            self._log_ids[sensor]: Gain(gains[0].points * gains[0].is_negative, gains[0].row_count)
+            for sensor, digest in self._digests.items()
+            if retained_digests.get(sensor, digest) != digest
+        }
+        self._own_gains = own_gains | losses if is_reported else {}
+        return tuple(self._pool_gain(key, reports, gain) for key, gain in own_gains.items())
 
     def finish_rollout(self, pooled_gains: Sequence[Gain], passed_flags: Sequence[bool]) -> None:
-        """Give each gain that has passed enough weight to end a neighbour's rollout, and update `record`."""
-        for keys, gain, has_passed in zip(self._new_keys, pooled_gains, passed_flags, strict=True):
-            if has_passed:
-                self._own_gains |= dict.fromkeys(keys, gain._replace(row_count=SELECTION.min_rollout_row_count))
-        known_gains = {key: gain for key, gain in self._own_gains.items() if key in self._known_keys}
-        self.record = msgspec.msgpack.encode(known_gains)
+        """Give each reported gain that has passed enough weight to end a neighbour's rollout, and update `record`."""
+        for key, gain, has_passed in zip(self._compared_keys, pooled_gains, passed_flags, strict=True):
+            if has_passed and key in self._own_gains:
+                self._own_gains[key] = gain._replace(row_count=SELECTION.min_rollout_row_count)
+        self.record = msgspec.msgpack.encode(self._own_gains)
+
+    def _pool_gain(self, key: int, reports: Sequence[Report], own_gain: Gain | None = None) -> Gain:
+        gains = [report.gains[key] for report in reports if key in report.gains]
+        # The neighbours' rows overlap, so only the largest count is taken.
+        row_count = SELECTION.hop_discount * max((item.row_count for item in gains), default=0.0)
+        neighbor_gain = _combine_gains(gains)._replace(row_count=row_count)
+        gain = _combine_gains([neighbor_gain, own_gain or self._own_gains.get(key, Gain())])
+        return gain._replace(row_count=math.floor(gain.row_count)) if gain.row_count >= 1 else Gain()
 
 
 def _combine_gains(gains: Iterable[Gain]) -> Gain:

@@ -62,6 +62,19 @@ class SavedModel(msgspec.Struct, frozen=True, kw_only=True):
         blend = replace(self.blend.restore_state(config), config=None) if self.blend else None
         return ModelState({sensor: encoders[sensor] for sensor in applied.sensors}, private, applied, blend)
 
+    def restore_fitted_state(self, config: NodeConfig) -> ModelState:
+        """Return `restore_state`. Raise `ValueError` unless the heads get the inputs for which they were fitted.
+
+        Another adapter may mean other readings or other units, and which one is unknown.
+        """
+        model = self.restore_state(config)
+        for sensor in self.definition.digests:
+            if sensor not in model.encoders:
+                raise ValueError(f"the model of round {self.round} needs {sensor} readings of its earlier input_shape")
+            if (model.config or config).adapters.get(sensor) != self.definition.adapters.get(sensor):
+                raise ValueError(f"adapters.{sensor} has changed since round {self.round}")
+        return model
+
 
 class PinnedModel(NamedTuple):
     """The model of `round`, and its encoded `SavedModel`."""
@@ -72,16 +85,9 @@ class PinnedModel(NamedTuple):
 
     @classmethod
     def restore(cls, config: NodeConfig, record: bytes) -> "PinnedModel":
-        """Raise `ValueError` if a node with `config` cannot serve the model.
-
-        Another adapter may mean other readings or other units. Which one is unknown, and a pin refits nothing.
-        """
+        """Raise `ValueError` if a node with `config` cannot serve the model without refitting it."""
         saved = decode_saved_model(record)
-        model = saved.restore_state(config)
-        for sensor in model.encoders:
-            if (model.config or config).adapters.get(sensor) != saved.definition.adapters.get(sensor):
-                raise ValueError(f"adapters.{sensor} has changed since round {saved.round}, whose model is pinned")
-        return cls(saved.round, model, record)
+        return cls(saved.round, saved.restore_fitted_state(config), record)
 
 
 class LegacyCopy(NamedTuple):

@@ -9,6 +9,9 @@
 After a discontinuity, which is a lost fork or a switch between LOCAL and SHARED, the chosen one is blended evenly with
 RETAINED, the model from before: for `blend_round_count` rounds, or while RETAINED is better.
 
+A node that has lost its RETAINED candidate with its disk opens a rollout with a substitute (substitute_model.py), if
+the new encoders score worse than that or are still not ready at the reconvergence bound.
+
 Invariants:
 - Candidates are compared only on rows on which neither has trained.
 - The choice changes only in a commit, which also holds the chosen candidates.
@@ -30,6 +33,7 @@ from sheafmesh.model.state import ModelState
 from sheafmesh.model.validation import PARAMETERS as VALIDATION
 from sheafmesh.model.validation import ScoredRows, TaskScore
 from sheafmesh.node.reports import Gain
+from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks import SCORE_METRIC, Task
 
 
@@ -41,6 +45,8 @@ class SelectionParameters:
     min_rollout_row_count: int = 100
     passed_round_count: int = 10
     """A rollout ends after this many consecutive rounds with a pooled gain of at least 0 on `min_rollout_row_count`."""
+    hop_discount: float = 0.8
+    """The factor on the neighbours' pooled rows. A node's own rows return to it, so they count up to 2.8 times."""
     min_error_gain: float = -10.0
     """A candidate whose squared error is worse by less than this percentage counts as equal in that respect."""
     min_evidence_fraction: float = 0.9
@@ -87,11 +93,18 @@ class Comparison(NamedTuple):
         """Whether the score is no higher, and either it or the squared error is significantly worse."""
         return self.points < -self.margin or (self.points <= 0 and self.error_gain < -self.error_margin)
 
+    @property
+    def is_probably_negative(self) -> bool:
+        """Whether it `is_negative`, or the score is worse by half the margin and the squared error is larger too."""
+        return self.is_negative or (self.points < -self.margin / 2 and self.error_gain < SELECTION.min_error_gain)
+
 
 class Selection(Struct, frozen=True, kw_only=True):
     """The choice of one round. `trained_source` is SHARED or LOCAL, and keeps being chosen while another one serves.
 
     `evidence` is that of each sensor's log, and during a rollout that of the log behind RETAINED.
+    `has_served_retained` and `is_substitute` describe the open rollout.
+    `has_finished_rollout` lasts until the encoders change again.
     """
 
     trained_source: Source = Source.SHARED
@@ -101,6 +114,9 @@ class Selection(Struct, frozen=True, kw_only=True):
     passed_round_count: int = 0
     blend_round_count: int = 0
     evidence: dict[str, int] = {}
+    has_served_retained: bool = False
+    is_substitute: bool = False
+    has_finished_rollout: bool = False
 
     @property
     def unpinned_sources(self) -> tuple[Source, ...]:
@@ -132,11 +148,14 @@ class RetainedObservation(NamedTuple):
 
     The held-out rows favour retained encoders that once trained on them. New samples have no such bias, but may never
     arrive. `has_readings` is false until the trained candidate has heads and readings of each added sensor.
+    `is_undone` if RETAINED has the configured encoders, and `is_blend` if it has two halves.
     """
 
     gains: tuple[Comparison, Comparison]
     has_readings: bool
     is_validated: bool = False
+    is_undone: bool = False
+    is_blend: bool = False
 
 
 class Observation(NamedTuple):
@@ -146,41 +165,68 @@ class Observation(NamedTuple):
     local: LocalObservation | None = None
     retained: RetainedObservation | None = None
     has_jumped: bool = False
+    substitute_gain: Comparison | None = None
 
 
 class MeshState(NamedTuple):
     """What the node knows from its peers. `pooled_gains` correspond to `RetainedObservation.gains`.
 
     `has_missed_rollout` if the node has started from an outdated disk, and other holders serve its new encoders.
+    `is_overdue` once the reconvergence bound has passed since the start. `is_log_unproved` if a node without RETAINED
+    would not serve a new log. `is_retained_weak` if other holders' RETAINED has far more evidence than this node's.
     """
 
     is_catching_up: bool
     is_in_sync: bool
     has_missed_rollout: bool
     pooled_gains: tuple[Gain, ...] = (Gain(), Gain())
+    is_serving: bool = False
+    is_overdue: bool = False
+    is_log_unproved: bool = False
+    is_retained_weak: bool = False
 
 
 def select_candidate(previous: Selection, observation: Observation, mesh: MeshState) -> Selection:
     """Return the choice of a round. `previous` is the last one, with the operator's requests applied."""
     trained_source = select_trained_source(previous, observation.local)
-    if (retained := observation.retained) and previous.is_rollout_open:
-        has_passed = retained.has_readings and any(list_passed_gains(retained, mesh))
-        passed_round_count = previous.passed_round_count + 1 if has_passed else 0
-        has_proved = mesh.is_in_sync and passed_round_count >= SELECTION.passed_round_count
-        is_outdated = mesh.has_missed_rollout and _is_superseded(previous, observation, mesh, retained.gains[0])
-        if mesh.is_catching_up or not retained.has_readings or not (previous.is_promoted or has_proved or is_outdated):
-            return replace(previous, trained_source=trained_source, passed_round_count=passed_round_count)
-    blend_round_count = SELECTION.blend_round_count if observation.has_jumped else previous.blend_round_count - 1
+    retained, has_jumped = observation.retained, observation.has_jumped
+    if observation.substitute_gain and _is_substitute_required(observation.substitute_gain, mesh):
+        return Selection(
+            trained_source=trained_source,
+            pinned_round=previous.pinned_round,
+            is_rollout_open=True,
+            has_served_retained=True,
+            is_substitute=True,
+        )
+    if retained and previous.is_rollout_open:
+        # A substitute has learned from this node's rows alone, so the new encoders need not match the fleet's.
+        is_sufficient = previous.is_substitute and not (mesh.is_log_unproved or retained.gains[0].is_probably_negative)
+        has_passed = retained.has_readings and (is_sufficient or any(list_passed_gains(retained, mesh)))
+        rollout = replace(
+            previous,
+            trained_source=trained_source,
+            passed_round_count=previous.passed_round_count + 1 if has_passed else 0,
+            has_served_retained=previous.has_served_retained or (mesh.is_serving and not mesh.has_missed_rollout),
+        )
+        if not _is_rollout_finished(rollout, observation, retained, mesh):
+            return rollout
+        has_jumped |= retained.is_undone and retained.is_blend
+    blend_round_count = SELECTION.blend_round_count if has_jumped else previous.blend_round_count - 1
     gain = retained.gains[0] if retained else Comparison()
-    is_probably_negative = gain.points < -gain.margin / 2 and gain.error_gain < SELECTION.min_error_gain
-    is_extended = previous.blend_round_count > 0 and (gain.is_negative or is_probably_negative)
+    is_extended = previous.blend_round_count > 0 and gain.is_probably_negative
     is_blended = retained and gain.points <= gain.margin
     return Selection(
         trained_source=trained_source,
         pinned_round=previous.pinned_round,
         blend_round_count=max(blend_round_count, int(is_extended)) if is_blended else 0,
         evidence=dict(observation.evidence),
+        has_finished_rollout=previous.has_finished_rollout or previous.is_rollout_open,
     )
+
+
+def blend_models(trained: ModelState, retained: ModelState) -> ModelState:
+    """Return the even blend. If `retained` is a blend itself, `trained` continues its later half."""
+    return ModelState(trained.encoders, trained.private, blend=retained.blend or retained)
 
 
 def list_passed_gains(retained: RetainedObservation, mesh: MeshState) -> list[bool]:
@@ -223,24 +269,54 @@ def select_trained_source(previous: Selection, local: LocalObservation | None) -
     return Source.LOCAL if gain.points < threshold and is_confirmed else Source.SHARED
 
 
+def _is_substitute_required(gain: Comparison, mesh: MeshState) -> bool:
+    if mesh.is_catching_up:
+        return mesh.is_overdue
+    return gain.is_negative if mesh.is_serving else gain.is_probably_negative
+
+
+def _is_rollout_finished(
+    rollout: Selection, observation: Observation, retained: RetainedObservation, mesh: MeshState
+) -> bool:
+    if mesh.is_catching_up or not retained.has_readings:
+        return False
+    gain = retained.gains[0]
+    has_proved = mesh.is_in_sync and rollout.passed_round_count >= SELECTION.passed_round_count
+    is_resumed = retained.is_undone and (retained.is_blend or observation.has_jumped or not gain.is_negative)
+    is_outdated = mesh.has_missed_rollout and not rollout.has_served_retained
+    is_superseded = is_outdated and _is_superseded(rollout, observation, mesh, gain)
+    return rollout.is_promoted or has_proved or is_resumed or is_superseded
+
+
 def _is_superseded(previous: Selection, observation: Observation, mesh: MeshState, gain: Comparison) -> bool:
-    """Another holder may serve the new encoders only on trial, so the pooled gain must agree.
+    """Another holder may serve the new encoders only on trial, so a pooled gain with its final weight must agree.
 
     That gain is over the other holders' RETAINED. If this node's has less evidence, its own gain suffices,
-    which must be clear if the pooled error is much larger.
+    which must be clear unless the pooled error agrees.
     """
     has_less_evidence = any(
         previous.evidence.get(sensor, 0) < SELECTION.min_evidence_fraction * evidence
         for sensor, evidence in observation.evidence.items()
     )
     pooled = mesh.pooled_gains[0]
-    has_lower_error = pooled.error_gain >= SELECTION.min_error_gain or gain.error_gain > gain.error_margin / 2
+    has_weight = pooled.row_count >= SELECTION.hop_discount * SELECTION.min_rollout_row_count
+    has_pooled_error = has_weight and pooled.error_gain >= SELECTION.min_error_gain
+    has_lower_error = gain.row_count > 0 and (has_pooled_error or gain.error_gain > gain.error_margin / 2)
     is_own_better = has_less_evidence and gain.points >= 0 and has_lower_error
-    return is_own_better or (_is_acceptable(pooled) and not gain.is_negative)
+    return is_own_better or (has_weight and _is_acceptable(pooled) and not gain.is_negative)
 
 
 def _is_acceptable(gain: Gain) -> bool:
     return gain.points >= 0 and gain.error_gain >= SELECTION.min_error_gain
+
+
+def _compute_squared_errors(task: Task, labels: FloatArray, predictions: FloatArray) -> FloatArray:
+    """Return each row's squared distance from the prediction of a perfect head, with each output at unit scale."""
+    targets = task.compute_targets(labels)
+    scale, offset = task.calibrate_outputs(np.nan_to_num(targets), labels)
+    expected = task.convert_outputs(torch.tensor(scale * targets + offset, dtype=torch.float32)).numpy()
+    unit = np.where(np.equal(scale, 0), 1, scale) if expected.shape == targets.shape else 1
+    return np.asarray(np.nansum(np.square((predictions - expected) / unit), axis=-1))
 
 
 def _compare_rows(task: Task, first: ScoredRows, second: ScoredRows, is_arrivals_only: bool) -> Comparison | None:
@@ -255,8 +331,7 @@ def _compare_rows(task: Task, first: ScoredRows, second: ScoredRows, is_arrivals
 
     if group_count <= 1:
         return None
-    targets = task.convert_outputs(torch.from_numpy(task.compute_targets(labels))).numpy()
-    errors = np.array([np.nansum(np.square(item - targets), axis=1) for item in pair])
+    errors = _compute_squared_errors(task, labels, np.array(pair))
 
     def compute_gains(is_selected: np.ndarray) -> tuple[float, float]:
         metrics = [task.compute_metrics(item[is_selected], labels[is_selected]) for item in pair]

@@ -5,8 +5,7 @@ prepared, and is dropped if that commit fails.
 """
 
 import logging
-from collections.abc import Callable, Mapping, Sequence
-from dataclasses import replace
+from collections.abc import Callable, Collection, Mapping, Sequence
 from functools import partial
 from typing import NamedTuple
 
@@ -18,12 +17,20 @@ from sheafmesh.model.state import ModelState
 from sheafmesh.model.validation import TaskScore, compute_mean_score
 from sheafmesh.node import checkpoint
 from sheafmesh.node.candidates import CandidateTrainer, RoundCandidates
-from sheafmesh.node.definition import get_log_ids
+from sheafmesh.node.definition import get_log_ids, list_usable_sensors
 from sheafmesh.node.local_model import SharedRound
 from sheafmesh.node.reports import Gain, Report
 from sheafmesh.node.rollout import GainPool
 from sheafmesh.node.saved_model import PinnedModel
-from sheafmesh.node.selection import SELECTION, MeshState, Selection, Source, list_passed_gains, select_candidate
+from sheafmesh.node.selection import (
+    SELECTION,
+    MeshState,
+    Selection,
+    Source,
+    blend_models,
+    list_passed_gains,
+    select_candidate,
+)
 from sheafmesh.node.status import MeshGain, RolloutStatus, ServedModel
 
 _UNDECIDABLE_ROLLOUT_ACTION = (
@@ -55,14 +62,14 @@ class Selector:
                 pinned_model = PinnedModel.restore(config, records[checkpoint.PINNED_RECORD]).model
             except ValueError as error:
                 _logger.error("node %s answers no prediction until it is unpinned: %s", config.id, error)
-        saved = checkpoint.decode_retained_model(records) if selection.is_rollout_open else None
-        self._retained_round, retained_digests = (saved.round, saved.definition.digests) if saved else (0, digests)
-        self._new_sensors = tuple(name for name in config.sensors if retained_digests.get(name) != digests[name])
+        self._retained_round, self._retained_digests = 0, self._own_digests
+        if selection.is_rollout_open:
+            self._load_rollout(records)
         own_records = checkpoint.select_selection_records(records, digests)
         self._durable = self._committing = _Choice(selection, own_records, pinned_model)
         self._requested_pin: tuple[PinnedModel | None] | None = None
         self._is_promotion_requested = self._is_request_committing = False
-        self.gain_pool = GainPool(get_log_ids(digests), self._new_sensors, records.get(checkpoint.GAINS_RECORD))
+        self.gain_pool = GainPool(config, digests, records.get(checkpoint.GAINS_RECORD))
         self.trainer = CandidateTrainer(config, digests, records)
 
     @property
@@ -75,15 +82,25 @@ class Selector:
         return self._requested_pin is not None or self._is_promotion_requested or self._is_request_committing
 
     @property
-    def is_rollout_ending(self) -> bool:
-        """Whether the prepared commit ends a rollout."""
-        return self.selection.is_rollout_open and not self._committing.selection.is_rollout_open
+    def prepared_selection(self) -> Selection:
+        """The choice of the latest `prepare_commit`."""
+        return self._committing.selection
 
     @property
     def rollout_evidence(self) -> dict[str, int]:
         """For each sensor in an open rollout, the evidence of its RETAINED encoder, or 0 if there is none."""
         sensors = self._new_sensors if self.selection.is_rollout_open else ()
         return {sensor: self.selection.evidence.get(sensor, 0) for sensor in sensors}
+
+    @property
+    def retained_log_ids(self) -> dict[str, int]:
+        """The log of each RETAINED encoder that an open rollout replaces."""
+        log_ids = get_log_ids(self._retained_digests)
+        return {sensor: log_ids[sensor] for sensor in self.rollout_evidence if sensor in log_ids}
+
+    @property
+    def _new_sensors(self) -> tuple[str, ...]:
+        return tuple(name for name, digest in self._own_digests.items() if self._retained_digests.get(name) != digest)
 
     def request_pin(self, pinned: PinnedModel | None) -> None:
         """Pin a model, or remove the pin for None."""
@@ -94,10 +111,12 @@ class Selector:
         self._is_promotion_requested = self.selection.is_rollout_open
         return self._is_promotion_requested
 
-    def prepare_training(self) -> Callable[[SharedRound], RoundCandidates]:
+    def prepare_training(self, served_log_ids: Collection[int]) -> Callable[[SharedRound], RoundCandidates]:
         """Return the function that fits a round's candidates. Those of a failed commit are kept as well."""
         is_blend_pending = self._committing.selection.blend_round_count > self.selection.blend_round_count
-        return partial(self.trainer.train_round, (self._committing if is_blend_pending else self._durable).selection)
+        selection = (self._committing if is_blend_pending else self._durable).selection
+        is_decided = selection.has_finished_rollout or self._config.settings.encoder.rollout == "immediate"
+        return partial(self.trainer.train_round, selection, () if is_decided else served_log_ids)
 
     def prepare_commit(
         self, fitted: RoundCandidates, mesh: MeshState, reports: Sequence[Report]
@@ -109,14 +128,15 @@ class Selector:
         if self._requested_pin:
             pinned_round, pinned_model, pin_record = self._requested_pin[0] or (None, None, None)
             previous = structs.replace(previous, pinned_round=pinned_round)
-        # After a change has been undone, the trained model continues the retained one.
-        if self._is_promotion_requested or not self._new_sensors:
+        if self._is_promotion_requested:
             previous = structs.replace(previous, is_promoted=True)
         self._requested_pin, self._is_promotion_requested = None, False
         if self._committing.selection.blend_round_count > previous.blend_round_count:
             observation = observation._replace(has_jumped=True)
         if compared := observation.retained if previous.is_rollout_open else None:
-            mesh = mesh._replace(pooled_gains=self.gain_pool.add_own_gains(compared.gains, reports))
+            is_reported = not (compared.is_undone or previous.is_substitute or mesh.is_retained_weak)
+            pooled_gains = self.gain_pool.add_own_gains(self._retained_digests, compared.gains, reports, is_reported)
+            mesh = mesh._replace(pooled_gains=pooled_gains)
         selection = select_candidate(previous, observation, mesh)
         if compared and not selection.is_rollout_open:
             self.gain_pool.finish_rollout(mesh.pooled_gains, list_passed_gains(compared, mesh))
@@ -136,6 +156,8 @@ class Selector:
         if is_durable:
             if (sources := self._committing.selection.sources) != self.selection.sources:
                 _logger.info("node %s selects the model: %s", self._config.id, " and ".join(sources))
+            if self._committing.selection.is_rollout_open and not self.selection.is_rollout_open:
+                self._load_rollout(self._committing.records)
             self._durable = self._committing
 
     def get_model(self) -> ModelState | None:
@@ -143,7 +165,7 @@ class Selector:
         if self.selection.pinned_round is not None:
             return self._durable.pinned_model
         models = [self._durable.fitted.candidates[source].model for source in self.selection.sources]
-        model = replace(models[0], blend=replace(models[1], config=None)) if len(models) > 1 else models[0]
+        model = blend_models(*models) if len(models) > 1 else models[0]
         return model if model.private else None
 
     def create_served_model(self, round_number: int, model: ModelState, is_log_in_sync: bool) -> ServedModel:
@@ -181,3 +203,9 @@ class Selector:
             arrival_row_count=round(arrivals.row_count),
             required_action=_UNDECIDABLE_ROLLOUT_ACTION if is_undecidable else None,
         )
+
+    def _load_rollout(self, records: Mapping[str, bytes]) -> None:
+        saved = checkpoint.decode_retained_model(records)
+        sensors = list_usable_sensors(self._config, saved.definition)
+        self._retained_round = saved.round
+        self._retained_digests = {sensor: saved.definition.digests[sensor] for sensor in sensors}

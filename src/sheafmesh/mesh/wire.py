@@ -25,7 +25,7 @@ from sheafmesh.mesh.clock import ClockState
 from sheafmesh.mesh.identity import Identity, derive_link_keys
 from sheafmesh.mesh.refusals import RefusalError
 
-PROTOCOL_VERSION = 3
+PROTOCOL_VERSION = 4
 # With `IPV6_UDP_HEADER_BYTES`, this is below the minimum MTU of IPv6, which is 1,280 bytes.
 MAX_DATAGRAM_BYTES = 1200
 MAX_PAYLOAD_BYTES = 1130

@@ -69,9 +69,9 @@ class SubstituteModel:
 
     @cached_property
     def _earlier_definitions(self) -> list[ModelDefinition]:
-        """Those that the node can build, latest first."""
+        """Those that the node can build."""
         config, definitions = self._config, []
-        for fleet in reversed(config.earlier_fleets):
+        for fleet in config.earlier_fleets:
             sensors = tuple(sensor for sensor in config.sensors if sensor in fleet.encoders)
             earlier = structs.replace(config, fleet=structs.replace(fleet, tasks=config.fleet.tasks), sensors=sensors)
             try:

@@ -24,7 +24,7 @@ def describe_changes(nodes_directory: Path, configs: Sequence[NodeConfig]) -> di
             continue
         if (content := fleet_path.read_bytes()) not in fleets:
             old_fleet = load_fleet_definition(fleet_path)
-            fleets[content] = old_fleet, _find_replaced_sensors(old_fleet, config.fleet)
+            fleets[content] = old_fleet, find_replaced_sensors(old_fleet, config.fleet)
         required_values = {"id": config.id, "sensors": config.sensors, "tasks": config.tasks}
         old = convert_table(
             required_values | read_toml(node_path) | {"fleet": fleets[content][0]}, NodeConfig, node_path
@@ -34,7 +34,7 @@ def describe_changes(nodes_directory: Path, configs: Sequence[NodeConfig]) -> di
     return changes
 
 
-def _find_replaced_sensors(old: FleetDefinition, new: FleetDefinition) -> set[str]:
+def find_replaced_sensors(old: FleetDefinition, new: FleetDefinition) -> set[str]:
     """Compare definitions and not digests, since an earlier factory need not be installed here."""
 
     @cache

@@ -23,6 +23,7 @@ from sheafmesh.mesh.identity import KEY_BYTES, Authority
 from sheafmesh.mesh.revocation import Revocation
 from sheafmesh.runtime.fleet.certificates import CertificateAuthority
 from sheafmesh.runtime.fleet.changes import describe_changes
+from sheafmesh.runtime.fleet.earlier_fleets import keep_earlier_fleets
 from sheafmesh.runtime.fleet.inventory import Inventory
 from sheafmesh.runtime.fleet.revocations import REVOCATIONS_FILENAME, decode_revocations, encode_revocations
 from sheafmesh.runtime.keys import load_identity, read_private_file, write_private_file
@@ -160,6 +161,7 @@ def _enroll_nodes(
         replace_file(directory / REVOCATIONS_FILENAME, encode_revocations(revocations))
     sync_path(directory)
     fleet_table = read_toml(directory / FLEET_FILENAME) | {"revoked_keys": fleet.revoked_keys}
+    keep_earlier_fleets([directory / "nodes" / node_id / FLEET_FILENAME for node_id in node_ids], fleet)
     for table, config in zip(tables, configs, strict=True):
         node_directory = directory / "nodes" / config.id
         if config.id in reissued_ids:  # Before the key, so that an interrupted run leaves the node revoked.

@@ -1,0 +1,33 @@
+"""Keeps replaced fleet definitions in the node directories, for nodes that start with an empty disk in a rollout."""
+
+import zlib
+from collections.abc import Sequence
+from pathlib import Path
+
+from sheafmesh.config import FleetDefinition
+from sheafmesh.config.loading import EARLIER_FLEET_FILENAME, list_earlier_fleet_paths, load_fleet_definition
+from sheafmesh.runtime.fleet.changes import find_replaced_sensors
+from sheafmesh.storage.files import replace_file
+
+
+def keep_earlier_fleets(fleet_paths: Sequence[Path], fleet: FleetDefinition) -> None:
+    """Copy each of the nodes' `fleet_paths` in which `fleet` replaces an encoder. New nodes get another's copies."""
+    existing_paths, is_replaced = [path for path in fleet_paths if path.exists()], {}
+    for path in existing_paths:
+        if (content := path.read_bytes()) not in is_replaced:
+            is_replaced[content] = bool(find_replaced_sensors(load_fleet_definition(path), fleet))
+        if is_replaced[content]:
+            replace_file(path.with_name(EARLIER_FLEET_FILENAME.format(f"{zlib.crc32(content):08x}")), content)
+    source_paths = _list_earlier_files(existing_paths[0].parent) if existing_paths else []
+    for path in set(fleet_paths) - set(existing_paths):
+        path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        for source_path in source_paths:
+            replace_file(path.with_name(source_path.name), source_path.read_bytes())
+
+
+def _list_earlier_files(node_directory: Path) -> list[Path]:
+    """Return a node's earlier definitions, and those of their weights files that it still has."""
+    paths = list_earlier_fleet_paths(node_directory)
+    encoders = [encoder for path in paths for encoder in load_fleet_definition(path).encoders.values()]
+    weights_paths = {Path(encoder.pretrained_weights) for encoder in encoders if encoder.pretrained_weights}
+    return [*filter(Path.exists, weights_paths), *paths]

@@ -244,10 +244,11 @@ def test_disk_that_is_restored_with_its_clock_is_found_to_be_outdated_until_the_
     simulation = create_line(["radar"] * 2)
     simulation.run_until(4.5)
     host = simulation.hosts[1]
-    image = host.store.copy_image()
+    image, external_record = host.store.copy_image(), host.external_record
     simulation.run_until(25)
     cut_link(simulation, 0, 1)
     host.replace_disk(image)
+    host.external_record = external_record  # The whole machine is restored.
     host.clock_offset_seconds = -20 * simulation.deployment.fleet.round_seconds
     host.start_process()
     simulation.run_until(25 + cut_rounds)

@@ -78,6 +78,12 @@ def test_fault_schedule_with_enough_labels_for_projections_breaks_no_promise():
     assert not result.failures, result.format_failures()
 
 
+@pytest.mark.parametrize("seed", [25321, 27120, 33946])
+def test_fault_schedule_with_a_lost_disk_and_a_wrong_clock_breaks_no_promise(seed):
+    result = run_seed(seed, "log")
+    assert not result.failures, result.format_failures()
+
+
 def test_contribution_that_is_added_twice_is_found(monkeypatch):
     add_part = Accumulator.add_part
     monkeypatch.setattr(
@@ -143,21 +149,21 @@ def test_slow_heal_before_a_later_fault_is_found(run_events, monkeypatch):
     }
 
 
-def test_rollback_is_a_limit_only_below_what_the_lost_disk_reported(run_events, monkeypatch):
+def test_rollback_after_a_wipe_and_a_wrong_clock_is_found(run_events, monkeypatch):
     events = (
         create_event("partition", 3, 13),
         create_event("clock_step", 5, 5, factor=3600),
         create_event("wipe", 15, 16),
     )
-    assert run_events(*events) == {"limit.lost_disk_and_wrong_clock"}
+    assert run_events(*events) == set()
     finish_commit = Node.finish_commit
 
-    def serve_round_30_as_28(node, now):
+    def serve_round_388_as_386(node, now):
         finish_commit(node, now)
-        if node.served and node.served.round == 30 and node._config.id == "a-0":
-            node.served = dataclasses.replace(node.served, round=28)
+        if node.served and node.served.round == 388 and node._config.id == "a-0":
+            node.served = dataclasses.replace(node.served, round=386)
 
-    monkeypatch.setattr(Node, "finish_commit", serve_round_30_as_28)
+    monkeypatch.setattr(Node, "finish_commit", serve_round_388_as_386)
     assert "rollback" in run_events(*events)
 
 

@@ -29,7 +29,10 @@ _MIN_REQUEST_INTERVAL_ROUNDS = 0.75
 
 
 class Discovery:
-    """Assigns the slots. `max_link_count` bounds the links of all roles together."""
+    """Assigns the slots. `max_link_count` bounds the links of all roles together.
+
+    `search_end_seconds` is when a first pass over the candidates that took several rounds ended, and inf during it.
+    """
 
     def __init__(self, config: NodeConfig, link_table: LinkTable, max_link_count: int) -> None:
         self._config = config
@@ -38,7 +41,8 @@ class Discovery:
         guest_count = DEFAULT_GUEST_LINK_COUNT if config.max_guest_links is None else config.max_guest_links
         self._slot_counts = {LinkRole.CANDIDATE: config.max_candidate_links, LinkRole.GUEST: guest_count}
         self._request_order = deque(candidate.id for candidate in config.candidates)
-        self._next_request_seconds = -inf
+        self._next_request_seconds = self.search_end_seconds = -inf
+        self._unrequested_ids = set(self._request_order)
         self._activation_seconds: dict[str, float] = {}
 
     def has_free_slot(self, role: LinkRole) -> bool:
@@ -68,7 +72,11 @@ class Discovery:
 
     def select_candidates(self, now: float) -> list[str]:
         """Return the ids that get a link request in this round. Successive rounds cycle through the list."""
-        if not self._request_order or now < self._next_request_seconds or not self.has_free_slot(LinkRole.CANDIDATE):
+        if not self._request_order or now < self._next_request_seconds:
+            return []
+        if not self.has_free_slot(LinkRole.CANDIDATE):
+            self._unrequested_ids.clear()
+            self.search_end_seconds = min(self.search_end_seconds, now)
             return []
         self._next_request_seconds = now + _MIN_REQUEST_INTERVAL_ROUNDS * self._config.fleet.round_seconds
         is_linked = any(self._table.is_up(link, now) for link in self._table.links.values())
@@ -77,4 +85,6 @@ class Discovery:
         selected_ids = [i for i in self._request_order if i not in self._table.links][:request_count]
         if selected_ids:
             self._request_order.rotate(-1 - self._request_order.index(selected_ids[-1]))
+        self._unrequested_ids.difference_update(selected_ids, self._table.links)
+        self.search_end_seconds = inf if self._unrequested_ids else min(self.search_end_seconds, now)
         return selected_ids

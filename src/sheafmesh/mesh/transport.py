@@ -40,7 +40,7 @@ class Transport:
         self._requested_hellos: dict[str, bool] = {}
         self._hello_at = self._silent_until
         self._probe_tokens = count()
-        self._discovery = Discovery(config, link_table, max_link_count)
+        self.discovery = Discovery(config, link_table, max_link_count)
         self.link_table = link_table
         self.revocations = RevocationSet(config, link_table, self._send_revocation_payload)
         header_bytes = wire.get_network_header_bytes(config.listen_address)
@@ -118,8 +118,8 @@ class Transport:
             self._hello_at = self._clock.get_seconds(floor(time - _HELLO_PHASE + 0.25) + 1 + _HELLO_PHASE)
             self._extra_hello_counts.clear()
             self.revocations.start_round()
-            self._discovery.release_links(now)
-            requested_ids = self._discovery.select_candidates(now)
+            self.discovery.release_links(now)
+            requested_ids = self.discovery.select_candidates(now)
             hellos = dict.fromkeys(self.link_table.links, False) | hellos
             for moved in self.link_table.links.values():
                 if moved.path.address != moved.peer.address and not self.link_table.is_up(moved, now):
@@ -167,7 +167,7 @@ class Transport:
     def _negotiate_link(self, delivery: Delivery, source_address: str | None, now: float) -> bool:
         """Handle a datagram on a link that is on standby, and return whether the link has become active."""
         link = self.link_table.get_link(delivery.peer_id)
-        if link is None or now < self._silent_until or not self._discovery.has_free_slot(link.role):
+        if link is None or now < self._silent_until or not self.discovery.has_free_slot(link.role):
             return False
         is_accepted = delivery.packet is not None and link.role is LinkRole.CANDIDATE
         if delivery.packet is not None and delivery.is_current:
@@ -177,7 +177,7 @@ class Transport:
             tokens = [token for kind, token in messages if kind is PathMessageKind.RESPONSE]
             is_accepted |= any(link.path.accept_response(token, now / self._fleet.round_seconds) for token in tokens)
         if is_accepted:
-            self._discovery.activate_link(link, now)
+            self.discovery.activate_link(link, now)
             self.request_hello(link.peer.id, now, has_introduction=True)
         else:
             self._send_probe(link, source_address or link.path.address, True, now)

@@ -49,9 +49,10 @@ from sheafmesh.node.definition import (
 )
 from sheafmesh.node.engines import ENGINES
 from sheafmesh.node.exchange import Exchange
+from sheafmesh.node.external_record import CommitHistory
 from sheafmesh.node.lateness import LatenessMonitor
 from sheafmesh.node.learner import JobInput, JobResult, Learner
-from sheafmesh.node.ledger import UpdateLedger
+from sheafmesh.node.ledger import UpdateLedger, encode_time_base, select_marks
 from sheafmesh.node.limits import compute_max_link_count, verify_budget
 from sheafmesh.node.readiness import READINESS, Readiness
 from sheafmesh.node.reports import ReportTable
@@ -79,7 +80,10 @@ class _Phase(Enum):
 
 
 class Node:
-    """One incarnation of a node. `boot_id` is 8 random bytes, from which all of its randomness derives."""
+    """One incarnation of a node. `boot_id` is 8 random bytes, from which all of its randomness derives.
+
+    `external_record` is the last result of `create_external_record` that an earlier incarnation made durable.
+    """
 
     def __init__(
         self,
@@ -90,6 +94,7 @@ class Node:
         now: float,
         unix_time: float,
         scheduler: Scheduler | None = None,
+        external_record: bytes | None = None,
     ) -> None:
         fleet = config.fleet
         if identity.node_id != config.id:
@@ -105,13 +110,15 @@ class Node:
         private = records.decode_private(config, stored)
         self._selector = Selector(config, digests, stored)
         had_model = checkpoint is not None and records.has_model(checkpoint.records)
-        self._rounds = RoundCounter(self._clock, checkpoint.round if checkpoint else None, had_model)
+        self._history = history = CommitHistory(config, checkpoint, external_record, boot_id, unix_time)
+        durable_round = checkpoint.round if checkpoint else None
+        self._rounds = RoundCounter(self._clock, durable_round, had_model, history.first_unused_round)
         link_table = LinkTable(fleet, compute_fleet_digest(config, digests), identity, boot_id, config.candidates)
         link_table.set_peers(config.peers)
         self._transport = Transport(config, link_table, self._clock, compute_max_link_count(config), now)
         self.revocations = self._transport.revocations
         self._refusals = RefusalLog(config.id)
-        self._ledger = UpdateLedger(fleet.max_stale_rounds, stored.get(records.MARKS_RECORD))
+        self._ledger = UpdateLedger(fleet.max_stale_rounds, select_marks(fleet, stored))
         self._exchange = Exchange(self._transport, self._clock, self._ledger, self._refusals, now)
         context = SyncContext(
             config,
@@ -125,7 +132,9 @@ class Node:
         )
         self._engine = ENGINES[config.settings.encoder.sync](context, self._clock.get_time(now))
         self._reports = ReportTable(log_ids, READINESS.timeout_rounds)
-        self._readiness = Readiness(config, stored, self._reports, self._engine, self._transport, self._clock, now)
+        self._readiness = Readiness(
+            config, stored, self._reports, self._engine, self._transport, self._clock, history, now
+        )
         self._learner = Learner(config, private, stored.get(records.SHEAF_RECORD), seed, scheduler)
         self._announce_rollout()
         self._has_served = records.decode_serving_state(stored) is not records.ServingState.NEVER_SERVED
@@ -136,17 +145,18 @@ class Node:
         conversions = records.list_changes(checkpoint.records if checkpoint else {}, stored)
         # Only a trained round stores the configuration. Until then, each start repeats the conversion.
         self._uncommitted_records = conversions | records.encode_configuration(config, digests)
+        self._uncommitted_records |= encode_time_base(fleet)
         self._result: JobResult
         self._commit = Commit(0, conversions, ())
         self._committed_result: JobResult | None = None
-        self._committed_at = now
+        self._in_sync_deadline = now
         self._lateness = LatenessMonitor(config.id, fleet.round_seconds)
         self.served: ServedModel | None = None
         self._resumed_model: ModelState | None = None
         # The disk may be an old copy, so its round is reported only if no later one can exist yet.
         is_unchanged = had_model and records.decode_definition(stored) == describe_model(config, digests)
         is_unchanged = is_unchanged and records.decode_sensors(stored) == config.sensors
-        if checkpoint and checkpoint.round == floor(wall_time) and is_unchanged:
+        if checkpoint and checkpoint.round == floor(wall_time) and is_unchanged and not history.has_later_commit:
             # An engine's first round gives its stored weights, and the engine keeps the replay for the next round.
             encoders = self._engine.start_training(wall_time)()
             self._engine.finish_training({}, wall_time)
@@ -228,7 +238,11 @@ class Node:
     def handle_timer(self, now: float) -> None:
         """Run what is due."""
         time = self._advance_time(now)
-        if self.served and time - self._clock.get_time(self._committed_at) > _IN_SYNC_LIFETIME_ROUNDS:
+        if (
+            self.served
+            and self.served.is_in_sync
+            and (now > self.served.in_sync_deadline or self._readiness.is_isolated(now))
+        ):
             self.served = replace(self.served, is_in_sync=False)
         if time >= self._engine.get_timer():
             self._engine.handle_timer(time)
@@ -248,6 +262,7 @@ class Node:
         self._phase = _Phase.TRAINING
         new_samples, self._new_samples = self._new_samples, []
         self._fitted_sample_count = self._sample_count
+        self._readiness.start_round()
         job = JobInput(
             max(0, floor(time)),
             self._engine.start_training(time),
@@ -269,7 +284,10 @@ class Node:
         self._phase = _Phase.TRAINED
 
     def take_commit(self, now: float) -> Commit | None:
-        """Return the round's transaction. Write it durably, then call `finish_commit` or `fail_commit`."""
+        """Return the round's transaction.
+
+        Write `create_external_record` and then the transaction durably, and call `finish_commit` or `fail_commit`.
+        """
         is_fitted = (
             self.served
             or self._resumed_model
@@ -280,10 +298,13 @@ class Node:
         if self._phase is not _Phase.TRAINED or now < self._readiness.get_first_commit_time():
             return None
         current_round = max(0, floor(self._advance_time(now)))
+        self._readiness.detect_isolation(now)
+        self._in_sync_deadline = now + _IN_SYNC_LIFETIME_ROUNDS * self._config.fleet.round_seconds
+        commit_id_record = self._history.begin_commit()
         if self._resumed_model:
             # Without the mesh round, the disk would look outdated after a few starts that each end before a job does.
             changes = {**self._commit.records, records.MESH_ROUND_RECORD: records.encode_mesh_round(current_round)}
-            changes |= self._encode_serving_state(is_frozen=True)
+            changes |= self._encode_serving_state(is_frozen=True) | commit_id_record
             self._commit = Commit(self._rounds.claim_round(current_round), changes, ())
             self._phase = _Phase.COMMITTING
             return self._commit
@@ -295,15 +316,21 @@ class Node:
         self._uncommitted_records[records.MARKS_RECORD] = self._ledger.encode_marks(current_round)
         self._uncommitted_records[records.MESH_ROUND_RECORD] = records.encode_mesh_round(mesh_round)
         selection_changes = self._select_candidate(bool(is_fitted), now)
-        self._uncommitted_records |= self._readiness.encode_records()
+        self._uncommitted_records |= self._readiness.encode_records() | commit_id_record
         round_number = self._rounds.claim_round(mesh_round)
         self._commit = Commit(round_number, self._uncommitted_records | selection_changes, self._ledger.take_updates())
         self._phase = _Phase.COMMITTING
         return self._commit
 
+    def create_external_record(self, unix_time: float) -> bytes:
+        """Return what must be durable outside the data directory before the result of `take_commit` is written."""
+        has_model = self._resumed_model is not None or self._selector.has_prepared_model()
+        return self._history.create_record(self._commit.round, has_model, unix_time)
+
     def finish_commit(self, now: float) -> None:
         """Report the committed round, serve its model and send its projections."""
         time, self._phase = self._advance_time(now), _Phase.IDLE
+        self._history.finish_commit()
         if model := self._resumed_model:
             self._rounds.record_commit(self._commit.round, has_model=True)
             resumed = self._selector.create_served_model(self._commit.round, model, is_log_in_sync=False)
@@ -315,15 +342,15 @@ class Node:
             self._exchange.count_event("late_rounds")
         self._lateness.record_commit(is_late)
         self._exchange.count_event("commits")
-        self._committed_result, self._committed_at = result, now
+        self._committed_result = result
         self._selector.finish_commit(is_durable=True)
         self._announce_rollout()
         model = self._selector.get_model()
         self._rounds.record_commit(self._commit.round, model is not None)
         self._uncommitted_records.clear()
-        is_in_sync = all(status.is_in_sync for status in self._readiness.get_encoder_statuses().values())
+        is_in_sync = all(status.is_in_sync for status in self._readiness.get_encoder_statuses(now).values())
         served = self._selector.create_served_model(self._commit.round, model, is_in_sync) if model else None
-        self.served = served if self._may_serve() else None
+        self.served = replace(served, in_sync_deadline=self._in_sync_deadline) if served and self._may_serve() else None
         self._exchange.send_projections(result.round, result.projections)
 
     def fail_commit(self, reason: str, now: float) -> None:
@@ -365,7 +392,7 @@ class Node:
             ),
             encoders={
                 sensor: structs.replace(status, is_private=sensor in private_sensors)
-                for sensor, status in self._readiness.get_encoder_statuses().items()
+                for sensor, status in self._readiness.get_encoder_statuses(now).items()
             },
             encoder_digests=self._digests,
             served_sources=self.served.sources if self.served else (),

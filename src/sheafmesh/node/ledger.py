@@ -2,13 +2,17 @@
 
 Invariant: for each peer and stream, the rounds of admitted updates strictly increase, and none is more than
 `max_stale_rounds` old. The high-water marks are committed with the updates' effects and outlive boot ids.
+They do not outlive a change of `round_seconds` or of the epoch, which renumbers the rounds.
 """
 
 from collections import deque
+from collections.abc import Mapping
 
 import msgspec
 
+from sheafmesh.config import FleetDefinition
 from sheafmesh.mesh.refusals import RefusalError
+from sheafmesh.node.checkpoint import MARKS_RECORD
 from sheafmesh.storage.types import AppliedUpdate
 
 # A mark is dropped this long after the staleness check has made it redundant.
@@ -16,6 +20,18 @@ _MARK_SLACK_ROUNDS = 16
 # Only the audit trail is truncated while commits fail; the marks are not.
 _MAX_UNCOMMITTED_UPDATES = 4096
 _MARKS_DECODER = msgspec.msgpack.Decoder(dict[str, dict[str, int]])
+_TIME_BASE_RECORD = "time_base"
+
+
+def encode_time_base(fleet: FleetDefinition) -> dict[str, bytes]:
+    """Return the record of the settings that define the rounds of the marks."""
+    return {_TIME_BASE_RECORD: msgspec.msgpack.encode((float(fleet.epoch_unix_seconds), float(fleet.round_seconds)))}
+
+
+def select_marks(fleet: FleetDefinition, records: Mapping[str, bytes]) -> bytes | None:
+    """Return the stored marks, unless they were stored under another time base than that of `fleet`."""
+    is_comparable = records.get(_TIME_BASE_RECORD) in (None, encode_time_base(fleet)[_TIME_BASE_RECORD])
+    return records.get(MARKS_RECORD) if is_comparable else None
 
 
 class UpdateLedger:

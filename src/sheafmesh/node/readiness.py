@@ -12,6 +12,9 @@ a verified encoder OUTDATED, and one that the disk lacks EMPTY. The node is read
     PROVISIONAL  in sync with a log that has many holders and many entries    VERIFIED
     PROVISIONAL  it replaces the RETAINED candidate in a rollout              VERIFIED
 
+A node whose disk is intact, and which reaches nobody after its start, is *cut off*. It serves the encoders that it
+served before, and waits only if it reaches a holder with later ones before the timeout.
+
 The timeout runs only while no holder with a better disk is reachable, and ends no download from a reachable peer. A
 PROVISIONAL encoder is served but never reported as in sync: the fleet's log may lie behind a link that is down.
 
@@ -32,10 +35,11 @@ from msgspec.structs import replace
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.mesh.clock import MeshClock
-from sheafmesh.mesh.links import LinkRole
+from sheafmesh.mesh.links import LINK_TIMEOUT_ROUNDS, LinkRole
 from sheafmesh.mesh.transport import Transport
 from sheafmesh.node import checkpoint
 from sheafmesh.node.definition import get_layouts
+from sheafmesh.node.external_record import CommitHistory
 from sheafmesh.node.reports import MAX_RADIUS_HOPS, Claim, Gain, ReportTable, Subject
 from sheafmesh.node.selection import SELECTION, MeshState
 from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
@@ -53,6 +57,8 @@ class ReadinessParameters:
     """A disk is current if the node starts at most the sum of these after the start of its last committed round."""
     timeout_rounds: float = 6.0
     """How long a node waits for a verified holder, or for a neighbour's time, before it serves what it has."""
+    contact_rounds: float = 1.5
+    """Within this time after its start, a node hears a running peer's hello, or the answer to its own."""
     settling_rounds: float = 1.5
     """How long an attestation or a full radius must hold. A peer announces its stored log within this time."""
     max_lag_entries: int = 2
@@ -96,6 +102,7 @@ class Readiness:
         engine: SyncEngine,
         transport: Transport,
         clock: MeshClock,
+        history: CommitHistory,
         now: float,
     ) -> None:
         self._config = config
@@ -103,8 +110,9 @@ class Readiness:
         self._transport = transport
         self._clock = clock
         self._reports = reports
+        self._history = history
         self._stored_round = checkpoint.decode_mesh_round(records)
-        self._committed_statuses = engine.get_status()
+        self._committed_statuses = self._job_statuses = engine.get_status()
         # The other engines have no catch-up.
         sensors = [sensor for sensor, status in self._committed_statuses.items() if status.entry_index is not None]
         self._stored_states = _decode_states(records, sensors)
@@ -115,10 +123,11 @@ class Readiness:
         self._boot_seconds = self._connected_seconds = now
         self._evidence_seconds: dict[str, float] = {}
         self._announced_evidence: tuple[int, list[Subject]] = (0, [])
-        self._was_clock_confirmed = self._is_overdue = False
+        self._was_clock_confirmed = self._is_overdue = self._is_cut_off = False
         self._boot_states = self._compute_boot_states()
         self._states = dict(self._boot_states)
         self._was_disk_outdated = checkpoint.OUTDATED_RECORD in records
+        self._may_be_cut_off = history.is_disk_intact and not self._was_disk_outdated
         self.is_disk_outdated = self._was_disk_outdated or not self._is_disk_current()
         self.rollout_evidence: Mapping[str, int] = {}
         self.retained_log_ids: Mapping[str, int] = {}
@@ -127,24 +136,38 @@ class Readiness:
     @property
     def is_catching_up(self) -> bool:
         """Whether an encoder awaits its log."""
-        return any(state in _WAITING_STATES for state in self._states.values()) and self._has_peers()
+        return self._has_peers() and any(
+            state in _WAITING_STATES and (not self._is_cut_off or self._stored_states[sensor] is EncoderState.EMPTY)
+            for sensor, state in self._states.items()
+        )
 
     def may_serve(self, is_frozen: bool) -> bool:
         """A frozen model needs no log. It awaits the catch-up only on an outdated disk, and at most for the bound."""
-        return not self.is_catching_up or (is_frozen and (self._is_overdue or not self.is_disk_outdated))
+        is_wait_over = self._is_overdue or self._is_cut_off or not self.is_disk_outdated
+        return not self.is_catching_up or (is_frozen and is_wait_over)
+
+    def is_isolated(self, now: float) -> bool:
+        """Return whether the node expects links, and has none that is up."""
+        return self._has_peers() and not self._transport.get_live_peers(now)
+
+    def detect_isolation(self, now: float) -> None:
+        """Decide, before a commit, whether the node is cut off."""
+        self._is_cut_off |= now >= self._get_cut_off_time()
 
     def get_first_commit_time(self) -> float:
         """Return when a round may be committed. Without a current disk, the clock first awaits confirmation."""
         is_time_known = self._clock.is_confirmed or self._is_disk_current() or not self._has_peers()
-        return max(self._clock.get_seconds(0), -inf if is_time_known else self._boot_seconds + self._timeout_seconds)
+        deadline = min(self._boot_seconds + self._timeout_seconds, self._get_cut_off_time())
+        return max(self._clock.get_seconds(0), -inf if is_time_known or self._is_cut_off else deadline)
 
-    def get_encoder_statuses(self) -> dict[str, EncoderStatus]:
-        """Return the engine's statuses. With peers, being in sync needs a verified encoder and a confirmed clock."""
+    def get_encoder_statuses(self, now: float) -> dict[str, EncoderStatus]:
+        """Return the engine's statuses. With peers, `is_in_sync` needs a verified encoder and clock, and a link."""
         statuses = self._engine.get_status()
         if not self._has_peers():
             return statuses
-        unverified = self._list_unverified_sensors() if self._clock.is_confirmed else list(statuses)
-        return statuses | {sensor: replace(statuses[sensor], is_in_sync=False) for sensor in unverified}
+        is_connected = self._clock.is_confirmed and not self.is_isolated(now)
+        unverified = self._list_unverified_sensors() if is_connected else list(statuses)
+        return statuses | {name: replace(statuses[name], is_in_sync=False, head_index=None) for name in unverified}
 
     def encode_report(self, gains: Mapping[int, Gain], now: float) -> bytes:
         """Return the report for the neighbours; it is empty under an engine without catch-up."""
@@ -154,8 +177,8 @@ class Readiness:
         can_be_reached = bool(self._transport.get_live_peers(now))
         time = self._clock.get_time(now)
         values = {
-            Subject(sensor, Claim(status.is_in_sync)): status.entry_index or 0
-            for sensor, status in self.get_encoder_statuses().items()
+            Subject(sensor, Claim(status.head_index is not None)): status.entry_index or 0
+            for sensor, status in self.get_encoder_statuses(now).items()
             if self._states[sensor] is EncoderState.OUTDATED
             or (self._states[sensor] is EncoderState.VERIFIED and (status.is_in_sync or can_be_reached))
             if sensor not in self.rollout_evidence
@@ -173,7 +196,9 @@ class Readiness:
         is_behind = all(Subject(sensor) in attested or retained[sensor] < required[sensor] for sensor in retained)
         return MeshState(
             is_catching_up=self.is_catching_up,
-            is_in_sync=all(item.is_in_sync or item.entry_index is None for item in self._engine.get_status().values()),
+            is_in_sync=all(
+                item.head_index is not None or item.entry_index is None for item in self._engine.get_status().values()
+            ),
             has_missed_rollout=self.is_disk_outdated and is_behind,
             is_overdue=self._is_overdue,
             is_log_unproved=any(self._is_log_unproved(name, log_evidence.get(name, 0), now) for name in retained),
@@ -191,6 +216,7 @@ class Readiness:
         if self._clock.is_confirmed and not self._was_clock_confirmed:
             self._was_clock_confirmed = True
             self._revise_boot_states(now)
+        self._may_be_cut_off = self._may_be_cut_off and not self._transport.get_live_peers(now)
         sensors = self._list_unverified_sensors()
         if not sensors:
             return False
@@ -205,10 +231,17 @@ class Readiness:
             if is_fleet_connected or Subject(sensor) in attested
         }
         for sensor in sensors:
+            if attestation := self._reports.get_live_attestation(Subject(sensor), time):
+                served_index = self._committed_statuses[sensor].entry_index or 0
+                self._is_cut_off &= served_index >= attestation.value - READINESS.max_lag_entries
             if self._states[sensor] is EncoderState.PROVISIONAL and self._is_superseded(sensor, attested, now):
                 self._set_state(sensor, EncoderState.EMPTY)
         (announced_hops, announced), self._announced_evidence = self._announced_evidence, (radius_hops, attested)
         return radius_hops > announced_hops or not set(attested) <= set(announced)
+
+    def start_round(self) -> None:
+        """Take note of the heads with which a job starts."""
+        self._job_statuses = self._engine.get_status()
 
     def finish_round(self, log_evidence: Mapping[str, int], is_fitted: bool, now: float) -> None:
         """Advance the states for the encoders that are about to be committed, which have `log_evidence`.
@@ -280,7 +313,8 @@ class Readiness:
             state is EncoderState.EMPTY and Subject(sensor, Claim.UNVERIFIED) in attested
         ):
             return state
-        waiting_since = self._boot_seconds if status.is_in_sync else self._connected_seconds
+        waiting_since = self._connected_seconds if status.head_index is None else self._boot_seconds
+        waiting_since = max(waiting_since, min(now, self._transport.discovery.search_end_seconds))
         if now < waiting_since + self._timeout_seconds and self._has_peers():
             return state
         return EncoderState.VERIFIED if state is EncoderState.OUTDATED else EncoderState.PROVISIONAL
@@ -297,22 +331,39 @@ class Readiness:
         if attestation is None and self._states[sensor] is not EncoderState.OUTDATED:
             attestation = self._reports.get_live_attestation(Subject(sensor, Claim.UNVERIFIED), time)
         min_index = attestation.value - READINESS.max_lag_entries if attestation else 0
-        return status.is_in_sync and (status.entry_index or 0) >= min_index
+        served_index, job_head_index = status.entry_index or 0, self._job_statuses[sensor].head_index
+        if status.head_index is not None and job_head_index is not None and served_index >= job_head_index:
+            # No job can return a later entry than the head at its start, however many rounds it takes.
+            return status.head_index >= min_index
+        return status.is_in_sync and served_index >= min_index
+
+    def _get_cut_off_time(self) -> float:
+        """Return when the node counts as cut off if no link comes up. A peer that it hears has longer to answer."""
+        if not self._may_be_cut_off:
+            return inf
+        has_heard = any(link.heard_at > -inf for link in self._transport.link_table.links.values())
+        contact_rounds = READINESS.contact_rounds + LINK_TIMEOUT_ROUNDS * has_heard
+        return self._boot_seconds + contact_rounds * self._config.fleet.round_seconds
 
     def _is_disk_current(self) -> bool:
         """Return whether the fleet cannot have advanced much between the disk's last round and this boot."""
-        boot_time = self._clock.get_boot_time()
-        if boot_time is None:
-            return False
         if self._stored_round is None:
-            return boot_time < 1
+            return self._compute_disk_age() < 1
         process_start_rounds = READINESS.process_start_seconds / self._config.fleet.round_seconds
-        return boot_time - self._stored_round <= READINESS.max_downtime_rounds + process_start_rounds
+        return self._compute_disk_age() <= READINESS.max_downtime_rounds + process_start_rounds
+
+    def _compute_disk_age(self) -> float:
+        """Return the rounds from the disk's last round, or from the epoch for an empty disk, to this boot.
+
+        Mesh time can lead every wall clock, so the difference of two wall clock readings counts too.
+        """
+        boot_time, min_age_rounds = self._clock.get_boot_time(), self._history.min_disk_age_rounds
+        if boot_time is not None:
+            return max(boot_time - (self._stored_round or 0), min_age_rounds or 0.0)
+        return min_age_rounds if min_age_rounds is not None and self._history.is_disk_intact else inf
 
     def _compute_boot_states(self) -> dict[str, EncoderState]:
-        boot_time = self._clock.get_boot_time()
-        is_fleet_new = self._stored_round is None and boot_time is not None and boot_time < READINESS.new_fleet_rounds
-        if is_fleet_new:
+        if self._stored_round is None and self._compute_disk_age() < READINESS.new_fleet_rounds:
             return dict.fromkeys(
                 self._stored_states, EncoderState.VERIFIED if self._is_disk_current() else EncoderState.OUTDATED
             )

@@ -1,6 +1,7 @@
 """The numbering of commits.
 
-Invariant: on one disk, a round number names at most one model, and the numbers never decrease.
+Invariant: a round number names at most one model of a node, and the numbers never decrease. The external record
+carries the first unused number over a wipe or a restore of the data directory.
 
 A commit takes the number of its mesh round, or, if that number is used, the next unused one. The numbers are ahead of
 mesh time only after a wrong wall clock. The node then skips a round now and then, until mesh time has caught up.
@@ -17,9 +18,9 @@ _SKIP_INTERVAL_ROUNDS = 8
 class RoundCounter:
     """`durable_round` is the number of the disk's last commit. That number is used if the commit holds a model."""
 
-    def __init__(self, clock: MeshClock, durable_round: int | None, has_model: bool) -> None:
+    def __init__(self, clock: MeshClock, durable_round: int | None, has_model: bool, first_unused_round: int) -> None:
         self._clock = clock
-        self._first_unused_round = (durable_round or 0) + has_model
+        self._first_unused_round = max((durable_round or 0) + has_model, first_unused_round)
         # Monotonic seconds, which stay valid when the clock steps.
         self._next_round_seconds = -inf
         self.durable_round = durable_round

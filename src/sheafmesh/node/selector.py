@@ -162,9 +162,17 @@ class Selector:
 
     def get_model(self) -> ModelState | None:
         """Return the model that the last commit names, or None if it has no head."""
-        if self.selection.pinned_round is not None:
-            return self._durable.pinned_model
-        models = [self._durable.fitted.candidates[source].model for source in self.selection.sources]
+        return self._get_chosen_model(self._durable)
+
+    def has_prepared_model(self) -> bool:
+        """Return whether the commit from `prepare_commit` names a model."""
+        return self._get_chosen_model(self._committing) is not None
+
+    @staticmethod
+    def _get_chosen_model(choice: _Choice) -> ModelState | None:
+        if choice.selection.pinned_round is not None:
+            return choice.pinned_model
+        models = [choice.fitted.candidates[source].model for source in choice.selection.sources]
         model = blend_models(*models) if len(models) > 1 else models[0]
         return model if model.private else None
 

@@ -1,6 +1,7 @@
 """What a node reports about itself."""
 
 from dataclasses import dataclass
+from math import inf
 
 from msgspec import Struct
 
@@ -25,6 +26,11 @@ class ServedModel:
     pinned_round: int | None = None
     sources: tuple[Source, ...] = (Source.SHARED,)
     private_sensors: tuple[str, ...] = ()
+    in_sync_deadline: float = inf
+
+    def is_in_sync_at(self, now: float) -> bool:
+        """Return `encoders_in_sync` for an answer at monotonic second `now`, even if the node's timers are overdue."""
+        return self.is_in_sync and now <= self.in_sync_deadline
 
 
 class LinkStatus(Struct, frozen=True, kw_only=True):

@@ -66,6 +66,7 @@ class EncoderStatus(Struct, frozen=True, kw_only=True):
     is_private: bool = False  # The node follows the log, but serves other weights. The node sets this field.
     depth: int | None = None
     holder_count: int | None = None  # The recent mean on the branch that the node follows.
+    head_index: int | None = None  # Of a recent head, if the node has every entry from the served one up to it.
 
 
 class SyncEngine(Protocol):

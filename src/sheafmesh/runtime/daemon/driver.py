@@ -28,6 +28,7 @@ from sheafmesh.node.limits import verify_budget
 from sheafmesh.node.status import ServedModel
 from sheafmesh.runtime.daemon.core_lease import lease_core
 from sheafmesh.runtime.daemon.model_archive import ModelArchive
+from sheafmesh.runtime.daemon.record_file import RecordFile
 from sheafmesh.runtime.daemon.udp import DatagramSocket
 from sheafmesh.runtime.evaluation import load_validation_samples
 from sheafmesh.runtime.fleet.revocations import read_revocations, write_revocations
@@ -67,6 +68,7 @@ class NodeDriver:
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline = math.inf
         self._archive = ModelArchive(config)
+        self._record_file = RecordFile(config)
         self._request_outcome: asyncio.Future[str | None] | None = None
         checkpoint = store.load_checkpoint()
         samples = load_training_samples(config, store)
@@ -75,7 +77,16 @@ class NodeDriver:
                 get_adapter(config, sensor)
             boot_id = os.urandom(BOOT_ID_BYTES)
             logger.info("node %s boots, and sends nothing for one round", config.id)
-            self.node = Node(config, identity, checkpoint, boot_id, time.monotonic(), time.time(), self._scheduler)
+            self.node = Node(
+                config,
+                identity,
+                checkpoint,
+                boot_id,
+                time.monotonic(),
+                time.time(),
+                self._scheduler,
+                self._record_file.record,
+            )
             if checkpoint and SELECTION_RECORD not in checkpoint.records:
                 self.node.set_pinned_model(self._archive.load_legacy_pin())
             if config.validation_file is not None:
@@ -316,10 +327,14 @@ class NodeDriver:
             self._scheduler.core_wait_seconds, self.core_wait_rounds = wait_seconds, wait_seconds / round_seconds
             return job()
 
+    def _store_commit(self, external_record: bytes, commit: Commit) -> None:
+        self._record_file.write_record(external_record)
+        self._store.write_commit(commit)
+
     async def _write_commit(self, commit: Commit) -> None:
         reason, withdrawn_count = None, self._fitted_withdrawn_count
         try:
-            await self.run_on_storage_thread(self._store.write_commit, commit)
+            await self.run_on_storage_thread(self._store_commit, self.node.create_external_record(time.time()), commit)
         except StorageError as error:
             self.node.fail_commit(reason := str(error), time.monotonic())
         else:

@@ -1,6 +1,7 @@
 """A prediction from its request body to its response body, whichever way the request came in."""
 
 import asyncio
+import time
 from collections.abc import Callable
 from functools import partial
 
@@ -58,4 +59,6 @@ class PredictionService:
 
 
 def _encode_reply(served: ServedModel, request: tensors.InferenceRequest, values: FloatArray) -> Reply:
-    return Reply(200, *tensors.encode_inference_response(request, values, served.round, served.is_in_sync))
+    return Reply(
+        200, *tensors.encode_inference_response(request, values, served.round, served.is_in_sync_at(time.monotonic()))
+    )

@@ -149,8 +149,10 @@ class Holder(Participant):
         is_connected = not self._relay.channel.port.has_peers() or bool(self._relay.channel.port.get_live_peers())
         is_on_chain = self._state.is_at_head and served.hash in self._follower.chain.offsets
         is_served_recent = position.head.index - served.index <= SUMS.max_sync_lag
+        is_following = is_connected and is_head_recent and is_on_chain
         return EncoderStatus(
-            is_in_sync=is_connected and is_head_recent and is_on_chain and is_served_recent,
+            is_in_sync=is_following and is_served_recent,
+            head_index=position.head.index if is_following else None,
             sequencer=position.head.fields.sequencer if position.is_flooded else None,
             term=position.head.fields.term,
             entry_index=served.index,

@@ -12,7 +12,7 @@ from sheafmesh.testbed.checkers.availability import FAILED_REQUEST_DETAIL
 from sheafmesh.testbed.checkers.reconvergence import HealOutcome, compute_disagreements, evaluate_heals
 from sheafmesh.testbed.checkers.run import Run
 from sheafmesh.testbed.plan import RESTART_DELAY_ROUNDS
-from sheafmesh.testbed.record.format import DiskState, Finding
+from sheafmesh.testbed.record.format import Finding
 from sheafmesh.testbed.simulator.fault_schedule import Fault
 from sheafmesh.testbed.simulator.log_invariants import LogInvariants
 
@@ -23,9 +23,6 @@ MAX_EQUAL_DISAGREEMENT = 1e-6
 
 def find_limit(run: Run, finding: Finding, faults: Sequence[Fault], log: LogInvariants | None) -> str | None:
     """Return the name of the limit that explains `finding`, or None if it is a bug. `log` is None for other engines."""
-    boots = [disk for disk in run.observations.disks if disk.node == finding.node and disk.time <= finding.round + 1]
-    if finding.kind == "rollback" and _is_history_lost(run, boots, finding):
-        return "lost_disk_and_wrong_clock"
     if finding.kind == "availability" and _is_catch_up_disturbed(run, finding, faults):
         return "fault_within_bound"
     if finding.kind != "reconvergence":
@@ -74,22 +71,3 @@ def _find_path_nodes(run: Run, node: int, time: float) -> set[int]:
     graph = nx.Graph({other.index: city.get_neighbors(other.index, time) for other in city.nodes})
     holders = {other.index for other in city.nodes if set(other.sensors) & set(city.nodes[node].sensors)} - {node}
     return {node}.union(*nx.all_simple_paths(graph, node, holders))
-
-
-def _is_history_lost(run: Run, boots: list[DiskState], finding: Finding) -> bool:
-    """Return whether a node's reply is below only what it reported from a lost disk, and above any clock it has."""
-    boot = next((boot for boot in reversed(boots) if not boot.is_disk_kept), None)
-    if boot is None or not any(e.kind == "clock_step" and e.start_time <= boot.time for e in run.scenario.events):
-        return False
-    rounds, _, minima, maxima = run.tables["reported"][run.tables["reported"][:, 1] == boot.node].T
-    lost_round = maxima[rounds < boot.time].max(initial=-1)
-    kept_round = maxima[(boot.time <= rounds) & (rounds < finding.round)].max(initial=-1)
-    reply_round = minima[(rounds == finding.round) & (minima >= 0)].min(initial=lost_round)
-    error_rounds = min(0.0, *(_get_clock_error_rounds(run, later) for later in boots if later.time >= boot.time))
-    # A reply at the start of a round gives the round before, and on a full disk it repeats the last one.
-    is_current = reply_round >= max(kept_round, finding.round + error_rounds - 2)
-    return bool((is_current or reply_round == kept_round) and reply_round < lost_round)
-
-
-def _get_clock_error_rounds(run: Run, boot: DiskState) -> float:
-    return run.deployment.plan.get_clock_offset_seconds(boot.node, boot.time) / run.scenario.round_seconds

@@ -91,6 +91,9 @@ class Host:
         self.is_disk_full = False
         self.clock_offset_seconds = 0.0
         """An error of the wall clock beyond the plan's, for tests."""
+        self.external_record: bytes | None = None
+        """Outlives `replace_disk`, as the file beside a node's identity does."""
+        self._pending_record = b""
         self._revocations: list[Revocation] = []
         self._is_disk_kept = True
         self._next_sample_round = 0
@@ -112,13 +115,12 @@ class Host:
             return
         deployment, time = self._deployment, self._environment.time
         self.report_disk()
-        wall_time = time + self._rng.uniform(-1, 1) * MAX_WALL_CLOCK_ERROR_ROUNDS
-        unix_time = deployment.fleet.epoch_unix_seconds + wall_time * deployment.fleet.round_seconds
-        unix_time += self.clock_offset_seconds + deployment.plan.get_clock_offset_seconds(self.index, time)
+        unix_time = self._read_wall_clock(self._rng.uniform(-1, 1) * MAX_WALL_CLOCK_ERROR_ROUNDS)
         self.config = deployment.build_node_config(self.index)
         config = deployment.build_node_config(self.index, deployment.build_peers(self.index, time, format_address))
         identity, checkpoint = deployment.get_identity(self.index), self.store.load_checkpoint()
-        self.node = Node(config, identity, checkpoint, self._rng.randbytes(8), self._read_clock(), unix_time)
+        boot_id, now = self._rng.randbytes(8), self._read_clock()
+        self.node = Node(config, identity, checkpoint, boot_id, now, unix_time, external_record=self.external_record)
         self.node.revocations.add_revocations(self._revocations, self._now)
         self._environment.observer.observe_process_event(self, time, "start")
         self.node.add_samples(load_training_samples(config, self.store), self.store.load_manifest().sample_count)
@@ -230,6 +232,11 @@ class Host:
         self._now = max(self._now, self._origin_seconds + self._environment.time * self._seconds_per_round)
         return self._now
 
+    def _read_wall_clock(self, error_rounds: float = 0.0) -> float:
+        deployment, time = self._deployment, self._environment.time
+        unix_time = deployment.fleet.epoch_unix_seconds + (time + error_rounds) * deployment.fleet.round_seconds
+        return unix_time + (self.clock_offset_seconds + deployment.plan.get_clock_offset_seconds(self.index, time))
+
     def _run_step(self, step: Callable[[Node], None], node: Node | None = None) -> None:
         """Give the process one input and carry out its outputs. `node` limits the step to that incarnation."""
         if self.node is None or (node is not None and node is not self.node):
@@ -266,7 +273,7 @@ class Host:
             run_time, finish_time = environment.timing.draw_job_times(environment.time, self._rng)
             self._schedule_step(run_time, partial(self._run_job, job, finish_time))
         if commit := node.take_commit(now):
-            self._pending_commit = commit
+            self._pending_commit, self._pending_record = commit, node.create_external_record(self._read_wall_clock())
             finish_time = environment.timing.draw_commit_time(environment.time, self._rng)
             self._schedule_step(finish_time, partial(self._finish_commit, commit))
         timer = node.get_timer()
@@ -294,6 +301,8 @@ class Host:
 
     def _finish_commit(self, commit: Commit, node: Node) -> None:
         self._pending_commit = None
+        if not self.is_disk_full:
+            self.external_record = self._pending_record
         self._check_crash(CrashPoint.BEFORE_WRITE)
         if self.is_disk_full:
             node.fail_commit("database or disk is full", self._now)
@@ -306,6 +315,7 @@ class Host:
         self._check_crash(CrashPoint.AFTER_COMMIT)
 
     def _store_commit(self, commit: Commit) -> None:
+        self.external_record = self._pending_record
         self.store.write_commit(commit)
         self._environment.observer.observe_commit(self, self._environment.time, commit)
 

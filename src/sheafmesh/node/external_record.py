@@ -1,0 +1,79 @@
+"""What a node keeps outside its data directory, so that a wipe or a restore of that directory does not erase it.
+
+Invariant: the driver makes the record of a commit durable before that commit. So `first_unused_round` is above every
+round that the node has served, and a checkpoint with neither of the record's commit ids is an old copy.
+"""
+
+import msgspec
+
+from sheafmesh.config import NodeConfig
+from sheafmesh.storage.types import Checkpoint
+
+COMMIT_ID_RECORD = "commit_id"
+
+
+class ExternalRecord(msgspec.Struct, frozen=True, kw_only=True):
+    """Describes the last commit that the node began. `previous_commit_id` names the durable commit before it."""
+
+    owner: tuple[str, str]
+    round: int
+    first_unused_round: int
+    commit_id: bytes
+    previous_commit_id: bytes
+    unix_time: float
+    records: dict[str, bytes]
+
+
+class CommitHistory:
+    """Compares the checkpoint of a start with the external `record`, and creates the records of later commits.
+
+    `records` is carried from each external record to the next. Set a key before `create_record` to store it.
+    A checkpoint without an external record, as that of an earlier release, may be an old copy.
+    """
+
+    def __init__(
+        self, config: NodeConfig, checkpoint: Checkpoint | None, record: bytes | None, boot_id: bytes, unix_time: float
+    ) -> None:
+        self._owner = (config.id, config.fleet.authority_key)
+        last = msgspec.msgpack.decode(record, type=ExternalRecord) if record else None
+        last = last if last and last.owner == self._owner else None
+        self._boot_id = boot_id
+        self._commit_count = 0
+        self._commit_id = self._durable_id = checkpoint.records.get(COMMIT_ID_RECORD, b"") if checkpoint else b""
+        self.records = dict(last.records) if last else {}
+        self.first_unused_round = last.first_unused_round if last else 0
+        self.has_later_commit = last is not None and last.commit_id != self._durable_id
+        """Whether the node began a commit after that of the checkpoint."""
+        self.is_disk_intact = bool(
+            last and checkpoint and self._durable_id in (last.commit_id, last.previous_commit_id)
+        )
+        self.min_disk_age_rounds: float | None = None
+        """The rounds that the checkpoint lacks, plus the downtime by the wall clock; None if neither is known."""
+        if last is not None:
+            missing_rounds = max(0, last.round - (checkpoint.round if checkpoint else 0))
+            downtime_rounds = (unix_time - last.unix_time) / config.fleet.round_seconds
+            if downtime_rounds > -1 or not self.is_disk_intact:
+                self.min_disk_age_rounds = missing_rounds + max(0.0, downtime_rounds)
+
+    def begin_commit(self) -> dict[str, bytes]:
+        """Return the checkpoint record that identifies a new commit."""
+        self._commit_count += 1
+        self._commit_id = self._boot_id + self._commit_count.to_bytes(8)
+        return {COMMIT_ID_RECORD: self._commit_id}
+
+    def finish_commit(self) -> None:
+        """Note that the commit of the last `begin_commit` is durable."""
+        self._durable_id = self._commit_id
+
+    def create_record(self, round_number: int, has_model: bool, unix_time: float) -> bytes:
+        """Return the encoded external record for the commit of the last `begin_commit`."""
+        record = ExternalRecord(
+            owner=self._owner,
+            round=round_number,
+            first_unused_round=round_number + has_model,
+            commit_id=self._commit_id,
+            previous_commit_id=self._durable_id,
+            unix_time=unix_time,
+            records=self.records,
+        )
+        return msgspec.msgpack.encode(record)

@@ -1,0 +1,62 @@
+"""The file beside `identity_file` that holds a node's external record (`node/external_record.py`).
+
+Records alternate between two preallocated slots. A write thus needs no free space, and a torn write leaves the previous
+record. A slot holds a CRC-32 of the rest, a sequence number, the record's length and the record.
+"""
+
+import os
+import struct
+import zlib
+from pathlib import Path
+
+from sheafmesh.config import NodeConfig
+from sheafmesh.storage.errors import StorageError
+from sheafmesh.storage.files import sync_path
+
+SLOT_BYTES = 2**14
+_CHECKSUM_BYTES = 4
+_HEADER = struct.Struct("<QI")
+
+
+class RecordFile:
+    """Creates the file if it is missing, or raises `StorageError`. `record` is the latest record, or None."""
+
+    def __init__(self, config: NodeConfig) -> None:
+        # `load_node_config` makes `identity_file` absolute. A relative one is taken as a sibling of the data directory.
+        self.path = Path(config.data_directory).parent / f"{config.identity_file}.state"
+        try:
+            self.path.touch(mode=0o600)
+            with self.path.open("r+b") as file:
+                content = file.read(2 * SLOT_BYTES)
+                padding = bytes(2 * SLOT_BYTES - len(content))
+                file.write(padding)
+            sync_path(self.path)
+            sync_path(self.path.parent)
+        except OSError as error:
+            raise StorageError(f"cannot open {self.path} for writing: {error.strerror}") from error
+        slots = [_decode_slot((content + padding)[offset : offset + SLOT_BYTES]) for offset in (0, SLOT_BYTES)]
+        self._sequence, self.record = max(slots, key=lambda slot: slot[0])
+
+    def write_record(self, record: bytes) -> None:
+        """Replace the record durably, or raise `StorageError`."""
+        sequence = self._sequence + 1
+        body = _HEADER.pack(sequence, len(record)) + record
+        if _CHECKSUM_BYTES + len(body) > SLOT_BYTES:
+            raise StorageError(f"a record of {len(record)} bytes exceeds the slots of {self.path}")
+        try:
+            with os.fdopen(os.open(self.path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+                file.seek(sequence % 2 * SLOT_BYTES)
+                file.write(zlib.crc32(body).to_bytes(_CHECKSUM_BYTES) + body)
+                file.flush()
+                os.fdatasync(file.fileno())
+        except OSError as error:
+            raise StorageError(f"cannot write {self.path}: {error.strerror}") from error
+        self._sequence, self.record = sequence, record
+
+
+def _decode_slot(slot: bytes) -> tuple[int, bytes | None]:
+    """Return the sequence number and the record, or 0 and None for an unused or torn slot."""
+    sequence, length = _HEADER.unpack_from(slot, _CHECKSUM_BYTES)
+    body = slot[_CHECKSUM_BYTES : _CHECKSUM_BYTES + _HEADER.size + length]
+    is_valid = zlib.crc32(body) == int.from_bytes(slot[:_CHECKSUM_BYTES])
+    return (sequence, body[_HEADER.size :]) if is_valid else (0, None)

@@ -1,0 +1,102 @@
+"""The external record keeps round numbers over a lost data directory, and tells an intact disk from an old copy."""
+
+import pytest
+from msgspec.structs import replace
+
+from sheafmesh.node.checkpoint import MARKS_RECORD
+from sheafmesh.node.ledger import select_marks
+from tests.node.test_readiness import HOUR_SECONDS, TIMEOUT_ROUNDS, list_served_models, wait_until_ready
+from tests.sync.log.support import block_downloads, create_line, cut_link
+
+
+def stop_second_node(downtime_rounds):
+    """Return a pair, its second host after a stop, and a copy of that host's disk from 6 rounds before the stop."""
+    simulation = create_line(["radar"] * 2)
+    host = simulation.hosts[1]
+    simulation.run_until(4.8)
+    image = host.store.copy_image()
+    simulation.run_until(10.8)
+    assert host.node.served.round == 10
+    host.kill_process()
+    cut_link(simulation, 0, 1)
+    simulation.run_until(10.8 + downtime_rounds)
+    return simulation, host, image
+
+
+@pytest.mark.parametrize("is_wiped", [True, False], ids=["wiped", "restored"])
+@pytest.mark.parametrize("clock_offset_seconds", [-HOUR_SECONDS, -75])
+def test_round_does_not_decrease_after_a_lost_disk_and_a_slow_clock(is_wiped, clock_offset_seconds):
+    simulation, host, image = stop_second_node(1)
+    host.replace_disk(None if is_wiped else image)
+    host.clock_offset_seconds = clock_offset_seconds
+    host.start_process()
+    assert min(served.round for served in list_served_models(simulation, host, 20) if served) > 10
+
+
+def test_node_that_is_restored_within_a_round_does_not_reuse_its_number():
+    simulation = create_line(["radar"])
+    host = simulation.hosts[0]
+    simulation.run_until(4.8)
+    image = host.store.copy_image()
+    simulation.run_until(6.8)
+    host.replace_disk(image)
+    host.start_process()
+    wait_until_ready(simulation, [host], 0.15)
+    assert host.node.served.round == 7
+
+
+def test_intact_node_that_starts_cut_off_commits_and_answers_in_every_round():
+    simulation, host, _ = stop_second_node(19.2)
+    host.start_process()
+    wait_until_ready(simulation, [host], 1.6)
+    for round_number in range(31, 42):
+        assert all(list_served_models(simulation, host, round_number + 0.9))
+        assert (host.node.served.round, host.node.served.is_in_sync) == (round_number, False)
+
+
+def test_restored_node_that_starts_cut_off_waits_for_the_timeout_even_after_another_restart():
+    simulation, host, image = stop_second_node(19.2)
+    host.replace_disk(image)
+    host.start_process()
+    simulation.run_until(33)
+    host.kill_process()
+    host.start_process()
+    assert not any(list_served_models(simulation, host, 32.9 + TIMEOUT_ROUNDS))
+
+
+def test_cut_off_node_catches_up_first_if_it_reaches_a_later_log_before_the_timeout():
+    simulation, host, _ = stop_second_node(19.2)
+    host.start_process()
+    wait_until_ready(simulation, [host], 2)
+    simulation.blocked_links = set()
+    block_downloads(simulation)
+    simulation.run_until(33)
+    assert not any(list_served_models(simulation, host, 38))
+
+
+@pytest.mark.parametrize(("downtime_rounds", "is_current"), [(1, True), (30, False)])
+def test_disk_age_is_known_while_mesh_time_leads_every_wall_clock(downtime_rounds, is_current):
+    simulation = create_line(["radar"] * 3)
+    hosts = [simulation.hosts[1], simulation.hosts[2]]
+    simulation.run_until(5)
+    for host in hosts:
+        host.clock_offset_seconds = -HOUR_SECONDS
+    simulation.run_until(10.8)
+    for host in hosts:
+        host.kill_process()
+    cut_link(simulation, 0, 1)
+    simulation.run_until(10.8 + downtime_rounds)
+    for host in hosts:
+        host.start_process()
+    simulation.run_until(simulation.time + 0.2)
+    assert {served is not None for served in list_served_models(simulation, hosts[1], simulation.time + 5)} == {
+        is_current
+    }
+
+
+@pytest.mark.parametrize("change", [{"round_seconds": 20}, {"epoch_unix_seconds": 50}])
+def test_marks_of_another_time_base_are_dropped(change):
+    _, host, _ = stop_second_node(0)
+    records = host.store.load_checkpoint().records
+    assert select_marks(host.config.fleet, records) == records[MARKS_RECORD]
+    assert select_marks(replace(host.config.fleet, **change), records) is None

@@ -36,6 +36,10 @@ def run_evaluate_command(
         print(f"Round {evaluation.round} of node {evaluation.id}: score {score}")
         for name, task in evaluation.tasks.items():
             print(f"{name}, {task.row_count:,} rows: {format_metrics(task.metrics)}")
+    for name, task in evaluation.tasks.items():
+        if task.failed_row_count:
+            note = f"the model of {name} raises an exception or gives NaN for {task.failed_row_count:,} rows"
+            print(f"note: {note}, which are not scored", file=sys.stderr)
     if evaluation.stored_row_count:
         note = (
             f"{evaluation.stored_row_count:,} rows have the id of a stored sample; training on a row raises its score"

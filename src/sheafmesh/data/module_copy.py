@@ -9,6 +9,7 @@ import gc
 from collections import OrderedDict
 from collections.abc import Iterator
 from contextlib import suppress
+from operator import attrgetter
 from types import CellType, FunctionType, ModuleType
 from typing import Any
 
@@ -43,6 +44,9 @@ def copy_module(module: nn.Module) -> nn.Module:
             memo[id(value)] = value
     memo[id(memo)] = values  # The key under which `deepcopy` keeps originals alive.
     result = copy.deepcopy(module, memo)
+    for parameter in result.parameters():
+        if not parameter.is_leaf:  # TorchScript clones its parameters, which records a gradient function.
+            parameter.detach_().requires_grad_()
     for function in functions:
         for name in ("__defaults__", "__kwdefaults__", "__dict__"):
             setattr(memo[id(function)], name, copy.deepcopy(getattr(function, name), memo))
@@ -50,6 +54,12 @@ def copy_module(module: nn.Module) -> nn.Module:
             with suppress(ValueError):  # The cell is empty.
                 cells[id(cell)].cell_contents = copy.deepcopy(cell.cell_contents, memo)
     return result
+
+
+def get_layer(module: nn.Module, name: str) -> nn.Module:
+    """Return `module.get_submodule(name)`, which a TorchScript module does not support."""
+    layer: nn.Module = attrgetter(name)(module) if name else module
+    return layer
 
 
 def _list_reachable_values(module: nn.Module) -> Iterator[object]:

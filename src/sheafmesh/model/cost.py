@@ -14,6 +14,7 @@ from sheafmesh.model.parameters import LIMITS
 BACKWARD_COST_RATIO = 2  # To a forward pass.
 # Writing an activation takes about as long as this many operations of a matrix product.
 _FLOPS_PER_BYTE = 4
+_DECOMPOSITION_COST_RATIO = 10  # Of a matrix decomposition to a product of such matrices.
 _MIN_CHUNK_ROWS = 2  # Batch normalisation needs a second row.
 
 
@@ -79,6 +80,8 @@ class _OperatorCounter(TorchDispatchMode):  # type: ignore[no-untyped-call]
             self.flop_count += formula(*args, **(kwargs or {}), out_val=result)
         elif formula := _FUSED_KERNEL_FORMULAS.get(func.overloadpacket):
             self.flop_count += formula(*args)
+        elif "linalg" in func.__name__ and "norm" not in func.__name__ and isinstance(args[0], Tensor):
+            self.flop_count += _DECOMPOSITION_COST_RATIO * 2 * args[0].numel() * min(args[0].shape[-2:], default=0)
         if not func.is_view:
             self.byte_count += sum(leaf.nbytes for leaf in tree_leaves(result) if isinstance(leaf, Tensor))
         return result

@@ -17,7 +17,7 @@ from torch import Tensor
 from torch.utils.checkpoint import checkpoint
 
 from sheafmesh.config import EncoderDefinition, FleetDefinition
-from sheafmesh.data.module_copy import copy_module
+from sheafmesh.data.module_copy import copy_module, get_layer
 from sheafmesh.data.stage import copy_tensor
 from sheafmesh.model.cnn import build_image_encoder
 from sheafmesh.model.dense import is_plain_mlp
@@ -49,7 +49,7 @@ class Encoder:
         self.prototype = prototype
         self.module = copy_module(prototype.module)
         self._slots = prototype.weight_map.slots
-        self._layers = [self.module.get_submodule(slot.layer) for slot in self._slots]
+        self._layers = [get_layer(self.module, slot.layer) for slot in self._slots]
         self.parameters: list[Tensor] = [
             getattr(layer, slot.name)
             for slot, layer in zip(self._slots, self._layers, strict=True)

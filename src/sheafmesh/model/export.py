@@ -1,15 +1,24 @@
 """Writes a node's model as a `torch.export` program, which loads without this package or the encoders' source."""
 
+import builtins
 import io
+import math
+import sys
+from collections.abc import Iterator, Mapping, Sequence, Sized
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
+from unittest import mock
 
 import torch
+from torch import Tensor, nn
+from torch.fx.experimental import _config as symbolic_shape_config
 
-from sheafmesh.config import VARIABLE_LENGTH, NodeConfig
-from sheafmesh.data.readings import create_example_readings
+from sheafmesh.config import NodeConfig
+from sheafmesh.data.readings import create_example_readings, has_variable_length
 from sheafmesh.model.network import NodeModel, copy_encoder
 from sheafmesh.model.state import ModelState
 from sheafmesh.storage.files import write_output_file
+from sheafmesh.tasks.isolation import USER_ERRORS
 
 
 def export_model(config: NodeConfig, model: ModelState, output_path: Path) -> None:
@@ -21,21 +30,97 @@ def export_model(config: NodeConfig, model: ModelState, output_path: Path) -> No
     if not any(task in model.private for task in config.tasks):
         raise ValueError(f"the model has no head for {' or '.join(config.tasks)}; it needs labelled samples")
     encoders = {sensor: copy_encoder(config, sensor, model.encoders[sensor]) for sensor in config.sensors}
-    module = NodeModel(config, encoders, model.private, config.tasks, model.blend).eval().requires_grad_(False)
+    module = _ExportedModel(config, encoders, model.private, config.tasks, model.blend)
+    module.eval().requires_grad_(False)
+    _wrap_script_modules(module)
     shapes = {sensor: config.get_input_shape(sensor) for sensor in config.sensors}
     example = {sensor: torch.from_numpy(create_example_readings(shape, 2)).double() for sensor, shape in shapes.items()}
     dynamic_axes = {
-        sensor: dict.fromkeys(range(1 + (shape[0] == VARIABLE_LENGTH)), torch.export.Dim.DYNAMIC)
-        for sensor, shape in shapes.items()
+        sensor: dict.fromkeys(range(1 + has_variable_length(config, sensor)), torch.export.Dim.DYNAMIC)
+        for sensor in shapes
     }
     try:
-        program = torch.export.export(module, (example,), dynamic_shapes=(dynamic_axes,))
-    except Exception as error:  # An encoder is the user's code.
+        with _keep_sizes_symbolic(module):
+            program = torch.export.export(module, (example,), dynamic_shapes=(dynamic_axes,))
+    except USER_ERRORS as error:  # An encoder is the user's code.
         raise ValueError(f"torch.export cannot trace the encoders of {', '.join(config.sensors)}: {error}") from error
     _remove_dtype_assertions(program)
+    if _needs_symbolic_lengths(module):
+        _remove_size_one_guards(program, shapes)
     content = io.BytesIO()
     torch.export.save(program, content)
     write_output_file(output_path, content.getvalue())
+
+
+class _ExportedModel(NodeModel):
+    """Adds what `convert_readings` does to a request's readings of variable length."""
+
+    def forward(self, inputs: dict[str, Tensor]) -> dict[str, Tensor]:  # type: ignore[override]
+        flags = zip(self.sensors, self.variable_length_flags, strict=True)
+        return super().forward(
+            {name: _mark_missing_points(inputs[name]) if flag else inputs[name] for name, flag in flags}
+        )
+
+
+def _mark_missing_points(readings: Tensor) -> Tensor:
+    """Fill each point that has a NaN with NaN, and give readings of length 0 one such point."""
+    point_axes = list(range(2, readings.ndim))
+    widths = [*[0, 0] * len(point_axes), 0, torch.sym_max(1 - readings.shape[1], 0)]  # type: ignore[no-untyped-call]
+    points = nn.functional.pad(readings.double(), widths, value=torch.nan)
+    return points.masked_fill(points.isnan().any(point_axes, keepdim=True), torch.nan) if point_axes else points
+
+
+class _ScriptCall(nn.Module):
+    """Calls a TorchScript module that is no submodule, so that tracing records its operators and constant weights."""
+
+    def __init__(self, module: nn.Module) -> None:
+        super().__init__()
+        self.forward = module.__call__
+
+
+def _wrap_script_modules(module: nn.Module) -> None:
+    for name, child in module.named_children():
+        if isinstance(child, torch.jit.ScriptModule):
+            setattr(module, name, _ScriptCall(child))
+        else:
+            _wrap_script_modules(child)
+
+
+def _needs_symbolic_lengths(module: NodeModel) -> bool:
+    """Return whether a length is variable, and PyTorch has the private settings that keep it so."""
+    return any(module.variable_length_flags) and torch.__version__ >= "2.13"
+
+
+@contextmanager
+def _keep_sizes_symbolic(module: NodeModel) -> Iterator[None]:
+    """Without this, `len(x)`, a recurrent layer or a slice ties the program to sizes like the example's."""
+
+    def get_length(value: Sized) -> int:
+        return value.shape[0] if isinstance(value, Tensor) else builtins.len(value)
+
+    with ExitStack() as stack:
+        for name in {type(layer).__module__ for layer in module.modules()}:
+            if name in sys.modules and not name.startswith("torch."):
+                stack.enter_context(mock.patch.object(sys.modules[name], "len", get_length, create=True))
+        if _needs_symbolic_lengths(module):
+            from torch.export import _patches
+
+            stack.enter_context(_patches.register_gru_while_loop_decomposition())
+            stack.enter_context(_patches.register_lstm_while_loop_decomposition())
+            stack.enter_context(symbolic_shape_config.patch(backed_size_oblivious=True))  # type: ignore[attr-defined]
+        yield
+
+
+def _remove_size_one_guards(program: torch.export.ExportedProgram, shapes: Mapping[str, Sequence[int]]) -> None:
+    """They only select a memory layout or a broadcast. PyTorch omits them unless `backed_size_oblivious` is set."""
+
+    def is_satisfied(guard: str, size: int) -> bool:
+        inputs = {
+            name: torch.empty(size, *(size if item < 0 else item for item in shape)) for name, shape in shapes.items()
+        }
+        return bool(eval(guard, {"L": {"inputs": inputs}, "math": math, "torch": torch}))
+
+    program._guards_code = [code for code in program._guards_code if is_satisfied(code, 1) or not is_satisfied(code, 2)]
 
 
 def _remove_dtype_assertions(program: torch.export.ExportedProgram) -> None:

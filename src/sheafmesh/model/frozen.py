@@ -19,6 +19,8 @@ import torch
 from torch import Tensor, nn
 from torch.utils._pytree import TreeSpec, tree_flatten, tree_unflatten
 
+from sheafmesh.data.module_copy import get_layer
+
 Call = tuple[str, int]  # A submodule's name, and the number of its earlier calls in the pass.
 Recording = dict[Call, tuple[list[Any], TreeSpec]]
 _INPUT: Call = ("", 0)
@@ -195,7 +197,7 @@ def _intercept_calls(
 
     with contextlib.ExitStack() as stack:
         for name in filter(None, names):
-            layer = module.get_submodule(name)
+            layer = get_layer(module, name)
             attributes = vars(layer)
             if "forward" in attributes:
                 stack.callback(attributes.__setitem__, "forward", attributes["forward"])

@@ -12,6 +12,7 @@ import torch
 from torch import Tensor, nn
 from torch.nn import functional
 
+from sheafmesh.data.module_copy import get_layer
 from sheafmesh.storage.types import FloatArray
 
 LAYER_COUNT = 3
@@ -46,7 +47,7 @@ def find_last_layer(module: nn.Module, inputs: Tensor) -> str | None:
 
 def run_encoder(run: Callable[[], Tensor], module: nn.Module, last_layer: str | None) -> tuple[Tensor, Tensor]:
     """Return the outputs of `run`, and the sketch of the input that the submodule `last_layer` gets in it."""
-    outputs, calls = _record_inputs(run, None if last_layer is None else module.get_submodule(last_layer))
+    outputs, calls = _record_inputs(run, None if last_layer is None else get_layer(module, last_layer))
     if not calls:
         return outputs, torch.zeros_like(outputs)
     # `squeeze()` removes the axis of a single row, and an encoder may split a large batch.

@@ -20,6 +20,7 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 
+from sheafmesh.data.module_copy import get_layer
 from sheafmesh.model.factorization import Factorization
 from sheafmesh.model.parameters import SCALES
 from sheafmesh.model.state import EncoderLayout, count_parameters, list_matrix_sizes, split_matrices
@@ -85,7 +86,7 @@ class WeightMap:
         """Return the module's initial tensors as a new flat vector. Factors come from PyTorch's global generator."""
         weights = np.empty(count_parameters(self.layout), np.float32)
         for slot, view in zip(self.slots, self.get_views(weights), strict=True):
-            values = slot.encode_tensor(getattr(module.get_submodule(slot.layer), slot.name))
+            values = slot.encode_tensor(getattr(get_layer(module, slot.layer), slot.name))
             if slot.factorization:
                 values, self.get_mixing_view(weights)[:] = slot.factorization.draw_factors(values)
             view.copy_(values)
@@ -161,7 +162,7 @@ def assign_scales(
     is_cnn = version > 2 and any(len(slot.shape) > 2 for slot in weight_map.slots)
     fine_tuning_scale = SCALES.cnn_fine_tuning_scale if is_cnn else SCALES.fine_tuning_scale
     for slot in weight_map.slots:
-        tensor, is_pretrained = getattr(module.get_submodule(slot.layer), slot.name), slot.layer in pretrained_layers
+        tensor, is_pretrained = getattr(get_layer(module, slot.layer), slot.name), slot.layer in pretrained_layers
         if slots and slots[-1].matrix_index == slot.matrix_index:
             scale = slots[-1].scale
         elif not slot.is_parameter:

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Sequence
-from itertools import pairwise
+from itertools import pairwise, starmap
 
 import torch
 from torch import Tensor, nn
@@ -13,6 +13,8 @@ OUTPUT_GAIN = 0.4
 BIAS_BOUND = 0.1
 # The initial weight of an element's position, relative to one of its values. Point clouds have no use for it.
 POSITION_GAIN = 0.5
+# A longer reading is pooled in parts, which bounds the memory of inference.
+MAX_CHUNK_LENGTH = 2**15
 
 
 def build_mlp_encoder(
@@ -46,12 +48,20 @@ class PooledMlp(nn.Module):
         mask = (~elements.isnan().any(dim=2, keepdim=True)).float()
         lengths = mask.sum(dim=1, keepdim=True).clamp(min=1)
         positions = (2 * mask.cumsum(dim=1) - 1) / lengths - 1
-        features = (
-            self.element_layer(torch.cat([elements.nan_to_num(), POSITION_GAIN * positions], dim=2)).relu() * mask
-        )
-        pooled = torch.cat([features.sum(dim=1) / lengths[:, 0], features.amax(dim=1)], dim=1)
+        parts = [(elements, positions, mask)]
+        if not torch.compiler.is_compiling() and elements.shape[1] > MAX_CHUNK_LENGTH:
+            parts = list(zip(*(torch.split(values, MAX_CHUNK_LENGTH, dim=1) for values in parts[0]), strict=True))
+        sums, maxima = self._pool_elements(*parts[0])
+        for part_sums, part_maxima in starmap(self._pool_elements, parts[1:]):
+            sums, maxima = sums + part_sums, maxima.maximum(part_maxima)
+        pooled = torch.cat([sums / lengths[:, 0], maxima], dim=1)
         embeddings: Tensor = self.pooled_layers(pooled)
         return embeddings
+
+    def _pool_elements(self, elements: Tensor, positions: Tensor, mask: Tensor) -> tuple[Tensor, Tensor]:
+        inputs = torch.cat([elements.nan_to_num(), POSITION_GAIN * positions], dim=2)
+        features = self.element_layer(inputs).relu() * mask
+        return features.sum(dim=1), features.amax(dim=1)
 
 
 def _build_layers(sizes: Sequence[int], embedding_size: int) -> list[nn.Module]:

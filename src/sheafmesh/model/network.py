@@ -64,7 +64,8 @@ class NodeModel(nn.Module):
             copy_encoder(config, sensor, private[STEPPED_KEY_PREFIX + sensor].astype(np.float32))
             for sensor in (encoders if any(STEPPED in heads for heads in self.kernel_heads) else ())
         )
-        self._last_layers = [get_prototype(config.fleet, sensor).last_layer for sensor in encoders]
+        prototypes = [get_prototype(config.fleet, sensor) for sensor in encoders]
+        self._pass_options = [(prototype.last_layer, prototype.needs_second_row) for prototype in prototypes]
 
     def forward(
         self, inputs: dict[str, Tensor], is_complete: bool = False, intermediates: list[Tensor] | None = None
@@ -134,12 +135,12 @@ class NodeModel(nn.Module):
         self, encoders: nn.ModuleList, values: list[Tensor], is_present: Tensor | None, sketches: list[Tensor] | None
     ) -> tuple[Tensor, Tensor | None]:
         """Return the fused features and, given the readings' `sketches`, the (rows, sensors, layers, size)."""
-        parts = [
-            run_encoder(partial(encoder, copy_tensor(rows)), encoder, last_layer)
-            if sketches
-            else (encoder(copy_tensor(rows)), rows)
-            for encoder, rows, last_layer in zip(encoders, values, self._last_layers, strict=True)
-        ]
+        parts = []
+        for encoder, rows, (last_layer, needs_second_row) in zip(encoders, values, self._pass_options, strict=True):
+            is_extended = needs_second_row and (torch.compiler.is_compiling() or len(rows) == 1)
+            run = partial(encoder, copy_tensor(torch.cat([rows, rows[:1]]) if is_extended else rows))
+            outputs, hidden = run_encoder(run, encoder, last_layer) if sketches else (run(), rows)
+            parts.append((outputs[:-1], hidden[:-1]) if is_extended else (outputs, hidden))
         embeddings = stack_embeddings([outputs for outputs, _ in parts])
         embeddings = embeddings if is_present is None else embeddings.where(is_present.unsqueeze(2), 0)
         features = fuse_embeddings(embeddings, is_present, self.fusion)

@@ -12,7 +12,7 @@ from torch import Tensor, nn
 
 from sheafmesh.config import VARIABLE_LENGTH, EncoderDefinition
 from sheafmesh.data.independence import FIRST_CHECKED_VERSION, verify_independent_rows
-from sheafmesh.data.module_copy import copy_module
+from sheafmesh.data.module_copy import copy_module, get_layer
 from sheafmesh.model.cnn import select_factory
 from sheafmesh.model.cost import Cost, measure_cost
 from sheafmesh.model.factorization import find_factorization
@@ -35,7 +35,8 @@ class Prototype:
 
     `frozen_layers` stay in evaluation mode. `counters` are the initial values of the buffers that training changes and
     that are not in the flat vector. `split` ends the frozen layers, and `resumed_cost` is that of a pass from there.
-    `last_layer` names the submodule whose input the kernel heads take.
+    `last_layer` names the submodule whose input the kernel heads take. An encoder `needs_second_row` if it fails on a
+    batch of one row or gives it other outputs, as after `squeeze()`.
     """
 
     module: nn.Module
@@ -48,6 +49,7 @@ class Prototype:
     split: FrozenSplit | None = None
     last_layer: str | None = None
     is_user_code: bool = True
+    needs_second_row: bool = False
 
     @property
     def is_convolutional(self) -> bool:
@@ -95,7 +97,9 @@ def build_prototype(field_name: str, definition: EncoderDefinition, embedding_si
         prototype = _add_split(prototype, inputs, _create_probe(definition, _PROBE_ROW_COUNT + 2, PROBE_LENGTH + 1))
         with torch.no_grad():
             last_layer = find_last_layer(copy_module(module), inputs)
-        return replace(prototype, last_layer=last_layer, is_user_code=is_user_factory(definition.factory))
+            is_user_code = is_user_factory(definition.factory)
+            needs_second_row = is_user_code and not _accepts_single_row(copy_module(module), inputs)
+        return replace(prototype, last_layer=last_layer, is_user_code=is_user_code, needs_second_row=needs_second_row)
     except USER_ERRORS as error:
         raise ValueError(f"{failure} in training mode: {error}") from error
 
@@ -104,12 +108,20 @@ def set_training_mode(module: nn.Module, frozen_layers: tuple[str, ...]) -> None
     """Put all but the frozen layers in training mode."""
     module.train()
     for name in frozen_layers:
-        module.get_submodule(name).training = False
+        get_layer(module, name).training = False
 
 
 def _create_probe(definition: EncoderDefinition, row_count: int, length: int) -> Tensor:
     """Return distinct rows in [0, 1), which are also valid as indices."""
     return torch.rand(row_count, *(length if size == VARIABLE_LENGTH else size for size in definition.input_shape))
+
+
+def _accepts_single_row(module: nn.Module, inputs: Tensor) -> bool:
+    try:
+        expected, actual = (module(rows.clone()).clone() for rows in (inputs[[0, 0]], inputs[:1]))
+        return actual.shape == expected[:1].shape and torch.allclose(actual, expected[:1], 1e-4, 1e-4, equal_nan=True)
+    except USER_ERRORS:
+        return False
 
 
 def _load_weights(module: nn.Module, path: str, field_name: str) -> None:
@@ -144,7 +156,7 @@ def _probe_module(
 ) -> Prototype:
     # Each layer's statistics presume those of the layers before it, so a deep network fails while they are on their way
     # to new values: ResNet-18 fell from 65 to 26 points (journal/learning-core.md).
-    frozen_layers += tuple(name for name in pretrained_layers if has_trained_statistics(module.get_submodule(name)))
+    frozen_layers += tuple(name for name in pretrained_layers if has_trained_statistics(get_layer(module, name)))
     buffers = dict(module.named_buffers())
     changed_names = _list_changing_buffers(module, frozen_layers, inputs) if buffers else set()
     if version == 1:
@@ -180,11 +192,11 @@ def _add_split(prototype: Prototype, inputs: Tensor, other_inputs: Tensor) -> Pr
     slots, module = prototype.weight_map.slots, prototype.module
     if all(parameter.requires_grad for parameter in module.parameters()):
         return prototype
-    changing, perturbed = {module.get_submodule(slot.layer) for slot in slots}, copy_module(module)
+    changing, perturbed = {get_layer(module, slot.layer) for slot in slots}, copy_module(module)
     names = [name for name, layer in module.named_modules() if changing.isdisjoint(layer.modules())]
     set_training_mode(perturbed, prototype.frozen_layers)
     for slot in slots:
-        tensor = getattr(perturbed.get_submodule(slot.layer), slot.name)
+        tensor = getattr(get_layer(perturbed, slot.layer), slot.name)
         tensor.data = tensor.data + 0.01 * torch.rand_like(tensor)
     split = find_split(module, inputs, record_calls(module, names, inputs), record_calls(perturbed, names, inputs))
     if split is None or not verify_split(split, module, other_inputs):

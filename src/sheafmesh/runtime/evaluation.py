@@ -16,11 +16,12 @@ from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks import SCORE_METRIC, Metrics, find_labelled_rows, get_tasks
 
 
-class TaskEvaluation(Struct, frozen=True, kw_only=True):
-    """One task's metrics on the `row_count` rows that have its label."""
+class TaskEvaluation(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """One task's metrics on the `row_count` rows that have its label. `failed_row_count` more got no answer."""
 
     metrics: Metrics
     row_count: int
+    failed_row_count: int = 0
 
 
 class Evaluation(Struct, frozen=True, kw_only=True):
@@ -75,7 +76,7 @@ def evaluate_model(config: NodeConfig, model: ModelState, batches: Sequence[Samp
     predictor = Predictor(config)
     pairs: dict[str, list[tuple[FloatArray, FloatArray]]] = {}
     for batch in batches:
-        predictions = predictor.predict_tasks(model, batch.inputs)
+        predictions = predictor.predict_rows(model, batch.inputs)
         for name, labels in batch.labels.items():
             if (is_labelled := find_labelled_rows(labels)).any():
                 if name not in predictions:
@@ -87,6 +88,14 @@ def evaluate_model(config: NodeConfig, model: ModelState, batches: Sequence[Samp
     for name, task in get_tasks(config).items():
         if name in pairs:
             task_predictions, labels = (np.concatenate(arrays) for arrays in zip(*pairs[name], strict=True))
-            metrics = {key: float(value) for key, value in task.compute_metrics(task_predictions, labels).items()}
-            evaluations[name] = TaskEvaluation(metrics=metrics, row_count=len(labels))
+            is_answered = ~np.isnan(task_predictions).any(axis=1)
+            if not (row_count := int(is_answered.sum())):
+                for batch in batches:
+                    predictor.predict(model, name, batch.inputs)  # Raises the cause.
+            metrics = task.compute_metrics(task_predictions[is_answered], labels[is_answered])
+            evaluations[name] = TaskEvaluation(
+                metrics={key: float(value) for key, value in metrics.items()},
+                row_count=row_count,
+                failed_row_count=len(labels) - row_count,
+            )
     return evaluations

@@ -1,0 +1,278 @@
+"""Encoders, adapters and tasks that use common PyTorch idioms. Readings are (6, 4), or (length, 4)."""
+
+import io
+import sys
+import threading
+import warnings
+
+import numpy as np
+import torch
+from msgspec.structs import replace
+from torch import nn
+from torch.nn import functional
+
+from sheafmesh.config import AdapterDefinition, EncoderDefinition, FleetDefinition, NodeConfig, TaskDefinition
+from sheafmesh.storage.types import SampleBatch
+from sheafmesh.tasks import Task, get_tasks
+
+SHAPE, BEAM_COUNT = (6, 4), 8
+
+
+class Plain(nn.Module):
+    def __init__(self, input_shape, embedding_size):
+        super().__init__()
+        self.first, self.last = nn.Linear(input_shape[-1], 24), nn.Linear(24, embedding_size)
+
+    def forward(self, readings):
+        return self.last(self.first(readings).relu().mean(1))
+
+
+class InPlaceAccumulator(Plain):
+    def forward(self, readings):
+        level = torch.zeros(readings.size(0), 4)
+        for step in readings.unbind(1):
+            level += 0.2 * (step - level)
+        return super().forward(level[:, None])
+
+
+class NegativePadding(Plain):
+    def forward(self, readings):
+        return super().forward(readings + functional.pad(readings, (0, 0, 0, -5)))
+
+
+class TransposedFilters(Plain):
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.convolution = nn.Conv2d(1, 1, 3)
+
+    def forward(self, readings):
+        filtered = functional.conv2d(readings[:, None], self.convolution.weight.transpose(2, 3), padding=1)
+        return super().forward(readings + filtered[:, 0])
+
+
+class InPlaceScaling(Plain):
+    def forward(self, readings):
+        readings /= 3
+        return super().forward(readings.view(readings.size(0), -1, readings.size(-1)))
+
+
+class Squeeze(Plain):
+    def forward(self, readings):
+        return self.last(self.first(readings).relu().mean(1, True).squeeze()).view(readings.size(0), -1)
+
+
+class SqueezeBeforeNormalization(Plain):
+    def forward(self, readings):
+        return self.last(functional.normalize(self.first(readings).relu().mean(1, True).squeeze(), dim=1))
+
+
+class RowLoop(Plain):
+    def forward(self, readings):
+        if torch.compiler.is_compiling():
+            return super().forward(readings)
+        return torch.cat([Plain.forward(self, row[None]) for row in readings])
+
+
+class Lambda(Plain):
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.run_layers = lambda readings: self.last(self.first(readings).relu().mean(1))
+
+    def forward(self, readings):
+        return self.run_layers(readings)
+
+
+class CachedEncoding(Plain):
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.register_buffer("encoding", None, persistent=False)
+
+    def forward(self, readings):
+        encoding = torch.arange(24.0).sin().view(SHAPE) / 4
+        if not torch.compiler.is_compiling():
+            if self.encoding is None or self.encoding.shape != readings.shape:
+                self.encoding = encoding.repeat(readings.size(0), 1, 1)
+            encoding = self.encoding
+        return super().forward(readings + encoding)
+
+
+class ForwardHook(Plain):
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.features = {}
+        self.first.requires_grad_(False).register_forward_hook(lambda *call: self.features.update(hidden=call[2]))
+
+    def forward(self, readings):
+        self.first(readings)
+        return self.last(self.features["hidden"].relu().mean(1))
+
+
+class KeptTensor(Plain):
+    def forward(self, readings):
+        self.hidden = self.first(readings).relu()
+        return self.last(self.hidden.mean(1))
+
+
+class WeightNorm(Plain):
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        with warnings.catch_warnings(action="ignore"):
+            nn.utils.weight_norm(self.first)
+
+
+class Lock(Plain):
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.lock, self.operators = threading.Lock(), functional
+
+    def forward(self, readings):
+        with self.lock:
+            return self.last(self.operators.relu(self.first(readings)).mean(1))
+
+
+class WeightView(Plain):
+    def forward(self, readings):
+        return super().forward(readings + self.first.weight.view(-1)[:4])
+
+
+class FrozenStatistics(Plain):
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.normalization = nn.BatchNorm1d(6)
+
+    def train(self, mode=True):
+        super().train(mode)
+        self.normalization.eval()
+
+    def forward(self, readings):
+        return super().forward(self.normalization(readings))
+
+
+class TorchScriptBackbone(Plain):
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        torch.jit.save(torch.jit.script(self.first.requires_grad_(False)), content := io.BytesIO())
+        self.first = torch.jit.load(io.BytesIO(content.getvalue()))
+
+
+def build_scripted_encoder(input_shape, embedding_size):
+    layers = nn.Flatten(), nn.Linear(24, 32), nn.BatchNorm1d(32), nn.ReLU(), nn.Linear(32, embedding_size)
+    return torch.jit.script(nn.Sequential(*layers))
+
+
+class Len(Plain):
+    def forward(self, readings):
+        return super().forward(readings.view(len(readings), -1).view(len(readings), *SHAPE))
+
+
+class Recurrent(Plain):
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.first = nn.GRU(4, 24, batch_first=True)
+
+    def forward(self, readings):
+        lengths = (~readings.isnan().any(2)).sum(1).clamp(min=1)
+        return self.last(self.first(readings.nan_to_num())[0][torch.arange(readings.size(0)), lengths - 1])
+
+
+class Truncation(Plain):
+    def forward(self, readings):
+        readings = readings[:, :20]
+        return self.last(self.first(readings.nan_to_num()).relu().masked_fill(readings.isnan().any(2, True), 0).amax(1))
+
+
+class ConditionalScaling(Plain):
+    """Its rows are independent unless one has a large value."""
+
+    def forward(self, readings):
+        return super().forward(readings / 255 if readings.max() > 50 else readings)
+
+
+class RowMixing(Plain):
+    def forward(self, readings):
+        return super().forward(readings.lerp(readings.roll(1, 0), 0.4))
+
+
+class Exit(Plain):
+    def forward(self, readings):
+        if readings.max() > 50:
+            sys.exit("the reading is implausible")
+        return super().forward(readings)
+
+
+class Adapter(nn.Module):
+    def __init__(self, input_shape, encoder_input_shape):
+        super().__init__()
+
+
+class InPlaceAdapter(Adapter):
+    def forward(self, readings):
+        readings[:, 0] -= 0.5
+        return readings.mul_(2)
+
+
+class ValidatingAdapter(Adapter):
+    def forward(self, readings):
+        if not (readings.abs() < 50).all():
+            raise ValueError("the reading is implausible")
+        return readings
+
+
+class CentroidAdapter(Adapter):
+    def forward(self, points):
+        return points.nanmean(1)
+
+
+class RowMixingAdapter(Adapter):
+    def forward(self, readings):
+        return readings.lerp(readings.roll(1, 0), 0.4)
+
+
+class TensorTask(Task):
+    output_size, label_size = BEAM_COUNT, 1
+
+    def compute_targets(self, labels):
+        return functional.one_hot(torch.tensor(labels[:, 0]).long(), BEAM_COUNT).float().requires_grad_()
+
+    def compute_metrics(self, predictions, labels):
+        return {"score": 100 * np.mean(predictions.argmax(axis=1) == labels[:, 0])}
+
+
+class RowMixingTask(TensorTask):
+    def convert_outputs(self, outputs):
+        return outputs / outputs.max()
+
+
+def get_factory_name(factory):
+    return f"{factory.__module__}:{factory.__name__}"
+
+
+def build_config(encoder=None, adapter=None, task=None, shape=SHAPE, version=3, normalization="none"):
+    """Return a node with the sensor `sensor` and the task `beam`. Each part is built in unless it is given."""
+    definition = EncoderDefinition(input_shape=shape, normalization=normalization)
+    fleet = FleetDefinition(
+        name="test",
+        authority_key="",
+        epoch_unix_seconds=0,
+        format_version=version,
+        embedding_size=16,
+        encoders={"sensor": replace(definition, factory=get_factory_name(encoder)) if encoder else definition},
+        tasks={"beam": TaskDefinition(factory=task and get_factory_name(task))},
+    )
+    if isinstance(adapter, type):
+        adapter = AdapterDefinition(input_shape=shape, factory=get_factory_name(adapter))
+    adapters = {"sensor": adapter} if adapter else {}
+    return NodeConfig(
+        id="node", fleet=fleet, sensors=("sensor",), tasks=("beam",), beam_count=BEAM_COUNT, adapters=adapters
+    )
+
+
+def draw_samples(config, row_count, seed=0, length=6):
+    """Return float32 readings that vary smoothly with the beam."""
+    generator, inputs = np.random.default_rng(seed), {}
+    angles = generator.random(row_count)
+    for sensor in config.sensors:
+        shape = [length if size < 0 else size for size in config.get_input_shape(sensor)]
+        phases = angles.reshape(-1, *[1] * len(shape)) * (2 + np.arange(shape[-1]) % 4) + np.arange(shape[-1])
+        inputs[sensor] = (np.sin(phases) + generator.normal(0, 0.03, (row_count, *shape))).astype(np.float32)
+    return SampleBatch(inputs, {"beam": get_tasks(config)["beam"].convert_labels((angles * BEAM_COUNT).astype(int))})

@@ -1,0 +1,158 @@
+"""A row gets one answer on every path, with any encoder, adapter and task."""
+
+import asyncio
+from concurrent.futures import ThreadPoolExecutor
+from functools import cache
+
+import numpy as np
+import pytest
+import torch
+
+from sheafmesh.config import AdapterDefinition
+from sheafmesh.data import adapters
+from sheafmesh.model import encoders
+from sheafmesh.model.acceleration import CALLS_BEFORE_RECORDING
+from sheafmesh.model.export import export_model
+from sheafmesh.model.predictor import Predictor
+from sheafmesh.runtime.evaluation import evaluate_model
+from sheafmesh.runtime.http.batching import PredictionBatcher
+from sheafmesh.runtime.http.tensors import InferenceRequest
+from sheafmesh.runtime.samples.arrays import convert_readings
+from sheafmesh.tasks import get_tasks
+from tests.model import idioms
+from tests.model.idioms import build_config, draw_samples
+from tests.model.support import create_encoders, create_trainer, run_rounds
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*(torch.jit|assigned during export)")
+
+ENCODERS = [
+    idioms.InPlaceAccumulator,
+    idioms.NegativePadding,
+    idioms.TransposedFilters,
+    idioms.Squeeze,
+    idioms.SqueezeBeforeNormalization,
+    idioms.RowLoop,
+    idioms.Lambda,
+    idioms.CachedEncoding,
+    idioms.ForwardHook,
+    idioms.KeptTensor,
+    idioms.WeightNorm,
+    idioms.Lock,
+    idioms.WeightView,
+    idioms.FrozenStatistics,
+    idioms.TorchScriptBackbone,
+    idioms.build_scripted_encoder,
+    idioms.Len,
+]
+CONFIGS = {
+    "built-in MLP": build_config(normalization="auto"),
+    "built-in CNN": build_config(shape=(24, 24), normalization="auto"),
+    "built-in pooling": build_config(shape=(-1, 4), normalization="auto"),
+    **{encoder.__name__: build_config(encoder) for encoder in ENCODERS},
+    "in-place encoder": build_config(idioms.InPlaceScaling, shape=(2,)),
+    "recurrent": build_config(idioms.Recurrent, shape=(-1, 4)),
+    "truncation": build_config(idioms.Truncation, shape=(-1, 4)),
+    "in-place adapter": build_config(adapter=idioms.InPlaceAdapter, shape=(2,)),
+    "permuting adapter": build_config(idioms.Len, AdapterDefinition(input_shape=(4, 6), arguments={"axes": [1, 0]})),
+    "centroid adapter": build_config(
+        adapter=AdapterDefinition(input_shape=(-1, 4), factory=idioms.get_factory_name(idioms.CentroidAdapter)),
+        shape=(4,),
+    ),
+    "tensor task": build_config(task=idioms.TensorTask),
+}
+VARIABLE_LENGTH_NAMES = [name for name, config in CONFIGS.items() if config.get_input_shape("sensor")[0] < 0]
+ROW_MIXING_CONFIGS = {
+    "conditional scaling": build_config(idioms.ConditionalScaling),
+    "encoder of version 2": build_config(idioms.RowMixing, version=2),
+    "adapter of version 2": build_config(adapter=idioms.RowMixingAdapter, version=2),
+    "task": build_config(task=idioms.RowMixingTask),
+}
+TOLERANCE = 5e-4
+
+
+@cache
+def train_models(name):
+    config = (CONFIGS | ROW_MIXING_CONFIGS)[name]
+    results = run_rounds(create_trainer(config, draw_samples(config, 150)), create_encoders(config), 3)
+    return config, [result.model for result in results]
+
+
+def predict_concurrently(config, model, readings):
+    """Return the answers to one request for each row, all of which arrive in one iteration of the event loop."""
+
+    async def send_requests():
+        batcher, futures = PredictionBatcher(config), []
+        for row in readings:
+            futures.append(asyncio.get_running_loop().create_future())
+            request = InferenceRequest(None, "beam", "scores", {"sensor": row[None]}, 1, False, 0, 0, "")
+            batcher.submit_request(model, request, futures[-1].set_result)
+        return await asyncio.gather(*futures)
+
+    return np.concatenate(asyncio.run(send_requests()))
+
+
+def load_exported_model(config, model, directory):
+    export_model(config, model, directory / "model.pt2")
+    module = torch.export.load(directory / "model.pt2").module()
+    return lambda readings: module({"sensor": torch.from_numpy(readings)})["beam"].detach().numpy()
+
+
+@pytest.mark.parametrize("name", CONFIGS)
+def test_encoder_trains_and_all_paths_give_the_same_answers(name, tmp_path):
+    config, models = train_models(name)
+    samples = draw_samples(config, 3 * CALLS_BEFORE_RECORDING, seed=1)
+    readings, original_readings = samples.inputs["sensor"], samples.inputs["sensor"].copy()
+    assert np.linalg.norm(models[-1].encoders["sensor"] - models[0].encoders["sensor"]) > 0.1
+
+    with ThreadPoolExecutor(1) as executor:
+        predictor = Predictor(config, executor)
+        for model in models:
+            expected = Predictor(config).predict(model, "beam", samples.inputs)
+            for index, row in enumerate(readings):
+                actual = predictor.predict(model, "beam", {"sensor": row[None]})
+                np.testing.assert_allclose(actual[0], expected[index], atol=TOLERANCE, err_msg=f"request {index}")
+    answers = {
+        "concurrent requests": predict_concurrently(config, model, readings),
+        "float64": Predictor(config).predict(model, "beam", {"sensor": readings.astype(np.float64)}),
+        "beside a missing row": Predictor(config).predict(
+            model, "beam", {"sensor": np.concatenate([readings[:1] * np.nan, readings])}
+        )[1:],
+        "export": (run_exported := load_exported_model(config, model, tmp_path))(readings),
+        "export of single rows": np.concatenate([run_exported(row[None]) for row in readings]),
+    }
+    for function in (encoders._build_prototype, encoders._create_encoder, adapters._build_adapter):
+        function.cache_clear()
+    answers["restart"] = Predictor(config).predict(model, "beam", samples.inputs)
+
+    for path, actual in answers.items():
+        np.testing.assert_allclose(actual, expected, atol=TOLERANCE, err_msg=path)
+    metrics = get_tasks(config)["beam"].compute_metrics(expected, samples.labels["beam"])
+    assert evaluate_model(config, model, [samples])["beam"].metrics == pytest.approx(metrics)
+    assert metrics["score"] > 60
+    np.testing.assert_array_equal(readings, original_readings)
+
+
+@pytest.mark.parametrize("name", VARIABLE_LENGTH_NAMES)
+def test_export_answers_like_the_node_for_any_length_and_for_missing_points(name, tmp_path):
+    config, (*_, model) = train_models(name)
+    run_exported, clouds = (
+        load_exported_model(config, model, tmp_path),
+        draw_samples(config, 3, 1, 300).inputs["sensor"],
+    )
+    incomplete = clouds[:, :5].copy()
+    incomplete[0, :, 3] = incomplete[1, 4, 0] = np.nan
+
+    for readings in [incomplete, *(clouds[:, :length].copy() for length in (0, 1, 2, 20, 300))]:
+        expected = Predictor(config).predict(model, "beam", {"sensor": convert_readings("sensor", readings, (-1, 4))})
+        np.testing.assert_allclose(run_exported(readings), expected, atol=TOLERANCE, err_msg=str(readings.shape))
+
+
+@pytest.mark.parametrize("name", ROW_MIXING_CONFIGS)
+def test_request_is_not_answered_from_the_rows_of_concurrent_requests(name):
+    config, (*_, model) = train_models(name)
+    readings = draw_samples(config, 8, seed=1).inputs["sensor"]
+    readings[0] *= 255
+
+    expected = [Predictor(config).predict(model, "beam", {"sensor": row[None]})[0] for row in readings]
+
+    np.testing.assert_allclose(predict_concurrently(config, model, readings), expected, atol=TOLERANCE)

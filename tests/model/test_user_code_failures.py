@@ -1,0 +1,122 @@
+"""A failure or an outlier in a user's encoder, adapter or task costs only its own rows."""
+
+import numpy as np
+import pytest
+import torch
+from msgspec.structs import replace
+
+from sheafmesh.config import EncoderDefinition, TaskDefinition
+from sheafmesh.data.adapters import get_adapter
+from sheafmesh.model import mlp
+from sheafmesh.model.failures import EncoderError
+from sheafmesh.model.parameters import LIMITS
+from sheafmesh.model.predictor import Predictor
+from sheafmesh.runtime.evaluation import evaluate_model
+from sheafmesh.storage.types import SampleBatch
+from sheafmesh.tasks import Task
+from tests.model import idioms
+from tests.model.idioms import build_config, draw_samples
+from tests.model.support import create_encoders, create_trainer, run_rounds, train_model
+
+
+def test_stored_reading_on_which_the_adapter_raises_costs_only_that_reading():
+    config = build_config(adapter=idioms.ValidatingAdapter, shape=(2,))
+    fleet = replace(config.fleet, encoders=config.fleet.encoders | {"radar": EncoderDefinition(input_shape=(16,))})
+    config = replace(config, fleet=fleet, sensors=("sensor", "radar"))
+    samples = draw_samples(config, 80)
+    samples.inputs["sensor"][7], samples.inputs["sensor"][9] = 999, np.nan
+
+    (result,) = run_rounds(create_trainer(config, samples), create_encoders(config), 1)
+
+    assert result.failed_reading_count == 1
+    assert "code/beam/sensor/coefficients" in result.model.private
+    inputs = samples.select_rows(np.array([9])).inputs
+    expected = Predictor(config).predict(result.model, "beam", {"radar": inputs["radar"]})
+    np.testing.assert_allclose(Predictor(config).predict(result.model, "beam", inputs), expected, atol=1e-5)
+
+
+def test_adapter_that_mixes_rows_is_refused_in_a_current_fleet():
+    with pytest.raises(ValueError, match=r"adapters\.sensor.*depend on the other rows"):
+        get_adapter(build_config(adapter=idioms.RowMixingAdapter), "sensor")
+
+
+def test_encoder_that_calls_exit_fails_only_its_request():
+    config = build_config(idioms.Exit)
+    model = train_model(config, draw_samples(config, 40), 1)
+
+    with pytest.raises(EncoderError, match="SystemExit: the reading is implausible"):
+        Predictor(config).predict(model, "beam", {"sensor": np.full((1, *idioms.SHAPE), 99.0)})
+
+
+class RootTask(idioms.TensorTask):
+    def convert_outputs(self, outputs):
+        return outputs + 0 * (0.5 - outputs[:, :1]).sqrt()
+
+
+@pytest.mark.parametrize("config", [build_config(idioms.Exit), build_config(task=RootTask)], ids=["encoder", "task"])
+def test_evaluation_scores_the_rows_that_the_node_answers(config):
+    model, samples = train_model(config, draw_samples(config, 150), 2), draw_samples(config, 60, seed=1)
+    samples.inputs["sensor"][3] = 99
+    answered_indices = []
+    for index, row in enumerate(samples.inputs["sensor"]):
+        try:
+            Predictor(config).predict(model, "beam", {"sensor": row[None]})
+        except EncoderError:
+            continue
+        answered_indices.append(index)
+
+    actual = evaluate_model(config, model, [samples])["beam"]
+
+    expected = evaluate_model(config, model, [samples.select_rows(np.array(answered_indices))])["beam"]
+    assert (actual.metrics, actual.row_count) == (pytest.approx(expected.metrics), len(answered_indices))
+    assert actual.failed_row_count == len(samples) - len(answered_indices) > 0
+
+
+def test_evaluation_reports_the_cause_if_no_row_is_answered():
+    config = build_config(idioms.Exit)
+    model, samples = train_model(config, draw_samples(config, 40), 1), draw_samples(config, 3)
+    samples.inputs["sensor"][:] = 99
+
+    with pytest.raises(ValueError, match="the reading is implausible"):
+        evaluate_model(config, model, [samples])
+
+
+class DistanceTask(Task):
+    output_size = 1
+
+    def compute_metrics(self, predictions, labels):
+        return {}
+
+
+@pytest.mark.parametrize(("unit", "outlier"), [(1, 9e11), (1, 1e4), (1e11, 1)])
+def test_large_targets_of_one_task_leave_the_encoder_update_of_all_tasks(unit, outlier):
+    config = build_config()
+    samples = draw_samples(config, 120)
+    tasks = config.fleet.tasks | {"distance": TaskDefinition(factory=idioms.get_factory_name(DistanceTask))}
+    config = replace(config, fleet=replace(config.fleet, tasks=tasks), tasks=tuple(tasks))
+
+    def compute_update(distances):
+        trainer = create_trainer(config, SampleBatch(samples.inputs, samples.labels | {"distance": distances}))
+        return run_rounds(trainer, create_encoders(config), 1)[0].updates.get("sensor")
+
+    distances = samples.inputs["sensor"][:, 0, :1]
+    large_distances = unit * distances
+    large_distances[::40] *= outlier
+    expected, actual = compute_update(distances), compute_update(large_distances)
+
+    assert actual is not None
+    assert np.corrcoef(actual.delta, expected.delta)[0, 1] > 0.8
+    assert actual.trained_fraction == pytest.approx(expected.trained_fraction, abs=0.1)
+
+
+def test_long_reading_is_pooled_in_bounded_chunks_with_the_same_result(monkeypatch):
+    encoder, lengths = mlp.build_mlp_encoder((-1, 3), 8).requires_grad_(False), []
+    encoder.element_layer.register_forward_pre_hook(lambda _, inputs: lengths.append(inputs[0].shape[1]))
+    points = torch.randn(1, 100_000, 3, generator=torch.Generator().manual_seed(0))
+    points[0, 90_000:] = torch.nan
+
+    actual = encoder(points)
+
+    assert 4 * max(lengths) * encoder.element_layer.out_features <= LIMITS.chunk_activation_bytes / 8
+    monkeypatch.setattr(mlp, "MAX_CHUNK_LENGTH", points.shape[1])
+    torch.testing.assert_close(actual, encoder(points))

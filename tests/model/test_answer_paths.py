@@ -21,7 +21,7 @@ from sheafmesh.runtime.samples.arrays import convert_readings
 from sheafmesh.tasks import get_tasks
 from tests.model import idioms
 from tests.model.idioms import build_config, draw_samples
-from tests.model.support import create_encoders, create_trainer, run_rounds
+from tests.model.support import create_encoders, create_trainer, remove_kernel_heads, run_rounds
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*(torch.jit|assigned during export)")
 
@@ -152,6 +152,7 @@ def test_request_is_not_answered_from_the_rows_of_concurrent_requests(name):
     config, (*_, model) = train_models(name)
     readings = draw_samples(config, 8, seed=1).inputs["sensor"]
     readings[0] *= 255
+    model = remove_kernel_heads(model)  # The head on the readings could take all the weight from such an encoder.
 
     expected = [Predictor(config).predict(model, "beam", {"sensor": row[None]})[0] for row in readings]
 

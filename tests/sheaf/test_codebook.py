@@ -63,7 +63,7 @@ def predict_beams(samples, features, section, test_inputs, test_features, sensor
     private = fit_served_head(CONFIG, "beam", task_features, samples, FixedCoupler(section)).encode_arrays("beam")
     outputs = scale_task_features(get_tasks(CONFIG)["beam"], test_features) @ torch.tensor(private["beam"]).T
     inputs = {sensor: torch.tensor(values) for sensor, values in test_inputs.items()}
-    return load_code_head(CONFIG, "beam", sensors, private)(outputs, inputs).numpy()
+    return load_code_head("beam", sensors, private)(outputs, inputs).numpy()
 
 
 def compute_top_1(section, label_count=15, sensors=("position",), **options):

@@ -24,7 +24,7 @@ description, not by MATLAB.
 
 ## Cost
 
-h5py, which pymatreader already needs, is a direct dependency.
+h5py is a direct dependency.
 
 ## Attempts that failed
 

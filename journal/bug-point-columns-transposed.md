@@ -18,6 +18,7 @@ The words of a suffix were taken as axes in their order, which fits a shape of 3
 ## Fix
 
 A coordinate's name is the last axis where the shape allows it. A fixed square shape is ambiguous, and refused.
+`--columns 'lidar=x*,y*,z*'` had the same mistake, and now gives points, as do Parquet lists of structs.
 
 ## Cost
 

@@ -132,3 +132,12 @@ def test_id_of_two_different_rows_is_found_before_any_is_stored(tmp_path):
     check_repeated_ids(CONFIG, files[:2] * 2)
     with pytest.raises(InputError, match=r"c\.npz: row 1: id '7'"):
         check_repeated_ids(CONFIG, files)
+
+
+def test_points_from_wildcards_and_from_lists_of_structs(tmp_path):
+    (tmp_path / "a.csv").write_text("x0,y0,z0,x1,y1,z1,beam\n1,2,3,4,5,6,0\n")
+    cloud = [{"z": 3, "x": 1, "y": 2}, {"z": 6, "x": 4, "y": 5}]
+    pyarrow.parquet.write_table(pyarrow.table({"sensor": [cloud], "beam": [0]}), tmp_path / "a.parquet")
+    for name, columns in (("a.csv", ["sensor=x*,y*,z*"]), ("a.parquet", [])):
+        readings = read_file(tmp_path / name, build_config((-1, 3)), columns).batch.inputs["sensor"]
+        assert readings[0].tolist() == [[1, 2, 3], [4, 5, 6]]

@@ -28,7 +28,7 @@ def write_npz(file: IO[bytes], arrays: Mapping[str, NDArray[Any]], max_padding_b
     for name, array in arrays.items():
         if is_ragged(array):
             values, lengths = pack_rows(array), get_lengths(array)
-            if (lengths.max() - lengths).sum() * values[:1].nbytes > max_padding_bytes:
+            if (lengths.max() - lengths).sum() * values[:1].nbytes > max_padding_bytes or values.dtype == bool:
                 members |= {name + VALUES_SUFFIX: values, name + LENGTHS_SUFFIX: lengths}
                 continue
         members[name] = pad_readings(array)

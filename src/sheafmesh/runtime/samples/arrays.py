@@ -1,5 +1,6 @@
 """Converts the arrays that users supply to readings, as `data/readings.py` and `storage/ragged.py` describe them."""
 
+import math
 from collections.abc import Sequence
 from decimal import Decimal
 from typing import Any
@@ -41,11 +42,16 @@ def _has_masked_item(values: object) -> bool:
     return not set(map(type, values)) <= {float, int, str} and any(map(_has_masked_item, values))
 
 
+def is_missing_value(value: object) -> bool:
+    """Return whether `value` stands for a whole missing row."""
+    return value is None or value is np.ma.masked or (isinstance(value, float) and math.isnan(value))
+
+
 def stack_rows(name: str, rows: Sequence[Any]) -> NDArray[Any]:
     """Stack rows that may be None, empty, or differ in the length of their first axis."""
     arrays: dict[int, NDArray[Any]] = {}
     for index, row in enumerate(rows):
-        if row is None:
+        if is_missing_value(row):
             continue
         array = convert_to_array(f"{name}: row {index}", float(row) if isinstance(row, Decimal) else row)
         if not array.size:

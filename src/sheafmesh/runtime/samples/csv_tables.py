@@ -12,6 +12,7 @@ from sheafmesh.config import InputError
 
 DELIMITERS = ",;\t|"
 COMMENT_PREFIX = "# "
+_NUMBERS = re.compile(r"\[*[-+]?\.?\d[-+.,\deE\[\] ]*")
 
 Row = tuple[int, list[str]]
 
@@ -34,13 +35,14 @@ def read_csv_table(
     path: Path, is_header: Callable[[list[str]], bool], expected_columns: str, skips_partial_line: bool = False
 ) -> CsvTable:
     """Return the table below the first row that satisfies `is_header` under one of `DELIMITERS`, or else spaces."""
+    content = path.read_bytes()
+    if skips_partial_line:
+        content = content[: max(content.rfind(b"\n"), content.rfind(b"\r")) + 1]
     try:
         # Each of several concatenated files may start with a byte order mark.
-        lines = io.StringIO(path.read_text(encoding="utf-8").replace("\ufeff", "")).readlines()
+        lines = io.StringIO(content.decode().replace("\ufeff", ""), newline=None).readlines()
     except UnicodeDecodeError as error:
         raise InputError(f"save the file as UTF-8: {error}") from error
-    if skips_partial_line and lines and not lines[-1].endswith("\n"):
-        lines.pop()
     csv.field_size_limit(sys.maxsize)
     for delimiters in (DELIMITERS, " "):
         readers = {delimiter: _read_rows(lines, delimiter) for delimiter in delimiters}
@@ -56,8 +58,10 @@ def read_csv_table(
 def _build_table(
     lines: Sequence[str], rows: list[Row], delimiter: str, is_header: Callable[[list[str]], bool]
 ) -> CsvTable:
-    """`rows[0]` satisfies `is_header`. It is a title or a comment if the next row does too."""
+    """`rows[0]` satisfies `is_header`. It is a title or a comment if the next row does too, and is no sample."""
     while len(rows) > 1 and is_header(_remove_comment_prefix(rows[1][1])):
+        if len(rows[1][1]) == len(rows[0][1]) and any(map(_NUMBERS.fullmatch, rows[1][1])):
+            break
         del rows[0]
     headings = _remove_comment_prefix(rows[0][1])
     for line_number, cells in _read_untrimmed_rows(lines, delimiter, rows[0][0]):

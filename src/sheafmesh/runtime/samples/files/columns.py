@@ -6,6 +6,7 @@ import math
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from enum import Enum, auto
+from itertools import chain
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -91,10 +92,7 @@ class ArraySpecification:
 
     def group_headings(self, headings: Sequence[str]) -> dict[str, list[str]]:
         """Return the ordered headings of each array that the file has, and log those that belong to none."""
-        groups = {
-            name: [heading for pattern in patterns for heading in _select_headings(name, pattern, headings)]
-            for name, patterns in self.columns.items()
-        }
+        groups = {name: self._select_columns(name, headings) for name in self.columns}
         chosen_headings = {heading for group in groups.values() for heading in group}
         other_headings = [heading for heading in headings if heading and heading not in chosen_headings]
         matches = [(heading, *self._find_name(heading)) for heading in other_headings]
@@ -126,12 +124,21 @@ class ArraySpecification:
             return build_ragged([_reshape_flat_rows(row[None], shape)[0] for row in array])
         return _reshape_flat_rows(pad_missing_rows(name, array), shape)
 
+    def _select_columns(self, name: str, headings: Sequence[str]) -> list[str]:
+        """Return the headings that `--columns` gives. One wildcard for each coordinate, as x*,y*,z*, makes points."""
+        _, shape, classes, _ = self.types[name]
+        matches = [_select_headings(name, pattern, headings, classes) for pattern in self.columns[name]]
+        are_coordinates = len(shape) == 2 and shape[0] != shape[1] == len(matches) and len(set(map(len, matches))) == 1
+        return list(chain(*(zip(*matches, strict=True) if are_coordinates else matches)))
+
     def _find_name(self, heading: str) -> tuple[str | None, Suffix]:
         """Return the name that leaves the shortest suffix of `heading`, and that suffix."""
         if any((suffix := find_suffix(name, heading)) and not suffix.words for name in _ID_NAMES):
             return "id", Suffix("")
         matches = [(name, suffix) for name in self.types if name != "id" and (suffix := find_suffix(name, heading))]
-        return min(matches, key=lambda match: len(match[1].text), default=(None, Suffix("")))
+        # `radar_2` is a value of `radar`, also if the node has `radar2`.
+        exact_matches = [item for item in matches if heading.startswith(item[0]) and item[1].is_index]
+        return min(exact_matches or matches, key=lambda match: len(match[1].text), default=(None, Suffix("")))
 
     def _order_headings(self, name: str, suffixes: Sequence[tuple[str, Suffix]]) -> list[str]:
         """Sort by suffix, so that the order of the columns in the file does not matter."""
@@ -173,9 +180,9 @@ def _match_pattern(pattern: str, headings: Sequence[str]) -> list[str]:
     return matches or [heading for heading in headings if fnmatch.fnmatch(heading.casefold(), pattern.casefold())]
 
 
-def _select_headings(name: str, pattern: str, headings: Sequence[str]) -> list[str]:
+def _select_headings(name: str, pattern: str, headings: Sequence[str], classes: Sequence[str]) -> list[str]:
     if not (matches := [pattern] if pattern in headings else _match_pattern(pattern, headings)):
         raise InputError(f"--columns {name}: no column matches {pattern!r} in {list(headings)!s:.200}")
-    if (ordered := order_matches(matches)) is None:
+    if (ordered := order_matches(matches, classes)) is None:
         raise InputError(f"--columns {name}: the order of {matches!s:.200} is ambiguous; list them one by one")
     return ordered

@@ -14,6 +14,7 @@ _AXES = {
     **dict.fromkeys(("lon", "lng", "long", "longitude"), ("geodetic", 1)),
     **dict.fromkeys(("alt", "altitude"), ("geodetic", 2)),
 }
+_PART_RANKS = {word: index for word, (_, index) in _AXES.items()} | {"re": 0, "real": 0, "im": 1, "imag": 1}
 _WORD = re.compile(r"[0-9]+|[^\W\d_]+")
 # Other words in brackets, as in `speed (limit)`, may name another quantity.
 _UNIT = re.compile(
@@ -63,6 +64,8 @@ def order_suffixes(suffixes: Sequence[Suffix], shape: tuple[int, ...], horizons:
     seconds = [_parse_seconds(suffix) for suffix in suffixes]
     if sorted(seconds) == list(horizons):
         return sorted(range(len(seconds)), key=seconds.__getitem__)
+    if horizons and any(len(suffix.words) > 1 for suffix in suffixes):  # Other horizons than the task's.
+        return None
     if len(suffixes) == 1 and suffixes[0].words != ["0"]:
         return None
     if not all(_are_index_words(suffix.words) and not _has_sign(suffix) for suffix in suffixes):
@@ -108,11 +111,18 @@ def _number_words(words: Sequence[str]) -> list[int]:
     return [-1] * len(words)
 
 
-def order_matches(headings: Sequence[str]) -> list[str] | None:
-    """Return the matches of a wildcard in ascending order, or None if that is ambiguous.
+def order_matches(headings: Sequence[str], classes: Sequence[str]) -> list[str] | None:
+    """Return the matches of a wildcard in the order of `classes` or of their numbers, or None if that is ambiguous.
 
     `-` and `.` may be separators or parts of numbers. If the two readings differ, the order in the file decides.
     """
+    for start in range(len(headings[0]) if classes else 0):
+        if order := order_class_suffixes([Suffix(f"_{heading[start:].casefold()}") for heading in headings], classes):
+            return [headings[index] for index in order]
+    words = [tuple(word for word in _WORD.findall(heading.casefold()) if not word.isdecimal()) for heading in headings]
+    ranks = list(dict.fromkeys(_PART_RANKS[word] for row in words for word in row if word in _PART_RANKS))
+    if len(set(words)) > 1 and (classes or ranks != sorted(ranks)):
+        return None
     orders, has_same_text = [], True
     for pattern in (_SIGNED_NUMBER, _UNSIGNED_INTEGER):
         parts = {heading: pattern.split(heading.casefold()) for heading in headings}

@@ -15,20 +15,16 @@ from sheafmesh.runtime.samples.files.columns import ArraySpecification, ColumnKi
 
 def read_matlab_arrays(path: Path, specification: ArraySpecification) -> dict[str, NDArray[Any]]:
     """Return the node's arrays that the file has as variables or as fields of structs. A cell holds one row."""
-    import scipy.sparse
+    from sheafmesh.runtime.samples.files.matlab_values import UnreadableValue  # Imports SciPy and h5py.
 
-    path.open("rb").close()  # Raises the usual errors for a path that cannot be read.
-    try:
-        fields = list(_iterate_fields(_read_variables(path)))
-    except Exception as error:  # SciPy, h5py and pymatreader have no common exception type.
-        raise InputError(f"not a MATLAB file: {error!s:.200}") from error
-    headings = [_choose_heading(keys, specification) for keys, _ in fields]
-    variables = {heading: value for heading, (_, value) in zip(headings, fields, strict=True)}
-    groups = specification.group_headings(headings)
-    if sparse_keys := [key for keys in groups.values() for key in keys if scipy.sparse.issparse(variables[key])]:
-        raise InputError(f"{sparse_keys[0]} is a sparse matrix; save full({sparse_keys[0]})")
-    if object_keys := [key for keys in groups.values() for key in keys if variables[key] is None]:
-        raise InputError(f"{object_keys[0]} is a string array or another object; save numbers, or text from cellstr")
+    fields = _read_fields(path, specification)
+    variables, groups = dict(fields), specification.group_headings([heading for heading, _ in fields])
+    class_keys = {keys[0] for name, keys in groups.items() if specification.types[name].classes and len(keys) == 1}
+    if class_keys:
+        fields = _read_fields(path, specification, keeps_logicals=True)
+        variables |= {key: _format_logicals(value) for key, value in fields if key in class_keys}
+    for key in (key for keys in groups.values() for key in keys if isinstance(variables[key], UnreadableValue)):
+        raise InputError(variables[key].message.format(key))
     shapes = {name: specification.types[name].row_shape if len(keys) == 1 else () for name, keys in groups.items()}
     # The axes of size 1 are removed, so a file with one sample has no axis of rows.
     reading_names = [name for name in groups if specification.types[name].kind is ColumnKind.READING]
@@ -41,49 +37,36 @@ def read_matlab_arrays(path: Path, specification: ArraySpecification) -> dict[st
     for name, keys in groups.items():
         values = [[variables[key]] if is_one_sample else variables[key] for key in keys]
         columns = [_convert_variable(key, value, shapes[name]) for key, value in zip(keys, values, strict=True)]
-        arrays[name] = specification.join_columns(name, columns)
+        # A flattened reading may be in either order, so it is left for validation to refuse.
+        has_several_axes = len(_squeeze_shape(shapes[name])) > 1
+        arrays[name] = columns[0] if has_several_axes else specification.join_columns(name, columns)
     return arrays
 
 
-def _read_variables(path: Path) -> Any:
-    """pymatreader misreads two types of version 7.3: a single empty cell, and complex integers."""
-    import h5py
-    import pymatreader
+def _read_fields(path: Path, specification: ArraySpecification, keeps_logicals: bool = False) -> list[tuple[str, Any]]:
+    """Return the heading and the value of each variable or field."""
+    from sheafmesh.runtime.samples.files.matlab_values import read_variables
 
-    if not h5py.is_hdf5(path):
-        return pymatreader.read_mat(str(path))
-    with h5py.File(path) as file:
-        return _read_hdf5_value(file)
+    path.open("rb").close()  # Raises the usual errors for a path that cannot be read.
+    try:
+        fields = list(_iterate_fields(read_variables(path, keeps_logicals)))
+    except Exception as error:  # SciPy and h5py have no common exception type.
+        raise InputError(f"not a MATLAB file: {error!s:.200}") from error
+    return [(_choose_heading(keys, specification), value) for keys, value in fields]
 
 
-def _read_hdf5_value(item: Any) -> Any:
-    """Return a struct as a dictionary, several cells as a list, and None for an object of a class."""
-    import h5py
-    import scipy.sparse
-
-    if "MATLAB_sparse" in item.attrs:
-        return scipy.sparse.csc_array((1, 1))
-    if isinstance(item, h5py.Group):
-        return {key: _read_hdf5_value(value) for key, value in item.items() if not key.startswith("#")}
-    if "MATLAB_object_decode" in item.attrs:
-        return None
-    if "MATLAB_empty" in item.attrs:
-        return np.empty(0)
-    array = item[()].T
-    if array.dtype == object:
-        values = [_read_hdf5_value(item.file[reference]) for reference in array.T.flat]
-    elif item.attrs.get("MATLAB_class") == b"char":
-        values = ["".join(map(chr, row.flat)) for row in np.atleast_2d(array)]
-    else:
-        return np.squeeze(array["real"] + np.complex64(1j) * array["imag"] if array.dtype.names else array)
-    return values[0] if len(values) == 1 else values
+def _format_logicals(value: Any) -> Any:
+    """Beside an empty cell, a logical would become a number, which is a class index."""
+    if not isinstance(value, list):
+        return value
+    return [str(cell) if np.ndim(cell) == 0 and np.asarray(cell).dtype == bool else cell for cell in value]
 
 
 def _iterate_fields(struct: Mapping[str, Any], keys: tuple[str, ...] = ()) -> Iterator[tuple[tuple[str, ...], Any]]:
     for key, value in struct.items():
         if isinstance(value, dict):
             yield from _iterate_fields(value, (*keys, key))
-        elif not key.startswith("__"):
+        else:
             yield (*keys, key), value
 
 

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from sheafmesh.config import InputError
 from sheafmesh.runtime.samples.arrays import convert_to_array, unpack_rows
 from sheafmesh.runtime.samples.files.columns import ArraySpecification, ColumnKind, ColumnType
+from sheafmesh.runtime.samples.files.headings import Suffix, order_suffixes
 from sheafmesh.storage.ragged import build_ragged, is_ragged
 
 
@@ -75,6 +76,13 @@ def _convert_tensors(rows: NDArray[Any], shape: list[int], permutation: list[int
 
 def _convert_values(heading: str, column: Any) -> NDArray[Any]:
     """Convert scalars or nested lists, without a Python object for each inner list."""
+    import pyarrow
+
+    if pyarrow.types.is_struct(column.type):  # The points of a cloud.
+        names = [field.name for field in column.type]
+        if (order := order_suffixes([Suffix(name.casefold()) for name in names], (len(names),), ())) is None:
+            raise InputError(f"{heading}: the order of the fields {names!s:.80} is unknown; save each point as a list")
+        return np.stack([_convert_values(heading, column.flatten()[index]) for index in order], axis=-1)
     if not hasattr(column.type, "value_field"):
         return convert_to_array(heading, column.to_numpy(zero_copy_only=False))
     lengths = column.value_lengths().fill_null(0).to_numpy()

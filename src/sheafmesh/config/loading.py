@@ -11,7 +11,7 @@ from sheafmesh.config.schema import EncoderDefinition, FleetDefinition, NodeConf
 from sheafmesh.config.tables import InputError, convert_table, prefix_input_errors, read_toml
 from sheafmesh.config.validation import validate_fleet, validate_node_config
 
-# The definitions that `enroll` has replaced in a node's directory. The field is a checksum.
+# The definitions that `enroll` has replaced in a node's directory. The field is the time of the replacement.
 EARLIER_FLEET_FILENAME = "fleet.earlier-{}.toml"
 
 
@@ -21,7 +21,7 @@ def load_fleet_definition(path: Path) -> FleetDefinition:
 
 
 def list_earlier_fleet_paths(node_directory: Path) -> list[Path]:
-    """Return the files of a node's earlier definitions."""
+    """Return the files of a node's earlier definitions, oldest first."""
     return sorted(node_directory.glob(EARLIER_FLEET_FILENAME.format("*")))
 
 

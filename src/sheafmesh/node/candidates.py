@@ -1,7 +1,7 @@
 """Fits a round's LOCAL and RETAINED candidates beside SHARED, and compares them. It runs on the worker thread."""
 
 import logging
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -28,10 +28,11 @@ from sheafmesh.node.selection import (
     RetainedObservation,
     Selection,
     Source,
+    SubstituteObservation,
     compare_candidates,
     select_trained_source,
 )
-from sheafmesh.node.substitute_model import SubstituteModel
+from sheafmesh.node.substitute_model import ServedLogs, SubstituteModel
 from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks import find_labelled_rows, get_tasks
 
@@ -45,7 +46,7 @@ class JumpParameters:
     min_distance: float = 0.25
     """Of an encoder's new weights from its old ones, over the norm of those. Anchored branches stay closer."""
     min_evidence_fraction: float = 0.25
-    """An encoder with less than this fraction of a log's evidence is worse even on its own sites."""
+    """An encoder with less than this fraction of a log's evidence is kept only while it scores better."""
 
 
 JUMP = JumpParameters()
@@ -58,6 +59,15 @@ class RoundCandidates(NamedTuple):
     observation: Observation = Observation()
     records: Mapping[Source, Mapping[str, bytes]] = {}
     baseline_gain: Comparison | None = None
+    substitute: tuple[Candidate, Mapping[str, bytes]] | None = None
+
+    def retain_substitute(self) -> "RoundCandidates":
+        """Return the candidates with the substitute, if one was fitted, as RETAINED."""
+        if self.substitute is None:
+            return self
+        candidate, records = self.substitute
+        candidates = {**self.candidates, Source.RETAINED: candidate}
+        return self._replace(candidates=candidates, records={**self.records, Source.RETAINED: records})
 
 
 class _TrainedRound(NamedTuple):
@@ -92,16 +102,14 @@ class CandidateTrainer:
         row_count = min(row_count, len(batch), VALIDATION.max_scored_row_count)
         self._validation = batch.select_rows(np.arange(row_count) * len(batch) // row_count), Predictor(self._config)
 
-    def train_round(
-        self, selection: Selection, served_log_ids: Collection[int], shared: SharedRound
-    ) -> RoundCandidates:
+    def train_round(self, selection: Selection, served: ServedLogs, shared: SharedRound) -> RoundCandidates:
         """Fit the candidates that `selection`, which is the last round's, needs or may switch to.
 
-        `served_log_ids` are the logs that other holders serve, if the node may need a substitute for RETAINED.
+        `served` is empty unless the node may need a substitute for RETAINED.
         """
         candidates = {Source.SHARED: self._create_candidate(Source.SHARED, shared.result)}
         records: dict[Source, Mapping[str, bytes]] = {}
-        local = retained = substitute_gain = None
+        local = retained = substitute = fitted_substitute = None
         is_scored = bool(candidates[Source.SHARED].task_scores)
         if result := self._local.train_round(shared, selection.trained_source is Source.LOCAL, is_scored):
             candidates[Source.LOCAL] = self._create_candidate(Source.LOCAL, result)
@@ -116,19 +124,20 @@ class CandidateTrainer:
             candidates[Source.RETAINED] = self._create_candidate(Source.RETAINED, result)
             records[Source.RETAINED] = self._retained.encode_records()
             retained = self._compare_retained(trained, candidates[Source.RETAINED], self._retained)
-        elif substitute := self._substitute.train_round(shared, served_log_ids):
-            result, self._substitute_records = substitute
-            candidates[Source.RETAINED] = self._create_candidate(Source.RETAINED, result)
-            records[Source.RETAINED] = self._substitute_records
-            substitute_gain = compare_candidates(self._tasks, trained, candidates[Source.RETAINED])
+        if not selection.is_rollout_open and (fitted := self._substitute.train_round(shared, served)):
+            candidate, self._substitute_records = self._create_candidate(Source.RETAINED, fitted.result), fitted.records
+            substitute = SubstituteObservation(compare_candidates(self._tasks, trained, candidate), fitted.is_attested)
+            fitted_substitute = candidate, fitted.records
         evidence = {sensor: round(item.learned) for sensor, item in shared.plan.evidence.items()}
-        observation = Observation(evidence, local, retained, has_jumped, substitute_gain)
-        return RoundCandidates(candidates, observation, records, self._baseline_gain)
+        if retained and _is_outgrown(self._retained_evidence, evidence) and not retained.gains[0].is_probably_negative:
+            self._retained, self._retained_evidence, retained, has_jumped = None, {}, None, False
+        observation = Observation(evidence, local, retained, has_jumped, substitute)
+        return RoundCandidates(candidates, observation, records, self._baseline_gain, fitted_substitute)
 
     def _update_retained_model(self, selection: Selection, trained: Candidate, shared: SharedRound) -> bool:
         """Retain the last round's model if `trained` does not continue it, and return whether that is so.
 
-        Delete a RETAINED that `selection` does not use, or that the logs have outgrown.
+        Delete a RETAINED that `selection` does not use.
         """
         is_shared, logs = trained.source is Source.SHARED, shared.plan.evidence
         evidence = {sensor: item.learned for sensor, item in logs.items()}
@@ -138,12 +147,14 @@ class CandidateTrainer:
             _TrainedRound(shared.round, trained, evidence | own_evidence, shared.sheaf_state if is_shared else b""),
         )
         if selection.is_rollout_open:
-            self._retained = self._retained or RetainedModel(self._config, self._substitute_records)
+            if self._substitute_records:  # The last commit has opened the rollout.
+                self._retained = RetainedModel(self._config, self._substitute_records)
+                self._retained_evidence, self._substitute_records = {}, {}
             return False
         if self._retained and self._retained.blend:  # `trained` continues the later half.
             self._retained = self._retained.blend
-        if not selection.blend_round_count or _is_outgrown(self._retained_evidence, evidence):
-            self._retained = None
+        if not selection.blend_round_count:
+            self._retained, self._retained_evidence = None, {}
         if previous is None:
             return False
         old, is_switched = previous.candidate.model, trained.source is not previous.candidate.source
@@ -152,7 +163,7 @@ class CandidateTrainer:
             for sensor, log in logs.items()
             if (is_switched or log.has_lost_fork) and _is_distant(old.encoders[sensor], trained.model.encoders[sensor])
         }
-        if not old.private or not lost_evidence or _is_outgrown(lost_evidence, evidence):
+        if not old.private or not lost_evidence:
             return False
         if self._retained is None:
             saved = SavedModel.create(previous.round, self._definition, old)

@@ -271,7 +271,7 @@ class Node:
             self._exchange.take_projections(),
             self._engine.get_training_plan,
             self.served is not None and not self._readiness.is_catching_up,
-            self._selector.prepare_training(self._reports.list_served_log_ids(time)),
+            self._selector.prepare_training(self._readiness.get_served_logs(now)),
         )
         return partial(self._learner.run_round, job)
 
@@ -422,10 +422,11 @@ class Node:
         """Decide which model the round's commit names and whether it serves, and return the record changes for that."""
         reports = list(self._reports.get_recent_reports(self._clock.get_time(now)).values())
         fitted = self._result.get_candidates()
-        self._readiness.rejected_sensors = self._selector.gain_pool.list_rejected_sensors(reports)
+        self._readiness.pooled_losses = self._selector.gain_pool.pool_losses(reports)
         self._readiness.finish_round(fitted.observation.evidence, is_fitted, now)
         mesh = self._readiness.get_mesh_state(fitted.observation.evidence, now)
-        changes = self._selector.prepare_commit(fitted, mesh._replace(is_serving=self.served is not None), reports)
+        mesh = mesh._replace(is_serving=self.served is not None, has_served=self._has_served)
+        changes = self._selector.prepare_commit(fitted, mesh, reports)
         selection = self._selector.prepared_selection
         if self._selector.selection.is_rollout_open and not selection.is_rollout_open:
             self._readiness.verify_provisional_encoders()

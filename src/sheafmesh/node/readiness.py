@@ -25,7 +25,7 @@ the log has under half of that evidence, a neighbour has another version, or the
 """
 
 import logging
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass
 from enum import StrEnum
 from math import inf
@@ -41,7 +41,8 @@ from sheafmesh.node import checkpoint
 from sheafmesh.node.definition import get_layouts
 from sheafmesh.node.external_record import CommitHistory
 from sheafmesh.node.reports import MAX_RADIUS_HOPS, Claim, Gain, ReportTable, Subject
-from sheafmesh.node.selection import SELECTION, MeshState
+from sheafmesh.node.selection import SELECTION, MeshState, has_final_weight
+from sheafmesh.node.substitute_model import ServedLogs
 from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
 from sheafmesh.sync.engine import EncoderStatus, SyncEngine
 
@@ -68,6 +69,8 @@ class ReadinessParameters:
     min_fleet_holder_count: int = 16
     min_fleet_entry_count: int = 64
     """A provisional log with this many holders and entries is the fleet's, even if some peers never start."""
+    min_loss_points: float = -2.0
+    """The holders nearby have rejected a new log whose pooled loss (rollout.py) is below this."""
     min_fitted_fraction: float = 0.9
     """A node becomes ready only with heads that were fitted on this fraction of its stored samples."""
 
@@ -91,7 +94,7 @@ class Readiness:
     """One incarnation's readiness. `now` is monotonic seconds, which stay valid when the mesh clock steps.
 
     `is_disk_outdated` lasts from a start without a current disk until the round after the catch-up. The node keeps
-    `rollout_evidence` and `retained_log_ids` equal to those of `Selector`, and `rejected_sensors` to those of its pool.
+    `rollout_evidence` and `retained_log_ids` equal to those of `Selector`, and `pooled_losses` to those of its pool.
     """
 
     def __init__(
@@ -131,7 +134,7 @@ class Readiness:
         self.is_disk_outdated = self._was_disk_outdated or not self._is_disk_current()
         self.rollout_evidence: Mapping[str, int] = {}
         self.retained_log_ids: Mapping[str, int] = {}
-        self.rejected_sensors: Collection[str] = ()
+        self.pooled_losses: Mapping[str, Gain] = {}
 
     @property
     def is_catching_up(self) -> bool:
@@ -194,6 +197,12 @@ class Readiness:
         attested, retained = self._reports.list_live_subjects(self._clock.get_time(now)), self.rollout_evidence
         required = {sensor: self._get_required_evidence(sensor, now) for sensor in retained}
         is_behind = all(Subject(sensor) in attested or retained[sensor] < required[sensor] for sensor in retained)
+        uncompared = [sensor for sensor, loss in self.pooled_losses.items() if not has_final_weight(loss)]
+        is_log_unproved = any(
+            self._is_log_unproved(sensor, log_evidence.get(sensor, 0), now)
+            or (sensor in uncompared and Subject(sensor, Claim.RETAINED) in attested)
+            for sensor in self._states
+        )
         return MeshState(
             is_catching_up=self.is_catching_up,
             is_in_sync=all(
@@ -201,9 +210,19 @@ class Readiness:
             ),
             has_missed_rollout=self.is_disk_outdated and is_behind,
             is_overdue=self._is_overdue,
-            is_log_unproved=any(self._is_log_unproved(name, log_evidence.get(name, 0), now) for name in retained),
+            is_log_unproved=is_log_unproved,
             is_retained_weak=any(2 * retained[sensor] < required[sensor] for sensor in self.retained_log_ids),
         )
+
+    def get_served_logs(self, now: float) -> ServedLogs:
+        """Return what the node knows about the encoders that other holders serve."""
+        time = self._clock.get_time(now)
+        attested = self._reports.list_live_subjects(time)
+        is_unreached = any(
+            state in (EncoderState.EMPTY, EncoderState.PROVISIONAL) and Subject(sensor) not in attested
+            for sensor, state in self._states.items()
+        )
+        return ServedLogs(self._reports.list_served_log_ids(time), is_unreached and self._has_peers())
 
     def verify_provisional_encoders(self) -> None:
         """Take note that the encoders are as good as the retained ones, so that serving never pauses for them."""
@@ -282,7 +301,8 @@ class Readiness:
         """A holder that serves a rejected log has been promoted, possibly on trial."""
         time = self._clock.get_time(now)
         attested = self._reports.list_live_subjects(time)
-        if sensor in self.rejected_sensors and Subject(sensor, Claim.RETAINED) in attested:
+        is_rejected = self.pooled_losses.get(sensor, Gain()).points < READINESS.min_loss_points
+        if is_rejected and Subject(sensor, Claim.RETAINED) in attested:
             return True
         # Evidence trails accuracy: it reaches half within the smallest bound, and 90% only some 10 entries later.
         is_untrained = 2 * log_evidence < self._get_required_evidence(sensor, now)

@@ -19,8 +19,6 @@ from sheafmesh.node.selection import SELECTION, Comparison
 _GAIN_COUNT = 2  # The length of `RetainedObservation.gains`.
 # A report has at most this many gains: the node's own, and those of its neighbours with the most rows.
 _MAX_REPORTED_GAIN_COUNT = 8
-# A log whose pooled loss is below this is rejected.
-_MIN_LOSS_POINTS = -2.0
 
 
 class GainPool:
@@ -46,9 +44,9 @@ class GainPool:
         reported_keys = loss_keys.union(gain_keys[:_MAX_REPORTED_GAIN_COUNT])
         return {key: gain for key, gain in pooled.items() if key in reported_keys and gain.row_count}
 
-    def list_rejected_sensors(self, reports: Sequence[Report]) -> list[str]:
-        """Return the sensors whose encoder the nodes nearby have found worse than their retained one."""
-        return [name for name, key in self._log_ids.items() if self._pool_gain(key, reports).points < _MIN_LOSS_POINTS]
+    def pool_losses(self, reports: Sequence[Report]) -> dict[str, Gain]:
+        """Return the pooled loss of each sensor's encoder."""
+        return {sensor: self._pool_gain(key, reports) for sensor, key in self._log_ids.items()}
 
     def add_own_gains(
         self,
@@ -77,6 +75,8 @@ class GainPool:
         for key, gain, has_passed in zip(self._compared_keys, pooled_gains, passed_flags, strict=True):
             if has_passed and key in self._own_gains:
                 self._own_gains[key] = gain._replace(row_count=SELECTION.min_rollout_row_count)
+        for key in self._own_gains.keys() & self._log_ids.values() if any(passed_flags) else ():
+            self._own_gains[key] = Gain(row_count=max(self._own_gains[key].row_count, SELECTION.min_rollout_row_count))
         self.record = msgspec.msgpack.encode(self._own_gains)
 
     def _pool_gain(self, key: int, reports: Sequence[Report], own_gain: Gain | None = None) -> Gain:

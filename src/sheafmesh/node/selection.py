@@ -10,7 +10,7 @@ After a discontinuity, which is a lost fork or a switch between LOCAL and SHARED
 RETAINED, the model from before: for `blend_round_count` rounds, or while RETAINED is better.
 
 A node that has lost its RETAINED candidate with its disk opens a rollout with a substitute (substitute_model.py), if
-the new encoders score worse than that or are still not ready at the reconvergence bound.
+the new encoders score worse than that, or if the other holders have not found them as good as their own.
 
 Invariants:
 - Candidates are compared only on rows on which neither has trained.
@@ -158,6 +158,13 @@ class RetainedObservation(NamedTuple):
     is_blend: bool = False
 
 
+class SubstituteObservation(NamedTuple):
+    """The trained candidate's gain over a substitute. `is_attested` if other holders serve that one's definition."""
+
+    gain: Comparison
+    is_attested: bool
+
+
 class Observation(NamedTuple):
     """What one round's training has found. A candidate that was not fitted in that round has no observation."""
 
@@ -165,15 +172,16 @@ class Observation(NamedTuple):
     local: LocalObservation | None = None
     retained: RetainedObservation | None = None
     has_jumped: bool = False
-    substitute_gain: Comparison | None = None
+    substitute: SubstituteObservation | None = None
 
 
 class MeshState(NamedTuple):
     """What the node knows from its peers. `pooled_gains` correspond to `RetainedObservation.gains`.
 
     `has_missed_rollout` if the node has started from an outdated disk, and other holders serve its new encoders.
-    `is_overdue` once the reconvergence bound has passed since the start. `is_log_unproved` if a node without RETAINED
-    would not serve a new log. `is_retained_weak` if other holders' RETAINED has far more evidence than this node's.
+    `is_overdue` once the reconvergence bound has passed since the start. `is_log_unproved` if other holders retain
+    an encoder, and have not found the new one as good.
+    `is_retained_weak` if other holders' RETAINED has far more evidence than this node's.
     """
 
     is_catching_up: bool
@@ -181,6 +189,7 @@ class MeshState(NamedTuple):
     has_missed_rollout: bool
     pooled_gains: tuple[Gain, ...] = (Gain(), Gain())
     is_serving: bool = False
+    has_served: bool = False
     is_overdue: bool = False
     is_log_unproved: bool = False
     is_retained_weak: bool = False
@@ -190,7 +199,7 @@ def select_candidate(previous: Selection, observation: Observation, mesh: MeshSt
     """Return the choice of a round. `previous` is the last one, with the operator's requests applied."""
     trained_source = select_trained_source(previous, observation.local)
     retained, has_jumped = observation.retained, observation.has_jumped
-    if observation.substitute_gain and _is_substitute_required(observation.substitute_gain, mesh):
+    if observation.substitute and _is_substitute_required(observation.substitute, mesh):
         return Selection(
             trained_source=trained_source,
             pinned_round=previous.pinned_round,
@@ -200,7 +209,7 @@ def select_candidate(previous: Selection, observation: Observation, mesh: MeshSt
         )
     if retained and previous.is_rollout_open:
         # A substitute has learned from this node's rows alone, so the new encoders need not match the fleet's.
-        is_sufficient = previous.is_substitute and not (mesh.is_log_unproved or retained.gains[0].is_probably_negative)
+        is_sufficient = previous.is_substitute and not _is_substitute_preferred(retained.gains[0], mesh.is_log_unproved)
         has_passed = retained.has_readings and (is_sufficient or any(list_passed_gains(retained, mesh)))
         rollout = replace(
             previous,
@@ -239,6 +248,11 @@ def list_passed_gains(retained: RetainedObservation, mesh: MeshState) -> list[bo
     ]
 
 
+def has_final_weight(pooled: Gain) -> bool:
+    """Return whether a pooled gain has at least the weight that it gets from a neighbour that has switched."""
+    return pooled.row_count >= SELECTION.hop_discount * SELECTION.min_rollout_row_count
+
+
 def compare_candidates(
     tasks: Mapping[str, Task], first: Candidate, second: Candidate, is_arrivals_only: bool = False
 ) -> Comparison:
@@ -269,10 +283,16 @@ def select_trained_source(previous: Selection, local: LocalObservation | None) -
     return Source.LOCAL if gain.points < threshold and is_confirmed else Source.SHARED
 
 
-def _is_substitute_required(gain: Comparison, mesh: MeshState) -> bool:
+def _is_substitute_required(substitute: SubstituteObservation, mesh: MeshState) -> bool:
     if mesh.is_catching_up:
-        return mesh.is_overdue
-    return gain.is_negative if mesh.is_serving else gain.is_probably_negative
+        return mesh.is_overdue and substitute.is_attested
+    if mesh.has_served:
+        return substitute.gain.is_negative
+    return _is_substitute_preferred(substitute.gain, mesh.is_log_unproved and substitute.is_attested)
+
+
+def _is_substitute_preferred(gain: Comparison, is_log_unproved: bool) -> bool:
+    return gain.points <= gain.margin if is_log_unproved else gain.is_probably_negative
 
 
 def _is_rollout_finished(
@@ -299,7 +319,7 @@ def _is_superseded(previous: Selection, observation: Observation, mesh: MeshStat
         for sensor, evidence in observation.evidence.items()
     )
     pooled = mesh.pooled_gains[0]
-    has_weight = pooled.row_count >= SELECTION.hop_discount * SELECTION.min_rollout_row_count
+    has_weight = has_final_weight(pooled)
     has_pooled_error = has_weight and pooled.error_gain >= SELECTION.min_error_gain
     has_lower_error = gain.row_count > 0 and (has_pooled_error or gain.error_gain > gain.error_margin / 2)
     is_own_better = has_less_evidence and gain.points >= 0 and has_lower_error

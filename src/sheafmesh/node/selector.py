@@ -5,7 +5,7 @@ prepared, and is dropped if that commit fails.
 """
 
 import logging
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from typing import NamedTuple
 
@@ -32,6 +32,7 @@ from sheafmesh.node.selection import (
     select_candidate,
 )
 from sheafmesh.node.status import MeshGain, RolloutStatus, ServedModel
+from sheafmesh.node.substitute_model import ServedLogs
 
 _UNDECIDABLE_ROLLOUT_ACTION = (
     f"the rollout cannot end on a weight below {SELECTION.min_rollout_row_count} independent labelled rows, and "
@@ -111,12 +112,12 @@ class Selector:
         self._is_promotion_requested = self.selection.is_rollout_open
         return self._is_promotion_requested
 
-    def prepare_training(self, served_log_ids: Collection[int]) -> Callable[[SharedRound], RoundCandidates]:
+    def prepare_training(self, served: ServedLogs) -> Callable[[SharedRound], RoundCandidates]:
         """Return the function that fits a round's candidates. Those of a failed commit are kept as well."""
         is_blend_pending = self._committing.selection.blend_round_count > self.selection.blend_round_count
         selection = (self._committing if is_blend_pending else self._durable).selection
         is_decided = selection.has_finished_rollout or self._config.settings.encoder.rollout == "immediate"
-        return partial(self.trainer.train_round, selection, () if is_decided else served_log_ids)
+        return partial(self.trainer.train_round, selection, ServedLogs() if is_decided else served)
 
     def prepare_commit(
         self, fitted: RoundCandidates, mesh: MeshState, reports: Sequence[Report]
@@ -140,6 +141,7 @@ class Selector:
         selection = select_candidate(previous, observation, mesh)
         if compared and not selection.is_rollout_open:
             self.gain_pool.finish_rollout(mesh.pooled_gains, list_passed_gains(compared, mesh))
+        fitted = fitted.retain_substitute() if selection.is_rollout_open else fitted
         kept = {selection.trained_source, *selection.unpinned_sources}
         if observation.local and observation.local.is_log_weaker:
             kept.add(Source.LOCAL)

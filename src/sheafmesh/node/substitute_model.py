@@ -1,13 +1,15 @@
 """A substitute for the RETAINED candidate of a node that has lost its disk during a rollout.
 
 The other holders name the logs that they serve. If one of the node's `earlier_fleets` defines such an encoder, the node
-trains it alone, from its initial weights. No weights and no definition come from a peer.
+trains it alone, from its initial weights. No weights and no definition come from a peer. A node that reaches no holder
+tries the latest earlier definition.
 """
 
 import logging
 from collections.abc import Collection, Mapping
 from dataclasses import replace
 from functools import cached_property
+from typing import NamedTuple
 
 from msgspec import structs
 
@@ -32,6 +34,21 @@ _UPDATES_PER_ROUND = 5
 _logger = logging.getLogger(__name__)
 
 
+class ServedLogs(NamedTuple):
+    """The logs that other holders serve. `is_incomplete` if the node has peers, but reaches no holder of a sensor."""
+
+    log_ids: Collection[int] = ()
+    is_incomplete: bool = False
+
+
+class SubstituteRound(NamedTuple):
+    """The fitted model, its records as RETAINED, and whether other holders are known to serve its definition."""
+
+    result: TrainingResult
+    records: Mapping[str, bytes]
+    is_attested: bool
+
+
 class SubstituteModel:
     """Only the worker thread calls it."""
 
@@ -42,14 +59,13 @@ class SubstituteModel:
         self._trainer: Trainer | None = None
         self._update_count = 0
 
-    def train_round(
-        self, shared: SharedRound, served_log_ids: Collection[int]
-    ) -> tuple[TrainingResult, dict[str, bytes]] | None:
-        """Return the fitted model and its records as RETAINED, or None if no neighbour serves an earlier encoder."""
-        other_ids = set(served_log_ids) - self._log_ids
-        definitions = self._earlier_definitions if other_ids else []
-        definition = next((item for item in definitions if other_ids & set(get_log_ids(item.digests).values())), None)
-        if definition is None:
+    def train_round(self, shared: SharedRound, served: ServedLogs) -> SubstituteRound | None:
+        """Fit the heads and take the updates that are due. Return None if no earlier definition applies."""
+        other_ids = set(served.log_ids) - self._log_ids
+        definitions = self._earlier_definitions if other_ids or served.is_incomplete else []
+        attested = [item for item in definitions if other_ids & set(get_log_ids(item.digests).values())]
+        definition = next(iter(attested or (definitions if served.is_incomplete else ())), None)
+        if definition is None or set(get_log_ids(definition.digests).values()) <= self._log_ids:
             return None
         if self._trainer is None or definition is not self._definition:
             config = apply_definition(self._config, definition)
@@ -65,13 +81,14 @@ class SubstituteModel:
         self._update_count += _UPDATES_PER_ROUND * bool(stepped)
         self._model = ModelState({**model.encoders, **stepped}, result.model.private, model.config)
         records = checkpoint.encode_retained_model(SavedModel.create(shared.round, definition, result.model), b"")
-        return replace(result, model=replace(result.model, config=model.config)), records
+        result = replace(result, model=replace(result.model, config=model.config))
+        return SubstituteRound(result, records, bool(attested))
 
     @cached_property
     def _earlier_definitions(self) -> list[ModelDefinition]:
-        """Those that the node can build."""
+        """Those that the node can build, latest first."""
         config, definitions = self._config, []
-        for fleet in config.earlier_fleets:
+        for fleet in reversed(config.earlier_fleets):
             sensors = tuple(sensor for sensor in config.sensors if sensor in fleet.encoders)
             earlier = structs.replace(config, fleet=structs.replace(fleet, tasks=config.fleet.tasks), sensors=sensors)
             try:

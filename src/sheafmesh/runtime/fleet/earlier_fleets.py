@@ -1,7 +1,7 @@
 """Keeps replaced fleet definitions in the node directories, for nodes that start with an empty disk in a rollout."""
 
-import zlib
 from collections.abc import Sequence
+from datetime import UTC, datetime
 from pathlib import Path
 
 from sheafmesh.config import FleetDefinition
@@ -12,12 +12,14 @@ from sheafmesh.storage.files import replace_file
 
 def keep_earlier_fleets(fleet_paths: Sequence[Path], fleet: FleetDefinition) -> None:
     """Copy each of the nodes' `fleet_paths` in which `fleet` replaces an encoder. New nodes get another's copies."""
+    filename = EARLIER_FLEET_FILENAME.format(f"{datetime.now(UTC):%Y%m%dT%H%M%S.%f}")
     existing_paths, is_replaced = [path for path in fleet_paths if path.exists()], {}
     for path in existing_paths:
         if (content := path.read_bytes()) not in is_replaced:
             is_replaced[content] = bool(find_replaced_sensors(load_fleet_definition(path), fleet))
-        if is_replaced[content]:
-            replace_file(path.with_name(EARLIER_FLEET_FILENAME.format(f"{zlib.crc32(content):08x}")), content)
+        earlier_paths = list_earlier_fleet_paths(path.parent)
+        if is_replaced[content] and content not in map(Path.read_bytes, earlier_paths[-1:]):
+            replace_file(path.with_name(filename), content)
     source_paths = _list_earlier_files(existing_paths[0].parent) if existing_paths else []
     for path in set(fleet_paths) - set(existing_paths):
         path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)

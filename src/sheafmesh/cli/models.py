@@ -69,4 +69,4 @@ def finish_rollout(config_path: ConfigArgument, url: UrlOption = None) -> None:
     """End a rollout: serve the new encoders, whatever they score."""
     with report_errors():
         _connect_node(config_path, url).finish_rollout()
-    print("The new encoders serve once they have caught up. The status then shows no rollout.")
+    print("The rollout has ended.")

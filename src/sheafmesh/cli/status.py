@@ -110,12 +110,14 @@ def _render_status(status: dict[str, Any]) -> "RenderableType":
         return f"error: {status['error']}"
     is_catching_up = status.get("is_catching_up")
     reason = "catching up with its peers" if is_catching_up else "waiting for labelled samples and a durable round"
+    unavailable_tasks = ", ".join(status.get("unavailable_tasks", ()))
+    serving = f"no model for {unavailable_tasks}" if unavailable_tasks else "yes"
     summary = Table.grid(padding=(0, 2))
     budget_share = status["window_bytes"] / status["budget_bytes"]
     for name, value in (
         ("node", f"{status['id']} ({'+'.join(status['sensors'])}; {'+'.join(status['tasks'])})"),
         ("durable round", _format_value(status["round"])),
-        ("serving", "yes" if status["is_ready"] else f"no: {reason}"),
+        ("serving", serving if status["is_ready"] else f"no: {reason}"),
         ("model", _describe_model(status)),
         ("clock", "confirmed" if status["is_clock_confirmed"] else "not confirmed by a neighbour"),
         ("samples", f"{status['sample_count']:,}"),

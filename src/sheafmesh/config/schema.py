@@ -7,6 +7,8 @@ from msgspec import Meta, Struct, field
 # As the first size of an `input_shape`: each reading has its own number of points or time steps.
 VARIABLE_LENGTH = -1
 DEFAULT_GUEST_LINK_COUNT = 4
+# How long a promotion waits for the new encoders to catch up, before it is refused.
+PROMOTION_WAIT_ROUNDS = 14
 
 PositiveInt = Annotated[int, Meta(gt=0)]
 PositiveFloat = Annotated[float, Meta(gt=0)]

@@ -92,6 +92,20 @@ class Delivery(NamedTuple):
     has_introduction: bool = True
 
 
+def index_peers_by_tag(node_id: str, peers: Sequence[Peer], candidates: Sequence[Peer]) -> dict[bytes, Peer]:
+    """Return the peers and the other candidates by sender tag. Raise `ValueError` unless the tags tell them apart."""
+    peer_ids = {peer.id for peer in peers}
+    peers_by_tag: dict[bytes, Peer] = {}
+    for peer in [*peers, *(candidate for candidate in candidates if candidate.id not in peer_ids)]:
+        tag = wire.compute_sender_tag(peer.id)
+        if peer.id == node_id:
+            raise ValueError(f"peers must not contain the node's own id {peer.id!r}")
+        if tag in peers_by_tag:
+            raise ValueError(f"peer ids {peers_by_tag[tag].id!r} and {peer.id!r} are equal or have the same hash")
+        peers_by_tag[tag] = peer
+    return peers_by_tag
+
+
 class LinkTable:
     """Seals and opens the datagrams of all links of one incarnation. `links` omits those on standby."""
 
@@ -119,15 +133,7 @@ class LinkTable:
     def set_peers(self, peers: Sequence[Peer]) -> None:
         """Replace the peer list, keeping the state of the links that remain. A peer is neither candidate nor guest."""
         peer_ids = {peer.id for peer in peers}
-        listed = [*peers, *(candidate for candidate in self._candidates.values() if candidate.id not in peer_ids)]
-        peers_by_tag: dict[bytes, Peer] = {}
-        for peer in listed:
-            tag = wire.compute_sender_tag(peer.id)
-            if peer.id == self._identity.node_id:
-                raise ValueError(f"peers must not contain the node's own id {peer.id!r}")
-            if tag in peers_by_tag:
-                raise ValueError(f"peer ids {peers_by_tag[tag].id!r} and {peer.id!r} are equal or have the same hash")
-            peers_by_tag[tag] = peer
+        peers_by_tag = index_peers_by_tag(self._identity.node_id, peers, list(self._candidates.values()))
         kept_ids = {peer_id for peer_id, link in self.links.items() if link.role is not LinkRole.PEER}
         links_by_tag = {tag: link for tag, link in self._links_by_tag.items() if link.role is LinkRole.GUEST}
         for tag, peer in peers_by_tag.items():

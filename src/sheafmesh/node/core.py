@@ -192,6 +192,14 @@ class Node:
         """Request that the new encoders serve once ready, whatever they score. Return whether there are any."""
         return self._selector.request_promotion()
 
+    def find_promotion_obstacle(self) -> str | None:
+        """Return why the next commit could not end the open rollout, if there is one."""
+        if not self._selector.selection.is_rollout_open:
+            return None
+        if self._readiness.is_catching_up:
+            return "the new encoders are still catching up with their logs"
+        return None if self._selector.has_new_readings else "the new encoders have no labelled readings yet"
+
     def set_pinned_model(self, pinned: PinnedModel | None) -> None:
         """Request that `pinned` serves, or the selected model for None."""
         self._selector.request_pin(pinned)
@@ -367,10 +375,13 @@ class Node:
         link_weights = result.link_weights if result else {}
         task_scores = dict(self._selector.get_task_scores())
         private_sensors = self.served.private_sensors if self.served else ()
+        served = self.served
+        unavailable_tasks = tuple(task for task in self._config.tasks if not (served and served.has_task(task)))
         return NodeStatus(
             id=self._config.id,
             round=self._rounds.durable_round if result or self.served else None,
             is_ready=self.served is not None,
+            unavailable_tasks=unavailable_tasks,
             is_catching_up=self._readiness.is_catching_up and self.served is None,
             is_clock_confirmed=self._clock.is_confirmed,
             sensors=self._config.sensors,

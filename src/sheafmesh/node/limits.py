@@ -1,8 +1,10 @@
 """The smallest byte budget with which a node can work."""
 
+from collections.abc import Sequence
 from math import ceil, floor
 
-from sheafmesh.config import MAX_PEER_COUNT, NodeConfig
+from sheafmesh.config import MAX_PEER_COUNT, NodeConfig, Peer
+from sheafmesh.mesh.links import index_peers_by_tag
 from sheafmesh.node.definition import get_layouts
 from sheafmesh.node.engines import ENGINES
 from sheafmesh.node.learner import SHEAF_BUDGET_SHARE
@@ -21,6 +23,12 @@ def compute_max_link_count(config: NodeConfig) -> int:
 
 def _compute_engine_bytes(config: NodeConfig) -> int:
     return ENGINES[config.settings.encoder.sync].get_minimum_budget_bytes(get_layouts(config.fleet))
+
+
+def verify_peers(config: NodeConfig, peers: Sequence[Peer]) -> None:
+    """Raise `ValueError` if a node with `config` could not start with `peers`."""
+    verify_budget(config, len(peers))
+    index_peers_by_tag(config.id, peers, config.candidates)
 
 
 def verify_budget(config: NodeConfig, peer_count: int) -> None:

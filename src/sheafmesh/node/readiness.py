@@ -211,6 +211,7 @@ class Readiness:
             has_missed_rollout=self.is_disk_outdated and is_behind,
             is_overdue=self._is_overdue,
             is_log_unproved=is_log_unproved,
+            is_isolated=self.get_served_logs(now).is_incomplete,
             is_retained_weak=any(2 * retained[sensor] < required[sensor] for sensor in self.retained_log_ids),
         )
 

@@ -182,6 +182,7 @@ class MeshState(NamedTuple):
     `is_overdue` once the reconvergence bound has passed since the start. `is_log_unproved` if other holders retain
     an encoder, and have not found the new one as good.
     `is_retained_weak` if other holders' RETAINED has far more evidence than this node's.
+    `is_isolated` if a node with an empty disk has peers, but reaches no holder that serves one of its logs.
     """
 
     is_catching_up: bool
@@ -192,6 +193,7 @@ class MeshState(NamedTuple):
     has_served: bool = False
     is_overdue: bool = False
     is_log_unproved: bool = False
+    is_isolated: bool = False
     is_retained_weak: bool = False
 
 
@@ -209,7 +211,7 @@ def select_candidate(previous: Selection, observation: Observation, mesh: MeshSt
         )
     if retained and previous.is_rollout_open:
         # A substitute has learned from this node's rows alone, so the new encoders need not match the fleet's.
-        is_sufficient = previous.is_substitute and not _is_substitute_preferred(retained.gains[0], mesh.is_log_unproved)
+        is_sufficient = previous.is_substitute and not _is_substitute_preferred(retained.gains[0], mesh)
         has_passed = retained.has_readings and (is_sufficient or any(list_passed_gains(retained, mesh)))
         rollout = replace(
             previous,
@@ -288,11 +290,13 @@ def _is_substitute_required(substitute: SubstituteObservation, mesh: MeshState) 
         return mesh.is_overdue and substitute.is_attested
     if mesh.has_served:
         return substitute.gain.is_negative
-    return _is_substitute_preferred(substitute.gain, mesh.is_log_unproved and substitute.is_attested)
+    return _is_substitute_preferred(substitute.gain, mesh, substitute.is_attested)
 
 
-def _is_substitute_preferred(gain: Comparison, is_log_unproved: bool) -> bool:
-    return gain.points <= gain.margin if is_log_unproved else gain.is_probably_negative
+def _is_substitute_preferred(gain: Comparison, mesh: MeshState, is_attested: bool = True) -> bool:
+    if mesh.is_log_unproved and is_attested:
+        return gain.points <= gain.margin
+    return gain.is_probably_negative or (mesh.is_isolated and gain.points < 0)
 
 
 def _is_rollout_finished(

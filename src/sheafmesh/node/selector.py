@@ -103,6 +103,12 @@ class Selector:
     def _new_sensors(self) -> tuple[str, ...]:
         return tuple(name for name, digest in self._own_digests.items() if self._retained_digests.get(name) != digest)
 
+    @property
+    def has_new_readings(self) -> bool:
+        """Whether the last commit's trained candidate has heads, and readings of each sensor that a rollout adds."""
+        compared = self._durable.fitted.observation.retained
+        return compared is not None and compared.has_readings
+
     def request_pin(self, pinned: PinnedModel | None) -> None:
         """Pin a model, or remove the pin for None."""
         self._requested_pin = (pinned,)

@@ -28,6 +28,10 @@ class ServedModel:
     private_sensors: tuple[str, ...] = ()
     in_sync_deadline: float = inf
 
+    def has_task(self, task: str) -> bool:
+        """Return whether the model answers predictions for `task`."""
+        return task in self.model.private
+
     def is_in_sync_at(self, now: float) -> bool:
         """Return `encoders_in_sync` for an answer at monotonic second `now`, even if the node's timers are overdue."""
         return self.is_in_sync and now <= self.in_sync_deadline
@@ -72,6 +76,7 @@ class NodeStatus(Struct, frozen=True, kw_only=True):
     id: str
     round: int | None
     is_ready: bool
+    unavailable_tasks: tuple[str, ...] = ()
     is_catching_up: bool = False
     is_clock_confirmed: bool
     sensors: tuple[str, ...]

@@ -16,6 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
 from sheafmesh.config import InputError, NodeConfig, Peer, validate_peers
+from sheafmesh.config.schema import PROMOTION_WAIT_ROUNDS
 from sheafmesh.data.adapters import get_adapter
 from sheafmesh.data.loading import load_training_samples
 from sheafmesh.mesh.identity import Identity
@@ -24,7 +25,7 @@ from sheafmesh.model.scheduling import ThreadScheduler
 from sheafmesh.node.checkpoint import SELECTION_RECORD
 from sheafmesh.node.core import Node
 from sheafmesh.node.learner import JobResult
-from sheafmesh.node.limits import verify_budget
+from sheafmesh.node.limits import verify_peers
 from sheafmesh.node.status import ServedModel
 from sheafmesh.runtime.daemon.core_lease import lease_core
 from sheafmesh.runtime.daemon.model_archive import ModelArchive
@@ -43,6 +44,7 @@ logger = logging.getLogger(__name__)
 BOOT_ID_BYTES = 8
 LEASE_TIMEOUT_ROUNDS = 0.6
 TIMER_RESOLUTION_SECONDS = 0.001
+POLL_INTERVAL_SECONDS = 0.1
 # A stopping node abandons a round whose training takes longer. The next start repeats it from the last commit.
 STOP_TIMEOUT_SECONDS = 2.0
 
@@ -91,7 +93,7 @@ class NodeDriver:
                 self.node.set_pinned_model(self._archive.load_legacy_pin())
             if config.validation_file is not None:
                 self.node.set_validation_samples(load_validation_samples(config, config.validation_file))
-            self._apply_peers(store.load_peers(config.peers))
+            self._restore_peers()
         except ValueError as error:
             raise InputError(f"node {config.id}: {error}") from error
         read_revocations(config, lambda items: self.node.revocations.add_revocations(items, time.monotonic()))
@@ -174,7 +176,7 @@ class NodeDriver:
         """Store the peers durably, then use them. Raise `InputError`, with nothing changed, if they are unusable."""
         validate_peers(self.config.id, peers)
         try:
-            verify_budget(self.config, len(peers))
+            verify_peers(self.config, peers)
         except ValueError as error:
             raise InputError(f"peers: {error}") from error
         await self.run_on_storage_thread(self._store.save_peers, self.config.peers, peers)
@@ -207,10 +209,17 @@ class NodeDriver:
         self.node.set_pinned_model(None)
         await self._wait_for_request_commit()
 
+    async def wait_until_promotable(self) -> str | None:
+        """Wait for at most `PROMOTION_WAIT_ROUNDS`, and return what still prevents a promotion."""
+        deadline = time.monotonic() + PROMOTION_WAIT_ROUNDS * self.config.fleet.round_seconds
+        await self._poll_until(lambda: not self.node.find_promotion_obstacle() or time.monotonic() >= deadline)
+        return self.node.find_promotion_obstacle()
+
     async def finish_rollout(self) -> bool:
-        """Promote the new encoders, durably. Return whether a rollout was open."""
+        """Promote the new encoders, and wait for the commit that ends the rollout. Return whether one was open."""
         if is_open := self.node.finish_rollout():
             await self._wait_for_request_commit()
+            await self._poll_until(lambda: self.node.get_status(time.monotonic()).rollout is None)
         return is_open
 
     async def run_on_node_loop(self, coroutine: Coroutine[None, None, ResultT]) -> ResultT:
@@ -233,6 +242,27 @@ class NodeDriver:
             raise StorageError("the node is stopping; check its status after the next start")
         if (reason := outcome.result()) is not None:
             raise StorageError(f"the change was not made: {reason}")
+
+    async def _poll_until(self, is_done: Callable[[], bool]) -> None:
+        while not is_done():
+            if self.stopped.done():
+                raise StorageError("the node is stopping; check its status after the next start")
+            await asyncio.wait([self.stopped], timeout=POLL_INTERVAL_SECONDS)
+
+    def _restore_peers(self) -> None:
+        """Use the list of the last `set_peers`. End it if the configured peers have changed, or if it is unusable."""
+        peers = self._store.load_peers(self.config.peers)
+        try:
+            verify_peers(self.config, peers)
+        except ValueError as error:
+            logger.error("the list of PUT /v1/peers is discarded, and the configured peers apply: %s", error)
+            peers = self.config.peers
+        if peers == self.config.peers and self.manifest.peer_override is not None:
+            try:
+                self._store.save_peers(peers, peers)
+            except StorageError as error:
+                logger.warning("the ended list of PUT /v1/peers stays stored until the next start: %s", error)
+        self._apply_peers(peers)
 
     def _apply_peers(self, peers: tuple[Peer, ...]) -> None:
         self.peers = peers

@@ -5,6 +5,7 @@ import logging
 import socket
 from collections import Counter
 from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any
 
@@ -37,6 +38,8 @@ class DatagramSocket:
         self._addresses_by_destination: dict[Any, str] = {}
         self._named_addresses: list[str] = []
         self._addresses_changed = asyncio.Event()
+        # The event loop waits for its default executor at exit, and a look-up cannot be interrupted.
+        self._resolver_executor = ThreadPoolExecutor(thread_name_prefix="resolver")
         self.dropped_counts: Counter[str] = Counter()
 
     def fileno(self) -> int:
@@ -44,7 +47,8 @@ class DatagramSocket:
         return self._socket.fileno()
 
     def close(self) -> None:
-        """Close the socket."""
+        """Close the socket, without waiting for the look-ups in progress."""
+        self._resolver_executor.shutdown(wait=False, cancel_futures=True)
         self._socket.close()
 
     def set_addresses(self, addresses: Iterable[str]) -> None:
@@ -105,8 +109,9 @@ class DatagramSocket:
         return results[0][-1]
 
     async def _refresh_destination(self, address: str) -> None:
+        loop = asyncio.get_running_loop()
         try:
-            destination = await asyncio.to_thread(self._resolve_address, address)
+            destination = await loop.run_in_executor(self._resolver_executor, self._resolve_address, address)
         except (OSError, UnicodeError) as error:
             logger.warning("cannot resolve peer address %r for %s: %s", address, self._socket.family.name, error)
             return

@@ -287,14 +287,14 @@ def _build_node_table(
 
 
 def _validate_node_table(table: dict[str, Any], fleet: FleetDefinition, inventory: Inventory) -> NodeConfig:
-    from sheafmesh.node.limits import verify_budget  # Imports PyTorch, which `create_fleet` does not need.
+    from sheafmesh.node.limits import verify_peers  # Imports PyTorch, which `create_fleet` does not need.
     from sheafmesh.tasks import get_tasks
 
     try:
         config = convert_table({**table, "fleet": fleet}, NodeConfig, NODE_FILENAME)
         configuration.validate_node_config(config)
         get_tasks(config)
-        verify_budget(config, len(config.peers))
+        verify_peers(config, config.peers)
     except ValueError as error:
         raise InputError(f"node {table['id']} (line {inventory.nodes[table['id']].line_number}): {error}") from error
     return config

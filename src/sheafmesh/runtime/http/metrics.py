@@ -90,7 +90,7 @@ class NodeMetrics(Collector):
         return [
             ("round", "The durable round.", status.round),
             ("round_seconds", "Length of a round.", config.fleet.round_seconds),
-            ("ready", "1 if the node answers predictions.", status.is_ready),
+            ("ready", "1 if the node answers predictions for every task.", not status.unavailable_tasks),
             ("clock_confirmed", "1 if neighbours corroborate the round clock.", status.is_clock_confirmed),
             ("held_out_score", "Score on the node's held-out labels.", status.held_out_score),
             ("held_out_score_margin", "Its 95% margin of error.", status.held_out_score_margin),

@@ -43,6 +43,8 @@ class ModelRoutes:
         return build_json_response({"pinned_round": None})
 
     async def finish_rollout(self, request: web.Request) -> web.Response:
+        if obstacle := await self._driver.run_on_node_loop(self._driver.wait_until_promotable()):
+            raise web.HTTPConflict(text=f"the node was not promoted: {obstacle}")
         async with self._change_lock:
             is_open = await self._driver.run_on_node_loop(self._driver.finish_rollout())
         if not is_open:

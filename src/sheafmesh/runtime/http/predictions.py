@@ -6,7 +6,9 @@ from collections.abc import Callable
 from functools import partial
 
 from aiohttp import web
+from msgspec.structs import replace
 
+from sheafmesh.data.readings import find_rows_with_readings
 from sheafmesh.node.status import ServedModel
 from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.http import tensors
@@ -21,7 +23,7 @@ class PredictionService:
     """Belongs to the HTTP thread. Of the node it reads only `served`, which is immutable and replaced atomically."""
 
     def __init__(self, driver: NodeDriver) -> None:
-        self._node = driver.node
+        self._node, self._config = driver.node, driver.config
         self._decoder = tensors.RequestDecoder(driver.config)
         self._batcher = PredictionBatcher(driver.config, lambda: driver.core_wait_rounds)
         driver.on_new_model = partial(asyncio.get_running_loop().call_soon_threadsafe, self._load_served_model)
@@ -29,7 +31,7 @@ class PredictionService:
     def get_served_model(self, task: str) -> ServedModel:
         """Return the durable model, or raise a 503 error if it has no head for `task`."""
         served = self._node.served
-        if served is None or task not in served.model.private:
+        if served is None or not served.has_task(task):
             reason = "the node is catching up with its peers, or no round with its labels is durable yet"
             raise web.HTTPServiceUnavailable(text=f"model {task} is not ready: {reason}")
         return served
@@ -51,6 +53,9 @@ class PredictionService:
             raise web.HTTPServiceUnavailable(
                 text=f"model {task} is not ready for {', '.join(request.inputs)}: {reason}"
             )
+        if not request.inputs.keys() <= served.model.encoders.keys():
+            inputs = {sensor: rows for sensor, rows in request.inputs.items() if sensor in served.model.encoders}
+            request = replace(request, missing_row_count=int((~find_rows_with_readings(self._config, inputs)).sum()))
         self._batcher.submit_request(served.model, request, callback, partial(_encode_reply, served, request))
 
     def _load_served_model(self) -> None:

@@ -1,0 +1,65 @@
+"""What a node reports about a model that serves only some of its tasks or sensors, or that does not serve yet."""
+
+import json
+
+import numpy as np
+import pytest
+
+from sheafmesh.config import Peer
+from sheafmesh.runtime.client import NodeRequestError
+from sheafmesh.storage.types import SampleBatch
+from tests.runtime.support import NodeProcess, build_config, find_free_address
+from tests.runtime.test_model_routes import replace_radar_encoder, restart_node
+from tests.support import create_samples
+
+
+@pytest.fixture(scope="module")
+def extended_node(tmp_path_factory):
+    """A node with only beam labels, in the rollout of a radar of which it has no readings."""
+    with NodeProcess(build_config(tmp_path_factory.mktemp("node"), sensors=("position",))) as node:
+        sample_ids, batch = create_samples(100)
+        node.client.add_samples(
+            sample_ids, SampleBatch({"position": batch.inputs["position"]}, {"beam": batch.labels["beam"]})
+        )
+        node.wait_until_ready()
+        restart_node(node, sensors=("radar", "position"))
+        yield node
+
+
+def test_ready_metric_is_0_while_a_task_has_no_model(extended_node):
+    assert extended_node.send_request("GET", "/v2/health/ready")[0] == 503
+    assert b"\nsheafmesh_ready 0" in extended_node.send_request("GET", "/metrics")[1]
+    assert extended_node.client.get_status()["unavailable_tasks"] == ["blockage"]
+
+
+def test_row_with_only_an_added_sensor_counts_as_a_prior_row(extended_node):
+    inputs = create_samples(3)[1].inputs
+    inputs["position"][1:] = np.nan
+    tensors = [
+        {"name": name, "shape": rows.shape, "datatype": "FP32", "parameters": {"binary_data_size": rows.nbytes}}
+        for name, rows in inputs.items()
+    ]
+    header = json.dumps({"inputs": tensors}).encode()
+    body = header + b"".join(rows.tobytes() for rows in inputs.values())
+
+    _, answer = extended_node.send_request(
+        "POST", "/v2/models/beam/infer", body, {"Inference-Header-Content-Length": str(len(header))}
+    )
+
+    assert json.loads(answer)["parameters"]["prior_row_count"] == 2
+
+
+def test_promotion_without_readings_of_the_added_sensor_is_refused(extended_node):
+    with pytest.raises(NodeRequestError, match=r"409.*no labelled readings"):
+        extended_node.client.finish_rollout()
+
+
+def test_promotion_during_the_catch_up_is_answered_when_the_rollout_has_ended(tmp_path):
+    with NodeProcess(build_config(tmp_path)) as node:
+        node.train_model()
+        absent_peer = Peer(id="node-b", address=find_free_address())
+        restart_node(node, fleet=replace_radar_encoder(node.config.fleet), peers=(absent_peer,))
+
+        node.client.finish_rollout()
+
+        assert node.client.get_status()["rollout"] is None

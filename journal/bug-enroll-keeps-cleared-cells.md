@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 2
 - Promises: P122, P123
-- Scripts: `enroll_keeps_cleared_cells`
+- Scripts: `enroll_keeps_cleared_cells`, `dry_run_omits_changed_nodes`
 - Found by: an independent model that tested the operator's tools
 - Tests: `tests/cli/test_credentials.py::test_cleared_cell_restores_the_default_and_keeps_the_operators_value`, `tests/cli/test_credentials.py::test_dry_run_names_changed_links_and_addresses`
 

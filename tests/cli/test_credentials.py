@@ -10,6 +10,7 @@ from unittest.mock import Mock
 import pytest
 
 from sheafmesh.config import load_node_config
+from sheafmesh.runtime.fleet.enrollment import _copy_weights
 from sheafmesh.runtime.keys import load_identity, load_token, write_private_file
 from sheafmesh.runtime.monitoring.polling import list_endpoints, poll_endpoints
 from sheafmesh.storage.files import lock_directory
@@ -119,3 +120,13 @@ def test_dry_run_names_changed_links_and_addresses(run_command):
     output = run_command(f"{ENROLL} --dry-run")
     assert "peers changes.\n  Nodes (1): a\n" in output
     assert "listen_address changes.\n  Nodes (1): b\n" in output
+
+
+def test_name_of_deleted_weights_is_not_given_to_others(tmp_path):
+    (source_path := tmp_path / "weights").write_bytes(b"first")
+    first_name = _copy_weights(source_path, tmp_path, "camera")
+    (tmp_path / "fleet.toml").touch()
+    source_path.write_bytes(b"second")
+    second_name = _copy_weights(source_path, tmp_path, "camera")
+    (tmp_path / first_name).unlink()
+    assert _copy_weights(source_path, tmp_path, "camera") == second_name != first_name

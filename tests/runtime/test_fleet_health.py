@@ -95,3 +95,9 @@ def test_node_without_a_score_is_not_counted_as_healthy():
 def test_node_that_was_polled_earlier_is_not_late():
     later = [replace(create_result(node_id, ["first"], round=110), reply_time_rounds=10.0) for node_id in "ab"]
     assert not any(node.problems for node in assess_fleet([create_result("first", "ab"), *later], HealthLimits()))
+
+
+def test_link_between_two_unreachable_apis_does_not_cut_the_fleet():
+    results = [create_result("a", "b"), create_result("d", "c"), *(PollResult(i, None, "timed out") for i in "bc")]
+    nodes = assess_fleet(results, HealthLimits(), [("a", "b"), ("b", "c"), ("c", "d")])
+    assert {problem for node in nodes for problem in node.problems} == {"no answer"}

@@ -86,7 +86,8 @@ def _fetch_fleet_health(endpoints: Sequence["Endpoint"]) -> list["NodeHealth"]:
     from sheafmesh.runtime.monitoring.health import HealthLimits, assess_fleet
     from sheafmesh.runtime.monitoring.polling import poll_endpoints
 
-    return assess_fleet(poll_endpoints(endpoints, FLEET_TIMEOUT_SECONDS), HealthLimits())
+    links = ((endpoint.id, peer_id) for endpoint in endpoints for peer_id in endpoint.peer_ids)
+    return assess_fleet(poll_endpoints(endpoints, FLEET_TIMEOUT_SECONDS), HealthLimits(), links)
 
 
 def _fetch_status(client: "NodeClient", is_watching: bool) -> Any:

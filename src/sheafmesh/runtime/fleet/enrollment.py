@@ -318,9 +318,9 @@ def _write_node_files(
 
 
 def _copy_weights(path: Path, node_directory: Path, sensor: str) -> str:
-    """Return the name of the copy. It never replaces other weights, which the node may still serve."""
+    """Return the name of the copy. A name never gets other weights, since the node may still serve its file."""
     content, copy_path = path.read_bytes(), node_directory / f"{sensor}.safetensors"
-    if copy_path.exists() and copy_path.read_bytes() != content:
+    if copy_path.read_bytes() != content if copy_path.exists() else (node_directory / FLEET_FILENAME).exists():
         copy_path = node_directory / f"{sensor}.{hashlib.blake2b(content, digest_size=4).hexdigest()}.safetensors"
     if not copy_path.exists():
         replace_file(copy_path, content)

@@ -3,7 +3,7 @@
 import math
 import statistics
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -16,6 +16,7 @@ from sheafmesh.runtime.monitoring.polling import PollResult
 PROBLEMS = ("down", "not ready", "cut off", "late", "behind", "scoring badly", "better alone", "no answer")
 
 Status = Mapping[str, Any]
+Link = tuple[str, str]
 
 
 @dataclass(frozen=True)
@@ -41,10 +42,12 @@ class NodeHealth:
     model: str | None = None
 
 
-def assess_fleet(results: Sequence[PollResult], limits: HealthLimits) -> list[NodeHealth]:
+def assess_fleet(
+    results: Sequence[PollResult], limits: HealthLimits, configured_links: Iterable[Link] = ()
+) -> list[NodeHealth]:
     """Return every node's health: by its most severe problem, and then by ascending score."""
     statuses = {result.id: result.status for result in results if result.status is not None}
-    fleet = _FleetView(statuses, {result.id: result.reply_time_rounds for result in results})
+    fleet = _FleetView(statuses, {result.id: result.reply_time_rounds for result in results}, configured_links)
     nodes = [
         fleet.assess_silent_node(result)
         if result.status is None
@@ -62,12 +65,17 @@ def assess_fleet(results: Sequence[PollResult], limits: HealthLimits) -> list[No
 class _FleetView:
     """The figures of the whole fleet with which one node is compared."""
 
-    def __init__(self, statuses: Mapping[str, Status], reply_times: Mapping[str, float]) -> None:
+    def __init__(
+        self, statuses: Mapping[str, Status], reply_times: Mapping[str, float], configured_links: Iterable[Link]
+    ) -> None:
         self._node_count = len(reply_times)
         heard = {(i, link["peer_id"]) for i, status in statuses.items() for link in status["links"] if link["is_up"]}
         self._listener_counts = Counter(peer_id for _, peer_id in heard)
         graph = nx.empty_graph(statuses)
         graph.add_edges_from(link for link in heard if link[::-1] in heard or link[1] not in statuses)
+        # Nobody reports a link between two nodes that run but do not answer, so it does not count as down.
+        silent_ids = self._listener_counts.keys() - statuses.keys()
+        graph.add_edges_from(filter(silent_ids.issuperset, configured_links))
         components = list(nx.connected_components(graph))
         self._component_sizes = {node_id: len(component) for component in components for node_id in component}
         self._main_component: set[str] = max(components, key=len, default=set())

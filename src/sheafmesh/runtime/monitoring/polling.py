@@ -42,6 +42,7 @@ class Endpoint(msgspec.Struct, frozen=True):
     ca_file: str | None = None
     certificate_file: str | None = None  # If set, no other certificate is trusted.
     round_seconds: float = math.inf
+    peer_ids: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -95,10 +96,13 @@ def list_endpoints(directory: Path) -> list[Endpoint]:
             host = parse_address(mesh_addresses.get(node.id, node.listen_address))[0]
         url = f"{'https' if node.tls else 'http'}://{f'[{host}]' if ':' in host else host}:{port}"
         token = None if node.token_file is None else load_token(path.parent / node.token_file)
+        peer_ids = tuple(peer.id for peer in node.peers)
         certificate_path = path.with_name(ISSUED_TLS_FILES.certificate_file)
         pinned_file = str(certificate_path) if node.tls == ISSUED_TLS_FILES and certificate_path.exists() else None
         endpoints.append(
-            Endpoint(node.id, None if host in _WILDCARD_HOSTS else url, token, ca_file, pinned_file, round_seconds)
+            Endpoint(
+                node.id, None if host in _WILDCARD_HOSTS else url, token, ca_file, pinned_file, round_seconds, peer_ids
+            )
         )
     return endpoints
 

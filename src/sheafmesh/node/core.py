@@ -62,6 +62,7 @@ from sheafmesh.node.selector import Selector
 from sheafmesh.node.status import LinkStatus, NodeStatus, ServedModel
 from sheafmesh.storage.types import Checkpoint, Commit, FloatArray, SampleBatch
 from sheafmesh.sync.engine import SyncContext
+from sheafmesh.sync.privacy import merge_exposure_records
 
 __all__ = ["JobResult", "Node"]
 
@@ -111,6 +112,7 @@ class Node:
         self._selector = Selector(config, digests, stored)
         had_model = checkpoint is not None and records.has_model(checkpoint.records)
         self._history = history = CommitHistory(config, checkpoint, external_record, boot_id, unix_time)
+        history.records = merge_exposure_records(history.records, stored)
         durable_round = checkpoint.round if checkpoint else None
         self._rounds = RoundCounter(self._clock, durable_round, had_model, history.first_unused_round)
         link_table = LinkTable(fleet, compute_fleet_digest(config, digests), identity, boot_id, config.candidates)
@@ -124,7 +126,7 @@ class Node:
             config,
             get_layouts(fleet),
             records.get_initial_weights(config),
-            records.get_engine_records(stored, digests),
+            records.get_engine_records({**stored, **history.records}, digests),
             seed,
             self._exchange,
             identity.derive_secret_seed(boot_id),
@@ -320,6 +322,7 @@ class Node:
         mesh_round = current_round if self._committed_result is None else min(self._result.round, current_round)
         for key, value in self._engine.take_records().items():
             self._uncommitted_records[records.get_engine_key(self._digests, key)] = value
+        self._history.records = merge_exposure_records(self._history.records, self._uncommitted_records)
         self._uncommitted_records |= self._result.records
         self._uncommitted_records[records.MARKS_RECORD] = self._ledger.encode_marks(current_round)
         self._uncommitted_records[records.MESH_ROUND_RECORD] = records.encode_mesh_round(mesh_round)
@@ -356,6 +359,7 @@ class Node:
         model = self._selector.get_model()
         self._rounds.record_commit(self._commit.round, model is not None)
         self._uncommitted_records.clear()
+        self._engine.confirm_records()
         is_in_sync = all(status.is_in_sync for status in self._readiness.get_encoder_statuses(now).values())
         served = self._selector.create_served_model(self._commit.round, model, is_in_sync) if model else None
         self.served = replace(served, in_sync_deadline=self._in_sync_deadline) if served and self._may_serve() else None

@@ -118,5 +118,8 @@ class SyncEngine(Protocol):
     def take_records(self) -> dict[str, bytes | None]:
         """Return the changed durable records, from which `restore_weights` computes the served weights."""
 
+    def confirm_records(self) -> None:
+        """Note that all results of `take_records` are durable."""
+
     def get_status(self) -> dict[str, EncoderStatus]:
         """Return the state of each encoder that the node holds."""

@@ -10,6 +10,8 @@ The budget is calibrated against attacks, and is not differential privacy. journ
 """
 
 import math
+import struct
+from collections.abc import Mapping
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -44,6 +46,10 @@ class PrivacyParameters:
 
 
 PARAMETERS = PrivacyParameters()
+EXPOSURE_RECORD = struct.Struct("<d")
+EXPOSURE_KEY_SUFFIX = "/exposure"
+# Of the encoders that a node has had, so that a return to an earlier one does not renew its budget.
+MAX_EXTERNAL_ACCOUNT_COUNT = 64
 
 
 def compute_budget(sample_count: float) -> float:
@@ -57,26 +63,58 @@ def compute_budget(sample_count: float) -> float:
 
 
 class PrivacyAccount:
-    """The `exposure` that a holder has spent on one encoder."""
+    """The `exposure` that a holder has spent on one encoder.
+
+    A contribution leaves before its round's commit. So each commit stores the exposure including the next charge, and
+    `limit_snr` allows only what is stored. A start counts all that is stored as spent.
+    """
 
     def __init__(self, exposure: float = 0.0) -> None:
-        self.exposure = exposure
-        self._last_charge = 0.0
+        self.exposure = self._durable_exposure = self._reserved_exposure = exposure
+        self._next_charge = 0.0
 
-    def get_reserved_exposure(self) -> float:
-        """Return the exposure to store. It includes the next contribution, which leaves before its round's commit."""
-        return self.exposure + self._last_charge
+    def reserve_exposure(self) -> float:
+        """Return the exposure for a commit to store. Call `confirm_reservation` if that commit succeeds."""
+        self._reserved_exposure = self.exposure + self._next_charge
+        self._durable_exposure = min(self._durable_exposure, self._reserved_exposure)
+        return self._reserved_exposure
+
+    def confirm_reservation(self) -> None:
+        """Note that the last result of `reserve_exposure` is durable."""
+        self._durable_exposure = self._reserved_exposure
 
     def compute_snr(self, update: EncoderUpdate, basis: Basis) -> float:
-        """Return the SNR of `update` on `basis`, or 0 if the holder must not contribute."""
-        remaining = compute_budget(update.trained_fraction * update.label_count) - self.exposure
-        charge = PARAMETERS.spending_fraction * remaining
-        return min(charge / _compute_cost(basis), PARAMETERS.max_snr) if charge >= PARAMETERS.min_charge else 0.0
+        """Return the SNR that the budget allows `update` on `basis`, or 0. The next commit reserves its charge."""
+        charge, cost = (
+            PARAMETERS.spending_fraction * (compute_update_budget(update) - self.exposure),
+            _compute_cost(basis),
+        )
+        snr = min(charge / cost, PARAMETERS.max_snr) if charge >= PARAMETERS.min_charge else 0.0
+        self._next_charge = snr * cost
+        return snr
+
+    def limit_snr(self, snr: float, basis: Basis) -> float:
+        """Return as much of `snr` as a durable reservation covers, or 0."""
+        reserved = self._durable_exposure - self.exposure
+        return min(snr, reserved / _compute_cost(basis)) if reserved >= PARAMETERS.min_charge else 0.0
 
     def charge_contribution(self, snr: float, basis: Basis) -> None:
         """Spend the exposure of one factor on `basis`."""
-        self._last_charge = snr * _compute_cost(basis)
-        self.exposure += self._last_charge
+        self.exposure += snr * _compute_cost(basis)
+
+
+def compute_update_budget(update: EncoderUpdate) -> float:
+    """Return the lifetime exposure that the samples behind `update` allow."""
+    return compute_budget(update.trained_fraction * update.label_count)
+
+
+def merge_exposure_records(external: Mapping[str, bytes], records: Mapping[str, bytes | None]) -> dict[str, bytes]:
+    """Return the accounts to keep outside the data directory: those of both arguments, each at its larger exposure."""
+    merged = dict(external)
+    for key, value in records.items():
+        if value and key.endswith(EXPOSURE_KEY_SUFFIX):
+            merged[key] = max(merged.pop(key, value), value, key=EXPOSURE_RECORD.unpack)
+    return dict(list(merged.items())[-MAX_EXTERNAL_ACCOUNT_COUNT:])
 
 
 def discount_weight(update: EncoderUpdate, snr: float) -> EncoderUpdate:

@@ -71,5 +71,8 @@ class SoloEngine:
     def take_records(self) -> dict[str, bytes | None]:
         return encode_weight_records(self._weights)
 
+    def confirm_records(self) -> None:
+        """Nothing waits for a commit."""
+
     def get_status(self) -> dict[str, EncoderStatus]:
         return {sensor: EncoderStatus(is_in_sync=False) for sensor in self._weights}

@@ -103,6 +103,9 @@ class GossipEngine:
     def take_records(self) -> dict[str, bytes | None]:
         return encode_weight_records({sensor: item.replica.served_weights for sensor, item in self._holders.items()})
 
+    def confirm_records(self) -> None:
+        """Nothing waits for a commit."""
+
     def get_status(self) -> dict[str, EncoderStatus]:
         """Report an encoder as in sync while it has a recent exchange. That does not imply that its copies agree."""
         oldest_round = math.floor(self._time) - self._max_stale_rounds

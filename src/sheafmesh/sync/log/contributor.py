@@ -3,11 +3,10 @@
 Invariants:
 - An update is contributed at most once, and at most one update for each entry that was trained from.
 - From the node's first peer on, unless `encoder.privacy` is off, each contribution is charged to the privacy account
-  and carries the noise for that charge.
+  and carries the noise for that charge. Under a finite budget, an earlier commit has stored that charge.
 - An earlier contribution that a budget would have limited makes the log private, in the commit of its entry or before.
 """
 
-import struct
 from collections import deque
 from math import inf
 
@@ -24,9 +23,13 @@ from sheafmesh.sync.log.store import ObjectStore
 from sheafmesh.sync.log.sums import Accumulator, Part
 from sheafmesh.sync.log.withdrawals import WithdrawalCounter
 from sheafmesh.sync.outer import weigh_update
-from sheafmesh.sync.privacy import PrivacyAccount, compute_budget, discount_weight
-
-_EXPOSURE_RECORD = struct.Struct("<d")
+from sheafmesh.sync.privacy import (
+    EXPOSURE_KEY_SUFFIX,
+    EXPOSURE_RECORD,
+    PrivacyAccount,
+    compute_update_budget,
+    discount_weight,
+)
 
 
 class Contributor:
@@ -45,9 +48,9 @@ class Contributor:
         self._initial_update: EncoderUpdate | None = None
         self._port = context.port
         self._is_protected = context.config.settings.encoder.privacy != "off"
-        self._record_key = f"{sensor}/exposure"
+        self._record_key = sensor + EXPOSURE_KEY_SUFFIX
         record = context.records.get(self._record_key)
-        self._stored_exposure: float | None = _EXPOSURE_RECORD.unpack(record)[0] if record else None
+        self._stored_exposure: float | None = EXPOSURE_RECORD.unpack(record)[0] if record else None
         self._has_had_peers = record is not None or context.port.has_peers()
         self._account = PrivacyAccount(self._stored_exposure or 0.0)
         self._withdrawals = WithdrawalCounter(sensor, context.records)
@@ -75,10 +78,14 @@ class Contributor:
         records = self._withdrawals.take_records() | self._freshness.take_records()
         if self.is_log_private and not self._is_private_record_stored:
             self._is_private_record_stored, records[self.private_log_key] = True, b"1"
-        exposure = self._account.get_reserved_exposure()
+        exposure = self._account.reserve_exposure()
         if self._has_had_peers and exposure != self._stored_exposure:
-            self._stored_exposure, records[self._record_key] = exposure, _EXPOSURE_RECORD.pack(exposure)
+            self._stored_exposure, records[self._record_key] = exposure, EXPOSURE_RECORD.pack(exposure)
         return records
+
+    def confirm_records(self) -> None:
+        """Note that all results of `take_records` are durable."""
+        self._account.confirm_reservation()
 
     def has_contributed(self, entry: Entry) -> bool:
         """Return whether the update from `entry` has been taken."""
@@ -91,10 +98,12 @@ class Contributor:
         elif not self.has_contributed(base):
             self._contributed_hashes.append(base.hash)
             if update is not None and not is_beyond_horizon(position) and (snr := self.compute_snr(update, base)):
-                basis = self._store.get_basis(base)
+                basis, has_budget = self._store.get_basis(base), compute_update_budget(update) < inf
                 if snr < inf:
+                    if has_budget and not (snr := self._account.limit_snr(snr, basis)):
+                        return
                     self._account.charge_contribution(snr, basis)
-                elif self._is_protected and compute_budget(update.trained_fraction * update.label_count) < inf:
+                elif self._is_protected and has_budget:
                     self.is_log_private = True
                 delta, weight = weigh_update(self.feedback.add_residual(discount_weight(update, snr), basis))
                 self._accumulator.add_part(Part(base, delta, None, weight, 1, base.fields.round, snr))

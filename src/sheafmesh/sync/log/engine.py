@@ -151,6 +151,10 @@ class LogEngine:
             records |= holder.take_records()
         return records
 
+    def confirm_records(self) -> None:
+        for holder in self._holders.values():
+            holder.confirm_records()
+
     def get_status(self) -> dict[str, EncoderStatus]:
         return {sensor: holder.get_status(self._time) for sensor, holder in self._holders.items()}
 

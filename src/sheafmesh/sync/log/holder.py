@@ -132,6 +132,10 @@ class Holder(Participant):
         """Return the changed durable records."""
         return self._weights.take_records() | self._contributor.take_records()
 
+    def confirm_records(self) -> None:
+        """Note that all results of `take_records` are durable."""
+        self._contributor.confirm_records()
+
     @property
     def is_log_private(self) -> bool:
         """Whether the log has updates without the noise that a peer would have required."""

@@ -1,0 +1,77 @@
+"""No fault lets a holder release more than its lifetime privacy budget."""
+
+from unittest import mock
+
+import pytest
+
+from sheafmesh.sync.log.sums import Accumulator
+from sheafmesh.sync.privacy import PARAMETERS, compute_budget
+from tests.sync.log.support import UNLIMITED_SAMPLE_COUNT
+from tests.sync.log.test_privacy_budget import create_fleet
+
+SAMPLE_COUNT = 34
+
+
+@pytest.fixture
+def released_snrs(monkeypatch):
+    """The SNR of each contribution of the holder with a budget. The other one always has the largest SNR."""
+    snrs, add_part = [], Accumulator.add_part
+
+    def record_part(self, part):
+        if part.encoded is None and part.snr < PARAMETERS.max_snr:
+            snrs.append(part.snr)
+        add_part(self, part)
+
+    monkeypatch.setattr(Accumulator, "add_part", record_part)
+    return snrs
+
+
+@pytest.fixture
+def exposure_limit(released_snrs):
+    """The sum of the SNRs without a fault, plus the least charge by which another order may exceed it."""
+    create_fleet(UNLIMITED_SAMPLE_COUNT, SAMPLE_COUNT).run_until(24)
+    total = sum(released_snrs)
+    released_snrs.clear()
+    assert 0 < total < compute_budget(SAMPLE_COUNT)
+    return total + PARAMETERS.min_charge
+
+
+@pytest.mark.parametrize("fault", ["failed commits", "wipe", "restore"])
+def test_restart_after_a_disk_fault_does_not_renew_the_budget(fault, released_snrs, exposure_limit):
+    simulation = create_fleet(UNLIMITED_SAMPLE_COUNT, SAMPLE_COUNT)
+    host = simulation.hosts[1]
+    simulation.run_until(2.9)
+    image = host.store.copy_image()
+    for end_time in (14.9, 26.9):
+        simulation.run_until(end_time - 9)
+        host.is_disk_full = fault == "failed commits"
+        simulation.run_until(end_time)
+        host.kill_process()
+        host.is_disk_full = False
+        if fault != "failed commits":
+            host.replace_disk(image if fault == "restore" else None)
+        host.start_process()
+    simulation.run_until(40)
+
+    assert 0 < sum(released_snrs) <= exposure_limit
+
+
+def test_crashes_before_the_commit_of_each_contribution_do_not_bypass_the_budget(released_snrs, exposure_limit):
+    simulation = create_fleet(UNLIMITED_SAMPLE_COUNT, SAMPLE_COUNT)
+    host, earlier_count, finish_commit = simulation.hosts[1], 0, simulation.hosts[1]._finish_commit
+
+    def finish_commit_until_contribution(*arguments):
+        if len(released_snrs) == earlier_count:
+            finish_commit(*arguments)
+
+    with mock.patch.object(host, "_finish_commit", finish_commit_until_contribution):
+        for step in range(1, 400):
+            simulation.run_until(step / 20)
+            if len(released_snrs) > earlier_count:
+                earlier_count = len(released_snrs)
+                host.kill_process(loses_unsynced_writes=True)
+                host.start_process()
+    simulation.run_until(40)
+
+    assert earlier_count >= 4
+    assert sum(released_snrs) <= exposure_limit

@@ -9,7 +9,7 @@ import itertools
 import math
 import random
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
@@ -19,6 +19,7 @@ from sheafmesh.config.schema import EncoderSettings, Settings
 from sheafmesh.mesh.identity import Authority
 from sheafmesh.model.state import split_matrices
 from sheafmesh.node.core import Node
+from sheafmesh.sheaf.messages import Projection, decode_message
 from sheafmesh.storage.types import Checkpoint, FloatArray, SampleBatch
 from sheafmesh.sync.lowrank import Subspace
 from sheafmesh.testbed.scenes import INPUT_SHAPES, draw_sites, render_samples
@@ -61,6 +62,14 @@ class Observation:
 
 
 @dataclass(frozen=True)
+class SectionMessage:
+    """The head sections of one sheaf message, and the shared encoder of its round."""
+
+    projections: list[Projection]
+    weights: FloatArray
+
+
+@dataclass(frozen=True)
 class Transcript:
     """`public` and `control` are independent samples of the leaf's own site. The attacks may use `public`.
 
@@ -73,6 +82,7 @@ class Transcript:
     public: SampleBatch
     control: SampleBatch
     arrival_indices: list[int]
+    sections: list[SectionMessage] = field(default_factory=list)
 
 
 class VirtualMesh:
@@ -84,6 +94,7 @@ class VirtualMesh:
         self._random = random.Random(seed)
         self._identities = {name: authority.issue_identity(name, self._random.randbytes(32)) for name in configs}
         self._checkpoints: dict[str, Checkpoint] = {}
+        self._external_records: dict[str, bytes] = {}
         self._timers: dict[str, float] = {}
         self._events: list[tuple[float, int, str, Node | None, Callable[[Node, float], Any]]] = []
         self._sequence = itertools.count()
@@ -92,7 +103,16 @@ class VirtualMesh:
     def start_node(self, name: str, samples: SampleBatch) -> None:
         """Start or restart a node from its last checkpoint."""
         checkpoint, boot_id = self._checkpoints.get(name), self._random.randbytes(8)
-        node = Node(self._configs[name], self._identities[name], checkpoint, boot_id, self._now, self._now)
+        node = Node(
+            self._configs[name],
+            self._identities[name],
+            checkpoint,
+            boot_id,
+            self._now,
+            self._now,
+            None,
+            self._external_records.get(name),
+        )
         self.nodes[name], self._timers[name] = node, math.inf
         if len(samples):
             node.add_samples(samples)
@@ -118,6 +138,7 @@ class VirtualMesh:
         if job := node.take_job(self._now):
             self._schedule_event(TRAINING_SECONDS, name, lambda n, now: n.finish_job(job(), now))
         if commit := node.take_commit(self._now):
+            self._external_records[name] = node.create_external_record(self._now)
             records = {**(self._checkpoints[name].records if name in self._checkpoints else {}), **commit.records}
             kept_records = {key: value for key, value in records.items() if value is not None}
             self._checkpoints[name] = Checkpoint(commit.round, kept_records)
@@ -154,6 +175,19 @@ def record_contributions(node: Node, sensor: str, observations: list[Observation
     accumulator.add_part = record_part
 
 
+def record_sections(node: Node, sensor: str, messages: list[SectionMessage]) -> None:
+    """Append each sheaf message of the node that has a head's section to `messages`."""
+    send_projections = node._exchange.send_projections
+
+    def record_projections(round_number: int, payloads: dict[str, bytes]) -> None:
+        for payload in payloads.values():
+            if projections := [item for item in decode_message(payload).projections if item.space != "labels"]:
+                messages.append(SectionMessage(projections, node._result.training.model.encoders[sensor]))
+        send_projections(round_number, payloads)
+
+    node._exchange.send_projections = record_projections
+
+
 def capture_transcript(case: Case) -> Transcript:
     """Run the two nodes with the default encoders of all four sensors."""
     rng, authority, peer_ids = np.random.default_rng(case.seed), Authority(bytes(32)), {"hub": "leaf", "leaf": "hub"}
@@ -183,7 +217,7 @@ def capture_transcript(case: Case) -> Transcript:
         render_samples(leaf_site, (case.sensor,), TASKS, count, rng)
         for count in (case.sample_count + len(arrival_rounds), PUBLIC_SAMPLE_COUNT, CONTROL_SAMPLE_COUNT)
     )
-    mesh, observations = VirtualMesh(configs, authority, case.seed), []
+    mesh, observations, sections = VirtualMesh(configs, authority, case.seed), [], []
     mesh.start_node("hub", render_samples(hub_site, (case.sensor,), TASKS, case.hub_sample_count, rng))
     arrival_indices: list[int] = []
     for round_number in range(case.round_count):
@@ -191,8 +225,9 @@ def capture_transcript(case: Case) -> Transcript:
         if round_number % (case.restart_interval or case.round_count) == 0:
             mesh.start_node("leaf", stored.select_rows(np.tile(np.arange(stored_count), case.copy_count)))
             record_contributions(mesh.nodes["leaf"], case.sensor, observations)
+            record_sections(mesh.nodes["leaf"], case.sensor, sections)
         if round_number in arrival_rounds:
             mesh.nodes["leaf"].add_samples(stored.select_rows(np.array([stored_count])))
             arrival_indices.append(len(observations))
         mesh.run_until((round_number + 1) * ROUND_SECONDS)
-    return Transcript(configs["leaf"], observations, stored, public, control, arrival_indices)
+    return Transcript(configs["leaf"], observations, stored, public, control, arrival_indices, sections)

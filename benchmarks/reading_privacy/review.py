@@ -2,6 +2,7 @@
 
 python -m benchmarks.reading_privacy.review --sensors radar camera --sample-counts 40 100 --seeds 101 102 103
 python -m benchmarks.reading_privacy.review --situation wipes --sample-counts 40 --iterations 0
+python -m benchmarks.reading_privacy.review --sections --hub-sample-count 0 --sample-counts 40 100
 """
 
 import argparse
@@ -15,6 +16,7 @@ from benchmarks.reading_privacy.__main__ import build_parser, print_table
 from benchmarks.reading_privacy.capture import Case, Transcript
 from benchmarks.reading_privacy.decoding import decode_images
 from benchmarks.reading_privacy.scoring import AttackResults, compute_auc, flatten_readings, run_attacks
+from benchmarks.reading_privacy.sections import invert_sections
 from benchmarks.reading_privacy.situations import SITUATIONS
 from benchmarks.reading_privacy.unmixing import Matrix, normalize_rows
 from benchmarks.reading_privacy.unrolling import invert_local_steps
@@ -46,9 +48,13 @@ def score_estimates(transcript: Transcript, estimates: dict[str, Matrix], known:
 
 
 def run_case(case: Case, options: argparse.Namespace) -> tuple[int, AttackResults]:
-    """Return the number of updates that the leaf released, and the attacks' results."""
+    """Return the number of updates or sections that the leaf released, and the attacks' results."""
     torch.set_num_threads(1)
     transcript, results = SITUATIONS[options.situation](case), AttackResults({}, 0.5)
+    if options.sections:
+        return len(transcript.sections), score_estimates(
+            transcript, invert_sections(transcript, options.iterations), results
+        )
     if transcript.observations and options.situation == "images":
         results = score_estimates(transcript, decode_images(transcript), results)
     elif transcript.observations:
@@ -60,4 +66,5 @@ def run_case(case: Case, options: argparse.Namespace) -> tuple[int, AttackResult
 if __name__ == "__main__":
     parser = build_parser(__doc__)
     parser.add_argument("--situation", choices=list(SITUATIONS), default="plain")
+    parser.add_argument("--sections", action="store_true", help="attack the sheaf sections in place of the updates")
     sys.exit(print_table(run_case, parser.parse_args()))

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import replace
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -16,6 +17,7 @@ from benchmarks.reading_privacy.capture import (
     VirtualMesh,
     capture_transcript,
     record_contributions,
+    record_sections,
 )
 from sheafmesh.config import EncoderDefinition, Peer
 from sheafmesh.mesh.identity import Authority
@@ -28,6 +30,7 @@ SOLO_ROUND_COUNT = 40
 JOINT_ROUND_COUNT = 20
 IMAGE_SHAPE = (32, 32)
 LARGE_SAMPLE_COUNT = 500
+SMALL_READING_SIZE = 12
 # A fifth of the synthetic camera's and radar's own noise.
 FRAME_NOISE = 0.05
 
@@ -39,19 +42,50 @@ def create_mesh(case: Case, empty: Transcript) -> VirtualMesh:
 
 def record_leaf(case: Case, empty: Transcript, samples: SampleBatch, wipe_interval: int = 0) -> Transcript:
     """Run a leaf on `samples`. Every `wipe_interval` rounds it loses its disk, and ingests them again."""
-    mesh, observations = create_mesh(case, empty), []
+    mesh, observations, sections = create_mesh(case, empty), [], []
     mesh.start_node("hub", empty.public.select_rows(np.arange(case.hub_sample_count)))
     for round_number in range(0, case.round_count, wipe_interval or case.round_count):
         mesh.run_until(round_number * ROUND_SECONDS)
         mesh._checkpoints.pop("leaf", None)
         mesh.start_node("leaf", samples)
         record_contributions(mesh.nodes["leaf"], case.sensor, observations)
+        record_sections(mesh.nodes["leaf"], case.sensor, sections)
     mesh.run_until(case.round_count * ROUND_SECONDS)
-    return replace(empty, observations=observations)
+    return replace(empty, observations=observations, sections=sections)
 
 
 def prepare_transcript(case: Case) -> Transcript:
     return capture_transcript(replace(case, round_count=0))
+
+
+def prepare_small_readings(case: Case) -> Transcript:
+    """Reduce the readings to their first whitened principal components. An embedding then determines its reading."""
+    empty = prepare_transcript(case)
+    public = empty.public.inputs[case.sensor].reshape(len(empty.public), -1)
+    variances, vectors = np.linalg.eigh(np.cov(public.T))
+    basis = (vectors / np.sqrt(variances))[:, -SMALL_READING_SIZE:].astype(np.float32)
+
+    def project_readings(batch: SampleBatch) -> SampleBatch:
+        readings = batch.inputs[case.sensor].reshape(len(batch), -1) - public.mean(axis=0)
+        return SampleBatch({case.sensor: readings @ basis}, batch.labels)
+
+    return convert_transcript(empty, (SMALL_READING_SIZE,), project_readings)
+
+
+def convert_transcript(
+    empty: Transcript, input_shape: tuple[int, ...], convert_batch: Callable[[SampleBatch], SampleBatch]
+) -> Transcript:
+    """Return `empty` with readings of `input_shape`, which reach the encoder without normalisation."""
+    definition = EncoderDefinition(input_shape=input_shape, normalization="none")
+    encoders = empty.config.fleet.encoders | dict.fromkeys(empty.config.sensors, definition)
+    config = msgspec.structs.replace(empty.config, fleet=msgspec.structs.replace(empty.config.fleet, encoders=encoders))
+    stored, public, control = map(convert_batch, (empty.stored, empty.public, empty.control))
+    return replace(empty, config=config, stored=stored, public=public, control=control)
+
+
+def capture_small_readings(case: Case) -> Transcript:
+    empty = prepare_small_readings(case)
+    return record_leaf(case, empty, empty.stored)
 
 
 def capture_wipes(case: Case) -> Transcript:
@@ -59,9 +93,9 @@ def capture_wipes(case: Case) -> Transcript:
     return record_leaf(case, empty, empty.stored, WIPE_INTERVAL_ROUNDS)
 
 
-def capture_static_scenes(case: Case) -> Transcript:
+def capture_static_scenes(case: Case, prepare: Callable[[Case], Transcript] = prepare_transcript) -> Transcript:
     """The leaf stores `LARGE_SAMPLE_COUNT` frames of `case.sample_count` scenes, which differ by sensor noise."""
-    empty = prepare_transcript(case)
+    empty = prepare(case)
     frames = empty.stored.select_rows(np.arange(LARGE_SAMPLE_COUNT) % case.sample_count)
     readings = frames.inputs[case.sensor]
     noise = FRAME_NOISE * np.random.default_rng(case.seed).standard_normal(readings.shape, np.float32)
@@ -126,18 +160,16 @@ def capture_images(case: Case) -> Transcript:
             {case.sensor: images + FRAME_NOISE * rng.standard_normal(images.shape, np.float32)}, batch.labels
         )
 
-    encoders = empty.config.fleet.encoders | {
-        case.sensor: EncoderDefinition(input_shape=IMAGE_SHAPE, normalization="none")
-    }
-    config = msgspec.structs.replace(empty.config, fleet=msgspec.structs.replace(empty.config.fleet, encoders=encoders))
-    stored, public, control = map(stretch_readings, (empty.stored, empty.public, empty.control))
-    return record_leaf(case, replace(empty, config=config, stored=stored, public=public, control=control), stored)
+    empty = convert_transcript(empty, IMAGE_SHAPE, stretch_readings)
+    return record_leaf(case, empty, empty.stored)
 
 
 SITUATIONS: dict[str, Callable[[Case], Transcript]] = {
     "plain": capture_transcript,
     "wipes": capture_wipes,
     "static-scenes": capture_static_scenes,
+    "small-readings": capture_small_readings,
+    "small-static-scenes": partial(capture_static_scenes, prepare=prepare_small_readings),
     "rare-events": capture_rare_events,
     "solo-start": capture_solo_start,
     "images": capture_images,

@@ -10,7 +10,7 @@ from collections import OrderedDict
 from collections.abc import Iterator
 from contextlib import suppress
 from operator import attrgetter
-from types import CellType, FunctionType, ModuleType
+from types import CellType, FunctionType
 from typing import Any
 
 from torch import Tensor, nn
@@ -75,23 +75,27 @@ def _list_reachable_values(module: nn.Module) -> Iterator[object]:
                 continue
             pending += [value.__defaults__, value.__kwdefaults__, vars(value)]
             pending += gc.get_referents(*value.__closure__ or ())
-        elif not isinstance(value, Tensor) and _is_copyable(value):
+        elif isinstance(value, _CONTAINER_TYPES):
             pending += gc.get_referents(value)
+        elif _is_copyable(value):
+            pending += _list_state(value) or ()
         yield value
 
 
-def _is_copyable(value: object) -> bool:
-    """Return False for a Python module, a lock, an open file and the like, which all copies share."""
-    if isinstance(value, ModuleType):
-        return False
-    if (
-        isinstance(value, _CONTAINER_TYPES)
-        or hasattr(type(value), "__deepcopy__")
-        or type(value) in copyreg.dispatch_table
-    ):
-        return True
+def _list_state(value: object) -> list[object] | None:
+    """Return the parts from which `deepcopy` builds a copy, such as a logger's name, or None if it cannot build one."""
+    if isinstance(value, (*_CONTAINER_TYPES, type, FunctionType)) or hasattr(type(value), "__deepcopy__"):
+        return []
     try:
-        value.__reduce_ex__(_PICKLE_PROTOCOL)
+        reduce_value = copyreg.dispatch_table.get(type(value))
+        parts = reduce_value(value) if reduce_value else value.__reduce_ex__(_PICKLE_PROTOCOL)
     except Exception:  # The class is the user's choice.
+        return None
+    return [] if isinstance(parts, str) else list(parts[1:3])
+
+
+def _is_copyable(value: object) -> bool:
+    """Return False for a Python module, a lock, an open file and the like, and for its owner. Copies share those."""
+    if (state := _list_state(value)) is None:
         return False
-    return True
+    return all(_list_state(item) is not None for part in state if isinstance(part, dict) for item in part.values())

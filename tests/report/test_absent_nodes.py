@@ -2,6 +2,7 @@
 
 import base64
 
+import numpy as np
 import pytest
 
 from sheafmesh.config import InputError
@@ -72,3 +73,9 @@ def test_shard_that_stopped_early_fails_and_one_of_another_run_is_refused(tmp_pa
     update_manifest(directories[1], epoch_unix_seconds=1.0)
     with pytest.raises(InputError, match="not shards of one run"):
         Run(directories)
+
+
+@pytest.mark.parametrize(("targets", "expected_count"), [(["a", "b"], 1), (["a"], 2)])
+def test_wait_for_the_epoch_is_exempt_only_if_every_clock_is_slow(tmp_path, targets, expected_count):
+    synthetic = SyntheticRun(tmp_path, event=[create_event("clock_step", 0, 19, targets, factor=-50)]).add_models()
+    assert synthetic.load_run().is_serving(0, np.array([4.5, 6.5]), 0.0).sum() == expected_count

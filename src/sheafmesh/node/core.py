@@ -29,6 +29,7 @@ from math import floor, inf
 from msgspec import structs
 
 from sheafmesh.config import NodeConfig, Peer
+from sheafmesh.data.readings import find_trainable_rows
 from sheafmesh.mesh.budget import Priority
 from sheafmesh.mesh.clock import MeshClock
 from sheafmesh.mesh.identity import Identity
@@ -143,6 +144,7 @@ class Node:
 
         self._phase = _Phase.IDLE
         self._new_samples: list[SampleBatch] = []
+        self._has_new_labels = False
         self._sample_count = self._fitted_sample_count = 0
         conversions = records.list_changes(checkpoint.records if checkpoint else {}, stored)
         # Only a trained round stores the configuration. Until then, each start repeats the conversion.
@@ -175,6 +177,7 @@ class Node:
         `stored_count` is the number of samples in the store, if that is not the sum of all batches.
         """
         self._new_samples = [batch] if batch.is_replacement else [*self._new_samples, batch]
+        self._has_new_labels |= self.served is None and bool(find_trainable_rows(self._config, batch).any())
         self._sample_count = self._sample_count + len(batch) if stored_count is None else stored_count
 
     def set_peers(self, peers: Sequence[Peer], now: float) -> None:
@@ -270,7 +273,7 @@ class Node:
         if time < self._get_training_time():
             return None
         self._phase = _Phase.TRAINING
-        new_samples, self._new_samples = self._new_samples, []
+        new_samples, self._new_samples, self._has_new_labels = self._new_samples, [], False
         self._fitted_sample_count = self._sample_count
         self._readiness.start_round()
         job = JobInput(
@@ -483,6 +486,6 @@ class Node:
         if self._phase is not _Phase.IDLE:
             return -inf if self._phase is _Phase.REPEATING else inf
         has_model = self.served or (self._committed_result and self._committed_result.training.model.private)
-        if not has_model and (self._new_samples or self._rounds.is_first_round):
+        if not has_model and (self._has_new_labels or self._rounds.is_first_round):
             return -inf
         return self._engine.get_training_time(self._rounds.get_next_round(self._exchange.now))

@@ -18,6 +18,7 @@ from sheafmesh.testbed.record.schedule import Schedule
 from sheafmesh.testbed.scenario import parse_scenario
 
 STARTUP_ROUNDS = 1.0
+STATED_EPOCH_WAIT_SECONDS = 900
 # A request that is due just before a kill fails with the process, and a supervisor sees an exit a little late.
 IN_FLIGHT_ROUNDS = 0.05
 
@@ -89,6 +90,14 @@ class Run:
             )
         return intervals
 
+    @cached_property
+    def first_epoch_time(self) -> float:
+        """When the first node stops waiting for the epoch. It is 0 unless every clock is slow from the start."""
+        plan, node_indices = self.deployment.plan, range(self.scenario.node_count)
+        waits = [-plan.get_clock_offset_seconds(index, 0) / self.manifest.speed for index in node_indices]
+        seconds = min(wait if 0 < wait <= STATED_EPOCH_WAIT_SECONDS else 0 for wait in waits)
+        return seconds / self.deployment.fleet.round_seconds
+
     def is_up(self, node: int, time: float) -> bool:
         """Return whether the node's process exists at `time` and is not paused."""
         return any(start <= time < end for start, end in self.up_intervals.get(node, ()))
@@ -100,7 +109,7 @@ class Run:
         """
         is_serving = np.zeros(len(start_times), bool)
         for up_time, down_time in self.up_intervals.get(node, ()):
-            is_started = start_times >= max(up_time, 0) + STARTUP_ROUNDS
+            is_started = start_times >= max(up_time, self.first_epoch_time) + STARTUP_ROUNDS
             is_serving |= is_started & (start_times + duration_rounds <= down_time - IN_FLIGHT_ROUNDS)
         return is_serving
 

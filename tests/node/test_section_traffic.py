@@ -1,0 +1,48 @@
+"""Sections flow, and stay within their share of the budget."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from sheafmesh.node import learner
+from sheafmesh.node.limits import verify_budget
+from sheafmesh.storage.types import SampleBatch
+from sheafmesh.testbed.simulator.simulation import create_simulation
+from tests.data.support import build_config
+
+
+def create_pair(sample_count, **keys):
+    group = {"name": "n", "node_count": 2, "sensor_sets": ["position"], "sample_count_range": [sample_count] * 2}
+    return create_simulation([], None, group=[group], **keys)
+
+
+def test_unlabelled_samples_start_no_extra_rounds():
+    simulation = create_pair(0)
+    simulation.run_until(10)
+    host = simulation.hosts[0]
+    readings = np.ones((1, *host.config.get_input_shape("position")), np.float32)
+    batch = SampleBatch({"position": readings}, {"beam": np.full((1, host.config.beam_count), np.nan, np.float32)})
+    commit_count = host.get_status().counters["commits"]
+    for index in range(1, 41):
+        host.node.add_samples(batch)
+        simulation.run_until(10 + index / 10)
+    assert host.get_status().counters["commits"] - commit_count <= 4
+
+
+@pytest.mark.parametrize(
+    "budget_bytes",
+    [
+        7000,
+        pytest.param(
+            5000, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no section fits in 14% of it")
+        ),
+    ],
+)
+def test_accepted_budget_carries_beam_sections(monkeypatch, budget_bytes):
+    """A simulated fleet relays four encoders and needs 7,000 bytes, so its sections get the share of `budget_bytes`."""
+    config = build_config((2,))
+    verify_budget(replace(config, fleet=replace(config.fleet, budget_bytes=budget_bytes)), peer_count=1)
+    monkeypatch.setattr(learner, "SHEAF_BUDGET_SHARE", learner.SHEAF_BUDGET_SHARE * budget_bytes / 7000)
+    simulation = create_pair(200, budget_bytes=7000, parameter_count=2000)
+    simulation.run_until(20)
+    assert any(link.sheaf_weight for host in simulation.hosts.values() for link in host.get_status().links)

@@ -148,6 +148,34 @@ class FrozenStatistics(Plain):
         return super().forward(self.normalization(readings))
 
 
+class EvaluationCache(Plain):
+    def train(self, mode=True):
+        self.cache = {}
+        return super().train(mode)
+
+    def forward(self, readings):
+        if self.training or torch.compiler.is_compiling() or not self.cache:
+            self.cache["weight"] = functional.normalize(self.first.weight)
+        return self.last(functional.linear(readings, self.cache["weight"]).relu().mean(1))
+
+
+class MergedLowRankUpdate(Plain):
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.first.weight.requires_grad, self.is_merged = False, False
+        self.left, self.right = nn.Parameter(torch.zeros(24, 2)), nn.Parameter(torch.randn(2, 4))
+
+    def train(self, mode=True):
+        if mode == self.is_merged:
+            self.first.weight.data += (-1 if mode else 1) * self.left @ self.right
+            self.is_merged = not mode
+        return super().train(mode)
+
+    def forward(self, readings):
+        update = 0 if self.is_merged else readings @ (self.left @ self.right).T
+        return self.last((self.first(readings) + update).relu().mean(1))
+
+
 class TorchScriptBackbone(Plain):
     def __init__(self, *arguments):
         super().__init__(*arguments)

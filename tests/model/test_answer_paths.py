@@ -43,6 +43,8 @@ ENCODERS = [
     idioms.TorchScriptBackbone,
     idioms.build_scripted_encoder,
     idioms.Len,
+    idioms.EvaluationCache,
+    idioms.MergedLowRankUpdate,
 ]
 CONFIGS = {
     "built-in MLP": build_config(normalization="auto"),

@@ -42,6 +42,9 @@ def copy_module(module: nn.Module) -> nn.Module:
             memo[id(value)] = OrderedDict()
         elif not _is_copyable(value):
             memo[id(value)] = value
+    for layer in module.modules():
+        if type(layer).train is not nn.Module.train:  # It may merge weights in place, as a LoRA layer does.
+            memo |= {id(item): copy.deepcopy(item) for item in layer.parameters()}
     memo[id(memo)] = values  # The key under which `deepcopy` keeps originals alive.
     result = copy.deepcopy(module, memo)
     for parameter in result.parameters():

@@ -67,6 +67,9 @@ class Encoder:
             return
         if weights.shape != (expected_shape := self.prototype.initial_weights.shape):
             raise ValueError(f"encoder weights must have shape {expected_shape}, got {weights.shape}")
+        if self.prototype.is_user_code and not self.module.training:
+            # A module may derive tensors from its weights in evaluation mode, since those change only in training.
+            set_training_mode(self.module, self.prototype.frozen_layers)
         array = np.require(weights, np.float32, ["C", "W"])
         views = self.prototype.weight_map.get_views(array)
         for slot, layer, view in zip(self._slots, self._layers, views, strict=True):

@@ -18,6 +18,7 @@ from pathlib import Path
 import numpy as np
 import samples
 import tomli_w
+from correct_fleet import COMMAND, correct_samples, filter_member, run_command
 
 from sheafmesh.config import load_node_config
 from sheafmesh.mesh.identity import Authority
@@ -28,13 +29,7 @@ from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.reader import open_reader
 from sheafmesh.storage.types import SampleSelection
 
-COMMAND = [sys.executable, "-m", "sheafmesh"]
 TRAINING_SECONDS = 60
-OMITTED_FILENAMES = ("identity.key", "node.reserve", "node.sqlite-shm")
-
-
-def run_command(*arguments):
-    subprocess.run([*COMMAND, *arguments], check=True)
 
 
 def enroll_fleet(directory):
@@ -82,21 +77,10 @@ def describe_node(config):
     }
 
 
-def correct_samples(config_path, sample_ids):
-    for command, rows, *options in (
-        ("delete", samples.DELETED_ROWS),
-        ("relabel", samples.REPLACED_BEAM_ROWS, "--label=beam=0"),
-        ("relabel", samples.REMOVED_BLOCKAGE_ROWS, "--label=blockage=" + ",".join(["nan"] * 8)),
-    ):
-        run_command("samples", command, config_path, *(f"--id={key}" for key in sample_ids[rows]), *options)
+def interrupt_deletion(config_path, sample_ids):
     sample_writer.DELETION_STEP_ROW_COUNT = 5
     with DiskStore(load_node_config(config_path)) as store:
         store.begin_deletion(SampleSelection(ids=sample_ids[samples.PENDING_ROWS]))
-
-
-def filter_member(member):
-    is_omitted = Path(member.name).name in OMITTED_FILENAMES
-    return None if is_omitted else member.replace(uid=0, gid=0, uname="", gname="", deep=False)
 
 
 with tempfile.TemporaryDirectory() as name:
@@ -108,7 +92,8 @@ with tempfile.TemporaryDirectory() as name:
         (node_directory / "expected.json").write_text(json.dumps(expected))
         if node_id in samples.CORRECTED_NODE_IDS:
             copy = shutil.copytree(node_directory, Path(name, "corrected", node_id))
-            correct_samples(copy / "node.toml", expected["sample_ids"])
+            correct_samples(copy)
+            interrupt_deletion(copy / "node.toml", expected["sample_ids"])
     with tarfile.open(sys.argv[1], "w:xz") as archive:
         for member in ("nodes", "corrected"):
             archive.add(Path(name, member), member, filter=filter_member)

@@ -3,8 +3,7 @@ import io
 import json
 import time
 from contextlib import nullcontext
-from functools import partial
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import numpy as np
 import pytest
@@ -13,7 +12,7 @@ from aiohttp.test_utils import TestServer
 
 from sheafmesh.runtime import client as client_module
 from sheafmesh.runtime.client import NodeClient, NodeRequestError, SampleSelection
-from sheafmesh.runtime.daemon.driver import NodeDriver
+from sheafmesh.runtime.daemon.erasure import build_erasure_error
 from sheafmesh.runtime.http import sample_routes
 from sheafmesh.runtime.http.middleware import RequestGuard
 from sheafmesh.storage.errors import StorageFullError
@@ -141,14 +140,14 @@ def test_clouds_are_sent_and_exported_without_padding(tmp_path):
 @pytest.mark.parametrize("error", [None, StorageFullError("the disk is full")])
 def test_long_deletion_keeps_its_connection_and_has_its_own_status(monkeypatch, error):
     monkeypatch.setattr(sample_routes, "KEEP_ALIVE_SECONDS", 0.01)
-    store = Mock(begin_deletion=lambda _: 7, continue_deletion=Mock(side_effect=error, return_value=False))
 
-    async def read_store(read):
+    async def erase_old_copies():
         await asyncio.sleep(0.05)
-        return read(store)
+        if error:
+            raise build_erasure_error(error)
 
-    driver = Mock(read_store=read_store, run_on_node_loop=lambda coroutine: coroutine, _withdrawn_count=0)
-    driver.withdraw_samples = partial(NodeDriver.withdraw_samples, driver)
+    driver = Mock(correct_samples=AsyncMock(return_value=7), erase_old_copies=erase_old_copies)
+    driver.run_on_node_loop = lambda coroutine: coroutine
     driver.manifest = Manifest("node")
 
     async def send_deletions():
@@ -163,5 +162,9 @@ def test_long_deletion_keeps_its_connection_and_has_its_own_status(monkeypatch, 
             writer.close()
             return await asyncio.to_thread(NodeClient(str(server.make_url(""))).delete_samples, SampleSelection())
 
-    with pytest.raises(NodeRequestError, match="507: the disk is full; the next deletion") if error else nullcontext():
+    with (
+        pytest.raises(NodeRequestError, match="507: the disk is full; the samples are changed")
+        if error
+        else nullcontext()
+    ):
         assert asyncio.run(send_deletions()) == 7

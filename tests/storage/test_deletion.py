@@ -50,13 +50,16 @@ def test_no_file_holds_a_deleted_reading(config, tmp_path):
         assert derive_sample_ids(store.load_samples()) == derive_sample_ids(remaining)
 
 
-def test_sqlite_alone_leaves_copies_which_a_start_erases(config, tmp_path):
+def test_sqlite_alone_leaves_copies_which_a_resumed_deletion_erases(config, tmp_path):
     with DiskStore(config) as store:
         store.add_samples(SAMPLE_IDS.tolist(), BATCH)
         for indices in np.split(DELETED_INDICES, 24):
             store.begin_deletion(SampleSelection(ids=SAMPLE_IDS[indices].tolist()))
-    assert count_readings_on_disk(tmp_path, DELETED_INDICES) > 0
-    with DiskStore(config):
+            assert store.continue_deletion()
+    assert 0 < count_readings_on_disk(tmp_path, DELETED_INDICES) < 100
+    with DiskStore(config) as store:
+        assert store.manifest.needs_erasure
+        assert not store.continue_deletion()
         assert count_readings_on_disk(tmp_path, DELETED_INDICES) == 0
 
 
@@ -82,14 +85,14 @@ def test_deletion_is_not_acknowledged_while_a_reader_keeps_the_readings_in_the_l
         assert count_readings_on_disk(tmp_path, range(9)) == 0
 
 
-def test_commits_run_during_a_deletion_and_a_start_finishes_it(config, monkeypatch):
+def test_commits_run_during_a_deletion_which_survives_a_restart(config, monkeypatch):
     monkeypatch.setattr(sample_writer, "DELETION_STEP_ROW_COUNT", 100)
     with DiskStore(config) as store:
         store.add_samples(SAMPLE_IDS.tolist(), BATCH)
         assert store.begin_deletion(SampleSelection()) == 3000
         store.write_commit(Commit(1, {}, ()))
         assert store.continue_deletion()
-        assert store.add_samples(["new"], build_batch([[1.0]])).sample_count == 2801
+        assert store.add_samples(["new"], build_batch([[1.0]])).sample_count == 1
     with DiskStore(config) as store:
         assert (store.load_checkpoint().round, store.load_sample_ids()) == (1, ["new"])
         assert store.add_samples(SAMPLE_IDS.tolist(), BATCH).previously_deleted_count == 3000
@@ -104,6 +107,7 @@ def delete_as_format_version_2(store, path, row_count):
             id_hash = int.from_bytes(hashlib.blake2b(sample_id.encode(), digest_size=8).digest(), signed=True)
             connection.execute("INSERT INTO tombstones VALUES (?, ?, NULL)", (id_hash, zlib.crc32(round_sample(value))))
             connection.execute("DELETE FROM samples WHERE id = ?", (sample_id,))
+        connection.executescript("DROP TABLE histories; DROP TABLE reading_hashes; DROP INDEX tombstones_by_content")
         connection.executescript("DROP TABLE pending_deletions; PRAGMA user_version = 2")
     with store._begin_write() as manifest:
         manifest.sample_count -= row_count

@@ -121,8 +121,8 @@ def test_other_nodes_directory_is_refused(directories):
 def test_newer_format_is_refused(directories):
     with (directories[0] / "node.sqlite").open("r+b") as file:
         file.seek(60)  # user_version in the SQLite header
-        file.write((4).to_bytes(4))
-    with pytest.raises(StorageError, match="format version 4; this release reads 1 to 3"):
+        file.write((5).to_bytes(4))
+    with pytest.raises(StorageError, match="format version 5; this release reads 1 to 4"):
         open_store(directories[0])
 
 

@@ -73,7 +73,7 @@ def test_evicted_samples_never_replace_newer_ones(store, monkeypatch):
 
     assert (len(receipt.added), receipt.previously_evicted_count, receipt.evicted_count) == (0, 4, 0)
     assert len(store.add_samples(["0-0"], create_samples(1, seed=3)[1], settings).added) == 1
-    assert store._connection.execute("SELECT count(*) FROM tombstones").fetchone() == (4,)
+    assert store._connection.execute("SELECT count(*) FROM histories WHERE eviction_index").fetchone() == (4,)
 
 
 @pytest.mark.parametrize(
@@ -106,7 +106,7 @@ def test_relabelling_survives_a_repeated_ingest(store):
     np.testing.assert_array_equal(store.load_samples().labels["beam"][:2], beams)
     np.testing.assert_array_equal(store.load_samples().labels["blockage"][:4], batch.labels["blockage"])
     with pytest.raises(SampleConflictError):
-        store.add_samples(sample_ids, SampleBatch(batch.inputs, {"beam": batch.labels["beam"]}))
+        store.add_samples(sample_ids, SampleBatch(batch.inputs, {"beam": 1 - batch.labels["beam"]}))
     store.delete_samples(SampleSelection())
     assert store.load_manifest().sample_bytes == 0
 

@@ -43,7 +43,7 @@ def list_samples(
     from sheafmesh.storage.reader import open_reader
 
     config = load_node_config(config_path)
-    with report_errors(), open_reader(config.data_directory) as reader:
+    with report_errors(), open_reader(config.data_directory, config) as reader:
         samples = describe_samples(reader.list_samples(_build_selection(ids, since, until)))
     if as_json:
         print(json.dumps({"samples": samples}))
@@ -70,18 +70,19 @@ def export_samples(
     until: UntilOption = None,
 ) -> None:
     """Write samples to a file that ingest, evaluate and relabel read."""
-    from sheafmesh.runtime.samples.batches import encode_samples
+    from sheafmesh.runtime.samples.batches import encode_export
     from sheafmesh.storage.files import write_output_file
     from sheafmesh.storage.reader import open_reader
 
     config = load_node_config(config_path)
     if output_path.suffix.lower() != ".npz":
         raise InputError(f"--output {output_path}: expected a name that ends in .npz")
-    with report_errors(), open_reader(config.data_directory) as reader:
-        sample_ids, batch = reader.export_samples(_build_selection(ids, since, until))
+    with report_errors(), open_reader(config.data_directory, config) as reader:
+        names = (*config.sensors, *config.tasks)
+        sample_ids, batch = reader.export_samples(_build_selection(ids, since, until), array_names=names)
     if not sample_ids:
         raise InputError("no stored sample is selected")
-    write_output_file(output_path, encode_samples(sample_ids, batch))
+    write_output_file(output_path, encode_export(config, sample_ids, batch))
     print(f"Wrote {len(sample_ids)} samples of node {config.id} to {output_path}.")
 
 
@@ -166,7 +167,7 @@ def _build_label_arrays(
 
     types = ArraySpecification.from_config(config).types
     if since is not None or until is not None:
-        with open_reader(config.data_directory) as reader:
+        with open_reader(config.data_directory, config) as reader:
             ids = reader.load_sample_ids(_build_selection(ids, since, until))
     if not ids:
         raise InputError("no stored sample is selected")

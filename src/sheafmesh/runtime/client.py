@@ -3,6 +3,7 @@
 import http.client
 import io
 import json
+import logging
 import re
 import ssl
 import time
@@ -34,7 +35,6 @@ from sheafmesh.runtime.samples.archives import unpack_arrays, write_npz
 from sheafmesh.runtime.samples.arrays import convert_readings, convert_to_array, split_complex_values
 from sheafmesh.runtime.samples.batches import (
     MAX_SAMPLE_ROWS,
-    PREVIOUS_IDS_NAME,
     build_selection,
     convert_samples,
     encode_samples,
@@ -43,7 +43,6 @@ from sheafmesh.runtime.samples.batches import (
 from sheafmesh.runtime.tls import create_pinned_context
 from sheafmesh.storage.ragged import build_ragged, get_lengths, is_ragged, iterate_dense_groups
 from sheafmesh.storage.reader import ALL_SAMPLES
-from sheafmesh.storage.sample_ids import derive_previous_ids, has_derived_ids
 from sheafmesh.storage.types import FloatArray, Readings, SampleBatch, SampleSelection
 from sheafmesh.tasks import get_tasks
 from sheafmesh.tasks.base import Metrics, find_labelled_rows
@@ -145,12 +144,7 @@ class NodeClient:
         self, sample_ids: Sequence[str], batch: SampleBatch, restore_deleted: bool = False
     ) -> dict[str, int]:
         """Call `ingest` with the arrays of `batch`."""
-        arrays: dict[str, ArrayLike] = {"id": sample_ids, **batch.inputs, **batch.labels}
-        if has_derived_ids(sample_ids):
-            layouts = self._request_json("GET", "/v1/samples?limit=1").get("layouts", ())
-            if previous_ids := derive_previous_ids(sample_ids, batch, layouts):
-                arrays[PREVIOUS_IDS_NAME] = np.array(previous_ids, "S").T
-        return self.ingest(arrays, restore_deleted)
+        return self.ingest({"id": sample_ids, **batch.inputs, **batch.labels}, restore_deleted)
 
     def relabel_samples(self, sample_ids: Sequence[str], labels: Mapping[str, ArrayLike]) -> int:
         """Replace the labels of the tasks in `labels`, and return the number of samples that changed."""
@@ -246,6 +240,8 @@ class NodeClient:
         totals: Counter[str] = Counter()
         for counts in _send_in_parts(send_part, arrays, MAX_SAMPLE_ROWS):
             del totals["sample_count"]
+            if erasure_error := counts.pop("erasure_error", None):
+                logging.getLogger(__name__).warning("%s: %s", self.url, erasure_error)
             totals.update(counts)
         return dict(totals)
 

@@ -39,7 +39,7 @@ class Evaluation(Struct, frozen=True, kw_only=True):
 
 def load_durable_model(config: NodeConfig) -> tuple[int, ModelState]:
     """Return the latest durable round and its model. Raise `ValueError` if there is none. The node may be running."""
-    with open_reader(config.data_directory) as reader:
+    with open_reader(config.data_directory, config) as reader:
         checkpoint = reader.load_checkpoint()
     if checkpoint is None or (model := restore_model(config, checkpoint)) is None:
         raise ValueError("it has no trained model yet; ingest samples and let it run for a round")
@@ -59,7 +59,7 @@ def evaluate_node(config: NodeConfig, sample_sets: Sequence[tuple[list[str], Sam
     """Score the node's durable model on the ids and samples of each file, or raise `ValueError`."""
     round_number, model = load_durable_model(config)
     tasks = evaluate_model(config, model, [batch for _, batch in sample_sets])
-    with open_reader(config.data_directory) as reader:
+    with open_reader(config.data_directory, config) as reader:
         stored_ids = set(reader.load_sample_ids())
     scores = [task.metrics[SCORE_METRIC] for task in tasks.values() if SCORE_METRIC in task.metrics]
     return Evaluation(

@@ -1,5 +1,6 @@
 """Changes to a node's samples from files, whether the node is running or not."""
 
+import logging
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
@@ -11,8 +12,10 @@ from sheafmesh.runtime.client import NodeClient, create_client
 from sheafmesh.runtime.samples.batches import summarize_receipt, validate_samples
 from sheafmesh.runtime.samples.files import ArraySpecification, read_array_files
 from sheafmesh.storage.disk import DiskStore
-from sheafmesh.storage.errors import DirectoryLockedError
+from sheafmesh.storage.errors import DirectoryLockedError, StorageError
 from sheafmesh.storage.types import FloatArray, SampleBatch, SampleSelection
+
+logger = logging.getLogger(__name__)
 
 
 class SampleFile(NamedTuple):
@@ -45,24 +48,32 @@ class StoppedNode:
     def add_samples(self, sample_ids: Sequence[str], batch: SampleBatch, restore_deleted: bool = False) -> Any:
         """Store samples, and return the counts of `POST /v1/samples`."""
         settings = self._config.settings.storage
-        receipt = self._store.add_samples(sample_ids, batch, settings, time.time(), restore_deleted)
+        receipt = self._store.add_samples(sample_ids, batch, settings, time.time(), restore_deleted, evicts_added=True)
         return summarize_receipt(self._config, batch, receipt)
 
     def delete_samples(self, selection: SampleSelection) -> int:
         """Delete the selected samples, and return their number."""
-        return self._finish_withdrawal(self._store.begin_deletion(selection))
+        deleted_count = self._store.begin_deletion(selection)
+        self._erase_old_copies()
+        return deleted_count
 
     def relabel_samples(self, sample_ids: Sequence[str], labels: Mapping[str, FloatArray]) -> int:
         """Replace validated labels, and return the number of samples that changed."""
-        return self._finish_withdrawal(self._store.relabel_samples(sample_ids, labels))
-
-    def _finish_withdrawal(self, changed_count: int) -> int:
-        from sheafmesh.runtime.daemon.model_archive import ModelArchive  # Imports PyTorch, unlike `add_samples`.
-
-        while self._store.continue_deletion():
-            pass
-        ModelArchive(self._config).erase_sketches(self._store.manifest.withdrawn_sample_count)
+        changed_count = self._store.relabel_samples(sample_ids, labels, self._config.settings.storage)
+        try:
+            self._erase_old_copies()
+        except StorageError as error:  # A failure would claim that no label has changed.
+            logger.warning("%s", error)
         return changed_count
+
+    def _erase_old_copies(self) -> None:
+        # These import PyTorch, unlike `add_samples`.
+        from sheafmesh.runtime.daemon.erasure import Erasure
+        from sheafmesh.runtime.daemon.model_archive import ModelArchive
+
+        erasure = Erasure(self._store, ModelArchive(self._config))
+        while (delay_seconds := erasure.run_step()) is not None:
+            time.sleep(delay_seconds)
 
 
 @contextmanager

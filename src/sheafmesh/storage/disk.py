@@ -1,11 +1,10 @@
 """The store in a data directory: exclusive ownership, atomic creation and the checks at start-up.
 
-SQLite treats a missing, truncated or damaged write-ahead log as an interrupted transaction, and silently opens an
-older state. So a separate file holds a watermark, the transaction count after the last durable transaction. It is
-written after that transaction and never synced, so it is a lower bound: a database below it has lost data.
+A transaction commits only once the database file has room for its pages, so the write-ahead log can always be
+emptied. A commit that fails after its frames were written is removed from the log before the error is reported.
 
-Only opening the database and the first commit may use the reserved space (`reserve.py`). On a full disk, that commit
-returns the write-ahead log's space to the reserve, so a start costs only the growth of the database.
+Only opening the database, the commits of a node that does not serve yet, and erasure may use the reserved space
+(`reserve.py`). They return the log's space to the reserve, so a start costs only the growth of the database.
 
 SQLite overwrites deleted rows with zeros, but keeps copies in the write-ahead log until that is emptied, and now and
 then in the unused middle of a page that a row has left (`scrubbing.py`). A deletion ends only once both are erased.
@@ -13,177 +12,256 @@ then in the unused middle of a page that a row has left (`scrubbing.py`). A dele
 
 import logging
 import os
-import shutil
 import sqlite3
-import struct
-from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, closing, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.storage import schema
-from sheafmesh.storage.errors import CorruptStorageError, DirectoryLockedError, StorageError
-from sheafmesh.storage.files import lock_directory, sync_path
+from sheafmesh.storage.errors import CorruptStorageError, DirectoryLockedError, StorageError, StorageFullError
+from sheafmesh.storage.files import PRIVATE_MODE, lock_directory, sync_path
+from sheafmesh.storage.fingerprints import get_class_names
 from sheafmesh.storage.memory import MemoryStore
-from sheafmesh.storage.reader import connect_database, read_format_version
-from sheafmesh.storage.reserve import Reserve
+from sheafmesh.storage.reader import BUSY_TIMEOUT_SECONDS, connect_database, describe_owner, read_format_version
+from sheafmesh.storage.reserve import STEP_BYTES, Reserve
 from sheafmesh.storage.scrubbing import scrub_table
 from sheafmesh.storage.store import Store
 from sheafmesh.storage.types import Commit
+from sheafmesh.storage.watermark import WATERMARK_FILENAME, read_watermark, write_watermark
+from sheafmesh.storage.write_ahead_log import INDEX_BYTES, WriteAheadLog
 
 logger = logging.getLogger(__name__)
 
-WATERMARK_FILENAME = "node.watermark"
 WAL_CHECKPOINT_PAGES = 512
 WAL_SIZE_LIMIT_BYTES = 2 * 2**20
-# The count and its negation: a torn write fails the comparison and is ignored.
-_WATERMARK = struct.Struct("<qq")
+# A write that fails for lack of space is retried at most this often, each time with more of the reserve in the log.
+RESERVED_RETRY_COUNT = 16
 
 
 class DiskStore(Store):
-    """Lock `config.data_directory`, then open, check and migrate its database, or create one if it never had any.
-
-    `manifest` is that of the last durable transaction. It is replaced, never modified, so any thread may read it.
-    """
+    """Lock `config.data_directory`, then open, check and migrate its database, or create one if it never had any."""
 
     def __init__(self, config: NodeConfig) -> None:
         self._path = Path(config.data_directory).resolve() / schema.DATABASE_FILENAME
-        self._has_committed = False
+        self._has_committed = self._has_failed_commit = self._uses_reserve = False
         with ExitStack() as cleanup:
             with schema.translate_errors(str(self._path)):
                 cleanup.callback(os.close, _lock_data_directory(self._path.parent))
+                watermark = read_watermark(self._path.parent)
+                self._prepare_file(watermark)
                 self._reserve = Reserve(self._path.parent)
-            with self._reserve.release_space():
-                watermark = self._open_database(cleanup)
-                self._check_manifest(f"{config.id} of fleet {config.fleet.authority_key}", watermark)
-                if self._format_version < schema.FORMAT_VERSION:
-                    self._migrate_tables(self._format_version, (*config.sensors, *config.tasks))
-                    self.manifest = self.load_manifest()
-            self._resume_deletion()
+            self._open_database(config, cleanup)
+            self.check_manifest(watermark, config)
+            self.manifest = self.load_manifest()
+            if not self.manifest.owner:
+                self._write_with_reserve(partial(self._update_manifest, owner=describe_owner(config)))
+            if self._stored_version < schema.FORMAT_VERSION:
+                names = (*config.sensors, *config.tasks)
+                self._write_with_reserve(partial(self._migrate_tables, self._stored_version, names))
+            with self._begin_transaction():
+                self._check_totals()
+            if self.manifest.needs_vacuum:
+                self._vacuum_database()
             self._cleanup = cleanup.pop_all()
 
-    def write_commit(self, commit: Commit) -> None:
-        """Store a round. The first one may use the reserved space."""
-        if self._has_committed:
-            super().write_commit(commit)
+    def write_commit(self, commit: Commit, uses_reserve: bool = False) -> None:
+        """Store a round. The first one, and one with `uses_reserve`, may use the reserved space."""
+        if uses_reserve or not self._has_committed:
+            self._write_with_reserve(partial(super().write_commit, commit))
         else:
-            with self._reserve.release_space():
-                super().write_commit(commit)
-                self._has_committed = True
-                self._reclaim_log_space()
+            super().write_commit(commit)
+        self._has_committed = True
         self._reserve.cover_commit(sum(len(value) for value in commit.records.values() if value))
 
+    def _write_with_reserve(self, write: Callable[[], None]) -> None:
+        """Call `write`, which is one transaction, and move reserved space to the database's files if it needs that."""
+        self._uses_reserve = True
+        try:
+            for _ in range(RESERVED_RETRY_COUNT):
+                with suppress(StorageFullError):
+                    return write()
+                with suppress(StorageFullError):
+                    step_bytes = self._reserve.size_bytes // RESERVED_RETRY_COUNT
+                    self._extend_file(self._log.descriptor, self._log.get_size() + step_bytes)
+            return write()
+        finally:
+            self._uses_reserve = False
+            self._refill_reserve()
+
     def continue_deletion(self) -> bool:
-        """Also erase the copies of deleted samples and of replaced labels, once no sample remains to be deleted."""
+        """Also erase the copies of deleted samples and of replaced labels, once no row remains to be removed."""
         if super().continue_deletion():
             return True
-        if self.manifest.erased_sample_count < self.manifest.withdrawn_sample_count:
+        if self.manifest.erased_sample_count < (withdrawn_count := self.manifest.withdrawn_sample_count):
             with schema.translate_errors(self._location):
                 self._empty_log()
+                self._reserve.allocate_space()
                 scrub_table(self._connection, self._descriptor, "samples")
-            with self._begin_write() as manifest:
-                manifest.erased_sample_count = manifest.withdrawn_sample_count
+            self._write_with_reserve(partial(self._update_manifest, erased_sample_count=withdrawn_count))
         return False
+
+    def erase_sketches(self, rewrite_models: Callable[[], None]) -> None:
+        """Call `rewrite_models` if saved models may hold sketches of withdrawn samples. It may use the reserve."""
+        if self.manifest.has_stale_sketches is not False:
+            try:
+                self._reserve.retry_write(rewrite_models)
+            finally:
+                self._reserve.allocate_space()
+            self._write_with_reserve(partial(self._update_manifest, has_stale_sketches=False))
 
     def close(self) -> None:
         """Close the database and release the directory."""
+        with suppress(StorageError):
+            self._discard_failed_commit()
         self._cleanup.close()
 
-    def _open_database(self, cleanup: ExitStack) -> int:
-        """Open or create the database, add its files to `cleanup`, and return the watermark, or 0 if there is none."""
-        path = self._path
-        with schema.translate_errors(str(path)):
-            self._watermark_descriptor = os.open(path.with_name(WATERMARK_FILENAME), os.O_RDWR | os.O_CREAT, 0o600)
-            cleanup.callback(os.close, self._watermark_descriptor)
-            watermark = self._read_watermark()
-            has_log = Path(f"{path}-wal").exists()
-            if not path.exists():
-                if watermark or has_log:
-                    raise CorruptStorageError("the file is missing from a data directory that had one")
-                _create_database(path)
-            if not has_log and path.stat().st_size % schema.PAGE_BYTES:
-                raise CorruptStorageError("the file ends inside a page")
-            # Closing any descriptor of the file releases the process's locks on it, so this one outlives SQLite's.
-            self._descriptor = os.open(path, os.O_RDWR)
-            cleanup.callback(os.close, self._descriptor)
-            super().__init__(connect_database(f"{path.as_uri()}?mode=rw"), str(path))
-            cleanup.callback(self._reserve.allocate_space)  # Closing deletes the log and its index.
-            cleanup.callback(self._connection.close)
-            self._configure_database()
-        return watermark
+    def _prepare_file(self, watermark: int) -> None:
+        """Create the database if the directory never had one."""
+        has_log = Path(f"{self._path}-wal").exists()
+        if not self._path.exists():
+            if watermark or has_log:
+                raise CorruptStorageError("the file is missing from a data directory that had one")
+            _create_database(self._path)
+        if not has_log and self._path.stat().st_size % schema.PAGE_BYTES:
+            raise CorruptStorageError("the file ends inside a page")
+        if not watermark:
+            self._path.with_name(WATERMARK_FILENAME).touch(PRIVATE_MODE)
+            sync_path(self._path.parent)
 
-    def _resume_deletion(self) -> None:
-        """Finish an interrupted deletion, and erase those of earlier releases. A failure does not prevent a start."""
+    def _open_database(self, config: NodeConfig, cleanup: ExitStack) -> None:
+        """Open and check the database, and add its files to `cleanup`."""
+        cleanup.callback(self._reserve.allocate_space)  # Closing deletes the log and its index.
+        # Closing any descriptor of a file releases the process's locks on it, so these outlive SQLite's.
+        descriptors = cleanup.enter_context(ExitStack())
+        with schema.translate_errors(str(self._path)):
+            self._descriptor = os.open(self._path, os.O_RDWR)
+        descriptors.callback(os.close, self._descriptor)
+        connection = self._reserve.retry_write(self._open_connection, INDEX_BYTES)
+        super().__init__(connection, str(self._path), get_class_names(config))
+        cleanup.callback(self._connection.close)
+        self._reserve.allocate_space()
+        with schema.translate_errors(self._location):
+            self._log = descriptors.enter_context(closing(WriteAheadLog(self._path)))
+            problem = self._connection.execute("PRAGMA integrity_check(1)").fetchone()[0]
+            if problem != "ok":
+                raise CorruptStorageError(" ".join(problem.split()))
+
+    def _open_connection(self) -> sqlite3.Connection:
+        """Return a configured connection, which has created the log and its index."""
+        with schema.translate_errors(str(self._path)), ExitStack() as cleanup:
+            connection = cleanup.enter_context(closing(connect_database(f"{self._path.as_uri()}?mode=rw")))
+            self._stored_version = read_format_version(connection, str(self._path))
+            connection.executescript(
+                f"""
+                PRAGMA journal_mode = WAL;
+                PRAGMA synchronous = FULL;
+                PRAGMA secure_delete = ON;
+                PRAGMA wal_autocheckpoint = {WAL_CHECKPOINT_PAGES};
+                PRAGMA journal_size_limit = {WAL_SIZE_LIMIT_BYTES};
+                PRAGMA user_version;
+                """
+            )
+            cleanup.pop_all()
+        return connection
+
+    def _vacuum_database(self) -> None:
+        """Erase the samples that earlier releases removed. A failure does not prevent a start."""
         try:
-            while self.continue_deletion():
-                pass
-            if self.manifest.needs_vacuum:
-                with schema.translate_errors(self._location):
-                    try:
-                        self._connection.execute("VACUUM")
-                    finally:
-                        self._empty_log()
-                with self._begin_write() as manifest:
-                    manifest.needs_vacuum = False
+            with schema.translate_errors(self._location):
+                try:
+                    self._connection.execute("VACUUM")
+                finally:
+                    self._empty_log()
+            self._update_manifest(needs_vacuum=False)
         except CorruptStorageError:
             raise
         except StorageError as error:
             logger.warning("copies of deleted samples may remain on the disk until the next start: %s", error)
 
+    def _update_manifest(self, **fields: object) -> None:
+        with self._begin_write() as manifest:
+            for name, value in fields.items():
+                setattr(manifest, name, value)
+
     def _empty_log(self) -> None:
-        if self._connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()[0]:
-            raise StorageError(f"{self._location}: another process is reading the write-ahead log")
+        """Move the log's pages to the database, and truncate it. Waiting for a reader would delay the commits."""
+        self._connection.execute("PRAGMA busy_timeout = 0")
+        try:
+            if self._connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()[0]:
+                raise StorageError(f"{self._location}: another process is reading the write-ahead log")
+        finally:
+            self._connection.execute(f"PRAGMA busy_timeout = {round(1000 * BUSY_TIMEOUT_SECONDS)}")
 
-    def _reclaim_log_space(self) -> None:
-        """Empty the write-ahead log if the reserve needs its space, and the database has room for its pages."""
-        # The commit is durable, so a failure here must not be reported as the commit's.
-        with suppress(OSError, sqlite3.Error):
-            page_count = self._connection.execute("PRAGMA page_count").fetchone()[0]
-            growth_bytes = page_count * schema.PAGE_BYTES - self._path.stat().st_size
-            if growth_bytes <= shutil.disk_usage(self._path).free < self._reserve.size_bytes:
-                self._connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    def _refill_reserve(self) -> None:
+        """Allocate the reserve, with the log's space if the disk is full. A failure is not that of the last write."""
+        self._reserve.allocate_space()
+        with suppress(OSError, sqlite3.Error, StorageError):
+            if self._reserve.get_allocated_bytes() < self._reserve.size_bytes:
+                self._empty_log()
+                self._reserve.allocate_space()
 
-    def _configure_database(self) -> None:
-        self._format_version = read_format_version(self._connection, self._location)
-        problem = self._connection.execute("PRAGMA integrity_check(1)").fetchone()[0]
-        if problem != "ok":
-            raise CorruptStorageError(" ".join(problem.split()))
-        self._connection.executescript(
-            f"""
-            PRAGMA journal_mode = WAL;
-            PRAGMA synchronous = FULL;
-            PRAGMA secure_delete = ON;
-            PRAGMA wal_autocheckpoint = {WAL_CHECKPOINT_PAGES};
-            PRAGMA journal_size_limit = {WAL_SIZE_LIMIT_BYTES};
-            """
-        )
+    def _extend_file(self, descriptor: int, size_bytes: int) -> None:
+        """Allocate space at the end of a file, up to `size_bytes`. SQLite ignores zeros after its content."""
+        allocate = schema.translate_errors(self._location)(partial(os.posix_fallocate, descriptor))
+        start = os.fstat(descriptor).st_size
+        if self._uses_reserve:
+            for offset in range(start, size_bytes, STEP_BYTES):
+                self._reserve.retry_write(partial(allocate, offset, min(STEP_BYTES, size_bytes - offset)))
+        elif start < size_bytes:
+            allocate(start, size_bytes - start)
 
-    def _check_manifest(self, owner: str, watermark: int) -> None:
-        """Raise if the database lost transactions or has another owner; claim a new database for `owner`."""
-        with self._begin_transaction() as manifest:
-            if manifest.transaction_count < watermark:
-                raise CorruptStorageError(f"it holds {manifest.transaction_count} of {watermark} durable transactions")
-        if not manifest.owner:
-            with self._begin_write() as manifest:
-                manifest.owner = owner
-        self.manifest = manifest
-        if manifest.owner != owner:
-            raise StorageError(f"{self._location} belongs to node {manifest.owner}, not to node {owner}")
+    def _commit_write(self, manifest: schema.Manifest) -> None:
+        initial_bytes = os.fstat(self._descriptor).st_size
+        try:
+            (page_count,) = self._connection.execute("PRAGMA page_count").fetchone()
+            self._extend_file(self._descriptor, page_count * schema.PAGE_BYTES)
+            super()._commit_write(manifest)
+        except (sqlite3.Error, StorageError) as error:
+            self._connection.rollback()
+            if not self._uses_reserve:  # Otherwise the retry needs the space.
+                with suppress(OSError):
+                    os.ftruncate(self._descriptor, initial_bytes)
+            # After a failed write, the log lacks the transaction's last frame.
+            write_error_codes = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_WRITE)
+            self._has_failed_commit = (
+                isinstance(error, sqlite3.Error) and error.sqlite_errorcode not in write_error_codes
+            )
+            self._discard_failed_commit()
+            raise
+        try:
+            write_watermark(self._path.parent, manifest.transaction_count)
+        except OSError as error:  # The transaction is durable, and the previous watermark remains a lower bound.
+            logger.warning("cannot write %s: %s", WATERMARK_FILENAME, error)
 
-    def _read_watermark(self) -> int:
-        data = os.pread(self._watermark_descriptor, _WATERMARK.size, 0)
-        count, negated_count = _WATERMARK.unpack(data.ljust(_WATERMARK.size, b"\0"))
-        return count if count > 0 and count == -negated_count else 0
+    def _discard_failed_commit(self) -> None:
+        """Remove a failed commit from the log. If the disk refuses that too, the error says what is unknown."""
+        if self._has_failed_commit:
+            event = "a restart"
+            try:
+                self._log.discard_uncommitted_frames()
+                self._has_failed_commit, event = False, "a power cut"
+                os.fsync(self._log.descriptor)
+            except OSError as error:
+                raise StorageError(
+                    f"{self._location}: {error.strerror}; until the disk accepts a write, "
+                    f"{event} may still apply the last refused change"
+                ) from error
 
     @contextmanager
-    def _begin_write(self) -> Iterator[schema.Manifest]:
-        with super()._begin_write() as manifest:
-            yield manifest
-        self.manifest = manifest
-        # The transaction is durable, and the previous watermark remains a valid lower bound if this write fails.
-        with suppress(OSError):
-            count = manifest.transaction_count
-            os.pwrite(self._watermark_descriptor, _WATERMARK.pack(count, -count), 0)
+    def _begin_transaction(self, mode: str = "DEFERRED") -> Iterator[schema.Manifest]:
+        self._discard_failed_commit()  # No read may return a state that a restart would contradict.
+        try:
+            with super()._begin_transaction(mode) as manifest:
+                yield manifest
+        except StorageFullError:
+            # The next transaction reuses the log's space from its start. That of a large one is freed.
+            with suppress(OSError, sqlite3.Error, StorageError):
+                self._connection.execute("PRAGMA wal_checkpoint(PASSIVE)")
+                if self._log.get_size() > WAL_SIZE_LIMIT_BYTES and not self._uses_reserve:
+                    self._empty_log()
+            raise
 
 
 def _lock_data_directory(directory: Path) -> int:

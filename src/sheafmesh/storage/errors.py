@@ -1,4 +1,4 @@
-"""Storage failures. After any of them, the operation that raised it has changed nothing."""
+"""Storage failures. The operation that raised one has changed nothing, unless the message says otherwise."""
 
 
 class StorageError(Exception):

@@ -13,7 +13,7 @@ class MemoryStore(Store):
     """An empty store, or a copy of another if `image` is the result of its `copy_image`."""
 
     def __init__(self, image: bytes | None = None) -> None:
-        super().__init__(connect_database(":memory:"), "in-memory database")
+        super().__init__(connect_database(":memory:"), "in-memory database", {"beam": ()})
         if image is None:
             self._create_tables()
             return
@@ -22,6 +22,7 @@ class MemoryStore(Store):
             Path(file.name).write_bytes(image)
             with closing(sqlite3.connect(file.name)) as source:
                 source.backup(self._connection)
+        self.manifest = self.load_manifest()
 
     def write_copy(self, path: Path) -> None:
         """Write the whole database to the empty file `path`, without syncing it."""

@@ -3,19 +3,20 @@
 import math
 import os
 import sqlite3
-from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 from typing import Self
 
 import msgspec
 
-from sheafmesh.config import Peer
+from sheafmesh.config import NodeConfig, Peer
 from sheafmesh.storage import schema
 from sheafmesh.storage.errors import CorruptStorageError, SelectionSizeError, StorageError, UnknownSampleError
 from sheafmesh.storage.ragged import pad_readings
 from sheafmesh.storage.sample_encoding import StackedSize, StoredSample, decode_sample, stack_samples
 from sheafmesh.storage.types import AppliedUpdate, Checkpoint, SampleBatch, SampleSelection, SampleSummary
+from sheafmesh.storage.watermark import read_watermark
 
 BUSY_TIMEOUT_SECONDS = 2.0
 PAGE_CACHE_KIB = 256
@@ -35,7 +36,10 @@ def connect_database(uri: str, first_statement: str = "") -> sqlite3.Connection:
 class StoreReader:
     """Read access to a store. Each method sees one consistent, durable state and verifies what it returns."""
 
-    def __init__(self, connection: sqlite3.Connection, location: str) -> None:
+    def __init__(
+        self, connection: sqlite3.Connection, location: str, format_version: int = schema.FORMAT_VERSION
+    ) -> None:
+        self._format_version = format_version
         self._connection = connection
         self._location = location
 
@@ -53,6 +57,14 @@ class StoreReader:
         """Return the durable round and the sample totals, without reading records or samples."""
         with self._begin_transaction() as manifest:
             return manifest
+
+    def check_manifest(self, watermark: int, config: NodeConfig | None) -> None:
+        """Raise if the database has lost transactions, or belongs to another node than that of `config`."""
+        with self._begin_transaction() as manifest:
+            if manifest.transaction_count < watermark:
+                raise CorruptStorageError(f"it holds {manifest.transaction_count} of {watermark} durable transactions")
+        if config is not None and manifest.owner not in ("", owner := describe_owner(config)):
+            raise StorageError(f"{self._location} belongs to node {manifest.owner}, not to node {owner}")
 
     def load_checkpoint(self) -> Checkpoint | None:
         """Return the state after the latest commit, or None before the first."""
@@ -84,15 +96,21 @@ class StoreReader:
         return SampleBatch({sensor: pad_readings(rows) for sensor, rows in batch.inputs.items()}, batch.labels)
 
     def export_samples(
-        self, selection: SampleSelection, offset: int = 0, limit: int = NO_LIMIT, max_bytes: float = math.inf
+        self,
+        selection: SampleSelection,
+        offset: int = 0,
+        limit: int = NO_LIMIT,
+        max_bytes: float = math.inf,
+        array_names: Sequence[str] | None = None,
     ) -> tuple[list[str], SampleBatch]:
-        """Return the ids and the unpadded content of a page of the selected samples. Its first may have any size."""
+        """Return the ids and the unpadded `array_names` of a page of the selection. Its first may have any size."""
         sample_ids: list[str] = []
         samples, size = [], StackedSize()
         with self._begin_transaction() as manifest:
             self._check_sample_count(manifest)
             for sample_id, checksum, value in self._select_samples("id, checksum, value", selection, offset, limit):
-                samples.append(decode_sample(schema.verify_row("samples", sample_id, checksum, value)))
+                sample = decode_sample(schema.verify_row("samples", sample_id, checksum, value))
+                samples.append(sample if array_names is None else sample.select_arrays(array_names))
                 if size.add_sample(sample_id, samples[-1]) > max_bytes and sample_ids:
                     raise SelectionSizeError(len(sample_ids))
                 sample_ids.append(sample_id)
@@ -114,9 +132,21 @@ class StoreReader:
         """Yield an iterator over the samples, newest first, which reads only as many as are taken from it."""
         with self._begin_transaction() as manifest:
             self._check_sample_count(manifest)
-            query = "SELECT id, checksum, value FROM samples ORDER BY rowid DESC"
+            query = f"SELECT id, checksum, value FROM samples WHERE {schema.IS_STORED} ORDER BY rowid DESC"
             with closing(self._connection.execute(query)) as rows:
                 yield (decode_sample(schema.verify_row("samples", *row)) for row in rows)
+
+    def list_labelled_sequences(self, task: str) -> list[int]:
+        """Return the sequences of the samples with a label of `task`, oldest first. A few others may be among them."""
+        with self._begin_transaction() as manifest:
+            self._check_sample_count(manifest)
+            query = f"SELECT rowid FROM samples WHERE {schema.IS_STORED} AND instr(value, ?) ORDER BY rowid"
+            return [row[0] for row in self._connection.execute(query, (msgspec.msgpack.encode(task),))]
+
+    def load_stored_samples(self, sequences: Iterable[int]) -> list[StoredSample]:
+        """Return the samples of `sequences`, which must be stored, in that order."""
+        with self._begin_transaction():
+            return [decode_sample(schema.load_sample_row(self._connection, sequence)[1]) for sequence in sequences]
 
     def load_peers(self, configured_peers: tuple[Peer, ...]) -> tuple[Peer, ...]:
         """Return the peers of the last `save_peers`, unless the configured peers have changed since that call."""
@@ -136,24 +166,40 @@ class StoreReader:
 
     def _build_condition(self, selection: SampleSelection) -> tuple[str, list[float]]:
         """Return a WHERE clause and its parameters. Raise `UnknownSampleError` for an id that is not stored."""
+        if selection.since is not None or selection.until is not None:
+            self._check_totals()
         bounds = {"arrival_time >= ?": selection.since, "arrival_time < ?": selection.until}
         bounds["rowid > ?"] = selection.after_sequence
         parameters = {clause: bound for clause, bound in bounds.items() if bound is not None}
-        clauses = ["1", *parameters]
+        clauses = [schema.IS_STORED, *parameters]
         if selection.ids is not None:
             clauses.append(f"rowid IN ({','.join(str(self._find_rowid(key)) for key in selection.ids)})")
         return " AND ".join(clauses), list(parameters.values())
 
     def _find_rowid(self, sample_id: str) -> int:
-        row = self._connection.execute("SELECT rowid FROM samples WHERE id = ?", (sample_id,)).fetchone()
-        if row is None:
+        query = f"SELECT rowid FROM samples WHERE id = ? AND {schema.IS_STORED}"
+        if (row := self._connection.execute(query, (sample_id,)).fetchone()) is None:
             raise UnknownSampleError(sample_id)
         return int(row[0])
 
     def _check_sample_count(self, manifest: schema.Manifest) -> None:
         row_count = self._connection.execute("SELECT count(*) FROM samples").fetchone()[0]
+        if self._format_version > 3:
+            row_count -= self._connection.execute("SELECT count(*) FROM pending_deletions").fetchone()[0]
         if row_count != manifest.sample_count:
             raise CorruptStorageError(f"table samples has {row_count} rows, expected {manifest.sample_count}")
+
+    def _check_totals(self) -> None:
+        """Verify the times of arrival and `pending_deletions`, which have no checksums of their own."""
+        if self._format_version > 3:
+            manifest = self._read_manifest()
+            totals = self._connection.execute(f"{schema.SELECT_TOTALS} WHERE {schema.IS_STORED}").fetchone()
+            if totals != (manifest.sample_count, manifest.sample_bytes, manifest.arrival_checksum_sum):
+                raise CorruptStorageError("table samples does not match the manifest")
+
+    def _read_manifest(self) -> schema.Manifest:
+        row = self._connection.execute("SELECT checksum, value FROM manifest").fetchone() or (None, None)
+        return msgspec.msgpack.decode(schema.verify_row("manifest", "", *row), type=schema.Manifest)
 
     @contextmanager
     def _begin_transaction(self, mode: str = "DEFERRED") -> Iterator[schema.Manifest]:
@@ -161,11 +207,15 @@ class StoreReader:
         with schema.translate_errors(self._location):
             self._connection.execute(f"BEGIN {mode}")
             try:
-                row = self._connection.execute("SELECT checksum, value FROM manifest").fetchone() or (None, None)
-                yield msgspec.msgpack.decode(schema.verify_row("manifest", "", *row), type=schema.Manifest)
+                yield self._read_manifest()
                 self._connection.commit()
             finally:
                 self._connection.rollback()
+
+
+def describe_owner(config: NodeConfig) -> str:
+    """Return the `owner` in the manifest of the node's database."""
+    return f"{config.id} of fleet {config.fleet.authority_key}"
 
 
 def read_format_version(connection: sqlite3.Connection, location: str) -> int:
@@ -178,12 +228,16 @@ def read_format_version(connection: sqlite3.Connection, location: str) -> int:
     return version
 
 
-def open_reader(data_directory: Path | str) -> StoreReader:
-    """Open a store read-only. Its node may be running, paused or stopped, and the directory need not be writable."""
+def open_reader(data_directory: Path | str, config: NodeConfig | None = None) -> StoreReader:
+    """Open a store read-only. Its node may be running, paused or stopped, and the directory need not be writable.
+
+    Raise `StorageError` if it has lost transactions, or belongs to another node than that of `config`.
+    """
     path = Path(data_directory).resolve() / schema.DATABASE_FILENAME
     if not path.exists():
         raise StorageError(f"{path} does not exist")
     with schema.translate_errors(str(path)):
+        watermark = read_watermark(path.parent)
         if os.access(path.parent, os.W_OK) or Path(f"{path}-shm").exists():
             connection = connect_database(f"{path.as_uri()}?mode=ro")
         elif Path(f"{path}-wal").exists():
@@ -191,6 +245,12 @@ def open_reader(data_directory: Path | str) -> StoreReader:
             connection = connect_database(f"{path.as_uri()}?mode=ro&vfs=unix-none", "PRAGMA locking_mode = EXCLUSIVE")
         else:
             connection = connect_database(f"{path.as_uri()}?immutable=1")
-        if read_format_version(connection, str(path)) == 1:
-            connection.execute(schema.VIEW_AS_VERSION_2)
-    return StoreReader(connection, str(path))
+        format_version = read_format_version(connection, str(path))
+        for version, statement in schema.READ_ONLY_VIEWS.items():
+            if format_version <= version:
+                connection.execute(statement)
+    with ExitStack() as cleanup:
+        reader = cleanup.enter_context(StoreReader(connection, str(path), format_version))
+        reader.check_manifest(watermark, config)
+        cleanup.pop_all()
+    return reader

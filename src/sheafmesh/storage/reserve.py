@@ -1,13 +1,21 @@
-"""A file that holds disk space for the writes that a start needs, since a node answers only after its first commit."""
+"""A file that holds disk space for the writes that a start needs, since a node answers only after a commit.
+
+Another program takes whatever is free. So the space is released only after a write has failed, and in small steps.
+"""
 
 import os
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
+from typing import TypeVar
+
+from sheafmesh.storage.errors import StorageFullError
 
 RESERVE_FILENAME = "node.reserve"
 RESERVE_BYTES = 2**19
-_ALLOCATION_BYTES = 2**13
+STEP_BYTES = 2**13
+
+ResultT = TypeVar("ResultT")
 
 
 class Reserve:
@@ -15,29 +23,41 @@ class Reserve:
 
     def __init__(self, directory: Path) -> None:
         self._path = directory / RESERVE_FILENAME
-        self.size_bytes = max(self._path.stat().st_size if self._path.exists() else 0, RESERVE_BYTES)
+        self.size_bytes = max(self.get_allocated_bytes(), RESERVE_BYTES)
+        self.allocate_space(start_offset=0)  # A copy of the file may be sparse.
+
+    def get_allocated_bytes(self) -> int:
+        """Return the size of the file."""
+        return self._path.stat().st_size if self._path.exists() else 0
 
     def cover_commit(self, commit_bytes: int) -> None:
         """Make room for such a commit: the log holds its new and its erased pages, and the database may grow."""
-        size_bytes = RESERVE_BYTES * (1 + round(4 * commit_bytes / RESERVE_BYTES))
-        if size_bytes > self.size_bytes:
-            self.size_bytes = size_bytes
-            self.allocate_space()
+        self.size_bytes = max(self.size_bytes, RESERVE_BYTES * (1 + round(4 * commit_bytes / RESERVE_BYTES)))
+        self.allocate_space()
 
-    def allocate_space(self) -> None:
-        """Allocate as much of `size_bytes` as the disk has room for."""
+    def allocate_space(self, start_offset: int | None = None) -> None:
+        """Allocate as much of `size_bytes` as the disk has room for, by default from the end of the file."""
         with suppress(OSError):
-            self._path.touch(mode=0o600)
-            with self._path.open("r+b") as reserve:
-                for offset in range(0, self.size_bytes, _ALLOCATION_BYTES):
-                    os.posix_fallocate(reserve.fileno(), offset, _ALLOCATION_BYTES)
+            offsets = range(self.get_allocated_bytes() if start_offset is None else start_offset, self.size_bytes)
+            if offsets:
+                self._path.touch(mode=0o600)
+                with self._path.open("r+b") as reserve:
+                    for offset in offsets[::STEP_BYTES]:
+                        os.posix_fallocate(reserve.fileno(), offset, STEP_BYTES)
 
-    @contextmanager
-    def release_space(self) -> Iterator[None]:
-        """Free the reserved space for the duration of the block."""
+    def retry_write(self, write: Callable[[], ResultT], step_bytes: int = STEP_BYTES) -> ResultT:
+        """Call `write` until it does not raise `StorageFullError`, and release more space before each retry."""
+        while True:
+            try:
+                return write()
+            except StorageFullError:
+                if not self._release_space(step_bytes):
+                    raise
+                step_bytes *= 2
+
+    def _release_space(self, size_bytes: int) -> bool:
         with suppress(OSError):
-            os.truncate(self._path, 0)
-        try:
-            yield
-        finally:
-            self.allocate_space()
+            if allocated_bytes := self.get_allocated_bytes():
+                os.truncate(self._path, max(allocated_bytes - size_bytes, 0))
+                return True
+        return False

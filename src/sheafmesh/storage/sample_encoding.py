@@ -31,6 +31,14 @@ class StoredSample(NamedTuple):
     inputs: dict[str, StoredArray]
     labels: dict[str, StoredArray]
 
+    def select_arrays(self, names: Sequence[str]) -> "StoredSample":
+        """Return the sample with only the arrays in `names`, in that order."""
+        return StoredSample(*({name: arrays[name] for name in names if name in arrays} for arrays in self))
+
+    def merge_arrays(self, other: "StoredSample") -> "StoredSample":
+        """Return the sample with the arrays of `other`, which replace those of the same name."""
+        return StoredSample(*(dict(sorted((old | new).items())) for old, new in zip(self, other, strict=True)))
+
 
 decode_sample = msgspec.msgpack.Decoder(StoredSample).decode
 
@@ -117,6 +125,9 @@ class StackedSize:
 def stack_samples(samples: Sequence[StoredSample], padded_sensors: Container[str] = ()) -> SampleBatch:
     """Return a batch without the names that no sample has. Uneven readings are ragged, except in `padded_sensors`."""
     inputs, labels = _stack_columns([row.inputs for row in samples]), _stack_columns([row.labels for row in samples])
+    for task, rows in labels.items():
+        if is_ragged(rows) and len(sizes := sorted(set(map(len, rows)) - {0})) > 1:  # Padding would read as no label.
+            raise StorageError(f"{task} has labels of {sizes[0]} to {sizes[-1]} values; select the samples of one size")
     for sensor, rows in inputs.items():
         if sensor in padded_sensors or not is_ragged(rows):
             inputs[sensor] = narrow_readings(pad_readings(rows))

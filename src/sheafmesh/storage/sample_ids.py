@@ -1,50 +1,39 @@
 """The ids of samples that arrive without one: a digest of the row, and the count of equal rows up to it.
 
-A row's id changes when the node gains a sensor or a task, because more of its file is read. So a store remembers the
-layouts in which it received rows, and also looks a row up by the id that it had in each of them.
+A row's id changes with the node's sensors and tasks, because other parts of its file are read. `content_matching.py`
+then finds its sample.
 """
 
 import hashlib
 import re
 from collections import Counter
-from collections.abc import Iterable, Sequence
 
-from sheafmesh.storage.sample_encoding import encode_samples, round_sample
-from sheafmesh.storage.types import SampleBatch, SampleLayout
+from sheafmesh.storage.sample_encoding import encode_samples
+from sheafmesh.storage.types import SampleBatch
 
-_DERIVED_ID = re.compile(r"[0-9a-f]{32}-[0-9]+")
+_DERIVED_ID = re.compile(r"[0-9a-f]{32}-[1-9][0-9]*")
 
 
 def derive_sample_ids(batch: SampleBatch) -> list[str]:
     """Return the id of each row."""
-    return _derive_ids(encode_samples(batch))
-
-
-def has_derived_ids(sample_ids: Sequence[str]) -> bool:
-    """Return whether all of `sample_ids` have the form of a derived id."""
-    return all(_DERIVED_ID.fullmatch(str(sample_id)) for sample_id in sample_ids)
-
-
-def derive_previous_ids(
-    sample_ids: Sequence[str], batch: SampleBatch, layouts: Iterable[SampleLayout]
-) -> list[Sequence[str]]:
-    """Return the ids of the rows in each of `layouts` that changes them. `batch` is a whole file."""
-    if not has_derived_ids(sample_ids):
-        return []
-    previous_ids: list[Sequence[str]] = []
-    for names, is_rounded in layouts:
-        inputs, labels = ({key: part[key] for key in names if key in part} for part in (batch.inputs, batch.labels))
-        if inputs and labels and (is_rounded or len(inputs | labels) < len(batch.array_names)):
-            values = encode_samples(SampleBatch(inputs, labels))
-            previous_ids.append(_derive_ids(map(round_sample, values) if is_rounded else values))
-    return previous_ids
-
-
-def _derive_ids(values: Iterable[bytes]) -> list[str]:
     occurrences: Counter[str] = Counter()
     sample_ids = []
-    for value in values:
-        digest = hashlib.blake2b(value, digest_size=16).hexdigest()
+    for digest in map(compute_digest, encode_samples(batch)):
         occurrences[digest] += 1
         sample_ids.append(f"{digest}-{occurrences[digest]}")
     return sample_ids
+
+
+def compute_digest(value: bytes) -> str:
+    """Return the part of a derived id that equal rows share."""
+    return hashlib.blake2b(value, digest_size=16).hexdigest()
+
+
+def is_derived_id(sample_id: str) -> bool:
+    """Return whether `sample_id` has the form of a derived id."""
+    return _DERIVED_ID.fullmatch(sample_id) is not None
+
+
+def is_derived_from(sample_id: str, value: bytes) -> bool:
+    """Return whether `sample_id` is an id of `value`. That of an exported sample may be from its earlier content."""
+    return is_derived_id(sample_id) and sample_id.startswith(compute_digest(value))

@@ -1,5 +1,6 @@
 """The database format: tables, migrations and checksums."""
 
+import errno
 import sqlite3
 import zlib
 from collections.abc import Iterator
@@ -11,7 +12,7 @@ from sheafmesh.storage.errors import CorruptStorageError, StorageError, StorageF
 from sheafmesh.storage.types import SampleLayout
 
 DATABASE_FILENAME = "node.sqlite"
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 APPLICATION_ID = 0x53484D31
 # Each transaction rewrites a few partly changed pages; this size writes 15% less than 4096 (journal/storage.md).
 PAGE_BYTES = 2048
@@ -38,9 +39,32 @@ MIGRATIONS = {
         "CREATE INDEX tombstones_by_age ON tombstones (eviction_index) WHERE eviction_index IS NOT NULL",
     ),
     2: ("CREATE TABLE pending_deletions (sequence INTEGER PRIMARY KEY)", "PRAGMA user_version = 3"),
+    # Every column that a lookup uses is also in an index, which `PRAGMA integrity_check` compares with its table.
+    3: (
+        "CREATE TABLE histories (sequence INTEGER PRIMARY KEY, id_hash INTEGER, eviction_index INTEGER, "
+        "checksum INTEGER NOT NULL, value BLOB NOT NULL)",
+        "CREATE INDEX histories_by_id ON histories (id_hash) WHERE id_hash IS NOT NULL",
+        "CREATE INDEX histories_by_age ON histories (eviction_index) WHERE eviction_index IS NOT NULL",
+        "CREATE TABLE reading_hashes (sequence INTEGER, reading_hash INTEGER, layout_hash INTEGER NOT NULL, "
+        "PRIMARY KEY (sequence, reading_hash)) WITHOUT ROWID",
+        "CREATE INDEX reading_hashes_by_hash ON reading_hashes (reading_hash, layout_hash)",
+        "CREATE INDEX tombstones_by_content ON tombstones (content_hash)",
+        "PRAGMA user_version = 4",
+    ),
 }
-# Lets a read-only connection query version 1 as version 2.
-VIEW_AS_VERSION_2 = "CREATE TEMP VIEW samples AS SELECT rowid AS rowid, *, 0.0 AS arrival_time FROM main.samples"
+# By the version that they start from, the views with which a read-only connection queries it as the next one.
+READ_ONLY_VIEWS = {
+    1: "CREATE TEMP VIEW samples AS SELECT rowid AS rowid, *, 0.0 AS arrival_time FROM main.samples",
+    2: "CREATE TEMP VIEW pending_deletions AS SELECT 0 AS rowid WHERE 0",
+}
+# The condition that a row of `samples` is not deleted.
+IS_STORED = "rowid NOT IN (SELECT rowid FROM pending_deletions)"
+_ARRIVAL_MODULUS = 2**31 - 1
+# The count, the bytes and the sum of `compute_arrival_checksum` of the selected samples.
+SELECT_TOTALS = f"""
+SELECT count(*), coalesce(sum(length(value)), 0),
+       coalesce(sum((rowid + CAST(abs(arrival_time) * 1e6 AS INTEGER)) % {_ARRIVAL_MODULUS}), 0) FROM samples
+"""
 
 
 class Manifest(msgspec.Struct):
@@ -56,10 +80,38 @@ class Manifest(msgspec.Struct):
     evicted_sample_count: int = 0
     peer_override: bytes | None = None
     has_rounded_ids: bool = False  # Version 1 stored samples here, and derived ids from their float32 values.
-    sample_layouts: list[SampleLayout] = []
+    sample_layouts: list[SampleLayout] = []  # With `legacy_label_sizes`, of the samples of versions 1 to 3.
+    legacy_label_sizes: dict[str, int] = {}
+    legacy_array_names: tuple[str, ...] = ()  # Those that a row needs to reproduce the hash in a tombstone.
     needs_vacuum: bool = False  # An earlier release has removed samples without `secure_delete`.
     withdrawn_sample_count: int = 0  # Of all deletions and relabellings so far. All reactions to them follow from it.
     erased_sample_count: int = 0  # Of the withdrawn samples, those of which the database's files hold no old copy.
+    # Whether saved models may hold sketches of withdrawn samples. None if version 3 recorded that in a file.
+    has_stale_sketches: bool | None = None
+    last_sequence: int = 0
+    arrival_checksum_sum: int = 0
+
+    @property
+    def needs_erasure(self) -> bool:
+        """Whether the data directory may hold copies of withdrawn samples."""
+        return self.erased_sample_count < self.withdrawn_sample_count or self.has_stale_sketches is not False
+
+    def add_totals(self, sample_count: int, sample_bytes: int, arrival_checksum_sum: int) -> None:
+        """Add the values of `SELECT_TOTALS`, which are negative for removed samples."""
+        self.sample_count += sample_count
+        self.sample_bytes += sample_bytes
+        self.arrival_checksum_sum += arrival_checksum_sum
+
+    def count_withdrawals(self, sample_count: int) -> None:
+        """Record that `sample_count` samples were deleted, or had a label replaced or removed."""
+        if sample_count:
+            self.withdrawn_sample_count += sample_count
+            self.has_stale_sketches = True
+
+
+def compute_arrival_checksum(sequence: int, arrival_time: float) -> int:
+    """Return the checksum of a sample's rowid and time of arrival, which SQLite can also compute."""
+    return (sequence + int(abs(arrival_time) * 1e6)) % _ARRIVAL_MODULUS
 
 
 def compute_checksum(key: str, value: bytes) -> int:
@@ -74,6 +126,13 @@ def verify_row(table: str, key: object, checksum: object, value: object) -> byte
     return value
 
 
+def load_sample_row(connection: sqlite3.Connection, sequence: int) -> tuple[str, bytes]:
+    """Return the id and the verified value of a sample that must have a row."""
+    row = connection.execute("SELECT id, checksum, value FROM samples WHERE rowid = ?", (int(sequence),)).fetchone()
+    value = verify_row("samples", *(row or (sequence, None, None)))
+    return row[0], value
+
+
 @contextmanager
 def translate_errors(location: str) -> Iterator[None]:
     """Raise SQLite and file system failures as `StorageError`, with `location` in the message."""
@@ -82,12 +141,13 @@ def translate_errors(location: str) -> Iterator[None]:
     except (CorruptStorageError, UnicodeDecodeError) as error:
         raise CorruptStorageError(f"{location} is corrupt: {error}") from error
     except sqlite3.Error as error:
-        primary_code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT) & 0xFF
-        if primary_code == sqlite3.SQLITE_FULL:
+        code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT)
+        if code in (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_SHMSIZE):
             raise StorageFullError(f"{location}: {error}") from error
         # The statements are constant, so SQLITE_ERROR means a damaged schema.
-        if primary_code in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR):
+        if code & 0xFF in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR):
             raise CorruptStorageError(f"{location} is corrupt: {error}") from error
         raise StorageError(f"{location}: {error}") from error
     except OSError as error:
-        raise StorageError(f"{location}: {error}") from error
+        error_type = StorageFullError if error.errno in (errno.ENOSPC, errno.EDQUOT) else StorageError
+        raise error_type(f"{location}: {error}") from error

@@ -3,12 +3,13 @@
 Invariants: each method is one transaction, durable before it returns; one that raises has changed nothing; the
 stored round never decreases; a stored sample is removed only on request, or under `evict_oldest`, which counts it.
 
-The exception is a deletion. Its first transaction records all its samples, so that it ends even after a crash, and
-each further one removes some of them, so that commits can run in between.
+A deletion takes effect in its first transaction. Further ones remove its rows, so that commits can run in between.
 """
 
+import sqlite3
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
+from dataclasses import replace
 from typing import NamedTuple
 
 import msgspec
@@ -16,17 +17,23 @@ import msgspec
 from sheafmesh.config import Peer, StorageSettings
 from sheafmesh.storage import schema
 from sheafmesh.storage.errors import StorageError
+from sheafmesh.storage.fingerprints import ClassNames, Layout
+from sheafmesh.storage.legacy_samples import migrate_samples
 from sheafmesh.storage.reader import StoreReader
-from sheafmesh.storage.sample_encoding import decode_sample, encode_labels, encode_samples
-from sheafmesh.storage.sample_ids import derive_previous_ids
-from sheafmesh.storage.sample_writer import Outcome, SampleWriter
+from sheafmesh.storage.sample_encoding import encode_labels, encode_samples
+from sheafmesh.storage.sample_history import HistoryTable
+from sheafmesh.storage.sample_inserter import Outcome, SampleInserter
+from sheafmesh.storage.sample_writer import SampleWriter
 from sheafmesh.storage.types import Commit, FloatArray, SampleBatch, SampleLayout, SampleSelection
 
 RETAINED_COMMIT_COUNT = 1024
 
 
 class SampleReceipt(NamedTuple):
-    """The outcome of `add_samples`. `added` holds the rows that were not stored before, for the trainer."""
+    """The outcome of `add_samples`. `added` holds the rows that were not stored before, for the trainer.
+
+    With `needs_reload`, older samples have changed or returned, so the trainer must load all of them.
+    """
 
     added: SampleBatch
     extended_count: int
@@ -35,10 +42,20 @@ class SampleReceipt(NamedTuple):
     previously_deleted_count: int
     evicted_count: int
     sample_count: int
+    needs_reload: bool
 
 
 class Store(StoreReader):
-    """A node's database. `DiskStore` and `MemoryStore` construct it."""
+    """A node's database. `DiskStore` and `MemoryStore` construct it.
+
+    `manifest` is that of the last durable transaction. It is replaced, never modified, so any thread may read it.
+    """
+
+    manifest: schema.Manifest
+
+    def __init__(self, connection: sqlite3.Connection, location: str, class_names: ClassNames) -> None:
+        super().__init__(connection, location)
+        self._class_names = class_names
 
     def write_commit(self, commit: Commit) -> None:
         """Store a round's number, records and applied updates."""
@@ -65,30 +82,26 @@ class Store(StoreReader):
         settings: StorageSettings | None = None,
         arrival_time: float = 0.0,
         restores_deleted: bool = False,
-        previous_ids: Sequence[Sequence[str]] | None = None,
+        evicts_added: bool = False,
     ) -> SampleReceipt:
         """Store all rows of `batch` or none. Rows that are stored, or were evicted or deleted, are skipped.
 
-        A stored sample gains the arrays that it lacks. If `batch` is a part of a file, `previous_ids` is that part of
-        the file's `derive_previous_ids`.
+        A stored sample gains the arrays that it lacks. A batch whose new rows alone exceed the limit is refused, unless
+        `evicts_added` lets `evict_oldest` remove its first rows too.
         """
         if len(sample_ids) != len(batch):
             raise ValueError(f"got {len(sample_ids)} sample ids for {len(batch)} rows")
         settings = settings or StorageSettings()
+        layout = Layout(batch.inputs, {task: rows.shape[1] for task, rows in batch.labels.items()}, self._class_names)
         with self._begin_write() as manifest:
-            writer = SampleWriter(self._connection, manifest)
-            if previous_ids is None:
-                previous_ids = derive_previous_ids(sample_ids, batch, manifest.sample_layouts)
+            inserter = SampleInserter(self._connection, manifest, layout, arrival_time)
             outcomes, added_rows, evicted_count = [], [], 0
-            rows = zip(zip(sample_ids, *previous_ids, strict=True), encode_samples(batch), strict=True)
-            for row_index, (row_ids, value) in enumerate(rows):
-                outcomes.append(writer.insert_sample(row_index, row_ids, value, arrival_time, restores_deleted))
-                if outcomes[-1] is Outcome.ADDED:
+            for row_index, (sample_id, value) in enumerate(zip(sample_ids, encode_samples(batch), strict=True)):
+                outcomes.append(inserter.insert_sample(row_index, sample_id, value, restores_deleted))
+                if outcomes[-1] in (Outcome.ADDED, Outcome.RESTORED):
                     added_rows.append(row_index)
-                if outcomes[-1] in (Outcome.ADDED, Outcome.EXTENDED):
-                    evicted_count += writer.enforce_limit(settings, len(added_rows))
-            if (layout := SampleLayout(batch.array_names)) not in manifest.sample_layouts:
-                manifest.sample_layouts.append(layout)
+                if outcomes[-1] in (Outcome.ADDED, Outcome.RESTORED, Outcome.EXTENDED):
+                    evicted_count += inserter.enforce_limit(settings, 1 if evicts_added else len(added_rows))
         return SampleReceipt(
             added=batch if len(added_rows) == len(batch) else batch.select_rows(added_rows),
             extended_count=outcomes.count(Outcome.EXTENDED),
@@ -97,6 +110,7 @@ class Store(StoreReader):
             previously_deleted_count=outcomes.count(Outcome.DELETED_BEFORE),
             evicted_count=evicted_count,
             sample_count=manifest.sample_count,
+            needs_reload=Outcome.EXTENDED in outcomes or Outcome.RESTORED in outcomes,
         )
 
     def delete_samples(self, selection: SampleSelection) -> int:
@@ -107,16 +121,20 @@ class Store(StoreReader):
         return deleted_count
 
     def begin_deletion(self, selection: SampleSelection) -> int:
-        """Record that the selected samples are to be deleted, remove the first of them, and return their number."""
+        """Delete the selected samples, and return their number. An id may be that of a sample deleted before."""
         with self._begin_write() as manifest:
+            if selection.ids is not None:
+                selection = replace(selection, ids=[key for key in selection.ids if not self._is_deleted(key)])
             condition, parameters = self._build_condition(selection)
-            query = f"REPLACE INTO pending_deletions (rowid) SELECT rowid FROM samples WHERE {condition}"
+            totals = self._connection.execute(f"{schema.SELECT_TOTALS} WHERE {condition}", parameters).fetchone()
+            query = f"INSERT INTO pending_deletions (rowid) SELECT rowid FROM samples WHERE {condition}"
             deleted_count = self._connection.execute(query, parameters).rowcount
-            SampleWriter(self._connection, manifest).remove_pending_samples()
+            manifest.add_totals(*(-total for total in totals))
+            manifest.count_withdrawals(deleted_count)
         return deleted_count
 
     def continue_deletion(self) -> bool:
-        """Remove some of the samples that are to be deleted, and return False if there were none."""
+        """Remove some of the rows of deleted samples, and return False if there were none."""
         with self._begin_transaction():
             if self._connection.execute("SELECT 1 FROM pending_deletions LIMIT 1").fetchone() is None:
                 return False
@@ -124,17 +142,33 @@ class Store(StoreReader):
             SampleWriter(self._connection, manifest).remove_pending_samples()
         return True
 
-    def relabel_samples(self, sample_ids: Sequence[str], labels: Mapping[str, FloatArray]) -> int:
+    def relabel_samples(
+        self, sample_ids: Sequence[str], labels: Mapping[str, FloatArray], settings: StorageSettings | None = None
+    ) -> int:
         """Replace the labels of the tasks in `labels`, and return the number of samples that changed."""
         with self._begin_write() as manifest:
-            writer = SampleWriter(self._connection, manifest)
-            rows = zip(sample_ids, zip(*map(encode_labels, labels.values()), strict=True), strict=True)
-            return sum(writer.relabel_sample(key, dict(zip(labels, arrays, strict=True))) for key, arrays in rows)
+            writer, initial_bytes = SampleWriter(self._connection, manifest), manifest.sample_bytes
+            rows = (
+                dict(zip(labels, row, strict=True)) for row in zip(*map(encode_labels, labels.values()), strict=True)
+            )
+            changed_count = sum(
+                writer.relabel_sample(sample_id, row, self._class_names)
+                for sample_id, row in zip(sample_ids, rows, strict=True)
+            )
+            if manifest.sample_bytes > initial_bytes:
+                writer.enforce_limit(settings or StorageSettings(), min_sample_count=1)
+        return changed_count
 
     def save_peers(self, configured_peers: tuple[Peer, ...], peers: tuple[Peer, ...]) -> None:
         """Store `peers` as the replacement of `configured_peers`."""
         with self._begin_write() as manifest:
             manifest.peer_override = msgspec.msgpack.encode((configured_peers, peers))
+
+    def _is_deleted(self, sample_id: str) -> bool:
+        row = self._connection.execute(f"SELECT {schema.IS_STORED} FROM samples WHERE id = ?", (sample_id,)).fetchone()
+        if row is not None:
+            return not row[0]
+        return any(not history.eviction_index for history in HistoryTable(self._connection).find_removed(sample_id))
 
     def _create_tables(self) -> None:
         self._connection.executescript(schema.CREATE_TABLES)
@@ -143,24 +177,25 @@ class Store(StoreReader):
 
     def _migrate_tables(self, format_version: int, configured_names: Sequence[str] = ()) -> None:
         """Bring a database to `FORMAT_VERSION`, in one transaction. `configured_names` are the sensors and tasks."""
-        with self._begin_transaction("IMMEDIATE") as manifest:
+        with self._begin_write() as manifest:
             for version in range(format_version, schema.FORMAT_VERSION):
                 for statement in schema.MIGRATIONS[version]:
                     self._connection.execute(statement)
             manifest.has_rounded_ids |= format_version == 1 and manifest.sample_count > 0
-            has_tombstones = self._connection.execute("SELECT 1 FROM tombstones LIMIT 1").fetchone() is not None
-            manifest.needs_vacuum = has_tombstones or manifest.evicted_sample_count > 0
-            # Removed samples no longer show their layout, which is most likely the configured one.
-            name_sets = {frozenset(configured_names)} if has_tombstones else set()
-            for row in self._connection.execute("SELECT id, checksum, value FROM samples"):
-                inputs, labels = decode_sample(schema.verify_row("samples", *row))
-                name_sets.add(frozenset(inputs | labels))
-            manifest.sample_layouts = sorted(
-                SampleLayout(tuple(sorted(names)), is_rounded)
-                for names in name_sets
-                for is_rounded in {False, manifest.has_rounded_ids}
-            )
-            self._write_manifest(manifest)
+            if format_version < 3:
+                has_tombstones = self._connection.execute("SELECT 1 FROM tombstones LIMIT 1").fetchone() is not None
+                manifest.needs_vacuum = has_tombstones or manifest.evicted_sample_count > 0
+                # Removed samples no longer show their layout, which is most likely the configured one.
+                manifest.sample_layouts = [SampleLayout(tuple(sorted(configured_names)))] if has_tombstones else []
+            migrate_samples(self._connection, manifest, format_version, self._class_names)
+            totals = self._connection.execute(f"{schema.SELECT_TOTALS} WHERE {schema.IS_STORED}").fetchone()
+            # Version 3 counted the samples in `pending_deletions` as stored.
+            (pending_count,) = self._connection.execute("SELECT count(*) FROM pending_deletions").fetchone()
+            manifest.sample_count -= pending_count
+            self._check_sample_count(manifest)
+            _, manifest.sample_bytes, manifest.arrival_checksum_sum = totals
+            manifest.has_stale_sketches = None if manifest.withdrawn_sample_count else False
+            manifest.count_withdrawals(pending_count)
 
     def _write_manifest(self, manifest: schema.Manifest) -> None:
         value = msgspec.msgpack.encode(manifest)
@@ -176,6 +211,11 @@ class Store(StoreReader):
             yield manifest
             manifest.transaction_count += 1
             self._write_manifest(manifest)
+            self._commit_write(manifest)
+
+    def _commit_write(self, manifest: schema.Manifest) -> None:
+        self._connection.commit()
+        self.manifest = manifest
 
     def _write_record(self, key: str, value: bytes | None) -> int:
         """Write or delete a record, and return the change of the checksum sum."""

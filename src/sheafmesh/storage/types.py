@@ -43,7 +43,7 @@ class SampleBatch:
 
 
 class SampleLayout(NamedTuple):
-    """The arrays with which rows were stored. Format version 1 rounded them to float32."""
+    """The arrays with which format versions 1 to 3 stored rows. Version 1 rounded them to float32."""
 
     array_names: tuple[str, ...]
     is_rounded: bool = False

@@ -28,6 +28,7 @@ from sheafmesh.node.learner import JobResult
 from sheafmesh.node.limits import verify_peers
 from sheafmesh.node.status import ServedModel
 from sheafmesh.runtime.daemon.core_lease import lease_core
+from sheafmesh.runtime.daemon.erasure import Erasure, build_erasure_error
 from sheafmesh.runtime.daemon.model_archive import ModelArchive
 from sheafmesh.runtime.daemon.record_file import RecordFile
 from sheafmesh.runtime.daemon.udp import DatagramSocket
@@ -66,11 +67,15 @@ class NodeDriver:
         self.on_new_model: Callable[[], object] = lambda: None
         self._job_task: asyncio.Task[None] | None = None
         self._storage_executor = ThreadPoolExecutor(1, "storage")
+        # Requests enter the storage thread one at a time, so that a commit waits for at most one.
+        self._request_lock = asyncio.Lock()
+        self._erasure_task: asyncio.Task[None] | None = None
         self._tasks: set[asyncio.Task[None]] = set()
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline = math.inf
         self._archive = ModelArchive(config)
         self._record_file = RecordFile(config)
+        self._commits_ended: asyncio.Future[None] = self._loop.create_future()
         self._request_outcome: asyncio.Future[str | None] | None = None
         checkpoint = store.load_checkpoint()
         samples = load_training_samples(config, store)
@@ -101,10 +106,6 @@ class NodeDriver:
         self._withdrawn_count = samples.withdrawn_count
         self._fitted_withdrawn_count: int | None = None  # Unknown for a stored model.
         self.node.add_samples(samples, store.manifest.sample_count)
-        try:
-            self._archive.erase_sketches(samples.withdrawn_count)
-        except StorageError as error:
-            logger.warning("saved models may hold sketches of withdrawn samples until the next start: %s", error)
 
     @property
     def manifest(self) -> Manifest:
@@ -116,6 +117,7 @@ class NodeDriver:
         resolver = asyncio.create_task(self.udp_socket.resolve_host_names())
         self._loop.add_reader(self.udp_socket.fileno(), self._update_node, self._receive_datagrams)
         self._update_node()
+        self._resume_erasure()
         try:
             await self.stopped
         finally:
@@ -128,6 +130,7 @@ class NodeDriver:
             self._job_task.cancel()
         while self._tasks:
             await asyncio.wait(self._tasks)
+        self._commits_ended.set_result(None)
 
     def request_stop(self) -> None:
         """Make `run_until_stopped` return."""
@@ -143,34 +146,41 @@ class NodeDriver:
     async def add_samples(self, write: Callable[[Store], tuple[ResultT, SampleBatch]]) -> ResultT:
         """Call `write`, which stores samples durably and returns a result and those that the trainer must get."""
 
-        def write_and_count() -> tuple[ResultT, SampleBatch, int]:
-            return *write(self._store), self._store.manifest.sample_count
+        def write_and_count(store: Store) -> tuple[ResultT, SampleBatch, int]:
+            return *write(store), store.manifest.sample_count
 
-        result, batch, sample_count = await self.run_on_storage_thread(write_and_count)
+        result, batch, sample_count = await self.read_store(write_and_count)
         if len(batch) or batch.is_replacement:
             self._withdrawn_count = max(self._withdrawn_count, batch.withdrawn_count)
             self._update_node(lambda: self.node.add_samples(batch, sample_count))
         return result
 
-    async def withdraw_samples(self, begin: Callable[[Store], int]) -> int:
-        """Call `begin`, which deletes or relabels samples and returns their number. Erase all old copies of them."""
-        changed_count = await self.read_store(begin)
-        try:
-            try:
-                # Each step queues behind the commits that are waiting for the storage thread.
-                while await self.read_store(lambda store: store.continue_deletion()):
-                    pass
-            finally:
-                if self._withdrawn_count < self.manifest.withdrawn_sample_count:
-                    await self.add_samples(lambda store: (None, load_training_samples(self.config, store)))
-            await self.read_store(lambda _: self._archive.erase_sketches(self.manifest.withdrawn_sample_count))
-        except StorageError as error:
-            raise type(error)(f"{error}; the next deletion, relabelling or start completes the erasure") from error
-        return changed_count
+    async def correct_samples(self, write: Callable[[Store], int]) -> int:
+        """Call `write`, which deletes or relabels samples and returns their number, and train on the result."""
+
+        def write_and_load(store: Store) -> tuple[int, SampleBatch]:
+            changed_count = write(store)
+            return changed_count, load_training_samples(self.config, store) if changed_count else SampleBatch({}, {})
+
+        return await self.add_samples(write_and_load)
+
+    async def erase_old_copies(self, timeout_seconds: float | None = None) -> None:
+        """Return once the data directory holds no copy of a withdrawn sample, or raise `StorageError`."""
+        erasure = Erasure(self._store, self._archive, timeout_seconds)
+        while not self.stopped.done():
+            async with self._request_lock:
+                delay_seconds = await self.run_on_storage_thread(erasure.run_step)
+            if delay_seconds is None:
+                return
+            await asyncio.sleep(delay_seconds)
+        raise build_erasure_error(StorageError("the node is stopping"))
 
     async def read_store(self, read: Callable[[Store], ResultT]) -> ResultT:
-        """Call `read` on the storage thread."""
-        return await self.run_on_storage_thread(read, self._store)
+        """Call `read` on the storage thread, or raise `StorageError` if the node stops first."""
+        async with self._request_lock:
+            if self.stopped.done():
+                raise StorageError("the node is stopping")
+            return await self.run_on_storage_thread(read, self._store)
 
     async def set_peers(self, peers: tuple[Peer, ...]) -> None:
         """Store the peers durably, then use them. Raise `InputError`, with nothing changed, if they are unusable."""
@@ -238,8 +248,12 @@ class NodeDriver:
         """Raise `StorageError` if the commit with the node's pending request fails, or the node stops before it."""
         outcome = self._request_outcome = self._loop.create_future()
         await asyncio.wait([outcome, self.stopped], return_when=asyncio.FIRST_COMPLETED)
+        if not outcome.done() and self.stopped.exception() is not None:
+            raise StorageError("the node has failed; check its status after the next start")
+        # A stopping node still commits the round in progress.
+        await asyncio.wait([outcome, self._commits_ended], return_when=asyncio.FIRST_COMPLETED)
         if not outcome.done():
-            raise StorageError("the node is stopping; check its status after the next start")
+            raise StorageError("the change was not made: the node is stopping")
         if (reason := outcome.result()) is not None:
             raise StorageError(f"the change was not made: {reason}")
 
@@ -280,6 +294,19 @@ class NodeDriver:
             await self._store_revocations()
         except StorageError as error:
             logger.error("%s; the next commit tries again", error)
+
+    def _resume_erasure(self) -> None:
+        """Continue in the background an erasure that a crash or an error has interrupted."""
+
+        async def erase_or_log() -> None:
+            try:
+                await self.erase_old_copies(timeout_seconds=0)
+            except StorageError as error:
+                logger.warning("%s; the next commit or start tries again", error)
+
+        is_idle = self._erasure_task is None or self._erasure_task.done()
+        if self.manifest.needs_erasure and is_idle and not self.stopped.done():
+            self._erasure_task = self._start_task(erase_or_log())
 
     def _stop_with_error(self, error: BaseException) -> None:
         if self.stopped.done():
@@ -359,7 +386,7 @@ class NodeDriver:
 
     def _store_commit(self, external_record: bytes, commit: Commit) -> None:
         self._record_file.write_record(external_record)
-        self._store.write_commit(commit)
+        self._store.write_commit(commit, uses_reserve=self.node.served is None)
 
     async def _write_commit(self, commit: Commit) -> None:
         reason, withdrawn_count = None, self._fitted_withdrawn_count
@@ -377,6 +404,7 @@ class NodeDriver:
             self._request_outcome = None
         self._drain_node()
         if reason is None:
+            self._resume_erasure()
             await self._archive_model(withdrawn_count)
 
     async def _archive_model(self, withdrawn_count: int | None) -> None:

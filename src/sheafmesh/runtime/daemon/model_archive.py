@@ -1,5 +1,6 @@
 """A node's earlier models, as files in its data directory. Only the storage thread writes them."""
 
+import errno
 import os
 import zlib
 from pathlib import Path
@@ -10,13 +11,13 @@ import msgspec
 from sheafmesh.config import InputError, NodeConfig
 from sheafmesh.node.saved_model import PinnedModel, SavedModel, decode_saved_model, save_model
 from sheafmesh.node.status import ServedModel
-from sheafmesh.storage.errors import StorageError
 from sheafmesh.storage.files import PRIVATE_MODE, replace_file, sync_path
+from sheafmesh.storage.schema import Manifest, translate_errors
 
 # Earlier releases kept a pin in this file. Their checkpoint had the pin only from the next commit on.
 LEGACY_PIN_FILENAME = "pinned.model"
-# Holds the store's `withdrawn_sample_count` at the latest complete erasure of sketches.
-_ERASURE_FILENAME = "models.erased"
+# Release 0.3.0 kept here the store's `withdrawn_sample_count` at the latest complete erasure of sketches.
+_LEGACY_ERASURE_FILENAME = "models.erased"
 _CHECKSUM_BYTES = 4
 
 
@@ -61,23 +62,25 @@ class ModelArchive:
             self._get_path(round_number).unlink()
         (self._directory / LEGACY_PIN_FILENAME).unlink(missing_ok=True)  # A commit has replaced it by now.
 
-    def erase_sketches(self, withdrawn_count: int) -> None:
-        """Remove the kernel heads, which hold sketches of readings and their labels, unless that has been done since
-        the store's `withdrawn_sample_count` became `withdrawn_count`. Raise `StorageError` if the disk fails.
+    def erase_sketches(self, manifest: Manifest) -> None:
+        """Remove the kernel heads, which hold sketches of readings and their labels, and the damaged files.
+
+        Raise `StorageError` if the disk fails.
         """
-        marker_path, marker = self._directory / _ERASURE_FILENAME, str(withdrawn_count).encode()
-        if marker == (_read_file(marker_path) if marker_path.exists() else b"0"):
-            return
-        for path in self._directory.glob("round-*.new"):  # A crash has interrupted `add_model`.
-            path.unlink()
-        for path in map(self._get_path, self._list_rounds()):
-            if (record := _read_file(path)) is None:
+        with translate_errors(str(self._directory)):
+            marker_path, marker = self._directory / _LEGACY_ERASURE_FILENAME, b"%d" % manifest.withdrawn_sample_count
+            if manifest.has_stale_sketches is None and marker_path.exists() and _read_file(marker_path) == marker:
+                return
+            for path in self._directory.glob("round-*.new"):  # A crash has interrupted `add_model`.
                 path.unlink()
-            elif (erased := msgspec.msgpack.encode(decode_saved_model(record).remove_kernel_heads())) != record:
-                status = path.stat()
-                self._write_file(path, erased)
-                os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
-        self._write_file(marker_path, marker)
+            for path in map(self._get_path, self._list_rounds()):
+                if (record := _read_file(path)) is None:
+                    path.unlink()
+                elif (erased := msgspec.msgpack.encode(decode_saved_model(record).remove_kernel_heads())) != record:
+                    status = path.stat()
+                    self._write_file(path, erased)
+                    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+            sync_path(self._directory)
 
     def list_models(self) -> list[ArchiveEntry]:
         """Return the saved models, oldest first. A damaged file is left out."""
@@ -128,11 +131,9 @@ class ModelArchive:
         return self._directory / f"round-{round_number}.model"
 
     def _write_file(self, path: Path, record: bytes) -> None:
-        try:
+        with translate_errors(f"cannot write {path.name}"):
             replace_file(path, zlib.crc32(record).to_bytes(_CHECKSUM_BYTES) + record, PRIVATE_MODE)
             sync_path(self._directory)
-        except OSError as error:
-            raise StorageError(f"cannot write {path.name}: {error.strerror}") from error
 
 
 def select_rounds(rounds: list[int], count: int) -> list[int]:
@@ -145,7 +146,13 @@ def select_rounds(rounds: list[int], count: int) -> list[int]:
 
 
 def _read_file(path: Path) -> bytes | None:
-    """Return the record in `path`, or None if its checksum is wrong."""
-    content = path.read_bytes()
+    """Return the record in `path`, or None if it has an unreadable sector or a wrong checksum."""
+    with translate_errors(f"cannot read {path.name}"):
+        try:
+            content = path.read_bytes()
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            return None
     record = content[_CHECKSUM_BYTES:]
     return record if zlib.crc32(record).to_bytes(_CHECKSUM_BYTES) == content[:_CHECKSUM_BYTES] else None

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from dataclasses import replace
 from typing import Annotated, Any, TypeVar
 
@@ -16,6 +16,7 @@ from sheafmesh.runtime.http.bodies import read_body
 from sheafmesh.runtime.http.middleware import build_json_response
 from sheafmesh.runtime.http.tensors import parse_json
 from sheafmesh.runtime.samples import batches
+from sheafmesh.storage.errors import StorageError
 from sheafmesh.storage.reader import NO_LIMIT
 from sheafmesh.storage.store import Store
 from sheafmesh.storage.types import SampleSelection
@@ -81,10 +82,10 @@ class SampleRoutes:
         query, body = await _read_query(request, _AdditionQuery, has_json_body=False), await read_body(request)
 
         def store_samples(store: Store) -> tuple[dict[str, int], Any]:
-            sample_ids, batch, previous_ids = batches.decode_samples(self._config, body, query.derive_ids)
+            sample_ids, batch = batches.decode_samples(self._config, body, query.derive_ids)
             settings = self._config.settings.storage
-            receipt = store.add_samples(sample_ids, batch, settings, time.time(), query.restore_deleted, previous_ids)
-            samples = load_training_samples(self._config, store) if receipt.extended_count else receipt.added
+            receipt = store.add_samples(sample_ids, batch, settings, time.time(), query.restore_deleted)
+            samples = load_training_samples(self._config, store) if receipt.needs_reload else receipt.added
             return batches.summarize_receipt(self._config, batch, receipt), samples
 
         async with self._get_write_slot():
@@ -95,7 +96,13 @@ class SampleRoutes:
         selection = query.build_selection()
         if query.all != (selection == SampleSelection()):
             raise InputError("expected either all=true, or at least one of id, since and until")
-        return await self._withdraw_samples(request, "deleted_count", lambda store: store.begin_deletion(selection))
+
+        async def delete_and_erase() -> dict[str, object]:
+            deleted_count = await self._driver.correct_samples(lambda store: store.begin_deletion(selection))
+            await self._driver.erase_old_copies()
+            return {"deleted_count": deleted_count}
+
+        return await self._withdraw_samples(request, delete_and_erase)
 
     async def relabel_samples(self, request: web.Request) -> web.Response:
         query, body = await _read_query(request, _RelabellingQuery, has_json_body=False), await read_body(request)
@@ -104,38 +111,50 @@ class SampleRoutes:
                 lambda store: store.load_sample_ids(SampleSelection(ids=batches.decode_labels(self._config, body)[0]))
             )
             return build_json_response({"changed_count": 0, "sample_count": self._driver.manifest.sample_count})
-        return await self._withdraw_samples(
-            request, "changed_count", lambda store: store.relabel_samples(*batches.decode_labels(self._config, body))
-        )
+        settings = self._config.settings.storage
+
+        async def relabel_and_erase() -> dict[str, object]:
+            changed_count = await self._driver.correct_samples(
+                lambda store: store.relabel_samples(*batches.decode_labels(self._config, body), settings)
+            )
+            try:
+                await self._driver.erase_old_copies()
+            except StorageError as error:  # An error status would claim that no label has changed.
+                return {"changed_count": changed_count, "erasure_error": str(error)}
+            return {"changed_count": changed_count}
+
+        return await self._withdraw_samples(request, relabel_and_erase)
 
     async def list_samples(self, request: web.Request) -> web.Response:
         query = await _read_query(request, _PageQuery)
         page = query.build_selection(), query.offset, query.limit or batches.MAX_SAMPLE_ROWS
         summaries = await self._read_store(lambda store: batches.describe_samples(store.list_samples(*page)))
-        return build_json_response({"samples": summaries, "layouts": self._driver.manifest.sample_layouts})
+        return build_json_response({"samples": summaries})
 
     async def export_samples(self, request: web.Request) -> web.Response:
         query = await _read_query(request, _PageQuery)
         page = query.build_selection(), query.offset, query.limit or NO_LIMIT, batches.MAX_BODY_BYTES
 
         def export_page(store: Store) -> tuple[bytes, dict[str, str]]:
-            sample_ids, batch = store.export_samples(*page)
+            sample_ids, batch = store.export_samples(*page, array_names=(*self._config.sensors, *self._config.tasks))
             last_samples = store.list_samples(SampleSelection(ids=sample_ids[-1:]))
             headers = {LAST_SEQUENCE_HEADER: str(last_samples[0].sequence)} if last_samples else {}
-            return batches.encode_samples(sample_ids, batch), headers
+            return batches.encode_export(self._config, sample_ids, batch), headers
 
         body, headers = await self._read_store(export_page)
         return web.Response(body=body, content_type="application/octet-stream", headers=headers)
 
-    async def _withdraw_samples(self, request: web.Request, key: str, begin: Callable[[Store], int]) -> web.Response:
-        """Answer with the result of `begin` under `key`, once the old content is erased."""
+    async def _withdraw_samples(
+        self, request: web.Request, withdraw: Callable[[], Coroutine[None, None, dict[str, object]]]
+    ) -> web.Response:
+        """Answer with the result of `withdraw`, which runs on the node's loop."""
         async with self._get_write_slot():
-            task = asyncio.ensure_future(self._driver.run_on_node_loop(self._driver.withdraw_samples(begin)))
+            task = asyncio.ensure_future(self._driver.run_on_node_loop(withdraw()))
             while not (await asyncio.wait([task], timeout=KEEP_ALIVE_SECONDS))[0]:
                 if request.version >= HttpVersion11 and request.transport and not request.transport.is_closing():
                     # Python's `http.client` skips only this interim status, and takes 102 as final.
                     request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
-            return build_json_response({key: task.result(), "sample_count": self._driver.manifest.sample_count})
+            return build_json_response({**task.result(), "sample_count": self._driver.manifest.sample_count})
 
     async def _read_store(self, read: Callable[[Store], ResultT]) -> ResultT:
         async with self._get_write_slot():

@@ -6,7 +6,7 @@ import re
 import time
 from collections.abc import Mapping, Sequence
 from datetime import UTC, datetime
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -26,21 +26,11 @@ from sheafmesh.tasks import Task, get_tasks
 MAX_BODY_BYTES = 16 * 2**20
 MAX_SAMPLE_ROWS = 20_000
 MAX_ID_LENGTH = 128
-# The (rows, layouts) result of `derive_previous_ids`, for a request that holds a part of a file.
-PREVIOUS_IDS_NAME = "id:previous"
 _AGE_UNIT_SECONDS = {"s": 1, "m": 60, "h": 3600, "d": 86400}
 # `datetime.fromisoformat` takes any character between the date and the time, and reads 14.5 as 14:00:00.5.
 _ISO_TIME = re.compile(
     r"\d{4}(-?)(\d\d\1\d\d|W\d\d(\1\d)?)([Tt ]\d\d(:?\d\d(:?\d\d([.,]\d+)?)?)?( ?(Z|[-+]\d\d(:?\d\d)?))?)?", re.ASCII
 )
-
-
-class SampleRequest(NamedTuple):
-    """The validated body of a `POST /v1/samples` request."""
-
-    sample_ids: list[str]
-    batch: SampleBatch
-    previous_ids: list[list[str]] | None
 
 
 def encode_samples(sample_ids: Sequence[str], batch: SampleBatch) -> bytes:
@@ -50,18 +40,20 @@ def encode_samples(sample_ids: Sequence[str], batch: SampleBatch) -> bytes:
     return buffer.getvalue()
 
 
-def decode_samples(config: NodeConfig, body: bytes, derives_ids: bool = False) -> SampleRequest:
+def encode_export(config: NodeConfig, sample_ids: Sequence[str], batch: SampleBatch) -> bytes:
+    """Return an export that the node reads again. It needs a sensor and a task, even if no sample has one."""
+    row_count, (name, task) = len(sample_ids), next(iter(get_tasks(config).items()))
+    inputs = batch.inputs or {config.sensors[0]: np.full(row_count, np.nan, np.float32)}
+    labels = batch.labels or {name: np.full((row_count, task.label_size), np.nan, np.float32)}
+    return encode_samples(sample_ids, SampleBatch(inputs, labels))
+
+
+def decode_samples(config: NodeConfig, body: bytes, derives_ids: bool = False) -> tuple[list[str], SampleBatch]:
     """Parse and validate the body of a `POST /v1/samples` request, or raise `InputError`."""
     arrays = _decode_body(config, body)
     if not derives_ids:
         _check_id_array(arrays)
-    previous_ids = arrays.pop(PREVIOUS_IDS_NAME, None)
-    sample_ids, batch = validate_samples(config, arrays)
-    if previous_ids is None:
-        return SampleRequest(sample_ids, batch, None)
-    if previous_ids.ndim != 2 or len(previous_ids) != len(batch):
-        raise InputError(f"{PREVIOUS_IDS_NAME}: shape {previous_ids.shape}, expected {len(batch)} rows of ids")
-    return SampleRequest(sample_ids, batch, list(map(_convert_ids, previous_ids.T)))
+    return validate_samples(config, arrays)
 
 
 def decode_labels(config: NodeConfig, body: bytes) -> tuple[list[str], dict[str, FloatArray]]:
@@ -88,6 +80,7 @@ def _decode_body(config: NodeConfig, body: bytes) -> dict[str, NDArray[Any]]:
 def summarize_receipt(config: NodeConfig, batch: SampleBatch, receipt: SampleReceipt) -> dict[str, int]:
     """Return the body of the answer to a `POST /v1/samples` request that held `batch`."""
     counts = receipt._asdict()
+    del counts["needs_reload"]
     unusable_count = int(np.count_nonzero(~find_trainable_rows(config, batch)))
     return {"added_count": len(counts.pop("added")), "unusable_count": unusable_count, **counts}
 

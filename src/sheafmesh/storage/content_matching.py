@@ -1,0 +1,115 @@
+"""Finds the sample of a row without an id, if it arrived with other sensors, tasks or label sizes.
+
+A row matches the samples that equal it in every array that both batches had. Its id says that it is the n-th of the
+equal rows in its file, so it is the n-th of those samples. A matched sample gains the row's other arrays, and then
+no longer matches rows that differ in them. That pairs rows and samples one to one, however a file is split.
+"""
+
+from bisect import bisect_left, insort
+from typing import NamedTuple
+
+from sheafmesh.storage.fingerprints import Fingerprint, Layout
+from sheafmesh.storage.sample_history import HistoryTable, SampleHistory, list_index_keys
+
+
+class _Comparison(NamedTuple):
+    """How a group of samples is compared with the rows of a batch."""
+
+    sensors: tuple[str, ...]
+    tasks: tuple[str, ...]
+    resized_tasks: tuple[str, ...]
+    is_rounded: bool
+    has_reading: bool
+
+    def build_key(self, row: Fingerprint) -> tuple[int, ...]:
+        return (
+            *(row.inputs[name] for name in self.sensors),
+            *(row.labels[name].value_hash for name in self.tasks),
+            *(row.labels[name].class_hash for name in self.resized_tasks),
+        )
+
+
+class ContentMatcher:
+    """Matches the rows of one batch. It loads each sample that shares a reading with them once."""
+
+    def __init__(self, table: HistoryTable, layout: Layout) -> None:
+        self._table = table
+        self._layout = layout
+        self._loaded_keys: set[int] = set()
+        self._groups: dict[_Comparison, dict[tuple[int, ...], list[int]]] = {}
+        self._group_by_sequence: dict[int, list[int]] = {}
+        # By digest: the last occurrence that was looked up, and the number of unknown ids up to it.
+        self._unknown_counts: dict[str, tuple[int, int]] = {}
+
+    def find_history(self, sample_id: str, rows: dict[bool, Fingerprint]) -> SampleHistory | None:
+        """Return the sample of a row whose derived id is unknown. `rows` has its fingerprints by `is_rounded`."""
+        for row in rows.values():
+            self._load_candidates(row)
+        groups = []
+        for comparison in sorted(self._groups, key=lambda item: (-len(item.sensors + item.tasks), item)):
+            row = rows[comparison.is_rounded]
+            if any(map(row.inputs.get, comparison.sensors)) or not (
+                comparison.has_reading and any(row.inputs.values())
+            ):
+                groups.append(self._groups[comparison].get(comparison.build_key(row), []))
+        if not any(groups):
+            return None
+        index = self._count_unknown_predecessors(sample_id, sum(map(len, groups)))
+        for sequences in groups:
+            if index < len(sequences):
+                return self._table.load_history(sequences[index])
+            index -= len(sequences)
+        return None
+
+    def update_history(self, history: SampleHistory) -> None:
+        """Match later rows against the current state of `history`."""
+        if history.layout_hash in (None, self._layout.hash):
+            return
+        self._exclude_sample(history.sequence)
+        sizes = self._layout.label_sizes
+        labels = {
+            task: next((label for label in history.labels[task] if label.size in (0, size)), history.labels[task][0])
+            for task, size in sizes.items()
+            if task in history.labels
+        }
+        resized_tasks = tuple(task for task, label in labels.items() if label.size not in (0, sizes[task]))
+        comparison = _Comparison(
+            tuple(name for name in self._layout.sensors if name in history.inputs),
+            tuple(task for task in labels if task not in resized_tasks),
+            resized_tasks,
+            history.is_rounded,
+            any(history.inputs.values()),
+        )
+        key = comparison.build_key(Fingerprint(history.inputs, labels))
+        group = self._group_by_sequence[history.sequence] = self._groups.setdefault(comparison, {}).setdefault(key, [])
+        insort(group, history.sequence)
+
+    def _load_candidates(self, row: Fingerprint) -> None:
+        keys = list_index_keys(row.inputs, has_reading=False)
+        if not any(row.inputs.values()):
+            keys += list_index_keys(row.inputs, has_reading=True)
+        for key in set(keys) - self._loaded_keys:
+            for sequence in self._table.find_sequences(key, self._layout.hash):
+                self._loaded_keys.add(key)
+                if sequence not in self._group_by_sequence:
+                    self.update_history(self._table.load_history(sequence))
+
+    def _count_unknown_predecessors(self, sample_id: str, max_count: int) -> int:
+        """Count the equal rows before `sample_id` whose ids are unknown. The others' samples are taken."""
+        digest, _, number = sample_id.partition("-")
+        occurrence, count = self._unknown_counts.get(digest, (0, 0))
+        if occurrence >= int(number):
+            occurrence = count = 0
+        while occurrence + 1 < int(number) and count < max_count:
+            occurrence += 1
+            histories = self._table.find_all(f"{digest}-{occurrence}")
+            count += not histories
+            for history in histories:
+                self._exclude_sample(history.sequence)
+        self._unknown_counts[digest] = occurrence, count
+        return count
+
+    def _exclude_sample(self, sequence: int) -> None:
+        if group := self._group_by_sequence.get(sequence):
+            del group[bisect_left(group, sequence)]
+        self._group_by_sequence[sequence] = []

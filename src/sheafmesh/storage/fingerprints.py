@@ -1,0 +1,96 @@
+"""Hashes of a sample's arrays, which identify its row whichever sensors and tasks the node reads from a file."""
+
+import hashlib
+from collections.abc import Iterable, Mapping, Sequence
+from functools import lru_cache
+from typing import NamedTuple
+
+import msgspec
+
+from sheafmesh.config import NodeConfig
+from sheafmesh.storage.sample_encoding import StoredArray, StoredSample
+
+# For each task whose label has one value per class, the names of the classes, or none if they only have indices.
+ClassNames = Mapping[str, tuple[str, ...]]
+
+
+class LabelHash(NamedTuple):
+    """Labels of one `size` are compared by `value_hash`, and those of a redefined task by `class_hash`."""
+
+    size: int
+    value_hash: int
+    class_hash: int
+
+
+MISSING_READING = 0
+MISSING_LABEL = LabelHash(0, 0, 0)
+# The `class_hash` of a task without classes. Its labels of two sizes cannot be compared, so they do not conflict.
+NO_CLASSES = 1
+
+
+class Fingerprint(NamedTuple):
+    """The hashes of one row. An array of its batch in which the row has no value is listed as missing."""
+
+    inputs: dict[str, int]
+    labels: dict[str, LabelHash]
+
+
+def get_class_names(config: NodeConfig) -> ClassNames:
+    """Return the `ClassNames` of the fleet's tasks."""
+    return {
+        name: tuple(str(item).casefold() for item in task.arguments.get("classes", ()))
+        for name, task in config.fleet.tasks.items()
+        if (task.factory or name).lower() in ("beam", "classification")
+    }
+
+
+def hash_bytes(data: bytes) -> int:
+    """Return a hash that fits an SQLite integer."""
+    return int.from_bytes(hashlib.blake2b(data, digest_size=8).digest(), signed=True)
+
+
+def hash_values(*values: object) -> int:
+    """Return the hash of the MessagePack form of `values`."""
+    return hash_bytes(msgspec.msgpack.encode(values))
+
+
+@lru_cache(256)
+def hash_label(label: StoredArray | None, classes: tuple[str, ...] | None) -> LabelHash:
+    """Return the hashes of `label`. `classes` is its task's entry in `ClassNames`."""
+    if label is None:
+        return MISSING_LABEL
+    size, class_hash = label.shape[0], NO_CLASSES
+    if classes is not None and len(classes) >= size:
+        items = zip(classes, label.decode_values().tolist(), strict=False)
+        class_hash = hash_values(sorted(item for item in items if item[1]))
+    elif classes is not None:
+        class_hash = hash_bytes(label.data.rstrip(b"\0"))
+    return LabelHash(size, hash_bytes(label.data), class_hash)
+
+
+def contains_label(labels: Sequence[LabelHash], label: LabelHash) -> bool:
+    """Return whether `label` is one of `labels`, under the same or another definition of its task."""
+    if label in labels:
+        return True
+    if label.class_hash == NO_CLASSES and any(item.size == label.size for item in labels):
+        return False
+    return any(item.size != label.size and item.class_hash == label.class_hash for item in labels)
+
+
+class Layout:
+    """The arrays of a batch: its sensors, and the size of each task's labels."""
+
+    def __init__(self, sensors: Iterable[str], label_sizes: Mapping[str, int], class_names: ClassNames) -> None:
+        self.sensors = sorted(sensors)
+        self.label_sizes = dict(sorted(label_sizes.items()))
+        self.class_names = class_names
+        self.hash = hash_values(self.sensors, self.label_sizes)
+
+    def compute_fingerprint(self, sample: StoredSample, is_rounded: bool = False) -> Fingerprint:
+        """Hash a row of the batch. With `is_rounded`, its readings count in float32, as in format version 1."""
+        inputs = dict.fromkeys(self.sensors, MISSING_READING)
+        for name, array in sample.inputs.items():
+            content = (array.shape, array.decode_values().astype("<f4").tobytes()) if is_rounded else array
+            inputs[name] = hash_values(name, content)
+        labels = {name: hash_label(sample.labels.get(name), self.class_names.get(name)) for name in self.label_sizes}
+        return Fingerprint(inputs, labels)

@@ -1,0 +1,167 @@
+"""What the store remembers of each sample, also after its removal: its position in time, and hashes of its arrays."""
+
+import sqlite3
+
+import msgspec
+
+from sheafmesh.storage import schema
+from sheafmesh.storage.errors import CorruptStorageError
+from sheafmesh.storage.fingerprints import (
+    MISSING_LABEL,
+    NO_CLASSES,
+    Fingerprint,
+    LabelHash,
+    Layout,
+    contains_label,
+    hash_bytes,
+    hash_values,
+)
+from sheafmesh.storage.sample_ids import is_derived_from, is_derived_id
+
+# The `layout_hash` of a sample whose id was derived from other content than it arrived with.
+UNKNOWN_LAYOUT = 0
+
+
+class SampleHistory(msgspec.Struct, array_like=True):
+    """`sequence` is the sample's rowid, which no other sample ever gets."""
+
+    sequence: int
+    arrival_time: float
+    layout_hash: int | None  # Of the batch from which the id was derived. None for a given id.
+    is_rounded: bool = False  # Format version 1 stored the readings in float32.
+    inputs: dict[str, int] = {}
+    labels: dict[str, list[LabelHash]] = {}  # As they arrived in rows, in order.
+    corrections: dict[str, list[LabelHash]] = {}  # The labels that replaced those, in order.
+    id_hash: int | None = None  # Set once the sample is removed.
+    derived_id: str | None = None  # Of a deleted sample, which a row with another derived id may restore.
+    eviction_index: int | None = None
+
+    def mark_removed(self, sample_id: str, eviction_index: int | None) -> None:
+        """Record an eviction, or for None a deletion. Of a given id, only a hash remains."""
+        self.id_hash, self.eviction_index = hash_bytes(sample_id.encode()), eviction_index
+        self.derived_id = sample_id if is_derived_id(sample_id) and not eviction_index else None
+
+    def matches_readings(self, row: Fingerprint) -> bool:
+        """Return whether no reading of `row` differs, and the two share an array unless one has no reading."""
+        sensors = [name for name, value in row.inputs.items() if value and self.inputs.get(name)]
+        if sensors:
+            return all(row.inputs[name] == self.inputs[name] for name in sensors)
+        has_common_label = any(label.size and self.has_label(name, label) for name, label in row.labels.items())
+        return has_common_label or not (any(row.inputs.values()) and any(self.inputs.values()))
+
+    def list_labels(self, task: str) -> list[LabelHash]:
+        """Return every label of `task` that the sample has had."""
+        return [label for label in (*self.labels.get(task, ()), *self.corrections.get(task, ())) if label.size]
+
+    def has_label(self, task: str, label: LabelHash) -> bool:
+        """Return whether the sample has or had `label`."""
+        return contains_label(self.list_labels(task), label) or contains_label(self.labels.get(task, ()), label)
+
+    def is_replaced(self, task: str, label: LabelHash) -> bool:
+        """Return whether a correction has replaced or removed `label`."""
+        if task not in self.corrections:
+            return False
+        current = self.corrections[task][-1]
+        is_current = label == current or label.class_hash == current.class_hash != NO_CLASSES
+        return not is_current and self.has_label(task, label)
+
+    def list_changed_tasks(self, row: Fingerprint) -> list[str]:
+        """Return the tasks for which the sample has had labels, but never that of `row`."""
+        return [
+            task
+            for task, label in row.labels.items()
+            if label.size and self.list_labels(task) and not self.has_label(task, label)
+        ]
+
+    def matches_row(self, row: Fingerprint) -> bool:
+        """Return whether `row` is this sample without a correction. Its first reading or label is a correction."""
+        if not any(self.inputs.values()) and any(map(row.inputs.get, self.inputs)):
+            return False
+        if not any(map(self.list_labels, self.labels)) and any(
+            row.labels.get(task, MISSING_LABEL).size for task in self.labels
+        ):
+            return False
+        return self.matches_readings(row) and not self.list_changed_tasks(row)
+
+    def add_row(self, row: Fingerprint) -> bool:
+        """Remember the arrays of `row`, and return whether any was new."""
+        inputs = {name: value for name, value in row.inputs.items() if name not in self.inputs or value}
+        is_changed = not inputs.items() <= self.inputs.items()
+        self.inputs |= inputs
+        for task, label in row.labels.items():
+            labels = self.labels.setdefault(task, [])
+            if not labels or (label.size and label not in labels):
+                labels.append(label)
+                is_changed = True
+        return is_changed
+
+
+def select_layout_hash(sample_id: str, value: bytes, layout: Layout) -> int | None:
+    """Return the `layout_hash` of a sample that arrives in a batch with `layout`."""
+    if not is_derived_id(sample_id):
+        return None
+    return layout.hash if is_derived_from(sample_id, value) else UNKNOWN_LAYOUT
+
+
+def list_index_keys(inputs: dict[str, int], has_reading: bool) -> list[int]:
+    """Return the key of each reading in the table `reading_hashes`. That of a missing one depends on `has_reading`."""
+    return [value or hash_values(name, has_reading) for name, value in inputs.items()]
+
+
+class HistoryTable:
+    """The histories in a database, inside one transaction."""
+
+    def __init__(self, connection: sqlite3.Connection) -> None:
+        self._execute = connection.execute
+
+    def load_history(self, sequence: int) -> SampleHistory:
+        """Return the history of a sample that is or was stored."""
+        row = self._execute("SELECT checksum, value FROM histories WHERE rowid = ?", (sequence,)).fetchone()
+        if row is None:
+            raise CorruptStorageError(f"table histories lacks row {sequence}")
+        return _decode_history(schema.verify_row("histories", sequence, *row))
+
+    def find_stored(self, sample_id: str) -> SampleHistory | None:
+        """Return the history of the row of the table `samples` that has `sample_id`."""
+        row = self._execute("SELECT rowid FROM samples WHERE id = ?", (sample_id,)).fetchone()
+        return None if row is None else self.load_history(row[0])
+
+    def find_removed(self, sample_id: str) -> list[SampleHistory]:
+        """Return the histories of the removed samples that had `sample_id`, newest first."""
+        query = "SELECT rowid FROM histories WHERE id_hash = ? ORDER BY rowid DESC"
+        return [self.load_history(row[0]) for row in self._execute(query, (hash_bytes(sample_id.encode()),))]
+
+    def find_all(self, sample_id: str) -> list[SampleHistory]:
+        """Return the histories of all samples that have or had `sample_id`."""
+        stored = self.find_stored(sample_id)
+        return ([stored] if stored else []) + self.find_removed(sample_id)
+
+    def find_sequences(self, index_key: int, excluded_layout_hash: int) -> list[int]:
+        """Return the samples with a derived id and the reading of `index_key`, except those of one layout."""
+        query = "SELECT sequence FROM reading_hashes WHERE reading_hash = ?1 AND layout_hash"
+        rows = self._execute(f"{query} < ?2 UNION ALL {query} > ?2", (index_key, excluded_layout_hash))
+        return [row[0] for row in rows]
+
+    def save_history(self, history: SampleHistory) -> None:
+        """Insert or replace `history`."""
+        sequence, value = history.sequence, msgspec.msgpack.encode(history)
+        self._execute(
+            "REPLACE INTO histories VALUES (?, ?, ?, ?, ?)",
+            (sequence, history.id_hash, history.eviction_index, schema.compute_checksum(str(sequence), value), value),
+        )
+        if history.layout_hash is not None:
+            query = "INSERT OR IGNORE INTO reading_hashes VALUES (?, ?, ?)"
+            for key in list_index_keys(history.inputs, any(history.inputs.values())):
+                self._execute(query, (sequence, key, history.layout_hash))
+
+    def delete_evicted(self, last_eviction_index: int) -> None:
+        """Delete all that remains of the samples that were evicted up to `last_eviction_index`."""
+        for query in (
+            "DELETE FROM reading_hashes WHERE sequence IN (SELECT rowid FROM histories WHERE eviction_index <= ?)",
+            "DELETE FROM histories WHERE eviction_index <= ?",
+            "DELETE FROM tombstones WHERE eviction_index <= ?",
+        ):
+            self._execute(query, (last_eviction_index,))
+
+
+_decode_history = msgspec.msgpack.Decoder(SampleHistory).decode

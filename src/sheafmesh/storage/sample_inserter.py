@@ -1,0 +1,106 @@
+"""Decides whether each row of a batch is a new sample, or one that is or was stored, and stores what is new in it."""
+
+import sqlite3
+from enum import Enum, auto
+
+from sheafmesh.storage import schema
+from sheafmesh.storage.content_matching import ContentMatcher
+from sheafmesh.storage.errors import SampleConflictError
+from sheafmesh.storage.fingerprints import Fingerprint, Layout
+from sheafmesh.storage.legacy_samples import TombstoneConverter
+from sheafmesh.storage.sample_encoding import StoredSample, decode_sample
+from sheafmesh.storage.sample_history import SampleHistory, select_layout_hash
+from sheafmesh.storage.sample_writer import SampleWriter
+
+
+class Outcome(Enum):
+    """What became of a sample that was sent to the store."""
+
+    ADDED = auto()
+    RESTORED = auto()  # At the position that it had before its deletion.
+    EXTENDED = auto()
+    DUPLICATE = auto()
+    EVICTED_BEFORE = auto()
+    DELETED_BEFORE = auto()
+
+
+class SampleInserter(SampleWriter):
+    """Inserts the rows of one batch, which has `layout`."""
+
+    def __init__(
+        self, connection: sqlite3.Connection, manifest: schema.Manifest, layout: Layout, arrival_time: float
+    ) -> None:
+        super().__init__(connection, manifest)
+        self._layout = layout
+        self._arrival_time = arrival_time
+        self._matcher = ContentMatcher(self._histories, layout)
+        self._converter = TombstoneConverter(connection, manifest, layout, arrival_time)
+
+    def insert_sample(self, row_index: int, sample_id: str, value: bytes, restores_deleted: bool) -> Outcome:
+        """Add a sample unless it is or was stored. Raise `SampleConflictError` if `sample_id` names another one."""
+        for converted in self._converter.convert_tombstones(sample_id, value):
+            self._matcher.update_history(converted)
+        sample, layout_hash = decode_sample(value), select_layout_hash(sample_id, value, self._layout)
+        rows = {
+            flag: self._layout.compute_fingerprint(sample, flag) for flag in {False, self._manifest.has_rounded_ids}
+        }
+        histories = self._histories.find_all(sample_id)
+        if not histories and layout_hash == self._layout.hash:
+            histories = list(filter(None, [self._matcher.find_history(sample_id, rows)]))
+        is_id_taken = False
+        for history in histories:
+            self._remove_if_pending(history)
+            row = rows[history.is_rounded]
+            if history.id_hash is None:
+                if outcome := self._extend_sample(history, sample, row):
+                    return outcome
+                is_id_taken = True
+            elif history.matches_row(row):
+                if restores_deleted and not history.eviction_index and not is_id_taken:
+                    return self._restore_sample(history, sample_id, value, row)
+                self._remember_row(history, row)
+                return Outcome.EVICTED_BEFORE if history.eviction_index else Outcome.DELETED_BEFORE
+        if is_id_taken:
+            raise SampleConflictError(row_index, sample_id)
+        for history in histories:
+            if not history.eviction_index and history.matches_readings(rows[history.is_rounded]):
+                history.arrival_time = self._arrival_time  # Of the corrected content.
+                return self._restore_sample(history, sample_id, value, rows[history.is_rounded])
+        self._manifest.last_sequence += 1
+        history = SampleHistory(self._manifest.last_sequence, self._arrival_time, layout_hash)
+        history.add_row(rows[False])
+        self._insert_row(history, sample_id, value)
+        return Outcome.ADDED
+
+    def _extend_sample(self, history: SampleHistory, sample: StoredSample, row: Fingerprint) -> Outcome | None:
+        """Add the arrays of `sample` that the stored one never had. Return None if it is another sample."""
+        sample_id, stored_value = schema.load_sample_row(self._connection, history.sequence)
+        stored = decode_sample(stored_value)
+        if not history.matches_readings(row) or not stored.labels.keys().isdisjoint(history.list_changed_tasks(row)):
+            return None
+        inputs = {name: array for name, array in sample.inputs.items() if name not in stored.inputs}
+        other_labels = {task: label for task, label in sample.labels.items() if label != stored.labels.get(task)}
+        labels = {
+            task: label for task, label in other_labels.items() if not history.is_replaced(task, row.labels[task])
+        }
+        self._remember_row(history, row)
+        if not inputs and not labels:
+            return Outcome.DELETED_BEFORE if other_labels else Outcome.DUPLICATE
+        for task in labels.keys() & history.corrections.keys():
+            history.corrections[task].append(row.labels[task])
+            self._histories.save_history(history)
+        self._replace_row(history, sample_id, stored_value, stored.merge_arrays(StoredSample(inputs, labels)))
+        return Outcome.EXTENDED
+
+    def _restore_sample(self, history: SampleHistory, sample_id: str, value: bytes, row: Fingerprint) -> Outcome:
+        """Store a deleted sample with the content of its row, whose labels replace all others that it had."""
+        for task in {*history.list_changed_tasks(row), *(history.corrections.keys() & row.labels.keys())}:
+            history.corrections.setdefault(task, []).append(row.labels[task])
+        self._remember_row(history, row)
+        self._insert_row(history, history.derived_id or sample_id, value)
+        return Outcome.RESTORED
+
+    def _remember_row(self, history: SampleHistory, row: Fingerprint) -> None:
+        if history.add_row(row):
+            self._histories.save_history(history)
+            self._matcher.update_history(history)

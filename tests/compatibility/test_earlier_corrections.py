@@ -1,0 +1,78 @@
+"""The deletions and relabellings of earlier releases hold, including a deletion that was interrupted."""
+
+import tarfile
+from pathlib import Path
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from sheafmesh.config import TaskDefinition, load_node_config
+from sheafmesh.runtime.samples.batches import validate_samples
+from sheafmesh.storage.disk import DiskStore
+from sheafmesh.storage.reader import open_reader
+from tests.compatibility import samples
+
+# The archive, the directory in it, and the deleted rows.
+STORES = {
+    "0.1.0 corrected by 0.2.0": ("corrected-by-0.2.0", "0.1.0", np.r_[samples.DELETED_ROWS]),
+    "0.2.0": ("corrected-by-0.2.0", "0.2.0", np.r_[samples.DELETED_ROWS]),
+    "0.3.0": ("release-0.3.0", "corrected", np.r_[samples.DELETED_ROWS, samples.PENDING_ROWS]),
+}
+NO_ID_TO_COMPARE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="old tombstones hash the whole row")
+
+
+@pytest.fixture(params=samples.CORRECTED_NODE_IDS)
+def node_id(request):
+    return request.param
+
+
+@pytest.fixture(params=STORES)
+def corrected_node(request, node_id, tmp_path):
+    """The node's configuration, and the indices of its remaining rows."""
+    name, directory, deleted_rows = STORES[request.param]
+    with tarfile.open(Path(__file__).with_name(f"{name}.tar.xz")) as archive:
+        archive.extractall(tmp_path, filter="data")
+    return load_node_config(tmp_path / directory / node_id / "node.toml"), np.delete(np.arange(120), deleted_rows)
+
+
+def ingest_and_check(config, remaining_rows, tasks):
+    arrays = samples.create_node_arrays(config.id) | {"speed": np.ones(120)}
+    fleet = replace(config.fleet, tasks={**config.fleet.tasks, "speed": TaskDefinition(factory="regression")})
+    arrays = {name: array for name, array in arrays.items() if name in tasks or name not in fleet.tasks}
+    config = replace(config, fleet=fleet, tasks=tasks)
+    sample_ids, batch = validate_samples(config, arrays)
+    with DiskStore(config) as store:
+        assert store.add_samples(sample_ids, batch).sample_count == len(remaining_rows)
+        stored = store.load_samples()
+    batch.labels["beam"][samples.REPLACED_BEAM_ROWS] = np.eye(samples.BEAM_COUNT)[0]
+    if "blockage" in tasks:
+        batch.labels["blockage"][samples.REMOVED_BLOCKAGE_ROWS] = np.nan
+    for task, labels in batch.labels.items():
+        np.testing.assert_allclose(stored.labels[task], labels[remaining_rows], rtol=1e-6)
+
+
+def test_reader_lists_no_deleted_sample(corrected_node):
+    config, remaining_rows = corrected_node
+    with open_reader(config.data_directory, config) as reader:
+        assert len(reader.load_sample_ids()) == len(reader.load_samples()) == len(remaining_rows)
+
+
+@pytest.mark.parametrize("first_tasks", [("beam", "blockage"), ("beam", "blockage", "speed")])
+def test_repeated_ingests_undo_no_correction(corrected_node, first_tasks):
+    for tasks in (first_tasks, ("beam",), ("beam", "blockage", "speed")):
+        ingest_and_check(*corrected_node, tasks)
+
+
+@pytest.mark.parametrize("node_id", ["roof", pytest.param("pole", marks=NO_ID_TO_COMPARE)])
+def test_first_ingest_without_a_removed_task_undoes_no_correction(corrected_node):
+    ingest_and_check(*corrected_node, ("beam",))
+
+
+def test_deleted_samples_can_be_restored(corrected_node):
+    config, _ = corrected_node
+    sample_ids, batch = validate_samples(config, samples.create_node_arrays(config.id))
+    with DiskStore(config) as store:
+        store.add_samples(sample_ids, batch, restores_deleted=True)
+        assert not store.continue_deletion()
+        assert store.add_samples(sample_ids, batch).sample_count == len(store.load_samples()) == 120

@@ -1,0 +1,148 @@
+"""A correction's old copies are erased through faults, and neither that nor a stop makes an answer false."""
+
+import asyncio
+import errno
+import shutil
+import threading
+from contextlib import asynccontextmanager, closing
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from sheafmesh.runtime.daemon import erasure
+from sheafmesh.runtime.daemon.driver import NodeDriver
+from sheafmesh.runtime.daemon.model_archive import ModelArchive
+from sheafmesh.runtime.daemon.udp import DatagramSocket
+from sheafmesh.runtime.ingestion import StoppedNode
+from sheafmesh.storage.disk import DiskStore
+from sheafmesh.storage.errors import StorageError
+from sheafmesh.storage.reader import open_reader
+from sheafmesh.storage.types import SampleSelection
+from tests.runtime.support import TIMEOUT_SECONDS, NodeProcess, build_config, wait_until
+from tests.support import AUTHORITY, create_samples
+
+SAMPLE_IDS, BATCH = create_samples(200)
+FIRST_SAMPLE = SampleSelection(ids=SAMPLE_IDS[:1])
+
+
+def find_in_files(config, pattern, content):
+    return any(content in path.read_bytes() for path in Path(config.data_directory).glob(pattern))
+
+
+def has_sketches(config):
+    return find_in_files(config, "round-*.model", b"/centres/")
+
+
+def has_first_reading(config):
+    return find_in_files(config, "node.sqlite*", BATCH.inputs["radar"][0].tobytes() + b"\x04")
+
+
+def delete_first_sample(config):
+    with DiskStore(config) as store:
+        return StoppedNode(config, store).delete_samples(FIRST_SAMPLE)
+
+
+@pytest.fixture(scope="module")
+def backup_directory(tmp_path_factory):
+    with NodeProcess(build_config(tmp_path_factory.mktemp("backup"))) as node:
+        node.train_model()
+        wait_until(lambda: has_sketches(node.config))
+    return node.config.data_directory
+
+
+@pytest.fixture
+def config(backup_directory, tmp_path):
+    config = build_config(tmp_path)
+    shutil.copytree(backup_directory, config.data_directory)
+    return config
+
+
+@asynccontextmanager
+async def run_driver(config):
+    identity = AUTHORITY.issue_identity(config.id, bytes(32))
+    with (
+        DiskStore(config) as store,
+        closing(DatagramSocket(config.listen_address)) as udp_socket,
+        closing(NodeDriver(config, identity, store, udp_socket)) as driver,
+    ):
+        task = asyncio.create_task(driver.run_until_stopped())
+        async with asyncio.timeout(TIMEOUT_SECONDS):
+            yield driver
+            driver.request_stop()
+            await task
+
+
+def test_deletion_after_a_restore_erases_the_sketches_again(config, backup_directory):
+    for _ in range(2):
+        shutil.copytree(backup_directory, config.data_directory, dirs_exist_ok=True)
+        assert delete_first_sample(config) == 1
+        assert not has_sketches(config)
+
+
+def test_unreadable_saved_model_is_left_out_and_then_deleted(config, monkeypatch):
+    def read_bytes(path, read_original=Path.read_bytes):
+        if path.suffix == ".model":
+            raise OSError(errno.EIO, "Input/output error")
+        return read_original(path)
+
+    monkeypatch.setattr(Path, "read_bytes", read_bytes)
+    assert ModelArchive(config).list_models() == []
+    assert delete_first_sample(config) == 1
+    assert not list(Path(config.data_directory).glob("*.model"))
+
+
+def test_interrupted_deletion_is_erased_after_the_start(config):
+    with DiskStore(config) as store:
+        store.begin_deletion(FIRST_SAMPLE)
+    with DiskStore(config) as store:
+        assert store.load_sample_ids() == SAMPLE_IDS[1:]
+    assert has_first_reading(config)
+    with NodeProcess(config):
+        wait_until(lambda: not has_first_reading(config))
+
+
+def test_retry_finishes_an_erasure_that_a_reader_prevented(config, monkeypatch):
+    monkeypatch.setattr(erasure, "ERASURE_TIMEOUT_SECONDS", 0)
+    with DiskStore(config) as store:
+        node = StoppedNode(config, store)
+        with open_reader(config.data_directory) as reader, reader._begin_transaction():
+            with pytest.raises(StorageError, match="the samples are changed"):
+                node.delete_samples(FIRST_SAMPLE)
+            assert node.relabel_samples(SAMPLE_IDS[1:2], {"beam": np.ones((1, 4), np.float32)}) == 1
+        assert node.delete_samples(FIRST_SAMPLE) == 0
+        assert not has_first_reading(config)
+
+
+def test_stopping_node_refuses_the_requests_that_have_not_begun(config):
+    async def stop_during_requests():
+        async with run_driver(config) as driver:
+            is_released = threading.Event()
+            requests = [driver.read_store(lambda _: is_released.wait(TIMEOUT_SECONDS)) for _ in range(3)]
+            results = asyncio.gather(*requests, return_exceptions=True)
+            await asyncio.sleep(0)
+            driver.request_stop()
+            is_released.set()
+            return list(map(str, await results))
+
+    assert asyncio.run(stop_during_requests()) == ["True", "the node is stopping", "the node is stopping"]
+
+
+def test_pin_that_a_stopping_node_commits_is_acknowledged(config):
+    async def stop_during_pin():
+        async with run_driver(config) as driver:
+            while driver.node.served is None:
+                await asyncio.sleep(0.02)
+
+            def take_commit(now, take_original=driver.node.take_commit):
+                if (commit := take_original(now)) and commit.records.get("pinned"):
+                    asyncio.get_running_loop().call_soon(driver.request_stop)
+                return commit
+
+            driver.node.take_commit = take_commit
+            await driver.pin_model(None)
+            assert driver.stopped.done()
+
+    asyncio.run(stop_during_pin())
+    with open_reader(config.data_directory) as reader:
+        assert "pinned" in reader.load_checkpoint().records

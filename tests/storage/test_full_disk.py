@@ -1,0 +1,79 @@
+"""Each scenario runs in a process of its own, in which its directory is a file system of 8 MiB."""
+
+import os
+import shutil
+import sys
+
+import numpy as np
+import pytest
+
+from sheafmesh.storage import disk
+from sheafmesh.storage.errors import StorageFullError
+from sheafmesh.storage.types import Commit
+from tests.data.support import build_batch
+from tests.storage.full_disk import build_commit, fill_disk
+from tests.storage.test_disk import open_store
+from tests.storage.test_reserve import run_on_small_file_system
+
+
+def add_samples_that_fit_only_the_log(directory):
+    with open_store(directory) as store:
+        free_bytes = shutil.disk_usage(directory).free
+        with pytest.raises(StorageFullError):
+            store.add_samples(list(map(str, range(100))), build_batch(np.random.default_rng(0).random((100, 6500))))
+        assert shutil.disk_usage(directory).free >= free_bytes
+    with open_store(directory) as store:
+        for round_number in range(6):
+            store.write_commit(build_commit(round_number, 200_000))
+
+
+def commit_until_the_node_serves(directory):
+    with open_store(directory) as store:
+        store.write_commit(build_commit(0, 100_000))
+    fill_disk(directory)
+    with open_store(directory) as store:
+        for round_number in range(8):
+            store.write_commit(build_commit(round_number, 100_000), uses_reserve=True)
+            fill_disk(directory)
+
+
+def start_beside_a_writer_that_takes_all_free_space(directory):
+    def connect_database(uri, connect_original=disk.connect_database):
+        connection = connect_original(uri)
+        connection.set_trace_callback(lambda _: fill_disk(directory))
+        return connection
+
+    open_store(directory).close()
+    fill_disk(directory)
+    disk.connect_database = connect_database
+    with open_store(directory) as store:
+        store.write_commit(build_commit(1, 100_000))
+
+
+def start_often_while_the_checkpoint_grows(directory):
+    for round_number in range(200):
+        with open_store(directory) as store:
+            store.write_commit(Commit(round_number, {f"entry-{round_number}": os.urandom(4000)}, ()))
+        fill_disk(directory)
+
+
+RESERVE_RUNS_OUT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the database's growth uses the reserve"
+)
+
+
+@pytest.mark.parametrize(
+    "scenario",
+    [
+        add_samples_that_fit_only_the_log,
+        commit_until_the_node_serves,
+        start_beside_a_writer_that_takes_all_free_space,
+        pytest.param(start_often_while_the_checkpoint_grows, marks=RESERVE_RUNS_OUT),
+    ],
+)
+def test_store_commits_on_a_small_file_system(tmp_path, scenario):
+    if not shutil.which("unshare") or run_on_small_file_system(tmp_path, "true").returncode:
+        pytest.skip("mounting a tmpfs needs unprivileged user namespaces")
+    code = f"import pathlib, sys, tests.storage.test_full_disk as tests; tests.{scenario.__name__}"
+    result = run_on_small_file_system(tmp_path, sys.executable, "-c", code + "(pathlib.Path(sys.argv[1]))", tmp_path)
+    assert result.returncode == 0, result.stderr

@@ -2,28 +2,44 @@
 
 import hashlib
 import math
+from bisect import bisect_right
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from sheafmesh.config import VARIABLE_LENGTH, NodeConfig
+from sheafmesh.data import retention
 from sheafmesh.data.column import Column
-from sheafmesh.data.duplicates import Digests, estimate_cluster_count, find_informative_rows, separate_equal_digests
-from sheafmesh.data.readings import find_usable_readings, matches_readings
-from sheafmesh.data.sketches import (
-    DIGEST_SKETCH_SIZE,
-    compute_row_digests,
-    compute_similarity_sketches,
-    compute_sketches,
-)
-from sheafmesh.storage.ragged import is_ragged, split_readings
-from sheafmesh.storage.types import FloatArray, Readings, SampleBatch
+from sheafmesh.data.duplicates import Digests, estimate_cluster_count, find_copied_rows
+from sheafmesh.data.scenes import Indices, find_first_rows, find_scenes
+from sheafmesh.data.sketches import DIGEST_SKETCH_SIZE, compute_row_digests, compute_sketches
+from sheafmesh.storage.ragged import is_ragged
+from sheafmesh.storage.types import SampleBatch
 from sheafmesh.tasks import find_labelled_rows, get_tasks
 
 MAX_BUFFERED_ROWS = 8_192
+MAX_SCENE_ROWS = 256
 FINGERPRINT_DIGEST_COUNT = 4
 # The distinct readings are counted again once this fraction of the rows is new.
 RECOUNT_FRACTION = 1 / 16
+
+
+class TrainingRows(NamedTuple):
+    """The rows that train, oldest first. No array is ever written to.
+
+    `samples` has an array for each sensor and task, and ragged readings of variable length.
+    `keys` identify the rows. They are pseudo-random and follow from the readings, so a restart or an edit keeps them.
+    `scenes` is the index of the first row of each row's scene, and `repeat_ranks` are for `select_newest_rows`.
+    `added_row_count` rows have been added so far, `replaced_row_count` of them before the latest replacement.
+    """
+
+    samples: SampleBatch
+    keys: Digests
+    scenes: Indices
+    repeat_ranks: Indices
+    added_row_count: int
+    replaced_row_count: int
 
 
 class _SensorIndex:
@@ -38,129 +54,138 @@ class _SensorIndex:
 
 
 class SampleBuffer:
-    """The newest trainable samples that fit in `MAX_BUFFERED_ROWS` and `storage.buffer_limit_bytes`.
+    """Holds the trainable samples that `retention.py` selects for `MAX_BUFFERED_ROWS` and `storage.buffer_limit_bytes`.
 
-    `samples` is oldest first, has an array for each sensor and task, and is replaced but never written to. Readings of
-    variable length are ragged. `dropped_row_count` older samples came before it, so `dropped_row_count + index`
-    identifies a row permanently. `withdrawn_row_count` is the latest replacement's `withdrawn_count`.
-    `row_digests` has a pseudo-random value for each row that depends only on readings, so a restart keeps it.
+    Of each scene, `MAX_SCENE_ROWS` with its label frequencies train. `withdrawn_row_count` is the latest replacement's
+    `withdrawn_count`.
     """
 
     def __init__(self, config: NodeConfig) -> None:
-        self._config, self._tasks = config, get_tasks(config)
-        self.dropped_row_count = self.withdrawn_row_count = 0
-        self._columns = {name: Column((task.label_size,)) for name, task in self._tasks.items()}
+        self._config = config
+        self.added_row_count = self.withdrawn_row_count = self._replaced_row_count = 0
+        self._columns = {name: Column((task.label_size,)) for name, task in get_tasks(config).items()}
         for sensor, shape in zip(config.sensors, map(config.get_input_shape, config.sensors), strict=True):
             is_variable = shape[0] == VARIABLE_LENGTH
             self._columns[sensor] = Column((), np.object_) if is_variable else Column(shape)
         self._indexes = {sensor: _SensorIndex() for sensor in config.sensors}
-        self._sample_digests, self._reading_digests = Column((), np.uint64), Column((), np.uint64)
-        self._publish_samples()
+        self._reading_digests, self._label_digests = Column((), np.uint64), Column((), np.uint64)
+        self._occurrences = Column((), np.uint64)  # Numbers the rows that have equal readings.
+        self._label_sketches = Column((DIGEST_SKETCH_SIZE,), np.float64)
+        self._rows: TrainingRows | None = None
+        self._scenes = np.zeros(0, np.intp)  # Of all buffered rows, while `_rows` is set.
+
+    @property
+    def samples(self) -> SampleBatch:
+        """The samples of `get_rows`."""
+        return self.get_rows().samples
+
+    def get_rows(self) -> TrainingRows:
+        """Return the rows that train. It is the same object until samples are added."""
+        if self._rows is None:
+            self._evict_rows()
+            self._rows = self._select_training_rows()
+        return self._rows
 
     def add_samples(self, batch: SampleBatch) -> None:
         """Append the trainable rows of `batch`. Raise `ValueError` for a wrong shape."""
-        config, is_replacement, row_count = self._config, batch.is_replacement, len(batch)
-        is_complete = batch.inputs.keys() >= set(config.sensors)
-        inputs = {sensor: self._get_readings(sensor, batch) for sensor in config.sensors}
-        labels = {task: self._get_labels(task, batch) for task in config.tasks}
-        sketches = {sensor: np.full((row_count, DIGEST_SKETCH_SIZE), np.nan) for sensor in config.sensors}
-        for sensor in inputs.keys() & batch.inputs.keys():
-            is_usable = find_usable_readings(inputs[sensor])[:, None]
-            np.copyto(sketches[sensor], compute_sketches(inputs[sensor]), where=is_usable)
-        reading_digests = compute_row_digests(sketches.values())
-        sample_digests = reading_digests ^ compute_row_digests(labels.values())
-        if is_replacement:
-            self.withdrawn_row_count = batch.withdrawn_count
-            self._drop_rows(len(self.samples))
-        has_reading = np.any([~np.isnan(values[:, 0]) for values in sketches.values()], axis=0)
-        rows = np.flatnonzero(has_reading & np.any(list(map(find_labelled_rows, labels.values())), axis=0))
-        batch = SampleBatch(inputs, labels)
-        rows = rows[self._find_informative_rows(reading_digests[rows], sample_digests[rows])]
-        if len(rows):
-            rows = self._evict_rows(batch, rows)
-            self._sample_digests.append_rows(sample_digests[rows])
-            self._reading_digests.append_rows(reading_digests[rows])
-            batch = batch if len(rows) == row_count and is_complete else batch.select_rows(rows)
-            self._append_rows(batch, {sensor: values[rows] for sensor, values in sketches.items()})
-        if len(rows) or is_replacement:
-            self._publish_samples()
+        _, samples = retention.select_trainable_samples(self._config, batch)
+        if batch.is_replacement:
+            self.withdrawn_row_count, self._rows = batch.withdrawn_count, None
+            self._replaced_row_count = self.added_row_count
+            self._keep_rows(np.zeros(0, np.intp))
+        for start in range(0, len(samples), 2 * MAX_BUFFERED_ROWS):
+            if len(self._reading_digests.values) >= 2 * MAX_BUFFERED_ROWS:
+                self._evict_rows()
+            self._append_rows(samples.select_rows(slice(start, start + 2 * MAX_BUFFERED_ROWS)))
 
     def count_distinct_samples(self, sensor: str) -> int:
         """Return the number of labelled readings of `sensor`, in which all repeats of a scene count once."""
+        self.get_rows()
         index = self._indexes[sensor]
-        is_present = index.find_present_rows()
-        if index.uncounted_row_count > RECOUNT_FRACTION * is_present.sum():
-            labels = np.concatenate(list(self.samples.labels.values()), axis=1)[is_present]
-            index.distinct_count = estimate_cluster_count(index.sketches.values[is_present], compute_sketches(labels))
-            index.uncounted_row_count = 0
+        rows = np.flatnonzero(index.find_present_rows())
+        if index.uncounted_row_count > RECOUNT_FRACTION * len(rows):
+            rows = rows[np.unique(find_first_rows(self._scenes[rows]))]
+            sketches, labels = index.sketches.values[rows], self._label_sketches.values[rows]
+            index.distinct_count, index.uncounted_row_count = estimate_cluster_count(sketches, labels), 0
         return index.distinct_count
 
     def compute_fingerprint(self, sensor: str) -> int:
         """Return a 16-bit value that is equal on nodes with the same readings of `sensor`, or 0 without readings."""
+        self.get_rows()
         index = self._indexes[sensor]
         digests = np.unique(index.digests.values[index.find_present_rows()])[:FINGERPRINT_DIGEST_COUNT]
         return max(int.from_bytes(hashlib.blake2b(digests.tobytes(), digest_size=2).digest()), 1) if len(digests) else 0
 
-    def _get_readings(self, sensor: str, batch: SampleBatch) -> Readings:
-        shape, readings = self._config.get_input_shape(sensor), batch.inputs.get(sensor)
-        if readings is None:
-            readings = np.broadcast_to(np.float16("nan"), (len(batch), *map(abs, shape)))
-        if len(readings) != len(batch) or not matches_readings(readings, shape):
-            raise ValueError(f"samples of {sensor!r} must have shape {(len(batch), *shape)}, got {readings.shape}")
-        return split_readings(readings) if shape[0] == VARIABLE_LENGTH else readings
-
-    def _get_labels(self, name: str, batch: SampleBatch) -> FloatArray:
-        """A label from which the task computes no target counts as missing."""
-        shape = (len(batch), self._tasks[name].label_size)
-        labels = np.array(batch.labels[name] if name in batch.labels else np.full(shape, np.nan), np.float32)
-        if labels.shape != shape:
-            raise ValueError(f"samples of {name!r} must have shape {shape}, got {labels.shape}")
-        if len(rows := np.flatnonzero(find_labelled_rows(labels))):
-            labels[rows[~find_labelled_rows(self._tasks[name].compute_targets(labels[rows]))]] = np.nan
-        return labels
-
-    def _find_informative_rows(self, reading_digests: Digests, sample_digests: Digests) -> NDArray[np.bool_]:
-        buffered_count = len(self._reading_digests.values)
-        return find_informative_rows(
-            np.concatenate([self._reading_digests.values, reading_digests]),
-            np.concatenate([self._sample_digests.values, sample_digests]),
-        )[buffered_count:]
-
-    def _evict_rows(self, batch: SampleBatch, rows: NDArray[np.intp]) -> NDArray[np.intp]:
-        """Drop the oldest rows, and return the newest of `rows`, so that together they are within the limits."""
-        buffered_count = len(self._sample_digests.values)
-        row_bytes = np.zeros(buffered_count + len(rows), np.intp)
-        for name, values in {**batch.inputs, **batch.labels}.items():
-            if is_ragged(values):
-                row_bytes += [row.nbytes for row in (*self._columns[name].values, *values[rows])]
-            else:
-                row_bytes += self._columns[name].get_dtype(values).itemsize * math.prod(values.shape[1:])
-        fitting_count = row_bytes[::-1].cumsum().searchsorted(self._config.settings.storage.buffer_limit_bytes, "right")
-        row_count = min(max(int(fitting_count), 1), MAX_BUFFERED_ROWS)
-        self._drop_rows(min(max(len(row_bytes) - row_count, 0), buffered_count))
-        return rows[-row_count:]
-
-    def _append_rows(self, batch: SampleBatch, sketches: dict[str, Readings]) -> None:
+    def _append_rows(self, batch: SampleBatch) -> None:
+        summary, buffered_count = retention.summarize_readings(batch.inputs), len(self._reading_digests.values)
+        first_rows = find_first_rows(np.concatenate([self._reading_digests.values, summary.row_digests]))
+        counts = np.zeros(len(first_rows), np.uint64)
+        np.maximum.at(counts, first_rows[:buffered_count], self._occurrences.values + 1)
+        ranks = retention.rank_rows(summary.row_digests, np.arange(len(batch))).astype(np.uint64)
+        self._occurrences.append_rows(counts[first_rows[buffered_count:]] + ranks)
+        self._reading_digests.append_rows(summary.row_digests)
+        self._label_digests.append_rows(compute_row_digests(batch.labels.values()))
+        self._label_sketches.append_rows(compute_sketches(np.concatenate(list(batch.labels.values()), axis=1)))
         for name, values in {**batch.inputs, **batch.labels}.items():
             self._columns[name].append_rows(values)
         for sensor, index in self._indexes.items():
-            is_missing = np.isnan(sketches[sensor][:, :1])
-            index.sketches.append_rows(np.where(is_missing, np.nan, compute_similarity_sketches(batch.inputs[sensor])))
-            index.digests.append_rows(compute_row_digests([sketches[sensor]]))
-            index.uncounted_row_count += int(np.count_nonzero(~is_missing))
+            index.sketches.append_rows(summary.sketches[sensor])
+            index.digests.append_rows(summary.digests[sensor])
+            index.uncounted_row_count += int(index.find_present_rows()[buffered_count:].sum())
+        self.added_row_count, self._rows = self.added_row_count + len(batch), None
 
-    def _drop_rows(self, row_count: int) -> None:
-        self.dropped_row_count += row_count
+    def _keep_rows(self, rows: Indices) -> None:
+        columns = [self._reading_digests, self._label_digests, self._occurrences, self._label_sketches]
         for index in self._indexes.values():
-            index.uncounted_row_count += int(index.find_present_rows()[:row_count].sum())
-            index.sketches.drop_rows(row_count)
-            index.digests.drop_rows(row_count)
-        for column in (*self._columns.values(), self._sample_digests, self._reading_digests):
-            column.drop_rows(row_count)
+            index.uncounted_row_count += int(np.delete(index.find_present_rows(), rows).sum())
+            columns += [index.sketches, index.digests]
+        for column in (*columns, *self._columns.values()):
+            column.keep_rows(rows)
 
-    def _publish_samples(self) -> None:
-        self.row_digests = separate_equal_digests(self._reading_digests.values)
-        self.samples = SampleBatch(
+    def _list_task_rows(self) -> list[Indices]:
+        return [np.flatnonzero(find_labelled_rows(self._columns[task].values)) for task in self._config.tasks]
+
+    def _evict_rows(self) -> None:
+        """Keep the rows of the largest limit for each task under which all fit, and at least one row for each."""
+        sketches = [index.sketches.values for index in self._indexes.values()]
+        scenes = find_scenes(self._reading_digests.values, sketches, self._label_sketches.values)
+        task_ranks = [(rows, retention.rank_rows(scenes[rows])) for rows in self._list_task_rows()]
+        row_bytes = np.zeros(len(scenes), np.intp)
+        for values in (column.values for column in self._columns.values()):
+            if is_ragged(values):
+                row_bytes += np.array([row.nbytes for row in values], np.intp)
+            else:
+                row_bytes += values.itemsize * math.prod(values.shape[1:])
+
+        def select_rows(limit: int) -> Indices:
+            is_kept = np.zeros(len(scenes), np.bool_)
+            for rows, ranks in task_ranks:
+                is_kept[rows[retention.select_newest_rows(ranks, limit)]] = True
+            return np.flatnonzero(is_kept)
+
+        def exceeds_capacity(rows: Indices) -> bool:
+            limit_bytes = self._config.settings.storage.buffer_limit_bytes
+            return len(rows) > MAX_BUFFERED_ROWS or int(row_bytes[rows].sum()) > limit_bytes
+
+        if exceeds_capacity(kept := np.arange(len(scenes))):
+            limits = range(2, MAX_BUFFERED_ROWS + 1)
+            kept = select_rows(1 + bisect_right(limits, False, key=lambda limit: exceeds_capacity(select_rows(limit))))
+            self._keep_rows(kept)
+        self._scenes = scenes[kept]
+
+    def _select_training_rows(self) -> TrainingRows:
+        keys = self._reading_digests.values + self._occurrences.values * retention.GOLDEN_INCREMENT
+        groups = self._scenes
+        for rows in self._list_task_rows():  # A scene's rows of one task must not displace those of another.
+            groups = 2 * find_first_rows(groups)
+            groups[rows] += 1
+        samples = SampleBatch(
             {sensor: self._columns[sensor].values for sensor in self._config.sensors},
             {task: self._columns[task].values for task in self._config.tasks},
         )
+        is_copy = find_copied_rows(self._reading_digests.values, self._label_digests.values, samples.labels.values())
+        ranks = retention.rank_proportionally(2 * groups + is_copy, self._label_digests.values, keys)
+        kept = np.flatnonzero((ranks < MAX_SCENE_ROWS) & ~is_copy)
+        samples = samples if len(kept) == len(ranks) else samples.select_rows(kept)
+        scenes = find_first_rows(self._scenes[kept])
+        return TrainingRows(samples, keys[kept], scenes, ranks[kept], self.added_row_count, self._replaced_row_count)

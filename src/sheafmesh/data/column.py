@@ -1,6 +1,7 @@
 """A queue of rows in one array."""
 
 import numpy as np
+from numpy.typing import NDArray
 
 from sheafmesh.storage.types import Readings
 
@@ -22,19 +23,17 @@ class Column:
         """The rows, oldest first."""
         return self._array[self._start : self._stop]
 
-    def get_dtype(self, rows: Readings) -> np.dtype[np.generic]:
-        """Return the dtype after `append_rows(rows)`."""
-        return np.result_type(self.values if self._stop > self._start else rows, rows)
-
-    def drop_rows(self, row_count: int) -> None:
-        """Remove the oldest `row_count` rows."""
-        self._start += row_count
-        if row_count and self._array.dtype.hasobject:  # The copy releases the dropped rows of a ragged array.
-            self._array, self._start, self._stop = self.values.copy(), 0, len(self.values)
+    def keep_rows(self, rows: NDArray[np.intp]) -> None:
+        """Remove all but the ascending `rows`."""
+        is_suffix = len(rows) > 0 and rows[0] == len(self.values) - len(rows)
+        if is_suffix and not self._array.dtype.hasobject:  # Only a copy releases the dropped rows of a ragged array.
+            self._start += int(rows[0])
+        else:
+            self._array, self._start, self._stop = self.values[rows], 0, len(rows)
 
     def append_rows(self, rows: Readings) -> None:
         """Append `rows`, which the caller must not write to afterwards."""
-        old, dtype = self.values, self.get_dtype(rows)
+        old, dtype = self.values, np.result_type(self.values, rows)
         if not len(old):
             self._array, self._start, self._stop = rows, 0, len(rows)
             return

@@ -1,6 +1,9 @@
-"""Decides which readings are repeats of one scene. journal/sample-buffer.md has the measurements."""
+"""Finds samples that were stored again, and estimates how many distinct scenes some readings show.
 
-from collections.abc import Iterator
+journal/sample-buffer.md has the measurements.
+"""
+
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 import numpy as np
@@ -8,15 +11,15 @@ from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 from sheafmesh.data.sketches import DIGEST_SKETCH_SIZE
+from sheafmesh.storage.types import FloatArray
 
 Matrix = NDArray[np.float64]
 Digests = NDArray[np.uint64]
 
-# A reading that always has the same labels, such as that of a parked vehicle, keeps this many rows.
-MAX_CONSTANT_REPEATS = 256
-_CONTEXT_ROW_COUNT = 32
-# A run of this many samples, most of them distinct, does not recur in the same order unless it is stored again.
+# A run of this many samples, most of them distinct, recurs in the same order in a file that is stored again.
 _REPLAY_ROW_COUNT = 8
+# A label with this many distinct values, such as measured powers, does not recur by chance.
+_MEASURED_VALUE_COUNT = 8
 
 
 @dataclass(frozen=True)
@@ -42,18 +45,22 @@ class ClusterParameters:
 PARAMETERS = ClusterParameters()
 
 
-def find_informative_rows(reading_digests: Digests, sample_digests: Digests) -> NDArray[np.bool_]:
-    """Return False for the rows after the first `MAX_CONSTANT_REPEATS` of a reading whose labels never differ.
+def find_copied_rows(
+    reading_digests: Digests, label_digests: Digests, labels: Iterable[FloatArray]
+) -> NDArray[np.bool_]:
+    """Return which rows are an earlier one that was stored again. They would outweigh the heads' regularisation.
 
-    Leaving those out changes no reading's label frequencies, and keeps them from displacing all other rows. Replayed
-    rows are left out too: they are no new observations, and would make every leave-one-out error zero.
+    If any reading occurs with different labels, readings recur by nature, as on a fixed route, and no row is a copy.
     """
-    order = np.argsort(reading_digests, kind="stable")
-    _, starts, groups = np.unique(reading_digests[order], return_index=True, return_inverse=True)
-    label_change_counts = np.bincount(groups, sample_digests[order] != sample_digests[order[starts[groups]]])
-    is_kept = np.empty(len(order), np.bool_)
-    is_kept[order] = (np.arange(len(order)) - starts[groups] < MAX_CONSTANT_REPEATS) | (label_change_counts[groups] > 0)
-    return is_kept & ~_find_replayed_rows(sample_digests)
+    _, first_rows, inverse = np.unique(reading_digests, return_index=True, return_inverse=True)
+    if len(first_rows) == len(inverse) or (label_digests != label_digests[first_rows[inverse]]).any():
+        return np.zeros(len(inverse), np.bool_)
+    is_copy = _find_replayed_rows(reading_digests)
+    for values in labels:
+        value_counts = 1 + np.count_nonzero(np.diff(np.sort(values[first_rows])) > 0, axis=1)
+        is_copy |= value_counts[inverse] >= _MEASURED_VALUE_COUNT
+    is_copy[first_rows] = False
+    return is_copy
 
 
 def _find_replayed_rows(digests: Digests) -> NDArray[np.bool_]:
@@ -61,21 +68,9 @@ def _find_replayed_rows(digests: Digests) -> NDArray[np.bool_]:
         return np.zeros(len(digests), np.bool_)
     runs = sliding_window_view(digests, _REPLAY_ROW_COUNT)
     is_replay = 2 * np.count_nonzero(np.diff(np.sort(runs)), axis=1) >= _REPLAY_ROW_COUNT
-    is_replay[np.unique(_hash_windows(runs), return_index=True)[1]] = False
+    hashes = runs @ np.random.default_rng(0).integers(2**64, size=_REPLAY_ROW_COUNT, dtype=np.uint64)
+    is_replay[np.unique(hashes, return_index=True)[1]] = False
     return np.convolve(is_replay, np.ones(_REPLAY_ROW_COUNT)) > 0
-
-
-def _hash_windows(windows: Digests) -> Digests:
-    return windows @ np.random.default_rng(0).integers(2**64, size=windows.shape[1], dtype=np.uint64)
-
-
-def separate_equal_digests(digests: Digests) -> Digests:
-    """Return `digests`, in which a value that occurs several times is replaced by a hash of the preceding values."""
-    _, inverse, counts = np.unique(digests, return_inverse=True, return_counts=True)
-    if len(counts) == len(digests):
-        return digests
-    windows = sliding_window_view(np.pad(digests, (_CONTEXT_ROW_COUNT - 1, 0)), _CONTEXT_ROW_COUNT)
-    return np.where(counts[inverse] > 1, _hash_windows(windows), digests)
 
 
 def estimate_cluster_count(sketches: Matrix, labels: Matrix) -> int:
@@ -100,7 +95,8 @@ def estimate_cluster_count(sketches: Matrix, labels: Matrix) -> int:
     return max(round(len(sketches) * float(np.mean(1 / sizes))), 1)
 
 
-def _compute_squared_distances(points: Matrix, probes: NDArray[np.intp]) -> Matrix:
+def compute_squared_distances(points: Matrix, probes: NDArray[np.intp]) -> Matrix:
+    """Return those of the rows at `probes` from all rows."""
     distances, squared_norms = -2 * points[probes] @ points.T, np.square(points).sum(axis=1)
     distances += squared_norms
     distances += squared_norms[probes, None]
@@ -115,7 +111,7 @@ def _count_near_duplicates(deviations: Matrix, probes: NDArray[np.intp]) -> NDAr
     units = np.quantile(np.abs(deviations[probes]), 0.68, axis=0)
     units = np.where(units > 0, units, np.abs(deviations).max(axis=0))
     points = deviations[:, units > 0] / units[units > 0]
-    is_near = _compute_squared_distances(points, probes) <= PARAMETERS.near_duplicate_radius**2 * points.shape[1]
+    is_near = compute_squared_distances(points, probes) <= PARAMETERS.near_duplicate_radius**2 * points.shape[1]
     return np.asarray(is_near.sum(axis=1).clip(min=1))
 
 
@@ -140,7 +136,7 @@ def _count_repeats(points: Matrix, labels: Matrix, probes: NDArray[np.intp], noi
     )
     refused_clusters = set()
     # Two noisy readings of one scene have a mean squared distance of twice `noise_variance`.
-    for index, members in _find_isolated_clusters(_compute_squared_distances(points, probes), 2 * noise_variance):
+    for index, members in _find_isolated_clusters(compute_squared_distances(points, probes), 2 * noise_variance):
         if len(members) > sizes[probes[index]] and (key := hash(members.tobytes())) not in refused_clusters:
             is_noise = points[members].var(axis=0).sum() < PARAMETERS.max_noise_ratio * noise_variance
             if is_noise or labels[members].var(axis=0).sum() < max_label_variance:

@@ -50,6 +50,7 @@ class FrameParameters:
     # A row is an outlier of a feature if it is `outlier_ratio` times further from the median than that quantile.
     outlier_quantile: float = 0.85
     outlier_ratio: float = 8.0
+    min_gap_row_count: int = 32
     # Features whose deviations are within `same_unit_ratio` may be coordinates in one unit, so they share the largest
     # as their scale. In case they are not, no scale exceeds `max_shrinkage` of the feature's own deviations,
     # unless its mean is `min_coordinate_deviations` from zero, as in degrees or UTM. A drive may be straight, so such a
@@ -157,7 +158,7 @@ def compute_statistics(values: Float64Array, feature_axes: Sequence[int]) -> Sta
     means = np.where(is_present, values, 0).sum(axes, keepdims=True) / counts
     variances = np.square(np.where(is_present, values - means, 0)).sum(axes, keepdims=True) / counts
     median = np.sort(means, axis=0)[(len(means) - 1) // 2]
-    is_inlier = _find_inliers(np.sqrt(np.square(means - median) + variances))
+    is_inlier = _find_inliers(np.sqrt(np.square(means - median) + variances), np.abs(median))
     counts = counts * is_inlier
     value_count = counts.sum(axis=0).astype(np.float64)
     mean = median + (counts * (means - median)).sum(axis=0) / value_count
@@ -170,15 +171,21 @@ def compute_statistics(values: Float64Array, feature_axes: Sequence[int]) -> Sta
     )
 
 
-def _find_inliers(distances: Float64Array) -> NDArray[np.bool_]:
-    """Compare each row's distance with a quantile of the distinct positive distances.
+def _find_inliers(distances: Float64Array, magnitude: Float64Array) -> NDArray[np.bool_]:
+    """Compare each row's distance from a median of this `magnitude` with a quantile of the positive distances.
 
-    A marker such as (0, 0) for no fix then counts once, and so does the zero of a sparse feature.
+    It is the lower of two. In that of the distinct distances, a marker such as (0, 0) for no fix counts once. In that of
+    all rows, a quantised feature keeps its weight. World coordinates also end at the first gap beyond half of the rows.
     """
-    ordered = np.sort(distances, axis=0)
-    ranks = np.cumsum(np.diff(ordered, axis=0, prepend=0) > 0, axis=0)
-    is_below_quantile = ranks <= 1 + np.ceil(PARAMETERS.outlier_quantile * (ranks[-1] - 1))
-    return np.asarray(distances <= PARAMETERS.outlier_ratio * np.where(is_below_quantile, ordered, 0).max(axis=0))
+    ordered, ratio = np.sort(distances, axis=0), PARAMETERS.outlier_ratio
+    is_typical = np.ones(ordered.shape, np.bool_)
+    for is_counted in (np.diff(ordered, axis=0, prepend=0) > 0, ordered > 0):
+        ranks = np.cumsum(is_counted, axis=0)
+        is_typical &= ranks <= 1 + np.ceil(PARAMETERS.outlier_quantile * (ranks[-1] - 1))
+    is_gap = (ordered[1:] > ratio * ordered[:-1]) & (2 * ranks[:-1] >= ranks[-1].clip(min=PARAMETERS.min_gap_row_count))
+    is_coordinate = PARAMETERS.min_coordinate_deviations * ordered[:-1] < magnitude
+    is_typical[1:] &= ~np.logical_or.accumulate(is_gap & is_coordinate, axis=0)
+    return np.asarray(distances <= ratio * np.where(is_typical, ordered, 0).max(axis=0))
 
 
 def is_well_scaled(statistics: Statistics) -> bool:

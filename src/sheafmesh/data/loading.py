@@ -1,70 +1,123 @@
-"""Loads the stored samples that a node trains on."""
+"""Loads the stored samples that a node trains on: a superset of those that its buffer would have kept.
+
+Decoding a whole store takes many rounds. So evenly spaced rows show which parts of it hold only surplus repeats.
+"""
 
 import logging
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Iterator, Mapping
 from dataclasses import replace
-from functools import partial
-from itertools import compress, takewhile
+from itertools import takewhile
 
 import numpy as np
 
 from sheafmesh.config import VARIABLE_LENGTH, NodeConfig
+from sheafmesh.data import retention
 from sheafmesh.data.buffer import MAX_BUFFERED_ROWS
-from sheafmesh.data.duplicates import MAX_CONSTANT_REPEATS, find_informative_rows
 from sheafmesh.data.readings import matches_input_shape
+from sheafmesh.data.scenes import Indices, find_scenes
+from sheafmesh.data.sketches import compute_sketches
 from sheafmesh.storage.reader import StoreReader
 from sheafmesh.storage.sample_encoding import StoredArray, StoredSample, stack_samples
 from sheafmesh.storage.types import SampleBatch
-from sheafmesh.tasks import get_tasks
+from sheafmesh.tasks import find_labelled_rows, get_tasks
 
 logger = logging.getLogger(__name__)
 
-# More than the buffer holds, since it drops rows with huge values or with labels that their task refuses.
+# For each task. It is more than the buffer holds, since the probed rows only estimate which ones it drops.
 MAX_LOADED_ROWS = 2 * MAX_BUFFERED_ROWS
+MAX_CHUNK_ROWS = 1_024
+MAX_CHUNK_BYTES = 2**23
 
 
 def load_training_samples(config: NodeConfig, store: StoreReader) -> SampleBatch:
-    """Return the newest samples that can fill the buffer, as a replacement of its content.
+    """Return the samples that fill the buffer, as a replacement of its content.
 
     A reading or a label that does not fit the configuration counts as missing, and stays in the store.
     """
-    input_shapes = {sensor: config.get_input_shape(sensor) for sensor in config.sensors}
-    label_shapes = {name: (task.label_size,) for name, task in get_tasks(config).items()}
-    mismatch_counts: Counter[tuple[str, tuple[int, ...], tuple[int, ...]]] = Counter()
-
-    def select_arrays(
-        arrays: Mapping[str, StoredArray], shapes: Mapping[str, tuple[int, ...]]
-    ) -> dict[str, StoredArray]:
-        selected = {}
-        for name in arrays.keys() & shapes.keys():
-            if arrays[name].shape == shapes[name] or matches_input_shape(arrays[name].shape, shapes[name]):
-                selected[name] = arrays[name]
-            else:
-                mismatch_counts[name, arrays[name].shape, shapes[name]] += 1
-        return selected
-
-    ragged_sensors = {sensor for sensor, shape in input_shapes.items() if shape[0] == VARIABLE_LENGTH}
-    with store.read_newest_samples() as stored_samples:
-        selected = (
-            StoredSample(select_arrays(inputs, input_shapes), select_arrays(labels, label_shapes))
-            for inputs, labels in stored_samples
-        )
-        samples = _take_samples(selected, partial(_Capacity, config, ragged_sensors))[::-1]
-    for (name, shape, expected_shape), count in mismatch_counts.items():
+    loader, samples = _Loader(config, store), dict[int, StoredSample]()
+    for task in config.tasks:
+        sequences = np.array(store.list_labelled_sequences(task), np.intp)
+        newest, is_full = loader.load_newest_samples(task, sequences)
+        if is_full and len(remaining := loader.skip_surplus_repeats(task, sequences, len(newest))) < len(sequences):
+            newest, _ = loader.load_newest_samples(task, remaining)
+        samples = newest | samples
+    for (name, shape, expected_shape), count in Counter(loader.mismatches.values()).items():
         message = "%d stored samples have %s of shape %s, not %s: those arrays are kept but not used for training"
         logger.warning(message, count, name, shape, expected_shape)
-    batch = stack_samples(samples, input_shapes.keys() - ragged_sensors)
+    batch = stack_samples([samples[sequence] for sequence in sorted(samples)], loader.dense_sensors)
     return replace(batch, is_replacement=True, withdrawn_count=store.load_manifest().withdrawn_sample_count)
+
+
+class _Loader:
+    """`mismatches` has the name, shape and expected shape of each unusable array, by its sample's sequence and name."""
+
+    def __init__(self, config: NodeConfig, store: StoreReader) -> None:
+        self._config, self._store = config, store
+        self._input_shapes = {sensor: config.get_input_shape(sensor) for sensor in config.sensors}
+        self._label_shapes = {name: (task.label_size,) for name, task in get_tasks(config).items()}
+        self.dense_sensors = {sensor for sensor, shape in self._input_shapes.items() if shape[0] != VARIABLE_LENGTH}
+        self.mismatches: dict[tuple[int, str], tuple[str, tuple[int, ...], tuple[int, ...]]] = {}
+
+    def load_newest_samples(self, task: str, sequences: Indices) -> tuple[dict[int, StoredSample], bool]:
+        """Return the newest of `sequences` on which `task` can train that fit the limits, and whether there are more."""
+        capacity = _Capacity(self._config, self._input_shapes.keys() - self.dense_sensors)
+        rows = (row for samples, _ in self._read_chunks(task, sequences[::-1]) for row in samples.items())
+        return dict(takewhile(lambda row: capacity.reserve_row(row[1]), rows)), capacity.is_exceeded
+
+    def skip_surplus_repeats(self, task: str, sequences: Indices, fitting_count: int) -> Indices:
+        """Return `sequences` without those between two probed rows that a buffer of `fitting_count` drops as repeats."""
+        stride = -(-len(sequences) // min(4 * fitting_count, MAX_LOADED_ROWS))
+        probes, summaries, labels = list[int](), [], []
+        for samples, batch in self._read_chunks(task, sequences[::stride]):
+            probes += samples
+            summaries.append(retention.summarize_readings(batch.inputs))
+            labels.append(compute_sketches(np.concatenate(list(batch.labels.values()), axis=1)))
+        if not probes:
+            return sequences
+        sketches = [np.concatenate([item.sketches[sensor] for item in summaries]) for sensor in self._config.sensors]
+        scenes = find_scenes(np.concatenate([item.row_digests for item in summaries]), sketches, np.concatenate(labels))
+        limit = min(fitting_count, MAX_BUFFERED_ROWS) // stride
+        surplus = np.array(probes)[retention.find_surplus_repeats(retention.rank_rows(scenes), limit)]
+        is_surplus = np.isin(sequences[::stride], surplus)
+        return sequences[~np.repeat(is_surplus & np.append(is_surplus[1:], False), stride)[: len(sequences)]]
+
+    def _read_chunks(self, task: str, sequences: Indices) -> Iterator[tuple[dict[int, StoredSample], SampleBatch]]:
+        """Yield the samples of `sequences` on which `task` can train, by their sequences and as a batch."""
+        start, row_count = 0, 1
+        while chunk := sequences[start : (start := start + row_count)].tolist():
+            stored = self._store.load_stored_samples(chunk)
+            size_bytes = sum(len(array.data) for sample in stored for array in sample.inputs.values())
+            row_count = min(MAX_CHUNK_BYTES * len(chunk) // max(size_bytes, 1) + 1, 4 * len(chunk), MAX_CHUNK_ROWS)
+            samples = list(map(self._select_matching_arrays, chunk, stored))
+            rows, batch = retention.select_trainable_samples(self._config, stack_samples(samples, self.dense_sensors))
+            if len(labelled := np.flatnonzero(find_labelled_rows(batch.labels[task]))):
+                yield {chunk[row]: samples[row] for row in rows[labelled].tolist()}, batch.select_rows(labelled)
+
+    def _select_matching_arrays(self, sequence: int, sample: StoredSample) -> StoredSample:
+        def select_arrays(
+            arrays: Mapping[str, StoredArray], shapes: Mapping[str, tuple[int, ...]]
+        ) -> dict[str, StoredArray]:
+            selected = {}
+            for name in arrays.keys() & shapes.keys():
+                if arrays[name].shape == shapes[name] or matches_input_shape(arrays[name].shape, shapes[name]):
+                    selected[name] = arrays[name]
+                else:
+                    self.mismatches[sequence, name] = name, arrays[name].shape, shapes[name]
+            return selected
+
+        inputs = select_arrays(sample.inputs, self._input_shapes)
+        return StoredSample(inputs, select_arrays(sample.labels, self._label_shapes) if inputs else {})
 
 
 class _Capacity:
     """Adds up the size of a batch, in which an array of fixed shape takes its bytes in every row, even if missing."""
 
-    def __init__(self, config: NodeConfig, ragged_names: Collection[str]) -> None:
+    def __init__(self, config: NodeConfig, ragged_names: set[str]) -> None:
         self._limit_bytes, self._ragged_names = config.settings.storage.buffer_limit_bytes, ragged_names
         self._row_count = self._ragged_bytes = 0
         self._row_bytes: Counter[str] = Counter()
+        self.is_exceeded = False
 
     def reserve_row(self, sample: StoredSample) -> bool:
         """Add `sample`, and return whether the batch is still within the limits."""
@@ -75,24 +128,5 @@ class _Capacity:
                 self._row_bytes[name] = max(self._row_bytes[name], len(array.data))
         self._row_count += 1
         byte_count = self._row_count * self._row_bytes.total() + self._ragged_bytes
-        return self._row_count == 1 or (self._row_count <= MAX_LOADED_ROWS and byte_count <= self._limit_bytes)
-
-
-def _take_samples(samples: Iterable[StoredSample], create_capacity: Callable[[], _Capacity]) -> list[StoredSample]:
-    """Return the first samples with a reading and a label that fit, without uninformative repeats."""
-    taken: list[StoredSample] = []
-    distinct_samples: dict[frozenset[tuple[str, StoredArray]], StoredSample] = {}
-    repeat_counts: Counter[int] = Counter()  # By the `id` of the one object that stands for all equal samples.
-    capacity = create_capacity()
-    for sample in samples:
-        if sample.inputs and sample.labels:
-            sample = distinct_samples.setdefault(frozenset((sample.inputs | sample.labels).items()), sample)
-            repeat_counts[id(sample)] += 1
-            if repeat_counts[id(sample)] <= MAX_CONSTANT_REPEATS and not capacity.reserve_row(sample):
-                break
-            taken.append(sample)
-    reading_hashes = {id(sample): hash(frozenset(sample.inputs.items())) for sample in distinct_samples.values()}
-    sample_ids = list(map(id, taken))
-    reading_digests = np.array([reading_hashes[key] for key in sample_ids], np.int64).view(np.uint64)
-    is_informative = find_informative_rows(reading_digests, np.array(sample_ids, np.uint64))
-    return list(takewhile(create_capacity().reserve_row, compress(taken, is_informative)))
+        self.is_exceeded = self._row_count > 1 and (self._row_count > MAX_LOADED_ROWS or byte_count > self._limit_bytes)
+        return not self.is_exceeded

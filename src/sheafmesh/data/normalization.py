@@ -36,17 +36,19 @@ def fit_input_states(
     private: Mapping[str, FloatArray],
     encoders: Mapping[str, nn.Module],
     rescaled_sensors: Collection[str] = (),
+    rows: NDArray[np.intp] | None = None,
 ) -> dict[str, FloatArray]:
     """Return `private` with each sensor's state fitted to `samples`. A state that needs no change is the same array.
 
     A sensor has no state if its readings reach the encoder unchanged. `rescaled_sensors` get unit RMS anyway.
+    Only `rows` count, or all by default.
     """
-    fitted = dict(private)
+    fitted, rows = dict(private), np.arange(len(samples)) if rows is None else rows
     for sensor in config.sensors:
         state = fitted.pop(get_state_key(sensor), None)
         if config.fleet.is_normalized(sensor):
             state = _fit_state(
-                config, sensor, samples.inputs[sensor], state, encoders[sensor], sensor in rescaled_sensors
+                config, sensor, samples.inputs[sensor], rows, state, encoders[sensor], sensor in rescaled_sensors
             )
             if state is not None:
                 fitted[get_state_key(sensor)] = state
@@ -54,10 +56,18 @@ def fit_input_states(
 
 
 def _fit_state(
-    config: NodeConfig, sensor: str, readings: Readings, state: FloatArray | None, encoder: nn.Module, is_rescaled: bool
+    config: NodeConfig,
+    sensor: str,
+    readings: Readings,
+    rows: NDArray[np.intp],
+    state: FloatArray | None,
+    encoder: nn.Module,
+    is_rescaled: bool,
 ) -> FloatArray | None:
     input_shape = config.fleet.encoders[sensor].input_shape
-    inputs = _sample_inputs(InputStage(config, sensor), readings, has_variable_length(config, sensor), input_shape)
+    inputs = _sample_inputs(
+        InputStage(config, sensor), readings, rows, has_variable_length(config, sensor), input_shape
+    )
     feature_axes = frames.list_feature_axes(input_shape)
     values = _thin_values(inputs.numpy(), feature_axes).astype(np.float64)
     values = values[find_usable_readings(values, input_shape[0] == VARIABLE_LENGTH)]
@@ -78,7 +88,11 @@ def _fit_state(
 
 
 def _sample_inputs(
-    stage: InputStage, readings: Readings, is_variable_length: bool, input_shape: Sequence[int]
+    stage: InputStage,
+    readings: Readings,
+    all_rows: NDArray[np.intp],
+    is_variable_length: bool,
+    input_shape: Sequence[int],
 ) -> Tensor:
     """Return evenly spaced usable rows after the adapter, without those on which it raises an exception."""
     value_count = (
@@ -88,9 +102,9 @@ def _sample_inputs(
     )
     value_count = max(value_count, abs(math.prod(input_shape)))
     row_count = max(int(MAX_STATISTICS_VALUES / value_count), MIN_STATISTICS_ROWS)
-    rows = np.arange(len(readings))[:: max(len(readings) // row_count, 1)]
+    rows = all_rows[:: max(len(all_rows) // row_count, 1)]
     if not find_usable_readings(readings[rows], is_variable_length).all():
-        rows = np.flatnonzero(find_usable_readings(readings, is_variable_length))
+        rows = all_rows[find_usable_readings(readings, is_variable_length)[all_rows]]
         rows = rows[:: max(len(rows) // row_count, 1)]
 
     def adapt_rows(indices: NDArray[np.intp]) -> Readings:

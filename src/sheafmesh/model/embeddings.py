@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.readings import has_variable_length
+from sheafmesh.data.retention import select_newest_rows
 from sheafmesh.model.failures import EncoderError, isolate_failures
 from sheafmesh.model.fusion import fuse_embeddings, stack_embeddings
 from sheafmesh.model.heads import solve_ridge
@@ -37,24 +38,24 @@ class _SensorEmbeddings:
         self._is_variable_length, self._records_failures = is_variable_length, records_failures
         self.is_present = np.zeros(0, np.bool_)
         self.versions = np.zeros(0, np.intp)  # That of the weights behind each embedding.
-        self._row_numbers = np.zeros(0, np.intp)
+        self._keys, self._indices = np.zeros(0, np.uint64), np.zeros(0, np.intp)
         self._version = 0
         self._weights: FloatArray | None = None
         self._state: FloatArray | None = None
 
     def select_rows(self, rows: SensorRows, indices: RowIndices) -> None:
         """Keep what is known of the rows at `indices`, unless the input stage has changed."""
-        row_numbers = indices + rows.first_row
-        if rows.state is self._state and np.array_equal(row_numbers, self._row_numbers):
+        keys, self._indices = rows.keys[indices], indices
+        if rows.state is self._state and np.array_equal(keys, self._keys):
             return
-        known_numbers = self._row_numbers if rows.state is self._state else row_numbers[:0]
-        _, new, old = np.intersect1d(row_numbers, known_numbers, assume_unique=True, return_indices=True)
+        known_keys = self._keys if rows.state is self._state else keys[:0]
+        _, new, old = np.intersect1d(keys, known_keys, assume_unique=True, return_indices=True)
         values = np.zeros((len(indices), *self.values.shape[1:]), np.float32)
         is_present, versions = np.zeros(len(indices), np.bool_), np.full(len(indices), _PENDING)
         values[new], is_present[new], versions[new] = self.values[old], self.is_present[old], self.versions[old]
         versions[~rows.is_usable[indices]] = self._version
         self.values, self.is_present, self.versions = values, is_present, versions
-        self._row_numbers, self._state = row_numbers, rows.state
+        self._keys, self._state = keys, rows.state
 
     def refresh_rows(
         self, rows: SensorRows, weights: FloatArray, scheduler: Scheduler, deadline: float, is_serving: bool
@@ -65,11 +66,11 @@ class _SensorEmbeddings:
         """
         if weights is not self._weights:
             self._version, self._weights = self._version + 1, weights
-        indices = self._row_numbers - rows.first_row
+        indices = self._indices
         is_due = rows.is_usable[indices] & ((self.versions != self._version) | ~self.is_present)
         # Any prefix of this order is spread over all rows, so that the map fitted on it holds for all.
         due = np.flatnonzero(is_due)
-        due = due[np.lexsort((self._row_numbers[due] * np.float64(0.618034) % 1, self.versions[due]))]
+        due = due[np.lexsort((indices[due] * np.float64(0.618034) % 1, self.versions[due]))]
         old_values, was_present = self.values.copy(), self.is_present.copy()
         chunk_rows = rows.cost.get_chunk_rows()
         late_deadline = scheduler.get_time() + LIMITS.first_embedding_deadline_rounds
@@ -127,14 +128,13 @@ class EmbeddingCache:
     def compute_task_features(
         self,
         sensors: Mapping[str, SensorRows],
-        labels: Mapping[str, FloatArray],
+        task_rows: Mapping[str, RowIndices],
         encoders: Mapping[str, FloatArray],
         fusion: FloatArray,
         scheduler: Scheduler,
         is_serving: bool = False,
     ) -> dict[str, TaskFeatures]:
-        """Return the features of each task that has labelled rows with an embedding."""
-        task_rows = select_head_rows(sensors, labels)
+        """Return the features of each task that has `task_rows` with an embedding."""
         indices = np.unique(np.concatenate(list(task_rows.values())))
         by_cost = sorted(sensors, key=lambda sensor: sensors[sensor].cost.flops)
         for position, sensor in enumerate(by_cost):
@@ -155,11 +155,14 @@ class EmbeddingCache:
         return result
 
 
-def select_head_rows(sensors: Mapping[str, SensorRows], labels: Mapping[str, FloatArray]) -> dict[str, RowIndices]:
+def select_head_rows(
+    sensors: Mapping[str, SensorRows], labels: Mapping[str, FloatArray], repeat_ranks: RowIndices
+) -> dict[str, RowIndices]:
     """Return the indices of each task's newest labelled rows, as many as the cost of the encoders allows."""
     low, high = LIMITS.head_row_range
     row_count = int(min(max(LIMITS.head_flops / sum(rows.cost.flops for rows in sensors.values()), low), high))
-    return {task: np.flatnonzero(find_labelled_rows(values))[-row_count:] for task, values in labels.items()}
+    task_rows = {task: np.flatnonzero(find_labelled_rows(values)) for task, values in labels.items()}
+    return {task: rows[select_newest_rows(repeat_ranks[rows], row_count)] for task, rows in task_rows.items()}
 
 
 def _split_due_rows(due: RowIndices, max_row_count: int, has_user_code: bool) -> Iterator[RowIndices]:

@@ -5,8 +5,8 @@ import threading
 
 import numpy as np
 
+from sheafmesh.data.duplicates import Digests
 from sheafmesh.model.parameters import LIMITS
-from sheafmesh.model.state import RowIndices
 from sheafmesh.tasks.isolation import isolate_failures
 
 __all__ = ["EncoderError", "FailedRows", "isolate_failures"]
@@ -19,7 +19,7 @@ class EncoderError(ValueError):
 
 
 class FailedRows:
-    """One sensor's failed rows, by their permanent numbers. The job and the step thread share it."""
+    """One sensor's failed rows, by their keys. The job and the step thread share it."""
 
     def __init__(self, node_id: str, sensor: str) -> None:
         self._node_id, self._sensor = node_id, sensor
@@ -31,7 +31,7 @@ class FailedRows:
     def __len__(self) -> int:
         return len(self._failure_rounds)
 
-    def add_rows(self, rows: RowIndices, reason: str) -> None:
+    def add_rows(self, rows: Digests, reason: str) -> None:
         """Record that the encoder failed on `rows` in this round."""
         with self._lock:
             for row in rows.tolist():
@@ -39,21 +39,19 @@ class FailedRows:
                     self._new_reasons.append(reason)
                 self._failure_rounds[row] = self._round
 
-    def get_rows(self) -> RowIndices:
+    def get_rows(self) -> Digests:
         """Return the rows that are not yet due for another attempt at training."""
         with self._lock:
             oldest_round = self._round - LIMITS.failure_retry_rounds
-            return np.array([row for row, last in self._failure_rounds.items() if last > oldest_round], np.intp)
+            return np.array([row for row, last in self._failure_rounds.items() if last > oldest_round], np.uint64)
 
-    def finish_round(self, first_row: int) -> int:
-        """Log the new failures and return their count. Forget rows before `first_row` or that no longer fail."""
+    def finish_round(self) -> int:
+        """Log the new failures and return their count. Forget rows that no longer fail."""
         with self._lock:
             reasons, self._new_reasons = self._new_reasons, []
             self._round += 1
             oldest_round = self._round - 2 * LIMITS.failure_retry_rounds
-            self._failure_rounds = {
-                row: last for row, last in self._failure_rounds.items() if row >= first_row and last > oldest_round
-            }
+            self._failure_rounds = {row: last for row, last in self._failure_rounds.items() if last > oldest_round}
         if reasons:
             _logger.error(
                 "node %s: encoder %s failed on %d more samples, whose %s readings are not trained on: %s",

@@ -7,10 +7,11 @@ import numpy as np
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.normalization import fit_input_states
-from sheafmesh.model.embeddings import EmbeddingCache
+from sheafmesh.model.embeddings import EmbeddingCache, select_head_rows
 from sheafmesh.model.encoders import get_encoder
 from sheafmesh.model.rows import SensorRows
 from sheafmesh.model.scheduling import NominalScheduler
+from sheafmesh.model.state import RowIndices
 from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks.features import TaskFeatures
 
@@ -21,16 +22,16 @@ def create_initial_fusion(config: NodeConfig) -> FloatArray:
 
 
 def fit_input_stages(
-    config: NodeConfig, samples: SampleBatch, private: Mapping[str, FloatArray]
+    config: NodeConfig, samples: SampleBatch, private: Mapping[str, FloatArray], rows: RowIndices | None = None
 ) -> dict[str, FloatArray]:
-    """Return `private` with the state of each input stage fitted to `samples`."""
+    """Return `private` with the state of each input stage fitted to `samples`, or to their `rows`."""
     encoders = {sensor: get_encoder(config.fleet, sensor) for sensor in config.sensors}
     for encoder in encoders.values():
         if encoder.module.training:  # Any weights do, but the pass must be in evaluation mode.
             encoder.bind(encoder.prototype.initial_weights)
     modules = {sensor: encoder.module for sensor, encoder in encoders.items()}
     new_cnn_sensors = [sensor for sensor, encoder in encoders.items() if encoder.prototype.is_convolutional]
-    return fit_input_states(config, samples, private, modules, new_cnn_sensors)
+    return fit_input_states(config, samples, private, modules, new_cnn_sensors, rows)
 
 
 def load_sensor_rows(config: NodeConfig, samples: SampleBatch) -> dict[str, SensorRows]:
@@ -52,4 +53,5 @@ def compute_task_features(
     """
     cache = EmbeddingCache(config)
     sensors = sensors or load_sensor_rows(config, samples)
-    return cache.compute_task_features(sensors, samples.labels, encoders, fusion, NominalScheduler(math.inf))
+    task_rows = select_head_rows(sensors, samples.labels, np.zeros(len(samples), np.intp))
+    return cache.compute_task_features(sensors, task_rows, encoders, fusion, NominalScheduler(math.inf))

@@ -10,10 +10,13 @@ import torch
 from numpy.typing import NDArray
 
 from sheafmesh.config import NodeConfig
+from sheafmesh.data.buffer import TrainingRows
+from sheafmesh.data.scenes import find_first_rows
 from sheafmesh.model import validation
 from sheafmesh.model.heads import HeadCoupler
 from sheafmesh.model.kernel_head import READINGS, SHARED, STEPPED, KernelContext, KernelFit
 from sheafmesh.model.progress import PROGRESS_KEY, HeadProgress, advance_progress
+from sheafmesh.model.row_history import ROW_KEYS_KEY, RowHistory
 from sheafmesh.model.served_head import ServedHead, fit_served_head
 from sheafmesh.model.validation import ScoredRows, TaskScore, UnseenRows
 from sheafmesh.storage.types import FloatArray, SampleBatch
@@ -45,7 +48,7 @@ class HeadResult(NamedTuple):
 
 
 class HeadTrainer:
-    """Call `start_round` and then `fit_heads` in each round that has samples. Only the two keys are durable."""
+    """Call `start_round` and then `fit_heads` in each round that has samples. Only the three keys are durable."""
 
     def __init__(self, config: NodeConfig) -> None:
         self._config = config
@@ -53,46 +56,64 @@ class HeadTrainer:
         self._scorers = {name: _Scorer(config.id, name, task) for name, task in self._tasks.items()}
         self._drift = tracking.DriftState()
         self._samples = SampleBatch({}, {})
-        self._row_digests = np.zeros(0, np.uint64)
-        self._is_held_out = self._is_untrained = np.zeros(0, np.bool_)
-        self._first_arrival = self._origin_row = 0
+        self._history = RowHistory()
+        self._scenes = np.zeros(0, np.intp)
+        self._is_untrained = np.zeros(0, np.bool_)
+        self._first_arrival = 0
         self._readings_fits: dict[str, tuple[list[FloatArray], KernelFit | None]] = {}  # With the arrays behind each.
         self.progress = HeadProgress()
 
     def start_round(
         self,
-        samples: SampleBatch,
-        first_row: int,
-        row_digests: NDArray[np.uint64],
+        training_rows: TrainingRows,
         neighbor_reports: Sequence[float],
         private: Mapping[str, FloatArray],
         movement: float,
     ) -> tuple[SampleBatch, NDArray[np.intp]]:
-        """Return the corrected `samples`, and the indices of the rows on which the encoders may train.
+        """Return the corrected samples, and the indices of the rows on which the encoders may train.
 
-        `first_row` is the first sample's number in order of arrival, and `private` is empty until the node has a model.
-        `movement` is the result of `stepped.measure_movement`.
+        `private` is empty until the node has a model. `movement` is the result of `stepped.measure_movement`.
         """
-        rows, previous_rows = range(first_row, first_row + len(samples)), self._drift.rows
-        new_row_count = min(rows.stop - previous_rows.stop, len(rows)) if previous_rows else 0
-        self.progress = advance_progress(private, new_row_count / max(len(rows) - new_row_count, 1), movement)
-        if first_row >= previous_rows.stop:  # All rows were replaced. Hold out the same ones as after a restart.
-            self._origin_row = first_row
-        if not previous_rows or not private:
-            self._drift = tracking.restore_arrivals(self._drift, rows, private.get(ARRIVALS_KEY))
-        elif first_row >= previous_rows.stop:
-            self._drift = tracking.renumber_rows(self._drift, np.isin(self._row_digests, row_digests), first_row)
+        samples, previous_rows = training_rows.samples, self._drift.rows
+        first_row = training_rows.added_row_count - len(samples)
+        rows = range(first_row, training_rows.added_row_count)
+        # After a start or a replacement of all rows, none counts as an arrival.
+        is_replaced, self._first_arrival = training_rows.replaced_row_count >= previous_rows.stop, len(samples)
         if rows != previous_rows:
-            self._is_held_out = validation.find_held_out_rows(row_digests, first_row - self._origin_row)
-        # After a start or a replacement of all rows, it is unknown which rows have trained, so none counts as new.
-        self._first_arrival = previous_rows.stop - first_row if previous_rows.stop > first_row else len(samples)
-        self._samples, self._row_digests = samples, row_digests
+            self._follow_rows(training_rows, rows, private, is_replaced)
+        if not private:
+            self._drift = tracking.restore_arrivals(self._drift, rows, None)
+        new_row_count = len(rows) if previous_rows and is_replaced else len(rows) - self._first_arrival
+        self.progress = advance_progress(private, new_row_count / max(len(rows) - new_row_count, 1), movement)
         self._drift = tracking.start_round(self._drift, rows, neighbor_reports, bool(private))
         trained_row_count = len(samples) - tracking.count_untrained_rows(self._drift)
         if trained_row_count >= MIN_GROUPED_ROW_COUNT:
             trained_row_count -= (first_row + trained_row_count) % ROW_GROUP_SIZE
-        self._is_untrained = self._is_held_out | (np.arange(len(samples)) >= trained_row_count)
+        self._is_untrained = self._history.is_held_out | (np.arange(len(samples)) >= trained_row_count)
         return tracking.correct_samples(self._drift, samples), np.flatnonzero(~self._is_untrained)
+
+    def _follow_rows(
+        self, training_rows: TrainingRows, rows: range, private: Mapping[str, FloatArray], is_replaced: bool
+    ) -> None:
+        """Move what is known of the last round's rows, or of those in `private`, to their new numbers `rows`."""
+        previous_rows = self._drift.rows
+        history = self._history if previous_rows else RowHistory.decode_array(private.get(ROW_KEYS_KEY))
+        indices = history.locate_rows(training_rows.keys)
+        if previous_rows:
+            self._drift = tracking.renumber_rows(self._drift, indices, rows.start, is_replaced)
+        elif (indices >= 0).any():
+            stored = tracking.restore_arrivals(self._drift, range(len(indices)), private.get(ARRIVALS_KEY))
+            self._drift = tracking.renumber_rows(stored, indices, rows.start, is_edited=True)
+        else:
+            self._drift = tracking.restore_arrivals(self._drift, rows, private.get(ARRIVALS_KEY))
+        for scorer in self._scorers.values():
+            scorer.renumber_arrivals(
+                previous_rows.start, np.where(is_replaced | (indices < 0), -1, indices + rows.start)
+            )
+        if not is_replaced:
+            self._first_arrival = int(indices.max(initial=-1)) + 1
+        self._history = history.advance_rows(training_rows, indices)
+        self._samples, self._scenes = training_rows.samples, training_rows.scenes
 
     def fit_heads(
         self,
@@ -110,6 +131,9 @@ class HeadTrainer:
         context = context._replace(untrained_rows=np.flatnonzero(self._is_untrained))
         heads: dict[str, FloatArray] = {}
         errors, scores, scored_rows = np.zeros(2), {}, {}
+        is_held_out, last_repeats = self._history.is_held_out, np.full(len(samples), len(samples))
+        last_repeats[self._scenes] = 0
+        np.maximum.at(last_repeats, self._scenes, np.arange(len(samples)))
         for name, features in task_features.items():
             rows, scorer = features.rows, self._scorers[name]
             sources, stepped = {SHARED: features}, stepped_features.get(name)
@@ -119,16 +143,17 @@ class HeadTrainer:
                 and stepped.find_readings().equal(features.find_readings())
             ):
                 sources[STEPPED] = stepped
+            scenes = find_first_rows(self._scenes[rows])
             problem = [labels[name][rows], features.layers[:, :, -1].numpy(), features.find_readings().numpy()]
             previous_problem, readings_fit = self._readings_fits.get(name, (problem, None))
             is_unchanged = all(map(partial(np.array_equal, equal_nan=True), problem, previous_problem))
-            context = context._replace(readings_fit=readings_fit if is_unchanged else None)
+            context = context._replace(readings_fit=readings_fit if is_unchanged else None, scenes=scenes)
             head = fit_served_head(self._config, name, sources, samples, coupler, context)
             self._readings_fits[name] = problem, head.kernels.get(READINGS)
             errors, heads = errors + head.fit.compute_errors(), heads | head.encode_arrays(name)
-            inputs = _ScoringInputs(head, rows + self._drift.rows.start)
+            inputs = _ScoringInputs(head, *(item + self._drift.rows.start for item in (rows, last_repeats[rows])))
             scorer.predict_arrivals(inputs, int(rows.searchsorted(self._first_arrival)), self._drift.round_count)
-            if scored := scorer.select_rows(inputs, self._is_held_out[rows], labels[name], self._drift.rows.start):
+            if scored := scorer.select_rows(inputs, is_held_out[rows], labels[name], self._drift.rows.start):
                 scored_rows[name] = scored
                 if score := scorer.estimate_score(scored):
                     scores[name] = score
@@ -145,10 +170,14 @@ class HeadTrainer:
 
 
 class _ScoringInputs(NamedTuple):
-    """A task's served head, and the numbers of the fitted rows."""
+    """A task's served head, and the numbers of the fitted rows.
+
+    `last_repeats` has the number of its scene's last row for a scene's first row, and a number after all for any other.
+    """
 
     head: ServedHead
     row_numbers: NDArray[np.intp]
+    last_repeats: NDArray[np.intp]
 
 
 class _Arrival(NamedTuple):
@@ -166,6 +195,12 @@ class _Scorer:
         self._node_id, self._name, self._task = node_id, name, task
         self._arrivals: list[_Arrival] = []
         self._best_score = self._best_lower_bound = -np.inf
+
+    def renumber_arrivals(self, first_row: int, new_numbers: NDArray[np.intp]) -> None:
+        """The row `first_row + index` becomes `new_numbers[index]`, which is -1 if it has been removed."""
+        for index, item in enumerate(self._arrivals):
+            rows = item.rows._replace(numbers=new_numbers[item.rows.numbers - first_row])
+            self._arrivals[index] = item._replace(rows=UnseenRows._make(column[rows.numbers >= 0] for column in rows))
 
     def predict_arrivals(self, inputs: _ScoringInputs, first_index: int, round_count: int) -> None:
         """Predict the fitted rows from `first_index` on, and delete the expired predictions."""
@@ -200,9 +235,9 @@ class _Scorer:
     def _predict_block(self, inputs: _ScoringInputs, block: slice, has_trained: bool = False) -> UnseenRows:
         outputs = inputs.head.predict_without_block(block, has_trained)
         predictions = self._task.convert_outputs(torch.from_numpy(outputs)).numpy()
-        return UnseenRows(
-            inputs.row_numbers[block], validation.compute_distances(block, len(inputs.row_numbers)), predictions
-        )
+        distances = validation.compute_distances(block, len(inputs.row_numbers))
+        is_unseen_scene = inputs.last_repeats[block] <= inputs.row_numbers[block.stop - 1]
+        return UnseenRows(inputs.row_numbers[block], distances * is_unseen_scene, predictions)
 
     def _warn_on_fall(self, score: TaskScore) -> None:
         """A score has fallen if its confidence interval lies below the best one since the last warning."""

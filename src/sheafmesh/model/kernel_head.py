@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 from torch import Tensor, nn
 from torch.nn import functional
 
+from sheafmesh.data.scenes import find_first_rows
 from sheafmesh.model import heads
 from sheafmesh.model.fusion import BIAS_FEATURE
 from sheafmesh.model.heads import HeadFit
@@ -50,6 +51,7 @@ class KernelContext(NamedTuple):
     encoder_label_count: float = 0.0
     untrained_rows: NDArray[np.intp] = np.zeros(0, np.intp)
     readings_fit: "KernelFit | None" = None
+    scenes: NDArray[np.intp] | None = None  # As in `HeadFit`.
 
 
 class KernelFit(NamedTuple):
@@ -94,7 +96,7 @@ def fit_kernel_head(
     source: str,
     sensors: Sequence[str],
     features: TaskFeatures,
-    targets: FloatArray,
+    linear: HeadFit,
     prior_head: FloatArray,
     tuning: FloatArray | None,
     step_count: int,
@@ -107,11 +109,12 @@ def fit_kernel_head(
     values = scale_task_features(task, features.values[rows := torch.from_numpy(is_complete)])
     if source == READINGS:
         values, prior_head = functional.pad(0 * values[:, :-1], (0, 1), value=BIAS_FEATURE), 0 * prior_head
-    residuals = torch.from_numpy(targets[is_complete]) - values @ torch.from_numpy(prior_head).T
+    residuals = torch.from_numpy(linear.targets[is_complete]) - values @ torch.from_numpy(prior_head).T
     layers = layers if is_present.all() else layers[rows][:, torch.from_numpy(is_used)]
     scales = task.get_feature_scales(layers.shape[3])
-    kernel = compute_kernel_features(PRIORS[source], values, layers, scales, residuals, tuning, step_count)
-    fit = heads.fit_ridge(torch.cat([values, kernel.values], dim=1).double(), residuals, kernel.ridge)
+    scenes = find_first_rows(linear.scenes[is_complete])
+    kernel = compute_kernel_features(PRIORS[source], values, layers, scales, residuals, tuning, step_count, scenes)
+    fit = heads.fit_ridge(torch.cat([values, kernel.values], dim=1).double(), residuals, kernel.ridge, scenes)
     return KernelFit(list(itertools.compress(sensors, is_used)), is_complete, kernel, prior_head, fit)
 
 

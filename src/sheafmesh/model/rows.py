@@ -13,6 +13,7 @@ from torch import Tensor, nn
 
 from sheafmesh.config import VARIABLE_LENGTH, NodeConfig
 from sheafmesh.data.adapters import MAX_CACHED_ADAPTERS, get_adapter
+from sheafmesh.data.duplicates import Digests
 from sheafmesh.data.readings import EXAMPLE_LENGTH, create_example_readings, find_usable_rows
 from sheafmesh.data.stage import InputStage, get_state_key
 from sheafmesh.model.augmentation import is_color_image
@@ -33,7 +34,7 @@ _MIN_PARTICIPATION_FRACTION = 1 / 3
 
 
 class SensorRows:
-    """One sensor's readings. Row `index` has the permanent number `first_row + index`.
+    """One sensor's readings. `keys` identify the rows in every state of the samples, and default to the indices.
 
     An instance describes one state of the samples, so any thread may use it. It takes over the frozen features and the
     failures of `previous`, which described an earlier state.
@@ -45,10 +46,11 @@ class SensorRows:
         sensor: str,
         samples: SampleBatch,
         private: Mapping[str, FloatArray],
-        first_row: int = 0,
+        keys: Digests | None = None,
         previous: "SensorRows | None" = None,
     ) -> None:
-        self.first_row, self.embedding_size = first_row, config.fleet.embedding_size
+        self.keys = np.arange(len(samples), dtype=np.uint64) if keys is None else keys
+        self.embedding_size = config.fleet.embedding_size
         self.is_usable: NDArray[np.bool_] = find_usable_rows(config, samples, sensor)
         self.state = private.get(get_state_key(sensor))
         self.failures: FailedRows = previous.failures if previous else FailedRows(config.id, sensor)
@@ -77,7 +79,8 @@ class SensorRows:
         )
         self._features: dict[int, Tensor] = {}
         if previous and previous.state is self.state:
-            self._features = {row: values for row, values in previous._features.copy().items() if row >= first_row}
+            features = previous._features.copy()
+            self._features = {key: features[key] for key in features.keys() & self.keys.tolist()}
 
     def get_encoder(self) -> Encoder:
         """Return the calling thread's encoder."""
@@ -111,29 +114,29 @@ class SensorRows:
         if not self._is_cached:
             return self._run_stage(indices)
         computed: dict[int, Tensor] = {}
-        missing = np.array(self._list_uncached_rows(indices), np.intp) - self.first_row
+        missing = self._list_uncached_rows(indices)
         for chunk in self.split_chunks(missing, self.uncached_cost):
             with torch.no_grad():
                 features = self.get_encoder().compute_frozen_features(self._run_stage(chunk))
-            rows = (chunk + self.first_row).tolist()
+            rows = self.keys[chunk].tolist()
             computed.update(zip(rows, features, strict=True))
             if (len(self._features) + len(rows)) * features[0].nbytes <= LIMITS.frozen_feature_bytes:
                 self._features.update((row, computed[row]) for row in rows)
-        rows = (indices + self.first_row).tolist()
+        rows = self.keys[indices].tolist()
         return torch.stack([computed[row] if row in computed else self._features[row] for row in rows])
 
     def add_failure(self, indices: RowIndices, reason: str) -> None:
         """Record that the encoder failed on the rows at `indices`."""
-        self.failures.add_rows(indices + self.first_row, reason)
+        self.failures.add_rows(self.keys[indices], reason)
 
     def find_trainable_rows(self) -> NDArray[np.bool_]:
         """Return whether each row is usable and has not failed recently."""
         if not self.failures:
             return self.is_usable
-        return self.is_usable & ~np.isin(np.arange(len(self.is_usable)) + self.first_row, self.failures.get_rows())
+        return self.is_usable & ~np.isin(self.keys, self.failures.get_rows())
 
-    def _list_uncached_rows(self, indices: RowIndices) -> list[int]:
-        return [row for row in (indices + self.first_row).tolist() if row not in self._features]
+    def _list_uncached_rows(self, indices: RowIndices) -> RowIndices:
+        return indices[np.array([key not in self._features for key in self.keys[indices].tolist()], np.bool_)]
 
     def _run_stage(self, indices: RowIndices) -> Tensor:
         readings = torch.from_numpy(pad_readings(self._readings[indices]))

@@ -10,7 +10,7 @@ import numpy as np
 import torch
 
 from sheafmesh.config import NodeConfig
-from sheafmesh.model.embeddings import EmbeddingCache, select_head_rows
+from sheafmesh.model.embeddings import EmbeddingCache
 from sheafmesh.model.kernel_head import STEPPED_KEY_PREFIX, has_kernel_head
 from sheafmesh.model.layers import sketch_rows
 from sheafmesh.model.mixing import MEMORISED_LABEL_COUNT
@@ -18,6 +18,7 @@ from sheafmesh.model.parameters import LIMITS
 from sheafmesh.model.progress import PROGRESS_KEY, HeadProgress
 from sheafmesh.model.rows import SensorRows
 from sheafmesh.model.scheduling import Scheduler
+from sheafmesh.model.state import RowIndices
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks.features import TaskFeatures
 
@@ -90,13 +91,13 @@ class SteppedEmbeddings:
     def compute_task_features(
         self,
         sensors: Mapping[str, SensorRows],
-        labels: Mapping[str, FloatArray],
+        task_rows: Mapping[str, RowIndices],
         arrays: Mapping[str, FloatArray],
         fusion: FloatArray,
         scheduler: Scheduler,
     ) -> dict[str, TaskFeatures]:
         """Return the features under the result of `average_steps`, or none if a pass would delay the round."""
-        row_count = max(map(len, select_head_rows(sensors, labels).values()))
+        row_count = max(map(len, task_rows.values()))
         round_flops = self._config.fleet.round_seconds * LIMITS.nominal_flops_per_second
         pass_flops = row_count * sum(rows.uncached_cost.flops for rows in sensors.values())
         if not arrays or pass_flops > LIMITS.step_deadline_rounds * round_flops:
@@ -104,4 +105,4 @@ class SteppedEmbeddings:
             return {}
         self._embeddings = self._embeddings or EmbeddingCache(self._config, records_failures=False)
         weights = {sensor: arrays[STEPPED_KEY_PREFIX + sensor].astype(np.float32) for sensor in sensors}
-        return self._embeddings.compute_task_features(sensors, labels, weights, fusion, scheduler)
+        return self._embeddings.compute_task_features(sensors, task_rows, weights, fusion, scheduler)

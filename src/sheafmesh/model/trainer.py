@@ -8,7 +8,7 @@ import torch
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import SampleBuffer
 from sheafmesh.data.stage import get_state_key
-from sheafmesh.model.embeddings import EmbeddingCache
+from sheafmesh.model.embeddings import EmbeddingCache, select_head_rows
 from sheafmesh.model.fitting import create_initial_fusion, fit_input_stages
 from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.head_trainer import HeadTrainer
@@ -69,9 +69,7 @@ class Trainer:
         self._scheduler.start_job()
         label_count = min((item.learned for item in plan.evidence.values()), default=0)
         movement = measure_movement(private, encoders, label_count)
-        corrected, indices = self._head_trainer.start_round(
-            buffer.samples, buffer.dropped_row_count, buffer.row_digests, neighbor_reports, private, movement
-        )
+        corrected, indices = self._head_trainer.start_round(buffer.get_rows(), neighbor_reports, private, movement)
         progress = self._head_trainer.progress
         fitted_private = self._load_samples(private)
         training_set = TrainingSet(config, self._sensors, corrected.labels, indices)
@@ -85,13 +83,14 @@ class Trainer:
             self._optimizer.start_round(start_weights, fusion, training_set, step_count)
             self._scheduler.run_steps(self._optimizer.take_step)
             fusion = self._optimizer.fusion
+        task_rows = select_head_rows(self._sensors, buffer.samples.labels, buffer.get_rows().repeat_ranks)
         task_features = self._embeddings.compute_task_features(
-            self._sensors, buffer.samples.labels, encoders, fusion, self._scheduler, is_serving
+            self._sensors, task_rows, encoders, fusion, self._scheduler, is_serving
         )
         deltas = self._optimizer.take_deltas()
         stepped_weights = average_steps(private, encoders, start_weights, deltas, progress)
         stepped_features = self._stepped.compute_task_features(
-            self._sensors, buffer.samples.labels, stepped_weights, fusion, self._scheduler
+            self._sensors, task_rows, stepped_weights, fusion, self._scheduler
         )
         context = KernelContext(private, progress.tuning_step_count, label_count)
         fitted = self._head_trainer.fit_heads(task_features, stepped_features, coupler, context)
@@ -114,7 +113,7 @@ class Trainer:
             fitted.held_out_score,
             fitted.task_scores,
             fitted.rotation_report,
-            sum(rows.failures.finish_round(rows.first_row) for rows in self._sensors.values()),
+            sum(rows.failures.finish_round() for rows in self._sensors.values()),
             fitted.scored_rows,
         )
 
@@ -125,13 +124,16 @@ class Trainer:
 
     def _load_samples(self, private: Mapping[str, FloatArray]) -> dict[str, FloatArray]:
         """Return the input stages' states for the buffered samples."""
-        config, samples, first_row = self._config, self.buffer.samples, self.buffer.dropped_row_count
+        config, (samples, keys, scenes, *_) = self._config, self.buffer.get_rows()
         state_keys = {get_state_key(sensor) for sensor in config.sensors}
         if samples is not self._loaded_samples:
             states = {key: private[key] for key in state_keys if key in private} | self._input_states
-            self._loaded_samples, self._input_states = samples, fit_input_stages(config, samples, states)
+            self._loaded_samples, self._input_states = (
+                samples,
+                fit_input_stages(config, samples, states, np.unique(scenes)),
+            )
             self._sensors = {
-                sensor: SensorRows(config, sensor, samples, self._input_states, first_row, self._sensors.get(sensor))
+                sensor: SensorRows(config, sensor, samples, self._input_states, keys, self._sensors.get(sensor))
                 for sensor in config.sensors
             }
         return dict(self._input_states)

@@ -1,12 +1,13 @@
 """Estimates a task's metrics on new data, from rows that neither the encoders nor the head had trained on.
 
 There are two kinds of such rows:
-- Held-out blocks, on which the encoders never train. They follow from the rows themselves, so a restart keeps them and
-  nothing is stored. They are predicted again in every round.
+- Held-out blocks, on which the encoders never train. They follow from the rows themselves when those arrive, and
+  `row_history.py` keeps them through edits and restarts. They are predicted again in every round.
 - New arrivals, which are predicted once, before they train. Those predictions expire as the model changes.
 
 Either is predicted by the head fitted without its block. A row that is so close in time to a trained row that their
-features are correlated is not scored, and the margin treats runs of consecutive rows as one observation.
+features are correlated is not scored, and the margin treats runs of consecutive rows as one observation. A scene
+counts once, and only if all its rows are in the block.
 """
 
 import math
@@ -83,10 +84,15 @@ class ScoredRows(NamedTuple):
     lag: int
 
 
+def has_early_blocks(row_count: int, first_row: int) -> bool:
+    """Return whether a node with `row_count` rows, after `first_row` evicted ones, holds out some of its first rows."""
+    return first_row == 0 and row_count <= PARAMETERS.max_early_row_count
+
+
 def find_held_out_rows(row_digests: NDArray[np.uint64], first_row: int) -> NDArray[np.bool_]:
     """Return whether each row is in a held-out block. Later rows can release a row, but never hold it out."""
     radius, is_held_out = PARAMETERS.anchor_radius_rows, np.zeros(len(row_digests), np.bool_)
-    if first_row == 0 and len(row_digests) <= PARAMETERS.max_early_row_count:
+    if has_early_blocks(len(row_digests), first_row):
         start, stop = 0, PARAMETERS.first_interval_rows
         while start < 2 * radius:
             is_held_out[stop - round(PARAMETERS.early_fraction * (stop - start)) : stop] = True

@@ -167,7 +167,7 @@ class LocalModel:
     def _grant_updates(self, buffer: SampleBuffer) -> None:
         """All rows count as new after a deletion or a relabelling, so that the encoders unlearn the earlier labels."""
         row_count = len(buffer.samples)
-        row_stop = buffer.dropped_row_count + row_count
+        row_stop = buffer.added_row_count
         if row_stop == self._row_stop or not row_count:
             return
         checksum = zlib.crc32(b"".join(labels.tobytes() for labels in buffer.samples.labels.values()))

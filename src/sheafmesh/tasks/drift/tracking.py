@@ -9,6 +9,7 @@ Rows are numbered in order of arrival, including those that the sample buffer ha
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
+from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
@@ -43,23 +44,25 @@ class Correction(NamedTuple):
     labels: Mapping[str, FloatArray] = {}
     rotation_probability: float = 0.0
 
-    def relabel_samples(self, samples: SampleBatch, dropped_row_count: int = 0) -> SampleBatch:
-        """Return the corrected samples. Since the estimate, they may have gained rows and lost `dropped_row_count`."""
+    def relabel_samples(self, samples: SampleBatch, indices: NDArray[np.intp] | None = None) -> SampleBatch:
+        """Return the corrected samples. Since the estimate, its rows may have moved to `indices`, or to -1 if removed."""
         labels = dict(samples.labels)
         for task, values in self.labels.items():
-            retained = values[dropped_row_count:]
-            labels[task] = np.concatenate([retained, labels[task][len(retained) :]])
+            rows = np.arange(len(values)) if indices is None else indices
+            labels[task] = labels[task].copy()
+            labels[task][rows[rows >= 0]] = values[rows >= 0]
         return replace(samples, labels=labels)
 
 
 @dataclass(frozen=True)
 class DriftState:
-    """`rows` are the buffered row numbers, and `estimated_rows` those that `correction` was estimated from."""
+    """`rows` are the buffered row numbers. `correction` was estimated from `estimated_rows`, now at `corrected_indices`."""
 
     reports: ReportState = field(default_factory=ReportState)
     correction: Correction = field(default_factory=Correction)
     rows: range = range(0)
     estimated_rows: range = range(0)
+    corrected_indices: NDArray[np.intp] = field(default_factory=lambda: np.zeros(0, np.intp))
     round_count: int = 0
     start_row_count: int = 0
     new_report_weight: float = 0.0
@@ -67,30 +70,33 @@ class DriftState:
 
 
 def encode_arrivals(state: DriftState) -> FloatArray:
-    """Return the indices of the first buffered row that arrived after the first model, and of the first recent row."""
+    """Return the indices of the first buffered row that arrived after the first model, and of the first recent row.
+
+    The level of the reports follows, and then pairs of an index and its weight, on which a correction may rest.
+    """
     prior = build_prior(state.reports, state.rows.start)
-    return np.array([prior.initial_row_count, prior.first_recent_row], np.float32).clip(min=0)
+    values = [prior.initial_row_count, prior.first_recent_row, state.reports.level]
+    return np.array([*values, *chain(*prior.report_weights.items())], np.float32).clip(min=0)
 
 
 def restore_arrivals(state: DriftState, rows: range, arrivals: FloatArray | None) -> DriftState:
-    """Apply a result of `encode_arrivals` to renumbered `rows`. Without one, all of them are initial rows.
+    """Apply a result of `encode_arrivals` to renumbered `rows`. Without one, all of them are initial rows."""
+    values = [len(rows)] * 2 if arrivals is None else list(map(float, arrivals))
+    initial_row_count, first_recent_row = (min(rows.start + int(index), rows.stop) for index in values[:2])
+    reports = reset_rows(state.reports, initial_row_count, range(first_recent_row, rows.stop))
+    weights = {rows.start + int(index): weight for index, weight in zip(values[3::2], values[4::2], strict=True)}
+    return replace(state, rows=rows, reports=replace(reports, level=sum(values[2:3]), weights=weights))
 
-    If older rows were dropped or deleted since, the indices are too high, so no initial row counts as an arrival.
+
+def renumber_rows(state: DriftState, indices: NDArray[np.intp], first_row: int, is_edited: bool) -> DriftState:
+    """Return the state after `state.rows` have moved to `indices`, or to -1, of rows that start at `first_row`.
+
+    If the samples were edited, the correction may rest on earlier labels, so the next estimate is due at once.
     """
-    initial_row_count, first_recent_row = (
-        min(rows.start + int(index), rows.stop) for index in ((len(rows),) * 2 if arrivals is None else arrivals)
-    )
-    return replace(state, reports=reset_rows(state.reports, initial_row_count, range(first_recent_row, rows.stop)))
-
-
-def renumber_rows(state: DriftState, is_retained: NDArray[np.bool_], first_row: int) -> DriftState:
-    """Return the state after an edit of the samples, which left the `state.rows` that are `is_retained`.
-
-    They now start at `first_row`. The correction may rest on edited labels, so the next estimate is due at once.
-    """
+    boundaries = first_row + np.maximum.accumulate(np.append(-1, indices)) + 1
 
     def renumber_row(row: int) -> int:
-        return first_row + int(is_retained[: max(row - state.rows.start, 0)].sum())
+        return int(boundaries[min(max(row - state.rows.start, 0), len(indices))])
 
     weights: defaultdict[int, float] = defaultdict(float)
     for row, weight in state.reports.weights.items():
@@ -101,7 +107,11 @@ def renumber_rows(state: DriftState, is_retained: NDArray[np.bool_], first_row: 
         weights=dict(weights),
         initial_row_count=renumber_row(state.reports.initial_row_count),
     )
-    return DriftState(reports, round_count=state.round_count, start_row_count=renumber_row(state.start_row_count))
+    start_row_count = renumber_row(state.start_row_count)
+    if is_edited:
+        return DriftState(reports, round_count=state.round_count, start_row_count=start_row_count)
+    corrected_indices = np.append(indices, -1)[state.corrected_indices]
+    return replace(state, reports=reports, start_row_count=start_row_count, corrected_indices=corrected_indices)
 
 
 def start_round(state: DriftState, rows: range, neighbor_reports: Sequence[float], is_trained: bool) -> DriftState:
@@ -136,6 +146,7 @@ def update_correction(
         reports=replace(state.reports, own_probability=correction.rotation_probability),
         correction=correction,
         estimated_rows=state.rows,
+        corrected_indices=np.arange(len(samples)),
         new_report_weight=0.0,
         age_rounds=0,
     )
@@ -143,7 +154,7 @@ def update_correction(
 
 def correct_samples(state: DriftState, samples: SampleBatch) -> SampleBatch:
     """Return this round's `samples` under the latest correction."""
-    return state.correction.relabel_samples(samples, state.rows.start - state.estimated_rows.start)
+    return state.correction.relabel_samples(samples, state.corrected_indices)
 
 
 def count_untrained_rows(state: DriftState) -> int:

@@ -1,0 +1,110 @@
+"""Decides which rows train. The loader, the buffer and the heads all use `select_newest_rows`, each with its own limit.
+
+Each task keeps its own newest rows. Where those exceed the limit, the scenes with the most repeats give way first, so
+neither a busy task nor a parked vehicle displaces the other rows.
+"""
+
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from sheafmesh.config import VARIABLE_LENGTH, NodeConfig
+from sheafmesh.data.duplicates import Digests, Matrix
+from sheafmesh.data.readings import find_usable_readings, matches_readings
+from sheafmesh.data.scenes import Indices
+from sheafmesh.data.sketches import (
+    DIGEST_SKETCH_SIZE,
+    compute_row_digests,
+    compute_similarity_sketches,
+    compute_sketches,
+)
+from sheafmesh.storage.ragged import split_readings
+from sheafmesh.storage.types import FloatArray, Readings, SampleBatch
+from sheafmesh.tasks import find_labelled_rows, get_tasks
+
+# A scene gives way down to this fraction of a limit.
+MIN_SCENE_FRACTION = 1 / 32
+# 2^64 over the golden ratio. Its multiples are spread evenly over the 64-bit values.
+GOLDEN_INCREMENT = np.uint64(0x9E3779B97F4A7C15)
+
+
+class ReadingSummary(NamedTuple):
+    """The digests of whole rows, and each sensor's digests and similarity sketches, which are NaN if it is missing."""
+
+    row_digests: Digests
+    digests: Mapping[str, Digests]
+    sketches: Mapping[str, Matrix]
+
+
+def select_newest_rows(repeat_ranks: Indices, limit: int) -> Indices:
+    """Return the indices of at most `limit` rows. `repeat_ranks` number the rows of each scene, the last to go first."""
+    rows = np.flatnonzero(~find_surplus_repeats(repeat_ranks, limit))
+    return rows[max(len(rows) - limit, 0) :]
+
+
+def find_surplus_repeats(repeat_ranks: Indices, limit: int) -> NDArray[np.bool_]:
+    """Return which rows `select_newest_rows` leaves out as repeats, whatever their age."""
+    fitting_rank_count = int(np.bincount(repeat_ranks).cumsum().searchsorted(limit, "right"))
+    return repeat_ranks >= max(fitting_rank_count, MIN_SCENE_FRACTION * limit, 1)
+
+
+def rank_rows(groups: NDArray[np.integer], priorities: NDArray[np.number] | None = None) -> Indices:
+    """Return each row's rank among those with its value of `groups`, by ascending `priorities`, or else newest first."""
+    order = np.lexsort((-np.arange(len(groups)) if priorities is None else priorities, groups))
+    ranks = np.empty(len(groups), np.intp)
+    ranks[order] = np.arange(len(groups)) - groups[order].searchsorted(groups[order])
+    return ranks
+
+
+def rank_proportionally(scenes: Indices, label_digests: Digests, row_keys: Digests) -> Indices:
+    """Return ranks within `scenes` of which every prefix has the scene's label frequencies. New rows change few."""
+    strata = label_digests + scenes.astype(np.uint64)
+    _, inverse, counts = np.unique(strata, return_inverse=True, return_counts=True)
+    return rank_rows(scenes, (rank_rows(strata, row_keys) + strata * GOLDEN_INCREMENT / 2.0**64) / counts[inverse])
+
+
+def select_trainable_samples(config: NodeConfig, batch: SampleBatch) -> tuple[Indices, SampleBatch]:
+    """Return the indices of the rows with a usable reading and a label, and those rows with all of the node's arrays.
+
+    Raise `ValueError` for a wrong shape.
+    """
+    inputs = {sensor: _get_readings(config, sensor, batch) for sensor in config.sensors}
+    labels = {task: _get_labels(config, task, batch) for task in config.tasks}
+    has_reading = np.any([find_usable_readings(inputs[name]) for name in inputs.keys() & batch.inputs.keys()], axis=0)
+    rows = np.flatnonzero(has_reading & np.any(list(map(find_labelled_rows, labels.values())), axis=0))
+    is_whole = len(rows) == len(batch) and batch.inputs.keys() >= inputs.keys()
+    return rows, SampleBatch(inputs, labels) if is_whole else SampleBatch(inputs, labels).select_rows(rows)
+
+
+def summarize_readings(inputs: Mapping[str, Readings]) -> ReadingSummary:
+    """Return the summary of one or more rows."""
+    projections, sketches = {}, {}
+    for sensor, readings in inputs.items():
+        is_usable = find_usable_readings(readings)[:, None]
+        projections[sensor] = np.where(is_usable, compute_sketches(readings, DIGEST_SKETCH_SIZE), np.nan)
+        sketches[sensor] = np.where(is_usable, compute_similarity_sketches(readings), np.nan)
+    digests = {sensor: compute_row_digests([values]) for sensor, values in projections.items()}
+    return ReadingSummary(compute_row_digests(projections.values()), digests, sketches)
+
+
+def _get_readings(config: NodeConfig, sensor: str, batch: SampleBatch) -> Readings:
+    shape, readings = config.get_input_shape(sensor), batch.inputs.get(sensor)
+    if readings is None:
+        readings = np.broadcast_to(np.float16("nan"), (len(batch), *map(abs, shape)))
+    if len(readings) != len(batch) or not matches_readings(readings, shape):
+        raise ValueError(f"samples of {sensor!r} must have shape {(len(batch), *shape)}, got {readings.shape}")
+    return split_readings(readings) if shape[0] == VARIABLE_LENGTH else readings
+
+
+def _get_labels(config: NodeConfig, name: str, batch: SampleBatch) -> FloatArray:
+    """A label from which the task computes no target counts as missing."""
+    task = get_tasks(config)[name]
+    shape = (len(batch), task.label_size)
+    labels = np.array(batch.labels[name] if name in batch.labels else np.full(shape, np.nan), np.float32)
+    if labels.shape != shape:
+        raise ValueError(f"samples of {name!r} must have shape {shape}, got {labels.shape}")
+    if len(rows := np.flatnonzero(find_labelled_rows(labels))):
+        labels[rows[~find_labelled_rows(task.compute_targets(labels[rows]))]] = np.nan
+    return labels

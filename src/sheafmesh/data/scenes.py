@@ -1,0 +1,117 @@
+"""Finds the rows that repeat one scene: equal readings, and the noisy readings of a sensor that stands still.
+
+A static scene is a peak in the density of the readings, in which the readings do not explain the labels, and which lasts
+for many consecutive rows. No rule depends on the units, or on the fraction of the rows that the peak holds.
+"""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from sheafmesh.data.duplicates import Digests, Matrix, compute_squared_distances
+
+Indices = NDArray[np.intp]
+
+
+@dataclass(frozen=True)
+class SceneParameters:
+    """journal/bug-parked-vehicle.md gives the reasons for the values."""
+
+    min_row_count: int = 64
+    probe_count: int = 64
+    # A ball is a peak if one of `radius_ratio` times its radius has at most `max_growth` times its rows,
+    radius_ratio: float = 2.0
+    max_growth: float = 1.25
+    # and this many other rows are spread more widely than that.
+    min_other_row_count: int = 16
+    min_static_fraction: float = 7 / 8  # Of `min_row_count` consecutive rows.
+    # Labels with this fraction of the other rows' variance are constant.
+    constant_variance_ratio: float = 0.05
+    # Other labels must not correlate with those of the nearest readings. That test misses a small object in a reading of
+    # many values, whose labels must therefore also vary less than the other rows'.
+    max_label_correlation: float = 0.15
+    max_small_reading_size: int = 16
+    max_variance_ratio: float = 0.6
+    correlation_row_count: int = 256
+    correlation_block_count: int = 8
+
+
+PARAMETERS = SceneParameters()
+
+
+def find_scenes(reading_digests: Digests, sketches: Sequence[Matrix], label_sketches: Matrix) -> Indices:
+    """Return, for each row, the index of the first row of its scene. A sensor's `sketches` are NaN if it is missing."""
+    row_count, window = len(reading_digests), np.ones(PARAMETERS.min_row_count)
+    peaks = np.full(row_count, -1)
+    if row_count >= PARAMETERS.min_row_count + 2 * PARAMETERS.min_other_row_count:
+        for points in _scale_sketches(sketches):
+            _mark_peaks(points, label_sketches, peaks)
+    if (peaks >= 0).any():
+        is_static_window = np.convolve(peaks >= 0, window, "valid") >= PARAMETERS.min_static_fraction * len(window)
+        is_static = np.convolve(is_static_window, window) > 0
+        # Readings that only ever alternate between some clusters are a distribution of well separated classes.
+        if np.count_nonzero(~is_static) >= PARAMETERS.min_other_row_count:
+            reading_digests = np.where(is_static & (peaks >= 0), reading_digests[peaks], reading_digests)
+    return find_first_rows(reading_digests)
+
+
+def find_first_rows(groups: NDArray[np.integer]) -> Indices:
+    """Return, for each row, the index of the first row with its value of `groups`."""
+    _, first_rows, inverse = np.unique(groups, return_index=True, return_inverse=True)
+    return first_rows[inverse]
+
+
+def _scale_sketches(sketches: Sequence[Matrix]) -> Iterator[Matrix]:
+    """Yield the rows as points, with one scale for each sensor, and then with one for each value, as for mixed units."""
+    parts, margin = [], PARAMETERS.min_other_row_count // 2
+    for values in sketches:
+        ordered = np.sort(values[~np.isnan(values[:, 0])].T.copy())
+        if ordered.shape[1] > 2 * margin:
+            deviations = np.nan_to_num(values - ordered[:, ordered.shape[1] // 2], copy=False)
+            ranges = ordered[:, -1 - margin] - ordered[:, margin]
+            if ranges.any():
+                parts.append((deviations[:, ranges > 0], ranges[ranges > 0]))
+    if parts:
+        yield np.hstack([deviations / np.linalg.norm(ranges) for deviations, ranges in parts])
+        yield np.hstack([deviations / (ranges * len(ranges) ** 0.5) for deviations, ranges in parts])
+
+
+def _mark_peaks(points: Matrix, labels: Matrix, peaks: Indices) -> None:
+    """Set the entries of `peaks` that are -1 and lie in a static peak to the index of one row of that peak."""
+    last_rank = len(points) - PARAMETERS.min_other_row_count
+    probes = np.arange(0, len(points), max(len(points) // PARAMETERS.probe_count, PARAMETERS.min_row_count // 2))
+    distances = compute_squared_distances(points, probes)
+    ordered, ranks = np.sort(distances), np.arange(PARAMETERS.min_row_count - 1, last_rank)
+    limits = PARAMETERS.radius_ratio**2 * ordered[:, ranks]
+    is_peak = ordered[:, np.minimum((PARAMETERS.max_growth * ranks).astype(np.intp), last_rank)] > limits
+    is_tested = peaks >= 0
+    for index in sorted(np.flatnonzero(is_peak.any(axis=1)), key=lambda index: int(is_peak[index].argmax())):
+        if not is_tested[probes[index]]:
+            limit = limits[index, is_peak[index].argmax()]
+            is_member = distances[index] <= limit
+            is_tested |= is_member
+            spreads = np.square(points[~is_member] - np.median(points[~is_member], axis=0)).sum(axis=1)
+            if 2 * np.count_nonzero(spreads > limit) >= PARAMETERS.min_other_row_count and _has_static_labels(
+                points, labels, is_member
+            ):
+                peaks[is_member & (peaks < 0)] = probes[index]
+
+
+def _has_static_labels(points: Matrix, labels: Matrix, is_member: NDArray[np.bool_]) -> bool:
+    variance, other_variance = (labels[mask].var(axis=0).sum() for mask in (is_member, ~is_member))
+    if variance < PARAMETERS.constant_variance_ratio * other_variance:
+        return True
+    is_small = points.shape[1] <= PARAMETERS.max_small_reading_size
+    if not is_small and variance >= PARAMETERS.max_variance_ratio * other_variance:
+        return False
+    rows = np.flatnonzero(is_member)
+    rows = rows[:: max(len(rows) // PARAMETERS.correlation_row_count, 1)]
+    points, labels = points[rows] - points[rows].mean(axis=0), labels[rows] - labels[rows[0]]
+    labels -= labels.mean(axis=0)
+    distances = compute_squared_distances(points / points.std(axis=0).clip(min=1e-30), np.arange(len(rows)))
+    # The noise of both drifts, so a row's neighbour is taken from another time.
+    blocks = np.arange(len(rows)) * PARAMETERS.correlation_block_count // len(rows)
+    neighbors = np.where(blocks == blocks[:, None], np.inf, distances).argmin(axis=1)
+    return bool(np.vdot(labels, labels[neighbors]) <= PARAMETERS.max_label_correlation * np.vdot(labels, labels))

@@ -4,8 +4,7 @@ from msgspec.structs import replace
 
 from sheafmesh.config import Settings, StorageSettings
 from sheafmesh.data import buffer as buffer_module
-from sheafmesh.data.buffer import SampleBuffer
-from sheafmesh.data.duplicates import MAX_CONSTANT_REPEATS
+from sheafmesh.data.buffer import MAX_SCENE_ROWS, SampleBuffer
 from sheafmesh.data.loading import load_training_samples
 from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.storage.ragged import get_lengths, pad_readings
@@ -27,7 +26,7 @@ def test_buffer_keeps_the_newest_rows_and_never_writes_to_published_ones(monkeyp
     snapshots = []
     for start in range(0, 60, 3):
         buffer.add_samples(samples.select_rows(slice(start, start + 3)))
-        snapshots.append((buffer.samples, slice(buffer.dropped_row_count, start + 3)))
+        snapshots.append((buffer.samples, slice(max(start - 7, 0), start + 3)))
 
     assert len(buffer.samples) == 10
     for snapshot, rows in snapshots:
@@ -85,8 +84,10 @@ def test_repeats_keep_their_label_frequencies_but_constant_ones_displace_nothing
     buffer.add_samples(batch)
 
     is_first_reading = buffer.samples.inputs["sensor"][:, 0] == 0
-    assert buffer.samples.labels["beam"][is_first_reading, :2].sum(axis=0).tolist() == [900, 400]
-    assert np.count_nonzero(~is_first_reading) == MAX_CONSTANT_REPEATS
+    assert buffer.samples.labels["beam"][is_first_reading, :2].sum(axis=0) == pytest.approx(
+        np.array([900, 400]) * MAX_SCENE_ROWS / 1300, abs=1
+    )
+    assert np.count_nonzero(~is_first_reading) == MAX_SCENE_ROWS
     assert buffer.count_distinct_samples("sensor") == 2
 
 
@@ -94,7 +95,7 @@ def test_discrete_readings_have_distinct_row_digests():
     batch = build_batch(np.random.default_rng(0).integers(8, size=(1000, 1)))
     buffer = SampleBuffer(build_config((1,)))
     buffer.add_samples(batch)
-    assert len(np.unique(buffer.row_digests)) == 1000
+    assert len(np.unique(buffer.get_rows().keys)) == 1000
 
 
 @pytest.mark.parametrize("shape", [(2,), (8, 32)])
@@ -111,7 +112,7 @@ def test_fingerprint_and_digests_depend_only_on_the_readings():
     config, readings = build_config((2,)), np.arange(40).reshape(20, 2)
     first, second = fill_buffer(config, readings), fill_buffer(config, readings[:7].astype(np.float32), readings[7:])
 
-    np.testing.assert_array_equal(first.row_digests, second.row_digests)
+    np.testing.assert_array_equal(first.get_rows().keys, second.get_rows().keys)
     assert first.compute_fingerprint("sensor") == second.compute_fingerprint("sensor")
     assert first.compute_fingerprint("sensor") != fill_buffer(config, readings + 100).compute_fingerprint("sensor")
     assert (
@@ -125,7 +126,7 @@ def test_replacement_drops_all_earlier_rows(row_count):
     buffer = fill_buffer(build_config((2,)), readings)
     buffer.add_samples(build_batch(readings[:row_count], is_replacement=True))
 
-    assert buffer.dropped_row_count == 3
+    assert buffer.get_rows().replaced_row_count == 3
     np.testing.assert_array_equal(buffer.samples.inputs["sensor"], readings[:row_count])
 
 

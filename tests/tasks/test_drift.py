@@ -146,7 +146,7 @@ def test_renumbered_rows_keep_their_reports_and_arrival_rounds():
     before = reports.ReportState(row_counts=(14, 18), weights={16: 0.25, 17: 0.5}, initial_row_count=13)
     state = tracking.DriftState(before, rows=range(10, 20))
 
-    after = tracking.renumber_rows(state, ~np.isin(np.arange(10, 20), [11, 16]), 20).reports
+    after = tracking.renumber_rows(state, np.array([0, -1, 1, 2, 3, 4, -1, 5, 6, 7]), 20, is_edited=True).reports
 
     assert (after.row_counts, after.weights, after.initial_row_count) == ((23, 26), {25: 0.75}, 22)
 

@@ -21,6 +21,7 @@ import torch
 from torch import Tensor, nn
 
 from sheafmesh.config import NodeConfig
+from sheafmesh.data.frames import compute_statistics
 from sheafmesh.data.readings import MAX_READING_MAGNITUDE, find_usable_readings
 from sheafmesh.data.stage import Frame, adapt_stored_readings, normalize_values
 from sheafmesh.model.heads import HeadFit
@@ -200,11 +201,14 @@ def _regress_readings(config: NodeConfig, sensor: str, readings: Readings, targe
         adapted = adapt_stored_readings(config, sensor, readings)
         values = adapted.double().numpy()
         values = values[find_usable_readings(values)][-PARAMETERS.max_row_count :]
-        if len(values) < PARAMETERS.min_row_count or not (deviations := values.std(axis=0)).max() > 1e-30:
+        if len(values) < PARAMETERS.min_row_count:
+            return []
+        statistics = compute_statistics(values, range(values.ndim - 1))
+        if not (deviations := np.sqrt(statistics.variance)).max() > 1e-30:
             return []
         regressions, largest = [], deviations.max()
         for scale in (np.full_like(deviations, largest), np.where(deviations > 1e-9 * largest, deviations, largest)):
-            frame = Frame(values.mean(axis=0), scale).encode_state()
+            frame = Frame(statistics.mean, scale).encode_state()
             basis = _ReadingBasis(frame)(adapted).double().numpy()
             variances = np.ones((len(PARAMETERS.kernel_variances), basis.shape[1]))
             variances[:, scale.size : -1] = np.array(PARAMETERS.kernel_variances)[:, None]

@@ -159,8 +159,9 @@ class HeadTrainer:
                     scores[name] = score
         unexplained_fraction = float(errors[0] / errors[1]) if errors[0] < errors[1] else 1.0
         progress = self.progress._replace(unexplained_fraction=unexplained_fraction).encode_array()
+        history = {ARRIVALS_KEY: tracking.encode_arrivals(self._drift), ROW_KEYS_KEY: self._history.encode_array()}
         return HeadResult(
-            heads | {ARRIVALS_KEY: tracking.encode_arrivals(self._drift), PROGRESS_KEY: progress} if heads else heads,
+            heads | history | {PROGRESS_KEY: progress} if heads else heads,
             min(max((1 - unexplained_fraction) / RELIABLE_EXPLAINED_VARIANCE, MIN_RELIABILITY), 1.0),
             scores,
             validation.compute_mean_score(scores.values()),

@@ -178,8 +178,8 @@ def test_column_major_labels_give_the_same_samples():
 
 @pytest.mark.parametrize("batch_count", [1, 3])
 def test_samples_that_are_stored_again_in_the_same_order_train_once(batch_count):
-    readings = np.array([1, 2, 0, 3, 4, 0, 5, 6, 7, 8, 9])[:, None]
-    buffer = fill_buffer(build_config((1,)), *np.split(np.tile(readings, (3, 1)), batch_count))
+    readings = np.random.default_rng(0).random((19, 12))
+    buffer = fill_buffer(build_config((12,)), *np.split(np.tile(readings, (3, 1)), batch_count))
 
     np.testing.assert_array_equal(buffer.samples.inputs["sensor"], readings)
 

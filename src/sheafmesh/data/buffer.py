@@ -32,6 +32,7 @@ class TrainingRows(NamedTuple):
     `keys` identify the rows. They are pseudo-random and follow from the readings, so a restart or an edit keeps them.
     `scenes` is the index of the first row of each row's scene, and `repeat_ranks` are for `select_newest_rows`.
     `added_row_count` rows have been added so far, `replaced_row_count` of them before the latest replacement.
+    `evicted_row_count` have been evicted since.
     """
 
     samples: SampleBatch
@@ -40,6 +41,7 @@ class TrainingRows(NamedTuple):
     repeat_ranks: Indices
     added_row_count: int
     replaced_row_count: int
+    evicted_row_count: int
 
 
 class _SensorIndex:
@@ -183,9 +185,11 @@ class SampleBuffer:
             {sensor: self._columns[sensor].values for sensor in self._config.sensors},
             {task: self._columns[task].values for task in self._config.tasks},
         )
-        is_copy = find_copied_rows(self._reading_digests.values, self._label_digests.values, samples.labels.values())
+        arrays = (*samples.labels.values(), *(index.sketches.values for index in self._indexes.values()))
+        is_copy = find_copied_rows(self._reading_digests.values, self._label_digests.values, arrays)
         ranks = retention.rank_proportionally(2 * groups + is_copy, self._label_digests.values, keys)
         kept = np.flatnonzero((ranks < MAX_SCENE_ROWS) & ~is_copy)
         samples = samples if len(kept) == len(ranks) else samples.select_rows(kept)
         scenes = find_first_rows(self._scenes[kept])
-        return TrainingRows(samples, keys[kept], scenes, ranks[kept], self.added_row_count, self._replaced_row_count)
+        counts = self.added_row_count, self._replaced_row_count
+        return TrainingRows(samples, keys[kept], scenes, ranks[kept], *counts, counts[0] - counts[1] - len(keys))

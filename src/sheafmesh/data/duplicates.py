@@ -7,19 +7,17 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 import numpy as np
-from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 from sheafmesh.data.sketches import DIGEST_SKETCH_SIZE
-from sheafmesh.storage.types import FloatArray
 
 Matrix = NDArray[np.float64]
 Digests = NDArray[np.uint64]
 
-# A run of this many samples, most of them distinct, recurs in the same order in a file that is stored again.
-_REPLAY_ROW_COUNT = 8
-# A label with this many distinct values, such as measured powers, does not recur by chance.
+# A label or a reading with this many distinct values is a measurement, which does not recur by chance,
 _MEASURED_VALUE_COUNT = 8
+# unless the node has fewer distinct readings than this, which may be the codes of some states.
+_MIN_COPIED_READING_COUNT = 16
 
 
 @dataclass(frozen=True)
@@ -46,31 +44,24 @@ PARAMETERS = ClusterParameters()
 
 
 def find_copied_rows(
-    reading_digests: Digests, label_digests: Digests, labels: Iterable[FloatArray]
+    reading_digests: Digests, label_digests: Digests, arrays: Iterable[NDArray[np.floating]]
 ) -> NDArray[np.bool_]:
     """Return which rows are an earlier one that was stored again. They would outweigh the heads' regularisation.
 
-    If any reading occurs with different labels, readings recur by nature, as on a fixed route, and no row is a copy.
+    `arrays` are the labels and the sketches. If any reading occurs with different labels, readings recur by nature, as
+    on a fixed route, and no row is a copy.
     """
     _, first_rows, inverse = np.unique(reading_digests, return_index=True, return_inverse=True)
-    if len(first_rows) == len(inverse) or (label_digests != label_digests[first_rows[inverse]]).any():
-        return np.zeros(len(inverse), np.bool_)
-    is_copy = _find_replayed_rows(reading_digests)
-    for values in labels:
-        value_counts = 1 + np.count_nonzero(np.diff(np.sort(values[first_rows])) > 0, axis=1)
-        is_copy |= value_counts[inverse] >= _MEASURED_VALUE_COUNT
-    is_copy[first_rows] = False
+    is_copy = np.zeros(len(inverse), np.bool_)
+    has_copies = _MIN_COPIED_READING_COUNT <= len(first_rows) < len(inverse)
+    if has_copies and np.array_equal(label_digests, label_digests[first_rows[inverse]]):
+        for values in arrays:
+            value_counts = 1 + np.count_nonzero(
+                np.diff(np.sort(np.abs(values[first_rows]).astype(np.float32))) > 0, axis=1
+            )
+            is_copy |= value_counts[inverse] >= _MEASURED_VALUE_COUNT
+        is_copy[first_rows] = False
     return is_copy
-
-
-def _find_replayed_rows(digests: Digests) -> NDArray[np.bool_]:
-    if len(digests) <= _REPLAY_ROW_COUNT:
-        return np.zeros(len(digests), np.bool_)
-    runs = sliding_window_view(digests, _REPLAY_ROW_COUNT)
-    is_replay = 2 * np.count_nonzero(np.diff(np.sort(runs)), axis=1) >= _REPLAY_ROW_COUNT
-    hashes = runs @ np.random.default_rng(0).integers(2**64, size=_REPLAY_ROW_COUNT, dtype=np.uint64)
-    is_replay[np.unique(hashes, return_index=True)[1]] = False
-    return np.convolve(is_replay, np.ones(_REPLAY_ROW_COUNT)) > 0
 
 
 def estimate_cluster_count(sketches: Matrix, labels: Matrix) -> int:

@@ -63,6 +63,7 @@ class FrameParameters:
     max_degree_deviation: float = 0.01
     metre_range: tuple[float, float] = (1e5, 1e7)
     max_channel_count: int = 16
+    min_channel_ratio: float = 16.0  # Of the deviation between channels that come first to that within them.
     max_element_feature_count: int = 32
     # A frame is kept while its offset (in scales) and the logarithm of its scale are this close to the estimate.
     hysteresis: float = 0.25
@@ -153,6 +154,7 @@ def list_feature_axes(input_shape: Sequence[int]) -> tuple[int, ...]:
 def compute_statistics(values: Float64Array, feature_axes: Sequence[int]) -> Statistics:
     """Summarise rows of `values`, each with at least one value per feature that is not NaN, in broadcastable arrays."""
     axes = tuple(axis + 1 for axis in range(values.ndim - 1) if axis not in feature_axes)
+    values = _replace_markers(values, (0, *axes))
     is_present = ~np.isnan(values)
     counts = is_present.sum(axes, keepdims=True)
     means = np.where(is_present, values, 0).sum(axes, keepdims=True) / counts
@@ -171,11 +173,38 @@ def compute_statistics(values: Float64Array, feature_axes: Sequence[int]) -> Sta
     )
 
 
+def choose_statistics(values: Float64Array, input_shape: Sequence[int]) -> Statistics:
+    """Return `compute_statistics` for `list_feature_axes`, unless a sequence clearly has its features on axis 0."""
+    statistics = compute_statistics(values, feature_axes := list_feature_axes(input_shape))
+    if len(input_shape) == 2 and feature_axes == (1,) and 1 < input_shape[0] <= PARAMETERS.max_channel_count:
+        channels = compute_statistics(values, (0,))
+        has_coordinates = channels.find_world_coordinates().any() and not statistics.find_world_coordinates().any()
+        if has_coordinates or PARAMETERS.min_channel_ratio**2 * channels.variance.max() < statistics.variance.min():
+            return channels
+    return statistics
+
+
+def _replace_markers(values: Float64Array, axes: tuple[int, ...]) -> Float64Array:
+    """Replace the distant integers among fractional world coordinates, such as 0 for no fix, with the feature's median.
+
+    One lost fix is in many rows of a trace, so those rows are too many to be outliers.
+    """
+    is_integer = values == values.round()
+    if not is_integer.any() or is_integer.all():
+        return values
+    fractions = np.where(is_integer, np.nan, values)
+    fractions = np.where(np.isnan(fractions).all(axes, keepdims=True), 0, fractions)
+    median = np.nanmedian(fractions, axes, keepdims=True)
+    limit = PARAMETERS.min_coordinate_deviations * np.nanmedian(np.abs(fractions - median), axes, keepdims=True)
+    is_marker = is_integer & (limit > 0) & (limit < np.abs(median)) & (np.abs(values - median) > limit)
+    return np.where(is_marker, median, values)
+
+
 def _find_inliers(distances: Float64Array, magnitude: Float64Array) -> NDArray[np.bool_]:
     """Compare each row's distance from a median of this `magnitude` with a quantile of the positive distances.
 
-    It is the lower of two. In that of the distinct distances, a marker such as (0, 0) for no fix counts once. In that of
-    all rows, a quantised feature keeps its weight. World coordinates also end at the first gap beyond half of the rows.
+    It is the lower of two. In that of the distinct distances, a marker such as (0, 0) for no fix counts once. In that
+    of all rows, a quantised feature keeps its weight. World coordinates also end at the first gap beyond half the rows.
     """
     ordered, ratio = np.sort(distances, axis=0), PARAMETERS.outlier_ratio
     is_typical = np.ones(ordered.shape, np.bool_)

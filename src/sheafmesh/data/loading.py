@@ -60,13 +60,13 @@ class _Loader:
         self.mismatches: dict[tuple[int, str], tuple[str, tuple[int, ...], tuple[int, ...]]] = {}
 
     def load_newest_samples(self, task: str, sequences: Indices) -> tuple[dict[int, StoredSample], bool]:
-        """Return the newest of `sequences` on which `task` can train that fit the limits, and whether there are more."""
+        """Return the newest of `sequences` on which `task` can train that fit the limits, and whether more exist."""
         capacity = _Capacity(self._config, self._input_shapes.keys() - self.dense_sensors)
         rows = (row for samples, _ in self._read_chunks(task, sequences[::-1]) for row in samples.items())
         return dict(takewhile(lambda row: capacity.reserve_row(row[1]), rows)), capacity.is_exceeded
 
     def skip_surplus_repeats(self, task: str, sequences: Indices, fitting_count: int) -> Indices:
-        """Return `sequences` without those between two probed rows that a buffer of `fitting_count` drops as repeats."""
+        """Return `sequences` without those between probed rows that a buffer of `fitting_count` drops as repeats."""
         stride = -(-len(sequences) // min(4 * fitting_count, MAX_LOADED_ROWS))
         probes, summaries, labels = list[int](), [], []
         for samples, batch in self._read_chunks(task, sequences[::stride]):

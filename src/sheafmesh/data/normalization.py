@@ -73,7 +73,7 @@ def _fit_state(
     values = values[find_usable_readings(values, input_shape[0] == VARIABLE_LENGTH)]
     if not len(values):
         return state
-    statistics = frames.compute_statistics(values, feature_axes)
+    statistics = frames.choose_statistics(values, input_shape)
     version = config.fleet.format_version
     if state is not None and frames.is_frame_current(Frame.decode_state(state), statistics, version, is_rescaled):
         return state

@@ -39,7 +39,7 @@ class ReadingSummary(NamedTuple):
 
 
 def select_newest_rows(repeat_ranks: Indices, limit: int) -> Indices:
-    """Return the indices of at most `limit` rows. `repeat_ranks` number the rows of each scene, the last to go first."""
+    """Return the indices of at most `limit` rows. `repeat_ranks` are within a scene, whose highest go first."""
     rows = np.flatnonzero(~find_surplus_repeats(repeat_ranks, limit))
     return rows[max(len(rows) - limit, 0) :]
 
@@ -51,7 +51,7 @@ def find_surplus_repeats(repeat_ranks: Indices, limit: int) -> NDArray[np.bool_]
 
 
 def rank_rows(groups: NDArray[np.integer], priorities: NDArray[np.number] | None = None) -> Indices:
-    """Return each row's rank among those with its value of `groups`, by ascending `priorities`, or else newest first."""
+    """Return each row's rank among those with its value of `groups`, by ascending `priorities` or newest first."""
     order = np.lexsort((-np.arange(len(groups)) if priorities is None else priorities, groups))
     ranks = np.empty(len(groups), np.intp)
     ranks[order] = np.arange(len(groups)) - groups[order].searchsorted(groups[order])

@@ -1,7 +1,7 @@
 """Finds the rows that repeat one scene: equal readings, and the noisy readings of a sensor that stands still.
 
-A static scene is a peak in the density of the readings, in which the readings do not explain the labels, and which lasts
-for many consecutive rows. No rule depends on the units, or on the fraction of the rows that the peak holds.
+A static scene is a peak in the density of the readings, in which the readings do not explain the labels, and which
+lasts for many consecutive rows. No rule depends on the units, or on the fraction of the rows that the peak holds.
 """
 
 from collections.abc import Iterator, Sequence
@@ -29,8 +29,8 @@ class SceneParameters:
     min_static_fraction: float = 7 / 8  # Of `min_row_count` consecutive rows.
     # Labels with this fraction of the other rows' variance are constant.
     constant_variance_ratio: float = 0.05
-    # Other labels must not correlate with those of the nearest readings. That test misses a small object in a reading of
-    # many values, whose labels must therefore also vary less than the other rows'.
+    # Other labels must not correlate with those of the nearest readings. That test misses a small object in a reading
+    # of many values, whose labels must therefore also vary less than the other rows'.
     max_label_correlation: float = 0.15
     max_small_reading_size: int = 16
     max_variance_ratio: float = 0.6
@@ -43,17 +43,16 @@ PARAMETERS = SceneParameters()
 
 def find_scenes(reading_digests: Digests, sketches: Sequence[Matrix], label_sketches: Matrix) -> Indices:
     """Return, for each row, the index of the first row of its scene. A sensor's `sketches` are NaN if it is missing."""
-    row_count, window = len(reading_digests), np.ones(PARAMETERS.min_row_count)
-    peaks = np.full(row_count, -1)
-    if row_count >= PARAMETERS.min_row_count + 2 * PARAMETERS.min_other_row_count:
+    peaks = np.full(len(reading_digests), -1)
+    if len(peaks) >= PARAMETERS.min_row_count + 2 * PARAMETERS.min_other_row_count:
         for points in _scale_sketches(sketches):
             _mark_peaks(points, label_sketches, peaks)
     if (peaks >= 0).any():
-        is_static_window = np.convolve(peaks >= 0, window, "valid") >= PARAMETERS.min_static_fraction * len(window)
-        is_static = np.convolve(is_static_window, window) > 0
-        # Readings that only ever alternate between some clusters are a distribution of well separated classes.
-        if np.count_nonzero(~is_static) >= PARAMETERS.min_other_row_count:
-            reading_digests = np.where(is_static & (peaks >= 0), reading_digests[peaks], reading_digests)
+        is_static = _find_long_runs(peaks >= 0)
+        # Readings that only ever alternate between some peaks are a distribution of well separated classes.
+        if np.count_nonzero(~is_static) < PARAMETERS.min_other_row_count:
+            is_static = _find_long_runs((peaks >= 0) & (np.diff(peaks, prepend=-1) == 0))
+        reading_digests = np.where(is_static & (peaks >= 0), reading_digests[peaks], reading_digests)
     return find_first_rows(reading_digests)
 
 
@@ -63,8 +62,15 @@ def find_first_rows(groups: NDArray[np.integer]) -> Indices:
     return first_rows[inverse]
 
 
+def _find_long_runs(is_selected: NDArray[np.bool_]) -> NDArray[np.bool_]:
+    """Return which rows lie in a window of `min_row_count` rows of which nearly all are selected."""
+    window = np.ones(PARAMETERS.min_row_count)
+    is_full = np.convolve(is_selected, window, "valid") >= PARAMETERS.min_static_fraction * len(window)
+    return np.convolve(is_full, window) > 0
+
+
 def _scale_sketches(sketches: Sequence[Matrix]) -> Iterator[Matrix]:
-    """Yield the rows as points, with one scale for each sensor, and then with one for each value, as for mixed units."""
+    """Yield the rows as points, with one scale for each sensor, and then with one for each value, for mixed units."""
     parts, margin = [], PARAMETERS.min_other_row_count // 2
     for values in sketches:
         ordered = np.sort(values[~np.isnan(values[:, 0])].T.copy())

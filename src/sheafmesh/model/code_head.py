@@ -89,17 +89,18 @@ class CodeHead(nn.Module):
         self.basis = _ReadingBasis(model.frame)
         self.arrays = nn.ParameterList(nn.Parameter(torch.tensor(array), False) for array in model[1:])
 
-    def forward(self, outputs: Tensor, inputs: dict[str, Tensor]) -> Tensor:
+    def forward(self, outputs: Tensor, inputs: dict[str, Tensor], weight_change: Tensor | None = None) -> Tensor:
         """`inputs` have passed their adapters. A row whose reading is missing keeps its `outputs`."""
         coefficients, covariance, noise, centres, log_weights, weight = self.arrays
         basis = self.basis(inputs[self.sensor])
+        weight = weight if weight_change is None else weight + weight_change
         variances = (basis @ covariance * basis).sum(dim=1) + noise
         probabilities = _decode_codes(basis @ coefficients, variances, centres, log_weights)
         return torch.where(probabilities.isnan(), outputs, torch.lerp(outputs, probabilities, weight))
 
 
 class _AbsentCodeHead(nn.Module):
-    def forward(self, outputs: Tensor, inputs: dict[str, Tensor]) -> Tensor:
+    def forward(self, outputs: Tensor, inputs: dict[str, Tensor], weight_change: Tensor | None = None) -> Tensor:
         return outputs
 
 
@@ -131,7 +132,7 @@ def fit_code_head(
     code = codes[best.code_index]
     held_out = (best.held_out_codes, np.full(len(targets), best.noise), code.centres, code.log_weights)
     held_out_outputs = _decode_codes(*map(torch.from_numpy, held_out)).float().numpy()
-    weight = _estimate_weight(fit, held_out_outputs, len(config.sensors) == 1)
+    weight = estimate_weight(fit, held_out_outputs, len(config.sensors) == 1)
     arrays = (best.frame, best.coefficients, best.covariance, [best.noise], code.centres, code.log_weights, [weight])
     model = CodeModel(*(np.asarray(array, np.float32) for array in arrays))
     return CodeFit(best.sensor, model, held_out_outputs)
@@ -266,7 +267,7 @@ def _compute_error(differences: Matrix, code: LabelCode) -> float:
     return float(np.fmin(np.abs(differences), limit).mean())
 
 
-def _estimate_weight(fit: HeadFit, held_out_outputs: FloatArray, is_only_sensor: bool) -> float:
+def estimate_weight(fit: HeadFit, held_out_outputs: FloatArray, is_only_sensor: bool) -> float:
     """Return the weight at the posterior mean of its log odds, from the targets of each candidate's held-out picks.
 
     The encoders have trained on the rows, which flatters the linear head. So the prior favours the code head, unless

@@ -11,13 +11,13 @@ from numpy.typing import NDArray
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import TrainingRows
-from sheafmesh.data.scenes import find_first_rows
-from sheafmesh.model import validation
+from sheafmesh.model import row_history, validation
 from sheafmesh.model.heads import HeadCoupler
 from sheafmesh.model.kernel_head import READINGS, SHARED, STEPPED, KernelContext, KernelFit
 from sheafmesh.model.progress import PROGRESS_KEY, HeadProgress, advance_progress
-from sheafmesh.model.row_history import ROW_KEYS_KEY, RowHistory
+from sheafmesh.model.row_history import ROW_KEYS_KEY, EarlierRows
 from sheafmesh.model.served_head import ServedHead, fit_served_head
+from sheafmesh.model.subset_heads import fit_subset_heads
 from sheafmesh.model.validation import ScoredRows, TaskScore, UnseenRows
 from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks import SCORE_METRIC, Task, get_tasks
@@ -56,9 +56,9 @@ class HeadTrainer:
         self._scorers = {name: _Scorer(config.id, name, task) for name, task in self._tasks.items()}
         self._drift = tracking.DriftState()
         self._samples = SampleBatch({}, {})
-        self._history = RowHistory()
+        self._keys = np.zeros(0, np.uint64)
         self._scenes = np.zeros(0, np.intp)
-        self._is_untrained = np.zeros(0, np.bool_)
+        self._is_held_out = self._is_untrained = np.zeros(0, np.bool_)
         self._first_arrival = 0
         self._readings_fits: dict[str, tuple[list[FloatArray], KernelFit | None]] = {}  # With the arrays behind each.
         self.progress = HeadProgress()
@@ -89,7 +89,7 @@ class HeadTrainer:
         trained_row_count = len(samples) - tracking.count_untrained_rows(self._drift)
         if trained_row_count >= MIN_GROUPED_ROW_COUNT:
             trained_row_count -= (first_row + trained_row_count) % ROW_GROUP_SIZE
-        self._is_untrained = self._history.is_held_out | (np.arange(len(samples)) >= trained_row_count)
+        self._is_untrained = self._is_held_out | (np.arange(len(samples)) >= trained_row_count)
         return tracking.correct_samples(self._drift, samples), np.flatnonzero(~self._is_untrained)
 
     def _follow_rows(
@@ -97,8 +97,10 @@ class HeadTrainer:
     ) -> None:
         """Move what is known of the last round's rows, or of those in `private`, to their new numbers `rows`."""
         previous_rows = self._drift.rows
-        history = self._history if previous_rows else RowHistory.decode_array(private.get(ROW_KEYS_KEY))
-        indices = history.locate_rows(training_rows.keys)
+        earlier = EarlierRows(row_history.locate_rows(self._keys, training_rows.keys), self._is_held_out)
+        if not previous_rows and ROW_KEYS_KEY in private:
+            earlier = row_history.decode_markers(private[ROW_KEYS_KEY], training_rows.keys)
+        indices = earlier.indices
         if previous_rows:
             self._drift = tracking.renumber_rows(self._drift, indices, rows.start, is_replaced)
         elif (indices >= 0).any():
@@ -111,9 +113,9 @@ class HeadTrainer:
                 previous_rows.start, np.where(is_replaced | (indices < 0), -1, indices + rows.start)
             )
         if not is_replaced:
-            self._first_arrival = int(indices.max(initial=-1)) + 1
-        self._history = history.advance_rows(training_rows, indices)
-        self._samples, self._scenes = training_rows.samples, training_rows.scenes
+            self._first_arrival = earlier.first_new_row
+        self._is_held_out = row_history.update_held_out_rows(earlier, training_rows)
+        self._samples, self._keys, self._scenes, *_ = training_rows
 
     def fit_heads(
         self,
@@ -121,6 +123,7 @@ class HeadTrainer:
         stepped_features: Mapping[str, TaskFeatures],
         coupler: HeadCoupler | None,
         context: KernelContext,
+        fusion: FloatArray,
     ) -> HeadResult:
         """Fit a head for each task of `task_features`, which come from encoders that predate this round's training."""
         self._drift = tracking.update_correction(
@@ -131,8 +134,7 @@ class HeadTrainer:
         context = context._replace(untrained_rows=np.flatnonzero(self._is_untrained))
         heads: dict[str, FloatArray] = {}
         errors, scores, scored_rows = np.zeros(2), {}, {}
-        is_held_out, last_repeats = self._history.is_held_out, np.full(len(samples), len(samples))
-        last_repeats[self._scenes] = 0
+        last_repeats = np.full(len(samples), -1)
         np.maximum.at(last_repeats, self._scenes, np.arange(len(samples)))
         for name, features in task_features.items():
             rows, scorer = features.rows, self._scorers[name]
@@ -143,23 +145,28 @@ class HeadTrainer:
                 and stepped.find_readings().equal(features.find_readings())
             ):
                 sources[STEPPED] = stepped
-            scenes = find_first_rows(self._scenes[rows])
             problem = [labels[name][rows], features.layers[:, :, -1].numpy(), features.find_readings().numpy()]
             previous_problem, readings_fit = self._readings_fits.get(name, (problem, None))
             is_unchanged = all(map(partial(np.array_equal, equal_nan=True), problem, previous_problem))
-            context = context._replace(readings_fit=readings_fit if is_unchanged else None, scenes=scenes)
+            context = context._replace(readings_fit=readings_fit if is_unchanged else None)
             head = fit_served_head(self._config, name, sources, samples, coupler, context)
             self._readings_fits[name] = problem, head.kernels.get(READINGS)
             errors, heads = errors + head.fit.compute_errors(), heads | head.encode_arrays(name)
-            inputs = _ScoringInputs(head, *(item + self._drift.rows.start for item in (rows, last_repeats[rows])))
+            heads |= fit_subset_heads(
+                self._tasks[name], name, self._config.sensors, head, features, labels[name][rows], fusion
+            )
+            inputs = _ScoringInputs(head, rows + self._drift.rows.start, last_repeats[rows] - rows)
             scorer.predict_arrivals(inputs, int(rows.searchsorted(self._first_arrival)), self._drift.round_count)
-            if scored := scorer.select_rows(inputs, is_held_out[rows], labels[name], self._drift.rows.start):
+            if scored := scorer.select_rows(inputs, self._is_held_out[rows], labels[name], self._drift.rows.start):
                 scored_rows[name] = scored
                 if score := scorer.estimate_score(scored):
                     scores[name] = score
         unexplained_fraction = float(errors[0] / errors[1]) if errors[0] < errors[1] else 1.0
         progress = self.progress._replace(unexplained_fraction=unexplained_fraction).encode_array()
-        history = {ARRIVALS_KEY: tracking.encode_arrivals(self._drift), ROW_KEYS_KEY: self._history.encode_array()}
+        history = {
+            ARRIVALS_KEY: tracking.encode_arrivals(self._drift),
+            ROW_KEYS_KEY: row_history.encode_markers(self._keys, self._is_held_out),
+        }
         return HeadResult(
             heads | history | {PROGRESS_KEY: progress} if heads else heads,
             min(max((1 - unexplained_fraction) / RELIABLE_EXPLAINED_VARIANCE, MIN_RELIABILITY), 1.0),
@@ -173,12 +180,12 @@ class HeadTrainer:
 class _ScoringInputs(NamedTuple):
     """A task's served head, and the numbers of the fitted rows.
 
-    `last_repeats` has the number of its scene's last row for a scene's first row, and a number after all for any other.
+    `scene_spans` is the distance from a scene's first row to its last one, and negative for its other rows.
     """
 
     head: ServedHead
     row_numbers: NDArray[np.intp]
-    last_repeats: NDArray[np.intp]
+    scene_spans: NDArray[np.intp]
 
 
 class _Arrival(NamedTuple):
@@ -187,6 +194,13 @@ class _Arrival(NamedTuple):
     rows: UnseenRows
     last_round: float
     last_row_number: float
+
+
+def _exclude_trained_scenes(inputs: _ScoringInputs, block: UnseenRows) -> UnseenRows:
+    """Set the distance to 0, except for the first row of each scene that lies wholly in `block`."""
+    spans = inputs.scene_spans.take(inputs.row_numbers.searchsorted(block.numbers), mode="clip")
+    is_unseen = (spans >= 0) & (block.numbers + spans <= block.numbers.max(initial=0))
+    return block._replace(distances=block.distances * is_unseen)
 
 
 class _Scorer:
@@ -223,8 +237,10 @@ class _Scorer:
         """Return the held-out fitted rows and the recent arrivals. `labels` start at the number `first_row`."""
         held_out = [self._predict_block(inputs, block) for block in validation.list_blocks(is_held_out)]
         arrivals = [arrival.rows for arrival in self._arrivals]
-        if not (held_out or arrivals) or (lag := validation.estimate_independent_lag(inputs.head.fit.features)) is None:
+        features = inputs.head.fit.features[inputs.scene_spans >= 0]
+        if not (held_out or arrivals) or (lag := validation.estimate_independent_lag(features)) is None:
             return None
+        held_out, arrivals = ([_exclude_trained_scenes(inputs, rows) for rows in part] for part in (held_out, arrivals))
         return validation.select_scored_rows(held_out, arrivals, labels, first_row, lag)
 
     def estimate_score(self, rows: ScoredRows) -> TaskScore | None:
@@ -236,9 +252,8 @@ class _Scorer:
     def _predict_block(self, inputs: _ScoringInputs, block: slice, has_trained: bool = False) -> UnseenRows:
         outputs = inputs.head.predict_without_block(block, has_trained)
         predictions = self._task.convert_outputs(torch.from_numpy(outputs)).numpy()
-        distances = validation.compute_distances(block, len(inputs.row_numbers))
-        is_unseen_scene = inputs.last_repeats[block] <= inputs.row_numbers[block.stop - 1]
-        return UnseenRows(inputs.row_numbers[block], distances * is_unseen_scene, predictions)
+        distances = validation.compute_distances(block, inputs.scene_spans >= 0)
+        return UnseenRows(inputs.row_numbers[block], distances, predictions)
 
     def _warn_on_fall(self, score: TaskScore) -> None:
         """A score has fallen if its confidence interval lies below the best one since the last warning."""

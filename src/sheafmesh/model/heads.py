@@ -13,7 +13,6 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from sheafmesh.data.scenes import Indices
 from sheafmesh.model.fusion import BIAS_FEATURE
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks import Calibration, Task
@@ -31,7 +30,6 @@ class HeadFit:
     head: FloatArray
     held_out_outputs: FloatArray
     whitened: Matrix  # X times a root of A, so that the product of two rows is their leverage.
-    scenes: Indices  # For each row, the first row of its scene. A scene's rows are left out together.
 
     @cached_property
     def gram(self) -> FloatArray:
@@ -69,7 +67,7 @@ class HeadCoupler(Protocol):
         """Return the section for the task's `LabelStalk`."""
 
 
-def fit_task_head(task: Task, features: Tensor, labels: FloatArray, scenes: Indices | None = None) -> HeadFit:
+def fit_task_head(task: Task, features: Tensor, labels: FloatArray) -> HeadFit:
     """Fit a head on the finite fused `features` and the stored `labels` of one or more labelled rows."""
     features, targets = scale_task_features(task, features), torch.from_numpy(task.compute_targets(labels))
     if (is_missing := targets.isnan()).any():
@@ -77,10 +75,10 @@ def fit_task_head(task: Task, features: Tensor, labels: FloatArray, scenes: Indi
         heads, _ = solve_ridge(features * ~is_missing.T[..., None], targets.nan_to_num().T[..., None], RIDGE)
         targets = torch.where(is_missing, features @ heads[:, 0].T, targets)
     targets = torch.from_numpy(task.smooth_targets(targets.numpy()))
-    return fit_ridge(features, targets, RIDGE, scenes)
+    return fit_ridge(features, targets, RIDGE)
 
 
-def fit_ridge(features: Tensor, targets: Tensor, ridge: float, scenes: Indices | None = None) -> HeadFit:
+def fit_ridge(features: Tensor, targets: Tensor, ridge: float) -> HeadFit:
     """Solve in the precision of `features`. A kernel's leverages are near 1, so it needs float64."""
     gram = features.T @ features
     gram.diagonal().add_(ridge)
@@ -88,24 +86,11 @@ def fit_ridge(features: Tensor, targets: Tensor, ridge: float, scenes: Indices |
     whitened, targets = torch.linalg.solve_triangular(root.T, features, upper=True, left=False), targets.to(gram.dtype)
     products = targets.T @ whitened
     head = torch.linalg.solve_triangular(root, products, upper=False, left=False)
-    scenes, residuals = np.arange(len(features)) if scenes is None else scenes, targets - whitened @ products.T
-    outputs = targets - _leave_scenes_out(residuals, whitened, scenes)
+    outputs = targets - (targets - whitened @ products.T) / (1 - whitened.square().sum(dim=1, keepdim=True))
     features32, targets32, head32, outputs32 = (
         item.float().contiguous().numpy() for item in (features, targets, head, outputs)
     )
-    return HeadFit(features32, targets32, ridge, head32, outputs32, whitened.numpy(), scenes)
-
-
-def _leave_scenes_out(residuals: Tensor, whitened: Tensor, scenes: Indices) -> Tensor:
-    """Return each row's residual under the head without its scene. It is exact if a scene's features are equal."""
-    if (scenes == np.arange(len(scenes))).all():
-        return residuals / (1 - whitened.square().sum(dim=1, keepdim=True))
-    indices, counts = torch.from_numpy(scenes), torch.from_numpy(np.bincount(scenes)[scenes, None])
-    mean_residuals, means = (
-        torch.zeros_like(values).index_add_(0, indices, values)[indices] / counts for values in (residuals, whitened)
-    )
-    leverages = (counts * means.square().sum(dim=1, keepdim=True)).clamp(max=1 - 1e-6)
-    return residuals + mean_residuals * leverages / (1 - leverages)
+    return HeadFit(features32, targets32, ridge, head32, outputs32, whitened.numpy())
 
 
 def calibrate_head(head: FloatArray, calibration: Calibration) -> FloatArray:

@@ -14,7 +14,6 @@ from typing import NamedTuple
 import torch
 from torch import Tensor
 
-from sheafmesh.data.scenes import Indices
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks.features import RIDGE
 
@@ -84,12 +83,8 @@ def compute_kernel_features(
     targets: Tensor,
     tuning: FloatArray | None,
     step_count: int,
-    scenes: Indices,
 ) -> KernelFeatures:
-    """Take `step_count` steps from the state `tuning`, and return the kernel's features of all rows.
-
-    A centre is the first row of one of `scenes`: its repeats would make its leave-one-out error zero.
-    """
+    """Take `step_count` steps from the state `tuning`, and return the kernel's features of all rows."""
     scales = torch.ones(layers.shape[2:]).index_put((torch.tensor(0),), torch.from_numpy(embedding_scales))
     used = slice(prior.first_layer, prior.first_layer + len(prior.widths))
     layers, scales = layers[:, :, used].expand(-1, -1, len(prior.widths), -1), scales[used]
@@ -99,10 +94,7 @@ def compute_kernel_features(
     scales = torch.where(is_varying, scales * (2 * variances).rsqrt(), 0)
     shape = (3, layers.shape[1] + 1, len(prior.widths) + 1)
     state = torch.tensor(tuning) if tuning is not None and tuning.shape == shape else torch.zeros(shape)
-    indices = torch.from_numpy(scenes).unique()
-    indices = indices[
-        torch.linspace(0, len(indices) - 1, min(len(indices), PARAMETERS.max_centre_count)).round().long()
-    ]
+    indices = torch.linspace(0, len(layers) - 1, min(len(layers), PARAMETERS.max_centre_count)).round().long()
     if step_count:
         rows = ((layers[indices] - offsets) * scales).permute(2, 1, 0, 3)
         problem = features[indices] @ features[indices].T, torch.cdist(rows, rows).square(), targets[indices]

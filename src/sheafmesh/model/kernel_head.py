@@ -16,7 +16,6 @@ from numpy.typing import NDArray
 from torch import Tensor, nn
 from torch.nn import functional
 
-from sheafmesh.data.scenes import find_first_rows
 from sheafmesh.model import heads
 from sheafmesh.model.fusion import BIAS_FEATURE
 from sheafmesh.model.heads import HeadFit
@@ -51,7 +50,6 @@ class KernelContext(NamedTuple):
     encoder_label_count: float = 0.0
     untrained_rows: NDArray[np.intp] = np.zeros(0, np.intp)
     readings_fit: "KernelFit | None" = None
-    scenes: NDArray[np.intp] | None = None  # As in `HeadFit`.
 
 
 class KernelFit(NamedTuple):
@@ -81,8 +79,9 @@ class KernelFit(NamedTuple):
         """Return the arrays of a `KernelHead` with the outputs of this fit, times `scale`, plus `added_head`."""
         head, whitened = np.split(self.fit.head, [self.prior_head.shape[1]], axis=1)
         frames, centres, amplitudes = self.features.kernel
+        head = scale * (head + self.prior_head) + added_head
         arrays = {
-            "head": scale * (head + self.prior_head) + added_head,
+            "head": head if head[:, :-1].any() else head[:, -1:].copy(),  # That of the readings has only a bias.
             "coefficients": scale * whitened @ self.features.whitening.numpy().T,
             "amplitudes": amplitudes.numpy(),
         }
@@ -96,7 +95,7 @@ def fit_kernel_head(
     source: str,
     sensors: Sequence[str],
     features: TaskFeatures,
-    linear: HeadFit,
+    targets: FloatArray,
     prior_head: FloatArray,
     tuning: FloatArray | None,
     step_count: int,
@@ -109,12 +108,11 @@ def fit_kernel_head(
     values = scale_task_features(task, features.values[rows := torch.from_numpy(is_complete)])
     if source == READINGS:
         values, prior_head = functional.pad(0 * values[:, :-1], (0, 1), value=BIAS_FEATURE), 0 * prior_head
-    residuals = torch.from_numpy(linear.targets[is_complete]) - values @ torch.from_numpy(prior_head).T
+    residuals = torch.from_numpy(targets[is_complete]) - values @ torch.from_numpy(prior_head).T
     layers = layers if is_present.all() else layers[rows][:, torch.from_numpy(is_used)]
     scales = task.get_feature_scales(layers.shape[3])
-    scenes = find_first_rows(linear.scenes[is_complete])
-    kernel = compute_kernel_features(PRIORS[source], values, layers, scales, residuals, tuning, step_count, scenes)
-    fit = heads.fit_ridge(torch.cat([values, kernel.values], dim=1).double(), residuals, kernel.ridge, scenes)
+    kernel = compute_kernel_features(PRIORS[source], values, layers, scales, residuals, tuning, step_count)
+    fit = heads.fit_ridge(torch.cat([values, kernel.values], dim=1).double(), residuals, kernel.ridge)
     return KernelFit(list(itertools.compress(sensors, is_used)), is_complete, kernel, prior_head, fit)
 
 
@@ -145,7 +143,9 @@ class KernelHead(nn.Module):
         self.layer_indices = slice(first_layer, first_layer + len(private[f"{prefix}amplitudes"]))
         own_sensors = sorted(list_kernel_sensors(prefix, private), key=sensors.index)
         self.sensor_indices = slice(None) if len(own_sensors) == len(sensors) else list(map(sensors.index, own_sensors))
-        self.register_buffer("head", scale_task_features(task, torch.tensor(private[f"{prefix}head"])))
+        head = torch.tensor(private[f"{prefix}head"])
+        head = functional.pad(head, (private[name].shape[1] - head.shape[1], 0))
+        self.register_buffer("head", scale_task_features(task, head))
         for field in ("coefficients", "amplitudes"):
             self.register_buffer(field, torch.tensor(private[prefix + field]))
         for buffer_name, field in (("frames", "frame"), ("centres", "centres")):

@@ -21,6 +21,7 @@ from sheafmesh.model.fusion import FUSION_KEY, fuse_embeddings, stack_embeddings
 from sheafmesh.model.kernel_head import STEPPED, STEPPED_KEY_PREFIX, load_kernel_heads
 from sheafmesh.model.layers import run_encoder, sketch_readings
 from sheafmesh.model.state import ModelState
+from sheafmesh.model.subset_heads import SubsetHeads, list_trained_sensors
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks import get_tasks
 from sheafmesh.tasks.features import scale_task_features
@@ -30,6 +31,7 @@ class NodeModel(nn.Module):
     """Maps the readings of `encoders`' sensors to the predictions of each of `tasks` that has a head in `private`."""
 
     fusion: Tensor
+    is_trained: Tensor  # (tasks, sensors)
     stages: Any  # An `InputStage` for each sensor.
     kernel_heads: Any  # For each task, its heads by source.
 
@@ -55,6 +57,12 @@ class NodeModel(nn.Module):
         self.heads = nn.ParameterList(
             nn.Parameter(scale_task_features(task, torch.tensor(private[name])), requires_grad=False)
             for name, task in self.tasks.items()
+        )
+        flags = [np.isin(self.sensors, list_trained_sensors(private, name, self.sensors)) for name in self.tasks]
+        self.register_buffer("is_trained", torch.from_numpy(np.array(flags, np.bool_)))
+        self._has_untrained_sensors = [not row.all() for row in flags]
+        self.subset_heads = nn.ModuleList(
+            SubsetHeads(task, name, self.sensors, private) for name, task in self.tasks.items()
         )
         self.code_heads = nn.ModuleList(load_code_head(name, self.sensors, private) for name in self.tasks)
         self.kernel_heads = nn.ModuleList(
@@ -90,24 +98,33 @@ class NodeModel(nn.Module):
         if any(map(len, self.kernel_heads)):
             parts = zip(values, self.variable_length_flags, strict=True)
             sketches = [sketch_readings(rows, flag, self.fusion.shape[1] - 1) for rows, flag in parts]
-        shared = stepped = self._run_encoders(self.encoders, values, is_present, sketches)
-        if self.stepped_encoders:
-            stepped = self._run_encoders(self.stepped_encoders, values, is_present, sketches)
+        encoder_lists = (self.encoders, self.stepped_encoders) if self.stepped_encoders else (self.encoders,)
+        embeddings, layers = zip(*(self._run_encoders(items, values, sketches) for items in encoder_lists), strict=True)
+        all_features = [self._fuse_present(item, is_present) for item in embeddings]
         outputs = {}
-        for name, head, kernel_heads, code_head in zip(
-            self.tasks, self.heads.parameters(), self.kernel_heads, self.code_heads, strict=True
-        ):
-            result = functional.linear(shared[0], head)
-            for source, kernel_head in kernel_heads.items():
-                result = result + kernel_head(*(stepped if source == STEPPED else shared), is_present)
-            outputs[name] = code_head(result, adapted)
+        for index, (name, head) in enumerate(zip(self.tasks, self.heads.parameters(), strict=True)):
+            features, is_used = all_features, is_present
+            if self._has_untrained_sensors[index]:
+                is_used = self.is_trained[index : index + 1]
+                is_used = is_used if is_present is None else is_used & is_present
+                features = [self._fuse_present(item, is_used) for item in embeddings]
+            result, weight_change = self.subset_heads[index](functional.linear(features[0], head), features[0], is_used)
+            for source, kernel_head in self.kernel_heads[index].items():
+                position = -1 if source == STEPPED else 0
+                result = result + kernel_head(features[position], layers[position], is_used)
+            outputs[name] = self.code_heads[index](result, adapted, weight_change)
         if intermediates is not None:
-            intermediates += [shared[0], stepped[0], *outputs.values()]
+            intermediates += [*all_features, *outputs.values()]
         return outputs
 
     def compute_features(self, inputs: dict[str, Tensor], is_complete: bool = False) -> Tensor:
         """Return the fused features, (rows, embedding + 1). An encoder's NaN reaches them."""
-        return self._run_encoders(self.encoders, *self._run_stages(inputs, is_complete)[1:], None)[0]
+        _, values, is_present = self._run_stages(inputs, is_complete)
+        return self._fuse_present(self._run_encoders(self.encoders, values, None)[0], is_present)
+
+    def _fuse_present(self, embeddings: Tensor, is_present: Tensor | None) -> Tensor:
+        embeddings = embeddings if is_present is None else embeddings.where(is_present.unsqueeze(2), 0)
+        return fuse_embeddings(embeddings, is_present, self.fusion)
 
     def _run_stages(
         self, inputs: dict[str, Tensor], is_complete: bool
@@ -132,9 +149,9 @@ class NodeModel(nn.Module):
         return adapted, values, torch.stack(presence, 1) if presence else None
 
     def _run_encoders(
-        self, encoders: nn.ModuleList, values: list[Tensor], is_present: Tensor | None, sketches: list[Tensor] | None
+        self, encoders: nn.ModuleList, values: list[Tensor], sketches: list[Tensor] | None
     ) -> tuple[Tensor, Tensor | None]:
-        """Return the fused features and, given the readings' `sketches`, the (rows, sensors, layers, size)."""
+        """Return the unit embeddings and, given the readings' `sketches`, the (rows, sensors, layers, size)."""
         parts = []
         for encoder, rows, (last_layer, needs_second_row) in zip(encoders, values, self._pass_options, strict=True):
             is_extended = needs_second_row and (torch.compiler.is_compiling() or len(rows) == 1)
@@ -142,12 +159,10 @@ class NodeModel(nn.Module):
             outputs, hidden = run_encoder(run, encoder, last_layer) if sketches else (run(), rows)
             parts.append((outputs[:-1], hidden[:-1]) if is_extended else (outputs, hidden))
         embeddings = stack_embeddings([outputs for outputs, _ in parts])
-        embeddings = embeddings if is_present is None else embeddings.where(is_present.unsqueeze(2), 0)
-        features = fuse_embeddings(embeddings, is_present, self.fusion)
         if not sketches:
-            return features, None
+            return embeddings, None
         hidden = torch.stack([hidden for _, hidden in parts], dim=1)
-        return features, torch.stack([embeddings, hidden, torch.stack(sketches, dim=1)], dim=2)
+        return embeddings, torch.stack([embeddings, hidden, torch.stack(sketches, dim=1)], dim=2)
 
 
 def copy_encoder(config: NodeConfig, sensor: str, weights: FloatArray) -> nn.Module:

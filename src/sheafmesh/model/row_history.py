@@ -1,6 +1,6 @@
 """Follows a node's rows through evictions, edits and restarts, so that a row that has trained is never held out."""
 
-from typing import NamedTuple, Self
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -11,41 +11,64 @@ from sheafmesh.model import validation
 from sheafmesh.model.state import RowIndices
 from sheafmesh.storage.types import FloatArray
 
-ROW_KEYS_KEY = "rows/keys"  # In `ModelState.private`: the result of `RowHistory.encode_array`.
-_STORED_KEY_MASK = np.uint64(2**24 - 1)  # float32 holds these bits exactly.
+ROW_KEYS_KEY = "rows/keys"  # In `ModelState.private`: the result of `encode_markers`.
+MARKER_COUNT = 96
+_MARKER_KEY_MASK = np.uint64(2**24 - 1)  # float32 holds these bits exactly.
 
 
-class RowHistory(NamedTuple):
-    """The keys of one round's rows, which `is_truncated` to their low bits after a start, and the held-out rows."""
+class EarlierRows(NamedTuple):
+    """For each row of an earlier round: its present index, or -1 if it was removed, and whether it was held out."""
 
-    keys: Digests = np.zeros(0, np.uint64)
-    is_held_out: NDArray[np.bool_] = np.zeros(0, np.bool_)
-    is_truncated: bool = False
+    indices: RowIndices
+    is_held_out: NDArray[np.bool_]
 
-    @classmethod
-    def decode_array(cls, array: FloatArray | None) -> Self:
-        """Invert `encode_array`. A model that was stored without one has an empty history."""
-        return cls() if array is None else cls((np.abs(array) - 1).astype(np.uint64), array < 0, is_truncated=True)
+    @property
+    def first_new_row(self) -> int:
+        """The index after those of all earlier rows."""
+        return int(self.indices.max(initial=-1)) + 1
 
-    def encode_array(self) -> FloatArray:
-        """Return 1 plus each truncated key, negated for a held-out row."""
-        values = ((self.keys & _STORED_KEY_MASK) + np.uint64(1)).astype(np.float32)
-        return np.where(self.is_held_out, -values, values)
 
-    def locate_rows(self, keys: Digests) -> RowIndices:
-        """Return the index of each row among `keys`, or -1 if it has been removed."""
-        keys, indices = keys & _STORED_KEY_MASK if self.is_truncated else keys, np.full(len(self.keys), -1)
-        _, old_rows, new_rows = np.intersect1d(self.keys, keys, return_indices=True)
-        indices[old_rows] = new_rows
-        return indices
+def locate_rows(earlier_keys: Digests, keys: Digests) -> RowIndices:
+    """Return the index of each of `earlier_keys` among `keys`, or -1."""
+    indices = np.full(len(earlier_keys), -1)
+    _, earlier_rows, rows = np.intersect1d(earlier_keys, keys, return_indices=True)
+    indices[earlier_rows] = rows
+    return indices
 
-    def advance_rows(self, rows: TrainingRows, indices: RowIndices) -> "RowHistory":
-        """Return the history of `rows`, given the result of `locate_rows`. Only rows after all earlier ones are new."""
-        evicted_count = rows.added_row_count - len(rows.keys) - rows.replaced_row_count
-        is_in_block = validation.find_held_out_rows(rows.keys, evicted_count)
-        is_held_out = is_in_block & (np.arange(len(rows.keys)) > indices.max(initial=-1))
-        is_held_out[indices[self.is_held_out & (indices >= 0)]] = True
-        if not validation.has_early_blocks(len(rows.keys), evicted_count):
-            early_rows = slice(3 * validation.PARAMETERS.anchor_radius_rows)
-            is_held_out[early_rows] &= is_in_block[early_rows]
-        return RowHistory(rows.keys, is_held_out)
+
+def encode_markers(keys: Digests, is_held_out: NDArray[np.bool_]) -> FloatArray:
+    """Return the indices, truncated keys and held-out flags of both ends of each block, and of some other rows."""
+    distances = 2 ** np.arange(len(keys).bit_length())
+    ends = [row for block in validation.list_blocks(is_held_out) for row in (block.start, block.stop - 1, block.stop)]
+    rows = np.unique(np.minimum([*ends, *(len(keys) - distances)], len(keys) - 1))[-MARKER_COUNT:]
+    rows = np.pad(rows, (0, MARKER_COUNT - len(rows)), "edge")
+    return np.array([rows, keys[rows] & _MARKER_KEY_MASK, is_held_out[rows]], np.float32)
+
+
+def decode_markers(markers: FloatArray, keys: Digests) -> EarlierRows:
+    """Return the rows that `markers` describe, or none if no marker is among `keys`.
+
+    Between two markers whose distance has changed, the indices are upper bounds, and no row counts as held out.
+    """
+    found = locate_rows(markers[1].astype(np.uint64), keys & _MARKER_KEY_MASK)
+    ranks = np.flatnonzero(found >= 0)
+    if not len(ranks):
+        return EarlierRows(np.zeros(0, np.intp), np.zeros(0, np.bool_))
+    rows, marked_rows = np.arange(int(markers[0, -1]) + 1), markers[0].astype(np.intp)
+    before = ranks[(marked_rows[ranks].searchsorted(rows, "right") - 1).clip(min=0)]
+    after = ranks[marked_rows[ranks].searchsorted(rows).clip(max=len(ranks) - 1)]
+    shifts, is_last = found - marked_rows, rows > marked_rows[after]
+    indices = (rows + shifts[before]).clip(-1, np.where(is_last, len(keys) - 1, found[after]))
+    is_exact = (rows >= marked_rows[before]) & ~is_last & (after - before <= 1) & (shifts[before] == shifts[after])
+    return EarlierRows(indices, is_exact & (markers[2, before] > 0) & (markers[2, after] > 0))
+
+
+def update_held_out_rows(earlier: EarlierRows, rows: TrainingRows) -> NDArray[np.bool_]:
+    """Return whether each of `rows` is held out: as it was before, or as `validation.py` decides if it is new."""
+    is_in_block = validation.find_held_out_rows(rows.keys, rows.evicted_row_count)
+    is_held_out = is_in_block & (np.arange(len(rows.keys)) >= earlier.first_new_row)
+    is_held_out[earlier.indices[earlier.is_held_out & (earlier.indices >= 0)]] = True
+    if not validation.has_early_blocks(len(rows.keys), rows.evicted_row_count):
+        early_rows = slice(3 * validation.PARAMETERS.anchor_radius_rows)
+        is_held_out[early_rows] &= is_in_block[early_rows]
+    return is_held_out

@@ -78,10 +78,10 @@ def fit_served_head(
     context: KernelContext | None = None,
 ) -> ServedHead:
     """Fit the task `name` on the rows of `samples` that each of `sources` lists."""
-    private, due_step_count, encoder_label_count, untrained_rows, readings_fit, scenes = context or KernelContext()
+    private, due_step_count, encoder_label_count, untrained_rows, readings_fit = context or KernelContext()
     task, rows = get_tasks(config)[name], sources[SHARED].rows
     labels, label_stalk = samples.labels[name][rows], task.create_label_stalk()
-    fit = heads.fit_task_head(task, sources[SHARED].values, labels, scenes)
+    fit = heads.fit_task_head(task, sources[SHARED].values, labels)
     section = coupler.couple_labels(name, labels) if coupler and label_stalk else None
     coupled_head = coupler.couple_head(name, fit, labels) if coupler else fit.head
     kernels, weights, held_out_outputs = {}, {}, fit.held_out_outputs.copy()
@@ -92,7 +92,7 @@ def fit_served_head(
         for source, features in {**sources, READINGS: sources[SHARED]}.items():
             tuning = None if due_step_count is None else private.get(f"{TUNING_KEY_PREFIX}{name}/{source}")
             step_count = PARAMETERS.first_step_count if tuning is None else due_step_count or 0
-            arguments = task, source, config.sensors, features, fit, prior_head, tuning, step_count
+            arguments = task, source, config.sensors, features, fit.targets, prior_head, tuning, step_count
             kernels[source] = readings_fit if readings_fit and source == READINGS else fit_kernel_head(*arguments)
         weights = compute_source_weights(fit, kernels, np.isin(rows, untrained_rows), min_weight)
     for source, weight in weights.items():

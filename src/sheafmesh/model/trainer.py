@@ -21,6 +21,9 @@ from sheafmesh.model.stepped import SteppedEmbeddings, average_steps, measure_mo
 from sheafmesh.model.steps import LocalOptimizer, scale_step_count
 from sheafmesh.storage.types import FloatArray, SampleBatch
 
+# In `ModelState.private`. The stepped weights start anew if labels were withdrawn, also while the node was stopped.
+WITHDRAWALS_KEY = "rows/withdrawals"
+
 
 class Trainer:
     """Holds a node's samples and what it has computed from them. Nothing in it needs to survive a restart.
@@ -68,10 +71,12 @@ class Trainer:
         torch.default_generator.manual_seed(int(self._rng.integers(2**63)))
         self._scheduler.start_job()
         label_count = min((item.learned for item in plan.evidence.values()), default=0)
-        movement = measure_movement(private, encoders, label_count)
+        withdrawals = np.array([buffer.withdrawn_row_count % 2**24], np.float32)
+        is_corrected = not np.array_equal(private.get(WITHDRAWALS_KEY, withdrawals), withdrawals)
+        movement = 1.0 if is_corrected else measure_movement(private, encoders, label_count)
         corrected, indices = self._head_trainer.start_round(buffer.get_rows(), neighbor_reports, private, movement)
         progress = self._head_trainer.progress
-        fitted_private = self._load_samples(private)
+        fitted_private = self._load_samples(private) | {WITHDRAWALS_KEY: withdrawals}
         training_set = TrainingSet(config, self._sensors, corrected.labels, indices)
         start_weights = {**encoders, **plan.encoders}
         fusion = private.get(FUSION_KEY, create_initial_fusion(config))
@@ -93,7 +98,7 @@ class Trainer:
             self._sensors, task_rows, stepped_weights, fusion, self._scheduler
         )
         context = KernelContext(private, progress.tuning_step_count, label_count)
-        fitted = self._head_trainer.fit_heads(task_features, stepped_features, coupler, context)
+        fitted = self._head_trainer.fit_heads(task_features, stepped_features, coupler, context, fusion)
         if any(list_kernel_sensors(get_kernel_prefix(name, STEPPED), fitted.heads) for name in config.tasks):
             fitted_private |= stepped_weights
         updates = {

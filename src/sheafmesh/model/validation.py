@@ -110,14 +110,16 @@ def list_blocks(is_selected: NDArray[np.bool_]) -> list[slice]:
     return [slice(start, stop) for start, stop in boundaries.reshape(-1, 2).tolist()]
 
 
-def compute_distances(block: slice, row_count: int) -> NDArray[np.intp]:
-    """Return the distance of each row of `block` from the nearest of the `row_count` rows that is outside it."""
-    distances = np.arange(1, block.stop - block.start + 1)
-    return distances if block.stop == row_count else np.minimum(distances, distances[::-1])
+def compute_distances(block: slice, is_counted: NDArray[np.bool_]) -> NDArray[np.intp]:
+    """Return the distance of each row of `block` from the nearest row outside it, in rows that are `is_counted`."""
+    distances = np.cumsum(is_counted[block], dtype=np.intp)
+    return distances if block.stop == len(is_counted) else np.minimum(distances, distances[-1] + 1 - distances)
 
 
 def estimate_independent_lag(features: FloatArray) -> int | None:
     """Return the distance in rows at which `features`, in order of arrival, stop repeating, or None if they do not."""
+    if len(features) < 2:
+        return None
     # Over all rows: a trained encoder can map the latest scenes to one point, and leave only their noise.
     random_distance = 2 * float(features.var(axis=0).sum())
     features = features[-PARAMETERS.max_scored_row_count :]

@@ -9,7 +9,6 @@ import numpy as np
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.model.encoders import get_prototype
-from sheafmesh.model.failures import EncoderError
 from sheafmesh.model.parameters import LIMITS
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.state import TrainingResult
@@ -95,12 +94,17 @@ class CandidateTrainer:
         self._validation: tuple[SampleBatch, Predictor] | None = None
 
     def set_validation_samples(self, batch: SampleBatch) -> None:
-        """Score the candidates on evenly spaced rows of `batch`, as many as a round's embeddings may cost."""
+        """Score the candidates on evenly spaced labelled rows of `batch`, as many as a round's embeddings may cost."""
         row_flops = sum(get_prototype(self._config.fleet, sensor).cost.flops for sensor in self._config.sensors)
         seconds = LIMITS.step_deadline_rounds * self._config.fleet.round_seconds
         row_count = max(int(seconds * LIMITS.nominal_flops_per_second / row_flops), LIMITS.min_step_rows)
-        row_count = min(row_count, len(batch), VALIDATION.max_scored_row_count)
-        self._validation = batch.select_rows(np.arange(row_count) * len(batch) // row_count), Predictor(self._config)
+        row_count, rows = min(row_count, VALIDATION.max_scored_row_count), np.zeros(0, np.intp)
+        task_rows = [np.flatnonzero(find_labelled_rows(labels)) for labels in batch.labels.values()]
+        for index, labelled in enumerate(sorted(task_rows, key=len)):  # Each task gets an equal part of what remains.
+            remaining = np.setdiff1d(labelled, rows)
+            count = min(len(remaining), (row_count - len(rows)) // (len(task_rows) - index))
+            rows = np.union1d(rows, remaining[np.arange(count) * len(remaining) // max(count, 1)])
+        self._validation = batch.select_rows(rows), Predictor(self._config)
 
     def train_round(self, selection: Selection, served: ServedLogs, shared: SharedRound) -> RoundCandidates:
         """Fit the candidates that `selection`, which is the last round's, needs or may switch to.
@@ -187,13 +191,9 @@ class CandidateTrainer:
         scores, scored_rows = dict(result.task_scores), dict(result.scored_rows)
         if self._validation:
             batch, predictor = self._validation
-            try:
-                predictions = predictor.predict_tasks(result.model, batch.inputs)
-            except (EncoderError, ValueError) as error:
-                _logger.warning("node %s: no %s score on validation_file: %s", self._config.id, source, error)
-                predictions = {}
+            predictions = predictor.predict_rows(result.model, batch.inputs)
             for name in predictions.keys() & batch.labels.keys():
-                rows = np.flatnonzero(find_labelled_rows(batch.labels[name]))
+                rows = np.flatnonzero(find_labelled_rows(batch.labels[name]) & find_labelled_rows(predictions[name]))
                 # Negative numbers never pair with those of stored samples.
                 columns = (rows - len(batch), predictions[name][rows], batch.labels[name][rows], rows >= 0)
                 if score := estimate_score(self._tasks[name], scored := ScoredRows(*columns, lag=1)):

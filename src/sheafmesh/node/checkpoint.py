@@ -83,11 +83,15 @@ class LocalEncoder(NamedTuple):
 
 
 class LocalState(NamedTuple):
-    """LOCAL's encoded heads, its remaining updates, and a checksum of the labels that have earned those."""
+    """LOCAL's encoded heads, its remaining updates, and a checksum of the labels that have earned those.
+
+    `withdrawn_count` samples had been deleted or relabelled when its encoders began to train.
+    """
 
     private: bytes = encode_arrays({})
     due_update_count: float = 0.0
     label_checksum: int | None = None
+    withdrawn_count: int = 0
 
 
 def get_initial_weights(config: NodeConfig) -> dict[str, FloatArray]:

@@ -3,6 +3,9 @@
 It has two uses. While a log has learned from fewer labels than the node has, as when its holders are too small
 to contribute (`sync/privacy.py`), LOCAL replaces that sensor's encoder and trains in every round. Otherwise it replaces
 all encoders and trains in some rounds, as the node would alone. It never produces an update or a sheaf message.
+
+Encoders that have memorised wrong labels do not recover by training on. So once many labels have been withdrawn, new
+encoders train beside them, and replace them when they have had all their updates.
 """
 
 import zlib
@@ -16,8 +19,10 @@ import msgspec
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import SampleBuffer
 from sheafmesh.model.encoders import get_prototype
+from sheafmesh.model.head_trainer import ARRIVALS_KEY
 from sheafmesh.model.heads import HeadFit
 from sheafmesh.model.parameters import LIMITS
+from sheafmesh.model.row_history import ROW_KEYS_KEY
 from sheafmesh.model.state import TrainingPlan, TrainingResult
 from sheafmesh.model.trainer import Trainer
 from sheafmesh.node import checkpoint
@@ -37,6 +42,8 @@ class LocalParameters:
     min_update_count: int = 20
     rows_per_update: int = 16
     """A set of samples earns `min_update_count` updates and one per `rows_per_update`. New rows earn their fraction."""
+    retraining_fraction: float = 0.2
+    """Of the rows. The encoders are replaced once this many have been deleted or relabelled."""
     interval_round_range: tuple[int, int] = (2, 32)
     """After the longest interval from a start, an idle LOCAL is fitted once in n rounds if the node has 1 / n of a
     log's evidence, since the mesh then has little to add,"""
@@ -78,6 +85,17 @@ class SharedRound(NamedTuple):
     neighbor_reports: Sequence[float]
 
 
+@dataclass
+class _Successor:
+    """Encoders that have never trained on the first `withdrawn_count` withdrawn samples."""
+
+    trainer: Trainer
+    weights: dict[str, FloatArray]
+    private: Mapping[str, FloatArray]
+    due_update_count: int
+    withdrawn_count: int
+
+
 class LocalModel:
     """Only the worker thread calls it. `required_evidence` has the sensors whose logs have less than that."""
 
@@ -94,6 +112,8 @@ class LocalModel:
         self._wait_round_count = LOCAL.interval_round_range[1]
         self._is_affordable = row_flops <= LOCAL.max_forward_round_fraction * round_flops
         self._trainer: Trainer | None = None
+        self._withdrawn_count = state.withdrawn_count
+        self._successor: _Successor | None = None
         self._row_stop: int | None = None
         self._missing_update_count = inf
 
@@ -105,6 +125,8 @@ class LocalModel:
     def train_round(self, shared: SharedRound, is_chosen: bool, is_scored: bool) -> TrainingResult | None:
         """Fit the heads and take an update that is due. Return None in a round in which an idle LOCAL does neither."""
         plan, buffer = shared.plan, shared.buffer
+        if not self._weights:
+            self._withdrawn_count = buffer.withdrawn_row_count
         self._observe_logs(shared, is_chosen)
         is_active = is_chosen or bool(self.required_evidence)
         self._wait_round_count -= 1
@@ -118,6 +140,7 @@ class LocalModel:
             self._trainer = Trainer(self._config, 0, buffer=buffer)
             self._weights = checkpoint.get_initial_weights(self._config) | self._weights
         self._grant_updates(buffer)
+        self._train_successor(shared)
         own = {sensor: self._weights[sensor] for sensor in self.required_evidence or self._config.sensors}
         result = self._trainer.train_round(
             {**shared.result.model.encoders, **own},
@@ -135,13 +158,38 @@ class LocalModel:
 
     def encode_records(self, result: TrainingResult) -> dict[str, bytes]:
         """Return the records from which `result.model` is restored, and its training continues."""
-        state = LocalState(encode_arrays(result.model.private), self._due_update_count, self._label_checksum)
+        state = LocalState(
+            encode_arrays(result.model.private), self._due_update_count, self._label_checksum, self._withdrawn_count
+        )
         return {checkpoint.LOCAL_STATE_RECORD: msgspec.msgpack.encode(state)} | {
             checkpoint.get_local_key(self._digests[sensor]): msgspec.msgpack.encode(
                 LocalEncoder.create(result.model.encoders[sensor], self.required_evidence.get(sensor, 0.0))
             )
             for sensor in self.required_evidence or self._config.sensors
         }
+
+    def _train_successor(self, shared: SharedRound) -> None:
+        """Take one update of the encoders that are to replace those with withdrawn labels, if any are due."""
+        buffer, successor = shared.buffer, self._successor
+        withdrawn_count = buffer.withdrawn_row_count - self._withdrawn_count
+        if successor is None and 0 < LOCAL.retraining_fraction * len(buffer.samples) <= withdrawn_count:
+            successor = self._successor = _Successor(
+                Trainer(self._config, 0, buffer=buffer),
+                checkpoint.get_initial_weights(self._config),
+                {key: self._private[key] for key in (ARRIVALS_KEY, ROW_KEYS_KEY) if key in self._private},
+                count_earned_updates(len(buffer.samples)),
+                buffer.withdrawn_row_count,
+            )
+        if successor is None:
+            return
+        own = {sensor: successor.weights[sensor] for sensor in self.required_evidence or self._config.sensors}
+        encoders = {**shared.result.model.encoders, **own}
+        result = successor.trainer.train_round(encoders, successor.private, None, None, shared.neighbor_reports)
+        successor.weights |= {name: own[name] + item.delta for name, item in result.updates.items() if name in own}
+        successor.private, successor.due_update_count = result.model.private, successor.due_update_count - 1
+        if not successor.due_update_count:
+            self._trainer, self._weights, self._private = successor.trainer, successor.weights, successor.private
+            self._withdrawn_count, self._successor = successor.withdrawn_count, None
 
     def _observe_logs(self, shared: SharedRound, is_chosen: bool) -> None:
         """Compare each log's evidence with the node's labels."""

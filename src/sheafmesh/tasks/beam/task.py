@@ -23,6 +23,10 @@ MIN_POWER_RATIO = 1e-6
 TARGET_WIDTH_BEAMS = 5.0  # Measured in journal/beam-labels.md.
 MAX_EXPONENT_ROWS = 128
 MAX_EXPONENT = 64
+MAX_WIDTH_RATIO = 4  # To the median row. Rows of noise would otherwise set the exponent.
+# A row may be a signal-to-noise ratio in dB if its maximum is in this range, and its median above this fraction of it.
+DECIBEL_MAXIMUM_RANGE = (6, 150)
+DECIBEL_MEDIAN_FRACTION = 1 / 8
 CHANGE_MODEL = ChangeModel(variance=1.2, effective_output_count=1.0)
 
 
@@ -30,7 +34,8 @@ CHANGE_MODEL = ChangeModel(variance=1.2, effective_output_count=1.0)
 class BeamTask(Task):
     """Labels are linear powers with a row maximum of 1. An index is stored as a power of 1 on that beam alone.
 
-    `beam_count` 0 stands for the node's own. With `power_unit` "auto", a row with no positive value is in dB.
+    `beam_count` 0 stands for the node's own. With `power_unit` "auto", a row with no positive value is in dB,
+    and a positive row that may be in either unit is refused.
     """
 
     beam_count: Annotated[int, Meta(ge=0)] = 0
@@ -58,6 +63,9 @@ class BeamTask(Task):
         is_decibel = (self.power_unit == "db") & ~((maxima == 1) & (minima >= 0))  # Stored labels stay as they are.
         if self.power_unit == "auto":
             is_decibel = (maxima <= 0) & (minima < 0)
+            is_ambiguous = (minima >= 0) & (minima < maxima) & (maxima == maxima.clip(*DECIBEL_MAXIMUM_RANGE))
+            is_ambiguous &= np.mean(values > DECIBEL_MEDIAN_FRACTION * maxima, axis=1, keepdims=True) > 0.5
+            check_values(maxima, is_ambiguous, 'a power of known unit; set the task\'s power_unit to "db" or "linear"')
         expected = 'linear powers of at least 0; for powers in dB, set the task\'s argument power_unit = "db"'
         check_values(values, ~is_decibel & (values < 0), expected)
         check_values(maxima, maxima == np.where(is_decibel, -np.inf, 0), "a positive power on at least one beam")
@@ -65,8 +73,13 @@ class BeamTask(Task):
             return np.asarray(np.where(is_decibel, 10 ** ((values - maxima) / 10), values / maxima), np.float32)
 
     def compute_targets(self, labels: FloatArray) -> FloatArray:
-        """Raise the powers to `choose_exponent`: real adjacent beams differ too little for a squared error."""
-        exponent = choose_exponent(labels)
+        """Raise the powers to `choose_exponent`: real adjacent beams differ too little for a squared error.
+
+        A row with one power on all beams, as in an outage, names no best beam and has no target.
+        """
+        is_flat = _find_flat_rows(labels)
+        exponent = choose_exponent(labels[~is_flat])
+        labels = np.where(is_flat[:, None], np.nan, labels) if is_flat.any() else labels
         return labels if exponent == 1 else _normalize_powers(labels, exponent) ** np.float32(exponent)
 
     def get_feature_scales(self, embedding_size: int) -> FloatArray:
@@ -86,6 +99,9 @@ class BeamTask(Task):
 
     def compute_metrics(self, predictions: FloatArray, labels: FloatArray) -> Metrics:
         """The score is the percentage of picks within 1 dB of the best beam. Power loss needs measured powers."""
+        if (is_flat := _find_flat_rows(labels)).all():
+            return {}
+        predictions, labels = predictions[~is_flat], labels[~is_flat]
         picks = np.argsort(-predictions, axis=1, kind="stable")[:, :3]
         power_ratios = np.take_along_axis(labels, picks, axis=1) / labels.max(axis=1, keepdims=True).clip(min=1e-30)
         metrics = {
@@ -99,6 +115,13 @@ class BeamTask(Task):
             metrics["power_loss_db"] = float(losses_db.mean()) + 0.0  # The sum turns -0.0 into 0.0.
         return metrics
 
+    def count_scored_rows(self, predictions: FloatArray, labels: FloatArray) -> int:
+        return int(np.count_nonzero(~_find_flat_rows(labels)))
+
+
+def _find_flat_rows(labels: FloatArray) -> NDArray[np.bool_]:
+    return np.asarray(labels.min(axis=1) == labels.max(axis=1))
+
 
 def choose_exponent(labels: FloatArray) -> float:
     """Return the least exponent from 1 at which the powers of a typical row sum to `TARGET_WIDTH_BEAMS`.
@@ -109,7 +132,8 @@ def choose_exponent(labels: FloatArray) -> float:
     powers = _normalize_powers(labels[np.count_nonzero(labels, axis=1) > 1], 1).astype(np.float64)
     widths: list[float] = []
     while len(powers) and 2 ** len(widths) <= MAX_EXPONENT and (not widths or widths[-1] > TARGET_WIDTH_BEAMS):
-        widths.append(float(powers.sum(axis=1).mean()))
+        sums = powers.sum(axis=1)
+        widths.append(float(sums.clip(max=MAX_WIDTH_RATIO * np.median(sums)).mean()))
         powers = powers * powers
     if len(widths) < 2:
         return 1.0

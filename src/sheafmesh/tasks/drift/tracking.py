@@ -45,7 +45,7 @@ class Correction(NamedTuple):
     rotation_probability: float = 0.0
 
     def relabel_samples(self, samples: SampleBatch, indices: NDArray[np.intp] | None = None) -> SampleBatch:
-        """Return the corrected samples. Since the estimate, its rows may have moved to `indices`, or to -1 if removed."""
+        """Return the corrected samples. Since the estimate, its rows may have moved to `indices` (-1 if removed)."""
         labels = dict(samples.labels)
         for task, values in self.labels.items():
             rows = np.arange(len(values)) if indices is None else indices
@@ -56,7 +56,7 @@ class Correction(NamedTuple):
 
 @dataclass(frozen=True)
 class DriftState:
-    """`rows` are the buffered row numbers. `correction` was estimated from `estimated_rows`, now at `corrected_indices`."""
+    """`rows` are the buffered row numbers. `correction` is from `estimated_rows`, now at `corrected_indices`."""
 
     reports: ReportState = field(default_factory=ReportState)
     correction: Correction = field(default_factory=Correction)

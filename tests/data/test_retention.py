@@ -63,7 +63,7 @@ def test_parked_vehicle_displaces_no_drive(fill_buffer, noise_m, beam_count):
 
     assert count_retained_rows(buffer, drives) >= 795
     assert len(buffer.samples) <= len(drives) + 1.2 * MAX_SCENE_ROWS
-    assert buffer.count_distinct_samples("sensor") <= len(drives)
+    assert buffer.count_distinct_samples("sensor") <= 1.1 * len(drives)
 
 
 def test_parked_camera_displaces_no_drive(fill_buffer):

@@ -107,9 +107,10 @@ def test_one_distant_outlier_moves_no_label(model):
         assert "beam" not in estimate_for_model(model, samples).labels
 
 
-def test_two_outliers_in_one_direction_move_no_label_without_a_report(model):
+@pytest.mark.parametrize("outlier_count", [2, 3])
+def test_few_outliers_in_one_direction_move_no_label_without_a_report(model, outlier_count):
     for seed in range(1, 10):
-        samples = render_history((SITE, 100), (TURNED_SITE, 2), seed=seed)
+        samples = render_history((SITE, 100), (TURNED_SITE, outlier_count), seed=seed)
 
         assert not estimate_for_model(model, samples).labels
 
@@ -203,9 +204,10 @@ def test_one_new_label_is_enough_only_with_a_report_for_its_row(model):
     assert np.median(scores[:, 2]) > 60
 
 
-def test_single_label_is_not_reported(model):
+@pytest.mark.parametrize("label_count", [1, 2, 3])
+def test_few_labels_are_not_reported(model, label_count):
     for seed in range(1, 10):
-        samples = render_history((SITE, 100), (TURNED_SITE, 1), seed=seed)
+        samples = render_history((SITE, 100), (TURNED_SITE, label_count), seed=seed)
 
         assert estimate_for_model(model, samples).rotation_probability < reports.PARAMETERS.min_probability
 
@@ -227,7 +229,7 @@ def test_few_rows_show_a_rotation_after_a_reload_only_if_they_arrived_after_the_
 
     assert (score_at_site(result.model, TURNED_SITE).beam > 40) == is_rotated
     assert (score_at_site(result.model, SITE).beam > 60) != is_rotated
-    assert (result.rotation_report > 1 - reports.PARAMETERS.own_weight + 0.01) == is_rotated
+    assert result.rotation_report == 1 - reports.PARAMETERS.own_weight
 
 
 def test_report_alone_moves_no_label(model):
@@ -416,7 +418,7 @@ def test_encoders_do_not_train_on_the_newest_arrivals(model, monkeypatch):
 
 def test_new_node_waits_for_its_encoders_before_the_first_estimate(model):
     trainer, private, own_reports = Trainer(CONFIG, 0), {}, []
-    samples = render_history((SITE, 90), (TURNED_SITE, 3))
+    samples = render_history((SITE, 90), (TURNED_SITE, 4))
 
     for number in range(tracking.PARAMETERS.min_interval_rounds):
         trainer.add_samples(samples.select_rows(slice(None if number else 90)))
@@ -428,7 +430,7 @@ def test_new_node_waits_for_its_encoders_before_the_first_estimate(model):
 
 
 @pytest.mark.parametrize(("neighbor_site", "is_followed"), [(TURNED_SITE, True), (SITE, False)])
-@pytest.mark.parametrize(("label_count", "arrival_round"), [(3, 0), (10, tracking.PARAMETERS.min_interval_rounds)])
+@pytest.mark.parametrize(("label_count", "arrival_round"), [(4, 0), (10, tracking.PARAMETERS.min_interval_rounds)])
 def test_neighbor_with_a_rotation_corroborates_one_new_label(
     model, neighbor_site, is_followed, label_count, arrival_round
 ):

@@ -106,9 +106,9 @@ class SampleBuffer:
         index = self._indexes[sensor]
         rows = np.flatnonzero(index.find_present_rows())
         if index.uncounted_row_count > RECOUNT_FRACTION * len(rows):
-            rows = rows[np.unique(find_first_rows(self._scenes[rows]))]
             sketches, labels = index.sketches.values[rows], self._label_sketches.values[rows]
-            index.distinct_count, index.uncounted_row_count = estimate_cluster_count(sketches, labels), 0
+            index.distinct_count = min(estimate_cluster_count(sketches, labels), len(np.unique(self._scenes[rows])))
+            index.uncounted_row_count = 0
         return index.distinct_count
 
     def compute_fingerprint(self, sensor: str) -> int:

@@ -10,7 +10,8 @@ import safetensors.numpy
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.model.fusion import FUSION_KEY
-from sheafmesh.model.kernel_head import KERNEL_KEY_PREFIX
+from sheafmesh.model.kernel_head import KERNEL_KEY_PREFIX, has_kernel_head
+from sheafmesh.model.row_history import ROW_KEYS_KEY
 from sheafmesh.model.state import ModelState
 from sheafmesh.node.definition import ModelDefinition, apply_definition, compute_encoder_digest, describe_model
 from sheafmesh.node.status import ServedModel
@@ -43,11 +44,12 @@ class SavedModel(msgspec.Struct, frozen=True, kw_only=True):
         )
 
     def remove_kernel_heads(self) -> "SavedModel":
-        """Return the model without the heads that hold sketches of readings. Its linear heads then answer."""
+        """Return the model without its sketches and hashes of readings. Its linear heads then answer."""
         arrays = safetensors.numpy.load(self.private)
-        private = encode_arrays({key: array for key, array in arrays.items() if not key.startswith(KERNEL_KEY_PREFIX)})
+        prefixes = KERNEL_KEY_PREFIX, ROW_KEYS_KEY
+        private = encode_arrays({key: array for key, array in arrays.items() if not key.startswith(prefixes)})
         blend = self.blend.remove_kernel_heads() if self.blend else None
-        score = self.score if len(private) == len(self.private) else None
+        score = None if has_kernel_head(arrays) else self.score
         return msgspec.structs.replace(self, private=private, score=score, blend=blend)
 
     def restore_state(self, config: NodeConfig) -> ModelState:

@@ -31,11 +31,14 @@ class ProgressParameters:
     # Evidence is compared by this many leading bits, so that one more step at a fork does not decide it.
     evidence_bit_count: int = 5
     survey_smoothing: float = 0.125
+    recent_weight_decay: float = 31 / 32
     # If the weight of new or withdrawn labels exceeds this fraction of the others', the anchor is relaxed to
     # their fraction of the total,
     restart_weight_fraction: float = 0.25
     # and the rate schedule moves back to this many steps per square root of the evidence, times the others' fraction.
     restart_step_ratio: float = 0.5
+    # A step of all holders, without noise, restores this much of `valid_percentage`.
+    relearned_percentage: float = 3.0
     weight_smoothing_step_count: int = 64
     # An entry's weight is at most this multiple of `mean_weight`.
     max_weight_ratio: float = 4.0
@@ -60,8 +63,9 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
     fleet_weight: _Count = 0  # `known_stored_weight` for the step plan. It is 0 in the entries of release 0.2.0.
     # Of the holders' weight (`freshness.py`). It is None in the entries of earlier releases.
     fresh_percentage: Annotated[int, msgspec.Meta(ge=0, le=100)] | None = None
-    # Of `known_stored_weight`: what remains after withdrawals that no step has followed, as when budgets are spent.
+    # Of `known_stored_weight`: what remains after withdrawals that too few steps have followed, for lack of budget.
     valid_percentage: Annotated[int, msgspec.Meta(ge=0, le=100)] = 100
+    known_recent_weight: _Count = 0  # The part of the surveys' recently withdrawn weight that has been subtracted.
 
     @property
     def evidence(self) -> float:
@@ -96,9 +100,9 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
         scaled_root = self.scaled_evidence_root + int(UNITS * growth)
         return replace(self, scaled_evidence_root=scaled_root, mean_label_count=mean_label_count)
 
-    def record_withdrawals(self, withdrawn_weight: int) -> "Progress":
+    def record_withdrawals(self, withdrawn_weight: int, recent_weight: int = 0) -> "Progress":
         """Return the state after an entry that is no step, and so unlearns nothing."""
-        valid_weight = self._subtract_withdrawn_weight(withdrawn_weight).known_stored_weight
+        valid_weight = self._subtract_withdrawn_weight(withdrawn_weight, recent_weight).known_stored_weight
         percentage = 100 * valid_weight // self.known_stored_weight if self.known_stored_weight else 100
         return replace(self, valid_percentage=min(self.valid_percentage, percentage))
 
@@ -106,12 +110,16 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
         """Return the state after a step whose survey has these weights."""
         return replace(self, fresh_percentage=math.ceil(100 * fresh_weight / max(1, fresh_weight, holder_weight)))
 
-    def record_step(self, weight: int, holder_weight: int, stored_weight: int, withdrawn_weight: int = 0) -> "Progress":
+    def record_step(
+        self, weight: int, holder_weight: int, stored_weight: int, withdrawn_weight: int = 0, recent_weight: int = 0
+    ) -> "Progress":
         """Return the state after a step whose contributions have a total `weight` >= 1.
 
         The other arguments are the survey's (`LabelSummary`), which also covers holders whose contribution was lost.
         """
-        state = self._subtract_withdrawn_weight(withdrawn_weight)
+        state = self._subtract_withdrawn_weight(withdrawn_weight, recent_weight)
+        valid_percentage = self.record_withdrawals(withdrawn_weight, recent_weight).valid_percentage
+        valid_percentage += math.ceil(PARAMETERS.relearned_percentage * (holder_weight / max(1, stored_weight)) ** 2)
         step_count, mean_weight = self.step_count + 1, state.mean_weight
         anchoring = self.anchoring.advance(math.ceil(100 * min(1.0, (holder_weight + 1) / (state.coverage + 1))))
         # One survey can count a subtree twice. New data relaxes the anchor only if enough holders contribute.
@@ -127,6 +135,12 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
             known_weight = max(known_weight, confirmed_weight)
             # The mean of the smaller fleet would give the larger one too strong a weight decay.
             mean_weight = max(kept_fraction * mean_weight, weight)
+        present_weight = max(stored_weight, self.last_stored_weight)
+        if self.known_stored_weight - present_weight > PARAMETERS.restart_weight_fraction * present_weight:
+            # New labels take the share of those that they replace, which must not come from that of absent holders.
+            replaced_weight = min(max(0, removed_weight - (present_weight - stored_weight)), stored_weight)
+            known_weight += replaced_weight
+            state = replace(state, coverage=min(state.coverage + replaced_weight, self.coverage))
         if anchoring.training_fraction == 1:
             mean_weight += (weight - mean_weight) / min(step_count, PARAMETERS.weight_smoothing_step_count)
             known_weight = max(known_weight, confirmed_weight)
@@ -142,20 +156,26 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
             known_stored_weight=known_weight,
             fleet_weight=known_weight,
             anchoring=anchoring,
-            valid_percentage=100,
+            valid_percentage=min(valid_percentage, 100),
         )
 
-    def _subtract_withdrawn_weight(self, withdrawn_weight: int) -> "Progress":
-        """Withdrawals accumulate until they suffice for a restart. A repeated survey subtracts nothing more."""
-        removed_weight = withdrawn_weight - self.known_withdrawn_weight
+    def _subtract_withdrawn_weight(self, withdrawn_weight: int, recent_weight: int) -> "Progress":
+        """Withdrawals accumulate until they suffice for a restart. A repeated survey subtracts nothing more.
+
+        `withdrawn_weight` lacks that of holders who have left, which would hide the part of it that is `recent_weight`.
+        """
+        removed_weight = max(withdrawn_weight - self.known_withdrawn_weight, recent_weight - self.known_recent_weight)
         known_weight = max(0, self.known_stored_weight - removed_weight)
         if removed_weight <= PARAMETERS.restart_weight_fraction * known_weight:
-            return self
+            # It falls slowly, since one survey may miss a holder.
+            decayed_weight = max(recent_weight, int(PARAMETERS.recent_weight_decay * self.known_recent_weight))
+            return replace(self, known_recent_weight=min(self.known_recent_weight, decayed_weight))
         return replace(
             self,
             coverage=max(0, self.coverage - removed_weight),
             known_stored_weight=known_weight,
-            known_withdrawn_weight=withdrawn_weight,
+            known_withdrawn_weight=self.known_withdrawn_weight + removed_weight,
+            known_recent_weight=recent_weight,
         )
 
     @staticmethod

@@ -65,11 +65,15 @@ def test_encoder_trains_on_the_remaining_labels_after_a_holder_deletes_all_of_it
     assert compute_distance(get_weights_after(simulation, 60, index=1), weights) > 0.5
 
 
-def test_withdrawn_labels_stop_counting_as_learned_until_a_step_follows():
+def test_withdrawn_labels_stop_counting_as_learned_until_steps_have_followed():
     trained = Progress(30, 10 * UNITS, known_stored_weight=10)
     survey = LabelSummary(label_count=25, holder_weight=5, stored_weight=5, withdrawn_weight=5)
 
     stalled = LabelSummary().advance_progress(survey.advance_progress(trained, weight=0), weight=0)
 
     assert (stalled.evidence, stalled.valid_evidence) == (100, 25)
-    assert survey.advance_progress(stalled, weight=5).valid_evidence == 100
+    progress = survey.advance_progress(stalled, weight=5)
+    assert 25 < progress.valid_evidence < 30
+    for _ in range(16):
+        progress = survey.advance_progress(progress, weight=5)
+    assert progress.valid_evidence == 100

@@ -71,7 +71,9 @@ class Contributor:
         """Return the holder's part of the survey. Call it once for each update."""
         snr, withdrawn_weight = self.compute_snr(update, base), self._withdrawals.record_update(update)
         is_fresh = self._freshness.record_update(update, has_lost_fork)
-        return LabelSummary.from_update(update, snr, self._account.exposure > 0, withdrawn_weight, is_fresh)
+        return LabelSummary.from_update(
+            update, snr, self._account.exposure > 0, withdrawn_weight, is_fresh, self._withdrawals.recent_weight
+        )
 
     def take_records(self) -> dict[str, bytes | None]:
         """Return the changed records. The account's exists only if the node has ever had a peer."""

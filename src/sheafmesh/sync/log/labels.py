@@ -27,7 +27,7 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
     A holder's weight is the square root of its label count. `label_count` covers the holders that contribute or have
     contributed, `holder_weight` those that contribute now, and `stored_weight` all, without any discount.
     `withdrawn_weight` is of all labels that the holders have ever deleted or relabelled. `fresh_weight` is the part
-    of `holder_weight` whose labels are fresh (`freshness.py`).
+    of `holder_weight` whose labels are fresh (`freshness.py`), and `recent_weight` the new part of `withdrawn_weight`.
     """
 
     label_count: Count = 0
@@ -36,6 +36,7 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
     largest_sets: Annotated[tuple[SampleSet, ...], msgspec.Meta(max_length=_MAX_TRACKED_SET_COUNT)] = ()
     withdrawn_weight: Count = 0
     fresh_weight: Count = 0
+    recent_weight: Count = 0
 
     @classmethod
     def from_update(
@@ -45,21 +46,26 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
         has_contributed: bool = False,
         withdrawn_weight: int = 0,
         is_fresh: bool = False,
+        recent_weight: int = 0,
     ) -> "LabelSummary":
         """Return the summary of a holder that may contribute at `snr`. Unpredictable labels count less."""
         label_count = math.ceil(update.reliability * update.label_count) if snr or has_contributed else 0
         holder_weight = math.isqrt(math.ceil(label_count * compute_present_fraction(snr)))
         sets = (SampleSet(update.sample_fingerprint, label_count, 1),) if update.sample_fingerprint else ()
         stored_weight = math.isqrt(update.label_count)
-        return cls(label_count, holder_weight, stored_weight, sets, withdrawn_weight, holder_weight * is_fresh)
+        return cls(
+            label_count, holder_weight, stored_weight, sets, withdrawn_weight, holder_weight * is_fresh, recent_weight
+        )
 
     def advance_progress(self, progress: Progress, weight: int) -> Progress:
         """Return the progress after an entry with this survey, whose contributions have `weight` in all."""
         if weight:
-            progress = progress.record_step(weight, self.holder_weight, self.stored_weight, self.withdrawn_weight)
+            progress = progress.record_step(
+                weight, self.holder_weight, self.stored_weight, self.withdrawn_weight, self.recent_weight
+            )
             progress = progress.record_freshness(self.fresh_weight, self.holder_weight)
         else:
-            progress = progress.record_withdrawals(self.withdrawn_weight)
+            progress = progress.record_withdrawals(self.withdrawn_weight, self.recent_weight)
         return progress.record_labels(self.label_count)
 
     def merge(self, other: "LabelSummary") -> "LabelSummary":
@@ -84,4 +90,5 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
             tuple(largest_sets[:_MAX_TRACKED_SET_COUNT]),
             self.withdrawn_weight + other.withdrawn_weight,
             self.fresh_weight + other.fresh_weight,
+            self.recent_weight + other.recent_weight,
         )

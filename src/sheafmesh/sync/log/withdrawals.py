@@ -11,13 +11,18 @@ import msgspec
 
 from sheafmesh.model.state import EncoderUpdate
 
+# Withdrawals are recent until this many updates have had no further one.
+RECENT_UPDATE_COUNT = 32
+
 
 class _Record(NamedTuple):
-    """The withdrawn weight, and the latest update's counts."""
+    """The withdrawn weight, the latest update's counts, and the recent weight with its remaining updates."""
 
     weight: float = 0.0
     label_count: int = 0
     withdrawn_count: int = 0
+    recent_weight: float = 0.0
+    recent_update_count: int = 0
 
 
 class WithdrawalCounter:
@@ -28,12 +33,19 @@ class WithdrawalCounter:
         record = records.get(self._key)
         self._stored = self._record = msgspec.msgpack.decode(record, type=_Record) if record else _Record()
 
+    @property
+    def recent_weight(self) -> int:
+        """The recent part of the latest result of `record_update`."""
+        return int(self._record.recent_weight)
+
     def record_update(self, update: EncoderUpdate) -> int:
         """Return the withdrawn weight, including the withdrawals since the previous update."""
-        weight, label_count, known_count = self._record
+        weight, label_count, known_count, recent_weight, update_count = self._record
         withdrawn_count = max(update.withdrawn_count, known_count)
-        weight += min(withdrawn_count - known_count, label_count) / math.sqrt(max(1, label_count))
-        self._record = _Record(weight, update.label_count, withdrawn_count)
+        added_weight = min(withdrawn_count - known_count, label_count) / math.sqrt(max(1, label_count))
+        update_count = RECENT_UPDATE_COUNT if added_weight else max(update_count - 1, 0)
+        weight, recent_weight = weight + added_weight, recent_weight + added_weight if update_count else 0.0
+        self._record = _Record(weight, update.label_count, withdrawn_count, recent_weight, update_count)
         return int(weight)
 
     def take_records(self) -> dict[str, bytes | None]:

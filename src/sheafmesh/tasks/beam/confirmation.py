@@ -10,6 +10,7 @@ from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks.features import compute_ridge_projection
 
 MAIN_LOBE_BEAM_COUNT = 3
+MIN_SKILL_FRACTION = 0.25
 
 
 def has_angular_order(powers: FloatArray) -> bool:
@@ -23,15 +24,21 @@ def compute_gain_statistic(features: FloatArray, powers: FloatArray, aligned: Fl
     """Return the z-score of the power that the rows from `first_new_row` on gain if the older ones are `aligned`.
 
     It is normalised by the gains' root sum of squares, so n rows give at most sqrt(n), however large their gains are.
+    It is 0 if the aligned head does little better on those rows than by chance, as when their labels are random.
     """
-    old, new = features[:first_new_row].astype(np.float64), features[first_new_row:]
-    projection = compute_ridge_projection(old)
+    projection = compute_ridge_projection(features[:first_new_row].astype(np.float64))
     # An index label has no power beside its beam, so near misses would give no evidence.
     is_index = np.count_nonzero(powers, axis=1, keepdims=True) == 1
     received = powers + is_index * (np.roll(powers, 1, axis=1) + np.roll(powers, -1, axis=1)) / 2
-    before, after = (
-        received[np.arange(first_new_row, len(powers)), (new @ (projection @ labels[:first_new_row])).argmax(axis=1)]
-        for labels in (powers, aligned)
+    old_picks, picks = (
+        (features @ (projection @ labels[:first_new_row])).argmax(axis=1) for labels in (powers, aligned)
     )
-    gains = (after - before).astype(np.float64)
+    before, after = (received[np.arange(len(powers)), indices] for indices in (old_picks, picks))
+    old_skill, new_skill = (
+        after[rows].mean() - received[rows].mean(axis=0)[picks[:first_new_row]].mean()
+        for rows in (slice(first_new_row), slice(first_new_row, None))
+    )
+    if new_skill < MIN_SKILL_FRACTION * old_skill:
+        return 0.0
+    gains = (after - before)[first_new_row:].astype(np.float64)
     return float(gains.sum() / max(np.linalg.norm(gains), 1e-30))

@@ -10,8 +10,8 @@ where z_j is the best beam's position on the axis, from -1 to 1. Each row is shi
 own. The first pass predicts from the more consistent half of the rows, since a single change lies in only one half.
 The second predicts from all rows, shifted by the first.
 
-A few rows can show a turn only if they arrived after the node had a model, and the labels confirm the beam order. Any
-other turn needs a significant gain in `confirmation.py`.
+A few rows can show a turn only if they arrived after the node had a model, and the labels confirm the beam order. Up to
+three also need a neighbour's report. Any other turn needs a significant gain in `confirmation.py`.
 """
 
 import math
@@ -38,15 +38,12 @@ from sheafmesh.tasks.drift.reports import RotationPrior
 
 # Prior odds of a turn at one change point. They bound the rate of false turns, which cost up to 50 points.
 UNREPORTED_ODDS = 3e-5
-# The same before the last few rows, where two outliers, which are more frequent than the model says, would suffice.
-LATE_UNREPORTED_ODDS = 1e-6
-LATE_ROW_COUNT = 3
 REPORTED_ODDS = 2.0  # For a report weight of 1.
 REPORTING_ODDS = 0.003  # Over all recent change points, for the node's own report. An error only raises others' prior.
-MIN_REPORTING_ROWS = 2  # After the turn. Otherwise two neighbours' outliers would confirm each other.
 # One drive's position error looks like a rotation, so correlated rows count only if they amount to many drives.
 MIN_INDEPENDENCE = 0.5
 MIN_EFFECTIVE_ROWS = 16
+MIN_PASS_COUNT = 6  # Smooth drives count as a small part of one row each, so they are also counted directly.
 MAX_MEASURED_ROWS = 24  # Per segment.
 DEGREES_OF_FREEDOM = 16
 OUTLIER_DENSITY = 0.001  # Relative to the mode. It keeps one row from overcoming UNREPORTED_ODDS.
@@ -54,6 +51,7 @@ MAX_RELIABLE_SCALE = 0.045  # Beyond it, as on an untrained encoder, the errors 
 CURVATURE = 0.55  # Beams are spaced evenly in the sine of the angle, so the outer ones move less.
 MIN_SHIFT = 0.005
 MIN_CONFIRMING_ROWS = 6  # After a turn among the initial rows.
+MIN_UNREPORTED_ROWS = 4  # After a turn that no neighbour has reported. Fewer may be outliers, as from a reflection.
 MIN_GAIN_STATISTIC = 1.5
 MIN_UNORDERED_GAIN_STATISTIC = 2.4  # Without a confirmed order, the gain is the only evidence. It takes 6 rows.
 MAX_UNCONFIRMED_ROWS = 32  # More rows after a turn must confirm it, as in a batch that was loaded late.
@@ -97,43 +95,58 @@ def align_beam_powers(
     history = _build_history(ordered_powers, change_points, indices)
     hazards = _compute_hazards(indices, prior, len(powers))
     shifts, log_likelihoods = _estimate_shifts(features, ordered_powers, history, hazards)
-    is_reportable = (indices >= prior.first_recent_row) & (indices <= len(powers) - MIN_REPORTING_ROWS)
-    probability = _compute_own_probability(log_likelihoods, is_reportable)
     is_ordered, max_shift = has_angular_order(ordered_powers), np.abs(shifts).max()
     if max_shift < MIN_SHIFT:
-        return Alignment(powers, probability * is_ordered)
+        return Alignment(powers, 0.0)
     spectra = shift_spectra(np.fft.rfft(ordered_powers).astype(np.complex64), shifts)
     aligned = np.fft.irfft(spectra, len(order)).astype(np.float32)
     first_new_row = int(np.flatnonzero(np.abs(shifts) >= max_shift / 2)[-1]) + 1
+    point_index = indices.searchsorted(first_new_row)
+    independence = min(_compute_share(change_points[point_index].new) / MIN_INDEPENDENCE, 1)
+    statistic = compute_gain_statistic(features, ordered_powers, aligned, first_new_row)
     if not is_ordered or first_new_row < max(prior.initial_row_count, len(powers) - MAX_UNCONFIRMED_ROWS):
-        independence = min(change_points[indices.searchsorted(first_new_row)].new.independence / MIN_INDEPENDENCE, 1)
-        statistic = compute_gain_statistic(features, ordered_powers, aligned, first_new_row) * math.sqrt(independence)
-        if statistic < (MIN_GAIN_STATISTIC if is_ordered else MIN_UNORDERED_GAIN_STATISTIC):
+        min_statistic = MIN_GAIN_STATISTIC if is_ordered else MIN_UNORDERED_GAIN_STATISTIC
+        if statistic * math.sqrt(independence) < min_statistic:
             return Alignment(powers, 0.0)
+    probability, has_own_evidence = 0.0, len(powers) - first_new_row >= MIN_UNREPORTED_ROWS
+    if not has_own_evidence and hazards[point_index] < UNREPORTED_ODDS:
+        return Alignment(powers, 0.0)
+    if has_own_evidence and statistic > 0:
+        probability = _compute_own_probability(log_likelihoods, indices >= prior.first_recent_row)
     return Alignment(aligned[:, np.argsort(order)], probability)
 
 
 def _is_conclusive(segment: Segment) -> bool:
     effective_row_count = segment.independence * (segment.rows.stop - segment.rows.start)
-    return segment.independence >= MIN_INDEPENDENCE or effective_row_count >= MIN_EFFECTIVE_ROWS
+    return (
+        segment.independence >= MIN_INDEPENDENCE
+        or effective_row_count >= MIN_EFFECTIVE_ROWS
+        or segment.pass_count >= MIN_PASS_COUNT
+    )
+
+
+def _compute_share(segment: Segment, stride: int = 1) -> float:
+    """Return the evidence of a row that stands for `stride` rows of `segment`. Each of many passes counts as one."""
+    pass_share = segment.pass_count * (segment.pass_count >= MIN_PASS_COUNT) / (segment.rows.stop - segment.rows.start)
+    return max(segment.independence, min(stride * pass_share, 1.0))
 
 
 def _build_history(powers: FloatArray, change_points: Sequence[ChangePoint], indices: NDArray[np.intp]) -> _History:
     """A segment is as independent as the rows from it to the nearer end of the history."""
     row_count = len(powers)
     segments = indices.searchsorted(np.arange(row_count), "right")
-    bounds = pairwise([0, *indices, row_count])
-    rows = np.concatenate([np.arange(a, b, math.ceil((b - a) / MAX_MEASURED_ROWS)) for a, b in bounds])
-    independences = [point.old.independence for point in change_points if 2 * point.old.rows.stop <= row_count]
-    independences = independences or [change_points[0].old.independence]
-    independences += [point.new.independence for point in change_points[len(independences) - 1 :]]
+    parts = [range(a, b, math.ceil((b - a) / MAX_MEASURED_ROWS)) for a, b in pairwise([0, *indices, row_count])]
+    rows = np.concatenate(parts)
+    sides = [point.old for point in change_points if 2 * point.old.rows.stop <= row_count] or [change_points[0].old]
+    sides += [point.new for point in change_points[len(sides) - 1 :]]
+    independences = [_compute_share(side, part.step) for side, part in zip(sides, parts, strict=True)]
     peaks = (find_peaks(powers) + 0.5) / powers.shape[1]
     return _History(segments, peaks, rows, np.array(independences, np.float32)[segments[rows]])
 
 
 def _compute_hazards(indices: NDArray[np.intp], prior: RotationPrior, row_count: int) -> Matrix:
     """Return the prior probability of a turn at each of `indices`. A report counts for the nearest one."""
-    odds = np.where(indices < row_count - LATE_ROW_COUNT, UNREPORTED_ODDS, LATE_UNREPORTED_ODDS)
+    odds = np.full(len(indices), UNREPORTED_ODDS)
     for row, weight in prior.report_weights.items():
         if indices[0] <= row < row_count:
             odds[np.abs(indices - row).argmin()] += REPORTED_ODDS * weight

@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from sheafmesh.storage.types import FloatArray
 
@@ -11,10 +12,11 @@ SEGMENT_GROWTH = 1.3
 
 
 class Segment(NamedTuple):
-    """Consecutive rows, and the share of them that counts as evidence."""
+    """Consecutive rows, the share of them that counts as evidence, and how often they cross the site."""
 
     rows: slice
     independence: float
+    pass_count: float
 
 
 class ChangePoint(NamedTuple):
@@ -32,13 +34,22 @@ def list_change_points(features: FloatArray, targets: FloatArray) -> list[Change
     indices = sorted(index for index in {*lengths, *(row_count - size for size in lengths)} if index >= MIN_OLD_ROWS)
     steps = _compute_steps(features)
     max_ratio = min(float(steps.mean()), float(_compute_steps(targets).mean()), 1.0)
-    return [
-        ChangePoint(
-            Segment(slice(0, index), _compute_independence(steps[: index - 1], max_ratio)),
-            Segment(slice(index, row_count), _compute_independence(steps[index:], max_ratio)),
-        )
-        for index in indices
-    ]
+    crossings = _list_crossings(features)
+
+    def build_segment(start: int, stop: int) -> Segment:
+        pass_count = np.count_nonzero((start < crossings) & (crossings < stop)) / 2
+        return Segment(slice(start, stop), _compute_independence(steps[start : stop - 1], max_ratio), pass_count)
+
+    return [ChangePoint(build_segment(0, index), build_segment(index, row_count)) for index in indices]
+
+
+def _list_crossings(features: FloatArray) -> NDArray[np.intp]:
+    """Return the rows at which the first principal component has moved from one of its outer thirds to the other."""
+    centred = features - features.mean(axis=0, dtype=np.float64)
+    component = centred @ np.linalg.eigh(centred.T @ centred)[1][:, -1]
+    low, high = np.quantile(component, [1 / 3, 2 / 3])
+    rows = np.flatnonzero((component < low) | (component > high))
+    return rows[1:][np.diff(component[rows] > high)]
 
 
 def _compute_steps(values: FloatArray) -> FloatArray:

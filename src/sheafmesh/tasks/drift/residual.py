@@ -24,6 +24,7 @@ CHANGE_LOG_PRIOR = -3.0
 MIN_NEW_ROWS = 16  # A residual head on fewer rows gains nothing on average, and costs some nodes 30 points.
 MIN_PROBABILITY = 0.1
 MIN_CORRELATION_Z = 2.0
+MAX_REMAINING_ERROR = 0.9
 
 
 class ChangeModel(NamedTuple):
@@ -68,10 +69,30 @@ def remove_residual_change(
     new_rows = change_points[int(probabilities.argmax())].new.rows
     if probabilities.sum() < MIN_PROBABILITY or _is_noise(history.features[new_rows], history.labels[new_rows]):
         return history.labels
+    if not _is_confirmed(history, new_rows, variance):
+        return history.labels
     corrected = history.labels.copy()
     for probability, change, (old, _) in zip(probabilities, changes, change_points, strict=True):
         corrected[old.rows] -= history.features[old.rows] @ (probability * change).astype(np.float32)
     return corrected
+
+
+def _is_confirmed(history: LabelHistory, new_rows: slice, variance: float) -> bool:
+    """Return whether a residual head removes part of the old head's error on `new_rows`, each left out of its fit.
+
+    The encoders also fit rows worse that have only begun to train, but those errors have little in common.
+    """
+    old_rows, features = slice(new_rows.start), history.features[new_rows]
+    old_head = compute_ridge_projection(history.features[old_rows]) @ history.labels[old_rows]
+    errors = history.labels[new_rows] - features @ old_head
+    remaining = errors - _predict_held_out(features * (RIDGE * variance) ** 0.5, errors)
+    return bool(np.vdot(remaining, remaining) < MAX_REMAINING_ERROR * np.vdot(errors, errors))
+
+
+def _predict_held_out(features: NDArray[np.floating], targets: NDArray[np.floating]) -> NDArray[np.floating]:
+    projection = compute_ridge_projection(features)
+    leverages = np.einsum("ij,ji->i", features, projection)[:, None]
+    return np.asarray((features @ (projection @ targets) - leverages * targets) / (1 - leverages))
 
 
 def _is_noise(features: FloatArray, labels: FloatArray) -> bool:
@@ -80,8 +101,6 @@ def _is_noise(features: FloatArray, labels: FloatArray) -> bool:
     Random labels differ from the old ones too, and a correction would replace those with their mean.
     """
     centered = labels - labels.mean(axis=0)
-    projection = compute_ridge_projection(features)
-    leverages = np.einsum("ij,ji->i", features, projection)[:, None]
-    products = (centered * (features @ (projection @ centered) - leverages * centered) / (1 - leverages)).sum(axis=1)
+    products = (centered * _predict_held_out(features, centered)).sum(axis=1)
     products = products[len(products) // 2 :]  # The change point may precede the change.
     return bool(products.sum() <= MIN_CORRELATION_Z * np.linalg.norm(products))

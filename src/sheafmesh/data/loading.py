@@ -80,7 +80,8 @@ class _Loader:
         limit = min(fitting_count, MAX_BUFFERED_ROWS) // stride
         surplus = np.array(probes)[retention.find_surplus_repeats(retention.rank_rows(scenes), limit)]
         is_surplus = np.isin(sequences[::stride], surplus)
-        return sequences[~np.repeat(is_surplus & np.append(is_surplus[1:], False), stride)[: len(sequences)]]
+        is_skipped = np.repeat(is_surplus & np.append(is_surplus[1:], False), stride)
+        return sequences[np.flatnonzero(~is_skipped[: len(sequences)])]
 
     def _read_chunks(self, task: str, sequences: Indices) -> Iterator[tuple[dict[int, StoredSample], SampleBatch]]:
         """Yield the samples of `sequences` on which `task` can train, by their sequences and as a batch."""

@@ -98,5 +98,5 @@ class SubsetHeads(nn.Module):
         if is_present is None or not self._subset_count:
             return outputs, None
         is_match = (is_present[:, None] == self.patterns).all(dim=2).float()
-        changes = functional.linear(features, self.changes).unflatten(1, (self._subset_count, -1))
+        changes = functional.linear(features, self.changes).view(-1, self._subset_count, outputs.shape[1])
         return outputs + (is_match[..., None] * changes).sum(dim=1), is_match @ self.weight_changes

@@ -9,6 +9,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from sheafmesh.data.readings import find_rows_with_readings
+from sheafmesh.model.subset_heads import list_trained_sensors
 from sheafmesh.node.status import ServedModel
 from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.http import tensors
@@ -48,13 +49,14 @@ class PredictionService:
         self._batcher.check_capacity()
         request = self._decoder.decode_request(task, body, json_length)
         served = served or self.get_served_model(task)
-        if served.model.encoders.keys().isdisjoint(request.inputs):
-            reason = f"the served model is an earlier one, which takes only {', '.join(served.model.encoders)}"
+        sensors = set(list_trained_sensors(served.model.private, task, served.model.encoders))
+        if sensors.isdisjoint(request.inputs):
+            reason = f"the served model takes only {', '.join(sorted(sensors))}, on which it has trained"
             raise web.HTTPServiceUnavailable(
                 text=f"model {task} is not ready for {', '.join(request.inputs)}: {reason}"
             )
-        if not request.inputs.keys() <= served.model.encoders.keys():
-            inputs = {sensor: rows for sensor, rows in request.inputs.items() if sensor in served.model.encoders}
+        if not request.inputs.keys() <= sensors:
+            inputs = {sensor: rows for sensor, rows in request.inputs.items() if sensor in sensors}
             request = replace(request, missing_row_count=int((~find_rows_with_readings(self._config, inputs)).sum()))
         self._batcher.submit_request(served.model, request, callback, partial(_encode_reply, served, request))
 

@@ -49,7 +49,7 @@ def _list_crossings(features: FloatArray) -> NDArray[np.intp]:
     component = centred @ np.linalg.eigh(centred.T @ centred)[1][:, -1]
     low, high = np.quantile(component, [1 / 3, 2 / 3])
     rows = np.flatnonzero((component < low) | (component > high))
-    return rows[1:][np.diff(component[rows] > high)]
+    return rows[1 + np.flatnonzero(np.diff(component[rows] > high))]
 
 
 def _compute_steps(values: FloatArray) -> FloatArray:

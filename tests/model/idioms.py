@@ -209,6 +209,24 @@ class Truncation(Plain):
         return self.last(self.first(readings.nan_to_num()).relu().masked_fill(readings.isnan().any(2, True), 0).amax(1))
 
 
+class GlobalPooling(Plain):
+    def forward(self, readings):
+        features = self.first(readings.nan_to_num()).relu().masked_fill(readings.isnan().any(2, True), 0).mT
+        return self.last(functional.max_pool1d(features, features.size(2)).squeeze(2))
+
+
+class WeightConstraints(Plain):
+    def forward(self, readings):
+        self.first.weight.data *= torch.ones(24, 4).tril()
+        self.last.weight.data = torch.renorm(self.last.weight.data, 2, 0, 0.5)
+        return super().forward(readings)
+
+
+class IntegerSize(Plain):
+    def forward(self, readings):
+        return super().forward(readings.reshape(int(readings.shape[0]), *SHAPE))
+
+
 class ConditionalScaling(Plain):
     """Its rows are independent unless one has a large value."""
 

@@ -2,6 +2,7 @@
 
 import asyncio
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import cache
 
 import numpy as np
@@ -21,7 +22,7 @@ from sheafmesh.runtime.samples.arrays import convert_readings
 from sheafmesh.tasks import get_tasks
 from tests.model import idioms
 from tests.model.idioms import build_config, draw_samples
-from tests.model.support import create_encoders, create_trainer, remove_kernel_heads, run_rounds
+from tests.model.support import create_encoders, create_trainer, remove_kernel_heads, run_rounds, train_model
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*(torch.jit|assigned during export)")
 
@@ -43,6 +44,7 @@ ENCODERS = [
     idioms.TorchScriptBackbone,
     idioms.build_scripted_encoder,
     idioms.Len,
+    idioms.WeightConstraints,
     idioms.EvaluationCache,
     idioms.MergedLowRankUpdate,
 ]
@@ -53,6 +55,7 @@ CONFIGS = {
     **{encoder.__name__: build_config(encoder) for encoder in ENCODERS},
     "in-place encoder": build_config(idioms.InPlaceScaling, shape=(2,)),
     "recurrent": build_config(idioms.Recurrent, shape=(-1, 4)),
+    "global pooling": build_config(idioms.GlobalPooling, shape=(-1, 4)),
     "truncation": build_config(idioms.Truncation, shape=(-1, 4)),
     "in-place adapter": build_config(adapter=idioms.InPlaceAdapter, shape=(2,)),
     "permuting adapter": build_config(idioms.Len, AdapterDefinition(input_shape=(4, 6), arguments={"axes": [1, 0]})),
@@ -147,6 +150,30 @@ def test_export_answers_like_the_node_for_any_length_and_for_missing_points(name
     for readings in [incomplete, *(clouds[:, :length].copy() for length in (0, 1, 2, 20, 300))]:
         expected = Predictor(config).predict(model, "beam", {"sensor": convert_readings("sensor", readings, (-1, 4))})
         np.testing.assert_allclose(run_exported(readings), expected, atol=TOLERANCE, err_msg=str(readings.shape))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="torch.export cannot trace these encoders")
+@pytest.mark.parametrize("encoder", [idioms.IntegerSize, idioms.ConditionalScaling])
+def test_encoder_that_reads_a_size_or_a_value_in_python_is_exported(encoder, tmp_path):
+    config = build_config(encoder)
+
+    with suppress(ValueError):
+        export_model(config, train_model(config, draw_samples(config, 40), 1), tmp_path / "model.pt2")
+
+    assert (tmp_path / "model.pt2").exists()
+
+
+@pytest.mark.parametrize("factory", [idioms.EvaluationCache, idioms.MergedLowRankUpdate])
+def test_tensors_derived_in_evaluation_mode_follow_new_weights(factory):
+    config, models = train_models(factory.__name__)
+    encoder, readings = encoders.get_encoder(config.fleet, "sensor"), torch.ones(2, *idioms.SHAPE)
+    for model in reversed(models):
+        encoder.bind(model.encoders["sensor"])
+        actual = encoder.module(readings)
+
+    encoder.bind(model.encoders["sensor"], is_training=True)
+
+    torch.testing.assert_close(actual, encoder.module(readings))
 
 
 @pytest.mark.parametrize("name", ROW_MIXING_CONFIGS)

@@ -4,14 +4,17 @@ import builtins
 import io
 import math
 import sys
-from collections.abc import Iterator, Mapping, Sequence, Sized
+from collections.abc import Callable, Iterator, Mapping, Sequence, Sized
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
+from typing import Any
 from unittest import mock
 
 import torch
 from torch import Tensor, nn
 from torch.fx.experimental import _config as symbolic_shape_config
+from torch.fx.experimental.symbolic_shapes import statically_known_true
+from torch.overrides import TorchFunctionMode
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.readings import create_example_readings, has_variable_length
@@ -19,6 +22,8 @@ from sheafmesh.model.network import NodeModel, copy_encoder
 from sheafmesh.model.state import ModelState
 from sheafmesh.storage.files import write_output_file
 from sheafmesh.tasks.isolation import USER_ERRORS
+
+_POOLING_REDUCTIONS: dict[str, Callable[..., Tensor]] = {"max_pool1d": torch.amax, "avg_pool1d": torch.mean}
 
 
 def export_model(config: NodeConfig, model: ModelState, output_path: Path) -> None:
@@ -40,7 +45,8 @@ def export_model(config: NodeConfig, model: ModelState, output_path: Path) -> No
         for sensor in shapes
     }
     try:
-        with _keep_sizes_symbolic(module):
+        module(example)  # Applies the weight constraints of `forward`.
+        with _keep_sizes_symbolic(module), _TraceableCalls():
             program = torch.export.export(module, (example,), dynamic_shapes=(dynamic_axes,))
     except USER_ERRORS as error:  # An encoder is the user's code.
         raise ValueError(f"torch.export cannot trace the encoders of {', '.join(config.sensors)}: {error}") from error
@@ -68,6 +74,23 @@ def _mark_missing_points(readings: Tensor) -> Tensor:
     widths = [*[0, 0] * len(point_axes), 0, torch.sym_max(1 - readings.shape[1], 0)]  # type: ignore[no-untyped-call]
     points = nn.functional.pad(readings.double(), widths, value=torch.nan)
     return points.masked_fill(points.isnan().any(point_axes, keepdim=True), torch.nan) if point_axes else points
+
+
+class _TraceableCalls(TorchFunctionMode):
+    """Ignores writes to a parameter's `data`, and replaces a pooling window of a variable length with a reduction."""
+
+    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        if getattr(func, "__self__", None) is Tensor.data and isinstance(args[0], nn.Parameter):
+            return args[0].detach().clone() if func.__name__ == "__get__" else None
+        reduce_axis = _POOLING_REDUCTIONS.get(getattr(func, "__name__", ""))
+        if (
+            reduce_axis
+            and args[1:]
+            and isinstance(args[1], torch.SymInt)
+            and statically_known_true(args[1] == args[0].shape[-1])
+        ):
+            return reduce_axis(args[0], -1, keepdim=True)
+        return func(*args, **(kwargs or {}))
 
 
 class _ScriptCall(nn.Module):

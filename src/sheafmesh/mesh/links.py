@@ -25,6 +25,7 @@ from sheafmesh.mesh.refusals import RefusalError
 from sheafmesh.mesh.ticks import PeerClock, compute_max_age_rounds, compute_tick
 
 LINK_TIMEOUT_ROUNDS = 2.2
+MAX_EXTRA_HELLOS_PER_ROUND = 4  # What a new link takes if both ends open it at once.
 _REPLAY_WINDOW_SIZE = 4096
 _MAX_INCARNATION_COUNT = 8
 _REINTRODUCTION_ROUNDS = 1.05
@@ -212,19 +213,20 @@ class LinkTable:
 
     def open_datagram(self, data: bytes, now: float, source_address: str | None = None) -> Delivery:
         """Authenticate a datagram and update its link, or raise `RefusalError`."""
-        link = self._links_by_tag.get(wire.read_sender_tag(data)) or self._add_guest(data, source_address)
+        link = self._links_by_tag.get(wire.read_sender_tag(data)) or self._add_guest(data, source_address, now)
         try:
             return self._open_on_link(link, data, wire.parse_header(data), now)
         except RefusalError as error:
             raise RefusalError(error.reason, f"datagram from peer {link.peer.id!r}: {error}") from None
 
-    def _add_guest(self, data: bytes, source_address: str | None) -> Link:
-        """Put the certified sender of a link request on standby, evicting the oldest guest there if necessary."""
+    def _add_guest(self, data: bytes, source_address: str | None, now: float) -> Link:
+        """Put the certified sender of a link request on standby. Guests that await a response are evicted last."""
         sender_tag, _, _, _, introduction, sender_id = wire.parse_header(data)
         if introduction is None or sender_id is None or source_address is None or sender_tag == self._sender_tag:
             raise RefusalError("unknown_peer", f"sender tag {sender_tag.hex()} matches no configured peer")
         self._verify_introduction(sender_id, introduction)
         guest_ids = [peer_id for peer_id, link in self._standby_links.items() if link.role is LinkRole.GUEST]
+        guest_ids.sort(key=lambda i: self._standby_links[i].path.has_open_probe(now / self._fleet.round_seconds))
         for peer_id in guest_ids[: 1 - _MAX_STANDBY_GUEST_COUNT]:
             del self._standby_links[peer_id], self._links_by_tag[wire.compute_sender_tag(peer_id)]
         link = Link(Peer(id=sender_id, address=source_address), Path(source_address), LinkRole.GUEST)

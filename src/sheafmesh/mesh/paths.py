@@ -13,7 +13,7 @@ from enum import IntEnum
 from typing import NamedTuple
 
 from sheafmesh.mesh.refusals import RefusalError
-from sheafmesh.mesh.wire import Frame, FrameType
+from sheafmesh.mesh.wire import FRAME_HEADER_BYTES, Frame, FrameType
 
 
 @dataclass(frozen=True)
@@ -29,6 +29,7 @@ class PathParameters:
 
 PATHS = PathParameters()
 _MESSAGE = struct.Struct("!BQ")
+PATH_FRAME_BYTES = FRAME_HEADER_BYTES + _MESSAGE.size
 
 
 class PathMessageKind(IntEnum):
@@ -50,14 +51,21 @@ class Path:
     _probes: deque[_Probe] = field(default_factory=lambda: deque(maxlen=PATHS.max_probe_count))
     _answered_token: int = -1
 
-    def admit_probe(self, token: int, address: str, is_repeatable: bool, monotonic_rounds: float) -> bool:
-        """Record a probe, or return False if it exceeds the rate or repeats `address` without `is_repeatable`."""
+    def has_open_probe(self, monotonic_rounds: float) -> bool:
+        """Return whether the latest probe can still be answered."""
+        return bool(self._probes) and monotonic_rounds - self._probes[-1].sent_rounds <= PATHS.response_timeout_rounds
+
+    def is_probe_due(self, address: str, is_repeatable: bool, monotonic_rounds: float) -> bool:
+        """Return False if a probe would exceed the rate, or repeat `address` without `is_repeatable`."""
         recent = [probe for probe in self._probes if monotonic_rounds - probe.sent_rounds < PATHS.probe_interval_rounds]
         is_duplicate = any(probe.address == address for probe in (recent if is_repeatable else self._probes))
-        if is_duplicate or len(recent) == PATHS.max_probe_count:
-            return False
-        self._probes.append(_Probe(token, address, monotonic_rounds))
-        return True
+        return not is_duplicate and len(recent) < PATHS.max_probe_count
+
+    def admit_probe(self, token: int, address: str, is_repeatable: bool, monotonic_rounds: float) -> bool:
+        """Record a probe if it is due, and return whether it is."""
+        if is_due := self.is_probe_due(address, is_repeatable, monotonic_rounds):
+            self._probes.append(_Probe(token, address, monotonic_rounds))
+        return is_due
 
     def accept_response(self, token: int, monotonic_rounds: float) -> bool:
         """Move to the address that was probed with `token`. Return False if that probe is unknown or superseded."""

@@ -13,14 +13,15 @@ import struct
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from enum import IntEnum
+from math import inf
 from typing import NamedTuple
 
 from sheafmesh.config import NodeConfig
-from sheafmesh.mesh.budget import BudgetWindow
 from sheafmesh.mesh.identity import is_revocation_signed
-from sheafmesh.mesh.links import LinkTable
+from sheafmesh.mesh.links import MAX_EXTRA_HELLOS_PER_ROUND, LinkTable
+from sheafmesh.mesh.quotas import ByteQuota
 from sheafmesh.mesh.refusals import RefusalError
-from sheafmesh.mesh.wire import MAX_PAYLOAD_BYTES, PAYLOAD_OVERHEAD_BYTES
+from sheafmesh.mesh.wire import FRAME_HEADER_BYTES, MAX_PAYLOAD_BYTES, PAYLOAD_OVERHEAD_BYTES
 
 _logger = logging.getLogger(__name__)
 
@@ -31,13 +32,19 @@ class RevocationParameters:
 
     bucket_count: int = 128
     budget_fraction: float = 0.15
-    """The fraction of the budget after which a node sends no more BUCKETS or RECORDS in a round."""
+    """The fraction of the budget for all messages, including the digests in hellos."""
+    retry_interval_rounds: float = 0.1
 
 
 REVOCATION = RevocationParameters()
 _BUCKETS = struct.Struct(f"!{REVOCATION.bucket_count}I")
 _RECORD = struct.Struct("!32s64s")
 _MAX_RECORD_COUNT = (MAX_PAYLOAD_BYTES - 1) // _RECORD.size
+_MESSAGE_OVERHEAD_BYTES = PAYLOAD_OVERHEAD_BYTES + 1
+_MIN_QUOTA_BYTES = _MESSAGE_OVERHEAD_BYTES + _BUCKETS.size
+_DIGEST_BYTES = 8
+# A window can hold two periodic hellos per link.
+_HELLO_DIGEST_BYTES = (2 + MAX_EXTRA_HELLOS_PER_ROUND) * (FRAME_HEADER_BYTES + 1 + _DIGEST_BYTES)
 
 
 class Revocation(NamedTuple):
@@ -54,7 +61,10 @@ class _Kind(IntEnum):
 
 
 class RevocationSet:
-    """Enforces revocations on `link_table`. `send_payload(peer_id, payload, now)` sends on a link that is up."""
+    """Enforces revocations on `link_table`. `send_payload(peer_id, payload, now)` sends on a link that is up.
+
+    `timer` is the monotonic second at which `send_answers` next has work.
+    """
 
     def __init__(
         self, config: NodeConfig, link_table: LinkTable, send_payload: Callable[[str, bytes, float], None]
@@ -66,7 +76,11 @@ class RevocationSet:
         self._bucket_digests = [0] * REVOCATION.bucket_count
         self._answered_digests: set[tuple[str, bytes]] = set()
         self._last_sent_keys: dict[str, bytes] = {}
-        self._window = BudgetWindow(config.fleet.budget_bytes, config.fleet.round_seconds)
+        # A budget that is too small for the share must not stop the spread.
+        limit_bytes = max(REVOCATION.budget_fraction * config.fleet.budget_bytes, _MIN_QUOTA_BYTES)
+        self._quota = ByteQuota(limit_bytes, config.fleet.round_seconds)
+        self._pending_answers: dict[tuple[str, _Kind], tuple[int, ...]] = {}
+        self.timer = inf
         self.digest_payload = b""
 
     def __len__(self) -> int:
@@ -89,12 +103,13 @@ class RevocationSet:
         self._revocations |= new
         for public_key in new:
             self._bucket_digests[_get_bucket_index(public_key)] ^= int.from_bytes(_compute_digest(public_key, 4))
-        self.digest_payload = bytes([_Kind.DIGEST]) + _compute_digest(_BUCKETS.pack(*self._bucket_digests), 8)
+        digest = _compute_digest(_BUCKETS.pack(*self._bucket_digests), _DIGEST_BYTES)
+        self.digest_payload = bytes([_Kind.DIGEST]) + digest
         _logger.info("node %s: %d revoked keys, %d of them new", self._config.id, len(self), len(new))
         for node_id in self._table.revoke_keys(new):
             _logger.warning("node %s: the key of %s is revoked", self._config.id, node_id)
         for peer_id in self._table.links:
-            self._send_payload(peer_id, self.digest_payload, now)
+            self._send_message(peer_id, _Kind.DIGEST, digest, now)
         return len(new)
 
     def start_round(self) -> None:
@@ -106,39 +121,55 @@ class RevocationSet:
         """Handle a neighbour's message, or raise `RefusalError`."""
         kind, body = payload[0] if payload else None, payload[1:]
         if kind == _Kind.DIGEST:
-            needs_answer = payload != self.digest_payload and (peer_id, body) not in self._answered_digests
-            if needs_answer and self._send_buckets(peer_id, now):
+            if payload != self.digest_payload and (peer_id, body) not in self._answered_digests:
+                self._pending_answers[peer_id, _Kind.BUCKETS] = ()
                 self._answered_digests.add((peer_id, body))
         elif kind == _Kind.BUCKETS and len(body) == _BUCKETS.size:
-            self._send_records(peer_id, _BUCKETS.unpack(body), now)
+            self._pending_answers[peer_id, _Kind.RECORDS] = _BUCKETS.unpack(body)
         elif kind == _Kind.RECORDS and len(body) % _RECORD.size == 0:
             revocations = [Revocation(*fields) for fields in _RECORD.iter_unpack(body)]
             if self.add_revocations(revocations, now) and len(revocations) == _MAX_RECORD_COUNT:
-                self._send_buckets(peer_id, now)
+                self._pending_answers[peer_id, _Kind.BUCKETS] = ()
         else:
             raise RefusalError("malformed", f"revocation message of kind {kind} and length {len(payload)} is invalid")
+        self.send_answers(now)
 
-    def _send_buckets(self, peer_id: str, now: float) -> bool:
-        return self._send_message(peer_id, _Kind.BUCKETS, _BUCKETS.pack(*self._bucket_digests), now)
+    def send_answers(self, now: float) -> None:
+        """Send the pending BUCKETS and RECORDS in the order of their requests, as far as the quota allows."""
+        self.timer = inf
+        for (peer_id, kind), peer_digests in list(self._pending_answers.items()):
+            if kind is _Kind.BUCKETS:
+                is_done = self._send_message(peer_id, kind, _BUCKETS.pack(*self._bucket_digests), now)
+            else:
+                is_done = self._send_records(peer_id, peer_digests, now)
+            if not is_done:
+                self.timer = now + REVOCATION.retry_interval_rounds * self._config.fleet.round_seconds
+                return
+            del self._pending_answers[peer_id, kind]
 
-    def _send_records(self, peer_id: str, peer_digests: tuple[int, ...], now: float) -> None:
+    def _send_records(self, peer_id: str, peer_digests: tuple[int, ...], now: float) -> bool:
         """Continue after the last key that the peer got, since the differing buckets may not fit in one message."""
         indices = {index for index, digest in enumerate(peer_digests) if digest != self._bucket_digests[index]}
         last_key = self._last_sent_keys.get(peer_id, b"")
         keys = [key for key in self._revocations if _get_bucket_index(key) in indices]
-        keys = sorted(keys, key=lambda key: (key <= last_key, key))[:_MAX_RECORD_COUNT]
+        if not keys:
+            return True
+        max_body_bytes = self._quota.limit_bytes - self._get_hello_bytes() - _MESSAGE_OVERHEAD_BYTES
+        keys.sort(key=lambda key: (key <= last_key, key))
+        del keys[min(_MAX_RECORD_COUNT, max_body_bytes // _RECORD.size) :]
         body = b"".join(_RECORD.pack(*self._revocations[key]) for key in keys)
-        if keys and self._send_message(peer_id, _Kind.RECORDS, body, now):
+        if is_sent := self._send_message(peer_id, _Kind.RECORDS, body, now):
             self._last_sent_keys[peer_id] = keys[-1]
+        return is_sent
+
+    def _get_hello_bytes(self) -> int:
+        """Return the part of the quota that is kept for the digests in hellos."""
+        return min(len(self._table.links) * _HELLO_DIGEST_BYTES, self._quota.limit_bytes - _MIN_QUOTA_BYTES)
 
     def _send_message(self, peer_id: str, kind: _Kind, body: bytes, now: float) -> bool:
-        self._window.advance_time(now)
-        if self._window.used_bytes > REVOCATION.budget_fraction * self._config.fleet.budget_bytes:
-            return False
-        self._window.charge_bytes(PAYLOAD_OVERHEAD_BYTES + 1 + len(body))
-        self._window.advance_time(now)
-        self._send_payload(peer_id, bytes([kind]) + body, now)
-        return True
+        if is_admitted := self._quota.admit_bytes(_MESSAGE_OVERHEAD_BYTES + len(body), now, self._get_hello_bytes()):
+            self._send_payload(peer_id, bytes([kind]) + body, now)
+        return is_admitted
 
 
 def _get_bucket_index(public_key: bytes) -> int:

@@ -11,9 +11,10 @@ from sheafmesh.mesh import wire
 from sheafmesh.mesh.budget import Priority
 from sheafmesh.mesh.clock import MeshClock
 from sheafmesh.mesh.discovery import Discovery
-from sheafmesh.mesh.links import Delivery, Link, LinkRole, LinkTable
+from sheafmesh.mesh.links import MAX_EXTRA_HELLOS_PER_ROUND, Delivery, Link, LinkRole, LinkTable
 from sheafmesh.mesh.outbox import Item, Outbox
-from sheafmesh.mesh.paths import PathMessageKind, decode_path_message, encode_path_frame
+from sheafmesh.mesh.paths import PATH_FRAME_BYTES, PathMessageKind, decode_path_message, encode_path_frame
+from sheafmesh.mesh.quotas import ReplyLimiter
 from sheafmesh.mesh.refusals import RefusalError
 from sheafmesh.mesh.revocation import RevocationSet
 
@@ -21,7 +22,6 @@ _logger = logging.getLogger(__name__)
 
 # Hellos are sent in mid-round, when this round's entries have passed, so that their beacons repair what was lost.
 _HELLO_PHASE = 0.5
-_MAX_EXTRA_HELLOS_PER_ROUND = 4  # What a new link takes if both ends open it at once.
 # An outbox destination is a peer id, or `id@address` for a datagram that does not go to the link's address.
 _ADDRESS_SEPARATOR = "@"
 
@@ -36,8 +36,8 @@ class Transport:
         self._fleet = config.fleet
         self._clock = clock
         self._silent_until = now + config.fleet.round_seconds
-        self._extra_hello_counts: Counter[str] = Counter()
-        self._requested_hellos: dict[str, bool] = {}
+        self._extra_hello_counts: Counter[tuple[str, bool]] = Counter()
+        self._requested_hellos: list[tuple[str, bool]] = []
         self._hello_at = self._silent_until
         self._probe_tokens = count()
         self.discovery = Discovery(config, link_table, max_link_count)
@@ -45,6 +45,8 @@ class Transport:
         self.revocations = RevocationSet(config, link_table, self._send_revocation_payload)
         header_bytes = wire.get_network_header_bytes(config.listen_address)
         self.outbox = Outbox(config.fleet.budget_bytes, config.fleet.round_seconds, config.uplink_kbps, header_bytes)
+        reply_bytes = header_bytes + wire.ENVELOPE_BYTES + wire.INTRODUCTION_BYTES + PATH_FRAME_BYTES
+        self._reply_limiter = ReplyLimiter(config.fleet, reply_bytes)
 
     def is_exchanging(self, now: float) -> bool:
         """Return whether updates may be sent and accepted."""
@@ -56,13 +58,18 @@ class Transport:
 
     def get_timer(self) -> float:
         """Return the monotonic second at which `take_datagrams` next has work."""
-        return min(self._hello_at, self.outbox.timer)
+        return min(self._hello_at, self.outbox.timer, self.revocations.timer)
 
-    def request_hello(self, peer_id: str, now: float, has_introduction: bool = False) -> None:
-        """Request a hello before the periodic one, at most `_MAX_EXTRA_HELLOS_PER_ROUND` times per peer and round."""
-        if now >= self._silent_until and self._extra_hello_counts[peer_id] < _MAX_EXTRA_HELLOS_PER_ROUND:
-            self._extra_hello_counts[peer_id] += 1
-            self._requested_hellos[peer_id] = has_introduction or self._requested_hellos.get(peer_id, False)
+    def request_hello(self, peer_id: str, now: float, is_introduction: bool = False) -> None:
+        """Request a hello before the periodic one, at most `MAX_EXTRA_HELLOS_PER_ROUND` times per peer and round.
+
+        With `is_introduction` it answers a datagram that may be a replay, and has the introduction and no frames.
+        """
+        request = (peer_id, is_introduction)
+        is_due = now >= self._silent_until and self._extra_hello_counts[request] < MAX_EXTRA_HELLOS_PER_ROUND
+        if is_due and request not in self._requested_hellos and (not is_introduction or self._admit_reply(now)):
+            self._extra_hello_counts[request] += 1
+            self._requested_hellos.append(request)
 
     def send_frame(self, peer_id: str, frame: wire.Frame, priority: Priority, expiry_time: float, now: float) -> None:
         """Queue a frame for one unreliable delivery before mesh time `expiry_time`."""
@@ -78,11 +85,12 @@ class Transport:
         """Return a datagram's sender and the frames to deliver, or raise `RefusalError`."""
         delivery = self.link_table.open_datagram(data, now, source_address)
         peer_id, packet, peer_state, is_current, needs_reply, max_age_rounds, _ = delivery
-        if peer_id not in self.link_table.links and not self._negotiate_link(delivery, source_address, now):
+        is_new_link = peer_id not in self.link_table.links
+        if is_new_link and not self._negotiate_link(delivery, source_address, now):
             return peer_id, ()
-        frames = self._update_path(self.link_table.links[peer_id], delivery, source_address, now)
+        frames = self._update_path(self.link_table.links[peer_id], delivery, source_address, is_new_link, now)
         if needs_reply:
-            self.request_hello(peer_id, now, has_introduction=not is_current)
+            self.request_hello(peer_id, now, is_introduction=not is_current)
         if packet is None:
             return peer_id, ()
         was_confirmed = self._clock.is_confirmed
@@ -112,7 +120,7 @@ class Transport:
         The report goes only to a peer that this node hears, since catch-up needs both directions of a link.
         """
         time = self._clock.get_time(now)
-        hellos, self._requested_hellos = self._requested_hellos, {}
+        hellos, self._requested_hellos = self._requested_hellos, []
         requested_ids = []
         if now >= self._hello_at:
             self._hello_at = self._clock.get_seconds(floor(time - _HELLO_PHASE + 0.25) + 1 + _HELLO_PHASE)
@@ -120,11 +128,11 @@ class Transport:
             self.revocations.start_round()
             self.discovery.release_links(now)
             requested_ids = self.discovery.select_candidates(now)
-            hellos = dict.fromkeys(self.link_table.links, False) | hellos
+            hellos = [(peer_id, False) for peer_id in self.link_table.links] + hellos
             for moved in self.link_table.links.values():
                 if moved.path.address != moved.peer.address and not self.link_table.is_up(moved, now):
                     self._send_probe(moved, moved.peer.address, True, now)
-        for peer_id, has_introduction in hellos.items():
+        for peer_id in dict(hellos):
             link = self.link_table.links.get(peer_id)
             if link is not None:
                 payloads = {
@@ -132,9 +140,9 @@ class Transport:
                     wire.FrameType.READINESS: report if self.link_table.is_up(link, now) else b"",
                     wire.FrameType.REVOCATION: self.revocations.digest_payload,
                 }
-                has_frames = link.is_established and self.is_exchanging(now)
+                has_frames = (peer_id, False) in hellos and link.is_established and self.is_exchanging(now)
                 frames = [frame for frame in payloads.items() if frame[1] and has_frames]
-                needs_introduction = has_introduction or self.link_table.needs_introduction(link, now)
+                needs_introduction = (peer_id, True) in hellos or self.link_table.needs_introduction(link, now)
                 item = Item(peer_id, frames, now + self._fleet.round_seconds, needs_introduction)
                 if item.byte_count > wire.MAX_DATAGRAM_BYTES - wire.ENVELOPE_BYTES:
                     item = item._replace(frames=())
@@ -156,6 +164,8 @@ class Transport:
             datagram = self.link_table.seal_datagram(link, frames, time, self._clock.state, has_introduction, now)
             return datagram, address or link.path.address
 
+        if now >= self.revocations.timer:
+            self.revocations.send_answers(now)
         return self.outbox.take_datagrams(now, seal_frames)
 
     def _send_revocation_payload(self, peer_id: str, payload: bytes, now: float) -> None:
@@ -178,12 +188,15 @@ class Transport:
             is_accepted |= any(link.path.accept_response(token, now / self._fleet.round_seconds) for token in tokens)
         if is_accepted:
             self.discovery.activate_link(link, now)
-            self.request_hello(link.peer.id, now, has_introduction=True)
+            self._reply_limiter.record_response(link.path.address)
+            self.request_hello(link.peer.id, now)
         else:
             self._send_probe(link, source_address or link.path.address, True, now)
         return is_accepted
 
-    def _update_path(self, link: Link, delivery: Delivery, source_address: str | None, now: float) -> list[wire.Frame]:
+    def _update_path(
+        self, link: Link, delivery: Delivery, source_address: str | None, is_new_link: bool, now: float
+    ) -> list[wire.Frame]:
         """Handle a datagram's path frames and its source address, and return its other frames."""
         frames = []
         for frame in delivery.packet.frames if delivery.packet else ():
@@ -194,7 +207,8 @@ class Transport:
             if kind is PathMessageKind.CHALLENGE:
                 # Either address may be the only one that works: both ends may have moved, or a relay may be one-way.
                 for address in dict.fromkeys((link.path.address, source_address or link.path.address)):
-                    self._send_path_frame(link, address, PathMessageKind.RESPONSE, token, now)
+                    if delivery.is_current or is_new_link or self._admit_reply(now):
+                        self._send_path_frame(link, address, PathMessageKind.RESPONSE, token, now)
             elif delivery.is_current:
                 self._accept_path_response(link, token, now)
         is_possible_replay = not delivery.is_current and self.link_table.is_up(link, now)
@@ -206,14 +220,21 @@ class Transport:
     def _accept_path_response(self, link: Link, token: int, now: float) -> None:
         old_address = link.path.address
         if link.path.accept_response(token, now / self._fleet.round_seconds) and link.path.address != old_address:
+            self._reply_limiter.record_response(link.path.address)
             _logger.info(
                 "node %s: peer %s moved from %s to %s", self._node_id, link.peer.id, old_address, link.path.address
             )
             self.request_hello(link.peer.id, now)
 
+    def _admit_reply(self, now: float) -> bool:
+        """All links open in the first round of sending, which has no quota."""
+        return now < self._silent_until + self._fleet.round_seconds or self._reply_limiter.admit_reply(now)
+
     def _send_probe(self, link: Link, address: str, is_repeatable: bool, now: float) -> None:
         token, monotonic_rounds = next(self._probe_tokens), now / self._fleet.round_seconds
-        if now >= self._silent_until and link.path.admit_probe(token, address, is_repeatable, monotonic_rounds):
+        is_due = now >= self._silent_until and link.path.is_probe_due(address, is_repeatable, monotonic_rounds)
+        if is_due and self._reply_limiter.admit_probe(address, link.peer.id in self.link_table.links, now):
+            link.path.admit_probe(token, address, is_repeatable, monotonic_rounds)
             self._send_path_frame(link, address, PathMessageKind.CHALLENGE, token, now)
 
     def _send_path_frame(self, link: Link, address: str, kind: PathMessageKind, token: int, now: float) -> None:

@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 1
 - Promises: P93, P96
-- Scripts: `csv_short_row_shifts_cells`, `csv_summary_rows_become_samples`, `csv_rows_dropped_without_note`
+- Scripts: `csv_short_row_shifts_cells`, `csv_summary_rows_become_samples`, `csv_rows_dropped_without_note`, `ignored_text_column_refuses_file`
 - Found by: an independent model that tested files
 - Tests: `tests/runtime/test_file_content.py::test_ambiguous_table_is_refused`, `tests/runtime/test_file_content.py::test_only_the_measurements_are_read`
 
@@ -19,15 +19,15 @@ check for stray quotes saw trimmed cells. Every row that starts with `# ` was dr
 
 ## Fix
 
-A row may omit only trailing text that most rows omit. A summary is recognised by the row's first text, with the labels
-of spreadsheets' subtotals. Quotes are checked before trimming. A commented header must equal the first, `# 1` in an
-ignored column is refused, and other commented rows are listed in the note.
+A row may omit only trailing text that most rows omit. A row is a summary if a cell names a statistic, and its readings are that
+statistic of the rows above. Quotes are checked before trimming. A commented header must equal the first, `# 1` in an ignored column is
+refused, and other commented rows are listed in the note.
 
 ## Cost
 
-Some files that were read correctly are now refused as ambiguous, such as one whose first column has the text `max`
-twice. A summary row without any label cannot be recognised.
+A row that omits a note which most rows have is refused. A summary row without any label cannot be recognised.
 
 ## Attempts that failed
 
-Refusing every row with fewer cells than headings also refused files whose last column is a rare note.
+- Refusing every row with fewer cells than headings also refused files whose last column is a rare note.
+- Recognising summaries by their label alone refused a column of `iPhone 15 Pro Max`, as a second tester showed.

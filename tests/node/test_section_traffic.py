@@ -1,11 +1,14 @@
 """Sections flow, and stay within their share of the budget."""
 
+from unittest.mock import Mock
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from sheafmesh.node import learner
 from sheafmesh.node.limits import verify_budget
+from sheafmesh.sheaf import coupling, messages
 from sheafmesh.storage.types import SampleBatch
 from sheafmesh.testbed.simulator.simulation import create_simulation
 from tests.data.support import build_config
@@ -39,10 +42,12 @@ def test_unlabelled_samples_start_no_extra_rounds():
     ],
 )
 def test_accepted_budget_carries_beam_sections(monkeypatch, budget_bytes):
-    """A simulated fleet relays four encoders and needs 7,000 bytes, so its sections get the share of `budget_bytes`."""
+    """A simulated fleet relays four encoders and needs more, so its sections get the share of `budget_bytes`."""
     config = build_config((2,))
     verify_budget(replace(config, fleet=replace(config.fleet, budget_bytes=budget_bytes)), peer_count=1)
-    monkeypatch.setattr(learner, "SHEAF_BUDGET_SHARE", learner.SHEAF_BUDGET_SHARE * budget_bytes / 7000)
-    simulation = create_pair(200, budget_bytes=7000, parameter_count=2000)
+    monkeypatch.setattr(learner, "SHEAF_BUDGET_SHARE", learner.SHEAF_BUDGET_SHARE * budget_bytes / 32_000)
+    simulation = create_pair(200, budget_bytes=32_000)
+    monkeypatch.setattr(coupling, "decode_message", decode_message := Mock(wraps=coupling.decode_message))
     simulation.run_until(20)
-    assert any(link.sheaf_weight for host in simulation.hosts.values() for link in host.get_status().links)
+    received = [messages.decode_message(call.args[0]) for call in decode_message.call_args_list]
+    assert "harmonics" in {projection.space for message in received for projection in message.projections}

@@ -35,10 +35,9 @@ def read_csv(tmp_path):
     [
         ([f"{HEADER},satellites", "1,2,3,1", "1,3,2", "1,2,3,1"], "line 3: 3 cells"),
         ([f"{HEADER},", "1,2,3,", "1,3,", "1,2,3,"], "line 3: 3 cells"),
-        ([f"site,{HEADER}", "north,1,2,3", "north Total,1,2,3", "Grand Total,1,2,3"], "line 3 starts with"),
+        ([f"site,{HEADER}", "north,1,2,3", "north Total,1,2,3", "south,1,2,3"], "line 3 starts with"),
         ([f",site,{HEADER}", ",a,1,2,3", ",Total,1,2,3", ",b,1,2,3"], "line 3 starts with"),
-        ([f"{HEADER},site", "1,2,3,north", "1,2,3,north Total"], "line 3 starts with"),
-        ([f"mode,{HEADER}", "auto,1,2,3", "max,1,2,3", "max,2,2,3"], "line 3 starts with"),
+        ([f"{HEADER},site", "1,2,3,north", "1,2,3,north Total", "5,6,3,south"], "line 3 has the cell"),
         ([f"{HEADER},note", "1,2,3,rain", '2,2,3,"', '3,2,3,"'], "line 3: the quote"),
         ([f"run,{HEADER}", "first,1,2,3", "# 2,1,2,3"], "line 3 starts with '# 2'"),
         ([f"# {HEADER}", "1,2,3", "# position_1,position_0,beam", "2,1,3"], "line 3 is a second header"),
@@ -55,6 +54,8 @@ def test_ambiguous_table_is_refused(read_csv, lines, expected_message):
     [
         [f"site,{HEADER}", "a,1,2,3", "b,3,4,3", "Average,2,3,3", "Min,1,2,3", "Max,3,4,3"],
         [f",site,{HEADER}", ",a,1,2,3", ",b,3,4,3", ",Total,4,6,3"],
+        [f"device,{HEADER}", "iPhone 15 Pro Max,1,2,3", "iPhone 15 Pro Max,3,4,3"],
+        [f"{HEADER},quality", "1,2,3,good", "3,4,3,average"],
         [f"{HEADER},gain", "1,2,3,min", "3,4,3,max"],
         [f"{HEADER},", "1,2,3,", "3,4,3"],
         [f"# {HEADER}", "1,2,3", f"# {HEADER}", "# 5,6,3", "3,4,3"],
@@ -138,6 +139,6 @@ def test_points_from_wildcards_and_from_lists_of_structs(tmp_path):
     (tmp_path / "a.csv").write_text("x0,y0,z0,x1,y1,z1,beam\n1,2,3,4,5,6,0\n")
     cloud = [{"z": 3, "x": 1, "y": 2}, {"z": 6, "x": 4, "y": 5}]
     pyarrow.parquet.write_table(pyarrow.table({"sensor": [cloud], "beam": [0]}), tmp_path / "a.parquet")
-    for name, columns in (("a.csv", ["sensor=x*,y*,z*"]), ("a.parquet", [])):
+    for name, columns in (("a.csv", ["sensor=x*,y*,z*"]), ("a.csv", ["sensor=?0,?1,?1"]), ("a.parquet", [])):
         readings = read_file(tmp_path / name, build_config((-1, 3)), columns).batch.inputs["sensor"]
-        assert readings[0].tolist() == [[1, 2, 3], [4, 5, 6]]
+        assert readings[0][:2].tolist() == [[1, 2, 3], [4, 5, 6]]

@@ -71,7 +71,9 @@ class CellParser:
         sample_ids = list(cells)
         for index, cell in enumerate(cells):
             if _EXPONENT_NUMBER.fullmatch(cell) and (value := Decimal(cell.replace(",", "."))) == int(value):
-                if int(value.as_tuple().exponent) > 0 or abs(value) >= 2**53:
+                # Spreadsheets round from 1e11, and `%g` to six digits. R writes an exact 100000 as 1e+05.
+                _, digits, exponent = value.as_tuple()
+                if (int(exponent) > 0 and (len(digits) >= 6 or abs(value) >= 10**11)) or abs(value) >= 2**53:
                     raise InputError(f"{self._describe_cell(heading, index, cell)} is rounded; write all digits of ids")
                 sample_ids[index] = str(int(value))
         return np.array(sample_ids)

@@ -16,6 +16,7 @@ from sheafmesh.config import VARIABLE_LENGTH, InputError, NodeConfig, check_uniq
 from sheafmesh.runtime.samples.arrays import COMPLEX_PART_COUNT, pad_missing_rows
 from sheafmesh.runtime.samples.files.headings import (
     Suffix,
+    are_coordinate_groups,
     find_suffix,
     order_class_suffixes,
     order_matches,
@@ -128,7 +129,7 @@ class ArraySpecification:
         """Return the headings that `--columns` gives. One wildcard for each coordinate, as x*,y*,z*, makes points."""
         _, shape, classes, _ = self.types[name]
         matches = [_select_headings(name, pattern, headings, classes) for pattern in self.columns[name]]
-        are_coordinates = len(shape) == 2 and shape[0] != shape[1] == len(matches) and len(set(map(len, matches))) == 1
+        are_coordinates = shape[1:] == (len(matches),) and are_coordinate_groups(matches)
         return list(chain(*(zip(*matches, strict=True) if are_coordinates else matches)))
 
     def _find_name(self, heading: str) -> tuple[str | None, Suffix]:

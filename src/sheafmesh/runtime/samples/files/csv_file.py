@@ -13,16 +13,11 @@ from sheafmesh.config import InputError
 from sheafmesh.runtime.samples.csv_tables import COMMENT_PREFIX, CsvTable, Row, read_csv_table
 from sheafmesh.runtime.samples.files.cells import CellParser
 from sheafmesh.runtime.samples.files.columns import ArraySpecification, ColumnKind, ColumnType
+from sheafmesh.runtime.samples.files.summaries import find_summary_labels
 from sheafmesh.tasks.labels import BOOLEAN_WORDS, MISSING_WORDS
 
 logger = logging.getLogger(__name__)
 
-_TOTAL = r"(?:(?:sub[- ]?)?totals?|sum|average|avg|mean)"
-_STATISTIC = rf"(?:{_TOTAL}|median|min(?:imum)?|max(?:imum)?|count|st(?:d|d?dev)|(?:25|50|75)%)"
-_SUMMARY_LABEL = re.compile(rf"(?:grand |overall )?{_STATISTIC}[.:]?", re.IGNORECASE)
-# As a spreadsheet's Subtotal command labels a group.
-_GROUP_LABEL = re.compile(rf"(?:.+ )?{_STATISTIC}[.:]?|{_TOTAL}:? .+", re.IGNORECASE)
-_TOTAL_LABEL = re.compile(rf"(?:.+ )?(?:sub[- ]?)?totals?:?|{_TOTAL}:?", re.IGNORECASE)
 _NUMBER = re.compile(r"[-+.,:/0-9eE]+")
 _NUMBER_START = re.compile(r"\W*\d")
 _THOUSANDS_POINT = re.compile(r"[-+]?[1-9][0-9]{0,2}\.[0-9]{3}")
@@ -70,14 +65,15 @@ def _select_sample_rows(table: CsvTable, types: Mapping[int, ColumnType]) -> lis
     rows, skipped_rows = list(table.rows), []
     if rows and _is_unit_row(rows[0][1], types):
         skipped_rows.append(rows.pop(0))
-    summary_labels = _find_summary_labels(rows, types)
-    while rows and (_is_footer(rows[-1][1]) or _is_final_summary(rows[-1], summary_labels)):
+    summary_labels = find_summary_labels(rows, types)
+    while rows and (_is_footer(rows[-1][1]) or rows[-1][0] in summary_labels):
         summary_labels.pop(rows[-1][0], None)
         skipped_rows.append(rows.pop())
     for line_number, label in summary_labels.items():
+        verb = "starts with" if next(filter(None, dict(rows)[line_number])) == label else "has the cell"
         raise InputError(
-            f"the text of line {line_number} starts with {label!r:.80}, so it may be a sample or a summary of other "
-            "rows; remove the summaries, or put another column first that holds text"
+            f"line {line_number} {verb} {label!r:.80}, so it may be a sample or a summary of other "
+            "rows; remove the summaries, or change that cell"
         )
     skipped_rows += _list_commented_rows(table, types)
     if skipped_rows:
@@ -106,26 +102,6 @@ def _select_sample_rows(table: CsvTable, types: Mapping[int, ColumnType]) -> lis
         if len(cells) < used_count or (len(cells) < usual_count and not cells[used_count - 1]):
             raise InputError(f"line {line_number}: {len(cells)} cells for {len(headings)} headings: {cells!s:.80}")
     return rows
-
-
-def _find_summary_labels(rows: Sequence[Row], types: Mapping[int, ColumnType]) -> dict[int, str]:
-    """Return the label of each row that may summarise others, by line number. A label is a row's first text."""
-    classes = {name.casefold() for column_type in types.values() for name in column_type.classes}
-    labels = {}
-    for line_number, cells in rows:
-        label = next((cell for cell in cells if cell and not _NUMBER.fullmatch(cell)), "")
-        # After numbers, a word such as `max` is more likely a setting.
-        pattern = _GROUP_LABEL if label == next(filter(None, cells)) else _TOTAL_LABEL
-        if pattern.fullmatch(label) and label.casefold() not in classes:
-            labels[line_number] = label
-    return labels
-
-
-def _is_final_summary(row: Row, summary_labels: Mapping[int, str]) -> bool:
-    """Return whether `row` starts with the name of a statistic that starts no earlier row."""
-    label = next(filter(None, row[1]))
-    is_label = summary_labels.get(row[0]) == label and _SUMMARY_LABEL.fullmatch(label) is not None
-    return is_label and list(summary_labels.values()).count(label) == 1
 
 
 def _list_commented_rows(table: CsvTable, types: Mapping[int, ColumnType]) -> list[Row]:

@@ -111,6 +111,14 @@ def _number_words(words: Sequence[str]) -> list[int]:
     return [-1] * len(words)
 
 
+def are_coordinate_groups(groups: Sequence[Sequence[str]]) -> bool:
+    """Return whether `groups` have equal sizes, and each names one coordinate or complex part, as x0, x1 and y0, y1."""
+    words = [set.intersection(*(set(_WORD.findall(heading.casefold())) for heading in group)) for group in groups]
+    parts = [frozenset(group_words - set.intersection(*words)) for group_words in words]
+    are_parts = all(len(part) == 1 and part <= {*_PART_RANKS, "i", "q"} for part in parts)
+    return are_parts and len(set(parts)) == len(groups) and len(set(map(len, groups))) == 1
+
+
 def order_matches(headings: Sequence[str], classes: Sequence[str]) -> list[str] | None:
     """Return the matches of a wildcard in the order of `classes` or of their numbers, or None if that is ambiguous.
 

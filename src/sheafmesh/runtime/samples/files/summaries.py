@@ -1,0 +1,79 @@
+"""Recognises the rows of a table that summarise others, by their label and their values."""
+
+import re
+from collections import defaultdict
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
+from decimal import Decimal, InvalidOperation
+from functools import partial
+from typing import Any
+
+import numpy as np
+
+from sheafmesh.runtime.samples.csv_tables import Row
+from sheafmesh.runtime.samples.files.columns import ColumnKind, ColumnType
+
+# As a row's first cell, these mark a summary whatever its values are.
+_SUMMARY_WORDS = frozenset(("total", "totals", "subtotal", "grand total", "sum", "average", "mean"))
+_STATISTICS: Mapping[str, Callable[[Any], Any]] = {
+    **dict.fromkeys(("total", "totals", "subtotal", "sub-total", "sum"), np.sum),
+    **dict.fromkeys(("average", "avg", "mean"), np.mean),
+    **dict.fromkeys(("min", "minimum"), np.min),
+    **dict.fromkeys(("max", "maximum"), np.max),
+    **dict.fromkeys(("std", "stdev", "stddev"), lambda values: np.std(values, ddof=len(values) > 1)),
+    **{f"{percent}%": partial(np.percentile, q=percent) for percent in (25, 50, 75)},
+    "median": np.median,
+    "count": len,
+}
+_NAME = "|".join(_STATISTICS)
+_LABEL = re.compile(rf"(?:.+ )?({_NAME})[.:]?\Z|({_NAME}):? .+")
+
+
+def find_summary_labels(rows: Sequence[Row], types: Mapping[int, ColumnType]) -> dict[int, str]:
+    """Return the label of each summary, by line number. `types` is by column index.
+
+    A text such as `north Total` or `Max` is a label only if each of its rows holds that statistic of the rows above.
+    """
+    classes = {name.casefold() for column_type in types.values() for name in column_type.classes}
+    value_indices = {index for index, item in types.items() if item.kind is not ColumnKind.ID and not item.classes}
+    labels: dict[int, str] = {}
+    verdicts: defaultdict[str, list[bool]] = defaultdict(list)
+    samples: list[list[str]] = []
+    group_start = group_stop = 0
+    for line_number, cells in rows:
+        texts = (cell for index, cell in enumerate(cells) if not index or index not in value_indices)
+        label = next((text for text in texts if _LABEL.fullmatch(text.casefold())), "")
+        if label and label.casefold() not in classes and all(verdicts[label][-1:]):
+            if group_stop < len(samples):
+                group_start, group_stop = group_stop, len(samples)
+            labels[line_number] = label
+            verdicts[label].append(
+                cells[0].casefold().rstrip(":") in _SUMMARY_WORDS
+                or any(_holds_statistic(cells, label, group, types) for group in (samples[group_start:], samples))
+            )
+        else:
+            samples.append(cells)
+    return {line_number: label for line_number, label in labels.items() if verdicts[label][-1]}
+
+
+def _holds_statistic(cells: list[str], label: str, group: list[list[str]], types: Mapping[int, ColumnType]) -> bool:
+    """Return whether the readings in `cells`, or else its labels, are the statistic `label` of the rows `group`."""
+    compute_statistic = _STATISTICS["".join(_LABEL.findall(label.casefold())[0])]
+    for kind in (ColumnKind.READING, ColumnKind.LABEL):
+        matches = []
+        for index in (index for index, item in types.items() if item.kind is kind):
+            for number in _parse_numbers([cells], index):
+                values = np.array(_parse_numbers(group, index), float)
+                last_digit = 10.0 ** int(number.as_tuple().exponent)
+                matches.append(len(values) and np.isclose(compute_statistic(values), float(number), 1e-9, last_digit))
+        if matches:
+            return all(matches)
+    return False
+
+
+def _parse_numbers(rows: Sequence[Sequence[str]], index: int) -> list[Decimal]:
+    numbers = []
+    for cells in rows:
+        with suppress(IndexError, InvalidOperation):
+            numbers.append(Decimal(cells[index].replace(",", ".")))
+    return [number for number in numbers if number.is_finite() and number.adjusted() < 300]

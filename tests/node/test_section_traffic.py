@@ -46,7 +46,7 @@ def test_accepted_budget_carries_beam_sections(monkeypatch, budget_bytes):
     config = build_config((2,))
     verify_budget(replace(config, fleet=replace(config.fleet, budget_bytes=budget_bytes)), peer_count=1)
     monkeypatch.setattr(learner, "SHEAF_BUDGET_SHARE", learner.SHEAF_BUDGET_SHARE * budget_bytes / 32_000)
-    simulation = create_pair(200, budget_bytes=32_000)
+    simulation = create_pair(200, budget_bytes=32_000, parameter_count=100_000)
     monkeypatch.setattr(coupling, "decode_message", decode_message := Mock(wraps=coupling.decode_message))
     simulation.run_until(20)
     received = [messages.decode_message(call.args[0]) for call in decode_message.call_args_list]

@@ -36,6 +36,8 @@ def test_mostly_missing_readings_keep_their_shape(monkeypatch):
     client = NodeClient("127.0.0.1:1")
 
     def send_request(method, path, body, headers):
+        if method == "GET":
+            return json.dumps({"inputs": [{"name": "radar", "shape": [-1, 16]}]}), {}
         (tensor,) = json.loads(body[: int(headers[tensors.JSON_LENGTH_HEADER])])["inputs"]
         assert tensor["shape"][1:] == [16]
         header = json.dumps({"model_version": "1", "outputs": [tensor]}).encode()

@@ -32,7 +32,13 @@ from sheafmesh.runtime.http.tensors import (
 )
 from sheafmesh.runtime.keys import load_node_token
 from sheafmesh.runtime.samples.archives import unpack_arrays, write_npz
-from sheafmesh.runtime.samples.arrays import convert_readings, convert_to_array, split_complex_values
+from sheafmesh.runtime.samples.arrays import (
+    convert_readings,
+    convert_to_array,
+    is_missing_value,
+    split_complex_values,
+    unpack_rows,
+)
 from sheafmesh.runtime.samples.batches import (
     MAX_SAMPLE_ROWS,
     build_selection,
@@ -41,7 +47,7 @@ from sheafmesh.runtime.samples.batches import (
     validate_samples,
 )
 from sheafmesh.runtime.tls import create_pinned_context
-from sheafmesh.storage.ragged import build_ragged, get_lengths, is_ragged, iterate_dense_groups
+from sheafmesh.storage.ragged import get_lengths, is_ragged, iterate_dense_groups
 from sheafmesh.storage.reader import ALL_SAMPLES
 from sheafmesh.storage.types import FloatArray, Readings, SampleBatch, SampleSelection
 from sheafmesh.tasks import get_tasks
@@ -196,10 +202,10 @@ class NodeClient:
 
     def predict(self, task: str, inputs: Mapping[str, ArrayLike]) -> tuple[int, FloatArray]:
         """Return the last durable round that answered, and the (rows, outputs) values."""
-        arrays = {name: self._convert_readings(name, values) for name, values in inputs.items()}
+        arrays = {name: self._convert_readings(task, name, values) for name, values in inputs.items()}
         _count_rows(arrays)
         row_indices, answers = [], []
-        for indices, group in iterate_dense_groups({name: _fill_missing_rows(rows) for name, rows in arrays.items()}):
+        for indices, group in iterate_dense_groups(arrays):
             row_indices.append(indices)
             answers += _send_in_parts(partial(self._send_prediction, task), group, MAX_BATCH_ROWS)
         return answers[-1][0], np.concatenate([values for _, values in answers])[np.concatenate(row_indices).argsort()]
@@ -216,11 +222,15 @@ class NodeClient:
                 metrics[name] = tasks[name].compute_metrics(predictions[is_labelled], labels[is_labelled])
         return metrics
 
-    def _convert_readings(self, name: str, values: ArrayLike) -> Readings:
-        array = convert_to_array(name, values)
-        if self.config is None or name not in self.config.sensors:
-            return array
-        return convert_readings(name, array, self.config.get_input_shape(name))
+    def _convert_readings(self, task: str, name: str, values: ArrayLike) -> Readings:
+        array, shapes = convert_to_array(name, values), {}
+        if self.config is not None:
+            shapes = {sensor: self.config.get_input_shape(sensor) for sensor in self.config.sensors}
+        elif is_ragged(array) or array.dtype.kind == "c" or array.ndim == 1:  # Their tensors depend on the shape.
+            tensors = self._request_json("GET", f"/v2/models/{task}")["inputs"]
+            shapes = {tensor["name"]: tuple(tensor["shape"][1:]) for tensor in tensors}
+        array = convert_readings(name, array, shapes[name]) if name in shapes else array
+        return array.astype(array.dtype.newbyteorder("="), copy=False)
 
     def _send_prediction(self, task: str, start: int, inputs: Mapping[str, Readings]) -> tuple[int, FloatArray]:
         request = encode_inference_request({name: split_complex_values(rows) for name, rows in inputs.items()})
@@ -286,16 +296,17 @@ def _convert_input_errors() -> Iterator[None]:
         raise NodeRequestError(str(error), http.client.BAD_REQUEST) from error
 
 
-def _fill_missing_rows(readings: Readings) -> Readings:
-    """Give the missing rows of a ragged array the shape of its shortest reading, since that may be a fixed shape."""
-    if not is_ragged(readings) or not get_lengths(readings).any():
-        return readings
-    missing_row = np.full(min(row.shape for row in readings if len(row)), np.nan, np.float16)
-    return build_ragged([row if len(row) else missing_row for row in readings])
-
-
 def _convert_arrays(arrays: Mapping[str, ArrayLike]) -> dict[str, NDArray[Any]]:
-    return unpack_arrays({name: convert_to_array(name, values) for name, values in arrays.items()})
+    return unpack_arrays({name: _convert_column(name, values) for name, values in arrays.items()})
+
+
+def _convert_column(name: str, values: Any) -> NDArray[Any]:
+    """Booleans with missing rows become a ragged array, which keeps their type."""
+    array = convert_to_array(name, values)
+    if array.ndim == 1 and array.dtype.kind == "f" and not (is_missing := np.isnan(array)).all():
+        is_boolean = all(isinstance(value, bool | np.bool_) or is_missing_value(value) for value in values)
+        return unpack_rows(array[~is_missing] == 1, (~is_missing).astype(np.intp)) if is_boolean else array
+    return array
 
 
 def _count_rows(arrays: Mapping[str, NDArray[Any]]) -> int:

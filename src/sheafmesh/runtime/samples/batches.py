@@ -22,6 +22,7 @@ from sheafmesh.storage.sample_ids import derive_sample_ids
 from sheafmesh.storage.store import SampleReceipt
 from sheafmesh.storage.types import FloatArray, SampleBatch, SampleSelection, SampleSummary
 from sheafmesh.tasks import Task, get_tasks
+from sheafmesh.tasks.classification import ClassificationTask
 
 MAX_BODY_BYTES = 16 * 2**20
 MAX_SAMPLE_ROWS = 20_000
@@ -214,7 +215,12 @@ def _convert_ids(array: NDArray[Any]) -> list[str]:
 
 
 def _convert_labels(name: str, task: Task, array: NDArray[Any]) -> FloatArray:
+    is_boolean = is_ragged(array) and all(row.dtype == bool and row.shape in ((0,), (1,)) for row in array)
     array = pad_missing_rows(name, array)
+    if is_boolean:
+        array = array[:, 0]
+        if isinstance(task, ClassificationTask) and task.classes:  # A number would be an index, and not a name.
+            array = np.where(np.isnan(array), "", (array == 1).astype(str))
     try:
         labels = np.asarray(task.convert_labels(array), np.float32)
     except ValueError as error:

@@ -1,0 +1,64 @@
+"""A node that has spent its privacy budget on wrong labels, which are then corrected."""
+
+from dataclasses import replace
+
+import numpy as np
+
+from sheafmesh.config import EncoderDefinition
+from sheafmesh.model.predictor import Predictor
+from sheafmesh.model.progress import PROGRESS_KEY
+from sheafmesh.model.state import LogEvidence, TrainingPlan
+from sheafmesh.node.checkpoint import encode_configuration
+from sheafmesh.node.definition import compute_encoder_digests
+from sheafmesh.node.local_model import LabelCoupler, LocalModel, SharedRound, count_earned_updates
+from sheafmesh.storage.types import SampleBatch
+from tests.model.support import build_config, create_encoders, create_trainer, train_model
+
+CONFIG = build_config(("radar",), ("beam",), beam_count=8, radar=EncoderDefinition(input_shape=(256,)))
+DIGESTS = compute_encoder_digests(CONFIG.fleet)
+ROW_COUNT = 120
+
+
+def create_samples(row_count, seed):
+    rng = np.random.default_rng(seed)
+    beams = rng.integers(8, size=row_count)
+    readings = 0.5 * (np.arange(256) // 32 == beams[:, None]) + rng.normal(0, 0.7, (row_count, 256))
+    return SampleBatch({"radar": readings}, {"beam": np.eye(8, dtype=np.float32)[beams]})
+
+
+SAMPLES = create_samples(ROW_COUNT, 0)
+CORRECTION = replace(SAMPLES, is_replacement=True, withdrawn_count=ROW_COUNT)
+SHUFFLED = replace(SAMPLES, labels={"beam": np.random.default_rng(0).permutation(SAMPLES.labels["beam"])})
+
+
+def measure_local_accuracy(*batches):
+    """LOCAL trains on each of `batches` in turn, with a restart between them, beside a log that has learned nothing."""
+    encoders, plan, records = create_encoders(CONFIG), TrainingPlan(evidence={"radar": LogEvidence(0, 0)}), {}
+    for batch in batches:
+        trainer, local = (
+            create_trainer(CONFIG, batch),
+            LocalModel(CONFIG, DIGESTS, records),
+        )
+        shared = trainer.train_round(encoders, {}, None, plan)
+        for number in range(count_earned_updates(ROW_COUNT) + 2):
+            shared_round = SharedRound(number, shared, encoders, plan, trainer.buffer, LabelCoupler({}), b"", ())
+            result = local.train_round(shared_round, is_chosen=True, is_scored=True)
+        records = local.encode_records(result) | encode_configuration(CONFIG, DIGESTS)
+    samples = create_samples(1000, 1)
+    picks = Predictor(CONFIG).predict(result.model, "beam", samples.inputs).argmax(axis=1)
+    return np.mean(picks == samples.labels["beam"].argmax(axis=1))
+
+
+def test_local_encoder_is_as_good_after_a_relabelling_as_without_the_mistake():
+    assert measure_local_accuracy(SHUFFLED, CORRECTION) > measure_local_accuracy(SAMPLES) - 0.05
+
+
+def test_stepped_weights_start_anew_after_a_relabelling_of_a_stopped_node():
+    model = train_model(CONFIG, SHUFFLED, 5)
+
+    ages = [
+        create_trainer(CONFIG, batch).train_round(model.encoders, model.private, None).model.private[PROGRESS_KEY][0]
+        for batch in (SHUFFLED, CORRECTION)
+    ]
+
+    assert ages[0] > ages[1] == 0

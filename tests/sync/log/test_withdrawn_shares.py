@@ -1,0 +1,47 @@
+"""Withdrawals while other holders are absent."""
+
+import numpy as np
+
+from sheafmesh.model.state import EncoderUpdate
+from sheafmesh.sync.log.labels import LabelSummary
+from sheafmesh.sync.log.withdrawals import WithdrawalCounter
+from sheafmesh.sync.progress import Progress
+
+
+class Fleet:
+    def __init__(self):
+        self.progress, self._counters = Progress(), [WithdrawalCounter("radar", {}) for _ in range(2)]
+
+    def run_steps(self, step_count, *holders):
+        """Each of `holders`, which are the first ones, is its label count and its withdrawn count."""
+        for _ in range(step_count):
+            survey = LabelSummary()
+            for counter, (label_count, withdrawn_count) in zip(self._counters, holders, strict=False):
+                update = EncoderUpdate(np.zeros(1, np.float32), label_count, withdrawn_count=withdrawn_count)
+                weights = {"withdrawn_weight": counter.record_update(update), "recent_weight": counter.recent_weight}
+                survey = survey.merge(LabelSummary.from_update(update, **weights))
+            self.progress = survey.advance_progress(self.progress, survey.holder_weight)
+        return self.progress
+
+
+def test_departed_holder_hides_no_later_withdrawal_and_its_return_is_none():
+    fleet = Fleet()
+    fleet.run_steps(100, (6400, 0), (8100, 0))
+    fleet.run_steps(100, (6400, 0), (0, 8100))
+    fleet.run_steps(100, (6400, 0))
+
+    assert fleet.run_steps(1, (1600, 6400)).step_count < 5
+    retrained = fleet.run_steps(100, (1600, 6400))
+    assert (retrained.training_fraction, retrained.step_count > 100) == (1, True)
+    assert fleet.run_steps(1, (1600, 6400), (0, 8100)).step_count == retrained.step_count + 1
+
+
+def test_window_of_samples_withdraws_nothing_from_an_absent_holder():
+    fleet = Fleet()
+    coverage = fleet.run_steps(100, (500, 0), (4000, 0)).coverage
+
+    for turnover_count in range(1, 20):
+        progress = fleet.run_steps(6, (500, 250 * turnover_count))
+
+    assert progress.coverage >= coverage - 22
+    assert progress.training_fraction < 0.5

@@ -1,0 +1,50 @@
+"""Beam powers of an unknown unit, or without a best beam, and turns among smooth drives."""
+
+import numpy as np
+import pytest
+
+from sheafmesh.tasks.beam.rotation import align_beam_powers
+from sheafmesh.tasks.beam.task import BeamTask
+from sheafmesh.tasks.drift.changepoints import list_change_points
+from sheafmesh.tasks.drift.reports import RotationPrior
+
+TASK = BeamTask(beam_count=32)
+
+
+def create_powers(centres):
+    return np.exp(-np.square(np.arange(32) - centres[:, None]) / 12).astype(np.float32) + np.float32(0.001)
+
+
+POWERS = create_powers(np.linspace(4, 28, 100))
+
+
+def test_positive_decibels_need_their_unit():
+    decibels = 40 + 10 * np.log10(POWERS)
+
+    with pytest.raises(ValueError, match="power_unit"):
+        TASK.convert_labels(decibels)
+    labels = BeamTask(beam_count=32, power_unit="db").convert_labels(decibels)
+    np.testing.assert_allclose(labels, TASK.convert_labels(40 * POWERS), atol=1e-5)
+
+
+def test_rows_of_an_outage_change_neither_targets_nor_metrics():
+    labels = TASK.convert_labels(np.concatenate([10 * np.log10(POWERS) - 60, np.full((20, 32), -140)]))
+    predictions = np.random.default_rng(0).random(labels.shape)
+
+    targets = TASK.compute_targets(labels)
+
+    assert np.isnan(targets[100:]).all()
+    np.testing.assert_array_equal(targets[:100], TASK.compute_targets(labels[:100]))
+    assert TASK.compute_metrics(predictions, labels) == TASK.compute_metrics(predictions[:100], labels[:100])
+
+
+@pytest.mark.parametrize(("turned_drive_count", "expected_shift"), [(0, 0), (2, 0), (13, 5)])
+def test_turn_is_corrected_once_many_smooth_drives_show_it(turned_drive_count, expected_shift):
+    drives, centres = np.arange(26 * 70) // 70, np.tile(np.linspace(6, 20, 70), 26)
+    features = create_powers(centres + np.random.default_rng(0).normal(0, 0.4, 26)[drives])
+    features /= np.linalg.norm(features, axis=1, keepdims=True)
+    powers = create_powers(centres + 5 * (drives >= 26 - turned_drive_count))
+
+    aligned, _ = align_beam_powers(features, powers, list_change_points(features, powers), RotationPrior())
+
+    assert np.mean(aligned[:700].argmax(axis=1) - powers[:700].argmax(axis=1)) == pytest.approx(expected_shift, abs=0.6)

@@ -1,0 +1,40 @@
+"""Corrections that rest on a neighbour's report, and those that nothing supports."""
+
+import numpy as np
+import pytest
+
+from sheafmesh.model.trainer import Trainer
+from sheafmesh.tasks.drift import tracking
+from sheafmesh.testbed.simulator.fault_search import run_seed
+from tests.model.support import SITE, render_samples, train_averaged_model
+from tests.tasks.test_drift import CONFIG, TURNED_SITE, estimate_for_model, render_history, score_at_site
+
+
+@pytest.fixture(scope="module")
+def model():
+    return train_averaged_model(CONFIG, render_samples(CONFIG, 1000), 30)
+
+
+@pytest.mark.parametrize("deleted_count", [0, 10])
+def test_reported_turn_outlasts_a_restart(model, deleted_count):
+    samples, trainer, private = render_history((SITE, 100), (TURNED_SITE, 2)), Trainer(CONFIG, 0), {}
+    for rows in (slice(100), slice(100, None), *[slice(0)] * tracking.PARAMETERS.min_interval_rounds):
+        trainer.add_samples(samples.select_rows(rows))
+        private = trainer.train_round(model.encoders, private, None, neighbor_reports=[1.0]).model.private
+
+    trainer = Trainer(CONFIG, 0)
+    trainer.add_samples(samples.select_rows(slice(deleted_count, None)))
+
+    assert score_at_site(trainer.train_round(model.encoders, private, None).model, TURNED_SITE).beam > 40
+
+
+def test_rows_that_begin_to_train_are_no_change_of_the_site():
+    assert not run_seed(118, "log").failures
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="after a true report, one label counts as a turn")
+def test_outlier_after_a_neighbors_true_turn_moves_no_label(model):
+    samples = render_history((SITE, 101))
+    samples.labels["beam"][-1] = np.roll(samples.labels["beam"][-1], 5)
+
+    assert "beam" not in estimate_for_model(model, samples, reported_row=100).labels

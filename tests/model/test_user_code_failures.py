@@ -11,6 +11,7 @@ from sheafmesh.model import mlp
 from sheafmesh.model.failures import EncoderError
 from sheafmesh.model.parameters import LIMITS
 from sheafmesh.model.predictor import Predictor
+from sheafmesh.model.scheduling import NominalScheduler
 from sheafmesh.runtime.evaluation import evaluate_model
 from sheafmesh.storage.types import SampleBatch
 from sheafmesh.tasks import Task
@@ -107,6 +108,33 @@ def test_large_targets_of_one_task_leave_the_encoder_update_of_all_tasks(unit, o
     assert actual is not None
     assert np.corrcoef(actual.delta, expected.delta)[0, 1] > 0.8
     assert actual.trained_fraction == pytest.approx(expected.trained_fraction, abs=0.1)
+
+
+class RowClock(NominalScheduler):
+    """A pass of `UncountedWork` in evaluation mode takes 0.001 rounds for each row, whatever its operators."""
+
+    row_count = 0
+
+    def start_job(self):
+        super().start_job()
+        RowClock.row_count = 0
+
+    def get_time(self):
+        return RowClock.row_count / 1000
+
+
+class UncountedWork(idioms.Plain):
+    def forward(self, readings):
+        RowClock.row_count += len(readings) * (not self.training)
+        return super().forward(readings)
+
+
+def test_round_meets_its_deadline_with_an_encoder_whose_cost_is_not_counted():
+    config, scheduler = build_config(UncountedWork), RowClock(10)
+
+    run_rounds(create_trainer(config, draw_samples(config, 2000), scheduler), create_encoders(config), 3)
+
+    assert LIMITS.embedding_deadline_rounds <= scheduler.get_time() < 0.5
 
 
 def test_long_reading_is_pooled_in_bounded_chunks_with_the_same_result(monkeypatch):

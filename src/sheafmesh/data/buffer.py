@@ -39,6 +39,7 @@ class TrainingRows(NamedTuple):
     keys: Digests
     scenes: Indices
     repeat_ranks: Indices
+    sketches: list[NDArray[np.float64]]  # Each sensor's similarity sketches, which are NaN for a missing reading.
     added_row_count: int
     replaced_row_count: int
     evicted_row_count: int
@@ -192,4 +193,8 @@ class SampleBuffer:
         samples = samples if len(kept) == len(ranks) else samples.select_rows(kept)
         scenes = find_first_rows(self._scenes[kept])
         counts = self.added_row_count, self._replaced_row_count
-        return TrainingRows(samples, keys[kept], scenes, ranks[kept], *counts, counts[0] - counts[1] - len(keys))
+        sketches = [index.sketches.values for index in self._indexes.values()]
+        sketches = sketches if len(kept) == len(ranks) else [values[kept] for values in sketches]
+        return TrainingRows(
+            samples, keys[kept], scenes, ranks[kept], sketches, *counts, counts[0] - counts[1] - len(keys)
+        )

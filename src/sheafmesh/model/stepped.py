@@ -100,7 +100,12 @@ class SteppedEmbeddings:
         row_count = max(map(len, task_rows.values()))
         round_flops = self._config.fleet.round_seconds * LIMITS.nominal_flops_per_second
         pass_flops = row_count * sum(rows.uncached_cost.flops for rows in sensors.values())
-        if not arrays or pass_flops > LIMITS.step_deadline_rounds * round_flops:
+        # The operator count may miss any part of the time of user code.
+        is_late = (
+            any(rows.has_user_code for rows in sensors.values())
+            and scheduler.get_time() >= LIMITS.embedding_deadline_rounds
+        )
+        if not arrays or is_late or pass_flops > LIMITS.step_deadline_rounds * round_flops:
             self._embeddings = None
             return {}
         self._embeddings = self._embeddings or EmbeddingCache(self._config, records_failures=False)

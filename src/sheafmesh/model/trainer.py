@@ -7,6 +7,7 @@ import torch
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import SampleBuffer
+from sheafmesh.data.scene_counts import SceneCounter
 from sheafmesh.data.stage import get_state_key
 from sheafmesh.model.embeddings import EmbeddingCache, select_head_rows
 from sheafmesh.model.fitting import create_initial_fusion, fit_input_stages
@@ -16,7 +17,7 @@ from sheafmesh.model.heads import HeadCoupler
 from sheafmesh.model.kernel_head import STEPPED, KernelContext, get_kernel_prefix, list_kernel_sensors
 from sheafmesh.model.rows import SensorRows, TrainingSet
 from sheafmesh.model.scheduling import NominalScheduler, Scheduler
-from sheafmesh.model.state import EncoderUpdate, ModelState, TrainingPlan, TrainingResult
+from sheafmesh.model.state import EncoderUpdate, ModelState, RowIndices, TrainingPlan, TrainingResult
 from sheafmesh.model.stepped import SteppedEmbeddings, average_steps, measure_movement
 from sheafmesh.model.steps import LocalOptimizer, scale_step_count
 from sheafmesh.storage.types import FloatArray, SampleBatch
@@ -43,12 +44,18 @@ class Trainer:
         self._embeddings = EmbeddingCache(config)
         self._stepped = SteppedEmbeddings(config)
         self._sensors: dict[str, SensorRows] = {}
+        self._scene_counter = SceneCounter()
+        self._head_rows: dict[str, RowIndices] = {}
         self._loaded_samples: SampleBatch | None = None
         self._input_states: dict[str, FloatArray] = {}
 
     def add_samples(self, batch: SampleBatch) -> None:
         """Add samples for the following rounds."""
         self.buffer.add_samples(batch)
+
+    def count_scenes(self, task: str, rows: slice) -> float:
+        """Return the number of distinct scenes in a slice of the rows on which this round fits the task's head."""
+        return self._scene_counter.count_scenes(self.buffer.get_rows(), self._head_rows[task][rows])
 
     def train_round(
         self,
@@ -92,6 +99,7 @@ class Trainer:
         task_features = self._embeddings.compute_task_features(
             self._sensors, task_rows, encoders, fusion, self._scheduler, is_serving
         )
+        self._head_rows = {task: features.rows for task, features in task_features.items()}
         deltas = self._optimizer.take_deltas()
         stepped_weights = average_steps(private, encoders, start_weights, deltas, progress)
         stepped_features = self._stepped.compute_task_features(

@@ -61,7 +61,9 @@ class Learner:
         scheduler: Scheduler | None = None,
     ) -> None:
         self._trainer = Trainer(config, seed, scheduler)
-        self._sheaf = Sheaf(config, STALKS[config.settings.sheaf.mode], sheaf_state, seed, private)
+        self._sheaf = Sheaf(
+            config, STALKS[config.settings.sheaf.mode], sheaf_state, seed, private, self._trainer.count_scenes
+        )
         self._private: Mapping[str, FloatArray] = private
         self._sheaf_budget_bytes = int(SHEAF_BUDGET_SHARE * config.fleet.budget_bytes)
 

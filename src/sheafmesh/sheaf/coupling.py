@@ -6,6 +6,7 @@ the worker thread.
 
 import hashlib
 from collections.abc import Callable, Hashable, Mapping
+from functools import partial
 from typing import Any
 
 import msgspec
@@ -63,6 +64,7 @@ class Sheaf:
     """Implements `HeadCoupler`. `state` is the result of an earlier `encode_state`, or None.
 
     `private` is the model that was stored with it. Without `create_stalk`, nothing is sent or applied.
+    `count_scenes` is each task's `StalkContext.count_scenes`. Without it, all rows count as distinct.
     """
 
     def __init__(
@@ -72,6 +74,7 @@ class Sheaf:
         state: bytes | None,
         seed: int,
         private: Mapping[str, FloatArray],
+        count_scenes: Callable[[str, slice], float] | None = None,
     ) -> None:
         restored = msgspec.msgpack.decode(state, type=_State) if state and create_stalk else _State()
         stored, rng = decode_stored_projections(restored.sections), np.random.default_rng(seed)
@@ -83,6 +86,8 @@ class Sheaf:
                 if task := tasks.get(name):
                     peer_ids = config.shared_antenna_peer_ids if task.depends_on_antenna else ()
                     context = context._replace(label_stalk=task.create_label_stalk(), antenna_peer_ids=peer_ids)
+                if count_scenes:
+                    context = context._replace(count_scenes=partial(count_scenes, name))
                 self._stalks[name] = create_stalk(context)
         self._max_stale_rounds = config.fleet.max_stale_rounds
         self._reports = restored.reports

@@ -30,6 +30,11 @@ class SheafParameters:
     # A contribution comes from the oldest rows only: this many, times a power of `contribution_growth`.
     min_contribution_rows: int = 40
     contribution_growth: float = 1.25
+    # A section spans the embeddings of those rows. So they need this many distinct scenes, and so does the last batch,
+    # which the difference of two sections spans (journal/bug-sections-reveal-static-scenes.md).
+    min_scene_count: int = 32
+    min_batch_scene_count: int = 8
+    max_counted_rows: int = 512
     # The norm of the noise on a head contribution over its own, times the square root of its fraction of the section.
     noise_ratio: float = 2.5
 

@@ -4,15 +4,17 @@ Invariants of the default stalk that keep a head private (docs/sheaf.md):
 
 - Only sections are sent, never a restriction map. Each round they are sent under a new random rotation.
 - Every peer gets the same sections. `antenna_peer_ids` changes only how the node uses them.
-- A contribution needs `min_contribution_rows` labels, and takes in new labels only in batches.
+- A contribution needs `min_contribution_rows` labels and `min_scene_count` distinct scenes. It takes in new labels
+  only in batches of several scenes.
 - The less of the section comes from other rounds and nodes, the more noise a head contribution carries.
 """
 
 import hashlib
 import math
 from collections import defaultdict
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from functools import partial
+from itertools import pairwise
 from typing import NamedTuple, Protocol
 
 import numpy as np
@@ -35,7 +37,10 @@ from sheafmesh.tasks.stalk import LabelStalk, Matrix
 
 
 class StalkContext(NamedTuple):
-    """What a stalk is created from. `label_stalk` is None if the task has none, or if the node only relays the task."""
+    """What a stalk is created from. `label_stalk` is None if the task has none, or if the node only relays the task.
+
+    `count_scenes` returns the number of distinct scenes in a slice of the rows that the round's head is fitted on.
+    """
 
     task: str
     embedding_size: int
@@ -43,6 +48,7 @@ class StalkContext(NamedTuple):
     rng: np.random.Generator
     state: Sequence[Projection]
     antenna_peer_ids: Collection[str] = ()
+    count_scenes: Callable[[slice], float] = lambda rows: len(range(rows.stop)[rows])
 
 
 class Stalk(Protocol):
@@ -199,4 +205,13 @@ class SectionStalk:
         least, growth = PARAMETERS.min_contribution_rows, PARAMETERS.contribution_growth
         if not self._has_links or row_count < least:
             return 0
-        return int(least * growth ** math.floor(math.log(row_count / least, growth) + 1e-9))
+        batch_count = 1 + math.floor(math.log(row_count / least, growth) + 1e-9)
+        edges = [0, *(int(least * growth**index) for index in range(batch_count))]
+        for stop, start in pairwise(reversed(edges)):
+            # The frames of one scene look distinct by themselves, so the batch is counted with the older rows.
+            step = math.ceil(stop / PARAMETERS.max_counted_rows)
+            if (scene_count := self._context.count_scenes(slice(0, stop, step))) < PARAMETERS.min_scene_count:
+                break
+            if scene_count - self._context.count_scenes(slice(0, start, step)) >= PARAMETERS.min_batch_scene_count:
+                return stop
+        return 0

@@ -1,0 +1,55 @@
+"""Lone nodes that serve each source."""
+
+from functools import cache
+
+import msgspec
+import pytest
+
+from sheafmesh.model import served_head
+from sheafmesh.node import checkpoint as records
+from sheafmesh.node.saved_model import PinnedModel, save_model
+from sheafmesh.node.selection import Selection
+from sheafmesh.storage.types import Commit
+from sheafmesh.sync.log.engine import LogEngine
+from tests.node.lone_node import LoneNode, change_fleet
+
+
+def stop_log_training(monkeypatch):
+    finish_training = LogEngine.finish_training
+    monkeypatch.setattr(LogEngine, "finish_training", lambda self, _, time: finish_training(self, {}, time))
+
+
+@cache
+def train_node(sources):
+    """Return a configuration and a checkpoint that serves `sources`. SHARED is untrained unless it serves alone."""
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        if sources == "local":
+            stop_log_training(monkeypatch)
+        lone = LoneNode()
+        served = lone.run_rounds(100 if sources == "local" else 30)[-1]
+        stop_log_training(monkeypatch)
+        saved = save_model(lone.config, served)
+        if sources == "shared+retained":  # As after the loss of a fork to an untrained log.
+            changes = dict.fromkeys(key for key in lone.store.load_checkpoint().records if key.startswith("encoder/"))
+            changes |= records.encode_retained_model(saved, b"")
+            changes[records.SELECTION_RECORD] = msgspec.msgpack.encode(Selection(blend_round_count=1))
+            lone.store.write_commit(Commit(served.round + 1, changes, ()))
+        elif sources == "pinned":
+            lone.node.set_pinned_model(PinnedModel.restore(lone.config, msgspec.msgpack.encode(saved)))
+            lone.run_rounds(2)
+        lone.restart_node(change_fleet(lone.config, seed=int(sources in ("retained", "pinned"))))
+        assert "+".join(lone.run_rounds(4)[-1].sources) == sources
+    return lone.config, lone.store.load_checkpoint()
+
+
+@pytest.fixture
+def start_node(monkeypatch):
+    """Return a function that starts a trained node. No log learns anything afterwards, so each new encoder is worse."""
+    monkeypatch.setattr(served_head, "compute_source_weights", lambda *_: {})  # A kernel head would hide the encoder.
+
+    def start_trained_node(sources):
+        lone = LoneNode(*train_node(sources))
+        stop_log_training(monkeypatch)
+        return lone
+
+    return start_trained_node

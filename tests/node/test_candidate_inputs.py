@@ -1,0 +1,46 @@
+"""What the LOCAL and RETAINED candidates learn of the mesh: reports of antenna turns, and lost forks."""
+
+import dataclasses
+
+import pytest
+
+from sheafmesh.model.state import LogEvidence
+from sheafmesh.node.checkpoint import get_initial_weights
+from sheafmesh.sheaf.coupling import Sheaf
+from sheafmesh.sync.log.engine import LogEngine
+from sheafmesh.tasks.drift import tracking
+from tests.node.lone_node import change_fleet
+
+
+@pytest.mark.parametrize("sources", ["local", "retained", "shared+retained"])
+def test_every_fitted_candidate_gets_the_rotation_reports(start_node, monkeypatch, sources):
+    lone, received, start_round = start_node(sources), [], tracking.start_round
+    lone.run_rounds(2)
+    monkeypatch.setattr(Sheaf, "get_rotation_reports", lambda _: [1.0])
+    monkeypatch.setattr(tracking, "start_round", lambda *items: received.append(list(items[2])) or start_round(*items))
+
+    commit_count = len(lone.run_rounds(1))
+
+    assert len(received) >= 2 * commit_count > 0
+    assert all(reports == [1.0] for reports in received)
+
+
+def test_lost_branch_that_scores_better_is_blended_whatever_the_evidence_of_the_winner(start_node, monkeypatch):
+    lone, get_training_plan, start_training = (
+        start_node("shared"),
+        LogEngine.get_training_plan,
+        LogEngine.start_training,
+    )
+    lone.run_rounds(2)
+    evidence = dict.fromkeys(lone.config.sensors, LogEvidence(1e6, 1e6, has_lost_fork=True))
+
+    def start_on_other_branch(engine, time):
+        get_weights = start_training(engine, time)
+        return lambda: {**get_weights(), **get_initial_weights(change_fleet(lone.config, seed=1))}
+
+    monkeypatch.setattr(LogEngine, "start_training", start_on_other_branch)
+    monkeypatch.setattr(
+        LogEngine, "get_training_plan", lambda engine: dataclasses.replace(get_training_plan(engine), evidence=evidence)
+    )
+
+    assert {served.sources for served in lone.run_rounds(12)} == {("shared", "retained")}

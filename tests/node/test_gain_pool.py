@@ -1,0 +1,58 @@
+"""Which of the neighbours' gains can end a node's rollout."""
+
+import pytest
+from msgspec.structs import replace
+
+from sheafmesh.node.reports import Gain, Report
+from sheafmesh.node.rollout import GainPool
+from sheafmesh.node.selection import Comparison
+from tests.support import CONFIG
+
+OLD_DIGESTS, NEW_DIGESTS = {"radar": "aa" * 8, "position": "bb" * 8}, {"radar": "cc" * 8, "position": "dd" * 8}
+RADAR_CONFIG, OLD_RADAR = replace(CONFIG, sensors=("radar",)), {"radar": OLD_DIGESTS["radar"]}
+
+
+def create_report(config, retained_digests, points=20):
+    pool = GainPool(config, NEW_DIGESTS, None)
+    pool.add_own_gains(retained_digests, (Comparison(points, 5, 500), Comparison()), [], is_reported=True)
+    return Report(0, {}, pool.pool_gains([]))
+
+
+def pool_held_out_gain(report):
+    pool = GainPool(RADAR_CONFIG, NEW_DIGESTS, None)
+    return pool.add_own_gains(OLD_RADAR, (Comparison(), Comparison()), [report], is_reported=True)[0]
+
+
+def test_equal_comparison_is_pooled_across_a_relay():
+    relay = GainPool(replace(CONFIG, sensors=("position",)), NEW_DIGESTS, None)
+    relayed = Report(0, {}, relay.pool_gains([create_report(RADAR_CONFIG, OLD_RADAR)]))
+
+    assert pool_held_out_gain(relayed) == Gain(20, 320)
+
+
+@pytest.mark.parametrize(
+    ("config", "retained_digests"),
+    [
+        (CONFIG, {"position": NEW_DIGESTS["position"]}),
+        (CONFIG, OLD_DIGESTS),
+        (CONFIG, NEW_DIGESTS | OLD_RADAR),
+        (RADAR_CONFIG, {"radar": "ee" * 8}),
+        (replace(RADAR_CONFIG, tasks=("blockage",)), OLD_RADAR),
+    ],
+    ids=["added_sensor", "second_new_encoder", "second_sensor", "other_old_encoder", "other_tasks"],
+)
+def test_other_comparison_is_not_pooled(config, retained_digests):
+    assert pool_held_out_gain(create_report(config, retained_digests)) == Gain()
+
+
+@pytest.mark.parametrize(("points", "expected_points"), [(-20, -20), (-3, 0), (20, 0)])
+def test_only_a_significant_loss_reaches_nodes_with_other_sensors(points, expected_points):
+    pool = GainPool(RADAR_CONFIG, NEW_DIGESTS, None)
+
+    assert pool.pool_losses([create_report(CONFIG, OLD_DIGESTS, points)])["radar"] == Gain(expected_points, 400)
+
+
+def test_report_has_a_bounded_number_of_gains():
+    report = Report(0, {}, {key: Gain(1, 100 + key) for key in range(100)})
+
+    assert len(GainPool(CONFIG, NEW_DIGESTS, None).pool_gains([report])) == 8

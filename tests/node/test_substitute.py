@@ -1,0 +1,74 @@
+"""A node that loses its disk during a rollout trains the earlier encoder, in the simulator."""
+
+import pytest
+from msgspec.structs import replace
+
+from sheafmesh.node.definition import get_layouts
+from sheafmesh.node.selection import Source
+from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
+from sheafmesh.testbed.simulator.fault_search import run_seed
+from tests.node.test_rollout import Fleet, roll_out_larger_encoder
+from tests.sync.log.support import cut_link
+
+
+@pytest.fixture
+def fleet():
+    """Each node keeps the first definition, as `enroll` arranges."""
+    fleet = Fleet()
+    deployment, build_config = fleet.simulation.deployment, fleet.simulation.deployment.build_node_config
+    deployment.build_node_config = lambda *items: replace(build_config(*items), earlier_fleets=(deployment.fleet,))
+    return fleet
+
+
+def wipe_node(fleet, host):
+    """Return what the node serves in each round of the reconvergence bound."""
+    host.replace_disk()
+    host.start_process()
+    bound_rounds = compute_reconvergence_bound_rounds(host.config.fleet, get_layouts(host.config.fleet), 0)
+    return fleet.list_served_sources(host, bound_rounds)
+
+
+@pytest.mark.parametrize("situation", ["connected", "beside_a_trial", "cut_off"])
+def test_wiped_node_serves_the_earlier_encoder_within_the_bound_and_rejoins_its_log_later(fleet, situation):
+    host, narrow = fleet.hosts[0], replace(fleet.encoders["radar"], arguments={"hidden_sizes": [1]})
+    parameter_count = len(host.node.served.model.encoders["radar"])
+    for item in fleet.hosts:
+        fleet.restart_node(item, radar=narrow)
+    if situation == "beside_a_trial":
+        fleet.hosts[1].node.finish_rollout()
+    fleet.run_rounds(8)
+    if situation == "cut_off":
+        cut_link(fleet.simulation, 0, 1)
+
+    sources = wipe_node(fleet, host)
+    assert (set(sources), sources[-1]) == ({(), (Source.RETAINED,)}, (Source.RETAINED,))
+    fleet.simulation.blocked_links.clear()
+    fleet.change_encoders(host, radar=narrow)
+    assert set(fleet.list_served_sources(host, 20)) - {()} == {(Source.RETAINED,)}
+    assert len(host.node.served.model.encoders["radar"]) == parameter_count
+
+    for item in fleet.hosts:
+        fleet.change_encoders(item)
+    assert fleet.list_served_sources(host, 25)[-1] == (Source.SHARED,)
+
+
+def test_node_that_is_wiped_after_the_rollout_needs_no_substitute(fleet):
+    roll_out_larger_encoder(fleet)
+    fleet.run_rounds(7)
+
+    assert set(wipe_node(fleet, fleet.hosts[3])) == {(), (Source.SHARED,)}
+
+
+def test_wiped_node_without_the_earlier_definition_does_not_follow_a_trial_of_a_rejected_encoder():
+    fleet = Fleet()
+    for host in fleet.hosts:
+        fleet.restart_node(host, radar=replace(fleet.encoders["radar"], arguments={"hidden_sizes": [1]}))
+    fleet.hosts[1].node.finish_rollout()
+    fleet.run_rounds(8)
+
+    assert set(wipe_node(fleet, fleet.hosts[0])) == {()}
+
+
+@pytest.mark.parametrize("seed", [131, 7673, 7819, 20309, 25587])
+def test_fault_schedule_with_an_empty_disk_in_a_rollout_has_no_failure(seed):
+    assert run_seed(seed, "log").failures == []

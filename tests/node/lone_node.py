@@ -5,7 +5,6 @@ from msgspec.structs import replace
 
 from sheafmesh.config import EncoderDefinition
 from sheafmesh.model.predictor import Predictor
-from sheafmesh.node.checkpoint import restore_model
 from sheafmesh.node.core import Node
 from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.storage.types import Commit, SampleBatch

@@ -15,7 +15,8 @@ from tests.node.lone_node import ENCODER, INPUT_SIZE, LONE_CONFIG, LoneNode, cha
 
 SERVED_SOURCES = ("shared", "local", "shared+retained", "retained", "pinned")
 MAX_LOSS_POINTS = 2
-MAX_SENSOR_LOSS_POINTS = 5
+# These change what the model learns from: it loses readings, or its encoders of four units train for a second task.
+CHANGED_DATA_LOSS_POINTS = {"removed_sensor": 5, "added_task": 5}
 ROUND_COUNT = SELECTION.blend_round_count + 4
 WEIGHTS_FILENAME = "documented-changes.safetensors"
 REDEFINED_TASKS = LONE_CONFIG.fleet.tasks | {"beam": TaskDefinition(arguments={"drift_correction": False})}
@@ -69,7 +70,7 @@ def test_no_answer_is_worse_after_a_change_or_its_reversal(start_node, sources, 
             assert not models
         else:
             assert len(models) >= ROUND_COUNT - 2
-            max_loss_points = MAX_SENSOR_LOSS_POINTS if change == "removed_sensor" else MAX_LOSS_POINTS
+            max_loss_points = CHANGED_DATA_LOSS_POINTS.get(change, MAX_LOSS_POINTS)
             assert min(map(lone.measure_accuracy, models)) >= accuracy - max_loss_points
             restored = records.restore_model(new_config, lone.store.load_checkpoint())
             assert lone.measure_accuracy(restored) == lone.measure_accuracy(models[-1])

@@ -4,10 +4,15 @@ import json
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from sheafmesh.config import Peer
+from sheafmesh.node.readiness import Readiness
 from sheafmesh.runtime.client import NodeRequestError
-from sheafmesh.storage.types import SampleBatch
+from sheafmesh.runtime.evaluation import load_durable_model
+from sheafmesh.storage.disk import DiskStore
+from sheafmesh.storage.types import Commit, SampleBatch
+from tests.node.lone_node import LONE_CONFIG, LoneNode, change_fleet
 from tests.runtime.support import NodeProcess, build_config, find_free_address
 from tests.runtime.test_model_routes import replace_radar_encoder, restart_node
 from tests.support import create_samples
@@ -47,6 +52,20 @@ def test_row_with_only_an_added_sensor_counts_as_a_prior_row(extended_node):
     )
 
     assert json.loads(answer)["parameters"]["prior_row_count"] == 2
+
+
+def test_model_of_a_node_that_is_catching_up_is_not_exported(tmp_path):
+    config = replace(LONE_CONFIG, data_directory=str(tmp_path), peers=(Peer(id="absent", address="absent.invalid:1"),))
+    lone = LoneNode(change_fleet(config, epoch_unix_seconds=-3600.0))
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setattr(Readiness, "is_catching_up", True)
+        assert not lone.run_rounds(10)
+    checkpoint = lone.store.load_checkpoint()
+    with DiskStore(lone.config) as store:
+        store.write_commit(Commit(checkpoint.round, dict(checkpoint.records), ()))
+
+    with pytest.raises(ValueError, match="serves no model"):
+        load_durable_model(lone.config)
 
 
 def test_promotion_without_readings_of_the_added_sensor_is_refused(extended_node):

@@ -170,6 +170,13 @@ def decode_definition(records: Mapping[str, bytes]) -> ModelDefinition:
     return msgspec.msgpack.decode(records[DEFINITION_RECORD], type=ModelDefinition)
 
 
+def list_definitions(records: Mapping[str, bytes]) -> list[ModelDefinition]:
+    """Return the definitions of the pinned, the retained and the trained model, as far as `records` has them."""
+    models = [decode_saved_model(records[key]) for key in (PINNED_RECORD, RETAINED_MODEL_RECORD) if key in records]
+    trained = [decode_definition(records)] if DEFINITION_RECORD in records else []
+    return [*(model.definition for model in models), *trained]
+
+
 def decode_selection(records: Mapping[str, bytes]) -> Selection:
     """Return the choice of the last commit. An empty disk has the default."""
     record = records.get(SELECTION_RECORD)

@@ -147,6 +147,8 @@ class Node:
         self._has_new_labels = False
         self._sample_count = self._fitted_sample_count = 0
         conversions = records.list_changes(checkpoint.records if checkpoint else {}, stored)
+        if checkpoint and records.SELECTION_RECORD not in checkpoint.records:  # The pin comes from a legacy file.
+            conversions[records.PINNED_RECORD] = stored.get(records.PINNED_RECORD)
         # Only a trained round stores the configuration. Until then, each start repeats the conversion.
         self._uncommitted_records = conversions | records.encode_configuration(config, digests)
         self._uncommitted_records |= encode_time_base(fleet)

@@ -1,6 +1,7 @@
 """What gives a model's weights their meaning. Each encoder has a digest of its own, which names its log."""
 
 import hashlib
+import os
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Literal
@@ -106,6 +107,11 @@ def list_usable_sensors(config: NodeConfig, definition: ModelDefinition) -> tupl
     )
 
 
+def get_weights_copy_path(config: NodeConfig, digest: str) -> Path:
+    """Return where the node keeps the `pretrained_weights` of the encoder with `digest`."""
+    return Path(config.data_directory, f"pretrained-{digest}.safetensors")
+
+
 def apply_definition(config: NodeConfig, definition: ModelDefinition) -> NodeConfig:
     """Return `config` with the encoders of `definition`, and with only the sensors whose readings they can take.
 
@@ -116,7 +122,7 @@ def apply_definition(config: NodeConfig, definition: ModelDefinition) -> NodeCon
         raise ValueError(f"the node no longer has {' or '.join(definition.encoders)} with the same input_shape")
     fleet = replace(
         config.fleet,
-        encoders={sensor: definition.encoders[sensor] for sensor in sensors},
+        encoders={sensor: _locate_weights(config, definition, sensor) for sensor in sensors},
         embedding_size=definition.embedding_size,
         seed=definition.seed,
         format_version=definition.format_version,
@@ -138,3 +144,14 @@ def apply_definition(config: NodeConfig, definition: ModelDefinition) -> NodeCon
                 "restore its factory and its weights file, or end a rollout with the setting encoder.rollout=immediate"
             ) from error
     return applied
+
+
+def _locate_weights(config: NodeConfig, definition: ModelDefinition, sensor: str) -> EncoderDefinition:
+    """A stored path is absolute. Without a copy, the file may have moved with the node's directory."""
+    encoder = definition.encoders[sensor]
+    if encoder.pretrained_weights is None:
+        return encoder
+    stored_path = Path(encoder.pretrained_weights)
+    moved_path = Path(config.identity_file).with_name(stored_path.name)
+    paths = get_weights_copy_path(config, definition.digests[sensor]), stored_path, moved_path
+    return replace(encoder, pretrained_weights=str(next(filter(os.path.isfile, paths), stored_path)))

@@ -22,6 +22,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from sheafmesh.config import InputError, NodeConfig, Peer, check_unique, load_node_config, parse_address
+from sheafmesh.config.schema import PROMOTION_WAIT_ROUNDS
 from sheafmesh.runtime.http.tensors import (
     JSON_LENGTH_HEADER,
     MAX_BATCH_ROWS,
@@ -265,7 +266,8 @@ class NodeClient:
         self, method: str, path: str, body: bytes | None, headers: Mapping[str, str]
     ) -> tuple[bytes, dict[str, str]]:
         # A pin or a promotion is answered after the next commit, which is less than two rounds away.
-        wait_seconds = 2 * self.config.fleet.round_seconds if self.config and path.startswith("/v1/models/") else 0
+        wait_rounds = 2 * path.startswith("/v1/models/") + PROMOTION_WAIT_ROUNDS * (path == "/v1/models/promote")
+        wait_seconds = wait_rounds * self.config.fleet.round_seconds if self.config else 0
         timeout_seconds = REQUEST_TIMEOUT_SECONDS + wait_seconds
         connection = (
             http.client.HTTPSConnection(self._url.netloc, timeout=timeout_seconds, context=self._tls_context)

@@ -9,7 +9,7 @@ from msgspec import Struct
 from sheafmesh.config import InputError, NodeConfig, prefix_input_errors
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.state import ModelState
-from sheafmesh.node.checkpoint import restore_model
+from sheafmesh.node.checkpoint import ServingState, decode_serving_state, restore_model
 from sheafmesh.runtime.ingestion import read_sample_files
 from sheafmesh.storage.reader import open_reader
 from sheafmesh.storage.types import FloatArray, SampleBatch
@@ -43,6 +43,8 @@ def load_durable_model(config: NodeConfig) -> tuple[int, ModelState]:
         checkpoint = reader.load_checkpoint()
     if checkpoint is None or (model := restore_model(config, checkpoint)) is None:
         raise ValueError("it has no trained model yet; ingest samples and let it run for a round")
+    if decode_serving_state(checkpoint.records) is not ServingState.SERVING:
+        raise ValueError(f"it serves no model in round {checkpoint.round}; let it catch up with its peers")
     return checkpoint.round, model
 
 

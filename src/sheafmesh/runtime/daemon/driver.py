@@ -22,8 +22,9 @@ from sheafmesh.data.loading import load_training_samples
 from sheafmesh.mesh.identity import Identity
 from sheafmesh.mesh.revocation import Revocation
 from sheafmesh.model.scheduling import ThreadScheduler
-from sheafmesh.node.checkpoint import SELECTION_RECORD
+from sheafmesh.node.checkpoint import PINNED_RECORD, SELECTION_RECORD, list_definitions
 from sheafmesh.node.core import Node
+from sheafmesh.node.definition import compute_encoder_digests, describe_model
 from sheafmesh.node.learner import JobResult
 from sheafmesh.node.limits import verify_peers
 from sheafmesh.node.status import ServedModel
@@ -32,13 +33,14 @@ from sheafmesh.runtime.daemon.erasure import Erasure, build_erasure_error
 from sheafmesh.runtime.daemon.model_archive import ModelArchive
 from sheafmesh.runtime.daemon.record_file import RecordFile
 from sheafmesh.runtime.daemon.udp import DatagramSocket
+from sheafmesh.runtime.daemon.weights_copies import update_weights_copies
 from sheafmesh.runtime.evaluation import load_validation_samples
 from sheafmesh.runtime.fleet.revocations import read_revocations, write_revocations
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import CorruptStorageError, StorageError
 from sheafmesh.storage.schema import Manifest
 from sheafmesh.storage.store import Store
-from sheafmesh.storage.types import Commit, SampleBatch
+from sheafmesh.storage.types import Checkpoint, Commit, SampleBatch
 
 logger = logging.getLogger(__name__)
 
@@ -82,6 +84,12 @@ class NodeDriver:
         try:
             for sensor in config.adapters:
                 get_adapter(config, sensor)
+            if checkpoint and SELECTION_RECORD not in checkpoint.records:
+                records = {**checkpoint.records, PINNED_RECORD: self._archive.load_legacy_pin()}
+                checkpoint = Checkpoint(checkpoint.round, {k: v for k, v in records.items() if v is not None})
+            definitions = list_definitions(checkpoint.records) if checkpoint else []
+            definitions.append(describe_model(config, compute_encoder_digests(config.fleet)))
+            update_weights_copies(config, definitions, self._archive.list_definitions)
             boot_id = os.urandom(BOOT_ID_BYTES)
             logger.info("node %s boots, and sends nothing for one round", config.id)
             self.node = Node(
@@ -94,8 +102,6 @@ class NodeDriver:
                 self._scheduler,
                 self._record_file.record,
             )
-            if checkpoint and SELECTION_RECORD not in checkpoint.records:
-                self.node.set_pinned_model(self._archive.load_legacy_pin())
             if config.validation_file is not None:
                 self.node.set_validation_samples(load_validation_samples(config, config.validation_file))
             self._restore_peers()
@@ -408,13 +414,14 @@ class NodeDriver:
             await self._archive_model(withdrawn_count)
 
     async def _archive_model(self, withdrawn_count: int | None) -> None:
-        """Save the served model if it is due, and no sample has been withdrawn since its job started."""
+        """Save the served model if it is due. `withdrawn_count` is that at the start of its job, if it had one."""
         served = self.node.served
 
         def add_model(served: ServedModel) -> None:
-            if withdrawn_count == self.manifest.withdrawn_sample_count:
-                self._archive.add_model(served)
+            self._archive.add_model(served, withdrawn_count != self.manifest.withdrawn_sample_count)
 
+        if withdrawn_count is None:
+            return
         if served and served.pinned_round is None and served.round >= self._archive.next_round:
             try:
                 await self.run_on_storage_thread(add_model, served)

@@ -9,6 +9,7 @@ from typing import NamedTuple
 import msgspec
 
 from sheafmesh.config import InputError, NodeConfig
+from sheafmesh.node.definition import ModelDefinition
 from sheafmesh.node.saved_model import PinnedModel, SavedModel, decode_saved_model, save_model
 from sheafmesh.node.status import ServedModel
 from sheafmesh.storage.files import PRIVATE_MODE, replace_file, sync_path
@@ -51,9 +52,13 @@ class ModelArchive:
         rounds = self._list_rounds()
         self.next_round = rounds[-1] + LIMITS.interval_rounds if rounds else 0
 
-    def add_model(self, served: ServedModel) -> None:
-        """Save `served`, and delete the models that exceed the limits. Raise `StorageError` if the disk fails."""
-        record = msgspec.msgpack.encode(save_model(self._config, served))
+    def add_model(self, served: ServedModel, has_withdrawn_samples: bool = False) -> None:
+        """Save `served`, and delete the models that exceed the limits. Raise `StorageError` if the disk fails.
+
+        A model that `has_withdrawn_samples` is saved as `erase_sketches` would leave it.
+        """
+        saved = save_model(self._config, served)
+        record = msgspec.msgpack.encode(saved.remove_kernel_heads() if has_withdrawn_samples else saved)
         self.next_round = served.round + max(LIMITS.interval_rounds, len(record) // LIMITS.bytes_per_round)
         self._write_file(self._get_path(served.round), record)
         rounds = self._list_rounds()
@@ -112,16 +117,18 @@ class ModelArchive:
                 raise InputError(f"round = {saved.round}: that model has no head for the task {task}")
         return pinned
 
-    def load_legacy_pin(self) -> PinnedModel | None:
-        """Return the model that an earlier release had pinned, if any. Raise `ValueError` if it cannot serve."""
+    def load_legacy_pin(self) -> bytes | None:
+        """Return the record of the model that an earlier release had pinned. Raise `ValueError` if it is damaged."""
         if not (path := self._directory / LEGACY_PIN_FILENAME).exists():
             return None
-        try:
-            if (record := _read_file(path)) is None:
-                raise ValueError("the file is damaged")
-            return PinnedModel.restore(self._config, record)
-        except ValueError as error:
-            raise ValueError(f"cannot serve the pinned model: {error}; delete {path} to unpin it") from error
+        if (record := _read_file(path)) is None:
+            raise ValueError(f"cannot serve the pinned model: the file is damaged; delete {path} to unpin it")
+        return record
+
+    def list_definitions(self) -> list[ModelDefinition]:
+        """Return the definitions of the saved models. A damaged file is left out."""
+        records = map(_read_file, map(self._get_path, self._list_rounds()))
+        return [decode_saved_model(record).definition for record in records if record is not None]
 
     def _list_rounds(self) -> list[int]:
         names = (path.stem.removeprefix("round-") for path in self._directory.glob("round-*.model"))

@@ -9,6 +9,7 @@ from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
 from sheafmesh.testbed.simulator.fault_search import run_seed
 from tests.node.test_rollout import Fleet, roll_out_larger_encoder
 from tests.sync.log.support import cut_link
+from tests.sync.log.test_forks import compute_distance
 
 
 @pytest.fixture
@@ -52,6 +53,15 @@ def test_wiped_node_serves_the_earlier_encoder_within_the_bound_and_rejoins_its_
     assert fleet.list_served_sources(host, 25)[-1] == (Source.SHARED,)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the substitute learns from the node's own samples alone")
+def test_wiped_node_regains_the_retained_weights_of_its_neighbours(fleet):
+    for host in fleet.hosts:
+        fleet.restart_node(host, radar=replace(fleet.encoders["radar"], arguments={"hidden_sizes": [1]}))
+    wipe_node(fleet, fleet.hosts[0])
+
+    assert compute_distance(*(host.node.served.model.encoders["radar"] for host in fleet.hosts[:2])) < 0.25
+
+
 def test_node_that_is_wiped_after_the_rollout_needs_no_substitute(fleet):
     roll_out_larger_encoder(fleet)
     fleet.run_rounds(7)
@@ -72,3 +82,7 @@ def test_wiped_node_without_the_earlier_definition_does_not_follow_a_trial_of_a_
 @pytest.mark.parametrize("seed", [131, 7673, 7819, 20309, 25587])
 def test_fault_schedule_with_an_empty_disk_in_a_rollout_has_no_failure(seed):
     assert run_seed(seed, "log").failures == []
+
+
+def test_fault_schedule_that_wipes_a_whole_partition_in_a_rollout_loses_only_accuracy():
+    assert {failure.partition(":")[0] for failure in run_seed(7538, "log").failures} <= {"answers"}

@@ -77,7 +77,7 @@ def test_deletion_is_not_acknowledged_while_a_reader_keeps_the_readings_in_the_l
         store.add_samples(SAMPLE_IDS[:9].tolist(), BATCH.select_rows(slice(9)))
         with (
             open_reader(tmp_path) as reader,
-            reader.read_newest_samples(),
+            reader._begin_transaction(),
             pytest.raises(StorageError, match="is reading"),
         ):
             store.delete_samples(SampleSelection())

@@ -2,6 +2,7 @@
 
 A static scene is a peak in the density of the readings, in which the readings do not explain the labels, and which
 lasts for many consecutive rows. No rule depends on the units, or on the fraction of the rows that the peak holds.
+Noise that is too wide for a peak is found as a longer run, in which one coordinate rests and the labels vary little.
 """
 
 from collections.abc import Iterator, Sequence
@@ -27,6 +28,7 @@ class SceneParameters:
     # and this many other rows are spread more widely than that.
     min_other_row_count: int = 16
     min_static_fraction: float = 7 / 8  # Of `min_row_count` consecutive rows.
+    passing_variance_ratios: tuple[float, float] = (1.5, 3.0)  # Of readings and of labels, to those typical of a peak.
     # Labels with this fraction of the other rows' variance are constant.
     constant_variance_ratio: float = 0.05
     # Other labels must not correlate with those of the nearest readings. That test misses a small object in a reading
@@ -36,6 +38,9 @@ class SceneParameters:
     max_variance_ratio: float = 0.6
     correlation_row_count: int = 256
     correlation_block_count: int = 8
+    # A coordinate rests while each `min_row_count` rows are within this fraction of its range, in RMS, of their mean.
+    resting_range_fraction: float = 1 / 8
+    min_resting_row_count: int = 256
 
 
 PARAMETERS = SceneParameters()
@@ -45,8 +50,10 @@ def find_scenes(reading_digests: Digests, sketches: Sequence[Matrix], label_sket
     """Return, for each row, the index of the first row of its scene. A sensor's `sketches` are NaN if it is missing."""
     peaks = np.full(len(reading_digests), -1)
     if len(peaks) >= PARAMETERS.min_row_count + 2 * PARAMETERS.min_other_row_count:
-        for points in _scale_sketches(sketches):
+        for points in (scalings := list(_scale_sketches(sketches))):
             _mark_peaks(points, label_sketches, peaks)
+        if scalings and len(peaks) > PARAMETERS.min_resting_row_count:
+            _mark_resting_runs(scalings[-1], label_sketches, peaks)
     if (peaks >= 0).any():
         is_static = _find_long_runs(peaks >= 0)
         # Readings that only ever alternate between some peaks are a distribution of well separated classes.
@@ -98,11 +105,59 @@ def _mark_peaks(points: Matrix, labels: Matrix, peaks: Indices) -> None:
             limit = limits[index, is_peak[index].argmax()]
             is_member = distances[index] <= limit
             is_tested |= is_member
+            if 2 * np.count_nonzero(peaks[is_member] >= 0) > is_member.sum():
+                continue  # It is a known peak and its surroundings.
             spreads = np.square(points[~is_member] - np.median(points[~is_member], axis=0)).sum(axis=1)
             if 2 * np.count_nonzero(spreads > limit) >= PARAMETERS.min_other_row_count and _has_static_labels(
                 points, labels, is_member
             ):
+                is_member[is_member] = ~_find_passing_rows(points[is_member], labels[is_member])
                 peaks[is_member & (peaks < 0)] = probes[index]
+
+
+def _find_passing_rows(points: Matrix, labels: Matrix) -> NDArray[np.bool_]:
+    """Return which of a peak's rows are of drives through it: both their readings and their labels spread more."""
+    window, is_passing = np.ones(PARAMETERS.min_row_count // 2), np.ones(len(points), np.bool_)
+    for values, ratio in zip((points, labels), PARAMETERS.passing_variance_ratios, strict=True):
+        variances = np.convolve(np.square(values - values.mean(axis=0)).sum(axis=1), window, "same")
+        is_passing &= variances > ratio * np.median(variances)
+    return is_passing
+
+
+def _mark_resting_runs(points: Matrix, labels: Matrix, peaks: Indices) -> None:
+    """Set `peaks` to the run's first index for the rows of each long static run that is mostly -1."""
+    coordinates = points
+    if points.shape[1] > PARAMETERS.max_small_reading_size:
+        coordinates = points @ np.linalg.eigh(points.T @ points)[1][:, -2:]
+    for run in (run for values in coordinates.T for run in _list_resting_runs(values)):
+        if np.mean(peaks[run] >= 0) < PARAMETERS.min_static_fraction:
+            variance, other_variance = (rows.var(axis=0).sum() for rows in (labels[run], np.delete(labels, run, 0)))
+            # The labels of a slow drive change smoothly, so only the white part of their variance may be large.
+            smooth_variance = variance - np.diff(labels[run], axis=0).var(axis=0).sum() / 2
+            if (
+                variance < PARAMETERS.max_variance_ratio * other_variance
+                and smooth_variance < PARAMETERS.constant_variance_ratio * other_variance
+                and _are_labels_independent(points[run], labels[run])
+            ):
+                peaks[run] = run.start
+
+
+def _list_resting_runs(values: Matrix) -> Iterator[slice]:
+    """Yield none if the range of `values` has wide gaps, since outliers may then have set it."""
+    margin, size = PARAMETERS.min_other_row_count // 2, PARAMETERS.min_row_count
+    ordered = np.sort(values)[margin:-margin]
+    limit = PARAMETERS.resting_range_fraction * (ordered[-1] - ordered[0])
+    blocks = values[: len(values) // size * size].reshape(-1, size)
+    means, variances = blocks.mean(axis=1), blocks.var(axis=1)
+    if np.diff(ordered).max() >= 2 * limit or variances.min() >= limit**2:
+        return
+    start = 0
+    for stop in range(len(blocks) + 1):
+        if stop == len(blocks) or variances[stop] + (means[stop] - means[start : stop + 1].mean()) ** 2 >= limit**2:
+            run = slice(start * size, stop * size)
+            if PARAMETERS.min_resting_row_count <= run.stop - run.start <= len(values) - 2 * size:
+                yield run
+            start = stop + 1
 
 
 def _has_static_labels(points: Matrix, labels: Matrix, is_member: NDArray[np.bool_]) -> bool:
@@ -112,9 +167,12 @@ def _has_static_labels(points: Matrix, labels: Matrix, is_member: NDArray[np.boo
     is_small = points.shape[1] <= PARAMETERS.max_small_reading_size
     if not is_small and variance >= PARAMETERS.max_variance_ratio * other_variance:
         return False
-    rows = np.flatnonzero(is_member)
-    rows = rows[:: max(len(rows) // PARAMETERS.correlation_row_count, 1)]
-    points, labels = points[rows] - points[rows].mean(axis=0), labels[rows] - labels[rows[0]]
+    return _are_labels_independent(points[is_member], labels[is_member])
+
+
+def _are_labels_independent(points: Matrix, labels: Matrix) -> bool:
+    rows = np.arange(0, len(points), max(len(points) // PARAMETERS.correlation_row_count, 1))
+    points, labels = points[rows] - points[rows].mean(axis=0), labels[rows] - labels[0]
     labels -= labels.mean(axis=0)
     distances = compute_squared_distances(points / points.std(axis=0).clip(min=1e-30), np.arange(len(rows)))
     # The noise of both drifts, so a row's neighbour is taken from another time.

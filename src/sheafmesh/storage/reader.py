@@ -4,7 +4,7 @@ import math
 import os
 import sqlite3
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Self
 
@@ -126,15 +126,6 @@ class StoreReader:
                 label_values = {name: array.decode_values() for name, array in labels.items()}
                 summaries.append(SampleSummary(sample_id, arrival_time, tuple(inputs), label_values, sequence))
         return summaries
-
-    @contextmanager
-    def read_newest_samples(self) -> Iterator[Iterator[StoredSample]]:
-        """Yield an iterator over the samples, newest first, which reads only as many as are taken from it."""
-        with self._begin_transaction() as manifest:
-            self._check_sample_count(manifest)
-            query = f"SELECT id, checksum, value FROM samples WHERE {schema.IS_STORED} ORDER BY rowid DESC"
-            with closing(self._connection.execute(query)) as rows:
-                yield (decode_sample(schema.verify_row("samples", *row)) for row in rows)
 
     def list_labelled_sequences(self, task: str) -> list[int]:
         """Return the sequences of the samples with a label of `task`, oldest first. A few others may be among them."""

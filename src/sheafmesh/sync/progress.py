@@ -131,14 +131,13 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
             kept_fraction = known_weight / max(1, self.known_stored_weight)
             known_fraction = known_weight / max(1, self.known_stored_weight, confirmed_weight)
             step_count = min(step_count, math.ceil(PARAMETERS.restart_step_ratio * known_fraction * root) + 1)
-            anchoring = anchoring.relax(changed_weight / max(confirmed_weight, known_weight + changed_weight))
+            changed_fraction = changed_weight / max(confirmed_weight, known_weight + changed_weight)
+            replaced_weight = self._compute_replaced_weight(removed_weight, stored_weight)
+            # A window of samples turns over without end, so it counts by its fraction of the labels, not of the weight.
+            anchoring = anchoring.relax(changed_fraction * changed_fraction if replaced_weight else changed_fraction)
             known_weight = max(known_weight, confirmed_weight)
             # The mean of the smaller fleet would give the larger one too strong a weight decay.
             mean_weight = max(kept_fraction * mean_weight, weight)
-        present_weight = max(stored_weight, self.last_stored_weight)
-        if self.known_stored_weight - present_weight > PARAMETERS.restart_weight_fraction * present_weight:
-            # New labels take the share of those that they replace, which must not come from that of absent holders.
-            replaced_weight = min(max(0, removed_weight - (present_weight - stored_weight)), stored_weight)
             known_weight += replaced_weight
             state = replace(state, coverage=min(state.coverage + replaced_weight, self.coverage))
         if anchoring.training_fraction == 1:
@@ -158,6 +157,16 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
             anchoring=anchoring,
             valid_percentage=min(valid_percentage, 100),
         )
+
+    def _compute_replaced_weight(self, removed_weight: int, stored_weight: int) -> int:
+        """Return the part of `removed_weight` that new labels have replaced, or 0 unless holders are absent.
+
+        It stays in the coverage, since each further withdrawal would otherwise come from the absent holders' share.
+        """
+        present_weight = max(stored_weight, self.last_stored_weight)
+        if self.known_stored_weight - present_weight <= PARAMETERS.restart_weight_fraction * present_weight:
+            return 0
+        return min(max(0, removed_weight - (present_weight - stored_weight)), stored_weight)
 
     def _subtract_withdrawn_weight(self, withdrawn_weight: int, recent_weight: int) -> "Progress":
         """Withdrawals accumulate until they suffice for a restart. A repeated survey subtracts nothing more.

@@ -1,0 +1,32 @@
+# Outliers, or rows that have just begun to train, change all labels of an unchanged site
+
+- State: fixed
+- Rank: 1
+- Promises: P63, P114
+- Scripts: `false_rotation_report_turns_labels`
+- Found by: the journal, and reproduced by an independent model
+- Tests: `tests/tasks/test_drift.py::test_few_labels_are_not_reported`, `tests/tasks/test_drift.py::test_few_outliers_in_one_direction_move_no_label_without_a_report`, `tests/tasks/test_drift_durability.py::test_rows_that_begin_to_train_are_no_change_of_the_site`
+
+## How it showed
+
+Two outliers on a neighbour and one on the node took its score from 92 to 0. In fault seed 118, a node lost 7 points.
+
+## Cause
+
+Two labels sufficed for a report, although they did not turn the reporting node itself. In seed 118 the cause was the
+residual head: rows on which the encoder had trained less looked like a change.
+
+## Fix
+
+A node reports only a turn that it has applied itself, on 4 or more labels that the turned head predicts better. A turn
+without a report needs 4 labels too. A residual head must remove a tenth of the old head's error on the new rows, each
+left out. In seed 118 it removed at most 4%, and for a moved obstacle 20 to 37%.
+
+## Cost
+
+A turn is followed one label later, and reported two labels later. training-set-costs.md has the effect on
+`drift-small`.
+
+## Attempts that failed
+
+A gain statistic above the root of 3 for every unreported turn missed true turns with 15 old and 15 new rows.

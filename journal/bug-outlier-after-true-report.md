@@ -1,0 +1,17 @@
+# After a neighbour's true turn, one outlier turns an unchanged node's labels
+
+- State: given up: After a neighbour's antenna has really turned, one outlier can turn an unchanged node's labels until its next label arrives.
+- Rank: 2
+- Promises: P114
+- Scripts: none
+- Found by: the journal
+- Tests: `tests/tasks/test_drift_durability.py::test_outlier_after_a_neighbors_true_turn_moves_no_label`
+
+## How it showed
+
+The test shifts the one label that follows a report by 5 beams, and all labels turn.
+
+## Cause
+
+P113 promises a correction from one label after a report. That label and an outlier of the same shape are the same
+input, so no rule can follow one and ignore the other.

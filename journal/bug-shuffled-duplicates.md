@@ -1,0 +1,26 @@
+# Shuffled copies of samples degrade the model, while the status says 100
+
+- State: fixed
+- Rank: 2
+- Promises: P64, P112
+- Scripts: `shuffled_duplicates_degrade_model`
+- Found by: the journal, and reproduced by an independent model
+- Tests: `tests/data/test_retention.py::test_shuffled_copies_of_measured_samples_train_once`
+
+## How it showed
+
+100 shuffled copies of 60 samples cost 8 points.
+
+## Cause
+
+Copies were recognised only by their order.
+
+## Fix
+
+A measurement of 8 or more distinct values does not recur by chance, so a sample with such a label or reading trains
+once, in any order. The script gives 36.8 and 36.9. No repeat of a trained reading is scored.
+
+## Cost
+
+Copies of a short reading with an index label cannot be told from a fixed route, so they now all train, also if they
+come in the original order.

@@ -1,0 +1,29 @@
+# A turned antenna is not corrected on drives in recorded order
+
+- State: fixed
+- Rank: 2
+- Promises: P113
+- Scripts: `turn_not_corrected_on_recorded_drives`
+- Found by: an independent model that tested files
+- Tests: `tests/tasks/test_beam_powers.py::test_turn_is_corrected_once_many_smooth_drives_show_it`
+
+## How it showed
+
+916 labels of 13 drives left the score near 50.
+
+## Cause
+
+The evidence followed the lag-1 autocorrelation, by which those rows counted as less than one.
+
+## Fix
+
+A segment also counts its passes across the site, and from 6 on each is one observation.
+
+## Cost
+
+The score returns to about 82, not 94. The script shifts all beams equally, while the model moves the outer ones less.
+
+## Attempts that failed
+
+Lowering the required effective rows from 16 to 3 changed nothing on those drives, and took the position error of two
+drives for a turn.

@@ -117,11 +117,13 @@ def _mark_peaks(points: Matrix, labels: Matrix, peaks: Indices) -> None:
 
 def _find_passing_rows(points: Matrix, labels: Matrix) -> NDArray[np.bool_]:
     """Return which of a peak's rows are of drives through it: both their readings and their labels spread more."""
-    window, is_passing = np.ones(PARAMETERS.min_row_count // 2), np.ones(len(points), np.bool_)
+    window, is_passing = np.ones(PARAMETERS.min_row_count), np.ones(len(points), np.bool_)
     for values, ratio in zip((points, labels), PARAMETERS.passing_variance_ratios, strict=True):
-        variances = np.convolve(np.square(values - values.mean(axis=0)).sum(axis=1), window, "same")
+        squares = np.square(values - values.mean(axis=0)).sum(axis=1)
+        variances = np.convolve(squares, window, "same")
         is_passing &= variances > ratio * np.median(variances)
-    return is_passing
+    # The window also covers the first rows after a drive, whose own labels are typical.
+    return np.asarray(is_passing & (squares > 2 * np.median(squares)))
 
 
 def _mark_resting_runs(points: Matrix, labels: Matrix, peaks: Indices) -> None:

@@ -284,6 +284,14 @@ class TensorTask(Task):
         return {"score": 100 * np.mean(predictions.argmax(axis=1) == labels[:, 0])}
 
 
+class SqueezingTask(TensorTask):
+    def compute_targets(self, labels):
+        return np.stack([labels.squeeze() == beam for beam in range(BEAM_COUNT + 1)], axis=1)
+
+    def convert_outputs(self, outputs):
+        return outputs[:, :-1].reshape(len(outputs), -1)
+
+
 class RowMixingTask(TensorTask):
     def convert_outputs(self, outputs):
         return outputs / outputs.max()

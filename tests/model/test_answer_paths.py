@@ -63,6 +63,7 @@ CONFIGS = {
         adapter=AdapterDefinition(input_shape=(-1, 4), factory=idioms.get_factory_name(idioms.CentroidAdapter)),
         shape=(4,),
     ),
+    "squeezing task": build_config(task=idioms.SqueezingTask),
     "tensor task": build_config(task=idioms.TensorTask),
 }
 VARIABLE_LENGTH_NAMES = [name for name, config in CONFIGS.items() if config.get_input_shape("sensor")[0] < 0]

@@ -14,7 +14,7 @@ from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.scheduling import NominalScheduler
 from sheafmesh.runtime.evaluation import evaluate_model
 from sheafmesh.storage.types import SampleBatch
-from sheafmesh.tasks import Task
+from sheafmesh.tasks import Task, get_tasks
 from tests.model import idioms
 from tests.model.idioms import build_config, draw_samples
 from tests.model.support import create_encoders, create_trainer, run_rounds, train_model
@@ -80,6 +80,18 @@ def test_evaluation_reports_the_cause_if_no_row_is_answered():
 
     with pytest.raises(ValueError, match="the reading is implausible"):
         evaluate_model(config, model, [samples])
+
+
+class OneHotTask(idioms.TensorTask):
+    def compute_targets(self, labels):
+        return torch.nn.functional.one_hot(torch.tensor(labels[:, 0]).long())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rows of another target count are taken for failures")
+def test_task_with_a_varying_target_count_keeps_or_refuses_all_labels():
+    targets = get_tasks(build_config(task=OneHotTask))["beam"].compute_targets(np.float32([[0], [0], [0], [1], [2]]))
+
+    assert np.isnan(targets).all() or not np.isnan(targets).any()
 
 
 class DistanceTask(Task):

@@ -14,6 +14,7 @@ from benchmarks.reading_privacy.situations import SITUATIONS, prepare_small_read
 from sheafmesh.sheaf import stalks
 from sheafmesh.sheaf.parameters import PARAMETERS
 from sheafmesh.storage.types import SampleBatch
+from tests.sheaf.support import TEST_ANGLES, SheafNode, compute_features, run_fleet
 
 
 def list_contributed_row_counts(scene_indices, monkeypatch):
@@ -56,3 +57,17 @@ def test_attack_recovers_static_scenes_that_count_as_rows_but_not_the_fewest_dis
 
     monkeypatch.setattr(stalks, "PARAMETERS", replace(PARAMETERS, min_scene_count=0, min_batch_scene_count=0))
     assert measure_gain("small-static-scenes", 3) > 2 * MAX_GAIN
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the common head of one contributor is that node's head")
+def test_sections_do_not_give_a_neighbour_the_head_of_the_only_contributor():
+    sender, neighbour = SheafNode(), SheafNode(6, seed=5)
+    run_fleet([sender, neighbour], round_count=60)
+    features, powers = compute_features(TEST_ANGLES), sender.compute_targets("beam", TEST_ANGLES)
+
+    real, rebuilt = (
+        powers[np.arange(len(powers)), (features @ node.heads["beam"].T).argmax(axis=1)].mean()
+        for node in (sender, neighbour)
+    )
+
+    assert rebuilt < real - 0.15

@@ -21,6 +21,7 @@ from sheafmesh.data.readings import create_example_readings, has_variable_length
 from sheafmesh.model.network import NodeModel, copy_encoder
 from sheafmesh.model.state import ModelState
 from sheafmesh.storage.files import write_output_file
+from sheafmesh.tasks.guard import GuardedTask
 from sheafmesh.tasks.isolation import USER_ERRORS
 
 _POOLING_REDUCTIONS: dict[str, Callable[..., Tensor]] = {"max_pool1d": torch.amax, "avg_pool1d": torch.mean}
@@ -122,7 +123,8 @@ def _keep_sizes_symbolic(module: NodeModel) -> Iterator[None]:
         return value.shape[0] if isinstance(value, Tensor) else builtins.len(value)
 
     with ExitStack() as stack:
-        for name in {type(layer).__module__ for layer in module.modules()}:
+        task_types = [task.task_type for task in module.tasks.values() if isinstance(task, GuardedTask)]
+        for name in {item.__module__ for item in (*map(type, module.modules()), *task_types)}:
             if name in sys.modules and not name.startswith("torch."):
                 stack.enter_context(mock.patch.object(sys.modules[name], "len", get_length, create=True))
         if _needs_symbolic_lengths(module):

@@ -45,6 +45,11 @@ class GuardedTask(Task):
         self._name, self._task, self._label_size = name, task, index(task.label_size)
 
     @property
+    def task_type(self) -> type[Task]:
+        """The user's class."""
+        return type(self._task)
+
+    @property
     def label_size(self) -> int:
         return self._label_size
 
@@ -58,7 +63,7 @@ class GuardedTask(Task):
 
     def compute_targets(self, labels: FloatArray) -> FloatArray:
         def count_targets(row: NDArray[np.intp]) -> int:
-            return _convert_result(self._task.compute_targets(labels[row])).size
+            return _apply_to_rows(self._task.compute_targets, labels, row).size
 
         probe_rows = _select_probe_rows(np.arange(len(labels)))
         sizes = [self.call_hook("compute_targets", partial(count_targets, row), 0) for row in probe_rows]
@@ -152,7 +157,7 @@ class GuardedTask(Task):
         def map_part(rows: NDArray[np.intp]) -> FloatArray:
             if len(rows) == size > 1:  # The shape would not reveal a transposed result.
                 return np.concatenate([map_part(row) for row in rows[:, None]])
-            result = _convert_result(function(values[rows]))
+            result = _apply_to_rows(function, values, rows)
             if len(rows) > 1 and result.shape[:1] != rows.shape:
                 raise ValueError(f"its result has shape {result.shape}, expected {(len(rows), size)}")
             return result.reshape(len(rows), size)
@@ -221,6 +226,16 @@ def _select_probe_rows(rows: NDArray[np.intp]) -> NDArray[np.intp]:
 def _convert_result(values: Any, dtype: type[np.floating[Any]] = np.float32) -> NDArray[Any]:
     """Return a hook's array, tensor or list as a new array."""
     return np.array(values.detach().double().numpy() if hasattr(values, "detach") else values, dtype)
+
+
+def _apply_to_rows(function: Callable[[FloatArray], Any], values: FloatArray, rows: NDArray[np.intp]) -> FloatArray:
+    """Return `function` of `values[rows]`. A single row that fails is passed twice, as `squeeze()` removes its axis."""
+    try:
+        return _convert_result(function(values[rows]))
+    except USER_ERRORS:
+        if len(rows) > 1:
+            raise
+        return np.split(_convert_result(function(values[rows.repeat(2)])), 2)[0]
 
 
 def _check_matrix(values: Any, shape: Shape) -> Matrix:

@@ -1,0 +1,26 @@
+# Sections give away the head of a node that has all of an area's labels (K16)
+
+- State: open: if one node has all of an area's labels, a neighbour with a few labels gets as good a head from its sections; `sheaf.mode=off` prevents that.
+- Rank: 2
+- Promises: P16, P55
+- Scripts: none
+- Found by: the journal
+- Tests: `tests/sheaf/test_section_privacy.py::test_sections_do_not_give_a_neighbour_the_head_of_the_only_contributor`
+
+## How it showed
+
+On the sheaf tests' features, a neighbour with 6 labels rises from 76 points to the sender's 100.
+
+## Cause
+
+A section is the mean of the contributors' heads. With one contributor, what the neighbour gains is that head.
+
+## Fix
+
+None.
+
+## Attempts
+
+More noise, over 300 rounds and three seeds: at 4 times the default the neighbour still reached 100, and at 16 times 90 to
+95, since a section averages fresh noise away. Waiting for a second contributor was not built: the first message of either
+would still be its own head.

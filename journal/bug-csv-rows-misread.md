@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 1
 - Promises: P93, P96
-- Scripts: `csv_short_row_shifts_cells`, `csv_summary_rows_become_samples`, `csv_rows_dropped_without_note`, `ignored_text_column_refuses_file`
+- Scripts: `csv_short_row_shifts_cells`, `csv_summary_rows_become_samples`, `csv_rows_dropped_without_note`, `ignored_text_column_refuses_file`, `subtotals_above_groups_become_samples`
 - Found by: an independent model that tested files
 - Tests: `tests/runtime/test_file_content.py::test_ambiguous_table_is_refused`, `tests/runtime/test_file_content.py::test_only_the_measurements_are_read`
 
@@ -20,7 +20,7 @@ check for stray quotes saw trimmed cells. Every row that starts with `# ` was dr
 ## Fix
 
 A row may omit only trailing text that most rows omit. A row is a summary if a cell names a statistic, and its readings are that
-statistic of the rows above. Quotes are checked before trimming. A commented header must equal the first, `# 1` in an ignored column is
+statistic of the rows above or below. Quotes are checked before trimming. A commented header must equal the first, `# 1` in an ignored column is
 refused, and other commented rows are listed in the note.
 
 ## Cost

@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 2
 - Promises: P94
-- Scripts: `point_columns_are_transposed`, `wildcard_blocks_are_interleaved`
+- Scripts: `point_columns_are_transposed`, `wildcard_blocks_are_interleaved`, `intensity_wildcard_scrambles_points`
 - Found by: an independent model that tested the other testers' leads
 - Tests: `tests/runtime/test_file_content.py::test_coordinates_before_point_indices`
 
@@ -26,4 +26,5 @@ None.
 
 ## Attempts that failed
 
-Interleaving wildcards whenever their count matched the last axis scrambled `p0_*,p1_*,p2_*`. They must name coordinates.
+Interleaving wildcards whenever their count matched the last axis scrambled `p0_*,p1_*,p2_*`. They must name coordinates,
+and those that may be either, such as `range*,azimuth*`, are refused.

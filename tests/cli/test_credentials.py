@@ -130,3 +130,13 @@ def test_name_of_deleted_weights_is_not_given_to_others(tmp_path):
     second_name = _copy_weights(source_path, tmp_path, "camera")
     (tmp_path / first_name).unlink()
     assert _copy_weights(source_path, tmp_path, "camera") == second_name != first_name
+
+
+def test_restored_registry_revokes_the_key_that_was_issued_last(run_command):
+    run_command(ENROLL)
+    shutil.copy("fleet/registry.toml", "backup.toml")
+    run_command(f"{ENROLL} --reissue bus")
+    key = load_identity(Path("fleet/nodes/bus/identity.key").rename("moved.key")).public_key
+    shutil.copy("backup.toml", "fleet/registry.toml")
+    run_command(f"{ENROLL} --revoke bus")
+    assert key in load_config("roof").fleet.revoked_keys

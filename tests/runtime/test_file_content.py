@@ -38,6 +38,7 @@ def read_csv(tmp_path):
         ([f"site,{HEADER}", "north,1,2,3", "north Total,1,2,3", "south,1,2,3"], "line 3 starts with"),
         ([f",site,{HEADER}", ",a,1,2,3", ",Total,1,2,3", ",b,1,2,3"], "line 3 starts with"),
         ([f"{HEADER},site", "1,2,3,north", "1,2,3,north Total", "5,6,3,south"], "line 3 has the cell"),
+        ([f"site,{HEADER}", "north Average,2,3,3", "north,1,2,3", "north,3,4,3"], "line 2 starts with"),
         ([f"{HEADER},note", "1,2,3,rain", '2,2,3,"', '3,2,3,"'], "line 3: the quote"),
         ([f"run,{HEADER}", "first,1,2,3", "# 2,1,2,3"], "line 3 starts with '# 2'"),
         ([f"# {HEADER}", "1,2,3", "# position_1,position_0,beam", "2,1,3"], "line 3 is a second header"),
@@ -142,3 +143,9 @@ def test_points_from_wildcards_and_from_lists_of_structs(tmp_path):
     for name, columns in (("a.csv", ["sensor=x*,y*,z*"]), ("a.csv", ["sensor=?0,?1,?1"]), ("a.parquet", [])):
         readings = read_file(tmp_path / name, build_config((-1, 3)), columns).batch.inputs["sensor"]
         assert readings[0][:2].tolist() == [[1, 2, 3], [4, 5, 6]]
+
+
+def test_wildcards_that_may_be_blocks_or_coordinates_are_refused(tmp_path):
+    (tmp_path / "a.csv").write_text("range0,range1,range2,angle0,angle1,angle2,beam\n1,2,3,4,5,6,0\n")
+    with pytest.raises(InputError, match="may be a block or one coordinate"):
+        read_file(tmp_path / "a.csv", build_config((-1, 2)), ["sensor=range*,angle*"])

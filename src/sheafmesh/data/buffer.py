@@ -152,7 +152,9 @@ class SampleBuffer:
         """Keep the rows of the largest limit for each task under which all fit, and at least one row for each."""
         sketches = [index.sketches.values for index in self._indexes.values()]
         scenes = find_scenes(self._reading_digests.values, sketches, self._label_sketches.values)
-        task_ranks = [(rows, retention.rank_rows(scenes[rows])) for rows in self._list_task_rows()]
+        labels = (self._columns[task].values for task in self._config.tasks)
+        output_rows = (rows for values in labels for rows in retention.list_output_rows(values))
+        task_ranks = [(rows, retention.rank_rows(scenes[rows])) for rows in output_rows]
         row_bytes = np.zeros(len(scenes), np.intp)
         for values in (column.values for column in self._columns.values()):
             if is_ragged(values):

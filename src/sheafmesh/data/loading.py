@@ -7,7 +7,7 @@ import logging
 from collections import Counter
 from collections.abc import Iterator, Mapping
 from dataclasses import replace
-from itertools import takewhile
+from itertools import compress, takewhile
 
 import numpy as np
 
@@ -41,12 +41,18 @@ def load_training_samples(config: NodeConfig, store: StoreReader) -> SampleBatch
         newest, is_full = loader.load_newest_samples(task, sequences)
         if is_full and len(remaining := loader.skip_surplus_repeats(task, sequences, len(newest))) < len(sequences):
             newest, _ = loader.load_newest_samples(task, remaining)
+        if is_full and len(older := loader.find_rows_of_missing_outputs(task, sequences, newest)):
+            newest |= loader.load_newest_samples(task, older)[0]
         samples = newest | samples
     for (name, shape, expected_shape), count in Counter(loader.mismatches.values()).items():
         message = "%d stored samples have %s of shape %s, not %s: those arrays are kept but not used for training"
         logger.warning(message, count, name, shape, expected_shape)
     batch = stack_samples([samples[sequence] for sequence in sorted(samples)], loader.dense_sensors)
     return replace(batch, is_replacement=True, withdrawn_count=store.load_manifest().withdrawn_sample_count)
+
+
+def _compute_probe_stride(row_count: int, fitting_count: int) -> int:
+    return -(-row_count // min(4 * fitting_count, MAX_LOADED_ROWS))
 
 
 class _Loader:
@@ -67,7 +73,7 @@ class _Loader:
 
     def skip_surplus_repeats(self, task: str, sequences: Indices, fitting_count: int) -> Indices:
         """Return `sequences` without those between probed rows that a buffer of `fitting_count` drops as repeats."""
-        stride = -(-len(sequences) // min(4 * fitting_count, MAX_LOADED_ROWS))
+        stride = _compute_probe_stride(len(sequences), fitting_count)
         probes, summaries, labels = list[int](), [], []
         for samples, batch in self._read_chunks(task, sequences[::stride]):
             probes += samples
@@ -82,6 +88,16 @@ class _Loader:
         is_surplus = np.isin(sequences[::stride], surplus)
         is_skipped = np.repeat(is_surplus & np.append(is_surplus[1:], False), stride)
         return sequences[np.flatnonzero(~is_skipped[: len(sequences)])]
+
+    def find_rows_of_missing_outputs(self, task: str, sequences: Indices, loaded: dict[int, StoredSample]) -> Indices:
+        """Return the parts of `sequences` whose probed row has a label value that all of `loaded` lack."""
+        is_missing = np.isnan([sample.labels[task].decode_values() for sample in loaded.values()]).all(axis=0)
+        if not is_missing.any():
+            return sequences[:0]
+        stride, probes = _compute_probe_stride(len(sequences), len(loaded)), list[int]()
+        for samples, batch in self._read_chunks(task, sequences[::stride]):
+            probes += compress(samples, find_labelled_rows(batch.labels[task][:, is_missing]))
+        return sequences[np.flatnonzero(np.repeat(np.isin(sequences[::stride], probes), stride)[: len(sequences)])]
 
     def _read_chunks(self, task: str, sequences: Indices) -> Iterator[tuple[dict[int, StoredSample], SampleBatch]]:
         """Yield the samples of `sequences` on which `task` can train, by their sequences and as a batch."""

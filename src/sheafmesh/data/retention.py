@@ -1,7 +1,7 @@
 """Decides which rows train. The loader, the buffer and the heads all use `select_newest_rows`, each with its own limit.
 
-Each task keeps its own newest rows. Where those exceed the limit, the scenes with the most repeats give way first, so
-neither a busy task nor a parked vehicle displaces the other rows.
+Each output of each task keeps its own newest rows. Where those exceed the limit, the scenes with the most repeats give
+way first, so neither a busy task nor a parked vehicle displaces the other rows.
 """
 
 from collections.abc import Mapping
@@ -42,6 +42,12 @@ def select_newest_rows(repeat_ranks: Indices, limit: int) -> Indices:
     """Return the indices of at most `limit` rows. `repeat_ranks` are within a scene, whose highest go first."""
     rows = np.flatnonzero(~find_surplus_repeats(repeat_ranks, limit))
     return rows[max(len(rows) - limit, 0) :]
+
+
+def list_output_rows(labels: FloatArray) -> list[Indices]:
+    """Return the rows that have each of a task's label values, once for values that are missing together."""
+    masks = {mask.tobytes(): mask for mask in ~np.isnan(labels).T}
+    return list(map(np.flatnonzero, masks.values()))
 
 
 def find_surplus_repeats(repeat_ranks: Indices, limit: int) -> NDArray[np.bool_]:

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.readings import has_variable_length
-from sheafmesh.data.retention import select_newest_rows
+from sheafmesh.data.retention import list_output_rows, select_newest_rows
 from sheafmesh.model.failures import EncoderError, isolate_failures
 from sheafmesh.model.fusion import fuse_embeddings, stack_embeddings
 from sheafmesh.model.heads import solve_ridge
@@ -23,7 +23,6 @@ from sheafmesh.model.rows import SensorRows
 from sheafmesh.model.scheduling import Scheduler
 from sheafmesh.model.state import RowIndices
 from sheafmesh.storage.types import FloatArray
-from sheafmesh.tasks import find_labelled_rows
 from sheafmesh.tasks.features import RIDGE, TaskFeatures
 
 _PENDING = -1
@@ -161,8 +160,12 @@ def select_head_rows(
     """Return the indices of each task's newest labelled rows, as many as the cost of the encoders allows."""
     low, high = LIMITS.head_row_range
     row_count = int(min(max(LIMITS.head_flops / sum(rows.cost.flops for rows in sensors.values()), low), high))
-    task_rows = {task: np.flatnonzero(find_labelled_rows(values)) for task, values in labels.items()}
-    return {task: rows[select_newest_rows(repeat_ranks[rows], row_count)] for task, rows in task_rows.items()}
+
+    def select_task_rows(values: FloatArray) -> RowIndices:
+        selected = [rows[select_newest_rows(repeat_ranks[rows], row_count)] for rows in list_output_rows(values)]
+        return np.unique(np.concatenate(selected))
+
+    return {task: select_task_rows(values) for task, values in labels.items()}
 
 
 def _split_due_rows(due: RowIndices, max_row_count: int, has_user_code: bool) -> Iterator[RowIndices]:

@@ -67,6 +67,7 @@ class EnrolledCells(msgspec.Struct, kw_only=True):
     beam_count: int | None = None
     uplink_kbps: float | None = None
     http_address: str | None = None
+    public_key: str | None = None  # For a registry that is restored from before its issue.
 
 
 @dataclass(frozen=True)
@@ -173,7 +174,9 @@ def _enroll_nodes(
             registry.issued_keys[config.id] = _issue_key(node_directory, config, authority)
     _write_toml(directory / REGISTRY_FILENAME, registry)
     _issue_certificates(directory, CertificateAuthority(fleet.name, authority.seed), inventory, configs, issued_ids)
-    cells |= {i: msgspec.convert(inventory.nodes[i], EnrolledCells, from_attributes=True) for i in node_ids}
+    for node_id in node_ids:
+        cells[node_id] = msgspec.convert(inventory.nodes[node_id], EnrolledCells, from_attributes=True)
+        cells[node_id].public_key = registry.issued_keys[node_id]
     _write_toml(directory / CELLS_FILENAME, cells)
     sync_path(directory)
     return result
@@ -216,10 +219,11 @@ def _load_registry(
         revoked_keys |= {key.hex() for key, _ in decode_revocations(path.read_bytes())}
     for path in {path.read_bytes(): path for path in nodes_directory.glob(f"*/{FLEET_FILENAME}")}.values():
         revoked_keys |= set(read_toml(path).get("revoked_keys", ()))
-    for path in nodes_directory.glob(f"*/{IDENTITY_FILENAME}"):
-        node_id = path.parent.name
+    recorded_keys = {node_id: cells.public_key for node_id, cells in read_enrolled_cells(directory).items()}
+    for node_id in sorted({*recorded_keys, *(path.name for path in nodes_directory.glob("*"))}):
+        path = nodes_directory / node_id / IDENTITY_FILENAME
         is_unknown = node_id not in registry.issued_keys or registry.issued_keys[node_id] in revoked_keys
-        if is_unknown and (key := _read_certified_key(path, node_id, authority)):
+        if is_unknown and (key := _read_certified_key(path, node_id, authority) or recorded_keys.get(node_id)):
             registry.issued_keys[node_id] = key
     for node_id in revoked_ids:
         if node_id not in registry.issued_keys:

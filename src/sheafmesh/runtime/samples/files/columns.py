@@ -130,6 +130,11 @@ class ArraySpecification:
         _, shape, classes, _ = self.types[name]
         matches = [_select_headings(name, pattern, headings, classes) for pattern in self.columns[name]]
         are_coordinates = shape[1:] == (len(matches),) and are_coordinate_groups(matches)
+        if are_coordinates is None:
+            raise InputError(
+                f"--columns {name}: each of {self.columns[name]} may be a block or one coordinate of shape "
+                f"{list(shape)}; list the columns one by one, in row-major order"
+            )
         return list(chain(*(zip(*matches, strict=True) if are_coordinates else matches)))
 
     def _find_name(self, heading: str) -> tuple[str | None, Suffix]:

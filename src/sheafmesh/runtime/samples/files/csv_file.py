@@ -65,7 +65,7 @@ def _select_sample_rows(table: CsvTable, types: Mapping[int, ColumnType]) -> lis
     rows, skipped_rows = list(table.rows), []
     if rows and _is_unit_row(rows[0][1], types):
         skipped_rows.append(rows.pop(0))
-    summary_labels = find_summary_labels(rows, types)
+    summary_labels = find_summary_labels(rows, types) | find_summary_labels(rows[::-1], types)
     while rows and (_is_footer(rows[-1][1]) or rows[-1][0] in summary_labels):
         summary_labels.pop(rows[-1][0], None)
         skipped_rows.append(rows.pop())

@@ -111,12 +111,19 @@ def _number_words(words: Sequence[str]) -> list[int]:
     return [-1] * len(words)
 
 
-def are_coordinate_groups(groups: Sequence[Sequence[str]]) -> bool:
-    """Return whether `groups` have equal sizes, and each names one coordinate or complex part, as x0, x1 and y0, y1."""
-    words = [set.intersection(*(set(_WORD.findall(heading.casefold())) for heading in group)) for group in groups]
-    parts = [frozenset(group_words - set.intersection(*words)) for group_words in words]
-    are_parts = all(len(part) == 1 and part <= {*_PART_RANKS, "i", "q"} for part in parts)
-    return are_parts and len(set(parts)) == len(groups) and len(set(map(len, groups))) == 1
+def are_coordinate_groups(groups: Sequence[Sequence[str]]) -> bool | None:
+    """Return whether each of `groups` is one coordinate of all points, as x0, x1 and y0, y1, or None if it may be."""
+    group_words = [[set(_WORD.findall(heading.casefold())) for heading in group] for group in groups]
+    common_words = [set.intersection(*words) for words in group_words]
+    names = [words - set.intersection(*common_words) for words in common_words]
+    indices = [[row - common for row in words] for words, common in zip(group_words, common_words, strict=True)]
+    is_numbered = all(row and all(map(str.isdecimal, row)) for row in indices[0])
+    if not is_numbered or indices.count(indices[0]) < len(groups) or any(map(str.isdecimal, set.union(*names))):
+        return False
+    are_parts = [len(name) == 1 and name <= {*_PART_RANKS, "i", "q"} for name in names]
+    if all(are_parts):
+        return True
+    return None if any(are_parts) or len(groups[0]) != len(groups) else False
 
 
 def order_matches(headings: Sequence[str], classes: Sequence[str]) -> list[str] | None:

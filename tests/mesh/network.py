@@ -24,6 +24,7 @@ class Network:
         self.nodes, self.addresses, self.now = {}, {}, 0.0
         self.blocked_pairs, self.relay_address = set(), None
         self.draw_delays = lambda: [0.0]  # One extra delay for each copy of a datagram that arrives.
+        self.path_delays = {}  # Replaces `draw_delays` for a sender id and a destination address.
         self.history, self.sent_bytes = [], Counter()
         self._in_flight, self._boot_count = [], 0
 
@@ -47,7 +48,7 @@ class Network:
             for node_id, node in self.nodes.items():
                 node.handle_timer(self.now)
                 for data, address in node.datagrams_to_send(self.now):
-                    for delay in self.draw_delays():
+                    for delay in self.path_delays.get((node_id, address), self.draw_delays()):
                         self._in_flight.append((self.now + delay, node_id, self.addresses[node_id], data, address))
                     self.history.append((node_id, data, address))
                     self.sent_bytes[address] += len(data)

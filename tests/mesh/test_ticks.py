@@ -31,3 +31,9 @@ def test_age_bound_covers_the_age_and_exceeds_it_by_the_shortest_opposite_delay(
         <= bound
         <= age_rounds + min(opposite_delays) + 3e-4 * send_time + ROUNDING_ROUNDS
     )
+
+
+def test_age_bound_is_valid_again_after_the_peers_clock_has_stood_still():
+    suspended_rounds = 40
+    peer_clock = PeerClock(compute_tick(0), 0).merge_tick(compute_tick(1), 1 + suspended_rounds, max_age_rounds=0.1)
+    assert 6 <= compute_max_age_rounds(peer_clock.compute_echo(2 + suspended_rounds), 2 + 6) <= 6 + ROUNDING_ROUNDS

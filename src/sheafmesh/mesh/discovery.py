@@ -4,19 +4,24 @@ Such a link is on *standby*, and carries no frames, until it gets one of a bound
 
     node with candidates                           candidate
     link request (certificate and id)        ->    verifies the certificate; the guest is on standby
-    takes a slot                             <-    probe, if a slot is free
+    takes a slot                             <-    probe and offer, if a slot is free
     response                                 ->    takes a slot
 
-A replayed request thus takes no slot. A link that is down for `LINK_TIMEOUT_ROUNDS` returns to standby.
+The offer names the boot id of the request, so no replay takes a slot at either end. A link that is down for
+`LINK_TIMEOUT_ROUNDS` returns to standby.
+
+A node searches until `max_candidate_links` of its links are *outgoing*. A link that a candidate requested is not, so
+nodes that list each other keep slots for the others. If both ends requested it, it is outgoing for the smaller id.
 """
 
 import logging
-from collections import deque
+from collections import Counter, deque
 from math import inf
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.config.schema import DEFAULT_GUEST_LINK_COUNT
-from sheafmesh.mesh.links import LINK_TIMEOUT_ROUNDS, Link, LinkRole, LinkTable
+from sheafmesh.mesh.links import Link, LinkRole, LinkTable
+from sheafmesh.mesh.paths import LINK_TIMEOUT_ROUNDS, PATHS
 
 _logger = logging.getLogger(__name__)
 
@@ -38,20 +43,40 @@ class Discovery:
         self._config = config
         self._table = link_table
         self._max_link_count = max_link_count
-        guest_count = DEFAULT_GUEST_LINK_COUNT if config.max_guest_links is None else config.max_guest_links
-        self._slot_counts = {LinkRole.CANDIDATE: config.max_candidate_links, LinkRole.GUEST: guest_count}
+        self._max_guest_count = DEFAULT_GUEST_LINK_COUNT if config.max_guest_links is None else config.max_guest_links
         self._request_order = deque(candidate.id for candidate in config.candidates)
         self._next_request_seconds = self.search_end_seconds = -inf
         self._unrequested_ids = set(self._request_order)
         self._activation_seconds: dict[str, float] = {}
+        self._outgoing_ids: set[str] = set()
+        self._offer_seconds: dict[str, float] = {}
 
-    def has_free_slot(self, role: LinkRole) -> bool:
-        """Return whether another link with `role` may be activated."""
-        links = self._table.links.values()
-        return len(links) < self._max_link_count and sum(link.role is role for link in links) < self._slot_counts[role]
+    def record_offer(self, link: Link, now: float) -> None:
+        """Note that a link request was answered."""
+        if link.role is LinkRole.CANDIDATE:
+            self._offer_seconds[link.peer.id] = now
 
-    def activate_link(self, link: Link, now: float) -> None:
+    def is_outgoing(self, link: Link, is_request: bool, is_response: bool, now: float) -> bool:
+        """Return whether a datagram on a link on standby answers this node's request, rather than its offer."""
+        offer_rounds = (now - self._offer_seconds.get(link.peer.id, -inf)) / self._config.fleet.round_seconds
+        if link.role is LinkRole.GUEST or is_request or (is_response and offer_rounds <= PATHS.response_timeout_rounds):
+            return False
+        return self._config.id < link.peer.id or offer_rounds >= PATHS.probe_interval_rounds
+
+    def has_free_slot(self, role: LinkRole, is_outgoing: bool) -> bool:
+        """Return whether another such link may be activated."""
+        counts = Counter(link.role for link in self._table.links.values())
+        slot_count = counts[LinkRole.PEER] + self._config.max_candidate_links + self._max_guest_count
+        if counts.total() >= min(slot_count, self._max_link_count):
+            return False
+        if role is LinkRole.GUEST:
+            return counts[role] < self._max_guest_count
+        return not is_outgoing or len(self._outgoing_ids) < self._config.max_candidate_links
+
+    def activate_link(self, link: Link, is_outgoing: bool, now: float) -> None:
         """Give a free slot to a link on standby."""
+        if is_outgoing:
+            self._outgoing_ids.add(link.peer.id)
         self._table.activate_link(link)
         self._activation_seconds[link.peer.id] = now
         _logger.info("node %s: linked to %s %s at %s", self._config.id, link.role, link.peer.id, link.path.address)
@@ -69,12 +94,13 @@ class Discovery:
                 del self._activation_seconds[peer_id]
                 self._table.deactivate_link(link)
                 _logger.info("node %s: unlinked %s %s", self._config.id, link.role, peer_id)
+        self._outgoing_ids &= self._activation_seconds.keys()
 
-    def select_candidates(self, now: float) -> list[str]:
-        """Return the ids that get a link request in this round. Successive rounds cycle through the list."""
+    def select_candidates(self, now: float) -> list[tuple[str, str]]:
+        """Return the ids and addresses that get a link request now. Successive rounds cycle through the list."""
         if not self._request_order or now < self._next_request_seconds:
             return []
-        if not self.has_free_slot(LinkRole.CANDIDATE):
+        if not self.has_free_slot(LinkRole.CANDIDATE, is_outgoing=True):
             self._unrequested_ids.clear()
             self.search_end_seconds = min(self.search_end_seconds, now)
             return []
@@ -82,9 +108,16 @@ class Discovery:
         is_linked = any(self._table.is_up(link, now) for link in self._table.links.values())
         bytes_per_request = _LINKED_BUDGET_BYTES_PER_REQUEST if is_linked else _ISOLATED_BUDGET_BYTES_PER_REQUEST
         request_count = max(1, self._config.fleet.budget_bytes // bytes_per_request)
-        selected_ids = [i for i in self._request_order if i not in self._table.links][:request_count]
+        requests: list[tuple[str, str]] = []
+        for link in filter(None, (self._table.get_link(i) for i in self._request_order if i not in self._table.links)):
+            # A candidate that has moved may have stayed there, or returned.
+            addresses = dict.fromkeys((link.peer.address, link.path.address))
+            if requests and len(requests) + len(addresses) > request_count:
+                break
+            requests += [(link.peer.id, address) for address in addresses]
+        selected_ids = [peer_id for peer_id, _ in requests]
         if selected_ids:
             self._request_order.rotate(-1 - self._request_order.index(selected_ids[-1]))
         self._unrequested_ids.difference_update(selected_ids, self._table.links)
         self.search_end_seconds = inf if self._unrequested_ids else min(self.search_end_seconds, now)
-        return selected_ids
+        return requests

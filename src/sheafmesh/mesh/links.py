@@ -4,6 +4,7 @@ Invariants:
 - A peer's key is used only after the fleet authority's signature on it has been verified, and until it is revoked.
 - A datagram is *current* if it names this node's boot id and comes from the peer's latest incarnation.
   Only a current datagram's frames are delivered, and each at most once.
+- A link is *up* while the peer's datagrams are current, are not stale, and acknowledge this node's.
 - A nonce is never reused: the counter covers all links and the boot id is new at each start.
 
 There is no handshake state to lose. Every datagram names the last boot id heard from its receiver. Hellos carry the
@@ -13,22 +14,20 @@ sender's certificate until the receiver names the sender's boot id in return, an
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
 from enum import StrEnum
-from math import inf
+from math import floor, inf
 from typing import NamedTuple
 
 from sheafmesh.config import FleetDefinition, Peer
 from sheafmesh.mesh import wire
 from sheafmesh.mesh.clock import ClockState
 from sheafmesh.mesh.identity import Identity, LinkKeys, derive_link_keys, is_certified
-from sheafmesh.mesh.paths import Path
+from sheafmesh.mesh.paths import HELLO_TIMEOUT_ROUNDS, LINK_TIMEOUT_ROUNDS, Path
 from sheafmesh.mesh.refusals import RefusalError
 from sheafmesh.mesh.ticks import PeerClock, compute_max_age_rounds, compute_tick
 
-LINK_TIMEOUT_ROUNDS = 2.2
 MAX_EXTRA_HELLOS_PER_ROUND = 4  # What a new link takes if both ends open it at once.
 _REPLAY_WINDOW_SIZE = 4096
 _MAX_INCARNATION_COUNT = 8
-_REINTRODUCTION_ROUNDS = 1.05
 _MAX_STANDBY_GUEST_COUNT = 64
 
 
@@ -66,7 +65,7 @@ class LinkRole(StrEnum):
 
 @dataclass(slots=True)
 class Link:
-    """This incarnation's state for one peer."""
+    """This incarnation's state for one peer. `fresh_at` is like `heard_at`, without stale datagrams and probes."""
 
     peer: Peer
     path: Path
@@ -75,14 +74,19 @@ class Link:
     keys: LinkKeys | None = None
     boot_id: bytes = bytes(8)
     is_established: bool = False
+    is_acknowledged: bool = False
     heard_at: float = -inf
+    fresh_at: float = -inf
     peer_time: float = -inf
     peer_clock: PeerClock | None = None
     replay_windows: dict[bytes, ReplayWindow] = field(default_factory=dict)
 
 
 class Delivery(NamedTuple):
-    """An accepted datagram; `packet` is None for a bare introduction. Only a current one has a finite age bound."""
+    """An accepted datagram; `packet` is None for a bare introduction. Only a current one has a finite age bound.
+
+    `request_boot_id` is the sender's boot id in a link request.
+    """
 
     peer_id: str
     packet: wire.Packet | None
@@ -91,6 +95,8 @@ class Delivery(NamedTuple):
     needs_reply: bool
     max_age_rounds: float = inf
     has_introduction: bool = True
+    is_stale: bool = False
+    request_boot_id: bytes | None = None
 
 
 def index_peers_by_tag(node_id: str, peers: Sequence[Peer], candidates: Sequence[Peer]) -> dict[bytes, Peer]:
@@ -121,7 +127,7 @@ class LinkTable:
         self._fleet = fleet
         self._candidates = {candidate.id: candidate for candidate in candidates}
         self._identity = identity
-        self._boot_id = boot_id
+        self.boot_id = boot_id
         self._sender_tag = wire.compute_sender_tag(identity.node_id)
         self._introduction = wire.Introduction(identity.public_key_bytes, identity.signature, fleet_digest)
         self._counter = 0
@@ -138,10 +144,10 @@ class LinkTable:
         kept_ids = {peer_id for peer_id, link in self.links.items() if link.role is not LinkRole.PEER}
         links_by_tag = {tag: link for tag, link in self._links_by_tag.items() if link.role is LinkRole.GUEST}
         for tag, peer in peers_by_tag.items():
-            link = links_by_tag[tag] = self.get_link(peer.id) or Link(peer, Path(peer.address))
+            link = links_by_tag[tag] = self.get_link(peer.id) or Link(peer, Path(peer.address, peer.address))
             link.role = LinkRole.PEER if peer.id in peer_ids else LinkRole.CANDIDATE
             if link.peer != peer:
-                link.peer, link.path = peer, Path(peer.address)
+                link.peer, link.path = peer, Path(peer.address, peer.address)
         self._links_by_tag = links_by_tag
         all_links = {link.peer.id: link for link in links_by_tag.values()}
         self.links = {i: link for i, link in all_links.items() if link.role is LinkRole.PEER or i in kept_ids}
@@ -172,17 +178,21 @@ class LinkTable:
         for link in self._links_by_tag.values():
             if link.introduction is not None and link.introduction.public_key in public_keys:
                 link.introduction, link.keys, link.is_established = None, None, False
-                link.path = Path(link.peer.address)
+                link.path = Path(link.peer.address, link.path.configured_address)
                 revoked_ids.append(link.peer.id)
         return revoked_ids
 
     def is_up(self, link: Link, now: float) -> bool:
-        """Return whether the latest datagram on `link` was current and recent."""
-        return link.is_established and now - link.heard_at < LINK_TIMEOUT_ROUNDS * self._fleet.round_seconds
+        """Return whether fresh datagrams pass in both directions of `link`."""
+        return all(self._get_liveness(link, now))
+
+    def is_receiving(self, link: Link, now: float) -> bool:
+        """Return whether the latest datagram on `link` was current, and arrived recently."""
+        return link.is_established and self._is_recent(link.heard_at, now)
 
     def needs_introduction(self, link: Link, now: float) -> bool:
         """Return whether the peer may lack this node's certificate."""
-        return not link.is_established or now - link.heard_at > _REINTRODUCTION_ROUNDS * self._fleet.round_seconds
+        return not link.is_established or now - link.heard_at > HELLO_TIMEOUT_ROUNDS * self._fleet.round_seconds
 
     def seal_datagram(
         self,
@@ -199,7 +209,7 @@ class LinkTable:
         """
         self._counter += 1
         introduction = self._introduction if has_introduction else None
-        header = wire.Header(self._sender_tag, self._boot_id, self._counter, clock_state, introduction)
+        header = wire.Header(self._sender_tag, self.boot_id, self._counter, clock_state, introduction)
         if has_introduction and not frames and link.peer.id in self._standby_links:
             return wire.encode_header(header._replace(sender_id=self._identity.node_id))
         if link.keys is None:
@@ -209,19 +219,25 @@ class LinkTable:
         packet = wire.Packet(
             link.boot_id[: wire.BOOT_PREFIX_BYTES], time, compute_tick(monotonic_rounds), echoed_tick, frames
         )
+        header = header._replace(is_acknowledging=self._is_recent(link.fresh_at, now))
         return wire.seal_datagram(header, packet, link.keys.send_key)
 
-    def open_datagram(self, data: bytes, now: float, source_address: str | None = None) -> Delivery:
-        """Authenticate a datagram and update its link, or raise `RefusalError`."""
+    def open_datagram(
+        self, data: bytes, now: float, source_address: str | None = None, time: float | None = None
+    ) -> Delivery:
+        """Authenticate a datagram and update its link, or raise `RefusalError`. `time` is the confirmed mesh time."""
         link = self._links_by_tag.get(wire.read_sender_tag(data)) or self._add_guest(data, source_address, now)
         try:
-            return self._open_on_link(link, data, wire.parse_header(data), now)
+            return self._open_on_link(link, data, source_address, time, now)
         except RefusalError as error:
             raise RefusalError(error.reason, f"datagram from peer {link.peer.id!r}: {error}") from None
 
+    def _is_recent(self, seconds: float, now: float) -> bool:
+        return now - seconds < LINK_TIMEOUT_ROUNDS * self._fleet.round_seconds
+
     def _add_guest(self, data: bytes, source_address: str | None, now: float) -> Link:
         """Put the certified sender of a link request on standby. Guests that await a response are evicted last."""
-        sender_tag, _, _, _, introduction, sender_id = wire.parse_header(data)
+        sender_tag, _, _, _, introduction, sender_id, _ = wire.parse_header(data)
         if introduction is None or sender_id is None or source_address is None or sender_tag == self._sender_tag:
             raise RefusalError("unknown_peer", f"sender tag {sender_tag.hex()} matches no configured peer")
         self._verify_introduction(sender_id, introduction)
@@ -233,7 +249,10 @@ class LinkTable:
         self._standby_links[sender_id] = self._links_by_tag[sender_tag] = link
         return link
 
-    def _open_on_link(self, link: Link, data: bytes, header: wire.Header, now: float) -> Delivery:
+    def _open_on_link(
+        self, link: Link, data: bytes, source_address: str | None, time: float | None, now: float
+    ) -> Delivery:
+        header = wire.parse_header(data)
         introduction, keys = header.introduction or link.introduction, link.keys
         if introduction is None:
             raise RefusalError("not_introduced", "the peer's certificate has not arrived yet")
@@ -241,38 +260,63 @@ class LinkTable:
             self._verify_introduction(link.peer.id, introduction)
             keys = derive_link_keys(self._identity, introduction.public_key)
         if wire.is_bare_introduction(data, header):
-            # Anyone can replay this, so it changes nothing on a link that is up.
-            if not self.is_up(link, now):
+            # Anyone can replay this, so it changes nothing while the peer is heard.
+            if not self.is_receiving(link, now):
                 link.introduction, link.keys, link.is_established = introduction, keys, False
-            return Delivery(link.peer.id, None, header.clock_state, is_current=False, needs_reply=True)
+            boot_id = header.boot_id if header.sender_id else None
+            return Delivery(
+                link.peer.id, None, header.clock_state, is_current=False, needs_reply=True, request_boot_id=boot_id
+            )
 
         packet = wire.open_datagram(data, header, keys.receive_key)
         is_new_incarnation = header.boot_id != link.boot_id
-        if is_new_incarnation and packet.time <= link.peer_time and self.is_up(link, now):
+        if is_new_incarnation and packet.time <= link.peer_time and self.is_receiving(link, now):
             raise RefusalError("old_incarnation", f"boot id {header.boot_id.hex()} has been superseded")
         window = link.replay_windows.get(header.boot_id)
         if window is None:
             window = link.replay_windows[header.boot_id] = ReplayWindow()
             if len(link.replay_windows) > _MAX_INCARNATION_COUNT:
                 del link.replay_windows[next(iter(link.replay_windows))]
+        is_current = packet.receiver_boot_prefix == self.boot_id[: wire.BOOT_PREFIX_BYTES]
+        monotonic_rounds = now / self._fleet.round_seconds
+        max_age_rounds = compute_max_age_rounds(packet.echoed_tick, monotonic_rounds) if is_current else inf
+        is_stale = is_current and floor(max_age_rounds) > self._fleet.max_stale_rounds
+        if time is not None and header.clock_state is ClockState.CONFIRMED:
+            is_stale |= floor(time) - floor(packet.time) > self._fleet.max_stale_rounds
+        if is_current and not is_stale and source_address is not None:
+            link.path.record_source(source_address, monotonic_rounds)
         if not window.admit_counter(header.counter):
             raise RefusalError("duplicate", f"counter {header.counter} was seen before")
-        is_current = packet.receiver_boot_prefix == self._boot_id[: wire.BOOT_PREFIX_BYTES]
-        is_latest = header.counter == window.highest
-        # The hello that answers a newly established link is the first that can carry a beacon.
-        needs_reply = is_latest and (is_new_incarnation or not is_current or not link.is_established)
-        monotonic_rounds = now / self._fleet.round_seconds
-        if is_latest:
+        needs_reply = False
+        if header.counter == window.highest:
+            old_state = self._get_liveness(link, now)
             if is_new_incarnation or link.peer_clock is None:
                 link.peer_clock = PeerClock(packet.tick, monotonic_rounds)
-            link.peer_clock = link.peer_clock.merge_tick(packet.tick, monotonic_rounds)
+            link.peer_clock = link.peer_clock.merge_tick(packet.tick, monotonic_rounds, max_age_rounds)
             link.introduction, link.keys, link.boot_id = introduction, keys, header.boot_id
-            link.is_established, link.heard_at, link.peer_time = is_current, now, packet.time
-        max_age_rounds = compute_max_age_rounds(packet.echoed_tick, monotonic_rounds) if is_current else inf
+            link.is_established, link.is_acknowledged = is_current, header.is_acknowledging
+            link.heard_at, link.peer_time = now, packet.time
+            # The peer sends path frames to other addresses than the rest, which may not arrive.
+            is_probe = link.peer.id in self.links and any(kind is wire.FrameType.PATH for kind, _ in packet.frames)
+            if not is_stale and not is_probe:
+                link.fresh_at = now
+            # The hello that answers a newly established link is the first that can carry a beacon.
+            needs_reply = is_new_incarnation or not is_current or self._get_liveness(link, now) != old_state
         has_introduction = header.introduction is not None
         return Delivery(
-            link.peer.id, packet, header.clock_state, is_current, needs_reply, max_age_rounds, has_introduction
+            link.peer.id,
+            packet,
+            header.clock_state,
+            is_current,
+            needs_reply,
+            max_age_rounds,
+            has_introduction,
+            is_stale,
         )
+
+    def _get_liveness(self, link: Link, now: float) -> tuple[bool, bool, bool]:
+        """Return the conditions of `is_up`. The peer gets a hello when a datagram changes one."""
+        return link.is_established, link.is_acknowledged, self._is_recent(link.fresh_at, now)
 
     def _verify_introduction(self, node_id: str, introduction: wire.Introduction) -> None:
         public_key, signature, fleet_digest = introduction

@@ -6,7 +6,7 @@ result is the datagram's age plus the shortest recent delay in the other directi
 """
 
 from dataclasses import dataclass
-from math import floor
+from math import floor, inf
 
 from sheafmesh.mesh.wire import TICK_MODULUS, TICKS_PER_ROUND
 
@@ -36,10 +36,13 @@ class PeerClock:
         elapsed_ticks = (monotonic_rounds - self.received_rounds) * TICKS_PER_ROUND
         return floor(self.tick + (1 - _MAX_RATE_DIFFERENCE) * elapsed_ticks) % TICK_MODULUS
 
-    def merge_tick(self, tick: int, monotonic_rounds: float) -> "PeerClock":
-        """Return the greater of this bound and that of a `tick` received at `monotonic_rounds`."""
-        is_greater = _subtract_ticks(tick, self.compute_echo(monotonic_rounds)) > 0
-        return PeerClock(tick, monotonic_rounds) if is_greater else self
+    def merge_tick(self, tick: int, monotonic_rounds: float, max_age_rounds: float = inf) -> "PeerClock":
+        """Return the greater of this bound and that of a `tick` received at `monotonic_rounds`.
+
+        This bound is dropped if it leads `tick` by a round more than `max_age_rounds`: the peer's clock stood still.
+        """
+        lead_rounds = _subtract_ticks(self.compute_echo(monotonic_rounds), tick) / TICKS_PER_ROUND
+        return self if 0 <= lead_rounds <= max_age_rounds + 1 else PeerClock(tick, monotonic_rounds)
 
 
 def _subtract_ticks(first: float, second: float) -> float:

@@ -11,7 +11,7 @@ from sheafmesh.mesh import wire
 from sheafmesh.mesh.budget import Priority
 from sheafmesh.mesh.clock import MeshClock
 from sheafmesh.mesh.discovery import Discovery
-from sheafmesh.mesh.links import MAX_EXTRA_HELLOS_PER_ROUND, Delivery, Link, LinkRole, LinkTable
+from sheafmesh.mesh.links import MAX_EXTRA_HELLOS_PER_ROUND, Delivery, Link, LinkTable
 from sheafmesh.mesh.outbox import Item, Outbox
 from sheafmesh.mesh.paths import PATH_FRAME_BYTES, PathMessageKind, decode_path_message, encode_path_frame
 from sheafmesh.mesh.quotas import ReplyLimiter
@@ -45,7 +45,7 @@ class Transport:
         self.revocations = RevocationSet(config, link_table, self._send_revocation_payload)
         header_bytes = wire.get_network_header_bytes(config.listen_address)
         self.outbox = Outbox(config.fleet.budget_bytes, config.fleet.round_seconds, config.uplink_kbps, header_bytes)
-        reply_bytes = header_bytes + wire.ENVELOPE_BYTES + wire.INTRODUCTION_BYTES + PATH_FRAME_BYTES
+        reply_bytes = header_bytes + wire.ENVELOPE_BYTES + wire.INTRODUCTION_BYTES + 2 * PATH_FRAME_BYTES
         self._reply_limiter = ReplyLimiter(config.fleet, reply_bytes)
 
     def is_exchanging(self, now: float) -> bool:
@@ -83,8 +83,9 @@ class Transport:
         self, data: bytes, now: float, source_address: str | None = None
     ) -> tuple[str, Sequence[wire.Frame]]:
         """Return a datagram's sender and the frames to deliver, or raise `RefusalError`."""
-        delivery = self.link_table.open_datagram(data, now, source_address)
-        peer_id, packet, peer_state, is_current, needs_reply, max_age_rounds, _ = delivery
+        time = self._clock.get_time(now) if self._clock.is_confirmed else None
+        delivery = self.link_table.open_datagram(data, now, source_address, time)
+        peer_id, packet, peer_state, is_current, needs_reply, max_age_rounds, *_ = delivery
         is_new_link = peer_id not in self.link_table.links
         if is_new_link and not self._negotiate_link(delivery, source_address, now):
             return peer_id, ()
@@ -101,10 +102,9 @@ class Transport:
             return peer_id, ()
         if not is_current:
             raise RefusalError("old_incarnation", f"peer {peer_id!r} addressed an earlier boot of this node")
-        time = self._clock.get_time(now)
-        age_rounds = max(floor(time) - floor(packet.time), floor(max_age_rounds))
-        if age_rounds > self._fleet.max_stale_rounds:
-            raise RefusalError("stale", f"a datagram from peer {peer_id!r} is up to {age_rounds} rounds old")
+        if delivery.is_stale:
+            limit_rounds = self._fleet.max_stale_rounds
+            raise RefusalError("stale", f"a datagram from peer {peer_id!r} may be more than {limit_rounds} rounds old")
         for frame_type, payload in frames:
             if frame_type is wire.FrameType.REVOCATION:
                 self.revocations.receive_payload(peer_id, payload, now)
@@ -121,13 +121,13 @@ class Transport:
         """
         time = self._clock.get_time(now)
         hellos, self._requested_hellos = self._requested_hellos, []
-        requested_ids = []
+        link_requests = []
         if now >= self._hello_at:
             self._hello_at = self._clock.get_seconds(floor(time - _HELLO_PHASE + 0.25) + 1 + _HELLO_PHASE)
             self._extra_hello_counts.clear()
             self.revocations.start_round()
             self.discovery.release_links(now)
-            requested_ids = self.discovery.select_candidates(now)
+            link_requests = self.discovery.select_candidates(now)
             hellos = [(peer_id, False) for peer_id in self.link_table.links] + hellos
             for moved in self.link_table.links.values():
                 if moved.path.address != moved.peer.address and not self.link_table.is_up(moved, now):
@@ -147,8 +147,8 @@ class Transport:
                 if item.byte_count > wire.MAX_DATAGRAM_BYTES - wire.ENVELOPE_BYTES:
                     item = item._replace(frames=())
                 self.outbox.enqueue_item(item, Priority.CONTROL)
-        for peer_id in requested_ids:
-            self.outbox.enqueue_item(Item(peer_id, (), now + self._fleet.round_seconds, True), Priority.CONTROL)
+        for destination in map(_ADDRESS_SEPARATOR.join, link_requests):
+            self.outbox.enqueue_item(Item(destination, (), now + self._fleet.round_seconds, True), Priority.CONTROL)
 
     def take_datagrams(self, now: float) -> list[tuple[bytes, str]]:
         """Return the datagrams that the budget and the uplink allow now, with their addresses."""
@@ -177,28 +177,32 @@ class Transport:
     def _negotiate_link(self, delivery: Delivery, source_address: str | None, now: float) -> bool:
         """Handle a datagram on a link that is on standby, and return whether the link has become active."""
         link = self.link_table.get_link(delivery.peer_id)
-        if link is None or now < self._silent_until or not self.discovery.has_free_slot(link.role):
+        if link is None or now < self._silent_until:
             return False
-        is_accepted = delivery.packet is not None and link.role is LinkRole.CANDIDATE
-        if delivery.packet is not None and delivery.is_current:
-            messages = [
-                decode_path_message(data) for kind, data in delivery.packet.frames if kind is wire.FrameType.PATH
-            ]
-            tokens = [token for kind, token in messages if kind is PathMessageKind.RESPONSE]
-            is_accepted |= any(link.path.accept_response(token, now / self._fleet.round_seconds) for token in tokens)
-        if is_accepted:
-            self.discovery.activate_link(link, now)
-            self._reply_limiter.record_response(link.path.address)
+        frames = delivery.packet.frames if delivery.packet else ()
+        tokens = dict(decode_path_message(data) for kind, data in frames if kind is wire.FrameType.PATH)
+        is_response = delivery.is_current and PathMessageKind.RESPONSE in tokens
+        is_outgoing = self.discovery.is_outgoing(link, delivery.request_boot_id is not None, is_response, now)
+        if not self.discovery.has_free_slot(link.role, is_outgoing):
+            return False
+        is_offered = tokens.get(PathMessageKind.OFFER) == int.from_bytes(self.link_table.boot_id)
+        is_offered |= self.link_table.is_up(link, now) or (delivery.is_current and bool(tokens))
+        is_accepted = is_offered and is_outgoing
+        if is_response and self._accept_path_response(link, tokens[PathMessageKind.RESPONSE], source_address, now):
+            is_accepted |= source_address in (None, link.path.address)
+        # The mesh clocks may differ until the link is active, so only the echoed tick gives the age.
+        if is_accepted and not (delivery.is_current and floor(delivery.max_age_rounds) > self._fleet.max_stale_rounds):
+            self.discovery.activate_link(link, is_outgoing, now)
             self.request_hello(link.peer.id, now)
-        else:
-            self._send_probe(link, source_address or link.path.address, True, now)
-        return is_accepted
+            return True
+        self._send_probe(link, source_address or link.path.address, True, now, delivery.request_boot_id)
+        return False
 
     def _update_path(
         self, link: Link, delivery: Delivery, source_address: str | None, is_new_link: bool, now: float
     ) -> list[wire.Frame]:
         """Handle a datagram's path frames and its source address, and return its other frames."""
-        frames = []
+        frames, old_address = [], link.path.address
         for frame in delivery.packet.frames if delivery.packet else ():
             if frame[0] is not wire.FrameType.PATH:
                 frames.append(frame)
@@ -208,38 +212,49 @@ class Transport:
                 # Either address may be the only one that works: both ends may have moved, or a relay may be one-way.
                 for address in dict.fromkeys((link.path.address, source_address or link.path.address)):
                     if delivery.is_current or is_new_link or self._admit_reply(now):
-                        self._send_path_frame(link, address, PathMessageKind.RESPONSE, token, now)
-            elif delivery.is_current:
-                self._accept_path_response(link, token, now)
-        is_possible_replay = not delivery.is_current and self.link_table.is_up(link, now)
-        if source_address is not None and source_address != link.path.address and not is_possible_replay:
-            # A peer that sends its introduction does not hear this node.
-            self._send_probe(link, source_address, delivery.has_introduction, now)
-        return frames
-
-    def _accept_path_response(self, link: Link, token: int, now: float) -> None:
-        old_address = link.path.address
-        if link.path.accept_response(token, now / self._fleet.round_seconds) and link.path.address != old_address:
-            self._reply_limiter.record_response(link.path.address)
+                        self._send_path_frames(link, address, [encode_path_frame(PathMessageKind.RESPONSE, token)], now)
+            elif kind is PathMessageKind.RESPONSE and delivery.is_current:
+                self._accept_path_response(link, token, source_address, now)
+        if source_address is not None and delivery.is_current:
+            link.path.follow_peer(source_address, now / self._fleet.round_seconds)
+        if link.path.address != old_address:
             _logger.info(
                 "node %s: peer %s moved from %s to %s", self._node_id, link.peer.id, old_address, link.path.address
             )
             self.request_hello(link.peer.id, now)
+        is_possible_replay = not delivery.is_current and self.link_table.is_receiving(link, now)
+        if source_address is not None and source_address != link.path.address and not is_possible_replay:
+            # A peer that sends its introduction does not hear this node.
+            self._send_probe(link, source_address, delivery.has_introduction or not link.is_acknowledged, now)
+        return frames
+
+    def _accept_path_response(self, link: Link, token: int, source_address: str | None, now: float) -> bool:
+        if is_validated := link.path.accept_response(token, now / self._fleet.round_seconds, source_address):
+            self._reply_limiter.record_response(source_address or link.path.address)
+        return is_validated
 
     def _admit_reply(self, now: float) -> bool:
         """All links open in the first round of sending, which has no quota."""
         return now < self._silent_until + self._fleet.round_seconds or self._reply_limiter.admit_reply(now)
 
-    def _send_probe(self, link: Link, address: str, is_repeatable: bool, now: float) -> None:
+    def _send_probe(
+        self, link: Link, address: str, is_repeatable: bool, now: float, request_boot_id: bytes | None = None
+    ) -> None:
         token, monotonic_rounds = next(self._probe_tokens), now / self._fleet.round_seconds
         is_due = now >= self._silent_until and link.path.is_probe_due(address, is_repeatable, monotonic_rounds)
-        if is_due and self._reply_limiter.admit_probe(address, link.peer.id in self.link_table.links, now):
-            link.path.admit_probe(token, address, is_repeatable, monotonic_rounds)
-            self._send_path_frame(link, address, PathMessageKind.CHALLENGE, token, now)
+        is_active = link.peer.id in self.link_table.links
+        if is_due and self._reply_limiter.admit_probe(address, is_active, now):
+            is_up = is_active and self.link_table.is_up(link, now)
+            link.path.admit_probe(token, address, is_repeatable, monotonic_rounds, is_up)
+            frames = [encode_path_frame(PathMessageKind.CHALLENGE, token)]
+            if request_boot_id is not None:
+                frames.append(encode_path_frame(PathMessageKind.OFFER, int.from_bytes(request_boot_id)))
+                self.discovery.record_offer(link, now)
+            self._send_path_frames(link, address, frames, now)
 
-    def _send_path_frame(self, link: Link, address: str, kind: PathMessageKind, token: int, now: float) -> None:
+    def _send_path_frames(self, link: Link, address: str, frames: Sequence[wire.Frame], now: float) -> None:
         """The introduction goes with it, because the peer may have restarted."""
         if now >= self._silent_until:
             destination = link.peer.id + _ADDRESS_SEPARATOR + address
-            item = Item(destination, (encode_path_frame(kind, token),), now + self._fleet.round_seconds, True)
+            item = Item(destination, frames, now + self._fleet.round_seconds, True)
             self.outbox.enqueue_item(item, Priority.CONTROL)

@@ -50,6 +50,7 @@ _FRAME_LENGTH_BITS = 12
 _HAS_INTRODUCTION = 1
 _CLOCK_STATE_SHIFT = 1
 _IS_LINK_REQUEST = 8
+_IS_ACKNOWLEDGING = 16
 
 ENVELOPE_BYTES = _HEADER.size + BOOT_PREFIX_BYTES + _TIME_BYTES + _TICKS.size + _AUTHENTICATION_TAG_BYTES
 INTRODUCTION_BYTES = _INTRODUCTION.size
@@ -81,7 +82,10 @@ class Introduction(NamedTuple):
 
 
 class Header(NamedTuple):
-    """The part of a datagram that is readable without a key. Only a link request has `sender_id`."""
+    """The part of a datagram that is readable without a key. Only a link request has `sender_id`.
+
+    `is_acknowledging` is whether the sender has recently received a datagram from the receiver that was not stale.
+    """
 
     sender_tag: bytes
     boot_id: bytes
@@ -89,6 +93,7 @@ class Header(NamedTuple):
     clock_state: ClockState
     introduction: Introduction | None
     sender_id: str | None = None
+    is_acknowledging: bool = False
 
 
 class Packet(NamedTuple):
@@ -121,7 +126,7 @@ def compute_sender_tag(node_id: str) -> bytes:
 def encode_header(header: Header) -> bytes:
     """Encode the header and its introduction."""
     flags = _HAS_INTRODUCTION * (header.introduction is not None) | header.clock_state << _CLOCK_STATE_SHIFT
-    flags |= _IS_LINK_REQUEST * (header.sender_id is not None)
+    flags |= _IS_LINK_REQUEST * (header.sender_id is not None) | _IS_ACKNOWLEDGING * header.is_acknowledging
     prefix = _HEADER.pack(PROTOCOL_VERSION, flags, header.sender_tag, header.boot_id, header.counter)
     if header.introduction is None:
         return prefix
@@ -156,6 +161,7 @@ def parse_header(data: bytes) -> Header:
         )
     if len(data) < ENVELOPE_BYTES:
         raise RefusalError("malformed", f"length {len(data)} is below the {ENVELOPE_BYTES} bytes of an envelope")
+    is_acknowledging, flags = bool(flags & _IS_ACKNOWLEDGING), flags & ~_IS_ACKNOWLEDGING
     introduction = sender_id = None
     if flags & _HAS_INTRODUCTION:
         if flags & _IS_LINK_REQUEST:
@@ -167,7 +173,8 @@ def parse_header(data: bytes) -> Header:
         introduction = Introduction(*_INTRODUCTION.unpack_from(data, _HEADER.size))
     if flags >> _CLOCK_STATE_SHIFT >= len(ClockState):
         raise RefusalError("malformed", f"flags {flags:#04x} are invalid")
-    return Header(sender_tag, boot_id, counter, ClockState(flags >> _CLOCK_STATE_SHIFT), introduction, sender_id)
+    clock_state = ClockState(flags >> _CLOCK_STATE_SHIFT)
+    return Header(sender_tag, boot_id, counter, clock_state, introduction, sender_id, is_acknowledging)
 
 
 def is_bare_introduction(data: bytes, header: Header) -> bool:

@@ -25,6 +25,7 @@ class Network:
         self.blocked_pairs, self.relay_address = set(), None
         self.draw_delays = lambda: [0.0]  # One extra delay for each copy of a datagram that arrives.
         self.path_delays = {}  # Replaces `draw_delays` for a sender id and a destination address.
+        self.clock_error_seconds = 0.0  # Of the wall clock of each node that is started.
         self.history, self.sent_bytes = [], Counter()
         self._in_flight, self._boot_count = [], 0
 
@@ -32,7 +33,8 @@ class Network:
         config = replace(CONFIG, **{"id": node_id, "fleet": FLEET, "peers": list_peers(peer_ids), **fields})
         self._boot_count += 1
         boot_id = self._boot_count.to_bytes(8, "little")
-        self.nodes[node_id] = Node(config, identity or create_identity(node_id), None, boot_id, self.now, self.now)
+        unix_time = self.now + self.clock_error_seconds
+        self.nodes[node_id] = Node(config, identity or create_identity(node_id), None, boot_id, self.now, unix_time)
         self.addresses[node_id] = address or f"{node_id}:1"
 
     def run_rounds(self, round_count):

@@ -8,6 +8,7 @@ Invariants:
   later than its sender's clock, so the fleet cannot run ahead of its fastest member.
 - Only a datagram that is provably recent confirms a clock or sets it back, so a delay never passes for a clock error.
 - An unconfirmed time never moves a confirmed clock, so a wrong wall clock does not spread.
+- A clock that a confirmed neighbour contradicts corroborates no other, until its node has waited for that neighbour.
 - A clock that has passed the epoch never returns to before it, where its node would wait instead of answering.
 - Of two unconfirmed clocks that disagree, the earlier wins, since a confirmed clock can still be corrected forward.
   The later wins if its node has a durable round after the earlier time, or if the earlier is only a lower bound.
@@ -33,6 +34,8 @@ class ClockState(IntEnum):
     CONFIRMED = 1
     LOWER_BOUND = 2
     """The wall clock was before the durable round or long before the epoch, and the time was raised to that."""
+    CONTRADICTED = 3
+    """Announced in place of UNCONFIRMED while a confirmed clock nearby differs, or has not told its time yet."""
 
 
 class MeshClock:
@@ -53,6 +56,11 @@ class MeshClock:
         """Whether a neighbour has corroborated or replaced the boot estimate."""
         return self.state is ClockState.CONFIRMED
 
+    def get_announced_state(self, now: float) -> ClockState:
+        """Return the state for a datagram's header."""
+        is_waiting = self._is_contradicted and not self._is_conflict_expired(now)
+        return ClockState.CONTRADICTED if is_waiting and self.state is ClockState.UNCONFIRMED else self.state
+
     def get_boot_time(self) -> float | None:
         """Return the mesh time of the boot, or None while the only estimate is a wall clock that must be wrong."""
         return None if self.state is ClockState.LOWER_BOUND else self._boot_time
@@ -65,16 +73,23 @@ class MeshClock:
         """Return a monotonic second at which the mesh time has reached `time`, despite rounding."""
         return self._boot_seconds + (time - self._boot_time + 1e-7) * self._round_seconds
 
+    def observe_introduction(self, peer_state: ClockState) -> None:
+        """Take a neighbour's state from a bare introduction, which has no time."""
+        self._is_contradicted |= peer_state in (ClockState.CONFIRMED, ClockState.CONTRADICTED)
+
     def observe_peer_time(self, peer_time: float, peer_state: ClockState, max_age_rounds: float, now: float) -> None:
         """Take a neighbour's time from a datagram that was sent at most `max_age_rounds` ago."""
         lead = peer_time - self.get_time(now)
         is_agreeing, is_peer_confirmed = abs(lead) < _AGREEMENT_ROUNDS, peer_state is ClockState.CONFIRMED
+        if is_agreeing and peer_state is ClockState.CONTRADICTED:
+            self._is_contradicted = True
+            return
         if self.is_confirmed or max_age_rounds >= _AGREEMENT_ROUNDS:
             if is_peer_confirmed:
                 self._boot_time += max(lead, 0.0)
                 self._is_contradicted |= not is_agreeing
             return
-        is_conflict_expired = now > self._boot_seconds + _CONFLICT_TIMEOUT_ROUNDS * self._round_seconds
+        is_conflict_expired = self._is_conflict_expired(now)
         if is_agreeing and (is_peer_confirmed or not self._is_contradicted or is_conflict_expired):
             self._confirm_time(max(lead, 0.0))
             return
@@ -88,6 +103,9 @@ class MeshClock:
             is_yielding = is_conflict_expired and is_possible
         if is_peer_confirmed or is_yielding:
             self._confirm_time(lead)
+
+    def _is_conflict_expired(self, now: float) -> bool:
+        return now > self._boot_seconds + _CONFLICT_TIMEOUT_ROUNDS * self._round_seconds
 
     def _confirm_time(self, step: float) -> None:
         self.state = ClockState.CONFIRMED

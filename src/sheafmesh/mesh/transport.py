@@ -93,6 +93,7 @@ class Transport:
         if needs_reply:
             self.request_hello(peer_id, now, is_introduction=not is_current)
         if packet is None:
+            self._clock.observe_introduction(peer_state)
             return peer_id, ()
         was_confirmed = self._clock.is_confirmed
         self._clock.observe_peer_time(packet.time, peer_state, max_age_rounds, now)
@@ -160,8 +161,8 @@ class Transport:
             link = self.link_table.get_link(peer_id) if has_introduction else self.link_table.links.get(peer_id)
             if link is None or (link.keys is None and not has_introduction):
                 return None
-            time = self._clock.get_time(now)
-            datagram = self.link_table.seal_datagram(link, frames, time, self._clock.state, has_introduction, now)
+            time, clock_state = self._clock.get_time(now), self._clock.get_announced_state(now)
+            datagram = self.link_table.seal_datagram(link, frames, time, clock_state, has_introduction, now)
             return datagram, address or link.path.address
 
         if now >= self.revocations.timer:

@@ -1,0 +1,28 @@
+# Two neighbours that boot with the same fast clock move the fleet's round for good (K19)
+
+- State: given up: Two neighbours that boot with the same fast clock, while they hear no running node, move the fleet's round forward when they rejoin.
+- Rank: 3
+- Promises: P45
+- Scripts: none
+- Found by: the journal
+- Tests: `tests/mesh/test_fast_clocks.py::test_fast_pair_takes_the_time_of_a_running_fleet_behind_a_slower_link`, `tests/mesh/test_fast_clocks.py::test_fast_pair_that_boots_cut_off_does_not_move_the_fleets_time`
+
+## How it showed
+
+Two nodes booted with clocks that were 1,000 rounds fast. The whole fleet followed them, although one of the two had a running neighbour.
+
+## Cause
+
+Two clocks that agree confirm each other, and a confirmed clock follows a later one. The node next to the running fleet waited for it, but
+its own unconfirmed time confirmed the other node's.
+
+## What is fixed
+
+A node that waits for a confirmed neighbour says so in its datagrams. It then confirms nobody, and its neighbours wait too, each for at most
+three rounds after its boot. That wait is the cost, where the confirmed neighbour does not answer.
+
+## What remains
+
+A pair that hears nobody sees the same inputs as a pair with right clocks after a long outage, which must train together. When the two sides meet,
+one has to step. A step back would make the high-water marks refuse the updates of the repeated rounds, so the earlier side steps forward. This was
+reasoned, not tried. Round numbers jump, and none is used twice.

@@ -1,0 +1,37 @@
+"""Neighbours that boot with the same fast wall clock."""
+
+import pytest
+
+from tests.mesh.network import Network
+
+CLOCK_ERROR_SECONDS = 1000
+
+
+def run_fast_pair(network):
+    """Start `c` and `d` behind `b`, which runs with `a`. Return how far `a`'s mesh time then leads the true time."""
+    network.start_node("a", "b")
+    network.start_node("b", "ac")
+    network.run_rounds(3)
+    network.clock_error_seconds = CLOCK_ERROR_SECONDS
+    network.start_node("c", "bd")
+    network.start_node("d", "c")
+    network.run_rounds(5)
+    network.blocked_pairs = set()
+    network.run_rounds(3)
+    statuses = [node.get_status(network.now) for node in network.nodes.values()]
+    if not all(status.is_clock_confirmed and all(link.is_up for link in status.links) for status in statuses):
+        pytest.fail("a clock is unconfirmed or a link is down")
+    return network.nodes["a"]._clock.get_time(network.now) - network.now
+
+
+def test_fast_pair_takes_the_time_of_a_running_fleet_behind_a_slower_link():
+    network = Network()
+    network.path_delays = {("b", "c:1"): [0.2], ("c", "b:1"): [0.2]}
+    assert run_fast_pair(network) < 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-fast-clocks-move-round.md")
+def test_fast_pair_that_boots_cut_off_does_not_move_the_fleets_time():
+    network = Network()
+    network.blocked_pairs = {frozenset("bc")}
+    assert run_fast_pair(network) < 1

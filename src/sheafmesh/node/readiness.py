@@ -35,7 +35,8 @@ from msgspec.structs import replace
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.mesh.clock import MeshClock
-from sheafmesh.mesh.links import LINK_TIMEOUT_ROUNDS, LinkRole
+from sheafmesh.mesh.links import LinkRole
+from sheafmesh.mesh.paths import LINK_TIMEOUT_ROUNDS
 from sheafmesh.mesh.transport import Transport
 from sheafmesh.node import checkpoint
 from sheafmesh.node.definition import get_layouts

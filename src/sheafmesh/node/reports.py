@@ -23,7 +23,7 @@ from typing import Annotated, NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from sheafmesh.mesh.links import LINK_TIMEOUT_ROUNDS
+from sheafmesh.mesh.paths import LINK_TIMEOUT_ROUNDS
 
 MAX_RADIUS_HOPS = 12
 _DOWN_RADIUS_HOPS = -1

@@ -64,7 +64,7 @@ def test_no_answer_is_worse_after_a_change_or_its_reversal(start_node, sources, 
 
     for new_config in (CHANGES[change](config), config):
         lone.restart_node(new_config)
-        models = [served.model for served in lone.run_rounds(ROUND_COUNT) if served.has_task("beam")]
+        models = [served.model for served in lone.run_rounds(ROUND_COUNT) if "beam" in served.model.private]
 
         if sources == "pinned" and change in ("removed_sensor", "redefined_task") and new_config is not config:
             assert not models

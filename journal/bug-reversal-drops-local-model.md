@@ -5,7 +5,7 @@
 - Promises: P142
 - Scripts: `reversal_drops_local_model`
 - Found by: an independent model that tested the operator's tools
-- Tests: `tests/node/test_documented_changes.py::test_no_answer_is_worse_after_a_change_or_its_reversal`
+- Tests: `tests/node/test_documented_changes.py::test_reversal_resumes_local_after_the_rollout_has_preferred_shared`
 
 ## How it showed
 

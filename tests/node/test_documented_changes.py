@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from sheafmesh.config import AdapterDefinition, Peer, TaskDefinition
 from sheafmesh.model.mlp import build_mlp_encoder
 from sheafmesh.node import checkpoint as records
+from sheafmesh.node import selection
 from sheafmesh.node.selection import SELECTION
 from sheafmesh.storage.types import Commit
 from tests.node.lone_node import ENCODER, INPUT_SIZE, LONE_CONFIG, LoneNode, change_encoder, change_fleet
@@ -76,6 +77,21 @@ def test_no_answer_is_worse_after_a_change_or_its_reversal(start_node, sources, 
             assert lone.measure_accuracy(restored) == lone.measure_accuracy(models[-1])
     if change != "removed_sensor":  # Its reversal is the rollout of an added sensor.
         assert "+".join(lone.node.served.sources) == sources
+
+
+def test_reversal_resumes_local_after_the_rollout_has_preferred_shared(start_node, monkeypatch):
+    lone = start_node("local")
+    config, accuracy = lone.config, lone.measure_accuracy(lone.run_rounds(2)[-1].model)
+    lone.restart_node(CHANGES["seed"](config))
+    with monkeypatch.context() as patch:
+        patch.setattr(selection, "select_trained_source", lambda *_: selection.Source.SHARED)
+        lone.run_rounds(3)
+
+    lone.restart_node(config)
+    served = lone.run_rounds(3)[-1]
+
+    assert served.sources == ("local",)
+    assert lone.measure_accuracy(served.model) >= accuracy - MAX_LOSS_POINTS
 
 
 def test_swap_of_one_sensor_serves_nothing_until_the_heads_are_refitted(start_node):

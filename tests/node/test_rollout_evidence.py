@@ -6,7 +6,16 @@ import pytest
 from sheafmesh.model.state import ModelState
 from sheafmesh.model.validation import ScoredRows
 from sheafmesh.node.reports import Gain
-from sheafmesh.node.selection import Candidate, Comparison, Observation, Source, compare_candidates, select_candidate
+from sheafmesh.node.selection import (
+    Candidate,
+    Comparison,
+    Observation,
+    Selection,
+    Source,
+    SubstituteObservation,
+    compare_candidates,
+    select_candidate,
+)
 from sheafmesh.tasks.regression import RegressionTask
 from tests.node.test_selection import EQUAL, MESH, ROLLOUT, run_rounds
 
@@ -24,6 +33,13 @@ def test_reboot_does_not_shorten_a_rollout_in_which_the_node_has_served():
     selection = select_candidate(ROLLOUT, observation, mesh._replace(is_serving=True))
 
     assert select_candidate(selection, observation, mesh._replace(has_missed_rollout=True)).is_rollout_open
+
+
+@pytest.mark.parametrize(("depends_on_logs", "expected"), [(False, Source.RETAINED), (True, Source.SHARED)])
+def test_label_evidence_decides_between_a_substitute_and_an_uncompared_log(depends_on_logs, expected):
+    observation = Observation(substitute=SubstituteObservation(Comparison(), True), depends_on_logs=depends_on_logs)
+
+    assert select_candidate(Selection(), observation, MESH._replace(is_log_uncompared=True)).sources == (expected,)
 
 
 @pytest.mark.parametrize(("scale", "offset"), [(30, 0), (0.01, 0), (1, 100), ((1000, 1), 0)])

@@ -3,8 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
+from sheafmesh.node import candidates
 from sheafmesh.node.definition import get_layouts
-from sheafmesh.node.selection import Source
+from sheafmesh.node.selection import Comparison, Source
 from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
 from sheafmesh.testbed.simulator.fault_search import run_seed
 from tests.node.test_rollout import Fleet, roll_out_larger_encoder
@@ -60,6 +61,15 @@ def test_wiped_node_regains_the_retained_weights_of_its_neighbours(fleet):
     wipe_node(fleet, fleet.hosts[0])
 
     assert compute_distance(*(host.node.served.model.encoders["radar"] for host in fleet.hosts[:2])) < 0.25
+
+
+def test_wiped_node_with_few_labels_takes_a_trained_log_that_nobody_can_compare(fleet, monkeypatch):
+    monkeypatch.setattr(candidates, "compare_candidates", lambda *_: Comparison())
+    for host in fleet.hosts:
+        fleet.restart_node(host, radar=replace(fleet.encoders["radar"], arguments={"hidden_sizes": [96]}))
+    fleet.run_rounds(10)
+
+    assert set(wipe_node(fleet, fleet.hosts[3])) == {(), (Source.SHARED,)}
 
 
 def test_node_that_is_wiped_after_the_rollout_needs_no_substitute(fleet):

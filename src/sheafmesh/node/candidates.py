@@ -31,7 +31,7 @@ from sheafmesh.node.selection import (
     compare_candidates,
     select_trained_source,
 )
-from sheafmesh.node.substitute_model import ServedLogs, SubstituteModel
+from sheafmesh.node.substitute_model import ServedLogs, SubstituteModel, depends_on_logs
 from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks import find_labelled_rows, get_tasks
 
@@ -135,7 +135,7 @@ class CandidateTrainer:
         evidence = {sensor: round(item.learned) for sensor, item in shared.plan.evidence.items()}
         if retained and _is_outgrown(self._retained_evidence, evidence) and not retained.gains[0].is_probably_negative:
             self._retained, self._retained_evidence, retained, has_jumped = None, {}, None, False
-        observation = Observation(evidence, local, retained, has_jumped, substitute)
+        observation = Observation(evidence, local, retained, has_jumped, substitute, depends_on_logs(shared))
         return RoundCandidates(candidates, observation, records, self._baseline_gain, fitted_substitute)
 
     def _update_retained_model(self, selection: Selection, trained: Candidate, shared: SharedRound) -> bool:

@@ -198,12 +198,8 @@ class Readiness:
         attested, retained = self._reports.list_live_subjects(self._clock.get_time(now)), self.rollout_evidence
         required = {sensor: self._get_required_evidence(sensor, now) for sensor in retained}
         is_behind = all(Subject(sensor) in attested or retained[sensor] < required[sensor] for sensor in retained)
-        uncompared = [sensor for sensor, loss in self.pooled_losses.items() if not has_final_weight(loss)]
-        is_log_unproved = any(
-            self._is_log_unproved(sensor, log_evidence.get(sensor, 0), now)
-            or (sensor in uncompared and Subject(sensor, Claim.RETAINED) in attested)
-            for sensor in self._states
-        )
+        uncompared = [sensor for sensor in self._states if not has_final_weight(self.pooled_losses.get(sensor, Gain()))]
+        is_log_unproved = any(self._is_log_unproved(name, log_evidence.get(name, 0), now) for name in self._states)
         return MeshState(
             is_catching_up=self.is_catching_up,
             is_in_sync=all(
@@ -212,6 +208,7 @@ class Readiness:
             has_missed_rollout=self.is_disk_outdated and is_behind,
             is_overdue=self._is_overdue,
             is_log_unproved=is_log_unproved,
+            is_log_uncompared=any(Subject(sensor, Claim.RETAINED) in attested for sensor in uncompared),
             is_isolated=self.get_served_logs(now).is_incomplete,
             is_retained_weak=any(2 * retained[sensor] < required[sensor] for sensor in self.retained_log_ids),
         )

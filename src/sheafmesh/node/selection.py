@@ -166,13 +166,17 @@ class SubstituteObservation(NamedTuple):
 
 
 class Observation(NamedTuple):
-    """What one round's training has found. A candidate that was not fitted in that round has no observation."""
+    """What one round's training has found. A candidate that was not fitted in that round has no observation.
+
+    `depends_on_logs` if the node has few labels, and its logs have learned from many more.
+    """
 
     evidence: Mapping[str, int] = {}
     local: LocalObservation | None = None
     retained: RetainedObservation | None = None
     has_jumped: bool = False
     substitute: SubstituteObservation | None = None
+    depends_on_logs: bool = False
 
 
 class MeshState(NamedTuple):
@@ -180,7 +184,7 @@ class MeshState(NamedTuple):
 
     `has_missed_rollout` if the node has started from an outdated disk, and other holders serve its new encoders.
     `is_overdue` once the reconvergence bound has passed since the start. `is_log_unproved` if other holders retain
-    an encoder, and have not found the new one as good.
+    an encoder, and the new one is rejected or untrained. `is_log_uncompared` if they have too few rows to tell.
     `is_retained_weak` if other holders' RETAINED has far more evidence than this node's.
     `is_isolated` if a node with an empty disk has peers, but reaches no holder that serves one of its logs.
     """
@@ -193,6 +197,7 @@ class MeshState(NamedTuple):
     has_served: bool = False
     is_overdue: bool = False
     is_log_unproved: bool = False
+    is_log_uncompared: bool = False
     is_isolated: bool = False
     is_retained_weak: bool = False
 
@@ -201,7 +206,7 @@ def select_candidate(previous: Selection, observation: Observation, mesh: MeshSt
     """Return the choice of a round. `previous` is the last one, with the operator's requests applied."""
     trained_source = select_trained_source(previous, observation.local)
     retained, has_jumped = observation.retained, observation.has_jumped
-    if observation.substitute and _is_substitute_required(observation.substitute, mesh):
+    if observation.substitute and _is_substitute_required(observation.substitute, observation, mesh):
         return Selection(
             trained_source=trained_source,
             pinned_round=previous.pinned_round,
@@ -211,7 +216,7 @@ def select_candidate(previous: Selection, observation: Observation, mesh: MeshSt
         )
     if retained and previous.is_rollout_open:
         # A substitute has learned from this node's rows alone, so the new encoders need not match the fleet's.
-        is_sufficient = previous.is_substitute and not _is_substitute_preferred(retained.gains[0], mesh)
+        is_sufficient = previous.is_substitute and not _is_substitute_preferred(retained.gains[0], observation, mesh)
         has_passed = retained.has_readings and (is_sufficient or any(list_passed_gains(retained, mesh)))
         rollout = replace(
             previous,
@@ -285,17 +290,23 @@ def select_trained_source(previous: Selection, local: LocalObservation | None) -
     return Source.LOCAL if gain.points < threshold and is_confirmed else Source.SHARED
 
 
-def _is_substitute_required(substitute: SubstituteObservation, mesh: MeshState) -> bool:
+def _is_substitute_required(substitute: SubstituteObservation, observation: Observation, mesh: MeshState) -> bool:
     if mesh.is_catching_up:
         return mesh.is_overdue and substitute.is_attested
     if mesh.has_served:
         return substitute.gain.is_negative
-    return _is_substitute_preferred(substitute.gain, mesh, substitute.is_attested)
+    return _is_substitute_preferred(substitute.gain, observation, mesh, substitute.is_attested)
 
 
-def _is_substitute_preferred(gain: Comparison, mesh: MeshState, is_attested: bool = True) -> bool:
-    if mesh.is_log_unproved and is_attested:
+def _is_substitute_preferred(
+    gain: Comparison, observation: Observation, mesh: MeshState, is_attested: bool = True
+) -> bool:
+    """Where no comparison is conclusive, the earlier encoder is the safer one only if the node can train it alone."""
+    can_train_alone = not observation.depends_on_logs
+    if is_attested and (mesh.is_log_unproved or (mesh.is_log_uncompared and can_train_alone)):
         return gain.points <= gain.margin
+    if not can_train_alone:
+        return gain.is_negative
     return gain.is_probably_negative or (mesh.is_isolated and gain.points < 0)
 
 

@@ -30,6 +30,9 @@ from sheafmesh.node.saved_model import SavedModel
 
 # With these, a node with 400 samples takes its updates within the smallest reconvergence bound.
 _UPDATES_PER_ROUND = 5
+# A node with fewer labels than this depends on a log that has learned from this many times as many.
+_SUFFICIENT_LABEL_COUNT = 200
+_LOG_EVIDENCE_FACTOR = 2
 
 _logger = logging.getLogger(__name__)
 
@@ -47,6 +50,15 @@ class SubstituteRound(NamedTuple):
     result: TrainingResult
     records: Mapping[str, bytes]
     is_attested: bool
+
+
+def depends_on_logs(shared: SharedRound) -> bool:
+    """Return whether a substitute must be expected to score far below the logs, whatever their definitions."""
+    counts = {sensor: shared.buffer.count_distinct_samples(sensor) for sensor in shared.plan.evidence}
+    return all(
+        count < _SUFFICIENT_LABEL_COUNT and shared.plan.evidence[sensor].learned >= _LOG_EVIDENCE_FACTOR * count
+        for sensor, count in counts.items()
+    )
 
 
 class SubstituteModel:

@@ -1,0 +1,25 @@
+# A wiped node with few labels serves its substitute in place of a trained log
+
+- State: fixed
+- Rank: 1
+- Promises: P26, P63
+- Scripts: `substitute_displaces_trained_log`
+- Found by: an independent model that tested [the substitute](bug-wiped-node-in-rollout.md), which caused it
+- Tests: `tests/node/test_substitute.py::test_wiped_node_with_few_labels_takes_a_trained_log_that_nobody_can_compare`, `tests/node/test_rollout_evidence.py::test_label_evidence_decides_between_a_substitute_and_an_uncompared_log`
+
+## How it showed
+
+In a rollout with too few rows to decide, a wiped node with 20 labels fell from 58 to 28. The new encoder gave 51.
+
+## Cause
+
+Without a comparison the substitute was always preferred, however few labels had trained it.
+
+## Fix
+
+Label evidence breaks that tie: a node with under 200 labels takes a log that has learned from twice as many, unless
+the log is rejected or untrained. Neither number was tuned.
+
+## Cost
+
+Such a node serves a worse new encoder if no node has the rows to show that it is worse.

@@ -22,8 +22,8 @@ has rounded is refused.
 
 ## Cost
 
-Samples that were stored from such files have other ids, so ingesting the files again would store them twice. The
-changelog has the step.
+Samples that were stored from such files have other ids, under which the store also looks for their rows
+(journal/bug-upgrade-changes-file-ids.md).
 
 ## Attempts that failed
 

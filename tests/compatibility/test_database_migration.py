@@ -14,8 +14,8 @@ from sheafmesh.storage.store import Store
 from sheafmesh.storage.types import SampleSelection
 
 KILLED_STATUS = 9
-# With BEGIN, COMMIT, two for the manifest, and eight reads. Those that write a sample's history do not count.
-MIGRATION_STATEMENT_COUNT = sum(map(len, schema.MIGRATIONS.values())) + 12
+# With BEGIN, COMMIT, two for the manifest, and nine reads. Those that write a sample's history do not count.
+MIGRATION_STATEMENT_COUNT = sum(map(len, schema.MIGRATIONS.values())) + 13
 
 
 def read_format_version(config):

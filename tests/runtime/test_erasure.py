@@ -14,6 +14,7 @@ from sheafmesh.runtime.daemon import erasure
 from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.daemon.model_archive import ModelArchive
 from sheafmesh.runtime.daemon.udp import DatagramSocket
+from sheafmesh.runtime.evaluation import load_exportable_model
 from sheafmesh.runtime.ingestion import StoppedNode
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import StorageError
@@ -112,6 +113,29 @@ def test_retry_finishes_an_erasure_that_a_reader_prevented(config, monkeypatch):
             assert node.relabel_samples(SAMPLE_IDS[1:2], {"beam": np.ones((1, 4), np.float32)}) == 1
         assert node.delete_samples(FIRST_SAMPLE) == 0
         assert not has_first_reading(config)
+
+
+@pytest.mark.parametrize("is_pinned", [False, True])
+def test_model_with_sketches_of_deleted_samples_is_not_exported(config, is_pinned):
+    def is_refitted():
+        with open_reader(config.data_directory) as reader:
+            return reader.load_manifest().first_refitted_round is not None
+
+    if is_pinned:
+        with NodeProcess(config) as node:
+            node.wait_until_ready()
+            node.client.pin_model()
+    load_exportable_model(config)
+    delete_first_sample(config)
+    with pytest.raises(ValueError, match="holds sketches of deleted"):
+        load_exportable_model(config)
+    with NodeProcess(config) as node:
+        wait_until(is_refitted)
+        if is_pinned:
+            with pytest.raises(ValueError, match="unpin it"):
+                load_exportable_model(config)
+            node.client.remove_pin()
+    load_exportable_model(config)
 
 
 def test_stopping_node_refuses_the_requests_that_have_not_begun(config):

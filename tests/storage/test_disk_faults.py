@@ -63,6 +63,15 @@ def test_reader_refuses_a_database_that_lost_its_log(directories):
         open_reader(directories[1])
 
 
+def test_backup_can_be_copied_over_a_killed_node(directories, tmp_path):
+    backup = shutil.copytree(directories[0], tmp_path / "backup")
+    with open_store(directories[0]) as store:
+        store.begin_deletion(SampleSelection())
+        killed = shutil.copytree(directories[0], tmp_path / "copy")
+    shutil.copytree(backup, killed, dirs_exist_ok=True)
+    assert load_state(killed) == load_state(backup)
+
+
 def test_reader_refuses_the_directory_of_another_node(directories):
     open_reader(directories[0], CONFIG).close()
     with pytest.raises(StorageError, match="belongs to node node-a"):

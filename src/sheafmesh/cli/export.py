@@ -17,11 +17,11 @@ def run_export_command(
     config = load_node_config(config_path)
 
     from sheafmesh.model.export import export_model
-    from sheafmesh.runtime.evaluation import load_durable_model
+    from sheafmesh.runtime.evaluation import load_exportable_model
     from sheafmesh.storage.errors import StorageError
 
     try:
-        round_number, model = load_durable_model(config)
+        round_number, model = load_exportable_model(config)
         export_model(config, model, output_path)
     except (StorageError, ValueError) as error:
         raise InputError(f"cannot export node {config.id}: {error}") from error

@@ -7,12 +7,13 @@ import numpy as np
 from msgspec import Struct
 
 from sheafmesh.config import InputError, NodeConfig, prefix_input_errors
+from sheafmesh.model.kernel_head import has_kernel_head
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.state import ModelState
-from sheafmesh.node.checkpoint import ServingState, decode_serving_state, restore_model
+from sheafmesh.node.checkpoint import ServingState, decode_selection, decode_serving_state, restore_model
 from sheafmesh.runtime.ingestion import read_sample_files
 from sheafmesh.storage.reader import open_reader
-from sheafmesh.storage.types import FloatArray, SampleBatch
+from sheafmesh.storage.types import Checkpoint, FloatArray, SampleBatch
 from sheafmesh.tasks import SCORE_METRIC, Metrics, find_labelled_rows, get_tasks
 
 
@@ -41,11 +42,31 @@ def load_durable_model(config: NodeConfig) -> tuple[int, ModelState]:
     """Return the latest durable round and its model. Raise `ValueError` if there is none. The node may be running."""
     with open_reader(config.data_directory, config) as reader:
         checkpoint = reader.load_checkpoint()
+    return _restore_durable_model(config, checkpoint)
+
+
+def _restore_durable_model(config: NodeConfig, checkpoint: Checkpoint | None) -> tuple[int, ModelState]:
     if checkpoint is None or (model := restore_model(config, checkpoint)) is None:
         raise ValueError("it has no trained model yet; ingest samples and let it run for a round")
     if decode_serving_state(checkpoint.records) is not ServingState.SERVING:
         raise ValueError(f"it serves no model in round {checkpoint.round}; let it catch up with its peers")
     return checkpoint.round, model
+
+
+def load_exportable_model(config: NodeConfig) -> tuple[int, ModelState]:
+    """Return `load_durable_model`. Raise `ValueError` if it may hold sketches of deleted or relabelled samples."""
+    with open_reader(config.data_directory, config) as reader:
+        first_round, checkpoint = reader.load_manifest().first_refitted_round, reader.load_checkpoint()
+    round_number, model = _restore_durable_model(config, checkpoint)
+    if checkpoint and any(has_kernel_head(part.private) for part in (model, model.blend) if part):
+        pinned_round = decode_selection(checkpoint.records).pinned_round
+        model_round = round_number if pinned_round is None else pinned_round
+        if first_round is None or model_round < first_round:
+            remedy = "let the node run for a round" if pinned_round is None else "unpin it, or pin a saved model"
+            raise ValueError(
+                f"the model of round {model_round} holds sketches of deleted or relabelled samples; {remedy}"
+            )
+    return round_number, model
 
 
 def load_validation_samples(config: NodeConfig, path: str) -> SampleBatch:

@@ -66,12 +66,12 @@ class DiskStore(Store):
                 self._vacuum_database()
             self._cleanup = cleanup.pop_all()
 
-    def write_commit(self, commit: Commit, uses_reserve: bool = False) -> None:
+    def write_commit(self, commit: Commit, withdrawn_count: int | None = None, uses_reserve: bool = False) -> None:
         """Store a round. The first one, and one with `uses_reserve`, may use the reserved space."""
         if uses_reserve or not self._has_committed:
-            self._write_with_reserve(partial(super().write_commit, commit))
+            self._write_with_reserve(partial(super().write_commit, commit, withdrawn_count))
         else:
-            super().write_commit(commit)
+            super().write_commit(commit, withdrawn_count)
         self._has_committed = True
         self._reserve.cover_commit(sum(len(value) for value in commit.records.values() if value))
 
@@ -119,7 +119,8 @@ class DiskStore(Store):
 
     def _prepare_file(self, watermark: int) -> None:
         """Create the database if the directory never had one."""
-        has_log = Path(f"{self._path}-wal").exists()
+        log_path = Path(f"{self._path}-wal")
+        has_log = log_path.exists() and log_path.stat().st_size > 0
         if not self._path.exists():
             if watermark or has_log:
                 raise CorruptStorageError("the file is missing from a data directory that had one")
@@ -133,6 +134,7 @@ class DiskStore(Store):
     def _open_database(self, config: NodeConfig, cleanup: ExitStack) -> None:
         """Open and check the database, and add its files to `cleanup`."""
         cleanup.callback(self._reserve.allocate_space)  # Closing deletes the log and its index.
+        cleanup.callback(self._create_empty_log)
         # Closing any descriptor of a file releases the process's locks on it, so these outlive SQLite's.
         descriptors = cleanup.enter_context(ExitStack())
         with schema.translate_errors(str(self._path)):
@@ -147,6 +149,13 @@ class DiskStore(Store):
             problem = self._connection.execute("PRAGMA integrity_check(1)").fetchone()[0]
             if problem != "ok":
                 raise CorruptStorageError(" ".join(problem.split()))
+
+    def _create_empty_log(self) -> None:
+        """A backup that is copied over a data directory then replaces its log, which SQLite would otherwise apply."""
+        with suppress(OSError):
+            log_path, status = Path(f"{self._path}-wal"), self._path.stat()
+            log_path.touch(PRIVATE_MODE)
+            os.chown(log_path, status.st_uid, status.st_gid)  # As SQLite does, since root may run `ingest`.
 
     def _open_connection(self) -> sqlite3.Connection:
         """Return a configured connection, which has created the log and its index."""

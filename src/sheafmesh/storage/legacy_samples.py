@@ -12,7 +12,7 @@ from itertools import count
 import msgspec
 import numpy as np
 
-from sheafmesh.storage import schema
+from sheafmesh.storage import legacy_ids, schema
 from sheafmesh.storage.fingerprints import MISSING_LABEL, ClassNames, Layout, hash_bytes
 from sheafmesh.storage.sample_encoding import StoredArray, StoredSample, decode_sample, round_sample
 from sheafmesh.storage.sample_history import UNKNOWN_LAYOUT, HistoryTable, SampleHistory, select_layout_hash
@@ -28,13 +28,17 @@ def migrate_samples(
 ) -> None:
     """Write the history of each stored sample, and complete the layouts and the label sizes in `manifest`."""
     sensors: set[str] = set()
+    has_deletions = connection.execute("SELECT 1 FROM tombstones WHERE eviction_index IS NULL LIMIT 1").fetchone()
+    id_formats: set[str | None] = set(legacy_ids.COMMON_FORMATS if has_deletions else ())
     name_sets = {layout.array_names for layout in manifest.sample_layouts}
     for row in connection.execute("SELECT id, checksum, value FROM samples"):
         inputs, labels = decode_sample(schema.verify_row("samples", *row))
         sensors.update(inputs)
+        id_formats.add(legacy_ids.find_id_format(row[0]))
         manifest.legacy_label_sizes |= {task: label.shape[0] for task, label in labels.items()}
         if format_version < 3:
             name_sets.add(tuple(sorted(inputs | labels)))
+    manifest.legacy_id_formats = tuple(sorted(filter(None, id_formats)))
     if format_version < 3:
         manifest.legacy_array_names = tuple(sorted({*sensors, *manifest.legacy_label_sizes}))
     elif manifest.sample_layouts:  # A tombstone of a later layout also has the hash of this part.
@@ -52,7 +56,8 @@ def migrate_samples(
             layouts[present_names] = Layout(names & sensors, sizes, class_names)
         layout = layouts[present_names]
         layout_hash = select_layout_hash(sample_id, value, layout)
-        history = SampleHistory(sequence, arrival_time, layout_hash, manifest.has_rounded_ids and not arrival_time)
+        history = SampleHistory(sequence, arrival_time, layout_hash, is_legacy=True)
+        history.is_rounded = manifest.has_rounded_ids and not arrival_time
         if history.is_rounded and layout_hash is not None:
             history.layout_hash = UNKNOWN_LAYOUT
         history.add_row(layout.compute_fingerprint(sample, history.is_rounded))
@@ -68,6 +73,7 @@ class TombstoneConverter:
     ) -> None:
         self._execute = connection.execute
         self._table = HistoryTable(connection)
+        self._aliases = legacy_ids.AliasAssigner(self._table)
         self._manifest = manifest
         self._layout = layout
         self._arrival_time = arrival_time
@@ -80,18 +86,38 @@ class TombstoneConverter:
         """Write and yield the histories that the tombstones of a row, and of the rows that equal it, stand for."""
         if not self._has_tombstones:
             return
-        if not is_derived_from(sample_id, value):
-            yield from self._convert_id(sample_id, value)
-            return
-        for part in self._list_parts(value):
-            encodings = (part, round_sample(part)) if self._manifest.has_rounded_ids else (part,)
-            for digest in sorted(set(map(compute_digest, encodings)) - self._visited_digests):
+        if is_derived_from(sample_id, value):
+            yield from self._convert_equal_rows(value)
+        yield from self._convert_id(sample_id, value)
+
+    def find_by_earlier_id(self, sample_id: str, value: bytes) -> list[SampleHistory]:
+        """Return the samples that an earlier release may have stored for a row whose given id is unknown."""
+        histories, id_formats = [], self._manifest.legacy_id_formats
+        for spelling in legacy_ids.list_spellings(sample_id, id_formats):
+            list(self.convert_tombstones(spelling, value))
+            histories += [history for history in self._table.find_all(spelling) if history.is_legacy]
+        if histories or legacy_ids.DERIVED_FORMAT not in id_formats or not legacy_ids.is_integer_id(sample_id):
+            return histories
+        if self._has_tombstones:
+            list(self._convert_equal_rows(value))
+        return list(filter(None, [self._aliases.assign_alias(sample_id, self._compute_digests(value))]))
+
+    def _compute_digests(self, value: bytes) -> dict[str, bytes]:
+        """Return each digest that the row's derived id may have had, with the part of `value` behind it."""
+        return {
+            compute_digest(encoding): part
+            for part in self._list_parts(value)
+            for encoding in ((part, round_sample(part)) if self._manifest.has_rounded_ids else (part,))
+        }
+
+    def _convert_equal_rows(self, value: bytes) -> Iterator[SampleHistory]:
+        for digest, part in self._compute_digests(value).items():
+            if digest not in self._visited_digests:
                 for equal_id in (f"{digest}-{occurrence}" for occurrence in count(1)):
                     if not self._load_tombstones(equal_id) and not self._table.find_all(equal_id):
                         break
                     self._visited_digests.add(digest)
                     yield from self._convert_id(equal_id, part)
-        yield from self._convert_id(sample_id, value)
 
     def _load_tombstones(self, sample_id: str) -> dict[int, int | None]:
         query = "SELECT content_hash, eviction_index FROM tombstones WHERE id_hash = ?"
@@ -125,7 +151,7 @@ class TombstoneConverter:
         else:
             self._manifest.last_sequence += 1
             layout_hash = UNKNOWN_LAYOUT if is_derived_id(sample_id) else None
-            history = SampleHistory(self._manifest.last_sequence, self._arrival_time, layout_hash)
+            history = SampleHistory(self._manifest.last_sequence, self._arrival_time, layout_hash, is_legacy=True)
             history.mark_removed(sample_id, eviction_index)
             history.add_row(layout.compute_fingerprint(sample))
         self._table.save_history(history)

@@ -35,6 +35,8 @@ class SampleHistory(msgspec.Struct, array_like=True):
     id_hash: int | None = None  # Set once the sample is removed.
     derived_id: str | None = None  # Of a deleted sample, which a row with another derived id may restore.
     eviction_index: int | None = None
+    is_legacy: bool = False  # Format version 3 or earlier stored the sample.
+    alias_hash: int | None = None  # Of the id that its row has now, if that version derived one.
 
     def mark_removed(self, sample_id: str, eviction_index: int | None) -> None:
         """Record an eviction, or for None a deletion. Of a given id, only a hash remains."""
@@ -78,7 +80,7 @@ class SampleHistory(msgspec.Struct, array_like=True):
         if not any(self.inputs.values()) and any(map(row.inputs.get, self.inputs)):
             return False
         if not any(map(self.list_labels, self.labels)) and any(
-            row.labels.get(task, MISSING_LABEL).size for task in self.labels
+            row.labels.get(task, MISSING_LABEL).size for task in self.labels or row.labels
         ):
             return False
         return self.matches_readings(row) and not self.list_changed_tasks(row)

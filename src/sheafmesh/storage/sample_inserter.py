@@ -47,6 +47,11 @@ class SampleInserter(SampleWriter):
         histories = self._histories.find_all(sample_id)
         if not histories and layout_hash == self._layout.hash:
             histories = list(filter(None, [self._matcher.find_history(sample_id, rows)]))
+        elif layout_hash is None and not any(
+            history.matches_readings(rows[history.is_rounded]) for history in histories
+        ):
+            candidates = self._converter.find_by_earlier_id(sample_id, value)
+            histories[:0] = [history for history in candidates if history.matches_row(rows[history.is_rounded])]
         is_id_taken = False
         for history in histories:
             self._remove_if_pending(history)

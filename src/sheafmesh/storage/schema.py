@@ -82,12 +82,15 @@ class Manifest(msgspec.Struct):
     has_rounded_ids: bool = False  # Version 1 stored samples here, and derived ids from their float32 values.
     sample_layouts: list[SampleLayout] = []  # With `legacy_label_sizes`, of the samples of versions 1 to 3.
     legacy_label_sizes: dict[str, int] = {}
+    legacy_id_formats: tuple[str, ...] = ()  # As in `legacy_ids.py`.
     legacy_array_names: tuple[str, ...] = ()  # Those that a row needs to reproduce the hash in a tombstone.
     needs_vacuum: bool = False  # An earlier release has removed samples without `secure_delete`.
     withdrawn_sample_count: int = 0  # Of all deletions and relabellings so far. All reactions to them follow from it.
     erased_sample_count: int = 0  # Of the withdrawn samples, those of which the database's files hold no old copy.
     # Whether saved models may hold sketches of withdrawn samples. None if version 3 recorded that in a file.
     has_stale_sketches: bool | None = None
+    # The first round whose model was fitted after the latest withdrawal, or None until that is committed.
+    first_refitted_round: int | None = 0
     last_sequence: int = 0
     arrival_checksum_sum: int = 0
 
@@ -106,7 +109,7 @@ class Manifest(msgspec.Struct):
         """Record that `sample_count` samples were deleted, or had a label replaced or removed."""
         if sample_count:
             self.withdrawn_sample_count += sample_count
-            self.has_stale_sketches = True
+            self.has_stale_sketches, self.first_refitted_round = True, None
 
 
 def compute_arrival_checksum(sequence: int, arrival_time: float) -> int:

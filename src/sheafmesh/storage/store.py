@@ -57,12 +57,17 @@ class Store(StoreReader):
         super().__init__(connection, location)
         self._class_names = class_names
 
-    def write_commit(self, commit: Commit) -> None:
-        """Store a round's number, records and applied updates."""
+    def write_commit(self, commit: Commit, withdrawn_count: int | None = None) -> None:
+        """Store a round's number, records and applied updates.
+
+        `withdrawn_count` is the manifest's `withdrawn_sample_count` for the samples that its model was fitted on.
+        """
         with self._begin_write() as manifest:
             if manifest.round is not None and commit.round < manifest.round:
                 raise StorageError(f"commit round {commit.round} is below the durable round {manifest.round}")
             manifest.round = commit.round
+            if manifest.first_refitted_round is None and withdrawn_count == manifest.withdrawn_sample_count:
+                manifest.first_refitted_round = commit.round
             manifest.commit_count += 1
             for key, value in commit.records.items():
                 manifest.record_checksum_sum += self._write_record(key, value)

@@ -390,14 +390,16 @@ class NodeDriver:
             self._scheduler.core_wait_seconds, self.core_wait_rounds = wait_seconds, wait_seconds / round_seconds
             return job()
 
-    def _store_commit(self, external_record: bytes, commit: Commit) -> None:
-        self._record_file.write_record(external_record)
-        self._store.write_commit(commit, uses_reserve=self.node.served is None)
-
     async def _write_commit(self, commit: Commit) -> None:
         reason, withdrawn_count = None, self._fitted_withdrawn_count
+        external_record, is_serving = self.node.create_external_record(time.time()), self.node.served is not None
+
+        def store_commit() -> None:
+            self._record_file.write_record(external_record)
+            self._store.write_commit(commit, withdrawn_count, uses_reserve=not is_serving)
+
         try:
-            await self.run_on_storage_thread(self._store_commit, self.node.create_external_record(time.time()), commit)
+            await self.run_on_storage_thread(store_commit)
         except StorageError as error:
             self.node.fail_commit(reason := str(error), time.monotonic())
         else:

@@ -7,13 +7,13 @@ per definition and thread.
 import functools
 import threading
 import zlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from operator import attrgetter
 
 import msgspec
 import numpy as np
 import torch
-from torch import Tensor
+from torch import Tensor, nn
 from torch.utils.checkpoint import checkpoint
 
 from sheafmesh.config import EncoderDefinition, FleetDefinition
@@ -40,6 +40,7 @@ MAX_CACHED_ENCODERS = 32
 
 # Seeded initialisation uses PyTorch's global generator, so only one thread may build a module at a time.
 _build_lock = threading.Lock()
+_global_hook_lock = threading.RLock()
 
 
 class Encoder:
@@ -48,6 +49,8 @@ class Encoder:
     def __init__(self, prototype: Prototype) -> None:
         self.prototype = prototype
         self.module = copy_module(prototype.module)
+        if _has_global_hook_state(self.module):
+            vars(self.module)["forward"] = functools.partial(_run_exclusively, self.module.forward)
         self._slots = prototype.weight_map.slots
         self._layers = [get_layer(self.module, slot.layer) for slot in self._slots]
         self.parameters: list[Tensor] = [
@@ -134,6 +137,18 @@ class Encoder:
             if not slot.is_parameter and layer.training:
                 torch.sub(slot.encode_tensor(getattr(layer, slot.name)), bound_view, out=view)
         return changes
+
+
+def _has_global_hook_state(module: nn.Module) -> bool:
+    """Return whether a forward hook uses a global dictionary or list, which all copies of the module share."""
+    tables = [table for layer in module.modules() for table in (layer._forward_hooks, layer._forward_pre_hooks)]
+    hooks = [hook for table in tables for hook in table.values() if hasattr(hook, "__code__")]
+    return any(isinstance(hook.__globals__.get(name), dict | list) for hook in hooks for name in hook.__code__.co_names)
+
+
+def _run_exclusively(forward: Callable[[Tensor], Tensor], inputs: Tensor) -> Tensor:
+    with _global_hook_lock:
+        return forward(inputs)
 
 
 def get_encoder(fleet: FleetDefinition, sensor: str) -> Encoder:

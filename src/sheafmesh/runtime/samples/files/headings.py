@@ -120,10 +120,7 @@ def are_coordinate_groups(groups: Sequence[Sequence[str]]) -> bool | None:
     is_numbered = all(row and all(map(str.isdecimal, row)) for row in indices[0])
     if not is_numbered or indices.count(indices[0]) < len(groups) or any(map(str.isdecimal, set.union(*names))):
         return False
-    are_parts = [len(name) == 1 and name <= {*_PART_RANKS, "i", "q"} for name in names]
-    if all(are_parts):
-        return True
-    return None if any(are_parts) or len(groups[0]) != len(groups) else False
+    return all(len(name) == 1 and name <= {*_PART_RANKS, "i", "q"} for name in names) or None
 
 
 def order_matches(headings: Sequence[str], classes: Sequence[str]) -> list[str] | None:

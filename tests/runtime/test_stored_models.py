@@ -9,8 +9,10 @@ import safetensors.torch
 from msgspec.structs import replace
 
 from sheafmesh.config import AdapterDefinition
+from sheafmesh.config.loading import list_earlier_fleet_paths, load_fleet_definition
 from sheafmesh.model.mlp import build_mlp_encoder
 from sheafmesh.node.checkpoint import PINNED_RECORD, SELECTION_RECORD
+from sheafmesh.node.definition import compute_encoder_digests
 from sheafmesh.runtime.daemon.model_archive import LEGACY_PIN_FILENAME, LIMITS
 from sheafmesh.runtime.evaluation import load_durable_model
 from sheafmesh.storage.disk import DiskStore
@@ -60,6 +62,15 @@ def test_pin_moves_with_the_node_directory(pinned_node, tmp_path, has_copies):
     with NodeProcess(pinned_node.config) as node:
         node.wait_until_ready()
         np.testing.assert_array_equal(predict_beams(node)[1], scores)
+
+
+def test_rollout_keeps_the_replaced_definition_outside_the_data_directory(pinned_node, tmp_path):
+    fleet = pinned_node.config.fleet
+
+    restart_node(pinned_node, fleet=replace(fleet, seed=1))
+
+    (path,) = list_earlier_fleet_paths(tmp_path / "first")
+    assert compute_encoder_digests(load_fleet_definition(path)) == compute_encoder_digests(fleet)
 
 
 def test_copy_that_no_model_needs_is_deleted(pinned_node):

@@ -11,7 +11,7 @@ from sheafmesh.config.schema import EncoderDefinition, FleetDefinition, NodeConf
 from sheafmesh.config.tables import InputError, convert_table, prefix_input_errors, read_toml
 from sheafmesh.config.validation import validate_fleet, validate_node_config
 
-# The definitions that `enroll` has replaced in a node's directory. The field is the time of the replacement.
+# The definitions that `enroll` or a rollout has replaced. The field is the time of the replacement.
 EARLIER_FLEET_FILENAME = "fleet.earlier-{}.toml"
 
 
@@ -20,9 +20,10 @@ def load_fleet_definition(path: Path) -> FleetDefinition:
     return _convert_deployed_fleet(read_toml(path), path)
 
 
-def list_earlier_fleet_paths(node_directory: Path) -> list[Path]:
+def list_earlier_fleet_paths(*directories: Path) -> list[Path]:
     """Return the files of a node's earlier definitions, oldest first."""
-    return sorted(node_directory.glob(EARLIER_FLEET_FILENAME.format("*")))
+    paths = {path for directory in directories for path in directory.glob(EARLIER_FLEET_FILENAME.format("*"))}
+    return sorted(paths, key=lambda path: path.name)
 
 
 def load_node_config(path: Path | str) -> NodeConfig:
@@ -41,10 +42,11 @@ def load_node_config(path: Path | str) -> NodeConfig:
         validate_node_config(config)
     if (tls := config.tls) is not None:
         tls = TlsFiles(certificate_file=str(directory / tls.certificate_file), key_file=str(directory / tls.key_file))
+    earlier_paths = list_earlier_fleet_paths(directory, (directory / config.identity_file).parent)
     return replace(
         config,
         tls=tls,
-        earlier_fleets=tuple(map(load_fleet_definition, list_earlier_fleet_paths(directory))),
+        earlier_fleets=tuple(map(load_fleet_definition, earlier_paths)),
         data_directory=str(directory / config.data_directory),
         identity_file=str(directory / config.identity_file),
         token_file=None if config.token_file is None else str(directory / config.token_file),

@@ -156,7 +156,7 @@ class NodeConfig(Section, frozen=True, kw_only=True):
     tls: TlsFiles | None = None
     adapters: dict[Name, AdapterDefinition] = {}
     settings: Settings = field(default_factory=Settings)
-    # Not a key of `node.toml`: the definitions that `enroll` has replaced, oldest first, from the files beside it.
+    # Not a key of `node.toml`: the replaced definitions, oldest first, from the files beside it.
     earlier_fleets: tuple[FleetDefinition, ...] = ()
 
     def get_input_shape(self, sensor: str) -> tuple[int, ...]:

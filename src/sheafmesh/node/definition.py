@@ -112,6 +112,19 @@ def get_weights_copy_path(config: NodeConfig, digest: str) -> Path:
     return Path(config.data_directory, f"pretrained-{digest}.safetensors")
 
 
+def build_fleet(
+    fleet: FleetDefinition, definition: ModelDefinition, encoders: dict[str, EncoderDefinition]
+) -> FleetDefinition:
+    """Return `fleet` with only `encoders`, and with the values of `definition` on which those depend."""
+    return replace(
+        fleet,
+        encoders=encoders,
+        embedding_size=definition.embedding_size,
+        seed=definition.seed,
+        format_version=definition.format_version,
+    )
+
+
 def apply_definition(config: NodeConfig, definition: ModelDefinition) -> NodeConfig:
     """Return `config` with the encoders of `definition`, and with only the sensors whose readings they can take.
 
@@ -120,13 +133,8 @@ def apply_definition(config: NodeConfig, definition: ModelDefinition) -> NodeCon
     sensors = list_usable_sensors(config, definition)
     if not sensors:
         raise ValueError(f"the node no longer has {' or '.join(definition.encoders)} with the same input_shape")
-    fleet = replace(
-        config.fleet,
-        encoders={sensor: _locate_weights(config, definition, sensor) for sensor in sensors},
-        embedding_size=definition.embedding_size,
-        seed=definition.seed,
-        format_version=definition.format_version,
-    )
+    encoders = {sensor: _locate_weights(config, definition, sensor) for sensor in sensors}
+    fleet = build_fleet(config.fleet, definition, encoders)
     adapters = {
         sensor: adapter
         for sensor in sensors

@@ -32,6 +32,7 @@ from sheafmesh.runtime.daemon.core_lease import lease_core
 from sheafmesh.runtime.daemon.erasure import Erasure, build_erasure_error
 from sheafmesh.runtime.daemon.model_archive import ModelArchive
 from sheafmesh.runtime.daemon.record_file import RecordFile
+from sheafmesh.runtime.daemon.replaced_definition import keep_replaced_definition
 from sheafmesh.runtime.daemon.udp import DatagramSocket
 from sheafmesh.runtime.daemon.weights_copies import update_weights_copies
 from sheafmesh.runtime.evaluation import load_validation_samples
@@ -102,6 +103,7 @@ class NodeDriver:
                 self._scheduler,
                 self._record_file.record,
             )
+            keep_replaced_definition(config, checkpoint.records if checkpoint else {})
             if config.validation_file is not None:
                 self.node.set_validation_samples(load_validation_samples(config, config.validation_file))
             self._restore_peers()

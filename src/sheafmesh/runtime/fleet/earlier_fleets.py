@@ -10,9 +10,14 @@ from sheafmesh.runtime.fleet.changes import find_replaced_sensors
 from sheafmesh.storage.files import replace_file
 
 
+def create_earlier_filename() -> str:
+    """Return the name for a definition that is replaced now."""
+    return EARLIER_FLEET_FILENAME.format(f"{datetime.now(UTC):%Y%m%dT%H%M%S.%f}")
+
+
 def keep_earlier_fleets(fleet_paths: Sequence[Path], fleet: FleetDefinition) -> None:
     """Copy each of the nodes' `fleet_paths` in which `fleet` replaces an encoder. New nodes get another's copies."""
-    filename = EARLIER_FLEET_FILENAME.format(f"{datetime.now(UTC):%Y%m%dT%H%M%S.%f}")
+    filename = create_earlier_filename()
     existing_paths, is_replaced = [path for path in fleet_paths if path.exists()], {}
     for path in existing_paths:
         if (content := path.read_bytes()) not in is_replaced:
@@ -32,4 +37,4 @@ def _list_earlier_files(node_directory: Path) -> list[Path]:
     paths = list_earlier_fleet_paths(node_directory)
     encoders = [encoder for path in paths for encoder in load_fleet_definition(path).encoders.values()]
     weights_paths = {Path(encoder.pretrained_weights) for encoder in encoders if encoder.pretrained_weights}
-    return [*filter(Path.exists, weights_paths), *paths]
+    return [*(path for path in weights_paths if path.exists()), *paths]

@@ -1,0 +1,42 @@
+"""Keeps the definition that a rollout replaces beside `identity_file`, where it survives a wipe."""
+
+import logging
+from collections.abc import Mapping
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from sheafmesh.config import NodeConfig, format_toml
+from sheafmesh.node import checkpoint
+from sheafmesh.node.definition import build_fleet, compute_encoder_digests
+from sheafmesh.runtime.fleet.changes import find_replaced_sensors
+from sheafmesh.runtime.fleet.earlier_fleets import create_earlier_filename
+from sheafmesh.storage.files import replace_file, sync_path
+
+logger = logging.getLogger(__name__)
+
+
+def keep_replaced_definition(config: NodeConfig, records: Mapping[str, bytes]) -> None:
+    """Write the definition that `records` serve, unless `config` has it already. A failure is logged."""
+    if checkpoint.DEFINITION_RECORD not in records:
+        return
+    definition = checkpoint.decode_definition(records)
+    if checkpoint.RETAINED_MODEL_RECORD in records:
+        definition = checkpoint.decode_retained_model(records).definition
+    fleet = build_fleet(config.fleet, definition, definition.encoders)
+    is_known = any(
+        fleet.encoders.keys() <= known.encoders.keys() and not find_replaced_sensors(known, fleet)
+        for known in config.earlier_fleets
+    )
+    digests = compute_encoder_digests(config.fleet)
+    if is_known or all(digests.get(sensor, digest) == digest for sensor, digest in definition.digests.items()):
+        return
+    directory, encoders = (Path(config.data_directory).parent / config.identity_file).parent, dict(fleet.encoders)
+    for sensor, encoder in encoders.items():
+        if encoder.pretrained_weights and Path(encoder.pretrained_weights).parent == directory:
+            encoders[sensor] = replace(encoder, pretrained_weights=Path(encoder.pretrained_weights).name)
+    try:
+        replace_file(directory / create_earlier_filename(), format_toml(replace(fleet, encoders=encoders)).encode())
+        sync_path(directory)
+    except OSError as error:
+        logger.warning("cannot keep the replaced fleet definition in %s: %s", directory, error.strerror)

@@ -31,6 +31,7 @@ from sheafmesh.node.status import ServedModel
 from sheafmesh.runtime.daemon.core_lease import lease_core
 from sheafmesh.runtime.daemon.erasure import Erasure, build_erasure_error
 from sheafmesh.runtime.daemon.model_archive import ModelArchive
+from sheafmesh.runtime.daemon.node_clock import read_node_seconds
 from sheafmesh.runtime.daemon.record_file import RecordFile
 from sheafmesh.runtime.daemon.replaced_definition import keep_replaced_definition
 from sheafmesh.runtime.daemon.udp import DatagramSocket
@@ -98,7 +99,7 @@ class NodeDriver:
                 identity,
                 checkpoint,
                 boot_id,
-                time.monotonic(),
+                read_node_seconds(),
                 time.time(),
                 self._scheduler,
                 self._record_file.record,
@@ -109,7 +110,7 @@ class NodeDriver:
             self._restore_peers()
         except ValueError as error:
             raise InputError(f"node {config.id}: {error}") from error
-        read_revocations(config, lambda items: self.node.revocations.add_revocations(items, time.monotonic()))
+        read_revocations(config, lambda items: self.node.revocations.add_revocations(items, read_node_seconds()))
         self._stored_revocation_count = self._submitted_revocation_count = 0  # Either copy may lack some.
         self._withdrawn_count = samples.withdrawn_count
         self._fitted_withdrawn_count: int | None = None  # Unknown for a stored model.
@@ -203,7 +204,7 @@ class NodeDriver:
     async def add_revocations(self, revocations: list[Revocation]) -> tuple[int, int]:
         """Enforce, spread and store `revocations`. Return the number of new ones, and of all that are stored."""
         try:
-            added_count = self.node.revocations.add_revocations(revocations, time.monotonic())
+            added_count = self.node.revocations.add_revocations(revocations, read_node_seconds())
         except ValueError as error:
             raise InputError(f"revocations: {error}") from error
         self._update_node()
@@ -213,7 +214,7 @@ class NodeDriver:
     async def list_models(self) -> dict[str, object]:
         """Return the saved models, and the round of the pinned one."""
         models = await self.run_on_storage_thread(self._archive.list_models)
-        return {"models": models, "pinned_round": self.node.get_status(time.monotonic()).pinned_round}
+        return {"models": models, "pinned_round": self.node.get_status(read_node_seconds()).pinned_round}
 
     async def pin_model(self, round_number: int | None) -> int:
         """Pin the model of `round_number`, or the served one, durably. Return its round, or raise `InputError`."""
@@ -229,15 +230,15 @@ class NodeDriver:
 
     async def wait_until_promotable(self) -> str | None:
         """Wait for at most `PROMOTION_WAIT_ROUNDS`, and return what still prevents a promotion."""
-        deadline = time.monotonic() + PROMOTION_WAIT_ROUNDS * self.config.fleet.round_seconds
-        await self._poll_until(lambda: not self.node.find_promotion_obstacle() or time.monotonic() >= deadline)
+        deadline = read_node_seconds() + PROMOTION_WAIT_ROUNDS * self.config.fleet.round_seconds
+        await self._poll_until(lambda: not self.node.find_promotion_obstacle() or read_node_seconds() >= deadline)
         return self.node.find_promotion_obstacle()
 
     async def finish_rollout(self) -> bool:
         """Promote the new encoders, and wait for the commit that ends the rollout. Return whether one was open."""
         if is_open := self.node.finish_rollout():
             await self._wait_for_request_commit()
-            await self._poll_until(lambda: self.node.get_status(time.monotonic()).rollout is None)
+            await self._poll_until(lambda: self.node.get_status(read_node_seconds()).rollout is None)
         return is_open
 
     async def run_on_node_loop(self, coroutine: Coroutine[None, None, ResultT]) -> ResultT:
@@ -289,7 +290,7 @@ class NodeDriver:
     def _apply_peers(self, peers: tuple[Peer, ...]) -> None:
         self.peers = peers
         self.udp_socket.set_addresses(peer.address for peer in (*peers, *self.config.candidates))
-        self.node.set_peers(peers, time.monotonic())
+        self.node.set_peers(peers, read_node_seconds())
 
     async def _store_revocations(self) -> None:
         revocations = self.node.revocations.list_revocations()
@@ -343,11 +344,11 @@ class NodeDriver:
 
     def _receive_datagrams(self) -> None:
         for data, source_address in self.udp_socket.read_datagrams():
-            self.node.receive_datagram(data, time.monotonic(), source_address)
+            self.node.receive_datagram(data, read_node_seconds(), source_address)
 
     def _handle_timer(self) -> None:
         self._timer_deadline = math.inf
-        self.node.handle_timer(time.monotonic())
+        self.node.handle_timer(read_node_seconds())
 
     def _drain_node(self) -> None:
         """Act on the node's outputs. A stopping node only commits, and a failed one does nothing."""
@@ -357,13 +358,13 @@ class NodeDriver:
         if len(self.node.revocations) > self._submitted_revocation_count:
             self._submitted_revocation_count = len(self.node.revocations)
             self._start_task(self._store_revocations_or_log())
-        while is_running and (datagrams := self.node.datagrams_to_send(time.monotonic())):
+        while is_running and (datagrams := self.node.datagrams_to_send(read_node_seconds())):
             for data, address in datagrams:
                 self.udp_socket.send_datagram(data, address)
-        if is_running and (job := self.node.take_job(time.monotonic())) is not None:
+        if is_running and (job := self.node.take_job(read_node_seconds())) is not None:
             self._fitted_withdrawn_count = self._withdrawn_count
             self._job_task = self._start_task(self._run_job(job))
-        if (commit := self.node.take_commit(time.monotonic())) is not None:
+        if (commit := self.node.take_commit(read_node_seconds())) is not None:
             self._start_task(self._write_commit(commit))
         if is_running:
             self._set_timer(self.node.get_timer())
@@ -376,12 +377,12 @@ class NodeDriver:
         self._timer_deadline = deadline
         if deadline < math.inf:
             # uvloop rounds a delay to the nearest millisecond; a timer that fires early would spin.
-            delay_seconds = deadline - time.monotonic() + TIMER_RESOLUTION_SECONDS
+            delay_seconds = deadline - read_node_seconds() + TIMER_RESOLUTION_SECONDS
             self._timer = self._loop.call_later(max(delay_seconds, 0), self._update_node, self._handle_timer)
 
     async def _run_job(self, job: Callable[[], JobResult]) -> None:
         result = await self._loop.run_in_executor(self._training_executor, self._train_on_leased_core, job)
-        self.node.finish_job(result, time.monotonic())
+        self.node.finish_job(result, read_node_seconds())
         self._drain_node()
 
     def _train_on_leased_core(self, job: Callable[[], JobResult]) -> JobResult:
@@ -403,9 +404,9 @@ class NodeDriver:
         try:
             await self.run_on_storage_thread(store_commit)
         except StorageError as error:
-            self.node.fail_commit(reason := str(error), time.monotonic())
+            self.node.fail_commit(reason := str(error), read_node_seconds())
         else:
-            self.node.finish_commit(time.monotonic())
+            self.node.finish_commit(read_node_seconds())
             if not self.stopped.done():
                 self.on_new_model()
             self._submitted_revocation_count = self._stored_revocation_count

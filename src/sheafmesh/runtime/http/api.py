@@ -1,7 +1,6 @@
 """The HTTP routes of a node. docs/api.md is their reference."""
 
 import asyncio
-import time
 from collections.abc import Iterator
 from importlib.metadata import version
 from typing import Any
@@ -12,6 +11,7 @@ from msgspec import Struct
 from sheafmesh.config import Peer, Section, convert_table
 from sheafmesh.node.status import NodeStatus, ServedModel
 from sheafmesh.runtime.daemon.driver import NodeDriver
+from sheafmesh.runtime.daemon.node_clock import read_node_seconds
 from sheafmesh.runtime.errors import OverloadError
 from sheafmesh.runtime.fleet.revocations import decode_revocations, encode_revocations
 from sheafmesh.runtime.http import tensors
@@ -237,7 +237,7 @@ class ManagementRoutes:
         return encode_revocations(self._driver.node.revocations.list_revocations())
 
     async def _read_status(self) -> NodeStatus:
-        return self._driver.node.get_status(time.monotonic())
+        return self._driver.node.get_status(read_node_seconds())
 
     def get_write_slot(self) -> asyncio.Semaphore:
         """Return the semaphore that bounds the requests that wait for the storage thread."""

@@ -1,7 +1,6 @@
 """A prediction from its request body to its response body, whichever way the request came in."""
 
 import asyncio
-import time
 from collections.abc import Callable
 from functools import partial
 
@@ -12,6 +11,7 @@ from sheafmesh.data.readings import find_rows_with_readings
 from sheafmesh.model.subset_heads import list_trained_sensors
 from sheafmesh.node.status import ServedModel
 from sheafmesh.runtime.daemon.driver import NodeDriver
+from sheafmesh.runtime.daemon.node_clock import read_node_seconds
 from sheafmesh.runtime.http import tensors
 from sheafmesh.runtime.http.batching import PredictionBatcher
 from sheafmesh.runtime.http.middleware import Reply
@@ -67,5 +67,6 @@ class PredictionService:
 
 def _encode_reply(served: ServedModel, request: tensors.InferenceRequest, values: FloatArray) -> Reply:
     return Reply(
-        200, *tensors.encode_inference_response(request, values, served.round, served.is_in_sync_at(time.monotonic()))
+        200,
+        *tensors.encode_inference_response(request, values, served.round, served.is_in_sync_at(read_node_seconds())),
     )

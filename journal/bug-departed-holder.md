@@ -5,7 +5,7 @@
 - Promises: P109
 - Scripts: `departed_holder_hides_deletion`
 - Found by: the journal, and reproduced by an independent model
-- Tests: `tests/sync/log/test_withdrawn_shares.py::test_departed_holder_hides_no_later_withdrawal_and_its_return_is_none`
+- Tests: `tests/sync/log/test_withdrawn_shares.py::test_departed_holder_hides_no_later_withdrawal`
 
 ## How it showed
 

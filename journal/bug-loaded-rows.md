@@ -18,7 +18,7 @@ The loader had rules of its own: unusable rows counted towards its limit, and re
 
 ## Fix
 
-It uses the buffer's test of a usable row. If a task has more rows than fit, it finds the scenes of up to 16,384 evenly
+It uses the buffer's test of a usable row. If a task has more rows than fit, it finds the scenes of up to 8,192 evenly
 spaced ones, and skips the parts of the store between surplus repeats.
 
 ## Cost

@@ -52,7 +52,7 @@ def load_training_samples(config: NodeConfig, store: StoreReader) -> SampleBatch
 
 
 def _compute_probe_stride(row_count: int, fitting_count: int) -> int:
-    return -(-row_count // min(4 * fitting_count, MAX_LOADED_ROWS))
+    return -(-row_count // min(4 * fitting_count, MAX_BUFFERED_ROWS))
 
 
 class _Loader:

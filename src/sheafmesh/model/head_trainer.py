@@ -133,7 +133,7 @@ class HeadTrainer:
         samples = SampleBatch(self._samples.inputs, labels)
         context = context._replace(untrained_rows=np.flatnonzero(self._is_untrained))
         heads: dict[str, FloatArray] = {}
-        errors, least_errors, scores, scored_rows = np.zeros(2), np.zeros(2), {}, {}
+        errors, scores, scored_rows = np.zeros(2), {}, {}
         last_repeats = np.full(len(samples), -1)
         np.maximum.at(last_repeats, self._scenes, np.arange(len(samples)))
         for name, features in task_features.items():
@@ -152,7 +152,6 @@ class HeadTrainer:
             head = fit_served_head(self._config, name, sources, samples, coupler, context)
             self._readings_fits[name] = problem, head.kernels.get(READINGS)
             errors, heads = errors + head.fit.compute_errors(), heads | head.encode_arrays(name)
-            least_errors += _compute_least_errors(head)
             heads |= fit_subset_heads(
                 self._tasks[name], name, self._config.sensors, head, features, labels[name][rows], fusion
             )
@@ -163,7 +162,6 @@ class HeadTrainer:
                 if score := scorer.estimate_score(scored):
                     scores[name] = score
         unexplained_fraction = float(errors[0] / errors[1]) if errors[0] < errors[1] else 1.0
-        explained_fraction = float(1 - least_errors[0] / least_errors[1]) if least_errors[0] < least_errors[1] else 0.0
         progress = self.progress._replace(unexplained_fraction=unexplained_fraction).encode_array()
         history = {
             ARRIVALS_KEY: tracking.encode_arrivals(self._drift),
@@ -171,24 +169,12 @@ class HeadTrainer:
         }
         return HeadResult(
             heads | history | {PROGRESS_KEY: progress} if heads else heads,
-            min(max(explained_fraction / RELIABLE_EXPLAINED_VARIANCE, MIN_RELIABILITY), 1.0),
+            min(max((1 - unexplained_fraction) / RELIABLE_EXPLAINED_VARIANCE, MIN_RELIABILITY), 1.0),
             scores,
             validation.compute_mean_score(scores.values()),
             compute_report(self._drift.reports),
             scored_rows,
         )
-
-
-def _compute_least_errors(head: ServedHead) -> tuple[float, float]:
-    """Return `HeadFit.compute_errors` of the better of the linear head and the kernel on the readings.
-
-    An encoder that has trained on other sites may discard what this one's labels depend on, so that they look random.
-    """
-    error, baseline_error = head.fit.compute_errors()
-    if readings := head.kernels.get(READINGS):
-        explained_fraction = readings.unbiased_fraction * readings.fit.compute_explained_variance()
-        error = min(error, baseline_error * (1 - explained_fraction))
-    return error, baseline_error
 
 
 class _ScoringInputs(NamedTuple):

@@ -52,13 +52,18 @@ JUMP = JumpParameters()
 
 
 class RoundCandidates(NamedTuple):
-    """The candidates that a round has fitted, and their records. `baseline_gain` is SHARED's over training alone."""
+    """The candidates that a round has fitted, and their records. `baseline_gain` is SHARED's over training alone.
+
+    `local_reliability` is that of LOCAL's updates, once LOCAL has scored significantly higher than SHARED. The labels
+    then only look random, since the shared encoders have discarded what they depend on.
+    """
 
     candidates: Mapping[Source, Candidate]
     observation: Observation = Observation()
     records: Mapping[Source, Mapping[str, bytes]] = {}
     baseline_gain: Comparison | None = None
     substitute: tuple[Candidate, Mapping[str, bytes]] | None = None
+    local_reliability: float = 0.0
 
     def retain_substitute(self) -> "RoundCandidates":
         """Return the candidates with the substitute, if one was fitted, as RETAINED."""
@@ -91,6 +96,7 @@ class CandidateTrainer:
         self._retained_evidence: Mapping[str, float] = {}
         self._previous: _TrainedRound | None = None
         self._baseline_gain: Comparison | None = None
+        self._local_reliability = 0.0
         self._validation: tuple[SampleBatch, Predictor] | None = None
 
     def set_validation_samples(self, batch: SampleBatch) -> None:
@@ -121,6 +127,9 @@ class CandidateTrainer:
             gain = compare_candidates(self._tasks, candidates[Source.SHARED], candidates[Source.LOCAL])
             local = LocalObservation(gain, bool(self._local.required_evidence))
             self._baseline_gain = gain if self._local.is_baseline and gain.row_count else None
+            is_better = gain.points < -gain.margin and gain.error_gain < -gain.error_margin
+            if result.updates and (self._local_reliability or is_better):
+                self._local_reliability = min(update.reliability for update in result.updates.values())
         trained = candidates[select_trained_source(selection, local)]
         has_jumped = self._update_retained_model(selection, trained, shared)
         if self._retained:
@@ -136,7 +145,9 @@ class CandidateTrainer:
         if retained and _is_outgrown(self._retained_evidence, evidence) and not retained.gains[0].is_probably_negative:
             self._retained, self._retained_evidence, retained, has_jumped = None, {}, None, False
         observation = Observation(evidence, local, retained, has_jumped, substitute, depends_on_logs(shared))
-        return RoundCandidates(candidates, observation, records, self._baseline_gain, fitted_substitute)
+        return RoundCandidates(
+            candidates, observation, records, self._baseline_gain, fitted_substitute, self._local_reliability
+        )
 
     def _update_retained_model(self, selection: Selection, trained: Candidate, shared: SharedRound) -> bool:
         """Retain the last round's model if `trained` does not continue it, and return whether that is so.

@@ -1,7 +1,7 @@
 """The part of a round that runs on the worker thread: encoder updates, training and the sheaf step."""
 
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.model.scheduling import Scheduler
@@ -86,4 +86,10 @@ class Learner:
         buffer = self._trainer.buffer
         shared = SharedRound(job.round, training, encoders, plan, buffer, coupler, sheaf_state, neighbor_reports)
         fitted = job.train_candidates(shared) if job.train_candidates else None
+        if fitted and (reliability := fitted.local_reliability):
+            updates = {
+                sensor: replace(update, reliability=max(update.reliability, reliability))
+                for sensor, update in training.updates.items()
+            }
+            training = replace(training, updates=updates)
         return JobResult(job.round, training, records, projections, self._sheaf.get_link_weights(), fitted)

@@ -11,6 +11,7 @@ import msgspec
 from sheafmesh.model.state import EncoderUpdate
 
 FRESH_UPDATE_COUNT = 32
+MIN_RELIABILITY_RISE = 0.5  # After such a rise, labels that had hardly any weight are fresh again.
 
 # The labels' count, fingerprint and withdrawn count, and the number of updates that they remain fresh for.
 _Record = tuple[tuple[int, ...], int]
@@ -24,6 +25,7 @@ class FreshnessTracker:
         record = records.get(self._key)
         self._record: _Record = msgspec.msgpack.decode(record, type=_Record) if record else ((), 0)
         self._stored = self._record
+        self._lowest_reliability = 1.0
 
     def record_update(self, update: EncoderUpdate, has_lost_fork: bool = False) -> bool:
         """Return whether the labels behind `update` are fresh. They are new to the branch that has won a fork.
@@ -32,6 +34,10 @@ class FreshnessTracker:
         """
         label_state = update.label_count, update.sample_fingerprint, update.withdrawn_count
         is_unchanged = label_state == self._record[0] and not has_lost_fork
+        if update.reliability >= self._lowest_reliability + MIN_RELIABILITY_RISE and not self._record[1]:
+            is_unchanged = False
+        is_fresh = self._record[1] > 0 or not is_unchanged
+        self._lowest_reliability = min(update.reliability, 1.0 if is_fresh else self._lowest_reliability)
         self._record = label_state, max(0, self._record[1] - 1) if is_unchanged else FRESH_UPDATE_COUNT
         return self._record[1] > 0
 

@@ -31,7 +31,7 @@ class ProgressParameters:
     # Evidence is compared by this many leading bits, so that one more step at a fork does not decide it.
     evidence_bit_count: int = 5
     survey_smoothing: float = 0.125
-    recent_weight_decay: float = 31 / 32
+    recent_weight_decay: float = 0.85
     # If the weight of new or withdrawn labels exceeds this fraction of the others', the anchor is relaxed to
     # their fraction of the total,
     restart_weight_fraction: float = 0.25

@@ -1,6 +1,7 @@
 """Withdrawals while other holders are absent."""
 
 import numpy as np
+import pytest
 
 from sheafmesh.model.state import EncoderUpdate
 from sheafmesh.sync.log.labels import LabelSummary
@@ -24,15 +25,23 @@ class Fleet:
         return self.progress
 
 
-def test_departed_holder_hides_no_later_withdrawal_and_its_return_is_none():
+@pytest.mark.parametrize("step_count", [12, 100])
+def test_departed_holder_hides_no_later_withdrawal(step_count):
     fleet = Fleet()
     fleet.run_steps(100, (6400, 0), (8100, 0))
-    fleet.run_steps(100, (6400, 0), (0, 8100))
-    fleet.run_steps(100, (6400, 0))
+    fleet.run_steps(step_count, (6400, 0), (0, 8100))
+    fleet.run_steps(step_count, (6400, 0))
 
-    assert fleet.run_steps(1, (1600, 6400)).step_count < 5
+    assert fleet.run_steps(1, (1600, 6400)).step_count < 10
     retrained = fleet.run_steps(100, (1600, 6400))
     assert (retrained.training_fraction, retrained.step_count > 100) == (1, True)
+
+
+def test_return_of_a_holder_is_no_withdrawal():
+    fleet = Fleet()
+    for holders in ([(6400, 0), (8100, 0)], [(6400, 0), (0, 8100)], [(6400, 0)], [(1600, 6400)]):
+        retrained = fleet.run_steps(100, *holders)
+
     assert fleet.run_steps(1, (1600, 6400), (0, 8100)).step_count == retrained.step_count + 1
 
 

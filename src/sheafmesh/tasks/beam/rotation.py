@@ -51,7 +51,7 @@ MAX_RELIABLE_SCALE = 0.045  # Beyond it, as on an untrained encoder, the errors 
 CURVATURE = 0.55  # Beams are spaced evenly in the sine of the angle, so the outer ones move less.
 MIN_SHIFT = 0.005
 MIN_CONFIRMING_ROWS = 6  # After a turn among the initial rows.
-MIN_UNREPORTED_ROWS = 4  # After a turn that no neighbour has reported. Fewer may be outliers, as from a reflection.
+MIN_UNREPORTED_ROWS = 4  # For a turn without a report, and for a report. Fewer may be outliers.
 MIN_GAIN_STATISTIC = 1.5
 MIN_UNORDERED_GAIN_STATISTIC = 2.4  # Without a confirmed order, the gain is the only evidence. It takes 6 rows.
 MAX_UNCONFIRMED_ROWS = 32  # More rows after a turn must confirm it, as in a batch that was loaded late.
@@ -95,24 +95,22 @@ def align_beam_powers(
     history = _build_history(ordered_powers, change_points, indices)
     hazards = _compute_hazards(indices, prior, len(powers))
     shifts, log_likelihoods = _estimate_shifts(features, ordered_powers, history, hazards)
+    is_reportable = (indices >= prior.first_recent_row) & (indices <= len(powers) - MIN_UNREPORTED_ROWS)
+    probability = _compute_own_probability(log_likelihoods, is_reportable)
     is_ordered, max_shift = has_angular_order(ordered_powers), np.abs(shifts).max()
     if max_shift < MIN_SHIFT:
-        return Alignment(powers, 0.0)
+        return Alignment(powers, probability * is_ordered)
     spectra = shift_spectra(np.fft.rfft(ordered_powers).astype(np.complex64), shifts)
     aligned = np.fft.irfft(spectra, len(order)).astype(np.float32)
     first_new_row = int(np.flatnonzero(np.abs(shifts) >= max_shift / 2)[-1]) + 1
     point_index = indices.searchsorted(first_new_row)
-    independence = min(_compute_share(change_points[point_index].new) / MIN_INDEPENDENCE, 1)
-    statistic = compute_gain_statistic(features, ordered_powers, aligned, first_new_row)
     if not is_ordered or first_new_row < max(prior.initial_row_count, len(powers) - MAX_UNCONFIRMED_ROWS):
-        min_statistic = MIN_GAIN_STATISTIC if is_ordered else MIN_UNORDERED_GAIN_STATISTIC
-        if statistic * math.sqrt(independence) < min_statistic:
+        independence = min(_compute_share(change_points[point_index].new) / MIN_INDEPENDENCE, 1)
+        statistic = compute_gain_statistic(features, ordered_powers, aligned, first_new_row) * math.sqrt(independence)
+        if statistic < (MIN_GAIN_STATISTIC if is_ordered else MIN_UNORDERED_GAIN_STATISTIC):
             return Alignment(powers, 0.0)
-    probability, has_own_evidence = 0.0, len(powers) - first_new_row >= MIN_UNREPORTED_ROWS
-    if not has_own_evidence and hazards[point_index] < UNREPORTED_ODDS:
+    if len(powers) - first_new_row < MIN_UNREPORTED_ROWS and hazards[point_index] < UNREPORTED_ODDS:
         return Alignment(powers, 0.0)
-    if has_own_evidence and statistic > 0:
-        probability = _compute_own_probability(log_likelihoods, indices >= prior.first_recent_row)
     return Alignment(aligned[:, np.argsort(order)], probability)
 
 

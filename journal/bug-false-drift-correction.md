@@ -18,8 +18,8 @@ residual head: rows on which the encoder had trained less looked like a change.
 
 ## Fix
 
-A node reports only a turn that it has applied itself, on 4 or more labels that the turned head predicts better. A turn
-without a report needs 4 labels too. A residual head must remove a tenth of the old head's error on the new rows, each
+A report, and a turn without one, need 4 labels. A confirmation fails if the turned head is near chance on the new rows.
+A residual head must remove a tenth of the old head's error on the new rows, each
 left out. In seed 118 it removed at most 4%, and for a moved obstacle 20 to 37%.
 
 ## Cost

@@ -10,6 +10,7 @@ from dataclasses import replace
 from itertools import compress, takewhile
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 
 from sheafmesh.config import VARIABLE_LENGTH, NodeConfig
 from sheafmesh.data import retention
@@ -86,7 +87,8 @@ class _Loader:
         limit = min(fitting_count, MAX_BUFFERED_ROWS) // stride
         surplus = np.array(probes)[retention.find_surplus_repeats(retention.rank_rows(scenes), limit)]
         is_surplus = np.isin(sequences[::stride], surplus)
-        is_skipped = np.repeat(is_surplus & np.append(is_surplus[1:], False), stride)
+        # The probes of a drive through a scene may count as its repeats, so those beside other probes are not skipped.
+        is_skipped = np.repeat(sliding_window_view(np.pad(is_surplus, (2, 3)), 6).all(axis=1), stride)
         return sequences[np.flatnonzero(~is_skipped[: len(sequences)])]
 
     def find_rows_of_missing_outputs(self, task: str, sequences: Indices, loaded: dict[int, StoredSample]) -> Indices:

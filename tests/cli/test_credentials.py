@@ -140,3 +140,10 @@ def test_restored_registry_revokes_the_key_that_was_issued_last(run_command):
     shutil.copy("backup.toml", "fleet/registry.toml")
     run_command(f"{ENROLL} --revoke bus")
     assert key in load_config("roof").fleet.revoked_keys
+
+
+def test_one_missing_token_does_not_abort_the_fleet_status(run_command):
+    write_inventory(f"a,{find_free_address()},,,0.0.0.0:7401")
+    run_command(ENROLL)
+    Path("fleet/nodes/a/http.token").unlink()
+    assert "http.token: No such file" in run_command("status --fleet fleet")

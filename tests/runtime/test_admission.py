@@ -40,6 +40,7 @@ def open_connection(node):
         ({"Origin": "http://203.0.113.1"}, 403),
         ({"Origin": "null"}, 403),
         ({"Host": "localhost:9000", "Origin": "http://localhost:3000"}, 200),
+        ({"Host": "localhost.localdomain"}, 200),
         ({"Host": "[::1]:7400", "Origin": "http://[::1]"}, 200),
     ],
 )

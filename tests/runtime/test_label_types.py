@@ -58,8 +58,9 @@ def test_matlab_logicals_name_their_classes(tmp_path, labels):
 
 def test_matlab_values_of_unknown_order_are_refused(tmp_path):
     samples = np.array([[(np.ones(2), 1)] * 3] * 2, [("position", object), ("beam", object)])
-    scipy.io.savemat(tmp_path / "a.mat", {"samples": samples[0]})
-    assert len(read_file(tmp_path / "a.mat").batch) == 3
+    for variables in ({"samples": samples[0]}, {"position": np.ones((3, 2), object), "beam": [0] * 3}):
+        scipy.io.savemat(tmp_path / "a.mat", variables)
+        assert len(read_file(tmp_path / "a.mat").batch) == 3
     for variables, message in (
         ({"samples": samples}, "matrix"),
         ({"radar": np.ones((3, 6)), "beam": [0] * 3}, "shape"),

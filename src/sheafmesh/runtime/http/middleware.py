@@ -70,7 +70,7 @@ def build_json_response(body: Any, status: int = 200) -> web.Response:
 def _is_local_host(authority: str) -> bool:
     """Return whether the author of a web page cannot own the host: an IP address, or a name outside the public DNS."""
     host = re.sub(r":[0-9]*\Z", "", authority.lower())
-    return re.fullmatch(r"[0-9.]+|\[.*\]|[^.]*|(.*\.)?localhost\.?", host) is not None
+    return re.fullmatch(r"[0-9.]+|\[.*\]|[^.]*|(.*\.)?localhost(\.localdomain)?\.?", host) is not None
 
 
 def _is_loopback_origin(origin: str) -> bool:

@@ -38,7 +38,7 @@ class Endpoint(msgspec.Struct, frozen=True):
 
     id: str
     url: str | None  # None if the node has no fixed address.
-    token: str | None = None
+    token_file: str | None = None
     ca_file: str | None = None
     certificate_file: str | None = None  # If set, no other certificate is trusted.
     round_seconds: float = math.inf
@@ -95,13 +95,19 @@ def list_endpoints(directory: Path) -> list[Endpoint]:
         if host in _WILDCARD_HOSTS:
             host = parse_address(mesh_addresses.get(node.id, node.listen_address))[0]
         url = f"{'https' if node.tls else 'http'}://{f'[{host}]' if ':' in host else host}:{port}"
-        token = None if node.token_file is None else load_token(path.parent / node.token_file)
+        token_file = None if node.token_file is None else str(path.parent / node.token_file)
         peer_ids = tuple(peer.id for peer in node.peers)
         certificate_path = path.with_name(ISSUED_TLS_FILES.certificate_file)
         pinned_file = str(certificate_path) if node.tls == ISSUED_TLS_FILES and certificate_path.exists() else None
         endpoints.append(
             Endpoint(
-                node.id, None if host in _WILDCARD_HOSTS else url, token, ca_file, pinned_file, round_seconds, peer_ids
+                node.id,
+                None if host in _WILDCARD_HOSTS else url,
+                token_file,
+                ca_file,
+                pinned_file,
+                round_seconds,
+                peer_ids,
             )
         )
     return endpoints
@@ -127,15 +133,17 @@ def poll_endpoints(endpoints: Sequence[Endpoint], timeout_seconds: float) -> lis
 async def _poll_endpoint(session: aiohttp.ClientSession, endpoint: Endpoint) -> PollResult:
     if endpoint.url is None:
         return PollResult(endpoint.id, None, "its address is unknown")
-    headers = {} if endpoint.token is None else {"Authorization": f"Bearer {endpoint.token}"}
-    url, context = f"{endpoint.url}/v1/status", _get_tls_context(endpoint.ca_file, endpoint.certificate_file)
     try:
+        headers = {} if endpoint.token_file is None else {"Authorization": f"Bearer {load_token(endpoint.token_file)}"}
+        url, context = f"{endpoint.url}/v1/status", _get_tls_context(endpoint.ca_file, endpoint.certificate_file)
         async with session.get(url, headers=headers, ssl=context, allow_redirects=False) as response:
             response.raise_for_status()
             status = msgspec.json.decode(await response.read(), type=dict[str, Any])
         reply_time_rounds = time.monotonic() / endpoint.round_seconds
         async with session.get(f"{endpoint.url}/v2/health/ready", ssl=context, allow_redirects=False) as response:
             is_ready = response.status == HTTPStatus.OK
+    except InputError as error:
+        return PollResult(endpoint.id, None, str(error))
     except TimeoutError:
         return PollResult(endpoint.id, None, f"{endpoint.url} timed out")
     except aiohttp.ClientResponseError as error:

@@ -70,7 +70,8 @@ def _convert_hdf5_value(item: Any) -> Any:
 def _convert_cells(cells: NDArray[Any], convert_cell: Callable[[Any], Any]) -> Any:
     if not cells.size:
         return np.empty(0)
-    if cells.squeeze().ndim > 1:
-        return _MATRIX
     values = list(map(convert_cell, cells.flat))
+    if cells.squeeze().ndim > 1:
+        are_numbers = all(isinstance(value, np.ndarray) and not value.ndim for value in values)
+        return np.reshape(values, cells.squeeze().shape) if are_numbers else _MATRIX
     return values[0] if len(values) == 1 else values

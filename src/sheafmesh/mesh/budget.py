@@ -2,6 +2,8 @@
 
 Invariant: no interval of `round_seconds` contains more than `budget_bytes`, however late the caller sends what it was
 given. A charge is timestamped at the *next* call, which follows the actual send, so it never expires early.
+
+Backlog and projections *reserve* a share while they have traffic, so the more urgent classes cannot starve them.
 """
 
 from collections import deque
@@ -21,9 +23,12 @@ class Priority(IntEnum):
 
 # The share of the budget up to which each class may fill the window. The rest is headroom for the other classes.
 # An entry has other sources and a sum has none, so updates may use more than entries.
-_WINDOW_SHARES = (0.999, 0.98, 0.99, 0.94, 0.75)
+# Projections are limited where they are built.
+_WINDOW_SHARES = (0.999, 0.98, 0.99, 0.94, 0.99)
 # The window is slightly longer than a round, to cover the difference between two machines' clock rates.
 _WINDOW_ROUNDS = 1.001
+# A reservation outlasts the next round's entries, which would otherwise take the bytes that the window releases.
+_RESERVATION_ROUNDS = 2.0
 
 
 class BudgetWindow:
@@ -32,34 +37,62 @@ class BudgetWindow:
     def __init__(self, budget_bytes: int, round_seconds: float) -> None:
         self._limits = [int(share * budget_bytes) for share in _WINDOW_SHARES]
         self._window_seconds = _WINDOW_ROUNDS * round_seconds
-        self._charges: deque[tuple[float, int]] = deque()
-        self._unstamped_bytes = 0
-        self.used_bytes = 0
+        self._reservation_seconds = _RESERVATION_ROUNDS * round_seconds
+        self._charges: deque[tuple[float, Priority, int]] = deque()
+        self._unstamped_charges: list[tuple[Priority, int]] = []
+        self._class_bytes = [0] * len(Priority)
+        self._reservations: dict[Priority, tuple[float, int]] = {}
+
+    @property
+    def used_bytes(self) -> int:
+        return sum(self._class_bytes)
 
     def advance_time(self, now: float) -> None:
         """Timestamp the charges made since the previous call, and release those that left the window."""
-        if self._unstamped_bytes:
-            self._charges.append((now + self._window_seconds, self._unstamped_bytes))
-            self._unstamped_bytes = 0
+        if self._unstamped_charges:
+            self._charges.extend((now + self._window_seconds, *charge) for charge in self._unstamped_charges)
+            self._unstamped_charges.clear()
         while self._charges and self._charges[0][0] <= now:
-            self.used_bytes -= self._charges.popleft()[1]
+            _, priority, byte_count = self._charges.popleft()
+            self._class_bytes[priority] -= byte_count
+        self._reservations = {key: item for key, item in self._reservations.items() if item[0] > now}
+
+    def reserve_bytes(self, priority: Priority, byte_count: int, now: float) -> None:
+        """Keep `byte_count` bytes of the window for `priority`, including those that it has already used."""
+        self._reservations[priority] = (now + self._reservation_seconds, byte_count)
 
     def get_free_bytes(self, priority: Priority) -> int:
         """Return how much `priority` may send now."""
-        return self._limits[priority] - self.used_bytes
+        return self._compute_free_bytes(priority, self._class_bytes)
 
-    def charge_bytes(self, byte_count: int) -> None:
+    def charge_bytes(self, byte_count: int, priority: Priority = Priority.CONTROL) -> None:
         """Account for a datagram that is about to be sent."""
-        self._unstamped_bytes += byte_count
-        self.used_bytes += byte_count
+        self._unstamped_charges.append((priority, byte_count))
+        self._class_bytes[priority] += byte_count
+
+    def admit_bytes(self, byte_count: int, now: float) -> bool:
+        """Charge `byte_count` bytes at `now` if they fit, and return whether they did."""
+        self.advance_time(now)
+        if is_admitted := byte_count <= self.get_free_bytes(Priority.CONTROL):
+            self.charge_bytes(byte_count)
+            self.advance_time(now)
+        return is_admitted
 
     def get_release_time(self, priority: Priority, byte_count: int) -> float:
         """Return the time from which `priority` may send `byte_count` bytes."""
-        missing_bytes = byte_count - self.get_free_bytes(priority)
-        if missing_bytes <= 0:
+        if byte_count <= self.get_free_bytes(priority):
             return -inf
-        for expiry, charged_bytes in self._charges:
-            missing_bytes -= charged_bytes
-            if missing_bytes <= 0:
+        class_bytes = self._class_bytes.copy()
+        for expiry, charged_priority, charged_bytes in self._charges:
+            class_bytes[charged_priority] -= charged_bytes
+            if byte_count <= self._compute_free_bytes(priority, class_bytes):
                 return expiry
         return inf
+
+    def _compute_free_bytes(self, priority: Priority, class_bytes: list[int]) -> int:
+        free_bytes = self._limits[priority] - sum(class_bytes)
+        if priority not in (Priority.CONTROL, Priority.SHEAF):
+            for other, (_, reserved_bytes) in self._reservations.items():
+                if other is not priority and reserved_bytes > class_bytes[other]:
+                    free_bytes -= reserved_bytes - class_bytes[other]
+        return free_bytes

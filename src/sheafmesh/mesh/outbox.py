@@ -12,8 +12,8 @@ from sheafmesh.mesh.budget import BudgetWindow, Priority
 _MAX_BACKLOG_ROUNDS = 0.003
 # A projection shares the next datagram to its peer, and takes one of its own only this shortly before it expires.
 _SHEAF_LEAD_ROUNDS = 0.1
-# Projections are withheld for this long after bulk traffic, to leave the budget to catch-up.
-_SHEAF_HOLD_ROUNDS = 0.25
+# What entries and sums leave of the budget while backlog waits for it.
+_BULK_BUDGET_SHARE = 0.14
 _COALESCE_SEARCH_LENGTH = 24
 _PRIORITIES = tuple(Priority)
 
@@ -57,7 +57,8 @@ class Outbox:
         self._max_backlog_seconds = _MAX_BACKLOG_ROUNDS * round_seconds
         self._round_seconds = round_seconds
         self._uplink_ready_at = -inf
-        self._sheaf_hold_end = -inf
+        self._bulk_share_bytes = int(_BULK_BUDGET_SHARE * budget_bytes)
+        self._has_new_projections = False
         self.timer = inf
 
     def enqueue_item(self, item: Item, priority: Priority) -> None:
@@ -67,16 +68,21 @@ class Outbox:
             return
         self._queues[priority].append(item)
         self._queued_bytes[priority] += item.byte_count
+        if priority is Priority.SHEAF:
+            self._has_new_projections = True
 
     def get_send_time(self, priority: Priority, payload_bytes: int, now: float) -> float:
-        """Return when the budget and the uplink let a further payload leave, behind the more urgent frames."""
+        """Return when the budget and the uplink let a further payload leave, behind the more urgent frames.
+
+        Backlog is queued only when it can leave, so this call reserves its share if it has to wait.
+        """
         self.window.advance_time(now)
         queued_bytes = sum(self._queued_bytes[: priority + 1])
         uplink_ready_at = max(self._uplink_ready_at, now - self._max_backlog_seconds)
-        return max(
-            uplink_ready_at + queued_bytes * self._uplink_seconds_per_byte,
-            self.window.get_release_time(priority, self._overhead_bytes + queued_bytes + payload_bytes),
-        )
+        release_time = self.window.get_release_time(priority, self._overhead_bytes + queued_bytes + payload_bytes)
+        if priority is Priority.BULK and release_time > now:
+            self.window.reserve_bytes(priority, self._bulk_share_bytes, now)
+        return max(uplink_ready_at + queued_bytes * self._uplink_seconds_per_byte, release_time)
 
     def get_free_bytes(self, priority: Priority, now: float) -> int:
         """Return how much `priority` can send now, after all that is queued with at least that priority."""
@@ -90,6 +96,9 @@ class Outbox:
         datagrams: list[tuple[bytes, str]] = []
         if not any(self._queues):
             return datagrams
+        if self._has_new_projections:
+            self._has_new_projections = False
+            self.window.reserve_bytes(Priority.SHEAF, self._queued_bytes[Priority.SHEAF], now)
         for priority, queue in zip(_PRIORITIES, self._queues, strict=True):
             while queue:
                 if queue[0].expiry <= now:
@@ -100,9 +109,11 @@ class Outbox:
                 if ready_at > now:
                     self.timer = min(self.timer, ready_at, queue[0].expiry)
                     break
+                sheaf_bytes = self._queued_bytes[Priority.SHEAF]
                 datagram = seal_frames(*self._take_frames(priority, now))
                 if datagram is not None:
-                    self._charge_datagram(priority, self._network_header_bytes + len(datagram[0]), now)
+                    sheaf_bytes -= self._queued_bytes[Priority.SHEAF]
+                    self._charge_datagram(priority, self._network_header_bytes + len(datagram[0]), sheaf_bytes, now)
                     datagrams.append(datagram)
         return datagrams
 
@@ -113,14 +124,14 @@ class Outbox:
             self.window.get_release_time(priority, self._overhead_bytes + item.byte_count),
         )
         if priority is Priority.SHEAF:
-            return max(ready_at, self._sheaf_hold_end, item.expiry - _SHEAF_LEAD_ROUNDS * self._round_seconds)
+            return max(ready_at, item.expiry - _SHEAF_LEAD_ROUNDS * self._round_seconds)
         return ready_at
 
     def _take_frames(self, priority: Priority, now: float) -> tuple[str, list[wire.Frame], bool]:
         """Remove the first item, and the later ones and the projections for the same peer that fit in its datagram."""
         first = self._remove_item(priority, 0)
         frames, byte_count = list(first.frames), self._overhead_bytes + first.byte_count
-        for source in (priority, Priority.SHEAF) if now >= self._sheaf_hold_end else (priority,):
+        for source in (priority, Priority.SHEAF):
             limit_bytes = min(self._network_header_bytes + wire.MAX_DATAGRAM_BYTES, self.window.get_free_bytes(source))
             queue, index = self._queues[source], 0
             while index < min(len(queue), _COALESCE_SEARCH_LENGTH):
@@ -139,10 +150,11 @@ class Outbox:
         self._queued_bytes[priority] -= item.byte_count
         return item
 
-    def _charge_datagram(self, priority: Priority, byte_count: int, now: float) -> None:
-        self.window.charge_bytes(byte_count)
+    def _charge_datagram(self, priority: Priority, byte_count: int, sheaf_bytes: int, now: float) -> None:
+        sheaf_bytes = min(sheaf_bytes, byte_count)  # A bare introduction omits its frames.
+        self.window.charge_bytes(byte_count - sheaf_bytes, priority)
+        if sheaf_bytes:
+            self.window.charge_bytes(sheaf_bytes, Priority.SHEAF)
         self.sent_bytes += byte_count
         backlog_start = max(self._uplink_ready_at, now - self._max_backlog_seconds)
         self._uplink_ready_at = backlog_start + byte_count * self._uplink_seconds_per_byte
-        if priority is Priority.BULK:
-            self._sheaf_hold_end = now + _SHEAF_HOLD_ROUNDS * self._round_seconds

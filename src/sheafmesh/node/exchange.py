@@ -27,6 +27,7 @@ class Exchange:
         self._ledger = ledger
         self._refusals = refusals
         self._projections: dict[str, tuple[int, bytes]] = {}
+        self._projection_round: int | None = None
         self.counters: Counter[str] = Counter()
         self.now = now
 
@@ -75,6 +76,9 @@ class Exchange:
 
     def send_projections(self, round_number: int, projections: Mapping[str, bytes]) -> None:
         """Queue the projections of a committed round. They are state, so a lost one is never resent."""
+        if round_number == self._projection_round or not projections:
+            return  # A node without a model commits after each ingest, and a peer applies one projection per round.
+        self._projection_round = round_number
         expiry_time = self._clock.get_time(self.now) + _PROJECTION_LIFETIME_ROUNDS
         live_peers = self.get_live_peers()
         for peer_id, payload in projections.items():

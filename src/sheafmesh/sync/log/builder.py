@@ -30,7 +30,10 @@ class EntryBuilder:
         generator: random.Random,
         modality_budget_bytes: float,
         pretrained_fraction: float,
+        modality_count: int = 1,
     ) -> None:
+        self._modality_count = modality_count
+        self._relay_bytes = ENTRIES.relay_budget_fraction * modality_budget_bytes * modality_count
         self._pretrained_fraction = pretrained_fraction
         self._generator = generator
         self._node_id = node_id
@@ -45,15 +48,24 @@ class EntryBuilder:
         total: Part | None,
         statistics: SubtreeStatistics,
         time: float,
+        lead_entry_count: int = 0,
     ) -> Entry:
-        """Return the entry after `head`, whose weights have `digest`, for the contributions `total`."""
+        """Return the entry after `head`, whose weights have `digest`, for the contributions `total`.
+
+        Its order is that which the branch would have after `lead_entry_count` further entries.
+        """
         parent, index = head.fields, head.index + 1
         factor, weight, contributor_count = b"", 0, 0
         mean_lag = compute_fleet_lag(parent, statistics)
         if total is not None:
             weight, contributor_count = total.weight, total.contributor_count
         progress = statistics.labels.advance_progress(parent.progress, weight)
-        support = parent.support + 1 + round(progress.training_fraction * statistics.labels.label_count)
+        support_growth = 1 + round(progress.training_fraction * statistics.labels.label_count)
+        support = parent.support + (1 + lead_entry_count) * support_growth
+        min_evidence_level, expected_progress = parent.min_evidence_level, progress
+        for _ in range(lead_entry_count):
+            expected_progress = expected_progress.record_labels(statistics.labels.label_count)
+            min_evidence_level = max(min_evidence_level, expected_progress.evidence_level)
         plan = compute_step_plan(progress, mean_lag / FRACTION_UNITS, weight)
         if total is not None:
             basis = self._store.get_basis(head)
@@ -89,6 +101,7 @@ class EntryBuilder:
             mean_lag=mean_lag,
             factor=factor,
             term_nonce=self._generator.getrandbits(32) if is_new_term else parent.term_nonce,
+            min_evidence_level=min_evidence_level,
         )
         return Entry.create(fields)
 
@@ -132,6 +145,9 @@ class EntryBuilder:
         late_fraction = 1.0 if is_lagging else statistics.late_count / holder_count
         factor_bytes = max(reduced_bytes, factor_bytes * (1 - late_fraction))
         factor_bytes *= 1 - ENTRIES.overload_gain * min(1.0, statistics.overloaded_count / holder_count)
+        if statistics.copy_count:
+            message_bytes = self._relay_bytes / (statistics.copy_count + self._modality_count)
+            factor_bytes = min(factor_bytes, message_bytes - ENTRIES.factor_overhead_bytes)
         return max(self._store.codec.minimum_bytes, int(factor_bytes))
 
 

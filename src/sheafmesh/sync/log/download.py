@@ -45,6 +45,7 @@ class Downloader:
 
         self._head_request: tuple[str, ObjectKey] | None = None
         self._head_time = -inf
+        self._awaited_key: ObjectKey | None = None  # The first requested head of another term, until one of it arrives.
         self._attempt_counts: Counter[tuple[str, ObjectKey]] = Counter()
         self._first_request_times: dict[tuple[str, ObjectKey], float] = {}
 
@@ -58,6 +59,12 @@ class Downloader:
         self._standing_end_time = -inf
         self._usual_delay = self._late_time = self._poll_time = inf
 
+    @property
+    def is_branch_overdue(self) -> bool:
+        """Whether a greater branch has grown while the node was fetching its head."""
+        request, awaited_key = self._head_request, self._awaited_key
+        return bool(request and awaited_key and request[1][1] == awaited_key[1] and request[1][2] > awaited_key[2])
+
     def start_position(self, time: float) -> None:
         """Begin to wait for the entry after a new head."""
         previous, position = self._position, self._state.position
@@ -66,6 +73,8 @@ class Downloader:
         self._position, self._head_request, self.timer = position, None, -inf
         if position.upstream and self._standing_request == (position.upstream[0], Span(position.head.key)):
             self._standing_request = None
+        if self._awaited_key and self._awaited_key[1] == position.head.term_id:
+            self._awaited_key = None
         self._is_trunk = False
         self._attempt_counts.clear()
         self._first_request_times.clear()
@@ -175,9 +184,12 @@ class Downloader:
     def _choose_standing_request(self, time: float) -> tuple[str, Span] | None:
         """Ask the parent for the entries after the head, or an announcer for those after a head that does not come."""
         head, request = self._position.head, self._head_request
-        if request and request[1][1] != head.term_id and self._attempt_counts[request] > FLOOD.forcing_attempt:
-            self._standing_end_time = time + FLOOD.standing_rounds
-            return request[0], Span(request[1], FLOOD.standing_entry_count)
+        if request and request[1][1] != head.term_id:
+            if self._awaited_key is None or self._awaited_key[1] != request[1][1]:
+                self._awaited_key = request[1]
+            if self.is_branch_overdue or self._attempt_counts[request] > FLOOD.forcing_attempt:
+                self._standing_end_time = time + FLOOD.standing_rounds
+                return request[0], Span(request[1], FLOOD.standing_entry_count)
         is_distant = self._position.path_delay > FLOOD.distant_rounds * FRACTION_UNITS
         entry_count = (
             FLOOD.standing_entry_count if is_distant or time < self._standing_end_time else int(self._is_trunk)

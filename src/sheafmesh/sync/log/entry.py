@@ -60,6 +60,7 @@ class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
     mean_lag: Fraction = 0  # The recent peak of the average holder's lag; see `compute_fleet_lag`.
     factor: bytes = b""
     term_nonce: Count = 0  # Random, since a sequencer whose disk was restored can repeat a term's number.
+    min_evidence_level: Count = 0  # For the order only. It is the evidence of a lead over a rival (`rivals.py`).
 
     @property
     def has_sufficient_contributors(self) -> bool:
@@ -128,7 +129,8 @@ class Entry:
     @cached_property
     def order(self) -> BranchOrder:
         fields = self.fields
-        return BranchOrder(-fields.origin, fields.progress.evidence_level, fields.support, fields.term, self.term_id)
+        evidence_level = max(fields.progress.evidence_level, fields.min_evidence_level)
+        return BranchOrder(-fields.origin, evidence_level, fields.support, fields.term, self.term_id)
 
     @cached_property
     def term_id(self) -> int:

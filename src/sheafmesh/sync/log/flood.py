@@ -116,7 +116,7 @@ class Flood:
             head.term_id,
             head.index,
             head.fields.origin,
-            head.fields.progress.evidence_level,
+            head.order.evidence_level,
             head.fields.support,
             head.fields.term,
             head.fields.round,
@@ -209,6 +209,7 @@ class Flood:
         position.invitation_time, upload.admitted_key = time, key
         if key[0] is Kind.ENTRY:
             position.served_peers.add(peer_id)
+            upload.admission_time = time
 
     def _can_admit(self, time: float) -> bool:
         """Return whether one more entry fits behind those that are admitted and not yet sent."""

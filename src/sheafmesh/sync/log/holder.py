@@ -153,7 +153,7 @@ class Holder(Participant):
         is_connected = not self._relay.channel.port.has_peers() or bool(self._relay.channel.port.get_live_peers())
         is_on_chain = self._state.is_at_head and served.hash in self._follower.chain.offsets
         is_served_recent = position.head.index - served.index <= SUMS.max_sync_lag
-        is_following = is_connected and is_head_recent and is_on_chain
+        is_following = is_connected and is_head_recent and is_on_chain and not self._relay.downloader.is_branch_overdue
         return EncoderStatus(
             is_in_sync=is_following and is_served_recent,
             head_index=position.head.index if is_following else None,

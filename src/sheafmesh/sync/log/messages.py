@@ -106,6 +106,7 @@ class SubtreeStatistics(msgspec.Struct, array_like=True, frozen=True):
     needs_snapshot: bool = False
     best_holder: tuple[int, str] | None = None  # Its score as a sequencer, and its id.
     labels: LabelSummary = LabelSummary()  # Of the holders that train from the head.
+    copy_count: Count = 0  # The most entries per round, of all modalities, that one overloaded relay has to send.
 
     def merge(self, other: "SubtreeStatistics") -> "SubtreeStatistics":
         """Return the statistics of both subtrees."""
@@ -119,6 +120,7 @@ class SubtreeStatistics(msgspec.Struct, array_like=True, frozen=True):
             self.needs_snapshot or other.needs_snapshot,
             max(filter(None, (self.best_holder, other.best_holder)), default=None),
             self.labels.merge(other.labels),
+            max(self.copy_count, other.copy_count),
         )
 
 
@@ -144,6 +146,12 @@ class Rejection(Message, tag=5, frozen=True):
     sum_name: Count
 
 
+class RivalReport(Message, tag=6, frozen=True):
+    """A node below the sender has heard of `head`, which is on a lesser branch. It travels up to the sequencer."""
+
+    head: Announcement
+
+
 class Sum(msgspec.Struct, array_like=True, frozen=True):
     """The object behind an offer. `oldest_round` is the earliest round of an entry that a contributor trained from."""
 
@@ -153,7 +161,7 @@ class Sum(msgspec.Struct, array_like=True, frozen=True):
     factor: bytes
 
 
-AnyMessage = Announcement | Request | SumRequest | Chunk | Offer | Rejection
+AnyMessage = Announcement | Request | SumRequest | Chunk | Offer | Rejection | RivalReport
 
 encode_messages = msgspec.msgpack.Encoder().encode
 decode_messages = msgspec.msgpack.Decoder(list[AnyMessage]).decode

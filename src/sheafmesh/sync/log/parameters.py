@@ -24,6 +24,8 @@ class FloodParameters:
     budget_poll_rounds: float = 0.04
     # A chunk that waits for the budget after this phase marks its link as overloaded, for as long again.
     overload_phase: float = 0.6
+    # An overload that has recurred for this long, without a gap of this length, limits the size of all entries.
+    lasting_overload_rounds: float = 1.9
     # A child that asks this often has no other source.
     forcing_attempt: int = 3
     reservation_timeouts: float = 7.0
@@ -134,6 +136,10 @@ class ElectionParameters:
     timeout_decay_rounds: float = 0.03
     max_tracked_term_count: int = 4
 
+    # A sequencer whose branch has been ahead of a rival for this long raises its order by that many entries' growth.
+    rival_rounds: int = 2
+    lead_entry_count: int = 12
+
     # The sequencer hands its role over after this many entries, if the average holder's sum takes this long.
     min_term_length: int = 7
     min_rotation_path_delay_rounds: float = 0.2
@@ -158,6 +164,8 @@ class EntryParameters:
     # A step that lag limits to less than this rate gains little from more bytes, and short entries are replayed sooner.
     min_full_size_rate: float = 0.05
     overload_gain: float = 0.65
+    # The entries and sums of a relay with a lasting overload must fit in this fraction of the budget.
+    relay_budget_fraction: float = 0.75
     new_log_entry_count: int = 6
     min_snapshot_interval: int = 4
 

@@ -20,9 +20,11 @@ from sheafmesh.sync.log.messages import (
     Offer,
     Rejection,
     Request,
+    RivalReport,
     SubtreeStatistics,
     SumRequest,
 )
+from sheafmesh.sync.log.rivals import Rivals
 from sheafmesh.sync.log.state import LogState, Role
 from sheafmesh.sync.log.store import ObjectStore, create_codec
 from sheafmesh.sync.log.sums import Accumulator
@@ -72,6 +74,7 @@ class Relay:
         self._max_chunk_count = ceil((2 * self.store.codec.parameter_count + fleet.budget_bytes) / CHUNK_BYTES)
         self.flood = Flood(modality, self.state, channel, self.store, uploader, self.generator)
         self.downloader = Downloader(modality, self.state, channel, self.store, self.flood)
+        self.rivals = Rivals(self.state, channel, self.store)
         self._uploader = uploader
         self.echo = Echo(modality, sensor, channel, self.store, self.accumulator, self.generator, self.state.position)
 
@@ -102,6 +105,8 @@ class Relay:
                 self.echo.receive_request(peer_id, message, time)
             case Offer():
                 self.echo.receive_offer(peer_id, message, self.state.is_collecting, time)
+            case RivalReport():
+                self.rivals.observe_head(message.head, time)
             case Rejection():
                 self.echo.receive_rejection(peer_id, message, time)
 
@@ -126,7 +131,10 @@ class Relay:
         below = self.flood.summarize_requests(time)
         needs_snapshot = below.needs_snapshot and not self.downloader.has_recent_snapshot()
         below = replace(
-            below, needs_snapshot=needs_snapshot, overloaded_count=self._uploader.count_overloaded_peers(time)
+            below,
+            needs_snapshot=needs_snapshot,
+            overloaded_count=self._uploader.count_overloaded_peers(time),
+            copy_count=self._uploader.count_overload_copies(time),
         )
         statistics = self._participant.extend_statistics(self.echo.take_statistics().merge(below), time)
         self.downloader.record_subtree(statistics.holder_count)
@@ -138,6 +146,8 @@ class Relay:
         self.downloader.start_position(time)
         self._participant.handle_new_head(time)
         self.flood.spread_head(time)
+        for announcement in self.flood.announcements.values():
+            self.rivals.observe_head(announcement, time)
         self.wake_transfers()
 
     def wake_transfers(self) -> None:
@@ -150,6 +160,7 @@ class Relay:
         if entry is not None and peer_id in self.flood.list_greater_announcers(time):
             self._consider_head(entry, peer_id, time)
         self.downloader.receive_announcement(peer_id, announcement, time)
+        self.rivals.observe_head(announcement, time)
 
     def _consider_head(self, entry: Entry, peer_id: str, time: float) -> None:
         is_greater = entry.order > self.state.position.head.order

@@ -20,7 +20,12 @@ class Sequencer:
         self.election = Election(config.id, len(config.peers), relay.channel, relay.flood.timeout, relay.generator)
         modality_budget_bytes = config.fleet.budget_bytes / len(config.fleet.encoders)
         self._builder = EntryBuilder(
-            config.id, relay.store, relay.generator, modality_budget_bytes, pretrained_fraction
+            config.id,
+            relay.store,
+            relay.generator,
+            modality_budget_bytes,
+            pretrained_fraction,
+            len(config.fleet.encoders),
         )
 
     def get_timer(self) -> float:
@@ -64,7 +69,8 @@ class Sequencer:
         is_recent = role is not Role.FOLLOWER or time - position.arrival_time < ELECTION.min_partition_timeout_rounds
         total = relay.accumulator.take_total(position.head) if is_usable and is_recent else None
         digest = replay.replica.digest if replay is not None and replay.chain.tip.hash == position.head.hash else None
-        entry = self._builder.build_entry(position.head, digest, role is not Role.SEQUENCER, total, statistics, time)
+        is_new_term, lead_entry_count = role is not Role.SEQUENCER, relay.rivals.take_missing_lead()
+        entry = self._builder.build_entry(position.head, digest, is_new_term, total, statistics, time, lead_entry_count)
         relay.store.add_entry(entry)
         relay.state.record_append(entry, time)
         relay.start_flood(time)

@@ -29,6 +29,7 @@ class Upload:
     standing_keys: list[ObjectKey] = field(default_factory=list)
     credit_bytes: float = 0
     admitted_key: ObjectKey | None = None
+    admission_time: float = -inf  # Of the last whole entry.
     overload_end_time: float = -inf
     announcement: Announcement | None = None
     in_flight: deque[tuple[float, ObjectKey, int]] = field(default_factory=lambda: deque(maxlen=MASK_BITS))
@@ -77,7 +78,7 @@ class Uploader:
         self.uploads: dict[int, dict[str, Upload]] = {}
         self.timer = inf
         self._channel = channel
-        self._copy_time = -inf
+        self._copy_time = self._overload_start_time = self._overload_time = -inf
 
     def count_admitted_heads(self) -> int:
         """Return the number of heads that are admitted and not yet sent, in any modality."""
@@ -88,6 +89,14 @@ class Uploader:
         """Return the number of neighbours whose chunks have recently waited for the budget, in any modality."""
         items = (item for uploads in self.uploads.values() for item in uploads.items())
         return len({peer_id for peer_id, upload in items if time <= upload.overload_end_time})
+
+    def count_overload_copies(self, time: float) -> int:
+        """Return the number of heads that children ask for per round in all modalities, if the overload is lasting."""
+        is_lasting = self._overload_time - self._overload_start_time >= FLOOD.lasting_overload_rounds
+        if not is_lasting or time > self._overload_time + FLOOD.lasting_overload_rounds:
+            return 0
+        uploads = (upload for uploads in self.uploads.values() for upload in uploads.values())
+        return sum(time < upload.admission_time + FLOOD.lasting_overload_rounds for upload in uploads)
 
     def send_chunks(self, time: float) -> None:
         """Send what the budget and the uplink allow now, and set `timer`."""
@@ -109,6 +118,9 @@ class Uploader:
             # The window releases the last round's bytes late, so a wait early in a round is no overload.
             for *_, waiting, _ in choices if send_time > self.timer and time % 1 > FLOOD.overload_phase else ():
                 waiting.overload_end_time = time + FLOOD.overload_phase
+                if time > self._overload_time + FLOOD.lasting_overload_rounds:
+                    self._overload_start_time = time
+                self._overload_time = time
             if self.timer <= time:
                 if upload.announcement is not None:
                     self._channel.send_message(peer_id, upload.announcement, time, priority)

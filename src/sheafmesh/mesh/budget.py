@@ -70,14 +70,6 @@ class BudgetWindow:
         self._unstamped_charges.append((priority, byte_count))
         self._class_bytes[priority] += byte_count
 
-    def admit_bytes(self, byte_count: int, now: float) -> bool:
-        """Charge `byte_count` bytes at `now` if they fit, and return whether they did."""
-        self.advance_time(now)
-        if is_admitted := byte_count <= self.get_free_bytes(Priority.CONTROL):
-            self.charge_bytes(byte_count)
-            self.advance_time(now)
-        return is_admitted
-
     def get_release_time(self, priority: Priority, byte_count: int) -> float:
         """Return the time from which `priority` may send `byte_count` bytes."""
         if byte_count <= self.get_free_bytes(priority):

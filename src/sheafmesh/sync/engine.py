@@ -67,6 +67,7 @@ class EncoderStatus(Struct, frozen=True, kw_only=True):
     depth: int | None = None
     holder_count: int | None = None  # The recent mean on the branch that the node follows.
     head_index: int | None = None  # Of a recent head, if the node has every entry from the served one up to it.
+    is_behind: bool = False  # The node follows a head for which it lacks entries.
 
 
 class SyncEngine(Protocol):

@@ -30,10 +30,7 @@ class EntryBuilder:
         generator: random.Random,
         modality_budget_bytes: float,
         pretrained_fraction: float,
-        modality_count: int = 1,
     ) -> None:
-        self._modality_count = modality_count
-        self._relay_bytes = ENTRIES.relay_budget_fraction * modality_budget_bytes * modality_count
         self._pretrained_fraction = pretrained_fraction
         self._generator = generator
         self._node_id = node_id
@@ -145,9 +142,7 @@ class EntryBuilder:
         late_fraction = 1.0 if is_lagging else statistics.late_count / holder_count
         factor_bytes = max(reduced_bytes, factor_bytes * (1 - late_fraction))
         factor_bytes *= 1 - ENTRIES.overload_gain * min(1.0, statistics.overloaded_count / holder_count)
-        if statistics.copy_count:
-            message_bytes = self._relay_bytes / (statistics.copy_count + self._modality_count)
-            factor_bytes = min(factor_bytes, message_bytes - ENTRIES.factor_overhead_bytes)
+        factor_bytes = min(factor_bytes, statistics.max_factor_bytes or factor_bytes)
         return max(self._store.codec.minimum_bytes, int(factor_bytes))
 
 

@@ -27,7 +27,7 @@ class Channel:
         self.budget_bytes = budget_bytes
         self.reserved_bytes = int(FLOOD.reserve_fraction * budget_bytes)
         self.reception_times: dict[str, float] = {}
-        self._uplink_bytes_per_round = uplink_bytes_per_round
+        self.uplink_bytes_per_round = uplink_bytes_per_round
         self._round_trip = FLOOD.initial_round_trip_rounds
         self._round_trip_count = 0
 
@@ -50,11 +50,11 @@ class Channel:
     def get_max_sum_bytes(self) -> int:
         """Return how far a sum may grow: into half of the reserve, and while it leaves within the least timeout."""
         free_bytes = self.port.get_free_bytes(Priority.UPDATE) - self.reserved_bytes / 2
-        return int(min(free_bytes, FLOOD.min_timeout_rounds * self._uplink_bytes_per_round))
+        return int(min(free_bytes, FLOOD.min_timeout_rounds * self.uplink_bytes_per_round))
 
     def estimate_hop_rounds(self, factor_bytes: int) -> float:
         """Return the time from this node's offer of a sum until its parent has that sum."""
-        return self._round_trip + factor_bytes / self._uplink_bytes_per_round
+        return self._round_trip + factor_bytes / self.uplink_bytes_per_round
 
     def record_round_trip(self, rounds: float) -> None:
         """Take the time from a request to its first chunk."""

@@ -157,6 +157,7 @@ class Holder(Participant):
         return EncoderStatus(
             is_in_sync=is_following and is_served_recent,
             head_index=position.head.index if is_following else None,
+            is_behind=not self._state.is_at_head,
             sequencer=position.head.fields.sequencer if position.is_flooded else None,
             term=position.head.fields.term,
             entry_index=served.index,

@@ -106,7 +106,7 @@ class SubtreeStatistics(msgspec.Struct, array_like=True, frozen=True):
     needs_snapshot: bool = False
     best_holder: tuple[int, str] | None = None  # Its score as a sequencer, and its id.
     labels: LabelSummary = LabelSummary()  # Of the holders that train from the head.
-    copy_count: Count = 0  # The most entries per round, of all modalities, that one overloaded relay has to send.
+    max_factor_bytes: Count | None = None  # What the worst relay can carry, if it is overloaded or has a slow uplink.
 
     def merge(self, other: "SubtreeStatistics") -> "SubtreeStatistics":
         """Return the statistics of both subtrees."""
@@ -120,7 +120,7 @@ class SubtreeStatistics(msgspec.Struct, array_like=True, frozen=True):
             self.needs_snapshot or other.needs_snapshot,
             max(filter(None, (self.best_holder, other.best_holder)), default=None),
             self.labels.merge(other.labels),
-            max(self.copy_count, other.copy_count),
+            min(filter(None, (self.max_factor_bytes, other.max_factor_bytes)), default=None),
         )
 
 

@@ -136,8 +136,8 @@ class ElectionParameters:
     timeout_decay_rounds: float = 0.03
     max_tracked_term_count: int = 4
 
-    # A sequencer whose branch has been ahead of a rival for this long raises its order by that many entries' growth.
-    rival_rounds: int = 2
+    # A sequencer that is ahead of a rival which has grown for this long raises its order to lead by that many entries.
+    rival_rounds: int = 1
     lead_entry_count: int = 12
 
     # The sequencer hands its role over after this many entries, if the average holder's sum takes this long.
@@ -164,7 +164,8 @@ class EntryParameters:
     # A step that lag limits to less than this rate gains little from more bytes, and short entries are replayed sooner.
     min_full_size_rate: float = 0.05
     overload_gain: float = 0.65
-    # The entries and sums of a relay with a lasting overload must fit in this fraction of the budget.
+    # The entries and sums of a relay with a lasting overload must fit in this fraction of the budget, and those of
+    # any node in this fraction of what its uplink carries in a round.
     relay_budget_fraction: float = 0.75
     new_log_entry_count: int = 6
     min_snapshot_interval: int = 4

@@ -134,7 +134,7 @@ class Relay:
             below,
             needs_snapshot=needs_snapshot,
             overloaded_count=self._uploader.count_overloaded_peers(time),
-            copy_count=self._uploader.count_overload_copies(time),
+            max_factor_bytes=self._uploader.compute_max_factor_bytes(time),
         )
         statistics = self._participant.extend_statistics(self.echo.take_statistics().merge(below), time)
         self.downloader.record_subtree(statistics.holder_count)

@@ -20,12 +20,7 @@ class Sequencer:
         self.election = Election(config.id, len(config.peers), relay.channel, relay.flood.timeout, relay.generator)
         modality_budget_bytes = config.fleet.budget_bytes / len(config.fleet.encoders)
         self._builder = EntryBuilder(
-            config.id,
-            relay.store,
-            relay.generator,
-            modality_budget_bytes,
-            pretrained_fraction,
-            len(config.fleet.encoders),
+            config.id, relay.store, relay.generator, modality_budget_bytes, pretrained_fraction
         )
 
     def get_timer(self) -> float:

@@ -14,7 +14,7 @@ from sheafmesh.sync.log.blob import Blob, get_first_index
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import Kind, ObjectKey
 from sheafmesh.sync.log.messages import MASK_BITS, Announcement, Chunk, Request, expand_spans
-from sheafmesh.sync.log.parameters import CATCH_UP, FLOOD
+from sheafmesh.sync.log.parameters import CATCH_UP, ENTRIES, FLOOD, SUMS
 from sheafmesh.sync.log.store import ObjectStore
 
 
@@ -90,13 +90,17 @@ class Uploader:
         items = (item for uploads in self.uploads.values() for item in uploads.items())
         return len({peer_id for peer_id, upload in items if time <= upload.overload_end_time})
 
-    def count_overload_copies(self, time: float) -> int:
-        """Return the number of heads that children ask for per round in all modalities, if the overload is lasting."""
+    def compute_max_factor_bytes(self, time: float) -> int | None:
+        """Return the factor size at which this node's entries and sums fit, or None if it needs no such limit."""
+        channel, recent_time = self._channel, time - FLOOD.lasting_overload_rounds
         is_lasting = self._overload_time - self._overload_start_time >= FLOOD.lasting_overload_rounds
-        if not is_lasting or time > self._overload_time + FLOOD.lasting_overload_rounds:
-            return 0
+        round_bytes = min(channel.budget_bytes, channel.uplink_bytes_per_round)
+        if round_bytes == channel.budget_bytes and not (is_lasting and self._overload_time >= recent_time):
+            return None
         uploads = (upload for uploads in self.uploads.values() for upload in uploads.values())
-        return sum(time < upload.admission_time + FLOOD.lasting_overload_rounds for upload in uploads)
+        message_count = len(self.uploads) + sum(upload.admission_time > recent_time for upload in uploads)
+        message_count = max(message_count, SUMS.messages_per_modality * len(self.uploads))
+        return max(1, int(ENTRIES.relay_budget_fraction * round_bytes / message_count) - ENTRIES.factor_overhead_bytes)
 
     def send_chunks(self, time: float) -> None:
         """Send what the budget and the uplink allow now, and set `timer`."""

@@ -22,4 +22,10 @@ log's space is reused or freed.
 
 ## Cost
 
-A stopped node stores a file in one transaction, so it needs twice the file's size free. A running node does not.
+A stopped node stores a file that fits the disk only once in several transactions, as a running node does, after a
+failed attempt with one.
+
+## Attempts and alternatives
+
+At first such a file was refused. With the histories of format 4, that refused 400,000 rows on a disk of 256 MiB, which
+release 0.3.0 accepted.

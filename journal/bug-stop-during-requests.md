@@ -17,5 +17,5 @@ Requests and commits shared one queue. A pin's wait ended at the stop request, b
 
 ## Fix
 
-Requests enter the storage thread one at a time, so a commit waits for at most one, and a stopping node refuses the
-others. A pin waits until the last commit has ended.
+Requests enter the storage thread one at a time, so a commit waits for at most one. A stopping node refuses the others,
+and rolls back an addition in progress. A pin waits until the last commit has ended.

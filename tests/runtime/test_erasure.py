@@ -152,6 +152,23 @@ def test_stopping_node_refuses_the_requests_that_have_not_begun(config):
     assert asyncio.run(stop_during_requests()) == ["True", "the node is stopping", "the node is stopping"]
 
 
+def test_stopping_node_abandons_an_addition_in_progress(config):
+    async def stop_during_addition():
+        async with run_driver(config) as driver:
+            is_released = threading.Event()
+            request = driver.read_store(lambda store: is_released.wait() and store.add_samples(*create_samples(5, 1)))
+            task = asyncio.create_task(request)
+            await asyncio.sleep(0)
+            driver.request_stop()
+            await asyncio.sleep(0.1)
+            is_released.set()
+            with pytest.raises(StorageError, match="the node is stopping"):
+                await task
+            assert driver.manifest.sample_count == len(SAMPLE_IDS)
+
+    asyncio.run(stop_during_addition())
+
+
 def test_pin_that_a_stopping_node_commits_is_acknowledged(config):
     async def stop_during_pin():
         async with run_driver(config) as driver:

@@ -7,24 +7,36 @@ import sys
 import numpy as np
 import pytest
 
+from sheafmesh.runtime.ingestion import StoppedNode
 from sheafmesh.storage import disk
 from sheafmesh.storage.errors import StorageFullError
 from sheafmesh.storage.types import Commit
-from tests.data.support import build_batch
+from tests.data.support import build_batch, build_config
 from tests.storage.full_disk import build_commit, fill_disk
 from tests.storage.test_disk import open_store
 from tests.storage.test_reserve import run_on_small_file_system
+
+
+def create_large_samples():
+    return list(map(str, range(100))), build_batch(np.random.default_rng(0).random((100, 6500)))
 
 
 def add_samples_that_fit_only_the_log(directory):
     with open_store(directory) as store:
         free_bytes = shutil.disk_usage(directory).free
         with pytest.raises(StorageFullError):
-            store.add_samples(list(map(str, range(100))), build_batch(np.random.default_rng(0).random((100, 6500))))
+            store.add_samples(*create_large_samples())
         assert shutil.disk_usage(directory).free >= free_bytes
     with open_store(directory) as store:
         for round_number in range(6):
             store.write_commit(build_commit(round_number, 200_000))
+
+
+def ingest_a_file_that_fits_only_once(directory):
+    with open_store(directory) as store:
+        counts = StoppedNode(build_config((6500,)), store).add_samples(*create_large_samples())
+        assert counts["added_count"] == counts["sample_count"] == 100
+        store.write_commit(build_commit(0, 200_000))
 
 
 def commit_until_the_node_serves(directory):
@@ -66,6 +78,7 @@ RESERVE_RUNS_OUT = pytest.mark.xfail(
     "scenario",
     [
         add_samples_that_fit_only_the_log,
+        ingest_a_file_that_fits_only_once,
         commit_until_the_node_serves,
         start_beside_a_writer_that_takes_all_free_space,
         pytest.param(start_often_while_the_checkpoint_grows, marks=RESERVE_RUNS_OUT),

@@ -1,7 +1,9 @@
 """Changes to a node's samples from files, whether the node is running or not."""
 
 import logging
+import math
 import time
+from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -12,10 +14,12 @@ from sheafmesh.runtime.client import NodeClient, create_client
 from sheafmesh.runtime.samples.batches import summarize_receipt, validate_samples
 from sheafmesh.runtime.samples.files import ArraySpecification, read_array_files
 from sheafmesh.storage.disk import DiskStore
-from sheafmesh.storage.errors import DirectoryLockedError, StorageError
+from sheafmesh.storage.errors import DatabaseGrowthError, DirectoryLockedError, StorageError
 from sheafmesh.storage.types import FloatArray, SampleBatch, SampleSelection
 
 logger = logging.getLogger(__name__)
+
+SPLIT_PART_COUNT = 32
 
 
 class SampleFile(NamedTuple):
@@ -38,7 +42,7 @@ def read_sample_files(
 
 
 class StoppedNode:
-    """Changes the samples in a node's data directory as `NodeClient` does over HTTP, each call in one transaction."""
+    """Changes the samples in a node's data directory as `NodeClient` does over HTTP."""
 
     def __init__(self, config: NodeConfig, store: DiskStore) -> None:
         self._config = config
@@ -46,10 +50,30 @@ class StoppedNode:
         self.location = config.data_directory
 
     def add_samples(self, sample_ids: Sequence[str], batch: SampleBatch, restore_deleted: bool = False) -> Any:
-        """Store samples, and return the counts of `POST /v1/samples`."""
-        settings = self._config.settings.storage
-        receipt = self._store.add_samples(sample_ids, batch, settings, time.time(), restore_deleted, evicts_added=True)
-        return summarize_receipt(self._config, batch, receipt)
+        """Store samples, and return the counts of `POST /v1/samples`.
+
+        A transaction needs twice its size free, so a batch that fits the disk only once is stored in parts.
+        """
+        settings, totals = self._config.settings.storage, Counter[str]()
+        start, row_count = 0, len(batch)
+        while start < len(batch):
+            rows = slice(start, start + row_count)
+            part = batch.select_rows(rows)
+            try:
+                receipt = self._store.add_samples(
+                    sample_ids[rows], part, settings, time.time(), restore_deleted, evicts_added=True
+                )
+            except StorageError as error:
+                if isinstance(error, DatabaseGrowthError) and row_count > 1:
+                    row_count = math.ceil(row_count / SPLIT_PART_COUNT)
+                    continue
+                if start:
+                    raise StorageError(f"{error} (the first {start} rows are stored)") from error
+                raise
+            del totals["sample_count"]
+            totals.update(summarize_receipt(self._config, part, receipt))
+            start += row_count
+        return dict(totals)
 
     def delete_samples(self, selection: SampleSelection) -> int:
         """Delete the selected samples, and return their number."""

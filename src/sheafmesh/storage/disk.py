@@ -20,7 +20,13 @@ from pathlib import Path
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.storage import schema
-from sheafmesh.storage.errors import CorruptStorageError, DirectoryLockedError, StorageError, StorageFullError
+from sheafmesh.storage.errors import (
+    CorruptStorageError,
+    DatabaseGrowthError,
+    DirectoryLockedError,
+    StorageError,
+    StorageFullError,
+)
 from sheafmesh.storage.files import PRIVATE_MODE, lock_directory, sync_path
 from sheafmesh.storage.fingerprints import get_class_names
 from sheafmesh.storage.memory import MemoryStore
@@ -221,11 +227,17 @@ class DiskStore(Store):
         elif start < size_bytes:
             allocate(start, size_bytes - start)
 
+    def _allocate_new_pages(self) -> None:
+        (page_count,) = self._connection.execute("PRAGMA page_count").fetchone()
+        try:
+            self._extend_file(self._descriptor, page_count * schema.PAGE_BYTES)
+        except StorageFullError as error:
+            raise DatabaseGrowthError(str(error)) from error
+
     def _commit_write(self, manifest: schema.Manifest) -> None:
         initial_bytes = os.fstat(self._descriptor).st_size
         try:
-            (page_count,) = self._connection.execute("PRAGMA page_count").fetchone()
-            self._extend_file(self._descriptor, page_count * schema.PAGE_BYTES)
+            self._allocate_new_pages()
             super()._commit_write(manifest)
         except (sqlite3.Error, StorageError) as error:
             self._connection.rollback()

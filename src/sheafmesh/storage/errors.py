@@ -17,6 +17,10 @@ class StorageFullError(StorageError):
     """The disk is full, or the samples would exceed `sample_limit_bytes`."""
 
 
+class DatabaseGrowthError(StorageFullError):
+    """The disk has room for a transaction in the write-ahead log, but not for its copy in the database as well."""
+
+
 class SampleConflictError(StorageError):
     """The id of row `row_index` is already stored with different content."""
 

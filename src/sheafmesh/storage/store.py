@@ -56,6 +56,11 @@ class Store(StoreReader):
     def __init__(self, connection: sqlite3.Connection, location: str, class_names: ClassNames) -> None:
         super().__init__(connection, location)
         self._class_names = class_names
+        self._is_stopping = False
+
+    def abort_additions(self) -> None:
+        """Make the `add_samples` in progress, and every later one, raise. Any thread may call this."""
+        self._is_stopping = True
 
     def write_commit(self, commit: Commit, withdrawn_count: int | None = None) -> None:
         """Store a round's number, records and applied updates.
@@ -102,6 +107,8 @@ class Store(StoreReader):
             inserter = SampleInserter(self._connection, manifest, layout, arrival_time)
             outcomes, added_rows, evicted_count = [], [], 0
             for row_index, (sample_id, value) in enumerate(zip(sample_ids, encode_samples(batch), strict=True)):
+                if self._is_stopping:
+                    raise StorageError("the node is stopping")
                 outcomes.append(inserter.insert_sample(row_index, sample_id, value, restores_deleted))
                 if outcomes[-1] in (Outcome.ADDED, Outcome.RESTORED):
                     added_rows.append(row_index)

@@ -131,6 +131,7 @@ class NodeDriver:
             await self.stopped
         finally:
             resolver.cancel()
+            self._store.abort_additions()
             self._loop.remove_reader(self.udp_socket.fileno())
             self._set_timer(math.inf)
             self._scheduler.stop_steps()

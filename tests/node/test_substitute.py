@@ -72,6 +72,21 @@ def test_wiped_node_with_few_labels_takes_a_trained_log_that_nobody_can_compare(
     assert set(wipe_node(fleet, fleet.hosts[3])) == {(), (Source.SHARED,)}
 
 
+def test_substitute_trains_on_samples_that_return_after_it_began_to_serve(fleet):
+    host = fleet.hosts[3]
+    for item in fleet.hosts:
+        fleet.restart_node(item, radar=replace(fleet.encoders["radar"], arguments={"hidden_sizes": [1]}))
+    wipe_node(fleet, host)
+    fleet.run_rounds(15)
+    weights = host.node.served.model.encoders["radar"]
+
+    host.node.add_samples(fleet.simulation.deployment.samples.render_validation_samples(3, 0, 1000))
+    fleet.run_rounds(15)
+
+    assert host.node.served.sources == (Source.RETAINED,)
+    assert compute_distance(host.node.served.model.encoders["radar"], weights) > 0.1
+
+
 def test_node_that_is_wiped_after_the_rollout_needs_no_substitute(fleet):
     roll_out_larger_encoder(fleet)
     fleet.run_rounds(7)

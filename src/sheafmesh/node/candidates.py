@@ -31,7 +31,7 @@ from sheafmesh.node.selection import (
     compare_candidates,
     select_trained_source,
 )
-from sheafmesh.node.substitute_model import ServedLogs, SubstituteModel, depends_on_logs
+from sheafmesh.node.substitute_model import ServedLogs, SubstituteFinder, SubstituteModel, depends_on_logs
 from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks import find_labelled_rows, get_tasks
 
@@ -90,9 +90,9 @@ class CandidateTrainer:
         self._config, self._tasks = config, get_tasks(config)
         self._definition = describe_model(config, digests)
         self._local = LocalModel(config, digests, records)
-        self._retained = RetainedModel(config, records) if checkpoint.RETAINED_MODEL_RECORD in records else None
-        self._substitute = SubstituteModel(config, digests)
-        self._substitute_records: Mapping[str, bytes] = {}
+        model_type = SubstituteModel if checkpoint.SUBSTITUTE_PROGRESS_RECORD in records else RetainedModel
+        self._retained = model_type(config, records) if checkpoint.RETAINED_MODEL_RECORD in records else None
+        self._substitutes = SubstituteFinder(config, digests)
         self._retained_evidence: Mapping[str, float] = {}
         self._previous: _TrainedRound | None = None
         self._baseline_gain: Comparison | None = None
@@ -137,10 +137,12 @@ class CandidateTrainer:
             candidates[Source.RETAINED] = self._create_candidate(Source.RETAINED, result)
             records[Source.RETAINED] = self._retained.encode_records()
             retained = self._compare_retained(trained, candidates[Source.RETAINED], self._retained)
-        if not selection.is_rollout_open and (fitted := self._substitute.train_round(shared, served)):
-            candidate, self._substitute_records = self._create_candidate(Source.RETAINED, fitted.result), fitted.records
-            substitute = SubstituteObservation(compare_candidates(self._tasks, trained, candidate), fitted.is_attested)
-            fitted_substitute = candidate, fitted.records
+        if not selection.is_rollout_open and (found := self._substitutes.find_model(served, shared.round)):
+            model, is_attested = found
+            candidate = self._create_candidate(Source.RETAINED, model.fit_heads(shared, {}))
+            if candidate.model.private:
+                substitute = SubstituteObservation(compare_candidates(self._tasks, trained, candidate), is_attested)
+                fitted_substitute = candidate, model.encode_records()
         evidence = {sensor: round(item.learned) for sensor, item in shared.plan.evidence.items()}
         if retained and _is_outgrown(self._retained_evidence, evidence) and not retained.gains[0].is_probably_negative:
             self._retained, self._retained_evidence, retained, has_jumped = None, {}, None, False
@@ -162,9 +164,8 @@ class CandidateTrainer:
             _TrainedRound(shared.round, trained, evidence | own_evidence, shared.sheaf_state if is_shared else b""),
         )
         if selection.is_rollout_open:
-            if self._substitute_records:  # The last commit has opened the rollout.
-                self._retained = RetainedModel(self._config, self._substitute_records)
-                self._retained_evidence, self._substitute_records = {}, {}
+            if self._substitutes.model:  # The last commit has opened the rollout.
+                self._retained, self._retained_evidence, self._substitutes.model = self._substitutes.model, {}, None
             return False
         if self._retained and self._retained.blend:  # `trained` continues the later half.
             self._retained = self._retained.blend

@@ -12,6 +12,7 @@ import msgspec
 import numpy as np
 
 from sheafmesh.config import NodeConfig
+from sheafmesh.data.buffer import SampleBuffer
 from sheafmesh.model.state import LogEvidence, TrainingPlan, TrainingResult
 from sheafmesh.model.trainer import Trainer
 from sheafmesh.model.validation import estimate_score
@@ -48,14 +49,11 @@ class RetainedModel:
 
     def fit_heads(self, shared: SharedRound, evidence: Mapping[str, int]) -> TrainingResult:
         """Return the model with heads for the round's samples. `evidence` is that behind its encoders."""
-        buffer, logs = shared.buffer, {sensor: LogEvidence(count, count) for sensor, count in evidence.items()}
+        buffer, plan = shared.buffer, self._plan_round(shared.buffer, evidence)
         fractions = (buffer.count_distinct_samples(name) / max(len(buffer.samples), 1) for name in self._added_sensors)
         self.added_row_fraction = min([1.0, *fractions])
         self._trainer = self._trainer or Trainer(self._config, 0, buffer=buffer)
         self._sheaf.start_round(shared.round, {}, {})
-        # After a deletion or a relabelling, one series of steps replaces the stepped weights, which had those labels.
-        plan = TrainingPlan(is_frozen=buffer.withdrawn_row_count == self._withdrawn_row_count, evidence=logs)
-        self._withdrawn_row_count = buffer.withdrawn_row_count
         coupler = self._sheaf if self._sheaf_state else shared.coupler  # A former LOCAL has no sheaf.
         model = self._model
         result = self._trainer.train_round(model.encoders, model.private, coupler, plan, shared.neighbor_reports)
@@ -68,6 +66,13 @@ class RetainedModel:
         heads = msgspec.msgpack.encode((self.definition, encode_arrays(self._model.private)))
         blend_records = checkpoint.encode_blend_records(self.blend.encode_records()) if self.blend else {}
         return self._records | {checkpoint.RETAINED_PRIVATE_RECORD: heads} | blend_records
+
+    def _plan_round(self, buffer: SampleBuffer, evidence: Mapping[str, int]) -> TrainingPlan:
+        """After a deletion or a relabelling, one series of steps replaces the stepped weights."""
+        logs = {sensor: LogEvidence(count, count) for sensor, count in evidence.items()}
+        plan = TrainingPlan(is_frozen=buffer.withdrawn_row_count == self._withdrawn_row_count, evidence=logs)
+        self._withdrawn_row_count = buffer.withdrawn_row_count
+        return plan
 
     def _blend_results(self, first: TrainingResult, second: TrainingResult) -> TrainingResult:
         """Return the even blend of two results, scored on the mean of their predictions."""

@@ -230,13 +230,15 @@ def select_candidate(previous: Selection, observation: Observation, mesh: MeshSt
     blend_round_count = SELECTION.blend_round_count if has_jumped else previous.blend_round_count - 1
     gain = retained.gains[0] if retained else Comparison()
     is_extended = previous.blend_round_count > 0 and gain.is_probably_negative
+    # A substitute may be needed again if the holders reject the log later.
+    is_final = previous.is_rollout_open and (previous.is_promoted or not previous.is_substitute)
     is_blended = retained and gain.points <= gain.margin
     return Selection(
         trained_source=trained_source,
         pinned_round=previous.pinned_round,
         blend_round_count=max(blend_round_count, int(is_extended)) if is_blended else 0,
         evidence=dict(observation.evidence),
-        has_finished_rollout=previous.has_finished_rollout or previous.is_rollout_open,
+        has_finished_rollout=previous.has_finished_rollout or is_final,
     )
 
 
@@ -303,7 +305,9 @@ def _is_substitute_preferred(
 ) -> bool:
     """Where no comparison is conclusive, the earlier encoder is the safer one only if the node can train it alone."""
     can_train_alone = not observation.depends_on_logs
-    if is_attested and (mesh.is_log_unproved or (mesh.is_log_uncompared and can_train_alone)):
+    if is_attested and mesh.is_log_unproved:
+        return True
+    if is_attested and mesh.is_log_uncompared and can_train_alone:
         return gain.points <= gain.margin
     if not can_train_alone:
         return gain.is_negative

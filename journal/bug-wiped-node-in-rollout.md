@@ -28,8 +28,8 @@ keeps one of its three kinds of failure.
 
 ## Cost
 
-The readiness report has a fourth attestation, in protocol 4. The substitute scored 87.4 where the node had 90.6, and
-93.6 where it had 96.9.
+The readiness report has a fourth attestation, in protocol 4. The substitute scored 86.7 where the node had 90.4, and
+93.5 where it had 97.5.
 
 ## Attempts that failed
 

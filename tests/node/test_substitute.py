@@ -87,6 +87,19 @@ def test_substitute_trains_on_samples_that_return_after_it_began_to_serve(fleet)
     assert compute_distance(host.node.served.model.encoders["radar"], weights) > 0.1
 
 
+def test_substitute_ends_once_no_other_holder_retains_an_encoder(fleet, monkeypatch):
+    monkeypatch.setattr(candidates, "compare_candidates", lambda *_: Comparison())
+    wiped, *others = fleet.hosts
+    for host in fleet.hosts:
+        fleet.restart_node(host, radar=replace(fleet.encoders["radar"], arguments={"hidden_sizes": [96]}))
+    assert wipe_node(fleet, wiped)[-1] == (Source.RETAINED,)
+
+    for host in others:
+        host.node.finish_rollout()
+
+    assert fleet.list_served_sources(wiped, 22)[-1] == (Source.SHARED,)
+
+
 def test_node_that_is_wiped_after_the_rollout_needs_no_substitute(fleet):
     roll_out_larger_encoder(fleet)
     fleet.run_rounds(7)

@@ -95,8 +95,8 @@ class Selector:
 
     @property
     def retained_log_ids(self) -> dict[str, int]:
-        """The log of each RETAINED encoder that an open rollout replaces."""
-        log_ids = get_log_ids(self._retained_digests)
+        """The log of each RETAINED encoder that an open rollout replaces. A substitute only follows other holders."""
+        log_ids = {} if self.selection.is_substitute else get_log_ids(self._retained_digests)
         return {sensor: log_ids[sensor] for sensor in self.rollout_evidence if sensor in log_ids}
 
     @property

@@ -29,4 +29,5 @@ A turn is followed one label later, and reported two labels later. training-set-
 
 ## Attempts that failed
 
+Reporting only the turns that a node has applied itself took `drift-small` to 89.3% of its gap, below its expectation.
 A gain statistic above the root of 3 for every unreported turn missed true turns with 15 old and 15 new rows.

@@ -5,7 +5,7 @@
 - Promises: P86, P102
 - Scripts: `unusable_rows_displace_usable_at_start`, `repeated_readings_stall_deletion`
 - Found by: an independent model that tested storage
-- Tests: `tests/data/test_retention.py::test_unusable_rows_displace_nothing`, `tests/data/test_retention.py::test_load_decodes_a_bounded_part_of_a_store_of_repeats`
+- Tests: `tests/data/test_retention.py::test_unusable_rows_displace_nothing`, `tests/data/test_retention.py::test_load_decodes_a_bounded_part_of_a_store_of_repeats`, `tests/runtime/test_sample_reload.py::test_commits_continue_while_the_samples_are_reloaded`
 
 ## How it showed
 
@@ -20,6 +20,7 @@ The loader had rules of its own: unusable rows counted towards its limit, and re
 
 It uses the buffer's test of a usable row. If a task has more rows than fit, it finds the scenes of up to 8,192 evenly
 spaced ones, and skips the parts of the store between surplus repeats.
+A running node loads on a thread of its own, and commits between the reads.
 
 ## Cost
 

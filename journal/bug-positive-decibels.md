@@ -22,5 +22,7 @@ It refuses a positive row whose maximum is 6 to 150 and in which most beams have
 
 ## Cost
 
+Real linear powers have that shape too, if their unit puts them in the range. A node whose `validation_file` has such rows
+does not start until the unit is set.
 Linear powers of that shape need `power_unit = "linear"`. Ratios in dB that are clipped to 0 on most beams are still
 read as linear.

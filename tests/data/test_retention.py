@@ -12,6 +12,7 @@ from sheafmesh.data.loading import MAX_LOADED_ROWS, load_training_samples
 from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.storage.types import SampleBatch
 from sheafmesh.tasks import find_labelled_rows
+from tests import support
 from tests.data.support import build_config
 from tests.support import BEAM_COUNT
 
@@ -100,6 +101,16 @@ def test_busy_task_displaces_no_row_of_another_task(fill_buffer):
     np.testing.assert_array_equal(
         buffer.samples.inputs["sensor"][1000:], newest.inputs["sensor"][1000 - MAX_BUFFERED_ROWS :]
     )
+
+
+def test_outage_of_a_sensor_displaces_none_of_its_rows(fill_buffer):
+    (_, complete), (_, later) = support.create_samples(500), support.create_samples(MAX_LOADED_ROWS + 1, seed=1)
+
+    buffer = fill_buffer(
+        complete, SampleBatch({"position": later.inputs["position"]}, later.labels), config=support.CONFIG
+    )
+
+    np.testing.assert_array_equal(buffer.samples.inputs["radar"][:500], complete.inputs["radar"])
 
 
 def test_fixed_route_keeps_its_label_frequencies(fill_buffer):

@@ -12,8 +12,8 @@ DEFINITIONS = {"position": EncoderDefinition(input_shape=(2,)), "radar": Encoder
 CONFIG = build_config(("position", "radar"), ("beam",), **DEFINITIONS)
 
 
-def create_samples(seed):
-    position = np.random.default_rng(seed).uniform((-1, 0.5), (1, 1), (500, 2))
+def create_samples(seed, row_count=500):
+    position = np.random.default_rng(seed).uniform((-1, 0.5), (1, 1), (row_count, 2))
     radar = np.sin(1.5 * position @ np.random.default_rng(16).normal(size=(2, 16)))
     beams = (np.arctan2(position[:, 1], position[:, 0]) / np.pi * 32).astype(int)
     return SampleBatch({"position": position, "radar": radar}, {"beam": np.eye(32, dtype=np.float32)[beams]})
@@ -33,6 +33,17 @@ def test_one_sensor_gets_a_head_that_was_fitted_for_it(model, sensor):
 
     assert np.mean(scores.argmax(axis=1) == samples.labels["beam"].argmax(axis=1)) > 0.75
     np.testing.assert_allclose(predictor.predict(model, "beam", masked), scores, atol=1e-4)
+
+
+def test_sensor_keeps_its_head_through_an_outage():
+    samples, test_samples = create_samples(0, 5000), create_samples(1)
+    samples.inputs["radar"][700:] = np.nan
+
+    scores = Predictor(CONFIG).predict(
+        train_model(CONFIG, samples, 10), "beam", {"radar": test_samples.inputs["radar"]}
+    )
+
+    assert np.mean(scores.argmax(axis=1) == test_samples.labels["beam"].argmax(axis=1)) > 0.5
 
 
 def test_sensor_that_never_trained_changes_no_answer():

@@ -5,9 +5,10 @@ Decoding a whole store takes many rounds. So evenly spaced rows show which parts
 
 import logging
 from collections import Counter
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import replace
 from itertools import compress, takewhile
+from typing import Any
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
@@ -30,26 +31,39 @@ MAX_LOADED_ROWS = 2 * MAX_BUFFERED_ROWS
 MAX_CHUNK_ROWS = 1_024
 MAX_CHUNK_BYTES = 2**23
 
+# Calls its argument with the store, and returns the result.
+StoreAccess = Callable[[Callable[[StoreReader], Any]], Any]
+
 
 def load_training_samples(config: NodeConfig, store: StoreReader) -> SampleBatch:
     """Return the samples that fill the buffer, as a replacement of its content.
 
     A reading or a label that does not fit the configuration counts as missing, and stays in the store.
     """
-    loader, samples = _Loader(config, store), dict[int, StoredSample]()
+    return load_samples_in_steps(config, lambda read: read(store))
+
+
+def load_samples_in_steps(config: NodeConfig, read_store: StoreAccess) -> SampleBatch:
+    """Like `load_training_samples`, for a store that others use between the reads. Its samples must not change."""
+    loader, samples = _Loader(config, read_store), dict[int, StoredSample]()
     for task in config.tasks:
-        sequences = np.array(store.list_labelled_sequences(task), np.intp)
+        sequences = loader.list_sequences(task)
         newest, is_full = loader.load_newest_samples(task, sequences)
         if is_full and len(remaining := loader.skip_surplus_repeats(task, sequences, len(newest))) < len(sequences):
             newest, _ = loader.load_newest_samples(task, remaining)
         if is_full and len(older := loader.find_rows_of_missing_outputs(task, sequences, newest)):
             newest |= loader.load_newest_samples(task, older)[0]
+        for sensor in config.sensors if is_full else ():
+            if 2 * sum(sensor in sample.inputs for sample in newest.values()) < len(newest):
+                newest |= loader.load_newest_samples(task, np.intersect1d(sequences, loader.list_sequences(sensor)))[0]
         samples = newest | samples
     for (name, shape, expected_shape), count in Counter(loader.mismatches.values()).items():
         message = "%d stored samples have %s of shape %s, not %s: those arrays are kept but not used for training"
         logger.warning(message, count, name, shape, expected_shape)
     batch = stack_samples([samples[sequence] for sequence in sorted(samples)], loader.dense_sensors)
-    return replace(batch, is_replacement=True, withdrawn_count=store.load_manifest().withdrawn_sample_count)
+    return replace(
+        batch, is_replacement=True, withdrawn_count=read_store(StoreReader.load_manifest).withdrawn_sample_count
+    )
 
 
 def _compute_probe_stride(row_count: int, fitting_count: int) -> int:
@@ -59,12 +73,16 @@ def _compute_probe_stride(row_count: int, fitting_count: int) -> int:
 class _Loader:
     """`mismatches` has the name, shape and expected shape of each unusable array, by its sample's sequence and name."""
 
-    def __init__(self, config: NodeConfig, store: StoreReader) -> None:
-        self._config, self._store = config, store
+    def __init__(self, config: NodeConfig, read_store: StoreAccess) -> None:
+        self._config, self._read_store = config, read_store
         self._input_shapes = {sensor: config.get_input_shape(sensor) for sensor in config.sensors}
         self._label_shapes = {name: (task.label_size,) for name, task in get_tasks(config).items()}
         self.dense_sensors = {sensor for sensor, shape in self._input_shapes.items() if shape[0] != VARIABLE_LENGTH}
         self.mismatches: dict[tuple[int, str], tuple[str, tuple[int, ...], tuple[int, ...]]] = {}
+
+    def list_sequences(self, name: str) -> Indices:
+        """Return those of the samples that may have the task or sensor `name`."""
+        return np.array(self._read_store(lambda store: store.list_labelled_sequences(name)), np.intp)
 
     def load_newest_samples(self, task: str, sequences: Indices) -> tuple[dict[int, StoredSample], bool]:
         """Return the newest of `sequences` on which `task` can train that fit the limits, and whether more exist."""
@@ -105,7 +123,7 @@ class _Loader:
         """Yield the samples of `sequences` on which `task` can train, by their sequences and as a batch."""
         start, row_count = 0, 1
         while chunk := sequences[start : (start := start + row_count)].tolist():
-            stored = self._store.load_stored_samples(chunk)
+            stored = self._read_store(lambda store: store.load_stored_samples(chunk))
             size_bytes = sum(len(array.data) for sample in stored for array in sample.inputs.values())
             row_count = min(MAX_CHUNK_BYTES * len(chunk) // max(size_bytes, 1) + 1, 4 * len(chunk), MAX_CHUNK_ROWS)
             samples = list(map(self._select_matching_arrays, chunk, stored))

@@ -162,7 +162,8 @@ def select_head_rows(
     row_count = int(min(max(LIMITS.head_flops / sum(rows.cost.flops for rows in sensors.values()), low), high))
 
     def select_task_rows(values: FloatArray) -> RowIndices:
-        selected = [rows[select_newest_rows(repeat_ranks[rows], row_count)] for rows in list_output_rows(values)]
+        row_lists = list_output_rows(values, (rows.is_usable for rows in sensors.values()))
+        selected = [rows[select_newest_rows(repeat_ranks[rows], row_count)] for rows in row_lists]
         return np.unique(np.concatenate(selected))
 
     return {task: select_task_rows(values) for task, values in labels.items()}

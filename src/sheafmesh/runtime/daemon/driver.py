@@ -18,7 +18,7 @@ from typing import TypeVar
 from sheafmesh.config import InputError, NodeConfig, Peer, validate_peers
 from sheafmesh.config.schema import PROMOTION_WAIT_ROUNDS
 from sheafmesh.data.adapters import get_adapter
-from sheafmesh.data.loading import load_training_samples
+from sheafmesh.data.loading import load_samples_in_steps, load_training_samples
 from sheafmesh.mesh.identity import Identity
 from sheafmesh.mesh.revocation import Revocation
 from sheafmesh.model.scheduling import ThreadScheduler
@@ -54,6 +54,10 @@ POLL_INTERVAL_SECONDS = 0.1
 STOP_TIMEOUT_SECONDS = 2.0
 
 ResultT = TypeVar("ResultT")
+
+
+class _StoppingError(StorageError):
+    """The node takes no more requests to its store."""
 
 
 class NodeDriver:
@@ -153,13 +157,13 @@ class NodeDriver:
         self._training_executor.shutdown(wait=False)
         self._scheduler.stop_steps()
 
-    async def add_samples(self, write: Callable[[Store], tuple[ResultT, SampleBatch]]) -> ResultT:
-        """Call `write`, which stores samples durably and returns a result and those that the trainer must get."""
-
-        def write_and_count(store: Store) -> tuple[ResultT, SampleBatch, int]:
-            return *write(store), store.manifest.sample_count
-
-        result, batch, sample_count = await self.read_store(write_and_count)
+    async def add_samples(self, write: Callable[[Store], tuple[ResultT, SampleBatch | None]]) -> ResultT:
+        """Call `write`, which stores samples durably. It returns a result and those to train on, or None for all."""
+        async with self._request_lock:
+            result, batch = await self._read_running_store(write)
+            if batch is None:
+                batch = await self._reload_samples()
+            sample_count = self._store.manifest.sample_count
         if len(batch) or batch.is_replacement:
             self._withdrawn_count = max(self._withdrawn_count, batch.withdrawn_count)
             self._update_node(lambda: self.node.add_samples(batch, sample_count))
@@ -168,11 +172,22 @@ class NodeDriver:
     async def correct_samples(self, write: Callable[[Store], int]) -> int:
         """Call `write`, which deletes or relabels samples and returns their number, and train on the result."""
 
-        def write_and_load(store: Store) -> tuple[int, SampleBatch]:
+        def write_samples(store: Store) -> tuple[int, SampleBatch | None]:
             changed_count = write(store)
-            return changed_count, load_training_samples(self.config, store) if changed_count else SampleBatch({}, {})
+            return changed_count, None if changed_count else SampleBatch({}, {})
 
-        return await self.add_samples(write_and_load)
+        return await self.add_samples(write_samples)
+
+    async def _reload_samples(self) -> SampleBatch:
+        """Only each read takes the storage thread, so commits continue. A node that stops meanwhile loads nothing."""
+
+        def read_store(read: Callable[[Store], ResultT]) -> ResultT:
+            return asyncio.run_coroutine_threadsafe(self._read_running_store(read), self._loop).result()
+
+        try:
+            return await asyncio.to_thread(load_samples_in_steps, self.config, read_store)
+        except _StoppingError:
+            return SampleBatch({}, {})
 
     async def erase_old_copies(self, timeout_seconds: float | None = None) -> None:
         """Return once the data directory holds no copy of a withdrawn sample, or raise `StorageError`."""
@@ -188,9 +203,12 @@ class NodeDriver:
     async def read_store(self, read: Callable[[Store], ResultT]) -> ResultT:
         """Call `read` on the storage thread, or raise `StorageError` if the node stops first."""
         async with self._request_lock:
-            if self.stopped.done():
-                raise StorageError("the node is stopping")
-            return await self.run_on_storage_thread(read, self._store)
+            return await self._read_running_store(read)
+
+    async def _read_running_store(self, read: Callable[[Store], ResultT]) -> ResultT:
+        if self.stopped.done():
+            raise _StoppingError("the node is stopping")
+        return await self.run_on_storage_thread(read, self._store)
 
     async def set_peers(self, peers: tuple[Peer, ...]) -> None:
         """Store the peers durably, then use them. Raise `InputError`, with nothing changed, if they are unusable."""

@@ -10,7 +10,6 @@ from aiohttp import HttpVersion11, web
 from msgspec import Meta
 
 from sheafmesh.config import InputError, Section, convert_table
-from sheafmesh.data.loading import load_training_samples
 from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.http.bodies import read_body
 from sheafmesh.runtime.http.middleware import build_json_response
@@ -85,7 +84,7 @@ class SampleRoutes:
             sample_ids, batch = batches.decode_samples(self._config, body, query.derive_ids)
             settings = self._config.settings.storage
             receipt = store.add_samples(sample_ids, batch, settings, time.time(), query.restore_deleted)
-            samples = load_training_samples(self._config, store) if receipt.needs_reload else receipt.added
+            samples = None if receipt.needs_reload else receipt.added
             return batches.summarize_receipt(self._config, batch, receipt), samples
 
         async with self._get_write_slot():

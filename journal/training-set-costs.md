@@ -1,0 +1,19 @@
+# What the fixes of training cost
+
+They are those of scenes, normalisation, drift and sensor subsets (bugs.md). All runs are simulated, on one busy machine.
+
+`python benchmarks/lockstep.py SCENARIO --seed N --rounds 20`, points at round 20 on seeds 1, 2 and 3:
+
+| | `district` | real cameras | lidar |
+| --- | --- | --- | --- |
+| 03a54f2 | 80.5, 82.3, 83.8 | 94.1, 95.9, 96.7 | 49.9, 48.1, 49.2 |
+| ab1e57a | 80.5, 82.3, 83.8 | 96.8, 95.8, 97.1 | 49.9, 48.1, 49.2 |
+| with the reliability from the kernel on the readings (removed) | 80.7, 82.2, 84.0 | 96.0, 95.8, 96.1 | 48.8, 47.6, 47.0 |
+
+A round's training on `district` took 37 to 47 ms before and 47 to 55 ms after. The runs did not alternate, so that is only
+an indication of the cost of the subsets' heads.
+
+`drift-small` on seed 0 closes 92.3% of its gap at 03a54f2, and 93.4% with the fixes of drift. It expects 90%.
+
+`python -m benchmarks.task_study.drift` on the positions of four unchanged sites, seeds 101 to 103, finds no difference
+with and without drift correction, so counting passes adds no false turn there.

@@ -1,0 +1,24 @@
+"""The score of a model whose encoders have trained on every row, as under release 0.1.0."""
+
+from unittest import mock
+
+import numpy as np
+import pytest
+
+from sheafmesh.model import validation
+from sheafmesh.model.state import ModelState
+from tests.model.test_validation import CHANCE_SCORE, Learner, create_samples
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="release 0.1.0 stored no record of its trained rows")
+def test_rows_that_trained_before_an_upgrade_are_not_scored():
+    samples = create_samples(300, 0, signal=0.0)
+    learner = Learner(samples)
+    with mock.patch.object(validation, "find_held_out_rows", return_value=np.zeros(len(samples), np.bool_)):
+        learner.train_rounds(20)
+    learner.model = ModelState(learner.encoders, {key: learner.model.private[key] for key in ("kind", "fusion")})
+    learner.restart_trainer(samples)
+
+    score = learner.train_rounds(1).task_scores.get("kind")
+
+    assert score is None or score.metrics["score"] - score.margin < CHANCE_SCORE

@@ -5,8 +5,9 @@ import pytest
 from sheafmesh.config import Peer
 from sheafmesh.testbed.simulator.host import format_address
 from sheafmesh.testbed.simulator.timing import Timing
-from tests.node.test_readiness import discover_links, get_entry_index, wait_until_ready, wipe_hosts
+from tests.node.test_readiness import discover_links, get_entry_index, list_served_models, wait_until_ready, wipe_hosts
 from tests.sync.log.support import create_line
+from tests.sync.log.test_forks import create_fleet
 
 
 def test_model_is_not_in_sync_after_a_pause_although_no_timer_has_run():
@@ -58,3 +59,32 @@ def test_empty_node_waits_until_it_has_asked_every_candidate():
     entry_index = get_entry_index(simulation.hosts[0])
 
     assert wait_until_ready(simulation, wipe_hosts(simulation, [1]), 20)[0] >= entry_index
+
+
+def test_sole_holder_beside_ready_neighbours_is_in_sync_before_the_timeout():
+    simulation = create_line(["camera"] * 3 + ["radar"])
+    simulation.run_until(10)
+    simulation.hosts[3].kill_process()
+    simulation.run_until(25)
+    (host,) = wipe_hosts(simulation, [3])
+    wait_until_ready(simulation, [host], 4.2)
+    assert host.node.served.is_in_sync
+
+
+def test_sole_holder_with_more_candidates_than_slots_becomes_in_sync():
+    simulation = create_line(["camera", "radar", "camera"])
+    for index in (0, 2):
+        discover_links(simulation, index, candidates=())
+    discover_links(simulation, 1, max_candidate_links=1)
+    simulation.run_until(10)
+    (host,) = wipe_hosts(simulation, [1])
+    simulation.run_until(25)
+    assert host.node.served.is_in_sync
+
+
+def test_new_district_keeps_answering_when_it_wins_against_a_longer_log():
+    events = ("join", "away", 0, 20), ("partition", "away", 0, 45)
+    simulation = create_fleet(2, 1000, *events, home_label_count=100)
+    simulation.run_until(45)
+    assert all(list_served_models(simulation, simulation.hosts[2], 56))
+    assert "branch_switches" in simulation.hosts[0].get_status().counters

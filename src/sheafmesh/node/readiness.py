@@ -127,6 +127,7 @@ class Readiness:
         self._boot_seconds = self._connected_seconds = now
         self._evidence_seconds: dict[str, float] = {}
         self._announced_evidence: tuple[int, list[Subject]] = (0, [])
+        self._search_hops = 0
         self._was_clock_confirmed = self._is_overdue = self._is_cut_off = False
         self._boot_states = self._compute_boot_states()
         self._states = dict(self._boot_states)
@@ -185,13 +186,15 @@ class Readiness:
             for sensor, status in self.get_encoder_statuses(now).items()
             if self._states[sensor] is EncoderState.OUTDATED
             or (self._states[sensor] is EncoderState.VERIFIED and (status.is_in_sync or can_be_reached))
-            if sensor not in self.rollout_evidence
+            if sensor not in self.rollout_evidence and not status.is_behind
         }
         evidence = dict.fromkeys(self._reports.list_replaced_sensors(time), 0)
         evidence |= {} if self.is_disk_outdated else self.rollout_evidence
         values |= {Subject(sensor, Claim.REPLACEMENT): value for sensor, value in evidence.items()}
         values |= {Subject(sensor, Claim.RETAINED): log_id for sensor, log_id in self.retained_log_ids.items()}
-        return self._reports.encode_report(self._compute_radius(now), values, gains, time)
+        return self._reports.encode_report(
+            self._compute_radius(now), values, gains, time, self._compute_search_radius(now)
+        )
 
     def get_mesh_state(self, log_evidence: Mapping[str, int], now: float) -> MeshState:
         """Return what the selection needs to know, after `finish_round` with the same `log_evidence`."""
@@ -236,7 +239,8 @@ class Readiness:
             self._revise_boot_states(now)
         self._may_be_cut_off = self._may_be_cut_off and not self._transport.get_live_peers(now)
         sensors = self._list_unverified_sensors()
-        if not sensors:
+        announced_search_hops, self._search_hops = self._search_hops, self._compute_search_radius(now)
+        if not sensors and not self._search_hops:
             return False
         if self._transport.is_exchanging(now) and self._transport.get_live_peers(now):
             self._connected_seconds = now
@@ -255,7 +259,8 @@ class Readiness:
             if self._states[sensor] is EncoderState.PROVISIONAL and self._is_superseded(sensor, attested, now):
                 self._set_state(sensor, EncoderState.EMPTY)
         (announced_hops, announced), self._announced_evidence = self._announced_evidence, (radius_hops, attested)
-        return radius_hops > announced_hops or not set(attested) <= set(announced)
+        has_grown = radius_hops > announced_hops or self._search_hops > announced_search_hops
+        return has_grown or not set(attested) <= set(announced)
 
     def start_round(self) -> None:
         """Take note of the heads with which a job starts."""
@@ -278,9 +283,10 @@ class Readiness:
     def encode_records(self) -> dict[str, bytes | None]:
         """Return the durable form of the states."""
         states = {sensor: self._states[sensor] for sensor in self._list_unverified_sensors()}
+        is_waiting = self.is_disk_outdated and self.is_catching_up and not self._is_cut_off
         return {
             checkpoint.READINESS_RECORD: msgspec.msgpack.encode(states),
-            checkpoint.OUTDATED_RECORD: b"1" if self.is_disk_outdated and self.is_catching_up else None,
+            checkpoint.OUTDATED_RECORD: b"1" if is_waiting else None,
         }
 
     def _is_awaiting_replacement(self, sensor: str, log_evidence: int, now: float) -> bool:
@@ -341,7 +347,9 @@ class Readiness:
     def _is_superseded(self, sensor: str, attested: list[Subject], now: float) -> bool:
         """An outdated holder has not announced its log yet, so it cannot be compared with this node's."""
         if Subject(sensor) in attested:
-            return not self._is_caught_up(sensor, self._engine.get_status()[sensor], now)
+            # A longer log that is attested may be on a losing branch.
+            status = self._engine.get_status()[sensor]
+            return not status.is_in_sync and not self._is_caught_up(sensor, status, now)
         return Subject(sensor, Claim.UNVERIFIED) in attested
 
     def _is_caught_up(self, sensor: str, status: EncoderStatus, now: float) -> bool:
@@ -411,12 +419,25 @@ class Readiness:
     def _has_peers(self) -> bool:
         return bool(self._transport.link_table.get_expected_ids() or self._config.max_guest_links)
 
+    def _compute_search_radius(self, now: float) -> int:
+        """A node with a connected radius has every neighbour's report, and so knows whether a holder attests."""
+        time, sensors = self._clock.get_time(now), self._list_unverified_sensors()
+        is_unattested = any(
+            self._states[sensor] in _WAITING_STATES and not self._reports.get_live_attestation(Subject(sensor), time)
+            for sensor in sensors
+        )
+        if is_unattested and self._compute_radius(now):
+            return MAX_RADIUS_HOPS
+        return self._reports.compute_search_radius(time)
+
     def _compute_radius(self, now: float) -> int:
-        """A node without peers may reach the fleet through any of its candidates. A guest is not expected to stay."""
+        """A node without peers expects every candidate while it has a free slot. A guest is not expected to stay."""
         links = self._transport.link_table.links
         expected_ids = [peer_id for peer_id, link in links.items() if link.role is LinkRole.PEER]
-        expected_ids = expected_ids or [candidate.id for candidate in self._config.candidates] or list(links)
-        return self._reports.compute_radius(expected_ids, self._clock.get_time(now))
+        candidate_link_count = sum(link.role is LinkRole.CANDIDATE for link in links.values())
+        if not expected_ids and candidate_link_count < self._config.max_candidate_links:
+            expected_ids = [candidate.id for candidate in self._config.candidates]
+        return self._reports.compute_radius(expected_ids or links, self._clock.get_time(now))
 
 
 def _decode_states(records: Mapping[str, bytes], sensors: list[str]) -> dict[str, EncoderState]:

@@ -12,6 +12,8 @@ Each hello carries a `Report` with three things:
 - The *connected radius*: 0 at a node with a link that is down, and otherwise one more than the least of its
   neighbours'. It reaches `MAX_RADIUS_HOPS` only if no link within that distance is down, however slowly it spreads.
   A link to a peer that does not know all of the node's logs counts as down.
+- The *search radius*: `MAX_RADIUS_HOPS` at a starting holder that has no attestation to follow, and otherwise one less
+  than the greatest of the neighbours'. A node within it reports each increase of its connected radius at once.
 - The pooled `Gain` of each encoder that has been rolled out (rollout.py).
 """
 
@@ -52,6 +54,7 @@ class Report(msgspec.Struct, array_like=True, frozen=True, omit_defaults=True):
     radius_hops: _Count
     attestations: dict[int, tuple[_EncodedAttestation, _EncodedAttestation, _EncodedAttestation, _EncodedAttestation]]
     gains: dict[int, Gain] = {}
+    search_hops: Annotated[int, msgspec.Meta(ge=0, le=MAX_RADIUS_HOPS)] = 0
 
 
 class Claim(IntEnum):
@@ -123,6 +126,10 @@ class ReportTable:
         radii = [reports[peer_id].radius_hops if peer_id in reports else _DOWN_RADIUS_HOPS for peer_id in peer_ids]
         return min([MAX_RADIUS_HOPS, *(radius + 1 for radius in radii)])
 
+    def compute_search_radius(self, time: float) -> int:
+        """Return the search radius of a node that is not starting."""
+        return max([1, *(report.search_hops for report in self.get_recent_reports(time).values())]) - 1
+
     def get_recent_reports(self, time: float) -> dict[str, Report]:
         """Return each peer's latest report, unless its link has timed out since."""
         self._reports = {key: item for key, item in self._reports.items() if abs(time - item[1]) < LINK_TIMEOUT_ROUNDS}
@@ -156,7 +163,12 @@ class ReportTable:
         return log_ids
 
     def encode_report(
-        self, radius_hops: int, own_values: Mapping[Subject, int], gains: Mapping[int, Gain], time: float
+        self,
+        radius_hops: int,
+        own_values: Mapping[Subject, int],
+        gains: Mapping[int, Gain],
+        time: float,
+        search_hops: int = 0,
     ) -> bytes:
         """Return this node's report. `own_values` has what the node attests itself."""
         own = {subject: Attestation(floor(time), value) for subject, value in own_values.items()}
@@ -168,4 +180,4 @@ class ReportTable:
         log_ids = [self._log_ids[subject.sensor] for subject in self._subjects[::4]]
         claims = zip(items[::4], items[1::4], items[2::4], items[3::4], strict=True)
         attestations = dict(zip(log_ids, claims, strict=True))
-        return msgspec.msgpack.encode(Report(radius_hops, attestations, dict(gains)))
+        return msgspec.msgpack.encode(Report(radius_hops, attestations, dict(gains), search_hops))

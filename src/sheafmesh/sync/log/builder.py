@@ -32,6 +32,7 @@ class EntryBuilder:
         pretrained_fraction: float,
     ) -> None:
         self._pretrained_fraction = pretrained_fraction
+        self.lead_entry_count = 0
         self._generator = generator
         self._node_id = node_id
         self._store = store
@@ -45,7 +46,6 @@ class EntryBuilder:
         total: Part | None,
         statistics: SubtreeStatistics,
         time: float,
-        lead_entry_count: int = 0,
     ) -> Entry:
         """Return the entry after `head`, whose weights have `digest`, for the contributions `total`.
 
@@ -58,9 +58,9 @@ class EntryBuilder:
             weight, contributor_count = total.weight, total.contributor_count
         progress = statistics.labels.advance_progress(parent.progress, weight)
         support_growth = 1 + round(progress.training_fraction * statistics.labels.label_count)
-        support = parent.support + (1 + lead_entry_count) * support_growth
+        support = parent.support + (1 + self.lead_entry_count) * support_growth
         min_evidence_level, expected_progress = parent.min_evidence_level, progress
-        for _ in range(lead_entry_count):
+        for _ in range(self.lead_entry_count):
             expected_progress = expected_progress.record_labels(statistics.labels.label_count)
             min_evidence_level = max(min_evidence_level, expected_progress.evidence_level)
         plan = compute_step_plan(progress, mean_lag / FRACTION_UNITS, weight)

@@ -99,7 +99,7 @@ class Downloader:
 
     def receive_announcement(self, peer_id: str, announcement: Announcement, time: float) -> None:
         """Note that a neighbour's link works, and wait for the chunks of a head that it pushes."""
-        is_greater = announcement.order > self._position.head.order
+        is_greater = announcement.order.outranks(self._position.head.order)
         if is_greater and announcement.is_pushed:
             self._head_request, self._head_time = (peer_id, announcement.key), time + self._channel.compute_timeout()
             self._requested_keys.setdefault(peer_id, set()).add(announcement.key)

@@ -9,7 +9,7 @@ from typing import Annotated, NamedTuple
 
 import msgspec
 
-from sheafmesh.sync.log.parameters import SUMS
+from sheafmesh.sync.log.parameters import ENTRIES, SUMS
 from sheafmesh.sync.progress import Progress
 
 HASH_BYTES = 8
@@ -69,11 +69,13 @@ class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
 
 
 class BranchOrder(NamedTuple):
-    """The total order of branch heads. It increases along every chain, and the greater head wins.
+    """The total order of branch heads. The greater head wins.
 
     The branch that has learned from more labels wins, and at equal evidence the one that has trained on them for
     longer. Among new logs the oldest wins, since logs of similar size would each lead near their own sequencer, which
     is a round ahead there.
+
+    The order increases along a chain, unless most of its labels are withdrawn. Within a term, the later entry wins.
     """
 
     negated_origin: int
@@ -81,6 +83,10 @@ class BranchOrder(NamedTuple):
     support: int
     term: int
     term_id: int
+
+    def outranks(self, other: "BranchOrder") -> bool:
+        """Return whether a node with the head `other` must follow this one."""
+        return self.support > other.support if self.term_id == other.term_id else self > other
 
 
 _DECODER = msgspec.msgpack.Decoder(EntryFields)
@@ -130,6 +136,8 @@ class Entry:
     def order(self) -> BranchOrder:
         fields = self.fields
         evidence_level = max(fields.progress.evidence_level, fields.min_evidence_level)
+        if fields.progress.valid_percentage < ENTRIES.min_valid_percentage:
+            evidence_level = evidence_level * fields.progress.valid_percentage // 100
         return BranchOrder(-fields.origin, evidence_level, fields.support, fields.term, self.term_id)
 
     @cached_property

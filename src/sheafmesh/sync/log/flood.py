@@ -48,14 +48,14 @@ class Flood:
     def receive_announcement(self, peer_id: str, announcement: Announcement, time: float) -> None:
         """Remember a neighbour's head, unless a later announcement has overtaken this one."""
         known = self.announcements.get(peer_id)
-        if known is not None and announcement.order < known.order and announcement.round == known.round:
+        if known is not None and known.order.outranks(announcement.order) and announcement.round == known.round:
             return
         put_item(self.announcements, peer_id, announcement, FLOOD.max_neighbor_count)
         position, head = self._state.position, self._state.position.head
         is_closer = announcement.key == head.key and announcement.path_delay < position.path_delay
         if is_closer and peer_id not in position.upstream:
             position.upstream += (peer_id,)
-        is_lesser = announcement.order < head.order
+        is_lesser = head.order.outranks(announcement.order)
         if is_lesser and time > announcement.round > head.fields.round + ELECTION.min_partition_timeout_rounds:
             # A lesser branch is growing next to this node, so waiting for an outage to end delays their agreement.
             self.timeout.restore_minimum()
@@ -63,7 +63,7 @@ class Flood:
     def list_greater_announcers(self, time: float) -> list[str]:
         """Return the neighbours that have announced an unexpired head above this node's."""
         order, max_age = self._state.position.head.order, self.timeout.rounds + FLOOD.expiry_margin_rounds
-        greater = ((peer_id, head) for peer_id, head in self.announcements.items() if head.order > order)
+        greater = ((peer_id, head) for peer_id, head in self.announcements.items() if head.order.outranks(order))
         return [peer for peer, head in greater if abs(time - head.round) < max_age and head.key != self._expired_key]
 
     def list_announcers(self, key: ObjectKey) -> list[str]:

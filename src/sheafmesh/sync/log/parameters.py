@@ -168,6 +168,8 @@ class EntryParameters:
     # any node in this fraction of what its uplink carries in a round.
     relay_budget_fraction: float = 0.75
     new_log_entry_count: int = 6
+    # A branch whose `Progress.valid_percentage` is below this is ordered by the evidence that remains.
+    min_valid_percentage: int = 50
     min_snapshot_interval: int = 4
 
     # A holder that is this many entries behind still agrees at the scheduled rate.

@@ -163,7 +163,7 @@ class Relay:
         self.rivals.observe_head(announcement, time)
 
     def _consider_head(self, entry: Entry, peer_id: str, time: float) -> None:
-        is_greater = entry.order > self.state.position.head.order
+        is_greater = entry.order.outranks(self.state.position.head.order)
         if is_greater and (position := self.flood.create_position(entry, peer_id, time)):
             self.flood.timeout.record_arrival(position)
             self.state.set_flood_position(position)

@@ -28,7 +28,11 @@ class Rivals:
     def observe_head(self, rival: Announcement, time: float) -> None:
         """Take a head that a neighbour has announced or reported, and pass it upstream if it is a rival."""
         position, head = self._state.position, self._state.position.head
-        if rival.term_id == head.term_id or rival.order > head.order or time > rival.round + ELECTION.lead_entry_count:
+        if (
+            rival.term_id == head.term_id
+            or rival.order.outranks(head.order)
+            or time > rival.round + ELECTION.lead_entry_count
+        ):
             return
         first_round, last_round = self._round_ranges.get(rival.term_id, (rival.round, -1))
         if rival.round <= last_round or any(entry.term_id == rival.term_id for entry in self._list_recent_entries()):
@@ -45,7 +49,7 @@ class Rivals:
         if rival is None or rival.round <= self._lead_round:
             return 0
         entries = [entry for entry in self._list_recent_entries() if entry.fields.round <= rival.round]
-        lead_count = sum(entry.order > rival.order for entry in entries)
+        lead_count = sum(entry.order.outranks(rival.order) for entry in entries)
         if not 0 < lead_count < ELECTION.lead_entry_count:
             return 0
         self._lead_round = self._state.position.head.fields.round

@@ -64,8 +64,8 @@ class Sequencer:
         is_recent = role is not Role.FOLLOWER or time - position.arrival_time < ELECTION.min_partition_timeout_rounds
         total = relay.accumulator.take_total(position.head) if is_usable and is_recent else None
         digest = replay.replica.digest if replay is not None and replay.chain.tip.hash == position.head.hash else None
-        is_new_term, lead_entry_count = role is not Role.SEQUENCER, relay.rivals.take_missing_lead()
-        entry = self._builder.build_entry(position.head, digest, is_new_term, total, statistics, time, lead_entry_count)
+        self._builder.lead_entry_count = relay.rivals.take_missing_lead()
+        entry = self._builder.build_entry(position.head, digest, role is not Role.SEQUENCER, total, statistics, time)
         relay.store.add_entry(entry)
         relay.state.record_append(entry, time)
         relay.start_flood(time)

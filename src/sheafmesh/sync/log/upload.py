@@ -100,7 +100,7 @@ class Uploader:
         uploads = (upload for uploads in self.uploads.values() for upload in uploads.values())
         message_count = len(self.uploads) + sum(upload.admission_time > recent_time for upload in uploads)
         message_count = max(message_count, SUMS.messages_per_modality * len(self.uploads))
-        return max(1, int(ENTRIES.relay_budget_fraction * round_bytes / message_count) - ENTRIES.factor_overhead_bytes)
+        return max(1, int(ENTRIES.relay_budget_fraction * round_bytes / message_count) - SUMS.message_overhead_bytes)
 
     def send_chunks(self, time: float) -> None:
         """Send what the budget and the uplink allow now, and set `timer`."""

@@ -3,13 +3,14 @@
 - State: fixed
 - Rank: 1
 - Promises: P26, P63
-- Scripts: `substitute_displaces_trained_log`
+- Scripts: `substitute_displaces_trained_log`, `substitute_displaces_weaker_log`
 - Found by: an independent model that tested [the substitute](bug-wiped-node-in-rollout.md), which caused it
-- Tests: `tests/node/test_substitute.py::test_wiped_node_with_few_labels_takes_a_trained_log_that_nobody_can_compare`, `tests/node/test_rollout_evidence.py::test_label_evidence_decides_between_a_substitute_and_an_uncompared_log`
+- Tests: `tests/node/test_substitute.py::test_wiped_node_with_few_labels_takes_a_trained_log`, `tests/node/test_rollout_evidence.py::test_label_evidence_decides_between_a_substitute_and_an_uncompared_log`
 
 ## How it showed
 
 In a rollout with too few rows to decide, a wiped node with 20 labels fell from 58 to 28. The new encoder gave 51.
+The same happened if the neighbours had found the new encoder 10 points worse.
 
 ## Cause
 
@@ -18,8 +19,9 @@ Without a comparison the substitute was always preferred, however few labels had
 ## Fix
 
 Label evidence breaks that tie: a node with under 200 labels takes a log that has learned from twice as many, unless
-the log is rejected or untrained. Neither number was tuned.
+the log is untrained, or its pooled loss exceeds 100 / sqrt(labels) points. Substitutes on 20 and 70 labels had lost
+30 and 18 points. The numbers were not tuned.
 
 ## Cost
 
-Such a node serves a worse new encoder if no node has the rows to show that it is worse.
+Such a node serves a new encoder that is somewhat worse than the retained one, or that no node can compare.

@@ -35,9 +35,9 @@ def test_reboot_does_not_shorten_a_rollout_in_which_the_node_has_served():
     assert select_candidate(selection, observation, mesh._replace(has_missed_rollout=True)).is_rollout_open
 
 
-@pytest.mark.parametrize(("depends_on_logs", "expected"), [(False, Source.RETAINED), (True, Source.SHARED)])
-def test_label_evidence_decides_between_a_substitute_and_an_uncompared_log(depends_on_logs, expected):
-    observation = Observation(substitute=SubstituteObservation(Comparison(), True), depends_on_logs=depends_on_logs)
+@pytest.mark.parametrize(("loss_points", "expected"), [(0, Source.RETAINED), (20, Source.SHARED)])
+def test_label_evidence_decides_between_a_substitute_and_an_uncompared_log(loss_points, expected):
+    observation = Observation(substitute=SubstituteObservation(Comparison(), True), substitute_loss_points=loss_points)
 
     assert select_candidate(Selection(), observation, MESH._replace(is_log_uncompared=True)).sources == (expected,)
 

@@ -63,8 +63,18 @@ def test_wiped_node_regains_the_retained_weights_of_its_neighbours(fleet):
     assert compute_distance(*(host.node.served.model.encoders["radar"] for host in fleet.hosts[:2])) < 0.25
 
 
-def test_wiped_node_with_few_labels_takes_a_trained_log_that_nobody_can_compare(fleet, monkeypatch):
-    monkeypatch.setattr(candidates, "compare_candidates", lambda *_: Comparison())
+def fix_comparisons(monkeypatch, gain):
+    """Give `gain` to the large nodes. The small one has too few rows."""
+
+    def compare_candidates(tasks, first, *_):
+        return gain if any(len(rows.numbers) > 10 for rows in first.scored_rows.values()) else Comparison()
+
+    monkeypatch.setattr(candidates, "compare_candidates", compare_candidates)
+
+
+@pytest.mark.parametrize("gain", [Comparison(), Comparison(-10, 5, 300)], ids=["uncompared", "slightly_worse"])
+def test_wiped_node_with_few_labels_takes_a_trained_log(fleet, monkeypatch, gain):
+    fix_comparisons(monkeypatch, gain)
     for host in fleet.hosts:
         fleet.restart_node(host, radar=replace(fleet.encoders["radar"], arguments={"hidden_sizes": [96]}))
     fleet.run_rounds(10)
@@ -72,7 +82,8 @@ def test_wiped_node_with_few_labels_takes_a_trained_log_that_nobody_can_compare(
     assert set(wipe_node(fleet, fleet.hosts[3])) == {(), (Source.SHARED,)}
 
 
-def test_substitute_trains_on_samples_that_return_after_it_began_to_serve(fleet):
+def test_substitute_trains_on_samples_that_return_after_it_began_to_serve(fleet, monkeypatch):
+    fix_comparisons(monkeypatch, Comparison(-50, 5, 300))
     host = fleet.hosts[3]
     for item in fleet.hosts:
         fleet.restart_node(item, radar=replace(fleet.encoders["radar"], arguments={"hidden_sizes": [1]}))

@@ -89,4 +89,5 @@ def find_trainable_rows(config: NodeConfig, batch: SampleBatch) -> NDArray[np.bo
     has_label = np.zeros(len(batch), np.bool_)
     for labels in batch.labels.values():
         has_label |= np.isfinite(labels).any(axis=tuple(range(1, labels.ndim)))
-    return has_label & find_rows_with_readings(config, batch.inputs) if batch.inputs else has_label
+    inputs = {sensor: values for sensor, values in batch.inputs.items() if sensor in config.fleet.encoders}
+    return has_label & find_rows_with_readings(config, inputs) if inputs else has_label

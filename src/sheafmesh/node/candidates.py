@@ -31,7 +31,7 @@ from sheafmesh.node.selection import (
     compare_candidates,
     select_trained_source,
 )
-from sheafmesh.node.substitute_model import ServedLogs, SubstituteFinder, SubstituteModel, depends_on_logs
+from sheafmesh.node.substitute_model import ServedLogs, SubstituteFinder, SubstituteModel, estimate_substitute_loss
 from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks import find_labelled_rows, get_tasks
 
@@ -146,7 +146,8 @@ class CandidateTrainer:
         evidence = {sensor: round(item.learned) for sensor, item in shared.plan.evidence.items()}
         if retained and _is_outgrown(self._retained_evidence, evidence) and not retained.gains[0].is_probably_negative:
             self._retained, self._retained_evidence, retained, has_jumped = None, {}, None, False
-        observation = Observation(evidence, local, retained, has_jumped, substitute, depends_on_logs(shared))
+        loss_points = estimate_substitute_loss(shared) if substitute or selection.is_substitute else 0.0
+        observation = Observation(evidence, local, retained, has_jumped, substitute, loss_points)
         return RoundCandidates(
             candidates, observation, records, self._baseline_gain, fitted_substitute, self._local_reliability
         )

@@ -442,6 +442,7 @@ class Node:
         """Decide which model the round's commit names and whether it serves, and return the record changes for that."""
         reports = list(self._reports.get_recent_reports(self._clock.get_time(now)).values())
         fitted = self._result.get_candidates()
+        self._readiness.substitute_loss_points = fitted.observation.substitute_loss_points
         self._readiness.pooled_losses = self._selector.gain_pool.pool_losses(reports)
         self._readiness.finish_round(fitted.observation.evidence, is_fitted, now)
         mesh = self._readiness.get_mesh_state(fitted.observation.evidence, now)

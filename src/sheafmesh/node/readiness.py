@@ -70,8 +70,6 @@ class ReadinessParameters:
     min_fleet_holder_count: int = 16
     min_fleet_entry_count: int = 64
     """A provisional log with this many holders and entries is the fleet's, even if some peers never start."""
-    min_loss_points: float = -2.0
-    """The holders nearby have rejected a new log whose pooled loss (rollout.py) is below this."""
     min_fitted_fraction: float = 0.9
     """A node becomes ready only with heads that were fitted on this fraction of its stored samples."""
 
@@ -137,6 +135,7 @@ class Readiness:
         self.rollout_evidence: Mapping[str, int] = {}
         self.retained_log_ids: Mapping[str, int] = {}
         self.pooled_losses: Mapping[str, Gain] = {}
+        self.substitute_loss_points = 0.0  # A log that has lost less is the better choice for this node.
 
     @property
     def is_catching_up(self) -> bool:
@@ -306,11 +305,13 @@ class Readiness:
         """A holder that serves a rejected log has been promoted, possibly on trial."""
         time = self._clock.get_time(now)
         attested = self._reports.list_live_subjects(time)
-        is_rejected = self.pooled_losses.get(sensor, Gain()).points < READINESS.min_loss_points
+        loss = self.pooled_losses.get(sensor, Gain())
+        is_rejected = loss.points < min(SELECTION.min_loss_points, -self.substitute_loss_points)
         if is_rejected and Subject(sensor, Claim.RETAINED) in attested:
             return True
         # Evidence trails accuracy: it reaches half within the smallest bound, and 90% only some 10 entries later.
         is_untrained = 2 * log_evidence < self._get_required_evidence(sensor, now)
+        is_untrained &= not (self.substitute_loss_points and has_final_weight(loss))
         return Subject(sensor) not in attested and (is_untrained or sensor in self._reports.list_replaced_sensors(time))
 
     def _get_required_evidence(self, sensor: str, now: float) -> float:

@@ -49,6 +49,8 @@ class SelectionParameters:
     """The factor on the neighbours' pooled rows. A node's own rows return to it, so they count up to 2.8 times."""
     min_error_gain: float = -10.0
     """A candidate whose squared error is worse by less than this percentage counts as equal in that respect."""
+    min_loss_points: float = -2.0
+    """A smaller loss neither rejects a new log nor keeps an undone rollout open, even if it is significant."""
     min_evidence_fraction: float = 0.9
     """A RETAINED candidate with less than this fraction of another encoder's evidence is outdated."""
     max_group_count: int = 24
@@ -168,7 +170,7 @@ class SubstituteObservation(NamedTuple):
 class Observation(NamedTuple):
     """What one round's training has found. A candidate that was not fitted in that round has no observation.
 
-    `depends_on_logs` if the node has few labels, and its logs have learned from many more.
+    `substitute_loss_points` is the result of `estimate_substitute_loss`, or 0 without a substitute.
     """
 
     evidence: Mapping[str, int] = {}
@@ -176,7 +178,7 @@ class Observation(NamedTuple):
     retained: RetainedObservation | None = None
     has_jumped: bool = False
     substitute: SubstituteObservation | None = None
-    depends_on_logs: bool = False
+    substitute_loss_points: float = 0.0
 
 
 class MeshState(NamedTuple):
@@ -304,7 +306,7 @@ def _is_substitute_preferred(
     gain: Comparison, observation: Observation, mesh: MeshState, is_attested: bool = True
 ) -> bool:
     """Where no comparison is conclusive, the earlier encoder is the safer one only if the node can train it alone."""
-    can_train_alone = not observation.depends_on_logs
+    can_train_alone = not observation.substitute_loss_points
     if is_attested and mesh.is_log_unproved:
         return True
     if is_attested and mesh.is_log_uncompared and can_train_alone:
@@ -321,7 +323,8 @@ def _is_rollout_finished(
         return False
     gain = retained.gains[0]
     has_proved = mesh.is_in_sync and rollout.passed_round_count >= SELECTION.passed_round_count
-    is_resumed = retained.is_undone and (retained.is_blend or observation.has_jumped or not gain.is_negative)
+    is_worse = gain.is_negative and gain.points < SELECTION.min_loss_points
+    is_resumed = retained.is_undone and (retained.is_blend or observation.has_jumped or not is_worse)
     is_outdated = mesh.has_missed_rollout and not rollout.has_served_retained
     is_superseded = is_outdated and _is_superseded(rollout, observation, mesh, gain)
     return rollout.is_promoted or has_proved or is_resumed or is_superseded

@@ -6,6 +6,7 @@ tries the latest earlier definition.
 """
 
 import logging
+import math
 from collections.abc import Collection, Mapping
 from dataclasses import replace
 from functools import cached_property
@@ -46,13 +47,14 @@ class ServedLogs(NamedTuple):
     is_incomplete: bool = False
 
 
-def depends_on_logs(shared: SharedRound) -> bool:
-    """Return whether a substitute must be expected to score far below the logs, whatever their definitions."""
+def estimate_substitute_loss(shared: SharedRound) -> float:
+    """Return the points that a node which depends on its logs must expect to lose by training alone, or else 0."""
     counts = {sensor: shared.buffer.count_distinct_samples(sensor) for sensor in shared.plan.evidence}
-    return all(
+    depends_on_logs = all(
         count < _SUFFICIENT_LABEL_COUNT and shared.plan.evidence[sensor].learned >= _LOG_EVIDENCE_FACTOR * count
         for sensor, count in counts.items()
     )
+    return 100 / math.sqrt(max([1, *counts.values()])) if depends_on_logs else 0.0
 
 
 class SubstituteModel(RetainedModel):

@@ -14,6 +14,9 @@ from sheafmesh.data.readings import create_example_readings, matches_input_shape
 from sheafmesh.tasks.isolation import USER_ERRORS
 
 MAX_CACHED_ADAPTERS = 32
+# A last axis of up to this size in a vector or a table holds different quantities, such as x, y, z and intensity.
+MAX_COLUMN_COUNT = 8
+RGB_AND_RGBA_SIZES = {3, 4}
 
 
 class ResizingAdapter(nn.Module):
@@ -47,6 +50,14 @@ def build_resizing_adapter(
         raise ValueError(f"axes {list(axes)} do not map it to the axes of {list(encoder_input_shape)}")
     if input_shape[0] == VARIABLE_LENGTH and (axes[0], encoder_input_shape[0]) != (0, VARIABLE_LENGTH):
         raise ValueError("a variable length cannot be resampled")
+    for axis, encoder_size in enumerate(encoder_input_shape):
+        sizes = {input_shape[axes[axis]], encoder_size}
+        is_columns = axis == len(input_shape) - 1 <= 1 and 0 < min(sizes) < max(sizes) <= MAX_COLUMN_COUNT
+        if is_columns or sizes == RGB_AND_RGBA_SIZES:
+            raise ValueError(
+                f"resampling {input_shape[axes[axis]]} columns or channels to {encoder_size} would mix them; "
+                "send only those that the encoder takes, or select them in a factory of your own"
+            )
     return ResizingAdapter(encoder_input_shape, axes, scale, offset)
 
 

@@ -5,7 +5,7 @@
 - Promises: P108
 - Scripts: `tensor_targets_crash_node`
 - Found by: an independent model that tested clients and user code
-- Tests: `tests/model/test_answer_paths.py::test_encoder_trains_and_all_paths_give_the_same_answers`
+- Tests: `tests/model/test_answer_paths.py::test_encoder_trains_and_all_paths_give_the_same_answers`, `tests/tasks/test_hook_results.py`
 
 ## How it showed
 

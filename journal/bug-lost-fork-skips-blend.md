@@ -19,6 +19,9 @@ Evidence counts labels at any site, and it overrode the held-out rows.
 
 The lost model is always fitted and compared. One with little evidence is discarded only when it does not score better.
 
+A blend keeps LOCAL from serving, so a late joiner then kept the model of its catch-up for good: 86.6, where LOCAL gives
+89. LOCAL now replaces a retained model with little evidence once it scores as well.
+
 ## Cost
 
 One more fit of the heads after such a fork.

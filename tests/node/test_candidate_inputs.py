@@ -5,6 +5,7 @@ import dataclasses
 import pytest
 
 from sheafmesh.model.state import LogEvidence
+from sheafmesh.node import candidates, local_model
 from sheafmesh.node.checkpoint import get_initial_weights
 from sheafmesh.sheaf.coupling import Sheaf
 from sheafmesh.sync.log.engine import LogEngine
@@ -25,12 +26,9 @@ def test_every_fitted_candidate_gets_the_rotation_reports(start_node, monkeypatc
     assert all(reports == [1.0] for reports in received)
 
 
-def test_lost_branch_that_scores_better_is_blended_whatever_the_evidence_of_the_winner(start_node, monkeypatch):
-    lone, get_training_plan, start_training = (
-        start_node("shared"),
-        LogEngine.get_training_plan,
-        LogEngine.start_training,
-    )
+def lose_fork(lone, monkeypatch):
+    """Move the node to an untrained branch with far more evidence."""
+    get_training_plan, start_training = LogEngine.get_training_plan, LogEngine.start_training
     lone.run_rounds(2)
     evidence = dict.fromkeys(lone.config.sensors, LogEvidence(1e6, 1e6, has_lost_fork=True))
 
@@ -42,5 +40,27 @@ def test_lost_branch_that_scores_better_is_blended_whatever_the_evidence_of_the_
     monkeypatch.setattr(
         LogEngine, "get_training_plan", lambda engine: dataclasses.replace(get_training_plan(engine), evidence=evidence)
     )
+    lone.run_rounds(1)
+    evidence |= dict.fromkeys(lone.config.sensors, LogEvidence(1e6, 1e6))
+
+
+def test_lost_branch_that_scores_better_is_blended_whatever_the_evidence_of_the_winner(start_node, monkeypatch):
+    lone = start_node("shared")
+    lose_fork(lone, monkeypatch)
 
     assert {served.sources for served in lone.run_rounds(12)} == {("shared", "retained")}
+
+
+def test_local_replaces_a_lost_branch_with_little_evidence_once_it_scores_as_well(start_node, monkeypatch):
+    monkeypatch.setattr(local_model, "LOCAL", local_model.LocalParameters(interval_round_range=(1, 1)))
+    lone = start_node("shared")
+    lose_fork(lone, monkeypatch)
+    compare_candidates = candidates.compare_candidates
+
+    def compare_local_as_equal(tasks, first, second, *flags):
+        return compare_candidates(tasks, second if first.source == "local" else first, second, *flags)
+
+    lone.run_rounds(12)
+    monkeypatch.setattr(candidates, "compare_candidates", compare_local_as_equal)
+
+    assert lone.run_rounds(14)[-1].sources == ("local",)

@@ -94,6 +94,7 @@ class CandidateTrainer:
         self._retained = model_type(config, records) if checkpoint.RETAINED_MODEL_RECORD in records else None
         self._substitutes = SubstituteFinder(config, digests)
         self._retained_evidence: Mapping[str, float] = {}
+        self._outgrown_candidate: Candidate | None = None
         self._previous: _TrainedRound | None = None
         self._baseline_gain: Comparison | None = None
         self._local_reliability = 0.0
@@ -125,7 +126,9 @@ class CandidateTrainer:
             candidates[Source.LOCAL] = self._create_candidate(Source.LOCAL, result)
             records[Source.LOCAL] = self._local.encode_records(result)
             gain = compare_candidates(self._tasks, candidates[Source.SHARED], candidates[Source.LOCAL])
-            local = LocalObservation(gain, bool(self._local.required_evidence))
+            local = LocalObservation(
+                gain, bool(self._local.required_evidence), self._replaces_blend(candidates[Source.LOCAL])
+            )
             self._baseline_gain = gain if self._local.is_baseline and gain.row_count else None
             is_better = gain.points < -gain.margin and gain.error_gain < -gain.error_margin
             if result.updates and (self._local_reliability or is_better):
@@ -144,7 +147,9 @@ class CandidateTrainer:
                 substitute = SubstituteObservation(compare_candidates(self._tasks, trained, candidate), is_attested)
                 fitted_substitute = candidate, model.encode_records()
         evidence = {sensor: round(item.learned) for sensor, item in shared.plan.evidence.items()}
-        if retained and _is_outgrown(self._retained_evidence, evidence) and not retained.gains[0].is_probably_negative:
+        is_outgrown = _is_outgrown(self._retained_evidence, evidence)
+        self._outgrown_candidate = candidates.get(Source.RETAINED) if is_outgrown else None
+        if retained and is_outgrown and not retained.gains[0].is_probably_negative:
             self._retained, self._retained_evidence, retained, has_jumped = None, {}, None, False
         loss_points = estimate_substitute_loss(shared) if substitute or selection.is_substitute else 0.0
         observation = Observation(evidence, local, retained, has_jumped, substitute, loss_points)
@@ -187,6 +192,12 @@ class CandidateTrainer:
             self._retained = RetainedModel(self._config, checkpoint.encode_retained_model(saved, previous.sheaf_state))
             self._retained_evidence = lost_evidence
         return True
+
+    def _replaces_blend(self, local: Candidate) -> bool:
+        if self._outgrown_candidate is None:
+            return False
+        gain = compare_candidates(self._tasks, local, self._outgrown_candidate)
+        return gain.row_count > 0 and gain.points >= 0
 
     def _compare_retained(self, trained: Candidate, retained: Candidate, model: RetainedModel) -> RetainedObservation:
         row_fraction = model.added_row_fraction

@@ -139,10 +139,14 @@ class Selection(Struct, frozen=True, kw_only=True):
 
 
 class LocalObservation(NamedTuple):
-    """`gain` is SHARED's over LOCAL. `is_log_weaker` if a log has learned from fewer labels than LOCAL."""
+    """`gain` is SHARED's over LOCAL. `is_log_weaker` if a log has learned from fewer labels than LOCAL.
+
+    `replaces_blend` if LOCAL scores as well as a blend's RETAINED that has little evidence.
+    """
 
     gain: Comparison
     is_log_weaker: bool
+    replaces_blend: bool = False
 
 
 class RetainedObservation(NamedTuple):
@@ -285,7 +289,7 @@ def select_trained_source(previous: Selection, local: LocalObservation | None) -
     """Choose SHARED or LOCAL. A served LOCAL needs half the margin, which prevents oscillation."""
     is_local = previous.trained_source is Source.LOCAL
     # LOCAL is compared with SHARED alone, which is at its worst during a blend.
-    if local is None or (previous.blend_round_count and not (is_local or local.is_log_weaker)):
+    if local is None or (previous.blend_round_count and not (is_local or local.is_log_weaker or local.replaces_blend)):
         return Source.SHARED
     gain = local.gain
     threshold = gain.margin if local.is_log_weaker else -gain.margin / 2 if is_local else -gain.margin

@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 1
 - Promises: P100
-- Scripts: `distant_positions_rescale_route`, `lost_fixes_rescale_position_traces`, `no_fix_majority_rescales_positions`
+- Scripts: `distant_positions_rescale_route`, `lost_fixes_rescale_position_traces`, `no_fix_majority_rescales_positions`, `fixed_terminal_rescales_drives`
 - Found by: independent models that tested files and the fixes
 - Tests: `tests/data/test_retention.py::test_distant_coordinates_are_outliers_of_a_quantised_route`, `tests/data/test_position_traces.py::test_lost_fixes_do_not_rescale_the_other_fixes_of_a_trace`, `tests/data/test_position_traces.py::test_majority_without_a_fix_does_not_rescale_the_other_positions`
 
@@ -26,3 +26,8 @@ scripts give 94.4, 67.6 and 92.8.
 ## Cost
 
 Rows at the distant place are compressed logarithmically, so a model resolves little there.
+
+## Attempts that failed
+
+Ending at any gap of 8 times the distance made a road the outlier of a fixed terminal with 54% of the rows: 91 to 29.
+The gap is now 32 times, and the rows beyond it must not be spread far more widely than those before it.

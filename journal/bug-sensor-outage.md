@@ -1,11 +1,11 @@
 # After an outage of one sensor, its requests get 503
 
-- State: fixed
+- State: open: Once a sensor is missing from a head's newest 1,024 to 4,096 samples, requests with only that sensor get 503 until it has 8 new ones.
 - Rank: 2
 - Promises: P2, P69, P102
 - Scripts: `sensor_outage_discards_its_head`
 - Found by: an independent model that tested the fixes
-- Tests: `tests/data/test_retention.py::test_outage_of_a_sensor_displaces_none_of_its_rows`, `tests/model/test_sensor_subsets.py::test_sensor_keeps_its_head_through_an_outage`
+- Tests: `tests/model/test_sensor_subsets.py::test_sensor_keeps_its_head_through_an_outage`
 
 ## How it showed
 
@@ -13,12 +13,9 @@ After 4,300 rows without radar, requests with only radar went from a score of 91
 
 ## Cause
 
-The heads took the newest rows, whatever their sensors, so the radar counted as untrained.
+The heads take the newest rows, whatever their sensors, so the radar counts as untrained.
 
-## Fix
+## Attempts that failed
 
-The loader, the buffer and the heads also keep the newest rows of each sensor.
-
-## Cost
-
-A head has more rows while its sensors are present at different times.
+Keeping the newest rows of each sensor gave 75. But after a change of the site, those rows decided all requests with
+both sensors, which were then 0% right (bug-outdated-labels.md). It was undone, since a refusal is better.

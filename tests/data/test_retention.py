@@ -12,7 +12,6 @@ from sheafmesh.data.loading import MAX_LOADED_ROWS, load_training_samples
 from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.storage.types import SampleBatch
 from sheafmesh.tasks import find_labelled_rows
-from tests import support
 from tests.data.support import build_config
 from tests.support import BEAM_COUNT
 
@@ -67,6 +66,23 @@ def test_parked_vehicle_displaces_no_drive(fill_buffer, noise_m, beam_count):
     assert buffer.count_distinct_samples("sensor") <= 1.1 * len(drives)
 
 
+def test_vehicles_that_park_side_by_side_displace_no_drive(fill_buffer):
+    parked = np.random.default_rng(0).normal([23.5, 2.5] + np.arange(9000)[:, None] % 2 * [3, 0], 0.5)
+    positions = np.concatenate([(drives := create_drives(640)).inputs["sensor"], parked])
+    powers = np.exp(-np.square(np.arange(32) - 0.64 * positions[:, :1]) / 12).astype(np.float32)
+
+    buffer = fill_buffer(SampleBatch({"sensor": positions}, {"beam": powers}), config=replace(CONFIG, beam_count=32))
+
+    assert count_retained_rows(buffer, drives) == len(drives)
+
+
+def test_road_beside_a_fixed_terminal_is_no_outlier():
+    terminal = np.random.default_rng(0).normal(-100, 0.3, (700, 2))
+    positions = np.concatenate([create_drives(600).inputs["sensor"], terminal]) * 1e-5 + [33.4, -111.9]
+
+    assert compute_statistics(positions, (0,)).value_count[0] == 1300
+
+
 def test_parked_camera_displaces_no_drive(fill_buffer):
     rng, columns = np.random.default_rng(0), np.append(np.arange(600) % 50, np.full(9000, 20))
     frames = np.exp(-np.square(np.arange(50) - columns[:, None]) / 20) + rng.normal(0, 0.03, (len(columns), 50))
@@ -101,16 +117,6 @@ def test_busy_task_displaces_no_row_of_another_task(fill_buffer):
     np.testing.assert_array_equal(
         buffer.samples.inputs["sensor"][1000:], newest.inputs["sensor"][1000 - MAX_BUFFERED_ROWS :]
     )
-
-
-def test_outage_of_a_sensor_displaces_none_of_its_rows(fill_buffer):
-    (_, complete), (_, later) = support.create_samples(500), support.create_samples(MAX_LOADED_ROWS + 1, seed=1)
-
-    buffer = fill_buffer(
-        complete, SampleBatch({"position": later.inputs["position"]}, later.labels), config=support.CONFIG
-    )
-
-    np.testing.assert_array_equal(buffer.samples.inputs["radar"][:500], complete.inputs["radar"])
 
 
 def test_fixed_route_keeps_its_label_frequencies(fill_buffer):

@@ -153,8 +153,7 @@ class SampleBuffer:
         sketches = [index.sketches.values for index in self._indexes.values()]
         scenes = find_scenes(self._reading_digests.values, sketches, self._label_sketches.values)
         labels = (self._columns[task].values for task in self._config.tasks)
-        masks = [index.find_present_rows() for index in self._indexes.values()]
-        output_rows = (rows for values in labels for rows in retention.list_output_rows(values, masks))
+        output_rows = (rows for values in labels for rows in retention.list_output_rows(values))
         task_ranks = [(rows, retention.rank_rows(scenes[rows])) for rows in output_rows]
         row_bytes = np.zeros(len(scenes), np.intp)
         for values in (column.values for column in self._columns.values()):

@@ -50,6 +50,7 @@ class FrameParameters:
     # A row is an outlier of a feature if it is `outlier_ratio` times further from the median than that quantile.
     outlier_quantile: float = 0.85
     outlier_ratio: float = 8.0
+    gap_ratio: float = 32.0
     min_gap_row_count: int = 32
     # Features whose deviations are within `same_unit_ratio` may be coordinates in one unit, so they share the largest
     # as their scale. In case they are not, no scale exceeds `max_shrinkage` of the feature's own deviations,
@@ -211,8 +212,11 @@ def _find_inliers(distances: Float64Array, magnitude: Float64Array) -> NDArray[n
     for is_counted in (np.diff(ordered, axis=0, prepend=0) > 0, ordered > 0):
         ranks = np.cumsum(is_counted, axis=0)
         is_typical &= ranks <= 1 + np.ceil(PARAMETERS.outlier_quantile * (ranks[-1] - 1))
-    is_gap = (ordered[1:] > ratio * ordered[:-1]) & (2 * ranks[:-1] >= ranks[-1].clip(min=PARAMETERS.min_gap_row_count))
+    is_gap = ordered[1:] > PARAMETERS.gap_ratio * ordered[:-1]
+    is_gap &= 2 * ranks[:-1] >= ranks[-1].clip(min=PARAMETERS.min_gap_row_count)
     is_coordinate = PARAMETERS.min_coordinate_deviations * ordered[:-1] < magnitude
+    # The rows beyond a gap are no outliers if they are spread far more widely, as a road is beside a fixed terminal.
+    is_gap &= np.where(is_typical, ordered, 0).max(axis=0) - ordered[1:] < 2 * ratio * ordered[:-1]
     is_typical[1:] &= ~np.logical_or.accumulate(is_gap & is_coordinate, axis=0)
     return np.asarray(distances <= ratio * np.where(is_typical, ordered, 0).max(axis=0))
 

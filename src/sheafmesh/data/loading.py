@@ -53,9 +53,6 @@ def load_samples_in_steps(config: NodeConfig, read_store: StoreAccess) -> Sample
             newest, _ = loader.load_newest_samples(task, remaining)
         if is_full and len(older := loader.find_rows_of_missing_outputs(task, sequences, newest)):
             newest |= loader.load_newest_samples(task, older)[0]
-        for sensor in config.sensors if is_full else ():
-            if 2 * sum(sensor in sample.inputs for sample in newest.values()) < len(newest):
-                newest |= loader.load_newest_samples(task, np.intersect1d(sequences, loader.list_sequences(sensor)))[0]
         samples = newest | samples
     for (name, shape, expected_shape), count in Counter(loader.mismatches.values()).items():
         message = "%d stored samples have %s of shape %s, not %s: those arrays are kept but not used for training"

@@ -1,10 +1,10 @@
 """Decides which rows train. The loader, the buffer and the heads all use `select_newest_rows`, each with its own limit.
 
-Each output and each sensor of a task keeps its own newest rows. Where those exceed the limit, the scenes with the most
-repeats give way first, so neither a busy task nor a parked vehicle displaces the other rows.
+Each output of each task keeps its own newest rows. Where those exceed the limit, the scenes with the most repeats give
+way first, so neither a busy task nor a parked vehicle displaces the other rows.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -44,10 +44,9 @@ def select_newest_rows(repeat_ranks: Indices, limit: int) -> Indices:
     return rows[max(len(rows) - limit, 0) :]
 
 
-def list_output_rows(labels: FloatArray, sensor_masks: Iterable[NDArray[np.bool_]]) -> list[Indices]:
-    """Return the rows that have each of a task's label values, and its rows with each sensor. All lists differ."""
-    is_labelled = find_labelled_rows(labels)
-    masks = {mask.tobytes(): mask for mask in (*~np.isnan(labels).T, *(is_labelled & mask for mask in sensor_masks))}
+def list_output_rows(labels: FloatArray) -> list[Indices]:
+    """Return the rows that have each of a task's label values, once for values that are missing together."""
+    masks = {mask.tobytes(): mask for mask in ~np.isnan(labels).T}
     return list(map(np.flatnonzero, masks.values()))
 
 

@@ -41,6 +41,7 @@ class SceneParameters:
     # A coordinate rests while each `min_row_count` rows are within this fraction of its range, in RMS, of their mean.
     resting_range_fraction: float = 1 / 8
     min_resting_row_count: int = 256
+    min_stationary_row_count: int = 1_024
 
 
 PARAMETERS = SceneParameters()
@@ -136,10 +137,12 @@ def _mark_resting_runs(points: Matrix, labels: Matrix, peaks: Indices) -> None:
             variance, other_variance = (rows.var(axis=0).sum() for rows in (labels[run], np.delete(labels, run, 0)))
             # The labels of a slow drive change smoothly, so only the white part of their variance may be large.
             smooth_variance = variance - np.diff(labels[run], axis=0).var(axis=0).sum() / 2
+            # Those of vehicles that park side by side follow from the readings, but have no trend.
+            is_stationary = len(labels[run]) >= PARAMETERS.min_stationary_row_count and 4 * smooth_variance < variance
             if (
                 variance < PARAMETERS.max_variance_ratio * other_variance
                 and smooth_variance < PARAMETERS.constant_variance_ratio * other_variance
-                and _are_labels_independent(points[run], labels[run])
+                and (is_stationary or _are_labels_independent(points[run], labels[run]))
             ):
                 peaks[run] = run.start
 

@@ -12,6 +12,7 @@ import torch
 from numpy.typing import NDArray
 
 from sheafmesh.config import NodeConfig
+from sheafmesh.data.buffer import TrainingRows
 from sheafmesh.data.readings import has_variable_length
 from sheafmesh.data.retention import list_output_rows, select_newest_rows
 from sheafmesh.model.failures import EncoderError, isolate_failures
@@ -22,7 +23,7 @@ from sheafmesh.model.parameters import LIMITS
 from sheafmesh.model.rows import SensorRows
 from sheafmesh.model.scheduling import Scheduler
 from sheafmesh.model.state import RowIndices
-from sheafmesh.storage.types import FloatArray
+from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks.features import RIDGE, TaskFeatures
 
 _PENDING = -1
@@ -158,15 +159,31 @@ def select_head_rows(
     sensors: Mapping[str, SensorRows], labels: Mapping[str, FloatArray], repeat_ranks: RowIndices
 ) -> dict[str, RowIndices]:
     """Return the indices of each task's newest labelled rows, as many as the cost of the encoders allows."""
+    select_rows = partial(_select_output_rows, sensors, repeat_ranks)
+    return {
+        task: np.unique(np.concatenate(list(map(select_rows, list_output_rows(values)))))
+        for task, values in labels.items()
+    }
+
+
+def remove_outdated_labels(sensors: Mapping[str, SensorRows], rows: TrainingRows) -> TrainingRows:
+    """Return `rows`, in which an old row that a head takes for one output has no label for those with newer rows."""
+    labels = dict(rows.samples.labels)
+    for task, head_rows in select_head_rows(sensors, labels, rows.repeat_ranks).items():
+        if len(list_output_rows(labels[task])) > 1:
+            labels[task] = labels[task].copy()
+            for column in labels[task].T:
+                own_rows = _select_output_rows(sensors, rows.repeat_ranks, np.flatnonzero(~np.isnan(column)))
+                column[np.setdiff1d(head_rows, own_rows, assume_unique=True)] = np.nan
+    return rows._replace(samples=SampleBatch(rows.samples.inputs, labels))
+
+
+def _select_output_rows(
+    sensors: Mapping[str, SensorRows], repeat_ranks: RowIndices, labelled: RowIndices
+) -> RowIndices:
     low, high = LIMITS.head_row_range
     row_count = int(min(max(LIMITS.head_flops / sum(rows.cost.flops for rows in sensors.values()), low), high))
-
-    def select_task_rows(values: FloatArray) -> RowIndices:
-        row_lists = list_output_rows(values, (rows.is_usable for rows in sensors.values()))
-        selected = [rows[select_newest_rows(repeat_ranks[rows], row_count)] for rows in row_lists]
-        return np.unique(np.concatenate(selected))
-
-    return {task: select_task_rows(values) for task, values in labels.items()}
+    return labelled[select_newest_rows(repeat_ranks[labelled], row_count)]
 
 
 def _split_due_rows(due: RowIndices, max_row_count: int, has_user_code: bool) -> Iterator[RowIndices]:

@@ -9,7 +9,7 @@ from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import SampleBuffer
 from sheafmesh.data.scene_counts import SceneCounter
 from sheafmesh.data.stage import get_state_key
-from sheafmesh.model.embeddings import EmbeddingCache, select_head_rows
+from sheafmesh.model.embeddings import EmbeddingCache, remove_outdated_labels, select_head_rows
 from sheafmesh.model.fitting import create_initial_fusion, fit_input_stages
 from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.head_trainer import HeadTrainer
@@ -81,9 +81,10 @@ class Trainer:
         withdrawals = np.array([buffer.withdrawn_row_count % 2**24], np.float32)
         is_corrected = not np.array_equal(private.get(WITHDRAWALS_KEY, withdrawals), withdrawals)
         movement = 1.0 if is_corrected else measure_movement(private, encoders, label_count)
-        corrected, indices = self._head_trainer.start_round(buffer.get_rows(), neighbor_reports, private, movement)
-        progress = self._head_trainer.progress
         fitted_private = self._load_samples(private) | {WITHDRAWALS_KEY: withdrawals}
+        current_rows = remove_outdated_labels(self._sensors, buffer.get_rows())
+        corrected, indices = self._head_trainer.start_round(current_rows, neighbor_reports, private, movement)
+        progress = self._head_trainer.progress
         training_set = TrainingSet(config, self._sensors, corrected.labels, indices)
         start_weights = {**encoders, **plan.encoders}
         fusion = private.get(FUSION_KEY, create_initial_fusion(config))

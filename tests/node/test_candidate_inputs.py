@@ -26,6 +26,13 @@ def test_every_fitted_candidate_gets_the_rotation_reports(start_node, monkeypatc
     assert all(reports == [1.0] for reports in received)
 
 
+def test_status_scores_the_blend_and_not_its_worse_half(start_node):
+    lone = start_node("shared+retained")
+    accuracy = lone.measure_accuracy(lone.run_rounds(2)[-1].model)
+
+    assert lone.node.get_status(lone.now).task_scores["beam"].metrics["top_1"] == pytest.approx(accuracy, abs=5)
+
+
 def lose_fork(lone, monkeypatch):
     """Move the node to an untrained branch with far more evidence."""
     get_training_plan, start_training = LogEngine.get_training_plan, LogEngine.start_training

@@ -13,11 +13,11 @@ from sheafmesh.model.parameters import LIMITS
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.state import TrainingResult
 from sheafmesh.model.validation import PARAMETERS as VALIDATION
-from sheafmesh.model.validation import ScoredRows, estimate_score
+from sheafmesh.model.validation import ScoredRows, TaskScore, estimate_score
 from sheafmesh.node import checkpoint
 from sheafmesh.node.definition import describe_model
 from sheafmesh.node.local_model import LocalModel, SharedRound
-from sheafmesh.node.retained_model import RetainedModel
+from sheafmesh.node.retained_model import RetainedModel, score_blend
 from sheafmesh.node.saved_model import SavedModel
 from sheafmesh.node.selection import (
     Candidate,
@@ -64,6 +64,7 @@ class RoundCandidates(NamedTuple):
     baseline_gain: Comparison | None = None
     substitute: tuple[Candidate, Mapping[str, bytes]] | None = None
     local_reliability: float = 0.0
+    blend_scores: Mapping[str, TaskScore] = {}
 
     def retain_substitute(self) -> "RoundCandidates":
         """Return the candidates with the substitute, if one was fitted, as RETAINED."""
@@ -121,6 +122,7 @@ class CandidateTrainer:
         candidates = {Source.SHARED: self._create_candidate(Source.SHARED, shared.result)}
         records: dict[Source, Mapping[str, bytes]] = {}
         local = retained = substitute = fitted_substitute = None
+        blend_scores: Mapping[str, TaskScore] = {}
         is_scored = bool(candidates[Source.SHARED].task_scores)
         if result := self._local.train_round(shared, selection.trained_source is Source.LOCAL, is_scored):
             candidates[Source.LOCAL] = self._create_candidate(Source.LOCAL, result)
@@ -139,6 +141,7 @@ class CandidateTrainer:
             result = self._retained.fit_heads(shared, selection.evidence)
             candidates[Source.RETAINED] = self._create_candidate(Source.RETAINED, result)
             records[Source.RETAINED] = self._retained.encode_records()
+            blend_scores, _ = score_blend(self._tasks, trained.scored_rows, candidates[Source.RETAINED].scored_rows)
             retained = self._compare_retained(trained, candidates[Source.RETAINED], self._retained)
         if not selection.is_rollout_open and (found := self._substitutes.find_model(served, shared.round)):
             model, is_attested = found
@@ -154,7 +157,13 @@ class CandidateTrainer:
         loss_points = estimate_substitute_loss(shared) if substitute or selection.is_substitute else 0.0
         observation = Observation(evidence, local, retained, has_jumped, substitute, loss_points)
         return RoundCandidates(
-            candidates, observation, records, self._baseline_gain, fitted_substitute, self._local_reliability
+            candidates,
+            observation,
+            records,
+            self._baseline_gain,
+            fitted_substitute,
+            self._local_reliability,
+            blend_scores,
         )
 
     def _update_retained_model(self, selection: Selection, trained: Candidate, shared: SharedRound) -> bool:

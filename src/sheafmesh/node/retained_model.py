@@ -15,14 +15,14 @@ from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import SampleBuffer
 from sheafmesh.model.state import LogEvidence, TrainingPlan, TrainingResult
 from sheafmesh.model.trainer import Trainer
-from sheafmesh.model.validation import estimate_score
+from sheafmesh.model.validation import ScoredRows, TaskScore, estimate_score
 from sheafmesh.node import checkpoint
 from sheafmesh.node.definition import describe_model
 from sheafmesh.node.engines import STALKS
 from sheafmesh.node.local_model import SharedRound
 from sheafmesh.node.saved_model import encode_arrays
 from sheafmesh.sheaf.coupling import Sheaf
-from sheafmesh.tasks import get_tasks
+from sheafmesh.tasks import Task, get_tasks
 
 
 class RetainedModel:
@@ -59,7 +59,12 @@ class RetainedModel:
         result = self._trainer.train_round(model.encoders, model.private, coupler, plan, shared.neighbor_reports)
         self._model = replace(result.model, config=self._config)
         result = replace(result, model=self._model)
-        return self._blend_results(result, self.blend.fit_heads(shared, evidence)) if self.blend else result
+        if self.blend is None:
+            return result
+        other = self.blend.fit_heads(shared, evidence)
+        scores, scored_rows = score_blend(get_tasks(self._config), result.scored_rows, other.scored_rows)
+        model = replace(result.model, blend=replace(other.model, config=None))
+        return replace(result, model=model, task_scores=scores, scored_rows=scored_rows)
 
     def encode_records(self) -> dict[str, bytes]:
         """Return the records from which the latest result of `fit_heads` is restored."""
@@ -74,15 +79,17 @@ class RetainedModel:
         self._withdrawn_row_count = buffer.withdrawn_row_count
         return plan
 
-    def _blend_results(self, first: TrainingResult, second: TrainingResult) -> TrainingResult:
-        """Return the even blend of two results, scored on the mean of their predictions."""
-        tasks, scored_rows = get_tasks(self._config), dict(first.scored_rows)
-        for name in scored_rows.keys() & second.scored_rows.keys():
-            rows, other = scored_rows[name], second.scored_rows[name]
-            _, indices, other_indices = np.intersect1d(rows.numbers, other.numbers, return_indices=True)
-            predictions = rows.predictions.copy()
-            predictions[indices] = (predictions[indices] + other.predictions[other_indices]) / 2
-            scored_rows[name] = rows._replace(predictions=predictions)
-        scores = {name: score for name, rows in scored_rows.items() if (score := estimate_score(tasks[name], rows))}
-        model = replace(first.model, blend=replace(second.model, config=None))
-        return replace(first, model=model, task_scores=scores, scored_rows=scored_rows)
+
+def score_blend(
+    tasks: Mapping[str, Task], first: Mapping[str, ScoredRows], second: Mapping[str, ScoredRows]
+) -> tuple[dict[str, TaskScore], dict[str, ScoredRows]]:
+    """Return the scores and the rows of an even blend of two models, from the mean of their predictions."""
+    scored_rows = dict(first)
+    for name in first.keys() & second.keys():
+        rows, other = first[name], second[name]
+        _, indices, other_indices = np.intersect1d(rows.numbers, other.numbers, return_indices=True)
+        predictions = rows.predictions.copy()
+        predictions[indices] = (predictions[indices] + other.predictions[other_indices]) / 2
+        scored_rows[name] = rows._replace(predictions=predictions)
+    scores = {name: score for name, rows in scored_rows.items() if (score := estimate_score(tasks[name], rows))}
+    return scores, scored_rows

@@ -194,6 +194,8 @@ class Selector:
 
     def get_task_scores(self) -> Mapping[str, TaskScore]:
         """Return the scores of the candidate that serves, or that would serve without the pin."""
+        if len(self.selection.unpinned_sources) > 1:
+            return self._durable.fitted.blend_scores
         candidate = self._durable.fitted.candidates.get(self.selection.unpinned_sources[0])
         return candidate.task_scores if candidate else {}
 

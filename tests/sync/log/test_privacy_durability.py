@@ -75,3 +75,19 @@ def test_crashes_before_the_commit_of_each_contribution_do_not_bypass_the_budget
 
     assert earlier_count >= 4
     assert sum(released_snrs) <= exposure_limit
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the budget is kept by encoder, not by sample")
+def test_wiped_holder_contributes_samples_that_it_has_never_exposed(released_snrs, exposure_limit):
+    simulation = create_fleet(UNLIMITED_SAMPLE_COUNT, SAMPLE_COUNT)
+    host = simulation.hosts[1]
+    simulation.run_until(24)
+    batch = simulation.hosts[0].store.load_samples().select_rows(slice(SAMPLE_COUNT))
+    released_snrs.clear()
+    with mock.patch.object(host, "_ingest_samples"):
+        host.replace_disk()
+        host.store.add_samples(list(map(str, range(SAMPLE_COUNT))), batch)
+        host.start_process()
+        simulation.run_until(48)
+
+    assert sum(released_snrs) > exposure_limit / 2

@@ -1,3 +1,4 @@
+import itertools
 import os
 import sqlite3
 from contextlib import closing
@@ -14,8 +15,9 @@ from sheafmesh.storage.store import Store
 from sheafmesh.storage.types import SampleSelection
 
 KILLED_STATUS = 9
-# With BEGIN, COMMIT, two for the manifest, and nine reads. Those that write a sample's history do not count.
-MIGRATION_STATEMENT_COUNT = sum(map(len, schema.MIGRATIONS.values())) + 13
+# With BEGIN, COMMIT, two for the manifest, and nine reads. Of those that write the histories, one counts.
+MIGRATION_STATEMENT_COUNT = sum(map(len, schema.MIGRATIONS.values())) + 14
+COUNTED_HISTORY_WRITE_INDEX = 60
 
 
 def read_format_version(config):
@@ -25,10 +27,11 @@ def read_format_version(config):
 
 def exit_during_migration(config, statement_count):
     """End the process at once, before the migration's statement at index `statement_count` or after its last."""
-    migrate_tables, statements = Store._migrate_tables, []
+    migrate_tables, statements, history_write_indices = Store._migrate_tables, [], itertools.count()
 
     def record_statement(statement):
-        if not statement.startswith(("REPLACE INTO histories", "INSERT OR IGNORE INTO reading_hashes")):
+        is_history_write = statement.startswith(("REPLACE INTO histories", "INSERT OR IGNORE INTO reading_hashes"))
+        if not is_history_write or next(history_write_indices) == COUNTED_HISTORY_WRITE_INDEX:
             statements.append(statement)
         if len(statements) > statement_count:
             os._exit(KILLED_STATUS)

@@ -213,11 +213,12 @@ def test_few_labels_are_not_reported(model, label_count):
 
 
 @pytest.mark.parametrize("is_replacement", [False, True])
-@pytest.mark.parametrize(("initial_row_count", "is_rotated"), [(100, True), (102, False)])
+@pytest.mark.parametrize(("label_count", "is_rotated"), [(2, True), (2, False), (4, True)])
 def test_few_rows_show_a_rotation_after_a_reload_only_if_they_arrived_after_the_first_model(
-    model, initial_row_count, is_rotated, is_replacement
+    model, label_count, is_rotated, is_replacement
 ):
-    samples, trainer, private = render_history((SITE, 100), (TURNED_SITE, 2)), Trainer(CONFIG, 0), {}
+    samples, trainer, private = render_history((SITE, 100), (TURNED_SITE, label_count)), Trainer(CONFIG, 0), {}
+    initial_row_count = 100 if is_rotated else len(samples)
     for rows in (slice(initial_row_count), slice(initial_row_count, None)):
         trainer.add_samples(samples.select_rows(rows))
         private = trainer.train_round(model.encoders, private, None).model.private
@@ -229,7 +230,8 @@ def test_few_rows_show_a_rotation_after_a_reload_only_if_they_arrived_after_the_
 
     assert (score_at_site(result.model, TURNED_SITE).beam > 40) == is_rotated
     assert (score_at_site(result.model, SITE).beam > 60) != is_rotated
-    assert result.rotation_report == 1 - reports.PARAMETERS.own_weight
+    own_report = result.rotation_report - (1 - reports.PARAMETERS.own_weight)
+    assert own_report > 0.01 if label_count == 4 else own_report == 0
 
 
 def test_report_alone_moves_no_label(model):

@@ -1,5 +1,8 @@
 # Identifying and deleting samples
 
+Format 4 replaced the layouts, `id:previous` and `models.erased` (journal/bug-repeated-ingest-undoes-corrections.md,
+journal/bug-erasure-failures.md).
+
 ## Identity
 
 Samples were compared in float32, so a 10 cm correction of a UTM position counted as the deleted sample. They are now

@@ -145,7 +145,7 @@ def test_any_binary_body_is_a_valid_request_or_an_input_error(edits, json_length
 @given(BYTE_EDITS)
 def test_any_sample_body_is_a_valid_batch_or_an_input_error(edits):
     with suppress(InputError):
-        sample_ids, batch, _ = decode_samples(CONFIG, apply_edits(encode_samples(*create_samples(2)), edits))
+        sample_ids, batch = decode_samples(CONFIG, apply_edits(encode_samples(*create_samples(2)), edits))
         assert len(sample_ids) == len(batch) == 2
 
 
@@ -180,7 +180,7 @@ def test_beam_labels_are_indices_or_powers(labels, expected):
         ({"radar:values": np.ones((4, 3)), "radar:lengths": [2, 1]}, "radar:values of shape"),
         ({"radar:values": np.ones((4, 3)), "radar:lengths": [5, -1]}, "radar:values of shape"),
         ({"radar:values": np.ones((3, 3)), "radar:lengths": [2, 1]}, r"radar: row 1: shape \(1, 3\)"),
-        ({"id:previous": ["a", "b"]}, "id:previous: shape"),
+        ({"id:previous": ["a", "b"]}, "'id:previous' is not one of this node's"),
         ({"id": None}, "'id' is required"),
         ({"id": ["a", ""]}, "id: row 1"),
         ({"id": [b"a", b"\xff"]}, "id: not valid text"),

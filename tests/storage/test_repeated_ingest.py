@@ -30,6 +30,11 @@ def delete_rows(store, rows):
     return store.delete_samples(SampleSelection(ids=store.load_sample_ids()[rows]))
 
 
+def build_class_config(directory, classes):
+    tasks = {"kind": TaskDefinition(factory="classification", arguments={"classes": classes})}
+    return replace(CONFIG, fleet=replace(CONFIG.fleet, tasks=tasks), tasks=("kind",), data_directory=str(directory))
+
+
 def describe_store(store):
     return store.load_sample_ids(), derive_sample_ids(store.load_samples())
 
@@ -70,23 +75,37 @@ def test_removed_label_of_an_extension_does_not_return(add_batch):
 
 
 @pytest.mark.parametrize("has_ids", [True, False])
-@pytest.mark.parametrize("classes", [["bus", "car", "van"], ["van", "bus", "car"]])
+@pytest.mark.parametrize("classes", [["bus", "car", "van"], ["van", "bus", "car"], ["van", "car", "bus"]])
 def test_added_class_converts_the_stored_labels_and_accepts_corrected_rows(tmp_path, classes, has_ids):
-    def build_config(names):
-        tasks = {"kind": TaskDefinition(factory="classification", arguments={"classes": names})}
-        return replace(CONFIG, fleet=replace(CONFIG.fleet, tasks=tasks), tasks=("kind",), data_directory=str(tmp_path))
-
     arrays = {"position": FULL_BATCH.inputs["position"], "kind": np.array(["bus", "car"] * 3)}
     arrays |= {"id": np.arange(6)} if has_ids else {}
-    with DiskStore(config := build_config(["bus", "car"])) as store:
+    with DiskStore(config := build_class_config(tmp_path, ["bus", "car"])) as store:
         store.add_samples(*validate_samples(config, arrays))
         delete_rows(store, slice(2))
-    with DiskStore(config := build_config(classes)) as store:
+    with DiskStore(config := build_class_config(tmp_path, classes)) as store:
         receipt = store.add_samples(*validate_samples(config, arrays))
         assert (receipt.sample_count, receipt.previously_deleted_count) == (4, 2)
         assert [classes[index] for index in store.load_samples().labels["kind"].argmax(axis=1)] == ["bus", "car"] * 2
         arrays["kind"][0] = "van"
         assert store.add_samples(*validate_samples(config, arrays)).sample_count == 5
+
+
+@pytest.mark.parametrize("has_ids", [True, False])
+@pytest.mark.parametrize(
+    ("classes", "car_name"),
+    [(["van", "bus", "car"], "car"), (["bus", "auto", "van"], "auto"), (["auto", "bus", "van"], "auto")],
+)
+def test_labels_follow_classes_that_are_reordered_or_renamed(tmp_path, classes, car_name, has_ids):
+    arrays = {"position": FULL_BATCH.inputs["position"]} | ({"id": np.arange(6)} if has_ids else {})
+    with DiskStore(config := build_class_config(tmp_path, ["bus", "car", "van"])) as store:
+        store.add_samples(*validate_samples(config, arrays | {"kind": np.array(["bus", "car", "van"] * 2)}))
+        delete_rows(store, slice(3))
+    names = ["bus", car_name, "van"]
+    for _ in range(2):
+        with DiskStore(config := build_class_config(tmp_path, classes)) as store:
+            assert [classes[index] for index in store.load_samples().labels["kind"].argmax(axis=1)] == names
+            receipt = store.add_samples(*validate_samples(config, arrays | {"kind": np.array(names * 2)}))
+            assert (receipt.duplicate_count, receipt.previously_deleted_count) == (3, 3)
 
 
 def test_row_without_a_reading_gains_a_sensor_and_loses_it(add_batch):
@@ -120,12 +139,22 @@ def test_corrected_row_takes_the_position_of_its_deleted_sample():
     np.testing.assert_array_equal(store.load_samples().labels["beam"][:1], OTHER_BEAM)
 
 
-def test_first_label_of_a_deleted_sample_is_a_correction():
-    store, batch = MemoryStore(), remove_values(FULL_BATCH, "blockage")
-    store.add_samples(GIVEN_IDS, remove_values(batch, "beam", 0))
+@pytest.mark.parametrize("name", ["radar", "beam"])
+def test_value_that_a_deleted_sample_lacked_is_a_correction(name):
+    store = MemoryStore()
+    store.add_samples(GIVEN_IDS, remove_values(FULL_BATCH, name, 0))
     store.delete_samples(SampleSelection())
     store.add_samples(GIVEN_IDS, FULL_BATCH)
     assert store.load_sample_ids() == GIVEN_IDS[:1]
+
+
+@pytest.mark.parametrize(("position_scale", "expected_count"), [(1, 6), (0, 12)])
+def test_files_with_different_sensors_are_joined_only_by_unique_readings(position_scale, expected_count):
+    store = MemoryStore()
+    for sensor in ("radar", "camera"):
+        inputs = {"position": position_scale * FULL_BATCH.inputs["position"], sensor: FULL_BATCH.inputs["radar"]}
+        store.add_samples(derive_sample_ids(batch := SampleBatch(inputs, FULL_BATCH.labels)), batch)
+    assert len(store.load_samples()) == expected_count
 
 
 def test_samples_that_are_restored_during_their_deletion_stay(add_batch, monkeypatch):

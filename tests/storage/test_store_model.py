@@ -26,11 +26,12 @@ class ModelSample:
     sensors: set = field(default_factory=set)
     labels: dict = field(default_factory=dict)
     replaced_tasks: set = field(default_factory=set)  # Those whose label in the file was replaced or removed.
+    has_label: dict = field(default_factory=dict)  # For each task of its batches, whether any had its label.
     is_deleted: bool = False
 
 
 class StoreModel:
-    """Files with an even index have ids and late labels. In the others, the last four rows have equal readings."""
+    """Files with an even index have ids and late labels. In the last file, four rows have equal readings."""
 
     def __init__(self, directory, seed):
         self.rng, self.root, self.step_index = np.random.default_rng(seed), directory, 0
@@ -38,7 +39,7 @@ class StoreModel:
         self.store = open_store(self.directory)
         self.samples, self.requests, self.beam_count = {}, [], 4
         self.readings = self.rng.random((FILE_COUNT, FILE_ROW_COUNT, 2))
-        self.readings[1::2, -4:] = self.readings[1::2, -1:]
+        self.readings[-1, -4:] = self.readings[-1, -1]
         self.classes = {task: self.rng.integers(2, size=(FILE_COUNT, FILE_ROW_COUNT)) for task in ("beam", "speed")}
         self.classes["speed"][1::2] = self.classes["beam"][1::2]
 
@@ -64,6 +65,8 @@ class StoreModel:
         """Start the ingest of a file with some of its arrays, in two requests."""
         index = self.rng.integers(FILE_COUNT)
         sensors, tasks = ["position", "radar"][: self.rng.integers(1, 3)], self.rng.permutation(list(self.classes))
+        if index == FILE_COUNT - 1:  # Equal readings match only while one set of arrays contains the other.
+            sensors, tasks = ["position"], ["speed", "beam"]
         labels = {
             str(task): self.encode_label(task, self.classes[task][index]) for task in tasks[self.rng.integers(2) :]
         }
@@ -85,7 +88,11 @@ class StoreModel:
         for row in parts.pop(0):
             sample = self.samples.setdefault((index, row), ModelSample(ids[row], self.step_index))
             labels = {task: rows[row].tolist() for task, rows in batch.labels.items() if not np.isnan(rows[row]).any()}
-            if sample.is_deleted and restores_deleted:
+            is_corrected = False in map(sample.has_label.get, labels) and not sample.replaced_tasks & labels.keys()
+            sample.has_label |= {task: task in labels or sample.has_label.get(task, False) for task in batch.labels}
+            if sample.is_deleted and is_corrected:
+                sample.arrival_time = self.step_index
+            if sample.is_deleted and (restores_deleted or is_corrected):
                 sample.is_deleted, sample.sensors, sample.labels = False, set(), {}
                 sample.replaced_tasks -= labels.keys()
             sample.sensors |= batch.inputs.keys()

@@ -3,9 +3,13 @@
 A row matches the samples that equal it in every array that both batches had. Its id says that it is the n-th of the
 equal rows in its file, so it is the n-th of those samples. A matched sample gains the row's other arrays, and then
 no longer matches rows that differ in them. That pairs rows and samples one to one, however a file is split.
+
+If each of the two batches has an array that the other lacks, they may be different recordings with a constant reading.
+The row then matches only through a reading that no other sample has.
 """
 
 from bisect import bisect_left, insort
+from collections import Counter
 from typing import NamedTuple
 
 from sheafmesh.storage.fingerprints import Fingerprint, Layout
@@ -20,6 +24,7 @@ class _Comparison(NamedTuple):
     resized_tasks: tuple[str, ...]
     is_rounded: bool
     has_reading: bool
+    is_nested: bool
 
     def build_key(self, row: Fingerprint) -> tuple[int, ...]:
         return (
@@ -35,7 +40,7 @@ class ContentMatcher:
     def __init__(self, table: HistoryTable, layout: Layout) -> None:
         self._table = table
         self._layout = layout
-        self._loaded_keys: set[int] = set()
+        self._sample_counts: Counter[int] = Counter()  # By index key.
         self._groups: dict[_Comparison, dict[tuple[int, ...], list[int]]] = {}
         self._group_by_sequence: dict[int, list[int]] = {}
         # By digest: the last occurrence that was looked up, and the number of unknown ids up to it.
@@ -48,6 +53,10 @@ class ContentMatcher:
         groups = []
         for comparison in sorted(self._groups, key=lambda item: (-len(item.sensors + item.tasks), item)):
             row = rows[comparison.is_rounded]
+            if not comparison.is_nested and all(
+                self._sample_counts[row.inputs[name]] != 1 for name in comparison.sensors
+            ):
+                continue
             if any(map(row.inputs.get, comparison.sensors)) or not (
                 comparison.has_reading and any(row.inputs.values())
             ):
@@ -79,6 +88,7 @@ class ContentMatcher:
             resized_tasks,
             history.is_rounded,
             any(history.inputs.values()),
+            history.is_nested(self._layout),
         )
         key = comparison.build_key(Fingerprint(history.inputs, labels))
         group = self._group_by_sequence[history.sequence] = self._groups.setdefault(comparison, {}).setdefault(key, [])
@@ -88,9 +98,9 @@ class ContentMatcher:
         keys = list_index_keys(row.inputs, has_reading=False)
         if not any(row.inputs.values()):
             keys += list_index_keys(row.inputs, has_reading=True)
-        for key in set(keys) - self._loaded_keys:
+        for key in [key for key in keys if key not in self._sample_counts]:
             for sequence in self._table.find_sequences(key, self._layout.hash):
-                self._loaded_keys.add(key)
+                self._sample_counts[key] += 1
                 if sequence not in self._group_by_sequence:
                     self.update_history(self._table.load_history(sequence))
 

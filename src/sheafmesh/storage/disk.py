@@ -68,6 +68,7 @@ class DiskStore(Store):
                 self._write_with_reserve(partial(self._migrate_tables, self._stored_version, names))
             with self._begin_transaction():
                 self._check_totals()
+            self._write_with_reserve(partial(self._apply_class_names, get_class_names(config)))
             if self.manifest.needs_vacuum:
                 self._vacuum_database()
             self._cleanup = cleanup.pop_all()

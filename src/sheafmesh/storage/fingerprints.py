@@ -63,7 +63,8 @@ def hash_label(label: StoredArray | None, classes: tuple[str, ...] | None) -> La
     if classes is not None and len(classes) >= size:
         items = zip(classes, label.decode_values().tolist(), strict=False)
         class_hash = hash_values(sorted(item for item in items if item[1]))
-    elif classes is not None:
+        return LabelHash(size, class_hash, class_hash)  # Independent of the order of the classes.
+    if classes is not None:
         class_hash = hash_bytes(label.data.rstrip(b"\0"))
     return LabelHash(size, hash_bytes(label.data), class_hash)
 

@@ -7,7 +7,7 @@ import msgspec
 from sheafmesh.storage import schema
 from sheafmesh.storage.errors import CorruptStorageError
 from sheafmesh.storage.fingerprints import (
-    MISSING_LABEL,
+    MISSING_READING,
     NO_CLASSES,
     Fingerprint,
     LabelHash,
@@ -37,6 +37,7 @@ class SampleHistory(msgspec.Struct, array_like=True):
     eviction_index: int | None = None
     is_legacy: bool = False  # Format version 3 or earlier stored the sample.
     alias_hash: int | None = None  # Of the id that its row has now, if that version derived one.
+    first_array_counts: tuple[int, int] = (0, 0)  # The leading `inputs` and `labels` that its first batch had.
 
     def mark_removed(self, sample_id: str, eviction_index: int | None) -> None:
         """Record an eviction, or for None a deletion. Of a given id, only a hash remains."""
@@ -50,6 +51,12 @@ class SampleHistory(msgspec.Struct, array_like=True):
             return all(row.inputs[name] == self.inputs[name] for name in sensors)
         has_common_label = any(label.size and self.has_label(name, label) for name, label in row.labels.items())
         return has_common_label or not (any(row.inputs.values()) and any(self.inputs.values()))
+
+    def is_nested(self, layout: Layout) -> bool:
+        """Return whether `layout` has all arrays of the sample's first batch, or only arrays that it has had."""
+        names, (sensor_count, task_count) = {*layout.sensors, *layout.label_sizes}, self.first_array_counts
+        first_names = {*list(self.inputs)[:sensor_count], *list(self.labels)[:task_count]}
+        return first_names <= names or names <= {*self.inputs, *self.labels}
 
     def list_labels(self, task: str) -> list[LabelHash]:
         """Return every label of `task` that the sample has had."""
@@ -76,17 +83,22 @@ class SampleHistory(msgspec.Struct, array_like=True):
         ]
 
     def matches_row(self, row: Fingerprint) -> bool:
-        """Return whether `row` is this sample without a correction. Its first reading or label is a correction."""
-        if not any(self.inputs.values()) and any(map(row.inputs.get, self.inputs)):
-            return False
-        if not any(map(self.list_labels, self.labels)) and any(
-            row.labels.get(task, MISSING_LABEL).size for task in self.labels or row.labels
-        ):
+        """Return whether `row` is this sample without a correction.
+
+        A value in place of a missing one is a correction, unless the row also has a label that was replaced.
+        """
+        labels = {task: label for task, label in row.labels.items() if label.size}
+        is_filled = any(value and self.inputs.get(name) == MISSING_READING for name, value in row.inputs.items())
+        # Format version 2 did not record for which tasks a label was missing.
+        is_filled |= any(task in labels and not self.list_labels(task) for task in self.labels or labels)
+        if is_filled and not any(self.is_replaced(*item) for item in labels.items()):
             return False
         return self.matches_readings(row) and not self.list_changed_tasks(row)
 
     def add_row(self, row: Fingerprint) -> bool:
         """Remember the arrays of `row`, and return whether any was new."""
+        if not self.inputs and not self.labels:
+            self.first_array_counts = len(row.inputs), len(row.labels)
         inputs = {name: value for name, value in row.inputs.items() if name not in self.inputs or value}
         is_changed = not inputs.items() <= self.inputs.items()
         self.inputs |= inputs

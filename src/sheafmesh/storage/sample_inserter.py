@@ -3,13 +3,17 @@
 import sqlite3
 from enum import Enum, auto
 
+import msgspec
+
 from sheafmesh.storage import schema
+from sheafmesh.storage.class_changes import compute_permutation, permute_labels
 from sheafmesh.storage.content_matching import ContentMatcher
 from sheafmesh.storage.errors import SampleConflictError
 from sheafmesh.storage.fingerprints import Fingerprint, Layout
 from sheafmesh.storage.legacy_samples import TombstoneConverter
 from sheafmesh.storage.sample_encoding import StoredSample, decode_sample
 from sheafmesh.storage.sample_history import SampleHistory, select_layout_hash
+from sheafmesh.storage.sample_ids import compute_digest
 from sheafmesh.storage.sample_writer import SampleWriter
 
 
@@ -35,6 +39,11 @@ class SampleInserter(SampleWriter):
         self._arrival_time = arrival_time
         self._matcher = ContentMatcher(self._histories, layout)
         self._converter = TombstoneConverter(connection, manifest, layout, arrival_time)
+        self._first_orders = {
+            task: permutation
+            for task, (*_, classes) in manifest.class_lists.items()
+            if (permutation := compute_permutation(classes.keys, classes.first_keys))
+        }
 
     def insert_sample(self, row_index: int, sample_id: str, value: bytes, restores_deleted: bool) -> Outcome:
         """Add a sample unless it is or was stored. Raise `SampleConflictError` if `sample_id` names another one."""
@@ -44,6 +53,9 @@ class SampleInserter(SampleWriter):
         rows = {
             flag: self._layout.compute_fingerprint(sample, flag) for flag in {False, self._manifest.has_rounded_ids}
         }
+        if self._first_orders and layout_hash == self._layout.hash:  # An id does not change with the classes' order.
+            first_value = msgspec.msgpack.encode(permute_labels(sample, self._first_orders))
+            sample_id = f"{compute_digest(first_value)}-{sample_id.partition('-')[2]}"
         histories = self._histories.find_all(sample_id)
         if not histories and layout_hash == self._layout.hash:
             histories = list(filter(None, [self._matcher.find_history(sample_id, rows)]))
@@ -94,7 +106,7 @@ class SampleInserter(SampleWriter):
         for task in labels.keys() & history.corrections.keys():
             history.corrections[task].append(row.labels[task])
             self._histories.save_history(history)
-        self._replace_row(history, sample_id, stored_value, stored.merge_arrays(StoredSample(inputs, labels)))
+        self._replace_row(history.sequence, sample_id, stored_value, stored.merge_arrays(StoredSample(inputs, labels)))
         return Outcome.EXTENDED
 
     def _restore_sample(self, history: SampleHistory, sample_id: str, value: bytes, row: Fingerprint) -> Outcome:

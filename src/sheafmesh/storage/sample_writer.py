@@ -11,6 +11,7 @@ import msgspec
 
 from sheafmesh.config import StorageSettings
 from sheafmesh.storage import schema
+from sheafmesh.storage.class_changes import Permutations, permute_labels
 from sheafmesh.storage.errors import StorageFullError, UnknownSampleError
 from sheafmesh.storage.fingerprints import ClassNames, hash_label
 from sheafmesh.storage.sample_encoding import StoredArray, StoredSample, decode_sample
@@ -55,9 +56,16 @@ class SampleWriter:
             history.corrections.setdefault(task, []).append(hash_label(labels[task], class_names.get(task)))
         self._histories.save_history(history)
         new_labels = {name: array for name, array in sorted({**sample.labels, **labels}.items()) if array}
-        self._replace_row(history, sample_id, old_value, sample._replace(labels=new_labels))
+        self._replace_row(history.sequence, sample_id, old_value, sample._replace(labels=new_labels))
         self._manifest.count_withdrawals(not sample.labels.keys().isdisjoint(changed_tasks))
         return True
+
+    def permute_stored_labels(self, permutations: Permutations) -> None:
+        """Rewrite the stored labels for a new order of their classes."""
+        for (sequence,) in self._execute(f"SELECT rowid FROM samples WHERE {schema.IS_STORED}").fetchall():
+            sample_id, value = schema.load_sample_row(self._connection, sequence)
+            if (permuted := permute_labels(sample := decode_sample(value), permutations)) != sample:
+                self._replace_row(sequence, sample_id, value, permuted)
 
     def enforce_limit(self, settings: StorageSettings, min_sample_count: int) -> int:
         """Evict samples down to `min_sample_count` or raise, as `settings` says, and return the number evicted."""
@@ -89,11 +97,11 @@ class SampleWriter:
         self._count_sample(history, len(value), sign=1)
         self._min_sequence = min(self._min_sequence, history.sequence)
 
-    def _replace_row(self, history: SampleHistory, sample_id: str, old_value: bytes, sample: StoredSample) -> None:
+    def _replace_row(self, sequence: int, sample_id: str, old_value: bytes, sample: StoredSample) -> None:
         value = msgspec.msgpack.encode(sample)
         self._execute(
             "UPDATE samples SET checksum = ?, value = ? WHERE rowid = ?",
-            (schema.compute_checksum(sample_id, value), value, history.sequence),
+            (schema.compute_checksum(sample_id, value), value, sequence),
         )
         self._manifest.sample_bytes += len(value) - len(old_value)
 

@@ -9,7 +9,7 @@ from contextlib import contextmanager
 import msgspec
 
 from sheafmesh.storage.errors import CorruptStorageError, StorageError, StorageFullError
-from sheafmesh.storage.types import SampleLayout
+from sheafmesh.storage.types import ClassList, SampleLayout
 
 DATABASE_FILENAME = "node.sqlite"
 FORMAT_VERSION = 4
@@ -91,6 +91,7 @@ class Manifest(msgspec.Struct):
     has_stale_sketches: bool | None = None
     # The first round whose model was fitted after the latest withdrawal, or None until that is committed.
     first_refitted_round: int | None = 0
+    class_lists: dict[str, list[ClassList]] = {}  # For each task, those of its stored labels, one for each size.
     last_sequence: int = 0
     arrival_checksum_sum: int = 0
 

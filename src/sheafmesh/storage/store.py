@@ -16,6 +16,7 @@ import msgspec
 
 from sheafmesh.config import Peer, StorageSettings
 from sheafmesh.storage import schema
+from sheafmesh.storage.class_changes import update_class_lists
 from sheafmesh.storage.errors import StorageError
 from sheafmesh.storage.fingerprints import ClassNames, Layout
 from sheafmesh.storage.legacy_samples import migrate_samples
@@ -175,6 +176,21 @@ class Store(StoreReader):
         """Store `peers` as the replacement of `configured_peers`."""
         with self._begin_write() as manifest:
             manifest.peer_override = msgspec.msgpack.encode((configured_peers, peers))
+
+    def _apply_class_names(self, class_names: ClassNames) -> None:
+        """Record the configured classes, convert the stored labels to their order, and hash labels by their keys."""
+        stored_names = {task: class_lists[-1].names for task, class_lists in self.manifest.class_lists.items()}
+        if changes := {task: names for task, names in class_names.items() if names and names != stored_names.get(task)}:
+            with self._begin_write() as manifest:
+                permutations = {
+                    task: update_class_lists(manifest.class_lists.setdefault(task, []), names)
+                    for task, names in changes.items()
+                }
+                if any(permutations.values()):
+                    SampleWriter(self._connection, manifest).permute_stored_labels(permutations)
+        self._class_names = {
+            task: names and self.manifest.class_lists[task][-1].keys for task, names in class_names.items()
+        }
 
     def _is_deleted(self, sample_id: str) -> bool:
         row = self._connection.execute(f"SELECT {schema.IS_STORED} FROM samples WHERE id = ?", (sample_id,)).fetchone()

@@ -49,6 +49,14 @@ class SampleLayout(NamedTuple):
     is_rounded: bool = False
 
 
+class ClassList(NamedTuple):
+    """A task's classes, as `class_changes.py` describes them. `first_keys` is their order in derived ids."""
+
+    names: tuple[str, ...]
+    keys: tuple[str, ...]
+    first_keys: tuple[str, ...]
+
+
 @dataclass(frozen=True, kw_only=True)
 class SampleSelection:
     """The stored samples that meet every given condition. Arrival times are Unix seconds, `since` <= time < `until`."""

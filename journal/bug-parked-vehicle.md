@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 1
 - Promises: P63, P100, P112
-- Scripts: `parked_vehicle_displaces_drives`, `parked_vehicle_rescales_positions`, `two_parked_vehicles_displace_drives`
+- Scripts: `parked_vehicle_displaces_drives`, `parked_vehicle_rescales_positions`, `two_parked_vehicles_displace_drives`, `heavy_tailed_noise_hides_stop`
 - Found by: an independent model that tested files
 - Tests: `tests/data/test_retention.py::test_parked_vehicle_displaces_no_drive`, `tests/data/test_retention.py::test_parked_camera_displaces_no_drive`, `tests/model/test_repeated_scenes.py::test_parked_vehicle_keeps_the_model_and_counts_once_in_the_score`
 
@@ -31,6 +31,7 @@ No quantile of the rows can be the unit of distance, since 99% of them may be pa
 
 From 1,024 rows on, a run's labels may follow from its readings, as with two vehicles side by side. They
 must still vary less than the other rows', so two vehicles on two of only four beams are missed.
+Rows among those of a peak that have its labels join it, which covers heavy-tailed noise.
 
 ## Cost
 

@@ -5,7 +5,7 @@
 - Promises: P64, P112
 - Scripts: `shuffled_duplicates_degrade_model`
 - Found by: the journal, and reproduced by an independent model
-- Tests: `tests/data/test_retention.py::test_shuffled_copies_of_measured_samples_train_once`
+- Tests: `tests/data/test_retention.py::test_shuffled_copies_of_measured_samples_train_once`, `tests/data/test_retention.py::test_many_copies_of_short_readings_train_only_a_few_times`
 
 ## How it showed
 
@@ -22,5 +22,9 @@ once, in any order. The script gives 36.8 and 36.9. No repeat of a trained readi
 
 ## Cost
 
-Copies of a short reading with an index label cannot be told from a fixed route, so they now all train, also if they
-come in the original order.
+Copies of a short reading with an index label cannot be told from a fixed route, so 3 of each train. 60 such samples lose
+1 point by 100 copies, also in the original order, where they lost none. 30 fixed stops are all answered rightly.
+
+## Attempts that failed
+
+Training all such copies, or 8 of each, lost 7 to 8 points. Training one got 73% of the fixed stops right.

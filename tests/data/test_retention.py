@@ -76,6 +76,18 @@ def test_vehicles_that_park_side_by_side_displace_no_drive(fill_buffer):
     assert count_retained_rows(buffer, drives) == len(drives)
 
 
+def test_heavy_tailed_noise_of_a_parked_vehicle_is_part_of_its_scene(fill_buffer):
+    parked = build_samples(np.random.default_rng(0).standard_t(2, (6000, 2)) + np.array([25, 2.5]), [2] * 6000)
+
+    assert len(fill_buffer(create_drives(800), parked).samples) <= 800 + 1.2 * MAX_SCENE_ROWS
+
+
+def test_many_copies_of_short_readings_train_only_a_few_times(fill_buffer):
+    samples = create_drives(60)
+
+    assert len(fill_buffer(samples.select_rows(np.tile(np.arange(60), 100))).samples) == 3 * len(samples)
+
+
 def test_road_beside_a_fixed_terminal_is_no_outlier():
     terminal = np.random.default_rng(0).normal(-100, 0.3, (700, 2))
     positions = np.concatenate([create_drives(600).inputs["sensor"], terminal]) * 1e-5 + [33.4, -111.9]

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from sheafmesh.config import VARIABLE_LENGTH, NodeConfig
 from sheafmesh.data import retention
 from sheafmesh.data.column import Column
-from sheafmesh.data.duplicates import Digests, estimate_cluster_count, find_copied_rows
+from sheafmesh.data.duplicates import Digests, estimate_cluster_count, find_copied_rows, rank_rows
 from sheafmesh.data.scenes import Indices, find_first_rows, find_scenes
 from sheafmesh.data.sketches import DIGEST_SKETCH_SIZE, compute_row_digests, compute_sketches
 from sheafmesh.storage.ragged import is_ragged
@@ -124,7 +124,7 @@ class SampleBuffer:
         first_rows = find_first_rows(np.concatenate([self._reading_digests.values, summary.row_digests]))
         counts = np.zeros(len(first_rows), np.uint64)
         np.maximum.at(counts, first_rows[:buffered_count], self._occurrences.values + 1)
-        ranks = retention.rank_rows(summary.row_digests, np.arange(len(batch))).astype(np.uint64)
+        ranks = rank_rows(summary.row_digests, np.arange(len(batch))).astype(np.uint64)
         self._occurrences.append_rows(counts[first_rows[buffered_count:]] + ranks)
         self._reading_digests.append_rows(summary.row_digests)
         self._label_digests.append_rows(compute_row_digests(batch.labels.values()))
@@ -154,7 +154,7 @@ class SampleBuffer:
         scenes = find_scenes(self._reading_digests.values, sketches, self._label_sketches.values)
         labels = (self._columns[task].values for task in self._config.tasks)
         output_rows = (rows for values in labels for rows in retention.list_output_rows(values))
-        task_ranks = [(rows, retention.rank_rows(scenes[rows])) for rows in output_rows]
+        task_ranks = [(rows, rank_rows(scenes[rows])) for rows in output_rows]
         row_bytes = np.zeros(len(scenes), np.intp)
         for values in (column.values for column in self._columns.values()):
             if is_ragged(values):

@@ -18,6 +18,8 @@ Digests = NDArray[np.uint64]
 _MEASURED_VALUE_COUNT = 8
 # unless the node has fewer distinct readings than this, which may be the codes of some states.
 _MIN_COPIED_READING_COUNT = 16
+# Other samples that all recur may be copies, or the stops of a route. This many of each serve both.
+_MAX_AMBIGUOUS_REPEATS = 3
 
 
 @dataclass(frozen=True)
@@ -43,6 +45,14 @@ class ClusterParameters:
 PARAMETERS = ClusterParameters()
 
 
+def rank_rows(groups: NDArray[np.integer], priorities: NDArray[np.number] | None = None) -> NDArray[np.intp]:
+    """Return each row's rank among those with its value of `groups`, by ascending `priorities` or newest first."""
+    order = np.lexsort((-np.arange(len(groups)) if priorities is None else priorities, groups))
+    ranks = np.empty(len(groups), np.intp)
+    ranks[order] = np.arange(len(groups)) - groups[order].searchsorted(groups[order])
+    return ranks
+
+
 def find_copied_rows(
     reading_digests: Digests, label_digests: Digests, arrays: Iterable[NDArray[np.floating]]
 ) -> NDArray[np.bool_]:
@@ -60,6 +70,8 @@ def find_copied_rows(
                 np.diff(np.sort(np.abs(values[first_rows]).astype(np.float32))) > 0, axis=1
             )
             is_copy |= value_counts[inverse] >= _MEASURED_VALUE_COUNT
+        if np.median(np.bincount(inverse)) > _MAX_AMBIGUOUS_REPEATS:
+            is_copy |= rank_rows(inverse, np.arange(len(inverse))) >= _MAX_AMBIGUOUS_REPEATS
         is_copy[first_rows] = False
     return is_copy
 

@@ -16,6 +16,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 from sheafmesh.config import VARIABLE_LENGTH, NodeConfig
 from sheafmesh.data import retention
 from sheafmesh.data.buffer import MAX_BUFFERED_ROWS
+from sheafmesh.data.duplicates import rank_rows
 from sheafmesh.data.readings import matches_input_shape
 from sheafmesh.data.scenes import Indices, find_scenes
 from sheafmesh.data.sketches import compute_sketches
@@ -100,7 +101,7 @@ class _Loader:
         sketches = [np.concatenate([item.sketches[sensor] for item in summaries]) for sensor in self._config.sensors]
         scenes = find_scenes(np.concatenate([item.row_digests for item in summaries]), sketches, np.concatenate(labels))
         limit = min(fitting_count, MAX_BUFFERED_ROWS) // stride
-        surplus = np.array(probes)[retention.find_surplus_repeats(retention.rank_rows(scenes), limit)]
+        surplus = np.array(probes)[retention.find_surplus_repeats(rank_rows(scenes), limit)]
         is_surplus = np.isin(sequences[::stride], surplus)
         # The probes of a drive through a scene may count as its repeats, so those beside other probes are not skipped.
         is_skipped = np.repeat(sliding_window_view(np.pad(is_surplus, (2, 3)), 6).all(axis=1), stride)

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sheafmesh.config import VARIABLE_LENGTH, NodeConfig
-from sheafmesh.data.duplicates import Digests, Matrix
+from sheafmesh.data.duplicates import Digests, Matrix, rank_rows
 from sheafmesh.data.readings import find_usable_readings, matches_readings
 from sheafmesh.data.scenes import Indices
 from sheafmesh.data.sketches import (
@@ -54,14 +54,6 @@ def find_surplus_repeats(repeat_ranks: Indices, limit: int) -> NDArray[np.bool_]
     """Return which rows `select_newest_rows` leaves out as repeats, whatever their age."""
     fitting_rank_count = int(np.bincount(repeat_ranks).cumsum().searchsorted(limit, "right"))
     return repeat_ranks >= max(fitting_rank_count, MIN_SCENE_FRACTION * limit, 1)
-
-
-def rank_rows(groups: NDArray[np.integer], priorities: NDArray[np.number] | None = None) -> Indices:
-    """Return each row's rank among those with its value of `groups`, by ascending `priorities` or newest first."""
-    order = np.lexsort((-np.arange(len(groups)) if priorities is None else priorities, groups))
-    ranks = np.empty(len(groups), np.intp)
-    ranks[order] = np.arange(len(groups)) - groups[order].searchsorted(groups[order])
-    return ranks
 
 
 def rank_proportionally(scenes: Indices, label_digests: Digests, row_keys: Digests) -> Indices:

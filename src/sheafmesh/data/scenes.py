@@ -28,6 +28,7 @@ class SceneParameters:
     # and this many other rows are spread more widely than that.
     min_other_row_count: int = 16
     min_static_fraction: float = 7 / 8  # Of `min_row_count` consecutive rows.
+    min_surrounding_fraction: float = 0.7
     passing_variance_ratios: tuple[float, float] = (1.5, 3.0)  # Of readings and of labels, to those typical of a peak.
     # Labels with this fraction of the other rows' variance are constant.
     constant_variance_ratio: float = 0.05
@@ -56,6 +57,7 @@ def find_scenes(reading_digests: Digests, sketches: Sequence[Matrix], label_sket
         if scalings and len(peaks) > PARAMETERS.min_resting_row_count:
             _mark_resting_runs(scalings[-1], label_sketches, peaks)
     if (peaks >= 0).any():
+        _mark_outlying_repeats(label_sketches, peaks)
         is_static = _find_long_runs(peaks >= 0)
         # Readings that only ever alternate between some peaks are a distribution of well separated classes.
         if np.count_nonzero(~is_static) < PARAMETERS.min_other_row_count:
@@ -68,6 +70,16 @@ def find_first_rows(groups: NDArray[np.integer]) -> Indices:
     """Return, for each row, the index of the first row with its value of `groups`."""
     _, first_rows, inverse = np.unique(groups, return_index=True, return_inverse=True)
     return first_rows[inverse]
+
+
+def _mark_outlying_repeats(labels: Matrix, peaks: Indices) -> None:
+    """Add to a peak the rows among its own that have its labels. Heavy-tailed noise has moved their readings."""
+    window = np.ones(PARAMETERS.min_row_count) / PARAMETERS.min_row_count
+    for peak in np.unique(peaks[peaks >= 0]).tolist():
+        is_member = peaks == peak
+        squares = np.square(labels - labels[is_member].mean(axis=0)).sum(axis=1)
+        is_among = np.convolve(is_member, window, "same") >= PARAMETERS.min_surrounding_fraction
+        peaks[(peaks < 0) & is_among & (squares <= 2 * np.quantile(squares[is_member], 0.9))] = peak
 
 
 def _find_long_runs(is_selected: NDArray[np.bool_]) -> NDArray[np.bool_]:

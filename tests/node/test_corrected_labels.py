@@ -31,7 +31,7 @@ CORRECTION = replace(SAMPLES, is_replacement=True, withdrawn_count=ROW_COUNT)
 SHUFFLED = replace(SAMPLES, labels={"beam": np.random.default_rng(0).permutation(SAMPLES.labels["beam"])})
 
 
-def measure_local_accuracy(*batches):
+def train_local_model(*batches):
     """LOCAL trains on each of `batches` in turn, with a restart between them, beside a log that has learned nothing."""
     encoders, plan, records = create_encoders(CONFIG), TrainingPlan(evidence={"radar": LogEvidence(0, 0)}), {}
     for batch in batches:
@@ -44,13 +44,22 @@ def measure_local_accuracy(*batches):
             shared_round = SharedRound(number, shared, encoders, plan, trainer.buffer, LabelCoupler({}), b"", ())
             result = local.train_round(shared_round, is_chosen=True, is_scored=True)
         records = local.encode_records(result) | encode_configuration(CONFIG, DIGESTS)
+    return result.model
+
+
+def measure_accuracy(model):
     samples = create_samples(1000, 1)
-    picks = Predictor(CONFIG).predict(result.model, "beam", samples.inputs).argmax(axis=1)
+    picks = Predictor(CONFIG).predict(model, "beam", samples.inputs).argmax(axis=1)
     return np.mean(picks == samples.labels["beam"].argmax(axis=1))
 
 
 def test_local_encoder_is_as_good_after_a_relabelling_as_without_the_mistake():
-    assert measure_local_accuracy(SHUFFLED, CORRECTION) > measure_local_accuracy(SAMPLES) - 0.05
+    corrected, expected = train_local_model(SHUFFLED, CORRECTION), train_local_model(SAMPLES)
+
+    assert measure_accuracy(corrected) > measure_accuracy(expected) - 0.05
+    # Refitted heads reach that accuracy even on an encoder that has memorised `SHUFFLED`.
+    trained_distance = np.linalg.norm(expected.encoders["radar"] - create_encoders(CONFIG)["radar"])
+    assert np.linalg.norm(corrected.encoders["radar"] - expected.encoders["radar"]) < 0.5 * trained_distance
 
 
 def test_stepped_weights_start_anew_after_a_relabelling_of_a_stopped_node():

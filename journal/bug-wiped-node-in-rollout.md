@@ -33,5 +33,8 @@ The readiness report has a fourth attestation, in protocol 4. The substitute sco
 
 ## Attempts that failed
 
+A serving node first took its substitute on any significant loss on its own rows. In `audit changes --seed 302` it then
+switched six times, so the holders must now doubt the log too.
+
 Opening the rollout only if the new encoder is rejected left seed 131 failing: nodes with 20 labels compare nothing.
 Fitting the substitute only without a RETAINED left a node of seed 7538 refusing, since it had a blend.

@@ -13,6 +13,8 @@ In fault seed 7538 a wiped node scores 13.2 points below its best; it was 21.2 w
 it can reach were wiped too. On real processes, beside an intact neighbour, the loss was 3 to 4 points, and 16 with a sixth of the labels.
 A node with 20 labels took a worse new encoder, and lost 26.
 
+`audit changes --seed 302` fails `node_regression`: its wiped node lost up to 4.2 points.
+
 ## Cause
 
 The [substitute](bug-wiped-node-in-rollout.md) learns from the node's own samples alone.

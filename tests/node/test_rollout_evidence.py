@@ -42,6 +42,14 @@ def test_label_evidence_decides_between_a_substitute_and_an_uncompared_log(loss_
     assert select_candidate(Selection(), observation, MESH._replace(is_log_uncompared=True)).sources == (expected,)
 
 
+@pytest.mark.parametrize(("is_log_unproved", "expected"), [(True, Source.RETAINED), (False, Source.SHARED)])
+def test_serving_node_takes_a_substitute_only_if_the_holders_doubt_the_log(is_log_unproved, expected):
+    observation = Observation(substitute=SubstituteObservation(Comparison(-6, 5, 50), True))
+    mesh = MESH._replace(has_served=True, is_log_unproved=is_log_unproved)
+
+    assert select_candidate(Selection(), observation, mesh).sources == (expected,)
+
+
 @pytest.mark.parametrize(("scale", "offset"), [(30, 0), (0.01, 0), (1, 100), ((1000, 1), 0)])
 def test_regression_error_gain_does_not_depend_on_the_unit(scale, offset):
     labels, noise = np.random.default_rng(0).normal(size=(2, 200, 2))

@@ -302,7 +302,9 @@ def _is_substitute_required(substitute: SubstituteObservation, observation: Obse
     if mesh.is_catching_up:
         return mesh.is_overdue and substitute.is_attested
     if mesh.has_served:
-        return substitute.gain.is_negative
+        # A test that is repeated in every round is soon significant by chance, so it cannot overrule the holders.
+        is_doubtful = mesh.is_log_unproved or mesh.is_log_uncompared or not substitute.is_attested
+        return is_doubtful and substitute.gain.is_negative and substitute.gain.points < SELECTION.min_loss_points
     return _is_substitute_preferred(substitute.gain, observation, mesh, substitute.is_attested)
 
 

@@ -73,6 +73,12 @@ class Discovery:
             return counts[role] < self._max_guest_count
         return not is_outgoing or len(self._outgoing_ids) < self._config.max_candidate_links
 
+    def list_missing_ids(self) -> list[str]:
+        """Return the candidates without a link or, once the node has stopped searching, those that never answered."""
+        is_searching = self.has_free_slot(LinkRole.CANDIDATE, is_outgoing=True)
+        found_ids = set(self._table.links if is_searching else self._table.list_introduced_ids())
+        return [peer_id for peer_id in self._request_order if peer_id not in found_ids]
+
     def activate_link(self, link: Link, is_outgoing: bool, now: float) -> None:
         """Give a free slot to a link on standby."""
         if is_outgoing:

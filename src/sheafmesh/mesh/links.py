@@ -161,6 +161,10 @@ class LinkTable:
         """Return the ids of the active links or, if there is none, of the candidates."""
         return self.links or self._candidates
 
+    def list_introduced_ids(self) -> list[str]:
+        """Return the ids whose certificates have arrived since the boot, on active links or on standby."""
+        return [link.peer.id for link in self._links_by_tag.values() if link.introduction is not None]
+
     def activate_link(self, link: Link) -> None:
         """Let a link on standby carry the frames of its later datagrams."""
         self.links[link.peer.id] = self._standby_links.pop(link.peer.id)

@@ -369,9 +369,11 @@ class Readiness:
         """Return when the node counts as cut off if no link comes up. A peer that it hears has longer to answer."""
         if not self._may_be_cut_off:
             return inf
-        has_heard = any(link.heard_at > -inf for link in self._transport.link_table.links.values())
-        contact_rounds = READINESS.contact_rounds + LINK_TIMEOUT_ROUNDS * has_heard
-        return self._boot_seconds + contact_rounds * self._config.fleet.round_seconds
+        round_seconds = self._config.fleet.round_seconds
+        has_heard = bool(self._transport.link_table.list_introduced_ids())
+        # `contact_rounds` includes the silent round, which precedes the last link request.
+        start_seconds = max(self._boot_seconds, self._transport.discovery.search_end_seconds - round_seconds)
+        return start_seconds + (READINESS.contact_rounds + LINK_TIMEOUT_ROUNDS * has_heard) * round_seconds
 
     def _is_disk_current(self) -> bool:
         """Return whether the fleet cannot have advanced much between the disk's last round and this boot."""
@@ -432,12 +434,12 @@ class Readiness:
         return self._reports.compute_search_radius(time)
 
     def _compute_radius(self, now: float) -> int:
-        """A node without peers expects every candidate while it has a free slot. A guest is not expected to stay."""
+        """A node without peers expects its links and its missing candidates. A guest is not expected to stay."""
         links = self._transport.link_table.links
         expected_ids = [peer_id for peer_id, link in links.items() if link.role is LinkRole.PEER]
-        candidate_link_count = sum(link.role is LinkRole.CANDIDATE for link in links.values())
-        if not expected_ids and candidate_link_count < self._config.max_candidate_links:
-            expected_ids = [candidate.id for candidate in self._config.candidates]
+        if not expected_ids:
+            expected_ids = [peer_id for peer_id, link in links.items() if link.role is LinkRole.CANDIDATE]
+            expected_ids += self._transport.discovery.list_missing_ids()
         return self._reports.compute_radius(expected_ids or links, self._clock.get_time(now))
 
 

@@ -14,6 +14,11 @@ A round's training on `district` took 37 to 47 ms before and 47 to 55 ms after. 
 an indication of the cost of the subsets' heads.
 
 `drift-small` on seed 0 closes 92.3% of its gap at 03a54f2, and 93.4% with the fixes of drift. It expects 90%.
+On seed 201 it still misses that, at 85.2%; targets.md has 87% and 85% for earlier commits. The cause was not traced.
 
 `python -m benchmarks.task_study.drift` on the positions of four unchanged sites, seeds 101 to 103, finds no difference
-with and without drift correction, so counting passes adds no false turn there.
+with and without drift correction, so counting passes adds no false turn there. On the blockage recording, the optional correction
+now costs 0.2 points on average and 2.0 at worst; drift.md has 0.5 and 10.5.
+
+`benchmarks.reading_privacy.review` with `--iterations 0` on seed 101, for radar and camera with 40 and 100 samples, gave
+the attacks gains of 0.081, 0.040, 0.028 and 0.045 at 03a54f2, and 0.041, 0.042, 0.049 and 0.048 at 5dc159b.

@@ -6,7 +6,15 @@ import pytest
 from sheafmesh.model.trainer import Trainer
 from sheafmesh.tasks.drift import tracking
 from sheafmesh.testbed.simulator.fault_search import run_seed
-from tests.model.support import SITE, render_samples, train_averaged_model
+from tests.model.support import (
+    SITE,
+    build_config,
+    create_encoders,
+    create_trainer,
+    render_samples,
+    run_rounds,
+    train_averaged_model,
+)
 from tests.tasks.test_drift import CONFIG, TURNED_SITE, estimate_for_model, render_history, score_at_site
 
 
@@ -30,6 +38,25 @@ def test_reported_turn_outlasts_a_restart(model, deleted_count):
 
 def test_rows_that_begin_to_train_are_no_change_of_the_site():
     assert not run_seed(118, "log").failures
+
+
+def count_corrections_of_random_labels(seeds):
+    config, corrected_count = build_config(("camera",), ("beam",)), 0
+    for seed in seeds:
+        samples = render_samples(config, 1100, seed)
+        samples.labels["beam"][800:] = np.random.default_rng(0).permutation(samples.labels["beam"][800:])
+        run_rounds(trainer := create_trainer(config, samples), create_encoders(config), 8)
+        corrected_count += bool(trainer._head_trainer._drift.correction.labels)
+    return corrected_count
+
+
+def test_held_out_rows_refute_a_change_that_is_memorised_noise():
+    assert count_corrections_of_random_labels([6, 7]) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="memorised random labels look like a change of the site")
+def test_memorised_random_labels_never_change_the_older_ones():
+    assert count_corrections_of_random_labels([0, 4, 5]) == 0
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="after a true report, one label counts as a turn")

@@ -14,7 +14,7 @@ from sheafmesh.tasks.beam.rotation import align_beam_powers
 from sheafmesh.tasks.beam.stalk import BeamStalk
 from sheafmesh.tasks.drift.changepoints import list_change_points
 from sheafmesh.tasks.drift.reports import RotationPrior
-from sheafmesh.tasks.drift.residual import ChangeModel, remove_residual_change
+from sheafmesh.tasks.drift.residual import ChangeModel, is_refuted, remove_residual_change
 from sheafmesh.tasks.features import partition_features
 from sheafmesh.tasks.labels import check_values, convert_indices, convert_to_matrix
 
@@ -91,6 +91,8 @@ class BeamTask(Task):
             return CorrectedLabels(history.labels)
         change_points = list_change_points(history.features, history.labels)
         aligned, rotation_probability = align_beam_powers(history.features, history.labels, change_points, prior)
+        if aligned is not history.labels and is_refuted(history, aligned):
+            aligned, rotation_probability = history.labels, 0.0
         corrected = remove_residual_change(CHANGE_MODEL, history._replace(labels=aligned), change_points)
         return CorrectedLabels(corrected, aligned is not history.labels, rotation_probability)
 

@@ -74,7 +74,22 @@ def remove_residual_change(
     corrected = history.labels.copy()
     for probability, change, (old, _) in zip(probabilities, changes, change_points, strict=True):
         corrected[old.rows] -= history.features[old.rows] @ (probability * change).astype(np.float32)
-    return corrected
+    return history.labels if is_refuted(history, corrected) else corrected
+
+
+def is_refuted(history: LabelHistory, corrected: FloatArray) -> bool:
+    """Return whether a head on the `corrected` labels fails to predict the held-out rows after the change.
+
+    Encoders can memorise random labels, which then look like a change on every row that has trained.
+    """
+    changes = np.cumsum(np.square(corrected - history.labels).sum(axis=1, dtype=np.float64))
+    is_tested, is_trained = history.is_held_out & (changes >= 0.99 * changes[-1]), ~history.is_held_out
+    if is_tested.sum() < MIN_NEW_ROWS:
+        return False
+    centered = corrected - corrected.mean(axis=0)
+    head = compute_ridge_projection(history.features[is_trained]) @ centered[is_trained]
+    products = (history.features[is_tested] @ head * centered[is_tested]).sum(axis=1)
+    return bool(products.sum() <= MIN_CORRELATION_Z * np.linalg.norm(products))
 
 
 def _is_confirmed(history: LabelHistory, new_rows: slice, variance: float) -> bool:

@@ -1,0 +1,35 @@
+"""Nodes with too few labels to tell which of their models is better."""
+
+import pytest
+from msgspec.structs import replace
+
+from sheafmesh.testbed.scoring import score_model
+from sheafmesh.testbed.simulator.fault_search import run_seed
+from sheafmesh.testbed.simulator.simulation import create_simulation
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node with few labels falls below its best score")
+@pytest.mark.parametrize("seed", [6502, 700583])
+def test_fault_schedule_with_few_labels_has_no_failure(seed):
+    assert run_seed(seed, "log").failures == []
+
+
+def score_small_node(overrides):
+    """Return its score beside a large node that has another task. Their encoder has two hidden units."""
+    common = {"node_count": 1, "sensor_sets": ["camera"], "packet_loss": 0}
+    groups = [
+        common | {"name": name, "task_sets": [task], "sample_count_range": [count, count]}
+        for name, task, count in zip(("small", "large"), ("beam", "blockage"), (60, 1000), strict=True)
+    ]
+    simulation = create_simulation(overrides, seed=2, round_count=60, group=groups, topologies={"main-area": "line"})
+    deployment, host = simulation.deployment, simulation.hosts[0]
+    encoder = replace(deployment.fleet.encoders["camera"], arguments={"hidden_sizes": [2]})
+    deployment.fleet = replace(deployment.fleet, encoders=deployment.fleet.encoders | {"camera": encoder})
+    simulation.run_until(50.99)
+    samples = deployment.samples.render_validation_samples(0, 0, 2000)
+    return score_model(host.config, host.node.served.model, samples).points
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a few held-out rows cannot show that SHARED is worse")
+def test_small_node_scores_as_well_in_the_mesh_as_alone():
+    assert score_small_node([]) >= score_small_node(["encoder.sync=none", "sheaf.mode=off"]) - 2

@@ -88,3 +88,60 @@ These checks are new, so they replace nothing, but they are wider than the promi
 | `test_sequencer_role_moves_only_where...`: rounds 6 to 26, from 16 to 42 | It needs as many handovers in fewer rounds, patches two constants fewer, and has a control. |
 | The privacy attacks model the new ridge and momentum | An attack with the old objective would have been weaker. |
 | `test_held_out_rows_that_the_encoder_fits_worse...` turns the new noise test off | Both assertions are unchanged, and still isolate the held-out test. With the noise test on, the control would fail and the main assertion could not. |
+
+## Changes since 0.3.0
+
+A third model, which wrote none of the fixes, read every change since 03a54f2 to existing tests, checkers and documents.
+Nobody else has checked the tests that it strengthened.
+
+### Checks that are more lenient
+
+| check | change | evidence |
+| --- | --- | --- |
+| `test_samples_that_are_stored_again_in_the_same_order_train_once` | 19 readings of 12 values replace 11 integers. | The original input cannot be told from a fixed route, but the change hid a loss. 100 copies of 60 positions with index labels took the mean score of four seeds from 35.4 to 28.0, where 0.3.0 lost nothing. Three copies now train, which gives 34.4. |
+| `test_repeats_keep_their_label_frequencies...` | 900 and 400 rows became their shares of 256, within 1. | The original stated the promise. The cap is the cost of the fix for parked vehicles. |
+| `test_new_node_waits_for_its_encoders...`, `test_neighbor_with_a_rotation...` | A report needs 4 labels, not 3. | Intended: three outliers gave a report with probability 1 (`bug-false-drift-correction.md`). Seeds and limits are unchanged, and the opposite assertion covers 1 to 3 labels. |
+| `reconvergence` | Agreement no longer waits for a node that stays down to the end, once one target of the heal has been probed. | Such a heal was not judged, and can now pass. A heal with a later fault was not judged either, and can now fail. |
+| `Run.is_serving` | If every clock is up to 900 s slow at the start, requests count only from the first node's epoch. | That wait is documented. One correct clock ends the exemption, and a test shows it. |
+| The fault schedules | A wiped node keeps its external record, and a node in a rollout has the earlier definition. | Both match a real data directory's wipe. No schedule loses the whole machine. |
+| `benchmarks.fleet_upgrade` | A node whose status has a `required_action` after half of the timeout is promoted. | That is the documented procedure, and the output names those nodes. But a rollout no longer has to end by itself. |
+| `test_store_equals_its_model`, which is new | Rows with equal readings and no ids no longer meet a change of arrays. | Without that exclusion, 7 of 20 seeds fail (`bug-constant-reading-merges-recordings.md`). |
+
+### Promises that are narrower
+
+Each is the recorded cost of a fix.
+
+| page | 0.3.0 | now |
+| --- | --- | --- |
+| `data.md` | Repeats all train, unless their labels never differ. | 256 of a scene train, in proportion to its labels, and 1 or 3 of exact copies. |
+| `data.md`, `api.md` | A correction erases the old content before it succeeds. | If the erasure is blocked for 30 s, a relabelling gets 200 with `erasure_error`. A deletion gets an error, but holds. |
+| `data.md` | The default adapter resamples any axis. | It refuses 8 or fewer columns, and 3 against 4 channels. |
+| `api.md` | A request may have any subset of the sensors. | It gets 503 if the head has trained on none of them (`bug-sensor-outage.md`). |
+| `api.md` | A stored peer list lasts until `node.toml` changes. | A start also drops one that exceeds the budget. |
+| `tasks.md` | `power_unit = "auto"` takes positive rows as linear. | It refuses those that may be dB, including some linear ones. |
+| `tasks.md` | A score needs 18 labels that are not consecutive frames. | There is none if every reading recurs. |
+| `changes.md` | `promote` ends any rollout. | It gets 409 if the new encoders cannot serve within 14 rounds. |
+| `changes.md` | A pin serves while any sensor fits. | It answers 503 once one of its sensors is lost. |
+| `models.md`, `guarantees.md` | `export` writes a running or stopped node's model. | It fails in a catch-up, and for a model with sketches of deleted samples. |
+| `drift.md` | 16 labels correct a change other than a turn. | The correction must also remove a tenth of their error. |
+
+### Strengthened in this review
+
+| check | why |
+| --- | --- |
+| `test_local_encoder_is_as_good_after_a_relabelling...` | It passed with the retraining turned off: 71.9 against 72.6. It now compares the weights too. Their relative distance is 0.03 with the fix and 1.6 without. |
+| `test_few_rows_show_a_rotation_after_a_reload...` | It only asserted that no turn is reported. A case with 4 labels must report one again. |
+| `test_crash_at_any_statement...` | It skipped all per-sample writes of the migration. It is now killed among them too. |
+
+### Changed, and as strict
+
+| check | why |
+| --- | --- |
+| `test_deletion.py`: a resumed deletion erases, not the opening of the store | Erasing held up the start. `test_erasure.py` shows that a real node finishes it. Pending rows no longer count, which is stricter. |
+| `test_relabelling_survives_a_repeated_ingest` | The original required 409 for a file without a removed task, which was a bug. A label that the sample never had still gets it. |
+| `test_withdrawn_labels_stop_counting_as_learned...` | The original required that one step restores all validity, which was a bug. The replacement fails on 0.3.0. |
+| `test_disk_that_is_restored_with_its_clock...` restores the external record too | The original fails only because the node now knows at once that its disk is outdated, and refuses. |
+| `test_rollback_after_a_wipe_and_a_wrong_clock_is_found` | Stricter: the exemption `lost_disk_and_wrong_clock` is gone, and the planted rollback is still found. |
+| `test_adapter_sees_bounded_chunks_and_each_row_once` | The probes run first, and no extra row is allowed, where 4 were. |
+| `test_long_deletion_keeps_its_connection...`, `test_request_bodies.py` | The mocks follow the driver, with the same statuses. `id:previous` is gone; a client of 0.3.0 sends it only to a node that lists `layouts`. |
+| Reports | Stricter: an unfinished shard, uncounted datagrams and a group without a score fail the run. |

@@ -17,7 +17,7 @@ Every axis was resampled like pixels.
 
 ## Fix
 
-The adapter is refused if it would resample up to 8 columns, or between 3 and 4 channels.
+The adapter is refused if it would resample up to 7 columns, or between 3 and 4 channels.
 
 ## Cost
 

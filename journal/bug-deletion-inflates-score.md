@@ -19,6 +19,7 @@ The blocks followed from the rows' indices, and nothing recorded which rows had 
 
 A row can become held out only when it is new (`model/row_history.py`). The model stores 96 markers, from which a start
 finds the blocks again. The script gives 74 ± 19 before and after.
+`mesh_gain` is computed on the same rows; it was not measured again.
 
 ## Cost
 

@@ -21,6 +21,7 @@ residual head: rows on which the encoder had trained less looked like a change.
 A report, and a turn without one, need 4 labels. A confirmation fails if the turned head is near chance on the new rows.
 A residual head must remove a tenth of the old head's error on the new rows, each
 left out. In seed 118 it removed at most 4%, and for a moved obstacle 20 to 37%.
+The optional correction of blockage now costs an unchanged real site at most 2.0 points on seeds 101 to 103, from 10.5.
 
 ## Cost
 

@@ -1,5 +1,7 @@
 """Beam powers of an unknown unit, or without a best beam, and turns among smooth drives."""
 
+from contextlib import suppress
+
 import numpy as np
 import pytest
 
@@ -25,6 +27,15 @@ def test_positive_decibels_need_their_unit():
         TASK.convert_labels(decibels)
     labels = BeamTask(beam_count=32, power_unit="db").convert_labels(decibels)
     np.testing.assert_allclose(labels, TASK.convert_labels(40 * POWERS), atol=1e-5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="linear powers in percent have the shape of ratios in dB")
+def test_linear_powers_that_release_0_3_0_took_need_no_unit():
+    labels = None
+    with suppress(ValueError):
+        labels = TASK.convert_labels(20 + 60 * POWERS)
+
+    assert labels is not None
 
 
 def test_rows_of_an_outage_change_neither_targets_nor_metrics():

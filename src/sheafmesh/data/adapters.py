@@ -15,7 +15,7 @@ from sheafmesh.tasks.isolation import USER_ERRORS
 
 MAX_CACHED_ADAPTERS = 32
 # A last axis of up to this size in a vector or a table holds different quantities, such as x, y, z and intensity.
-MAX_COLUMN_COUNT = 8
+MAX_COLUMN_COUNT = 7
 RGB_AND_RGBA_SIZES = {3, 4}
 
 

@@ -1,0 +1,21 @@
+# `drift-small` misses its own expectation on some seeds
+
+- State: open: After a small turn with few new labels, the mesh may close only 85% of its gap to central training, where `drift-small` expects 90%.
+- Rank: 3
+- Promises: P113
+- Scripts: none
+- Found by: the journal
+- Tests: none
+
+## How it showed
+
+`sheafmesh simulate scenarios/drift-small.toml --seed 201` closes 85.2% of the gap to central training, and expects 90%.
+Seed 0 passes.
+
+## Cause
+
+It was not traced.
+
+## Fix
+
+None was tried. There is no test, since one run takes about 10 minutes on 4 cores.

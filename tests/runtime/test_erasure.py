@@ -138,6 +138,18 @@ def test_model_with_sketches_of_deleted_samples_is_not_exported(config, is_pinne
     load_exportable_model(config)
 
 
+def test_running_node_is_exported_after_a_deletion_and_with_a_pin_from_before_the_sample(config):
+    with NodeProcess(config) as node:
+        node.wait_until_ready()
+        node.client.delete_samples(FIRST_SAMPLE)
+        round_number, _ = load_exportable_model(config)
+        wait_until(lambda: node.client.get_status()["round"] >= round_number)
+        node.client.pin_model()
+        node.client.add_samples(*create_samples(1, seed=1))
+        node.client.delete_samples(SampleSelection(ids=["1-0"]))
+        load_exportable_model(config)
+
+
 def test_stopping_node_refuses_the_requests_that_have_not_begun(config):
     async def stop_during_requests():
         async with run_driver(config) as driver:

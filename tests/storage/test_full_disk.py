@@ -10,7 +10,7 @@ import pytest
 from sheafmesh.runtime.ingestion import StoppedNode
 from sheafmesh.storage import disk
 from sheafmesh.storage.errors import StorageFullError
-from sheafmesh.storage.types import Commit
+from sheafmesh.storage.types import Commit, SampleSelection
 from tests.data.support import build_batch, build_config
 from tests.storage.full_disk import build_commit, fill_disk
 from tests.storage.test_disk import open_store
@@ -37,6 +37,14 @@ def ingest_a_file_that_fits_only_once(directory):
         counts = StoppedNode(build_config((6500,)), store).add_samples(*create_large_samples())
         assert counts["added_count"] == counts["sample_count"] == 100
         store.write_commit(build_commit(0, 200_000))
+
+
+def delete_all_samples(directory):
+    with open_store(directory) as store:
+        StoppedNode(build_config((6500,)), store).add_samples(*create_large_samples())
+    with open_store(directory) as store:
+        fill_disk(directory)
+        assert store.delete_samples(SampleSelection()) == store.manifest.erased_sample_count == 100
 
 
 def commit_until_the_node_serves(directory):
@@ -79,6 +87,7 @@ RESERVE_RUNS_OUT = pytest.mark.xfail(
     [
         add_samples_that_fit_only_the_log,
         ingest_a_file_that_fits_only_once,
+        delete_all_samples,
         commit_until_the_node_serves,
         start_beside_a_writer_that_takes_all_free_space,
         pytest.param(start_often_while_the_checkpoint_grows, marks=RESERVE_RUNS_OUT),

@@ -8,7 +8,7 @@ from sheafmesh.config import StorageSettings, TaskDefinition
 from sheafmesh.runtime.ingestion import StoppedNode
 from sheafmesh.runtime.samples.batches import validate_samples
 from sheafmesh.storage.disk import DiskStore
-from sheafmesh.storage.errors import StorageFullError
+from sheafmesh.storage.errors import SampleConflictError, StorageFullError
 from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.storage.sample_ids import derive_sample_ids
 from sheafmesh.storage.types import SampleBatch, SampleSelection
@@ -167,6 +167,13 @@ def test_samples_that_are_restored_during_their_deletion_stay(add_batch, monkeyp
     assert len(add_batch(store, FULL_BATCH, restores_deleted=True).added) == 6
     assert not store.continue_deletion()
     assert len(store.load_samples()) == 6
+
+
+def test_reused_id_with_another_sensor_and_an_equal_label_conflicts():
+    store = MemoryStore()
+    store.add_samples(GIVEN_IDS, select_arrays("position", "beam"))
+    with pytest.raises(SampleConflictError):
+        store.add_samples(GIVEN_IDS, select_arrays("radar", "beam"))
 
 
 def test_deletion_by_id_can_be_repeated():

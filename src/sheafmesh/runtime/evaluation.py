@@ -1,5 +1,6 @@
 """Scores a node's durable model on labelled samples."""
 
+import time
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -13,8 +14,14 @@ from sheafmesh.model.state import ModelState
 from sheafmesh.node.checkpoint import ServingState, decode_selection, decode_serving_state, restore_model
 from sheafmesh.runtime.ingestion import read_sample_files
 from sheafmesh.storage.reader import open_reader
+from sheafmesh.storage.schema import DATABASE_FILENAME
 from sheafmesh.storage.types import Checkpoint, FloatArray, SampleBatch
 from sheafmesh.tasks import SCORE_METRIC, Metrics, find_labelled_rows, get_tasks
+
+# An export waits this long for a running node to commit a model without the samples that were withdrawn before it.
+REFIT_TIMEOUT_ROUNDS = 4
+MIN_REFIT_TIMEOUT_SECONDS = 15.0
+POLL_INTERVAL_SECONDS = 0.1
 
 
 class TaskEvaluation(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -56,16 +63,26 @@ def _restore_durable_model(config: NodeConfig, checkpoint: Checkpoint | None) ->
 def load_exportable_model(config: NodeConfig) -> tuple[int, ModelState]:
     """Return `load_durable_model`. Raise `ValueError` if it may hold sketches of deleted or relabelled samples."""
     with open_reader(config.data_directory, config) as reader:
-        first_round, checkpoint = reader.load_manifest().first_refitted_round, reader.load_checkpoint()
+        withdrawn_count = reader.load_manifest().withdrawn_sample_count
+        # A node that has stopped cleanly leaves an empty log, and will not refit its model.
+        log_path = Path(config.data_directory, f"{DATABASE_FILENAME}-wal")
+        may_be_running = log_path.exists() and log_path.stat().st_size > 0
+        deadline = time.monotonic() + may_be_running * max(
+            REFIT_TIMEOUT_ROUNDS * config.fleet.round_seconds, MIN_REFIT_TIMEOUT_SECONDS
+        )
+        while (
+            manifest := reader.load_manifest()
+        ).fitted_withdrawn_count < withdrawn_count and time.monotonic() < deadline:
+            time.sleep(POLL_INTERVAL_SECONDS)
+        checkpoint = reader.load_checkpoint()
     round_number, model = _restore_durable_model(config, checkpoint)
     if checkpoint and any(has_kernel_head(part.private) for part in (model, model.blend) if part):
-        pinned_round = decode_selection(checkpoint.records).pinned_round
-        model_round = round_number if pinned_round is None else pinned_round
-        if first_round is None or model_round < first_round:
-            remedy = "let the node run for a round" if pinned_round is None else "unpin it, or pin a saved model"
-            raise ValueError(
-                f"the model of round {model_round} holds sketches of deleted or relabelled samples; {remedy}"
-            )
+        problem = "holds sketches of deleted or relabelled samples"
+        if (pinned_round := decode_selection(checkpoint.records).pinned_round) is None:
+            if manifest.fitted_withdrawn_count < withdrawn_count:
+                raise ValueError(f"the model of round {round_number} {problem}; let the node run for a round")
+        elif manifest.pin_refitted_round is None or pinned_round < manifest.pin_refitted_round:
+            raise ValueError(f"the model of round {pinned_round} {problem}; unpin it, or pin a saved model")
     return round_number, model
 
 

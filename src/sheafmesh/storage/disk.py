@@ -3,7 +3,7 @@
 A transaction commits only once the database file has room for its pages, so the write-ahead log can always be
 emptied. A commit that fails after its frames were written is removed from the log before the error is reported.
 
-Only opening the database, the commits of a node that does not serve yet, and erasure may use the reserved space
+Only opening the database, the commits of a node that does not serve yet, and deletions may use the reserved space
 (`reserve.py`). They return the log's space to the reserve, so a start costs only the growth of the database.
 
 SQLite overwrites deleted rows with zeros, but keeps copies in the write-ahead log until that is emptied, and now and
@@ -31,10 +31,10 @@ from sheafmesh.storage.files import PRIVATE_MODE, lock_directory, sync_path
 from sheafmesh.storage.fingerprints import get_class_names
 from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.storage.reader import BUSY_TIMEOUT_SECONDS, connect_database, describe_owner, read_format_version
-from sheafmesh.storage.reserve import STEP_BYTES, Reserve
+from sheafmesh.storage.reserve import STEP_BYTES, Reserve, ResultT
 from sheafmesh.storage.scrubbing import scrub_table
 from sheafmesh.storage.store import Store
-from sheafmesh.storage.types import Commit
+from sheafmesh.storage.types import Commit, SampleSelection
 from sheafmesh.storage.watermark import WATERMARK_FILENAME, read_watermark, write_watermark
 from sheafmesh.storage.write_ahead_log import INDEX_BYTES, WriteAheadLog
 
@@ -44,6 +44,7 @@ WAL_CHECKPOINT_PAGES = 512
 WAL_SIZE_LIMIT_BYTES = 2 * 2**20
 # A write that fails for lack of space is retried at most this often, each time with more of the reserve in the log.
 RESERVED_RETRY_COUNT = 16
+MIN_STEP_FRACTION = 1 / 64  # Of a deletion's step. It fits the smallest reserve.
 
 
 class DiskStore(Store):
@@ -73,16 +74,18 @@ class DiskStore(Store):
                 self._vacuum_database()
             self._cleanup = cleanup.pop_all()
 
-    def write_commit(self, commit: Commit, withdrawn_count: int | None = None, uses_reserve: bool = False) -> None:
+    def write_commit(
+        self, commit: Commit, withdrawn_count: int | None = None, pins_model: bool = False, uses_reserve: bool = False
+    ) -> None:
         """Store a round. The first one, and one with `uses_reserve`, may use the reserved space."""
         if uses_reserve or not self._has_committed:
-            self._write_with_reserve(partial(super().write_commit, commit, withdrawn_count))
+            self._write_with_reserve(partial(super().write_commit, commit, withdrawn_count, pins_model))
         else:
-            super().write_commit(commit, withdrawn_count)
+            super().write_commit(commit, withdrawn_count, pins_model)
         self._has_committed = True
         self._reserve.cover_commit(sum(len(value) for value in commit.records.values() if value))
 
-    def _write_with_reserve(self, write: Callable[[], None]) -> None:
+    def _write_with_reserve(self, write: Callable[[], ResultT]) -> ResultT:
         """Call `write`, which is one transaction, and move reserved space to the database's files if it needs that."""
         self._uses_reserve = True
         try:
@@ -97,9 +100,21 @@ class DiskStore(Store):
             self._uses_reserve = False
             self._refill_reserve()
 
-    def continue_deletion(self) -> bool:
+    def begin_deletion(self, selection: SampleSelection) -> int:
+        """Delete the selected samples, if necessary with the reserved space, and return their number."""
+        return self._write_with_reserve(partial(super().begin_deletion, selection))
+
+    def _remove_deleted_rows(self, step_fraction: float) -> bool:
+        """Remove as many rows as the log has room for, and return False if there were none."""
+        while step_fraction > MIN_STEP_FRACTION:
+            with suppress(StorageFullError):
+                return super().continue_deletion(step_fraction)
+            step_fraction /= 4
+        return self._write_with_reserve(partial(super().continue_deletion, step_fraction))
+
+    def continue_deletion(self, step_fraction: float = 1.0) -> bool:
         """Also erase the copies of deleted samples and of replaced labels, once no row remains to be removed."""
-        if super().continue_deletion():
+        if self._remove_deleted_rows(step_fraction):
             return True
         if self.manifest.erased_sample_count < (withdrawn_count := self.manifest.withdrawn_sample_count):
             with schema.translate_errors(self._location):

@@ -45,12 +45,16 @@ class SampleHistory(msgspec.Struct, array_like=True):
         self.derived_id = sample_id if is_derived_id(sample_id) and not eviction_index else None
 
     def matches_readings(self, row: Fingerprint) -> bool:
-        """Return whether no reading of `row` differs, and the two share an array unless one has no reading."""
+        """Return whether no reading of `row` differs, and the two share a sensor unless one has no reading.
+
+        A label suffices for a removed sample, so that it stays removed if the node's sensors are replaced.
+        """
         sensors = [name for name, value in row.inputs.items() if value and self.inputs.get(name)]
         if sensors:
             return all(row.inputs[name] == self.inputs[name] for name in sensors)
         has_common_label = any(label.size and self.has_label(name, label) for name, label in row.labels.items())
-        return has_common_label or not (any(row.inputs.values()) and any(self.inputs.values()))
+        has_readings = any(row.inputs.values()) and any(self.inputs.values())
+        return not has_readings or (has_common_label and self.id_hash is not None)
 
     def is_nested(self, layout: Layout) -> bool:
         """Return whether `layout` has all arrays of the sample's first batch, or only arrays that it has had."""

@@ -4,6 +4,7 @@ A sample in `pending_deletions` is deleted: the manifest does not count it, and 
 to be removed. A removed sample keeps its history, so that sending it again does not bring it back.
 """
 
+import math
 import sqlite3
 from collections.abc import Mapping
 
@@ -34,12 +35,12 @@ class SampleWriter:
         self._histories = HistoryTable(connection)
         self._min_sequence = 0  # No stored sample is older.
 
-    def remove_pending_samples(self) -> None:
-        """Remove the oldest rows of `pending_deletions`, up to the limits of one transaction."""
+    def remove_pending_samples(self, step_fraction: float) -> None:
+        """Remove the oldest rows of `pending_deletions`, up to `step_fraction` of the limits of one transaction."""
         query, removed_bytes = "SELECT rowid FROM pending_deletions ORDER BY rowid LIMIT ?", 0
-        for (sequence,) in self._execute(query, (DELETION_STEP_ROW_COUNT,)).fetchall():
+        for (sequence,) in self._execute(query, (math.ceil(step_fraction * DELETION_STEP_ROW_COUNT),)).fetchall():
             removed_bytes += self._remove_if_pending(self._histories.load_history(sequence))
-            if removed_bytes > DELETION_STEP_BYTES:
+            if removed_bytes > step_fraction * DELETION_STEP_BYTES:
                 break
 
     def relabel_sample(self, sample_id: str, labels: Mapping[str, StoredArray | None], class_names: ClassNames) -> bool:
@@ -57,7 +58,7 @@ class SampleWriter:
         self._histories.save_history(history)
         new_labels = {name: array for name, array in sorted({**sample.labels, **labels}.items()) if array}
         self._replace_row(history.sequence, sample_id, old_value, sample._replace(labels=new_labels))
-        self._manifest.count_withdrawals(not sample.labels.keys().isdisjoint(changed_tasks))
+        self._manifest.count_withdrawals(not sample.labels.keys().isdisjoint(changed_tasks), history.sequence)
         return True
 
     def permute_stored_labels(self, permutations: Permutations) -> None:

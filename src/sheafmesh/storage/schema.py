@@ -91,6 +91,10 @@ class Manifest(msgspec.Struct):
     has_stale_sketches: bool | None = None
     # The first round whose model was fitted after the latest withdrawal, or None until that is committed.
     first_refitted_round: int | None = 0
+    # The same for the samples up to `pin_sequence`, which are those that a pinned model can have been fitted on.
+    pin_refitted_round: int | None = 0
+    pin_sequence: int | None = None
+    fitted_withdrawn_count: int = 0  # The withdrawals that the latest fitted model reflects.
     class_lists: dict[str, list[ClassList]] = {}  # For each task, those of its stored labels, one for each size.
     last_sequence: int = 0
     arrival_checksum_sum: int = 0
@@ -106,11 +110,13 @@ class Manifest(msgspec.Struct):
         self.sample_bytes += sample_bytes
         self.arrival_checksum_sum += arrival_checksum_sum
 
-    def count_withdrawals(self, sample_count: int) -> None:
-        """Record that `sample_count` samples were deleted, or had a label replaced or removed."""
+    def count_withdrawals(self, sample_count: int, min_sequence: int) -> None:
+        """Record that `sample_count` samples from `min_sequence` on were deleted, or lost or changed a label."""
         if sample_count:
             self.withdrawn_sample_count += sample_count
             self.has_stale_sketches, self.first_refitted_round = True, None
+            if self.pin_sequence is None or min_sequence <= self.pin_sequence:
+                self.pin_refitted_round = None
 
 
 def compute_arrival_checksum(sequence: int, arrival_time: float) -> int:

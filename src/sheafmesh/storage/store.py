@@ -63,7 +63,7 @@ class Store(StoreReader):
         """Make the `add_samples` in progress, and every later one, raise. Any thread may call this."""
         self._is_stopping = True
 
-    def write_commit(self, commit: Commit, withdrawn_count: int | None = None) -> None:
+    def write_commit(self, commit: Commit, withdrawn_count: int | None = None, pins_model: bool = False) -> None:
         """Store a round's number, records and applied updates.
 
         `withdrawn_count` is the manifest's `withdrawn_sample_count` for the samples that its model was fitted on.
@@ -74,6 +74,12 @@ class Store(StoreReader):
             manifest.round = commit.round
             if manifest.first_refitted_round is None and withdrawn_count == manifest.withdrawn_sample_count:
                 manifest.first_refitted_round = commit.round
+            manifest.fitted_withdrawn_count = max(manifest.fitted_withdrawn_count, withdrawn_count or 0)
+            if pins_model:
+                manifest.pin_refitted_round, manifest.pin_sequence = (
+                    manifest.first_refitted_round,
+                    manifest.last_sequence,
+                )
             manifest.commit_count += 1
             for key, value in commit.records.items():
                 manifest.record_checksum_sum += self._write_record(key, value)
@@ -143,16 +149,17 @@ class Store(StoreReader):
             query = f"INSERT INTO pending_deletions (rowid) SELECT rowid FROM samples WHERE {condition}"
             deleted_count = self._connection.execute(query, parameters).rowcount
             manifest.add_totals(*(-total for total in totals))
-            manifest.count_withdrawals(deleted_count)
+            (min_sequence,) = self._connection.execute("SELECT min(rowid) FROM pending_deletions").fetchone()
+            manifest.count_withdrawals(deleted_count, min_sequence)
         return deleted_count
 
-    def continue_deletion(self) -> bool:
-        """Remove some of the rows of deleted samples, and return False if there were none."""
+    def continue_deletion(self, step_fraction: float = 1.0) -> bool:
+        """Remove rows of deleted samples, up to `step_fraction` of a step's limits. Return False if there were none."""
         with self._begin_transaction():
             if self._connection.execute("SELECT 1 FROM pending_deletions LIMIT 1").fetchone() is None:
                 return False
         with self._begin_write() as manifest:
-            SampleWriter(self._connection, manifest).remove_pending_samples()
+            SampleWriter(self._connection, manifest).remove_pending_samples(step_fraction)
         return True
 
     def relabel_samples(
@@ -223,7 +230,8 @@ class Store(StoreReader):
             self._check_sample_count(manifest)
             _, manifest.sample_bytes, manifest.arrival_checksum_sum = totals
             manifest.has_stale_sketches = None if manifest.withdrawn_sample_count else False
-            manifest.count_withdrawals(pending_count)
+            manifest.fitted_withdrawn_count = manifest.withdrawn_sample_count
+            manifest.count_withdrawals(pending_count, min_sequence=0)
 
     def _write_manifest(self, manifest: schema.Manifest) -> None:
         value = msgspec.msgpack.encode(manifest)

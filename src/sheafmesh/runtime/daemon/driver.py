@@ -418,7 +418,8 @@ class NodeDriver:
 
         def store_commit() -> None:
             self._record_file.write_record(external_record)
-            self._store.write_commit(commit, withdrawn_count, uses_reserve=not is_serving)
+            pins_model = bool(commit.records.get(PINNED_RECORD))
+            self._store.write_commit(commit, withdrawn_count, pins_model, uses_reserve=not is_serving)
 
         try:
             await self.run_on_storage_thread(store_commit)

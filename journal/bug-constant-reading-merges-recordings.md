@@ -11,6 +11,8 @@
 
 With a fixed position in both files and no ids, deleting the first day deleted 273 of the second day's 300 samples.
 
+The case was named `constant_reading_merges_recordings`.
+
 ## Cause
 
 The first version of format 4 matched rows on whichever arrays two batches had in common.

@@ -11,6 +11,8 @@
 
 A corrected file with ids stored 0 of 100 rows.
 
+The case was named `corrected_reading_is_skipped`.
+
 ## Cause
 
 The first version of format 4 took the value for a late addition to a deleted sample, unless that had no reading at all.

@@ -11,6 +11,8 @@
 
 With 1 MiB free, `samples delete --all` left the readings on the disk, and every ingest got 507.
 
+The case was named `deletion_cannot_free_full_disk`.
+
 ## Cause
 
 Each step of 4 MiB needed that much room in the write-ahead log.

@@ -11,6 +11,8 @@
 
 A node that deleted a sample about once a round refused 2 of 4 exports.
 
+The case was named `export_refused_after_unrelated_deletion`, and a variant `rolling_deletions_block_export`.
+
 ## Cause
 
 The first fix of journal/bug-export-holds-deleted-readings.md refused every model from before the latest withdrawal.

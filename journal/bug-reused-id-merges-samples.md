@@ -11,6 +11,8 @@
 
 Two files with the same ids, different sensors and one constant label became one set of samples.
 
+The case was named `reused_id_merges_unrelated_samples`.
+
 ## Cause
 
 The first version of format 4 took an equal label as proof of identity.

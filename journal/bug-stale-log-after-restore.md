@@ -11,6 +11,8 @@
 
 After `cp -a backup/. data/`, the node exited with `node.sqlite is corrupt`.
 
+The case was named `restore_applies_stale_log`.
+
 ## Cause
 
 A clean stop deleted the write-ahead log, so the copy left the killed node's log in place, and SQLite applied it.

@@ -11,6 +11,8 @@
 
 A file of 50 rows, of which 10 were deleted, gave 90 samples when it was ingested again after the upgrade.
 
+The case was named `upgrade_changes_file_ids`.
+
 ## Cause
 
 The fix of journal/bug-file-ids-changed.md changed the ids of files from `np.savetxt` and pandas.

@@ -76,7 +76,7 @@ def test_peers_change_at_run_time_and_survive_a_restart(tmp_path):
         node.process.terminate()
         node.process.join()
         assert node.process.exitcode == 0
-        assert not Path(first_config.data_directory, "node.sqlite-wal").exists()
+        assert Path(first_config.data_directory, "node.sqlite-wal").stat().st_size == 0
         node.start_process()
         wait_until(lambda: node.client.get_status()["links"][0]["is_up"])
         node.client.set_peers([])

@@ -47,6 +47,7 @@ from sheafmesh.runtime.samples.batches import (
     encode_samples,
     validate_samples,
 )
+from sheafmesh.runtime.samples.class_order import encode_class_order
 from sheafmesh.runtime.tls import create_pinned_context
 from sheafmesh.storage.ragged import get_lengths, is_ragged, iterate_dense_groups
 from sheafmesh.storage.reader import ALL_SAMPLES
@@ -144,7 +145,13 @@ class NodeClient:
             # Equal rows are numbered across the whole input, of which the node sees one request at a time.
             with _convert_input_errors():
                 return self.add_samples(*validate_samples(self.config, converted), restore_deleted)
-        query = urlencode({"derive_ids": "id" not in arrays, "restore_deleted": restore_deleted})
+        query = urlencode(
+            {
+                "derive_ids": "id" not in arrays,
+                "restore_deleted": restore_deleted,
+                **encode_class_order(self.config, converted),
+            }
+        )
         return self._send_rows("POST", f"/v1/samples?{query}", converted)
 
     def add_samples(
@@ -161,7 +168,8 @@ class NodeClient:
             with _convert_input_errors():
                 check_unique("id", arrays["id"].tolist())
             self._send_rows("PATCH", "/v1/samples?dry_run=true", arrays)
-        return self._send_rows("PATCH", "/v1/samples", arrays)["changed_count"]
+        path = f"/v1/samples?{urlencode(encode_class_order(self.config, arrays))}".removesuffix("?")
+        return self._send_rows("PATCH", path, arrays)["changed_count"]
 
     def delete_samples(self, selection: SampleSelection) -> int:
         """Delete the selected samples, and return their number."""

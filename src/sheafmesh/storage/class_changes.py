@@ -1,33 +1,45 @@
 """Keeps the meaning of stored labels, which have one value per class, when a task's classes are reordered or renamed.
 
-A class's key is the first name that it had in this store.
+A class's key is its index in the task's first list, whether or not that had names. Later classes get the next numbers.
 """
 
 from collections.abc import Mapping, Sequence
+from itertools import count
 
-from sheafmesh.storage.sample_encoding import StoredSample
+import numpy as np
+
+from sheafmesh.storage.sample_encoding import StoredArray, StoredSample
 from sheafmesh.storage.types import ClassList
 
-# For each task, the earlier index of each of a label's values.
+# For each task, the earlier index of each of a label's values, or -1 for a class that it lacks.
 Permutations = Mapping[str, list[int]]
 
 
 def update_class_lists(class_lists: list[ClassList], names: tuple[str, ...]) -> list[int]:
     """Make `names` the last of a task's lists, and return the permutation of its stored labels of that size.
 
-    If the number of classes is that of an earlier list, a new name is a renaming of a class that has left it.
+    A new name is a renaming of a class that has left the list of the same size, or else its index in the last list.
     """
     known_keys = {name: key for item in class_lists for name, key in zip(item.names, item.keys, strict=True)}
     previous = next((item for item in class_lists if len(item.names) == len(names)), None)
     free_keys = [key for key in previous.keys if key not in map(known_keys.get, names)] if previous else []
+    last_keys = dict(enumerate(class_lists[-1].keys)) if class_lists else {}
+    new_keys = map(str, count(1 + max((int(key) for item in class_lists for key in item.keys), default=-1)))
     keys: list[str] = []
-    for name in names:
-        key = known_keys[name] if name in known_keys else free_keys.pop(0) if free_keys else name
-        while key in keys:
-            key += "'"
-        keys.append(key)
+    for index, name in enumerate(names):
+        key = known_keys.get(name)
+        if key is None and free_keys:
+            key = free_keys.pop(0)
+        elif key is None and last_keys.get(index) not in map(known_keys.get, names):
+            key = last_keys.get(index)
+        keys.append(next(new_keys) if key is None or key in keys else key)
     class_lists[:] = [item for item in class_lists if item is not previous]
     class_lists.append(ClassList(names, tuple(keys), previous.first_keys if previous else tuple(keys)))
+    if previous and set(previous.keys) != set(keys):
+        # Labels of a removed class must not become another's. In a larger list's size they are kept, and do not train.
+        for item in class_lists:
+            if set(previous.keys) < set(item.keys):
+                return [previous.keys.index(key) if key in previous.keys else -1 for key in item.keys]
     return compute_permutation(previous.keys if previous else keys, keys)
 
 
@@ -41,9 +53,10 @@ def compute_permutation(old_keys: Sequence[str], new_keys: Sequence[str]) -> lis
 
 def permute_labels(sample: StoredSample, permutations: Permutations) -> StoredSample:
     """Return `sample` with each label permuted that has the size of its task's permutation."""
-    labels = {
-        task: label._replace(data=label.decode_values()[permutations[task]].tobytes())
-        for task, label in sample.labels.items()
-        if label.shape == (len(permutations.get(task, ())),)
-    }
+    labels = {}
+    for task, indices in permutations.items():
+        if (label := sample.labels.get(task)) and label.shape == (len(indices) - indices.count(-1),):
+            labels[task] = StoredArray(
+                (len(indices),), np.append(label.decode_values(), np.float32(0))[indices].tobytes()
+            )
     return sample._replace(labels=sample.labels | labels)

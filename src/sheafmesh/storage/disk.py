@@ -163,7 +163,7 @@ class DiskStore(Store):
             self._descriptor = os.open(self._path, os.O_RDWR)
         descriptors.callback(os.close, self._descriptor)
         connection = self._reserve.retry_write(self._open_connection, INDEX_BYTES)
-        super().__init__(connection, str(self._path), get_class_names(config))
+        super().__init__(connection, str(self._path), dict.fromkeys(get_class_names(config), ()))
         cleanup.callback(self._connection.close)
         self._reserve.allocate_space()
         with schema.translate_errors(self._location):

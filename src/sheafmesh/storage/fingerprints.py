@@ -6,6 +6,7 @@ from functools import lru_cache
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.storage.sample_encoding import StoredArray, StoredSample
@@ -56,17 +57,20 @@ def hash_values(*values: object) -> int:
 
 @lru_cache(256)
 def hash_label(label: StoredArray | None, classes: tuple[str, ...] | None) -> LabelHash:
-    """Return the hashes of `label`. `classes` is its task's entry in `ClassNames`."""
+    """Return the hashes of `label`. `classes` are the keys of `class_changes.py`, or empty if they are the indices."""
     if label is None:
         return MISSING_LABEL
-    size, class_hash = label.shape[0], NO_CLASSES
-    if classes is not None and len(classes) >= size:
-        items = zip(classes, label.decode_values().tolist(), strict=False)
-        class_hash = hash_values(sorted(item for item in items if item[1]))
-        return LabelHash(size, class_hash, class_hash)  # Independent of the order of the classes.
-    if classes is not None:
-        class_hash = hash_bytes(label.data.rstrip(b"\0"))
-    return LabelHash(size, hash_bytes(label.data), class_hash)
+    size = label.shape[0]
+    if classes is None:
+        return LabelHash(size, hash_bytes(label.data), NO_CLASSES)
+    data = label.data
+    if len(classes) >= size:
+        keys = list(map(int, classes[:size]))
+        values = np.zeros(max(keys) + 1, "<f4")
+        values[keys] = label.decode_values()
+        data = values.tobytes()
+    class_hash = hash_bytes(data.rstrip(b"\0"))  # Independent of the order and the number of the classes.
+    return LabelHash(size, class_hash, class_hash)
 
 
 def contains_label(labels: Sequence[LabelHash], label: LabelHash) -> bool:

@@ -12,7 +12,9 @@ import msgspec
 
 from sheafmesh.config import NodeConfig, Peer
 from sheafmesh.storage import schema
+from sheafmesh.storage.class_changes import Permutations, permute_labels, update_class_lists
 from sheafmesh.storage.errors import CorruptStorageError, SelectionSizeError, StorageError, UnknownSampleError
+from sheafmesh.storage.fingerprints import get_class_names
 from sheafmesh.storage.ragged import pad_readings
 from sheafmesh.storage.sample_encoding import StackedSize, StoredSample, decode_sample, stack_samples
 from sheafmesh.storage.types import AppliedUpdate, Checkpoint, SampleBatch, SampleSelection, SampleSummary
@@ -40,6 +42,7 @@ class StoreReader:
         self, connection: sqlite3.Connection, location: str, format_version: int = schema.FORMAT_VERSION
     ) -> None:
         self._format_version = format_version
+        self._permutations: Permutations = {}
         self._connection = connection
         self._location = location
 
@@ -65,6 +68,14 @@ class StoreReader:
                 raise CorruptStorageError(f"it holds {manifest.transaction_count} of {watermark} durable transactions")
         if config is not None and manifest.owner not in ("", owner := describe_owner(config)):
             raise StorageError(f"{self._location} belongs to node {manifest.owner}, not to node {owner}")
+
+    def set_class_order(self, config: NodeConfig) -> None:
+        """List and export labels in the order of the configured classes, which the store adopts at its next start."""
+        class_lists = self.load_manifest().class_lists
+        self._permutations = {
+            task: update_class_lists(class_lists.get(task, []), names)
+            for task, names in get_class_names(config).items()
+        }
 
     def load_checkpoint(self) -> Checkpoint | None:
         """Return the state after the latest commit, or None before the first."""
@@ -109,7 +120,7 @@ class StoreReader:
         with self._begin_transaction() as manifest:
             self._check_sample_count(manifest)
             for sample_id, checksum, value in self._select_samples("id, checksum, value", selection, offset, limit):
-                sample = decode_sample(schema.verify_row("samples", sample_id, checksum, value))
+                sample = self._decode_row(sample_id, checksum, value)
                 samples.append(sample if array_names is None else sample.select_arrays(array_names))
                 if size.add_sample(sample_id, samples[-1]) > max_bytes and sample_ids:
                     raise SelectionSizeError(len(sample_ids))
@@ -122,7 +133,7 @@ class StoreReader:
         with self._begin_transaction():
             rows = self._select_samples("rowid, arrival_time, id, checksum, value", selection, offset, limit)
             for sequence, arrival_time, sample_id, checksum, value in rows:
-                inputs, labels = decode_sample(schema.verify_row("samples", sample_id, checksum, value))
+                inputs, labels = self._decode_row(sample_id, checksum, value)
                 label_values = {name: array.decode_values() for name, array in labels.items()}
                 summaries.append(SampleSummary(sample_id, arrival_time, tuple(inputs), label_values, sequence))
         return summaries
@@ -146,6 +157,11 @@ class StoreReader:
             return configured_peers
         replaced_peers, peers = msgspec.msgpack.decode(override, type=tuple[tuple[Peer, ...], tuple[Peer, ...]])
         return peers if replaced_peers == configured_peers else configured_peers
+
+    def _decode_row(self, sample_id: str, checksum: int, value: bytes) -> StoredSample:
+        return permute_labels(
+            decode_sample(schema.verify_row("samples", sample_id, checksum, value)), self._permutations
+        )
 
     def _select_samples(
         self, columns: str, selection: SampleSelection, offset: int = 0, limit: int = NO_LIMIT
@@ -243,5 +259,7 @@ def open_reader(data_directory: Path | str, config: NodeConfig | None = None) ->
     with ExitStack() as cleanup:
         reader = cleanup.enter_context(StoreReader(connection, str(path), format_version))
         reader.check_manifest(watermark, config)
+        if config is not None:
+            reader.set_class_order(config)
         cleanup.pop_all()
     return reader

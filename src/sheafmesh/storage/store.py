@@ -195,9 +195,8 @@ class Store(StoreReader):
                 }
                 if any(permutations.values()):
                     SampleWriter(self._connection, manifest).permute_stored_labels(permutations)
-        self._class_names = {
-            task: names and self.manifest.class_lists[task][-1].keys for task, names in class_names.items()
-        }
+        class_keys = {task: class_lists[-1].keys for task, class_lists in self.manifest.class_lists.items()}
+        self._class_names = {task: class_keys.get(task, ()) for task in class_names}
 
     def _is_deleted(self, sample_id: str) -> bool:
         row = self._connection.execute(f"SELECT {schema.IS_STORED} FROM samples WHERE id = ?", (sample_id,)).fetchone()

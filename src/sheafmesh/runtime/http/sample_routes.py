@@ -15,6 +15,7 @@ from sheafmesh.runtime.http.bodies import read_body
 from sheafmesh.runtime.http.middleware import build_json_response
 from sheafmesh.runtime.http.tensors import parse_json
 from sheafmesh.runtime.samples import batches
+from sheafmesh.runtime.samples.class_order import check_class_order
 from sheafmesh.storage.errors import StorageError
 from sheafmesh.storage.reader import NO_LIMIT
 from sheafmesh.storage.store import Store
@@ -29,10 +30,12 @@ LAST_SEQUENCE_HEADER = "Sheafmesh-Last-Sequence"
 class _AdditionQuery(Section, frozen=True, kw_only=True):
     derive_ids: bool = False
     restore_deleted: bool = False
+    class_order: str = ""
 
 
 class _RelabellingQuery(Section, frozen=True, kw_only=True):
     dry_run: bool = False
+    class_order: str = ""
 
 
 class _SelectionQuery(Section, frozen=True, kw_only=True):
@@ -79,6 +82,7 @@ class SampleRoutes:
 
     async def add_samples(self, request: web.Request) -> web.Response:
         query, body = await _read_query(request, _AdditionQuery, has_json_body=False), await read_body(request)
+        check_class_order(self._config, query.class_order)
 
         def store_samples(store: Store) -> tuple[dict[str, int], Any]:
             sample_ids, batch = batches.decode_samples(self._config, body, query.derive_ids)
@@ -105,6 +109,7 @@ class SampleRoutes:
 
     async def relabel_samples(self, request: web.Request) -> web.Response:
         query, body = await _read_query(request, _RelabellingQuery, has_json_body=False), await read_body(request)
+        check_class_order(self._config, query.class_order)
         if query.dry_run:
             await self._read_store(
                 lambda store: store.load_sample_ids(SampleSelection(ids=batches.decode_labels(self._config, body)[0]))

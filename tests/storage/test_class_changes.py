@@ -1,0 +1,56 @@
+"""A label keeps its class through edits of the task's classes."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from sheafmesh.config import TaskDefinition
+from sheafmesh.runtime.client import NodeRequestError, create_client
+from sheafmesh.runtime.samples.batches import validate_samples
+from sheafmesh.storage.disk import DiskStore
+from sheafmesh.storage.reader import open_reader
+from tests.runtime.support import NodeProcess, build_config
+from tests.storage.test_repeated_ingest import build_class_config, delete_rows
+
+CLASSES, REORDERED_CLASSES = ["car", "bus", "van"], ["van", "car", "bus"]
+ARRAYS = {"position": np.arange(6).reshape(3, 2), "kind": np.arange(3)}
+
+
+def ingest_rows(config):
+    with DiskStore(config) as store:
+        return store.add_samples(*validate_samples(config, ARRAYS | {"id": np.arange(3)}))
+
+
+def test_edit_that_keeps_the_indices_restores_nothing(tmp_path):
+    config = build_class_config(tmp_path, CLASSES)
+    tasks = {"kind": TaskDefinition(factory="classification", arguments={"class_count": 3})}
+    ingest_rows(config := replace(config, fleet=replace(config.fleet, tasks=tasks)))
+    with DiskStore(config) as store:
+        delete_rows(store, slice(2))
+    for classes in (CLASSES, ["car", "coach", "van", "truck"]):
+        assert ingest_rows(build_class_config(tmp_path, classes)).previously_deleted_count == 2
+
+
+def test_reader_follows_classes_that_the_store_has_not_adopted(tmp_path):
+    ingest_rows(build_class_config(tmp_path, CLASSES))
+    with open_reader(tmp_path, build_class_config(tmp_path, REORDERED_CLASSES)) as reader:
+        assert [REORDERED_CLASSES[index] for index in reader.load_samples().labels["kind"].argmax(axis=1)] == CLASSES
+
+
+def test_removed_class_does_not_become_an_added_one(tmp_path):
+    ingest_rows(build_class_config(tmp_path, CLASSES))
+    DiskStore(build_class_config(tmp_path, [*CLASSES, "truck"])).close()
+    with DiskStore(build_class_config(tmp_path, ["car", "van", "truck"])) as store:
+        np.testing.assert_array_equal(store.load_samples().labels["kind"], np.eye(3, 4))
+
+
+def test_running_node_refuses_indices_of_another_class_order(tmp_path):
+    config = build_config(tmp_path, fleet=build_class_config(tmp_path, CLASSES).fleet, tasks=("kind",))
+    client = create_client(replace(config, fleet=build_class_config(tmp_path, REORDERED_CLASSES).fleet))
+    with NodeProcess(config) as node:
+        assert node.client.ingest(ARRAYS | {"id": np.arange(3)})["added_count"] == 3
+        with pytest.raises(NodeRequestError, match="the node runs with the classes"):
+            client.ingest(ARRAYS)
+        with pytest.raises(NodeRequestError, match="the node runs with the classes"):
+            client.relabel_samples(["0"], {"kind": [1]})
+        assert client.relabel_samples(["0"], {"kind": ["bus"]}) == 1

@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 1
 - Promises: P63, P100, P112
-- Scripts: `parked_vehicle_displaces_drives`, `parked_vehicle_rescales_positions`, `two_parked_vehicles_displace_drives`, `heavy_tailed_noise_hides_stop`
+- Scripts: `parked_vehicle_displaces_drives`, `parked_vehicle_rescales_positions`, `two_parked_vehicles_displace_drives`, `heavy_tailed_noise_hides_stop`, `straight_road_counts_as_one_scene`
 - Found by: an independent model that tested files
 - Tests: `tests/data/test_retention.py::test_parked_vehicle_displaces_no_drive`, `tests/data/test_retention.py::test_parked_camera_displaces_no_drive`, `tests/model/test_repeated_scenes.py::test_parked_vehicle_keeps_the_model_and_counts_once_in_the_score`
 
@@ -44,6 +44,8 @@ count as distinct, as before.
 
 ## Attempts that failed
 
+- Letting one resting coordinate suffice made a straight road one scene, at a cost of 20 points. The other coordinates
+  must now be as narrow as noise.
 - Leaving whole scenes out of the heads' leave-one-out errors. On 30 fixed stops, the usual beam fell to 65%: where
   readings recur, a row's repeats are a true estimate of the next request.
 - Taking every row of a peak. A ball around a probe on the route held the parked rows too, and merged half of the drives

@@ -13,7 +13,7 @@ They are those of scenes, normalisation, drift and sensor subsets (bugs.md). All
 A round's training on `district` took 37 to 47 ms before and 47 to 55 ms after. The runs did not alternate, so that is only
 an indication of the cost of the subsets' heads.
 
-`drift-small` on seed 0 closes 92.3% of its gap at 03a54f2, and 93.4% with the fixes of drift. It expects 90%.
+`drift-small` on seed 0 closes 92.3% of its gap at 03a54f2, and 91.8% at a43e5f9. It expects 90%.
 On seed 201 it still misses that, at 85.2%; targets.md has 87% and 85% for earlier commits. The cause was not traced.
 
 `python -m benchmarks.task_study.drift` on the positions of four unchanged sites, seeds 101 to 103, finds no difference

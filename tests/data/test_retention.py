@@ -112,6 +112,16 @@ def test_route_beside_distant_rows_is_no_scene(fill_buffer):
     assert len(np.unique(fill_buffer(drives, distant).get_rows().scenes)) == 2300
 
 
+@pytest.mark.parametrize(("period_m", "shadow_m"), [(67, 8), (5, 0.5)])
+def test_straight_road_is_no_scene(fill_buffer, period_m, shadow_m):
+    rng, is_side_road = np.random.default_rng(0), np.arange(4000) < 512
+    along, across = rng.uniform(-100, 100, 4000), rng.normal(0, 2, 4000)
+    positions = np.where(is_side_road, [across + 110, along], [along, across]).T
+    beams = np.where(is_side_road, along > 0, along % period_m < shadow_m).astype(int)
+
+    assert len(fill_buffer(build_samples(positions, beams)).samples) == 4000
+
+
 def test_separated_classes_are_no_scenes(fill_buffer):
     rng = np.random.default_rng(0)
     classes = rng.integers(BEAM_COUNT, size=2000)

@@ -41,6 +41,8 @@ class SceneParameters:
     correlation_block_count: int = 8
     # A coordinate rests while each `min_row_count` rows are within this fraction of its range, in RMS, of their mean.
     resting_range_fraction: float = 1 / 8
+    # Of any coordinate, as a deviation over its range. Normal noise has about 0.15, and a straight road 0.29.
+    max_noise_spread: float = 0.2
     min_resting_row_count: int = 256
     min_stationary_row_count: int = 1_024
 
@@ -144,13 +146,16 @@ def _mark_resting_runs(points: Matrix, labels: Matrix, peaks: Indices) -> None:
     coordinates = points
     if points.shape[1] > PARAMETERS.max_small_reading_size:
         coordinates = points @ np.linalg.eigh(points.T @ points)[1][:, -2:]
+    ranges = np.ptp(coordinates, axis=0).clip(min=1e-30)
     for run in (run for values in coordinates.T for run in _list_resting_runs(values)):
-        if np.mean(peaks[run] >= 0) < PARAMETERS.min_static_fraction:
+        spread = (coordinates[run].std(axis=0) / ranges).max()
+        if np.mean(peaks[run] >= 0) < PARAMETERS.min_static_fraction and spread < PARAMETERS.max_noise_spread:
             variance, other_variance = (rows.var(axis=0).sum() for rows in (labels[run], np.delete(labels, run, 0)))
             # The labels of a slow drive change smoothly, so only the white part of their variance may be large.
             smooth_variance = variance - np.diff(labels[run], axis=0).var(axis=0).sum() / 2
             # Those of vehicles that park side by side follow from the readings, but have no trend.
             is_stationary = len(labels[run]) >= PARAMETERS.min_stationary_row_count and 4 * smooth_variance < variance
+            is_stationary = is_stationary and spread < PARAMETERS.resting_range_fraction
             if (
                 variance < PARAMETERS.max_variance_ratio * other_variance
                 and smooth_variance < PARAMETERS.constant_variance_ratio * other_variance

@@ -105,7 +105,7 @@ Nobody else has checked the tests that it strengthened.
 | `Run.is_serving` | If every clock is up to 900 s slow at the start, requests count only from the first node's epoch. | That wait is documented. One correct clock ends the exemption, and a test shows it. |
 | The fault schedules | A wiped node keeps its external record, and a node in a rollout has the earlier definition. | Both match a real data directory's wipe. No schedule loses the whole machine. |
 | `benchmarks.fleet_upgrade` | A node whose status has a `required_action` after half of the timeout is promoted. | That is the documented procedure, and the output names those nodes. But a rollout no longer has to end by itself. |
-| `test_store_equals_its_model`, which is new | Rows with equal readings and no ids no longer meet a change of arrays. | Without that exclusion, 7 of 20 seeds fail (`bug-constant-reading-merges-recordings.md`). |
+| `test_store_equals_its_model`, which is new | Rows with equal readings and no ids no longer meet a change of arrays. | Without that exclusion, 7 of 20 seeds fail. That case now has expected failures (`bug-rows-without-ids-are-ambiguous.md`). |
 
 ### Promises that are narrower
 
@@ -115,14 +115,14 @@ Each is the recorded cost of a fix.
 | --- | --- | --- |
 | `data.md` | Repeats all train, unless their labels never differ. | 256 of a scene train, in proportion to its labels, and 1 or 3 of exact copies. |
 | `data.md`, `api.md` | A correction erases the old content before it succeeds. | If the erasure is blocked for 30 s, a relabelling gets 200 with `erasure_error`. A deletion gets an error, but holds. |
-| `data.md` | The default adapter resamples any axis. | It refuses 8 or fewer columns, and 3 against 4 channels. |
+| `data.md` | The default adapter resamples any axis. | It refuses 7 or fewer columns, and 3 against 4 channels. |
 | `api.md` | A request may have any subset of the sensors. | It gets 503 if the head has trained on none of them (`bug-sensor-outage.md`). |
 | `api.md` | A stored peer list lasts until `node.toml` changes. | A start also drops one that exceeds the budget. |
-| `tasks.md` | `power_unit = "auto"` takes positive rows as linear. | It refuses those that may be dB, including some linear ones. |
+| `tasks.md` | `power_unit = "auto"` takes positive rows as linear. | It refuses those that may be dB, including some linear ones, which can stop an upgraded node (`bug-upgrade-refuses-validation-file.md`). |
 | `tasks.md` | A score needs 18 labels that are not consecutive frames. | There is none if every reading recurs. |
 | `changes.md` | `promote` ends any rollout. | It gets 409 if the new encoders cannot serve within 14 rounds. |
 | `changes.md` | A pin serves while any sensor fits. | It answers 503 once one of its sensors is lost. |
-| `models.md`, `guarantees.md` | `export` writes a running or stopped node's model. | It fails in a catch-up, and for a model with sketches of deleted samples. |
+| `models.md`, `guarantees.md` | `export` writes a running or stopped node's model. | It fails in a catch-up, and for a stopped or pinned model with sketches of deleted samples. |
 | `drift.md` | 16 labels correct a change other than a turn. | The correction must also remove a tenth of their error. |
 
 ### Strengthened in this review
@@ -144,4 +144,19 @@ Each is the recorded cost of a fix.
 | `test_rollback_after_a_wipe_and_a_wrong_clock_is_found` | Stricter: the exemption `lost_disk_and_wrong_clock` is gone, and the planted rollback is still found. |
 | `test_adapter_sees_bounded_chunks_and_each_row_once` | The probes run first, and no extra row is allowed, where 4 were. |
 | `test_long_deletion_keeps_its_connection...`, `test_request_bodies.py` | The mocks follow the driver, with the same statuses. `id:previous` is gone; a client of 0.3.0 sends it only to a node that lists `layouts`. |
+| `test_peers_change_at_run_time...`: a clean stop leaves an empty write-ahead log, not none | It still shows that the database is complete (`bug-stale-log-after-restore.md`). |
 | Reports | Stricter: an unfinished shard, uncounted datagrams and a group without a score fail the run. |
+
+### New tests
+
+The expected failures were run with `--runxfail`, and each failed for its bug's reason. `bug-small-drift-misses-expectation.md` is open
+and has no test.
+
+About 90 tests of rank 1 bugs were run on the source of 0.3.0. Over 60 fail there on the behaviour that they test, six of them once a
+missing method or attribute is bypassed. `test_outdated_labels.py` passes there, and fails on the commit before its fix, since an earlier fix caused
+that bug. Others need new interfaces, so six fixes were turned off in the current source: the pooling of gains, the sections' count
+of scenes, a late site's weight, the reload in steps, the atomic export, and the retraining of `local`. Only the last went unnoticed; see above.
+
+These were not shown to fail without their fixes, other than on a missing interface: `test_module_copy.py`, `test_rollout_evidence.py`,
+`test_earlier_fleets.py`, most of `test_substitute.py` and `test_program_safety.py`, `test_load_decodes_a_bounded_part...` and
+`test_export_fits_a_node_that_lost_a_sensor...`.

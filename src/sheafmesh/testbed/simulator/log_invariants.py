@@ -66,12 +66,13 @@ class LogInvariants(Observer):
 
     def observe_served_round(self, host: Host, time: float) -> None:
         status = host.get_status()
-        if status is None or host.node is None or host.node.served is None:
+        # A holder without samples follows the log, but never serves.
+        if status is None or host.node is None or (host.node.served is None and status.sample_count):
             return
         served = host.node.served
         for sensor, encoder in status.encoders.items():
             self._served[sensor].append((time, host.id, encoder))
-            if sensor not in served.private_sensors:
+            if served and sensor not in served.private_sensors:
                 self._check_replica(host, time, sensor, status, served.model.encoders[sensor].tobytes())
 
     def _check_replica(self, host: Host, time: float, sensor: str, status: NodeStatus, weights: bytes) -> None:

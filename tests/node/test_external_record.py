@@ -1,5 +1,7 @@
 """The external record keeps round numbers over a lost data directory, and tells an intact disk from an old copy."""
 
+from unittest.mock import Mock
+
 import pytest
 from msgspec.structs import replace
 
@@ -100,3 +102,29 @@ def test_marks_of_another_time_base_are_dropped(change):
     records = host.store.load_checkpoint().records
     assert select_marks(host.config.fleet, records) == records[MARKS_RECORD]
     assert select_marks(replace(host.config.fleet, **change), records) is None
+
+
+def restart_with_new_encoder(simulation, host):
+    deployment = simulation.deployment
+    deployment.fleet = replace(deployment.fleet, seed=deployment.fleet.seed + 1)
+    host.start_process()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first job waits for the next round's entry")
+def test_restart_into_a_rollout_trains_during_its_first_round():
+    simulation, host, _ = stop_second_node(1.25)
+    simulation.timing = Mock(draw_job_times=lambda time, _: (time, time + 1.5), draw_commit_time=lambda time, _: time)
+    restart_with_new_encoder(simulation, host)
+    simulation.run_until(13.6)
+    status = host.get_status()
+    assert status.rollout
+    assert (status.round, status.counters.get("commits")) == (13, 1)
+
+
+def test_cut_off_node_in_a_rollout_answers_after_a_second_restart():
+    simulation, host, _ = stop_second_node(19.2)
+    restart_with_new_encoder(simulation, host)
+    simulation.run_until(34.1)
+    host.kill_process()
+    host.start_process()
+    wait_until_ready(simulation, [host], 1)

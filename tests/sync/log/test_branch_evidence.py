@@ -1,7 +1,9 @@
 """Only labels that a branch has learned from, and that are still stored, decide a fork."""
 
+import pytest
+
 from sheafmesh.storage.types import SampleSelection
-from tests.sync.log.support import get_encoder_statuses, run_round
+from tests.sync.log.support import get_encoder_statuses, get_relay, run_round
 from tests.sync.log.test_forks import create_fleet
 
 
@@ -12,3 +14,15 @@ def test_node_that_has_deleted_all_its_samples_loses_against_a_trained_log():
     run_round(simulation, 40)
     assert "branch_switches" not in simulation.hosts[0].get_status().counters
     assert len({status.entry_hash for status in get_encoder_statuses(simulation).values()}) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a spent holder counts for whichever log it follows")
+def test_labels_whose_budget_was_spent_on_a_lost_branch_are_no_evidence():
+    simulation = create_fleet(2, 100, ("partition", "away", 0, 60), home_label_count=450)
+    run_round(simulation, 60)
+    evidence = get_relay(simulation, 0).state.position.head.fields.progress.evidence
+    run_round(simulation, 90)
+    progress = get_relay(simulation, 0).state.position.head.fields.progress
+    if get_relay(simulation, 0).state.position.head.fields.mean_contributor_count != 1:
+        pytest.fail("the holders of the lost branch have not spent their budgets")
+    assert progress.evidence < 1.1 * evidence

@@ -56,3 +56,13 @@ def test_sequencer_with_three_leaves_sends_sections_in_most_rounds():
     counter.counts.clear()
     simulation.run_until(35)
     assert min(counter.counts["hub-0", f"leaf-{index}"] for index in range(3)) >= 15
+
+
+def test_entries_fit_an_uplink_that_carries_less_than_the_budget():
+    group = {"name": "n", "node_count": 2, "sensor_sets": ["camera"], "sample_count_range": [600] * 2}
+    group |= {"uplink_kbps_range": [100, 100], "packet_loss": 0}
+    simulation = create_simulation(group=[group], parameter_count=100_000, budget_bytes=400_000, round_seconds=1)
+    simulation.run_until(25.99)
+    indices = [host.get_status().encoders["camera"].entry_index for host in simulation.hosts.values()]
+    assert max(indices) - min(indices) <= 2
+    assert all(host.node.served.is_in_sync for host in simulation.hosts.values())

@@ -120,7 +120,7 @@ class Host:
         config = deployment.build_node_config(self.index, deployment.build_peers(self.index, time, format_address))
         identity, checkpoint = deployment.get_identity(self.index), self.store.load_checkpoint()
         boot_id, now = self._rng.randbytes(8), self._read_clock()
-        self.node = Node(config, identity, checkpoint, boot_id, now, unix_time, external_record=self.external_record)
+        self.node = Node(config, identity, checkpoint, boot_id, now, unix_time, None, self.external_record)
         self.node.revocations.add_revocations(self._revocations, self._now)
         self._environment.observer.observe_process_event(self, time, "start")
         self.node.add_samples(load_training_samples(config, self.store), self.store.load_manifest().sample_count)

@@ -5,6 +5,7 @@ import zlib
 from dataclasses import dataclass, field
 from enum import IntEnum
 from functools import cached_property
+from math import isqrt
 from typing import Annotated, NamedTuple
 
 import msgspec
@@ -137,7 +138,7 @@ class Entry:
         fields = self.fields
         evidence_level = max(fields.progress.evidence_level, fields.min_evidence_level)
         if fields.progress.valid_percentage < ENTRIES.min_valid_percentage:
-            evidence_level = evidence_level * fields.progress.valid_percentage // 100
+            evidence_level = isqrt(evidence_level**2 * fields.progress.valid_percentage // 100)
         return BranchOrder(-fields.origin, evidence_level, fields.support, fields.term, self.term_id)
 
     @cached_property

@@ -1,0 +1,15 @@
+# Entries are too large for the worst relay or uplink
+
+- State: fixed
+- Rank: 1
+- Promises: P5, P61
+- Scripts: `hub_leaves_never_catch_up`, `entries_ignore_uplink`
+- Found by: an independent model that tested the mesh
+- Tests: `tests/sync/log/test_hubs.py::test_leaves_of_one_hub_in_a_larger_fleet_stay_at_the_head`, `tests/sync/log/test_hubs.py::test_entries_fit_an_uplink_that_carries_less_than_the_budget`
+
+**Cause.** Overload was divided by the fleet's holder count, the uplink was ignored, and backlog had no share of the budget.
+
+**Fix.** A relay with a lasting overload or a slow uplink reports the size that it can carry, and the least applies. Waiting
+backlog reserves 14% of the budget.
+
+**Cost.** One hub shrinks the whole fleet's entries. The effect on rounds to the target was not measured against the earlier code.

@@ -11,3 +11,6 @@
 
 **Fix.** The node has caught up if it serves the head of its job's start, and its chain is at the present head. Such a holder also
 attests its log.
+
+**A second cause.** The small chunks of [another fix](bug-uncounted-cost-skips-commits.md) multiplied the script's fixed cost per
+pass, so it failed again. Only a node that serves uses them now. The script's node is ready after 54 of its 60 seconds.

@@ -5,7 +5,7 @@
 - Promises: P113
 - Scripts: none
 - Found by: the journal
-- Tests: none
+- Tests: `tests/simulator/test_small_drift.py`
 
 ## How it showed
 
@@ -18,4 +18,4 @@ It was not traced.
 
 ## Fix
 
-None was tried. There is no test, since one run takes about 10 minutes on 4 cores.
+None was tried. The test runs only with `--runxfail`, since it takes about 10 minutes on 4 cores.

@@ -1,5 +1,7 @@
 """A failure or an outlier in a user's encoder, adapter or task costs only its own rows."""
 
+from unittest.mock import Mock
+
 import numpy as np
 import pytest
 import torch
@@ -7,7 +9,7 @@ from msgspec.structs import replace
 
 from sheafmesh.config import EncoderDefinition, TaskDefinition
 from sheafmesh.data.adapters import get_adapter
-from sheafmesh.model import mlp
+from sheafmesh.model import embeddings, mlp
 from sheafmesh.model.failures import EncoderError
 from sheafmesh.model.parameters import LIMITS
 from sheafmesh.model.predictor import Predictor
@@ -147,6 +149,15 @@ def test_round_meets_its_deadline_with_an_encoder_whose_cost_is_not_counted():
     run_rounds(create_trainer(config, draw_samples(config, 2000), scheduler), create_encoders(config), 3)
 
     assert LIMITS.embedding_deadline_rounds <= scheduler.get_time() < 0.5
+
+
+def test_node_that_does_not_serve_yet_embeds_its_rows_in_whole_chunks(monkeypatch):
+    config, embed_rows = build_config(UncountedWork), Mock(wraps=embeddings._embed_rows)
+    monkeypatch.setattr(embeddings, "_embed_rows", embed_rows)
+
+    run_rounds(create_trainer(config, draw_samples(config, 600), RowClock(10)), create_encoders(config), 1)
+
+    assert len(embed_rows.call_args_list[0].args[2]) == 600
 
 
 def test_long_reading_is_pooled_in_bounded_chunks_with_the_same_result(monkeypatch):

@@ -77,7 +77,7 @@ class _SensorEmbeddings:
         if (self.versions[due] == _PENDING).any():
             chunk_rows = rows.uncached_cost.get_chunk_rows()
             deadline = deadline if is_serving and was_present.any() else late_deadline
-        for chunk in _split_due_rows(due, chunk_rows, rows.has_user_code):
+        for chunk in _split_due_rows(due, chunk_rows, rows.has_user_code and is_serving and deadline != late_deadline):
             scheduler.record_work(rows.count_flops(indices[chunk]))
             self._compute_rows(rows, weights, indices, chunk)
             cosines = np.vecdot(old_values[chunk, 0], self.values[chunk, 0])

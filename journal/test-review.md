@@ -123,6 +123,7 @@ Each is the recorded cost of a fix.
 | `changes.md` | `promote` ends any rollout. | It gets 409 if the new encoders cannot serve within 14 rounds. |
 | `changes.md` | A pin serves while any sensor fits. | It answers 503 once one of its sensors is lost. |
 | `models.md`, `guarantees.md` | `export` writes a running or stopped node's model. | It fails in a catch-up, and for a stopped or pinned model with sketches of deleted samples. |
+| `guarantees.md` | For readiness, every candidate counts as a link. | Only while a slot is free. |
 | `drift.md` | 16 labels correct a change other than a turn. | The correction must also remove a tenth of their error. |
 
 ### Strengthened in this review
@@ -145,14 +146,15 @@ Each is the recorded cost of a fix.
 | `test_adapter_sees_bounded_chunks_and_each_row_once` | The probes run first, and no extra row is allowed, where 4 were. |
 | `test_long_deletion_keeps_its_connection...`, `test_request_bodies.py` | The mocks follow the driver, with the same statuses. `id:previous` is gone; a client of 0.3.0 sends it only to a node that lists `layouts`. |
 | `test_peers_change_at_run_time...`: a clean stop leaves an empty write-ahead log, not none | It still shows that the database is complete (`bug-stale-log-after-restore.md`). |
+| `LogInvariants` | Stricter: it also observes holders without samples. |
 | Reports | Stricter: an unfinished shard, uncounted datagrams and a group without a score fail the run. |
 
 ### New tests
 
-The expected failures were run with `--runxfail`, and each failed for its bug's reason. `bug-small-drift-misses-expectation.md` is open
-and has no test.
+The expected failures were run with `--runxfail`, and each failed for its bug's reason. The exception is
+`test_small_drift.py`, which takes 10 minutes: neither this review nor the suite runs it (`run=False`).
 
-About 90 tests of rank 1 bugs were run on the source of 0.3.0. Over 60 fail there on the behaviour that they test, six of them once a
+Of 97 tests of rank 1 bugs that were run on the source of 0.3.0, about 70 fail on the behaviour that they test, and seven more do once a
 missing method or attribute is bypassed. `test_outdated_labels.py` passes there, and fails on the commit before its fix, since an earlier fix caused
 that bug. Others need new interfaces, so six fixes were turned off in the current source: the pooling of gains, the sections' count
 of scenes, a late site's weight, the reload in steps, the atomic export, and the retraining of `local`. Only the last went unnoticed; see above.

@@ -1,6 +1,6 @@
 # Bugs since 0.3.0
 
-Of 186 bugs, 158 are fixed and 28 are not. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
+Of 187 bugs, 159 are fixed and 28 are not. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
 hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any other broken promise.
 
 | rank | bug | state |
@@ -168,6 +168,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [status --fleet calls healthy nodes late while others time out](bug-slow-poll-reports-late.md) | fixed |
 | 3 | [--external-partitions puts two areas on one machine](bug-external-partition-shares-host.md) | fixed |
 | 3 | [A backup that is copied over a killed node's directory is refused as corrupt](bug-stale-log-after-restore.md) | fixed |
+| 3 | [A node whose peer list was emptied reports being in sync](bug-empty-peer-list-in-sync.md) | fixed |
 | 3 | [A relabelling exceeds the sample limit, and a stopped node refuses where a running one evicts](bug-sample-limit-not-applied.md) | fixed |
 | 3 | [A report counts the documented wait for the epoch as a stall](bug-epoch-wait-counts-as-stall.md) | fixed |
 | 3 | [A reused id with another sensor and an equal label is merged in place of a conflict](bug-reused-id-merges-samples.md) | fixed |

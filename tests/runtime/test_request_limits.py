@@ -11,6 +11,7 @@ from sheafmesh.runtime.http.api import MAX_PENDING_WRITES, ManagementRoutes
 from sheafmesh.runtime.http.bodies import SMALL_BODY_BYTES
 from sheafmesh.runtime.http.middleware import MAX_LARGE_BODIES, RequestGuard
 from sheafmesh.runtime.http.sample_routes import SampleRoutes
+from tests.support import CONFIG
 
 EXCESS_COUNT = 3
 
@@ -50,7 +51,7 @@ def test_writes_past_the_limit_get_429():
         coroutine.close()
         await asyncio.sleep(0)
 
-    driver = mock.Mock(run_on_node_loop=discard_write)
+    driver = mock.Mock(run_on_node_loop=discard_write, config=CONFIG)
     routes = SampleRoutes(driver, ManagementRoutes(driver, mock.Mock()).get_write_slot)
     with mock.patch("sheafmesh.runtime.http.sample_routes.read_body", mock.AsyncMock(return_value=b"")):
         statuses = count_burst_statuses(routes.add_samples, MAX_PENDING_WRITES + EXCESS_COUNT, 1)

@@ -33,3 +33,11 @@ def test_channels_on_the_first_axis_get_their_own_offsets(is_coordinate):
     traces = sliding_window_view(values, 20, axis=0).copy()
 
     assert 0.25 < normalize_readings(traces)[:, 0].std() < 1.1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="widely spread rows beyond a gap are no outliers")
+def test_long_drive_far_away_does_not_rescale_the_route():
+    positions = create_positions()
+    distant = positions[0] + 0.05 + np.linspace(0, 0.01, 300)[:, None]
+
+    assert normalize_readings(np.concatenate([positions, distant]))[:600, 0].std() > 0.25

@@ -1,11 +1,12 @@
 # Bugs since 0.3.0
 
-Of 187 bugs, 159 are fixed and 28 are not. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
+Of 188 bugs, 159 are fixed and 29 are not. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
 hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any other broken promise.
 
 | rank | bug | state |
 | --- | --- | --- |
 | 1 | [Deleted labels count again in a fork once a node has trained on others](bug-refilled-node-wins-fork.md) | open: a cut-off node that deletes many samples and then trains on a few keeps the evidence of the deleted ones, and its encoder can replace a better one at the heal; wipe its data directory before linking it. |
+| 2 | [A long drive far from the site rescales its route](bug-distant-drive.md) | open: If over 15% of a node's positions come from a long drive far from its site, they set the scale, and accuracy at the site falls. |
 | 2 | [A node can score less in the mesh than alone](bug-worse-than-alone.md) | open: a node with few labels can score less than it would alone, by up to 9.4 points in the ray-traced city and 15 with a very narrow encoder. |
 | 2 | [A node that is wiped during a rollout does not regain the fleet's training of the retained encoder](bug-wiped-node-loses-fleet-training.md) | open: a node that is wiped during a rollout trains the earlier encoder on its own samples alone, or with few labels takes the new one, and scores 3 to 26 points lower until the rollout ends or is undone. |
 | 2 | [A node that was down accepts a revoked key until it hears of the revocation (K17)](bug-uninformed-node-accepts-revoked-key.md) | given up: A node that was down during a revocation, or whose whole machine was restored, accepts the key until it hears an informed neighbour, unless its `fleet.toml` is current. |

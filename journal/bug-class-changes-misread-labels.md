@@ -29,3 +29,7 @@ with other ones refuses the request. Labels of a list that has lost a class are 
 ## Cost
 
 A periodic `ingest` fails between the `enroll` of reordered classes and the node's restart.
+
+After a class is removed, the stored labels do not train until their files are ingested again, as after any change of
+the number of classes. `removed_class_becomes_added_class` waits for a model without that ingest, so it ends with
+status 2 and gives no verdict. Only the unit test shows that fix.

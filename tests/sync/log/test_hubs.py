@@ -15,12 +15,12 @@ class SectionCounter(Observer):
         self.counts.update((item.peer_id, host.id) for item in commit.applied_updates if item.stream == SHEAF_STREAM)
 
 
-def create_hub(leaf_count, other_count, sensors, observer=None):
+def create_hub(leaf_count, other_count, sensors, observer=None, leaf_label_count=20):
     """Return a tree of the hub 0, its leaves, and a binary tree of other holders whose root has the most labels."""
     common = {"sensor_sets": [sensors], "packet_loss": 0, "sample_rate_per_round": 0}
     sizes = {
         "hub": (1, 600),
-        "leaf": (leaf_count, 20),
+        "leaf": (leaf_count, leaf_label_count),
         "root": (min(1, other_count), 2000),
         "other": (other_count - 1, 0),
     }
@@ -47,6 +47,12 @@ def test_leaves_of_one_hub_in_a_larger_fleet_stay_at_the_head():
     simulation = create_hub(5, 24, "camera+lidar+position+radar")
     simulation.run_until(25.99)
     assert get_leaf_lag(simulation, 5) <= 2
+
+
+def test_leaves_that_send_sums_catch_up_while_heads_wait_for_the_budget():
+    simulation = create_hub(4, 20, "camera+lidar+position+radar", leaf_label_count=500)
+    simulation.run_until(19.99)
+    assert get_leaf_lag(simulation, 4) <= 4
 
 
 def test_sequencer_with_three_leaves_sends_sections_in_most_rounds():

@@ -141,7 +141,8 @@ class EntryBuilder:
         reduced_bytes = min(factor_bytes, ENTRIES.reduced_factor_fraction * max_bytes)
         late_fraction = 1.0 if is_lagging else statistics.late_count / holder_count
         factor_bytes = max(reduced_bytes, factor_bytes * (1 - late_fraction))
-        factor_bytes *= 1 - ENTRIES.overload_gain * min(1.0, statistics.overloaded_count / holder_count)
+        if statistics.max_factor_bytes is None:
+            factor_bytes *= 1 - ENTRIES.overload_gain * min(1.0, statistics.overloaded_count / holder_count)
         factor_bytes = min(factor_bytes, statistics.max_factor_bytes or factor_bytes)
         return max(self._store.codec.minimum_bytes, int(factor_bytes))
 

@@ -26,6 +26,8 @@ class FloodParameters:
     overload_phase: float = 0.6
     # An overload that has recurred for this long, without a gap of this length, limits the size of all entries.
     lasting_overload_rounds: float = 1.9
+    # The limit outlasts the overload by this long, since entries would otherwise grow until it returns.
+    size_limit_rounds: float = 256.0
     # A child that asks this often has no other source.
     forcing_attempt: int = 3
     reservation_timeouts: float = 7.0
@@ -167,6 +169,8 @@ class EntryParameters:
     # The entries and sums of a relay with a lasting overload must fit in this fraction of the budget, and those of
     # any node in this fraction of what its uplink carries in a round.
     relay_budget_fraction: float = 0.75
+    # While a holder below it lags, they must fit in this part of that, and leave the rest to the backlog.
+    lagging_relay_fraction: float = 0.7
     new_log_entry_count: int = 6
     # A branch whose `Progress.valid_percentage` is below this is ordered by the evidence that remains.
     min_valid_percentage: int = 50

@@ -13,7 +13,7 @@ from sheafmesh.mesh.budget import Priority
 from sheafmesh.sync.log.blob import Blob, get_first_index
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import Kind, ObjectKey
-from sheafmesh.sync.log.messages import MASK_BITS, Announcement, Chunk, Request, expand_spans
+from sheafmesh.sync.log.messages import CHUNK_BYTES, MASK_BITS, Announcement, Chunk, Request, expand_spans
 from sheafmesh.sync.log.parameters import CATCH_UP, ENTRIES, FLOOD, SUMS
 from sheafmesh.sync.log.store import ObjectStore
 
@@ -78,7 +78,7 @@ class Uploader:
         self.uploads: dict[int, dict[str, Upload]] = {}
         self.timer = inf
         self._channel = channel
-        self._copy_time = self._overload_start_time = self._overload_time = -inf
+        self._copy_time = self._overload_start_time = self._overload_time = self._limit_end_time = -inf
 
     def count_admitted_heads(self) -> int:
         """Return the number of heads that are admitted and not yet sent, in any modality."""
@@ -93,14 +93,19 @@ class Uploader:
     def compute_max_factor_bytes(self, time: float) -> int | None:
         """Return the factor size at which this node's entries and sums fit, or None if it needs no such limit."""
         channel, recent_time = self._channel, time - FLOOD.lasting_overload_rounds
-        is_lasting = self._overload_time - self._overload_start_time >= FLOOD.lasting_overload_rounds
         round_bytes = min(channel.budget_bytes, channel.uplink_bytes_per_round)
-        if round_bytes == channel.budget_bytes and not (is_lasting and self._overload_time >= recent_time):
+        if round_bytes == channel.budget_bytes and time > self._limit_end_time:
             return None
-        uploads = (upload for uploads in self.uploads.values() for upload in uploads.values())
+        uploads = [upload for uploads in self.uploads.values() for upload in uploads.values()]
+        if any(upload.request.lagging_count and upload.request_time > recent_time for upload in uploads):
+            round_bytes *= ENTRIES.lagging_relay_fraction
         message_count = len(self.uploads) + sum(upload.admission_time > recent_time for upload in uploads)
         message_count = max(message_count, SUMS.messages_per_modality * len(self.uploads))
         return max(1, int(ENTRIES.relay_budget_fraction * round_bytes / message_count) - SUMS.message_overhead_bytes)
+
+    def _has_only_backlog_budget(self, time: float) -> bool:
+        port = self._channel.port
+        return port.get_send_time(Priority.BULK, CHUNK_BYTES) <= time < port.get_send_time(Priority.ENTRY, CHUNK_BYTES)
 
     def send_chunks(self, time: float) -> None:
         """Send what the budget and the uplink allow now, and set `timer`."""
@@ -114,7 +119,10 @@ class Uploader:
             if not choices:
                 self.timer = inf
                 return
-            _, _, peer_id, upload, (chunk_class, key, blob, index) = min(choices, key=lambda choice: choice[:2])
+            # A head that waits for the budget must not hold back the backlog, whose reserved share it cannot use.
+            backlog = [choice for choice in choices if choice[0]]
+            eligible = backlog if backlog and self._has_only_backlog_budget(time) else choices
+            _, _, peer_id, upload, (chunk_class, key, blob, index) = min(eligible, key=lambda choice: choice[:2])
             priority = Priority.BULK if chunk_class else Priority.CONTROL if key[0] is Kind.HEADER else Priority.ENTRY
             data, copy_time = blob.chunks[index], self._copy_time if chunk_class > 1 else -inf
             send_time = max(self._channel.port.get_send_time(priority, len(data)), copy_time)
@@ -125,6 +133,8 @@ class Uploader:
                 if time > self._overload_time + FLOOD.lasting_overload_rounds:
                     self._overload_start_time = time
                 self._overload_time = time
+                if time >= self._overload_start_time + FLOOD.lasting_overload_rounds:
+                    self._limit_end_time = time + FLOOD.size_limit_rounds
             if self.timer <= time:
                 if upload.announcement is not None:
                     self._channel.send_message(peer_id, upload.announcement, time, priority)

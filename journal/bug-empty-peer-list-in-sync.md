@@ -1,6 +1,6 @@
 # A node whose peer list was emptied reports being in sync
 
-- State: fixed
+- State: open: after `PUT /v1/peers` with an empty list, a node without links answers with `encoders_in_sync` true.
 - Rank: 3
 - Promises: P32
 - Scripts: `empty_peer_list_reports_in_sync`
@@ -13,11 +13,11 @@ After `PUT /v1/peers` with an empty list, `encoders_in_sync` stayed true on a fo
 
 ## Cause
 
-A node without expected links counted as standalone.
+A node without expected links counts as standalone.
 
 ## Fix
 
-One whose `node.toml` has peers does not.
+None yet.
 
 ## Cost
 
@@ -25,4 +25,6 @@ None.
 
 ## Attempts that failed
 
-None.
+Counting the peers of `node.toml` in `_has_peers` fixes it, but
+`test_node_whose_peers_are_removed_is_in_sync_on_its_own` specifies the opposite. The fix was undone until that test has
+had an independent review.

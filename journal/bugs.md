@@ -1,6 +1,6 @@
 # Bugs since 0.3.0
 
-Of 188 bugs, 159 are fixed and 29 are not. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
+Of 188 bugs, 158 are fixed and 30 are not. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
 hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any other broken promise.
 
 | rank | bug | state |
@@ -25,6 +25,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [Without ids, rows of files with different arrays can be paired wrongly](bug-rows-without-ids-are-ambiguous.md) | open: Without an `id` column, a row with other sensors or tasks than an earlier file is matched on their common arrays, so recurring readings can be skipped, merged or stored twice. |
 | 3 | [A budget under about 5,800 bytes silently turns beam sections off](bug-small-budget-disables-sheaf.md) | open: a `budget_bytes` under about 5,800 is accepted, but no beam section is sent. |
 | 3 | [A flood of replays from ever new addresses keeps new guests out (K17)](bug-replay-flood-delays-new-links.md) | open: While someone replays introductions from ever new addresses or ports, a node may admit no new guest and find no peer that has moved; links that are up keep working. |
+| 3 | [A node whose peer list was emptied reports being in sync](bug-empty-peer-list-in-sync.md) | open: after `PUT /v1/peers` with an empty list, a node without links answers with `encoders_in_sync` true. |
 | 3 | [A report judges no heal while one node's disk is full](bug-full-disk-disables-heal-check.md) | open: a report does not judge a heal while a `full_disk` event lasts, so a fleet that never agrees can pass. |
 | 3 | [A restart into a rollout stalls commits for about 3 rounds](bug-restart-into-rollout-stalls.md) | open: after a restart into a rollout, the first trained round can take about 3 rounds, while the stored model answers. |
 | 3 | [A task whose number of targets depends on the rows trains on only some of them](bug-task-with-varying-target-count.md) | open: if `compute_targets` returns a number of columns that depends on the labels, as `one_hot` without `num_classes` does, the node logs it once and trains on the rows of the most common number. |
@@ -169,7 +170,6 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [status --fleet calls healthy nodes late while others time out](bug-slow-poll-reports-late.md) | fixed |
 | 3 | [--external-partitions puts two areas on one machine](bug-external-partition-shares-host.md) | fixed |
 | 3 | [A backup that is copied over a killed node's directory is refused as corrupt](bug-stale-log-after-restore.md) | fixed |
-| 3 | [A node whose peer list was emptied reports being in sync](bug-empty-peer-list-in-sync.md) | fixed |
 | 3 | [A relabelling exceeds the sample limit, and a stopped node refuses where a running one evicts](bug-sample-limit-not-applied.md) | fixed |
 | 3 | [A report counts the documented wait for the epoch as a stall](bug-epoch-wait-counts-as-stall.md) | fixed |
 | 3 | [A reused id with another sensor and an equal label is merged in place of a conflict](bug-reused-id-merges-samples.md) | fixed |

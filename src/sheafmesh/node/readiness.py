@@ -420,7 +420,7 @@ class Readiness:
         return [sensor for sensor, state in self._states.items() if state is not EncoderState.VERIFIED]
 
     def _has_peers(self) -> bool:
-        return bool(self._transport.link_table.get_expected_ids() or self._config.peers or self._config.max_guest_links)
+        return bool(self._transport.link_table.get_expected_ids() or self._config.max_guest_links)
 
     def _compute_search_radius(self, now: float) -> int:
         """A node with a connected radius has every neighbour's report, and so knows whether a holder attests."""

@@ -1,13 +1,17 @@
 # A restart into a rollout stalls commits for about 3 rounds
 
-- State: open: after a restart into a rollout, the first trained round can take about 3 rounds, while the stored model answers.
+- State: fixed
 - Rank: 3
 - Promises: P106
 - Scripts: none
-- Found by: the journal
+- Found by: the audit (K9, `changes` and `shard` with seed 302)
 - Tests: `tests/node/test_external_record.py::test_restart_into_a_rollout_trains_during_its_first_round`
 
-**Cause.** The first job waits for the next round's entry, and then fits two candidates (K9).
+**Cause.** A start commits a stored pinned or retained model at once. The first job then waited for the next round's entry,
+although it is the slowest: it has no cached embeddings, and fits two candidates.
 
-**Attempts.** Starting that job at once and holding its commit passed this test. It failed an existing test that expects no job in
-the first round, and was not kept.
+**Fix.** That job follows the commit without a wait. It belongs to the next round, so its result is held until that begins.
+
+**Cost.** The second round after such a start trains on the stored entry of each log.
+
+**Attempts that failed.** Holding only the commit counted the job, and made its contribution, in the round in which the node sends nothing.

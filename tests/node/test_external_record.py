@@ -110,7 +110,6 @@ def restart_with_new_encoder(simulation, host):
     host.start_process()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first job waits for the next round's entry")
 def test_restart_into_a_rollout_trains_during_its_first_round():
     simulation, host, _ = stop_second_node(1.25)
     simulation.timing = Mock(draw_job_times=lambda time, _: (time, time + 1.5), draw_commit_time=lambda time, _: time)

@@ -7,7 +7,8 @@ After each input the driver drains `datagrams_to_send`, `take_job` and `take_com
 
 If many samples are stored during the job of a node that is about to be ready, TRAINED -> REPEATING -> TRAINING fits
 them first. A node that is still catching up commits the round, and becomes ready in a later one.
-A stored model that is frozen needs no job, so a start commits its round at once, and trains from the next.
+A stored model that is frozen needs no job, so a start commits its round at once. The first job, which is the slowest,
+follows that commit without a wait. It belongs to the next round, and its result is EARLY until that begins.
 
 Invariants:
 - A round is reported, its model served and its projections sent only after its commit has succeeded.
@@ -76,6 +77,7 @@ _logger = logging.getLogger(__name__)
 class _Phase(Enum):
     IDLE = auto()
     TRAINING = auto()
+    EARLY = auto()
     TRAINED = auto()
     REPEATING = auto()
     COMMITTING = auto()
@@ -159,6 +161,7 @@ class Node:
         self._lateness = LatenessMonitor(config.id, fleet.round_seconds)
         self.served: ServedModel | None = None
         self._resumed_model: ModelState | None = None
+        self._is_job_early = False
         # The disk may be an old copy, so its round is reported only if no later one can exist yet.
         is_unchanged = had_model and records.decode_definition(stored) == describe_model(config, digests)
         is_unchanged = is_unchanged and records.decode_sensors(stored) == config.sensors
@@ -246,6 +249,8 @@ class Node:
     def get_timer(self) -> float:
         """Return the monotonic second at which the driver must call `handle_timer`."""
         timer = min(self._transport.get_timer(), self._clock.get_seconds(self._engine.get_timer()))
+        if self._phase is _Phase.EARLY:
+            return min(timer, self._rounds.next_round_seconds)
         if self._phase is _Phase.TRAINED:
             return min(timer, self._readiness.get_first_commit_time())
         return min(timer, self._clock.get_seconds(self._get_training_time()))
@@ -261,6 +266,8 @@ class Node:
             self.served = replace(self.served, is_in_sync=False)
         if time >= self._engine.get_timer():
             self._engine.handle_timer(time)
+        if self._phase is _Phase.EARLY:
+            self.finish_job(self._result, now)
 
     def datagrams_to_send(self, now: float) -> list[tuple[bytes, str]]:
         """Return datagrams and their addresses. After sending them, call again with a new `now`."""
@@ -292,11 +299,14 @@ class Node:
 
     def finish_job(self, result: JobResult, now: float) -> None:
         """Take the result of the function from `take_job`."""
+        self._result = result
+        if self._is_job_early and now < self._rounds.next_round_seconds:
+            self._phase = _Phase.EARLY
+            return
         self._engine.finish_training(result.training.updates, self._advance_time(now))
         self._exchange.count_event("trained_rounds")
         self._exchange.counters["failed_readings"] += result.training.failed_reading_count
-        self._result = result
-        self._phase = _Phase.TRAINED
+        self._phase, self._is_job_early = _Phase.TRAINED, False
 
     def take_commit(self, now: float) -> Commit | None:
         """Return the round's transaction.
@@ -351,6 +361,7 @@ class Node:
             self._rounds.record_commit(self._commit.round, has_model=True)
             resumed = self._selector.create_served_model(self._commit.round, model, is_log_in_sync=False)
             self.served, self._resumed_model = resumed if self._may_serve() else None, None
+            self._is_job_early = True
             return
         result = self._result
         is_late = self._committed_result is not None and floor(time) > result.round
@@ -489,6 +500,6 @@ class Node:
         if self._phase is not _Phase.IDLE:
             return -inf if self._phase is _Phase.REPEATING else inf
         has_model = self.served or (self._committed_result and self._committed_result.training.model.private)
-        if not has_model and (self._has_new_labels or self._rounds.is_first_round):
+        if self._is_job_early or (not has_model and (self._has_new_labels or self._rounds.is_first_round)):
             return -inf
         return self._engine.get_training_time(self._rounds.get_next_round(self._exchange.now))

@@ -22,17 +22,17 @@ class RoundCounter:
         self._clock = clock
         self._first_unused_round = max((durable_round or 0) + has_model, first_unused_round)
         # Monotonic seconds, which stay valid when the clock steps.
-        self._next_round_seconds = -inf
+        self.next_round_seconds = -inf
         self.durable_round = durable_round
 
     @property
     def is_first_round(self) -> bool:
         """Whether this incarnation has not scheduled a round yet."""
-        return self._next_round_seconds == -inf
+        return self.next_round_seconds == -inf
 
     def resume_after(self, mesh_round: int) -> None:
         """Train next in the round after `mesh_round`."""
-        self._next_round_seconds = self._clock.get_seconds(mesh_round + 1)
+        self.next_round_seconds = self._clock.get_seconds(mesh_round + 1)
 
     def claim_round(self, mesh_round: int) -> int:
         """Return the number for the commit of `mesh_round`, and schedule the next round."""
@@ -47,4 +47,4 @@ class RoundCounter:
 
     def get_next_round(self, now: float) -> int:
         """Return the mesh round in which to train next."""
-        return floor(self._clock.get_time(max(now, self._next_round_seconds)))
+        return floor(self._clock.get_time(max(now, self.next_round_seconds)))

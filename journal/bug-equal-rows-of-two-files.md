@@ -1,11 +1,11 @@
 # Equal rows without ids in different files are stored once (K21)
 
-- State: given up: Without an `id` column, equal rows of two files are one sample, which changes label frequencies if readings are discrete.
+- State: fixed
 - Rank: 3
 - Promises: P103
 - Scripts: `equal_rows_of_two_files_are_merged`
 - Found by: the journal
-- Tests: `tests/storage/test_repeated_ingest.py::test_equal_rows_of_two_files_keep_their_frequency`
+- Tests: `tests/storage/test_ambiguous_rows.py`, `tests/runtime/test_files_without_ids.py`
 
 ## How it showed
 
@@ -13,14 +13,26 @@ Ten daily files of a sensor with four states stored 120 of 820 rows, which inver
 
 ## Cause
 
-A derived id is the row's digest and its number among the equal rows of its file.
+A derived id is the row's digest and its number among the equal rows of its file, and an equal id meant the same sample.
 
 ## Fix
 
-None is possible within the other promises. Two days can give files with the same bytes, and the node must store the
-second (P103) but skip a repeat of the first (P91). P97 states the merge.
+The order of the rows tells a new file from a version of an earlier one. A sample's history records its recording and its
+position there. Before a file is stored, it is aligned with the recordings that share its readings
+(`storage/alignment.py`), and each row is sent with its sample or as new. Agreement counts by its information under a
+Markov model of the file, so a long constant run proves little. A client fetches the histories with
+`GET /v1/samples/hashes`, because a node sees only one request at a time.
+
+Files that are equal or nearly so remain ambiguous (journal/bug-equal-files-are-one-recording.md).
+
+## Cost
+
+A sorted, filtered or lightly edited copy of a file whose rows recur may lack that proof. It is refused if it would store
+a deleted or relabelled row again, and is otherwise stored twice. A copy that is changed more, such as a random third of
+a discrete file, counts as a new recording, deleted rows included. In 0.3.0 all of these were skipped.
 
 ## Attempts and alternatives
 
-Adding the file's name or the preceding rows to the digest would separate most days. It would also duplicate a renamed,
-trimmed or edited file, and bring back its deleted rows (P89). Neither was built.
+Adding the file's name or the preceding rows to the digest would duplicate a renamed, trimmed or edited file, and bring
+back its deleted rows (P89). Numbering equal rows across one command's files would not help a daily ingest. A first test
+for similar files used only the agreement beyond chance, and refused every later day of a fixed schedule after a deletion.

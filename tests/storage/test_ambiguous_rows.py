@@ -1,35 +1,175 @@
-"""Rows without ids, whose common arrays do not tell a new recording from a repeated file."""
+"""Rows without ids repeat samples only if their file is a version of an earlier one, however often rows recur."""
 
 import numpy as np
 import pytest
 
+from sheafmesh.config import StorageSettings
+from sheafmesh.storage.errors import AmbiguousSampleError
+from sheafmesh.storage.file_matching import match_file
 from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.storage.sample_ids import derive_sample_ids
 from sheafmesh.storage.types import SampleBatch, SampleSelection
 
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="rows are matched on their common arrays")
+seeds = pytest.mark.parametrize("seed", range(3))
 
 
-def count_added_after_deletion(*files):
+def build_file(beams=None, **inputs):
+    inputs = {name: np.c_[values] for name, values in inputs.items()}
+    beams = np.zeros(len(inputs["position"]), int) if beams is None else beams
+    return SampleBatch(inputs, {"beam": np.eye(8, dtype="f4")[beams]})
+
+
+def list_requests(store, batch, request_row_count=7, restores_deleted=False):
+    sample_ids = derive_sample_ids(batch)
+    match = match_file(sample_ids, batch, store.find_histories, restores_deleted)
+    return [
+        {
+            "sample_ids": sample_ids[rows],
+            "batch": batch.select_rows(rows),
+            "restores_deleted": restores_deleted,
+            "file_match": match and match.select_rows(rows),
+        }
+        for rows in (slice(start, start + request_row_count) for start in range(0, len(batch), request_row_count))
+    ]
+
+
+def count_added(store, batch, **options):
+    return sum(len(store.add_samples(**request).added) for request in list_requests(store, batch, **options))
+
+
+def delete_rows(store, rows=slice(None)):
+    store.delete_samples(SampleSelection(ids=store.load_sample_ids()[rows]))
+
+
+def create_states(rng, kind, row_count=400):
+    if kind == "independent":
+        return build_file(position=rng.integers(4, size=row_count))
+    if kind == "persistent":
+        return build_file(position=np.cumsum(rng.random(row_count) < 0.05) % 4)
+    if kind == "rare events":
+        return build_file(position=(rng.random(row_count) < 0.05).astype(int))
+    return build_file((rng.random(row_count) < 0.1).astype(int), position=np.arange(row_count) // 20 % 4)
+
+
+@seeds
+@pytest.mark.parametrize("kind", ["independent", "persistent", "rare events", "fixed schedule"])
+def test_daily_files_of_a_discrete_sensor_are_each_stored_once(seed, kind):
+    store, rng = MemoryStore(), np.random.default_rng(seed)
+    days = [create_states(rng, kind) for _ in range(4)]
+    assert [count_added(store, day) for day in days[:2]] == [400, 400]
+    delete_rows(store, slice(300, 500))
+    assert [count_added(store, day) for day in days[::-1]] == [400, 400, 0, 0]
+    assert count_added(store, days[1], restores_deleted=True) == 100
+    np.testing.assert_array_equal(store.load_samples().inputs["position"][300:700], days[1].inputs["position"])
+
+
+@seeds
+@pytest.mark.parametrize("kind", ["independent", "persistent", "rare events", "fixed schedule"])
+def test_two_growing_files_add_only_their_new_rows(seed, kind):
+    store, rng = MemoryStore(), np.random.default_rng(seed)
+    files = [create_states(rng, kind) for _ in range(2)]
+    counts = [count_added(store, file.select_rows(slice(stop))) for stop in (100, 101, 400, 50) for file in files]
+    assert counts == [100, 100, 1, 1, 299, 299, 0, 0]
+
+
+@seeds
+@pytest.mark.parametrize(
+    ("rows", "expected_count"),
+    [
+        (np.r_[150:250], 0),
+        (np.r_[200:400], 100),
+        (np.r_[:100, 130:300], 0),
+        (np.r_[150:300, :150], 0),
+        (np.r_[:100, 300:310, 100:300], 10),
+        (np.r_[300:400, :300], 100),
+    ],
+    ids=["trimmed", "overlapping", "rows removed", "halves swapped", "rows inserted", "rows prepended"],
+)
+def test_version_of_a_discrete_file_adds_only_its_new_rows(seed, rows, expected_count):
+    store, file = MemoryStore(), create_states(np.random.default_rng(seed), "independent")
+    count_added(store, file.select_rows(slice(300)))
+    delete_rows(store, slice(None, None, 3))
+    assert [count_added(store, file.select_rows(rows)) for _ in range(2)] == [expected_count, 0]
+
+
+@seeds
+def test_corrected_labels_of_a_discrete_file_restore_no_other_row(seed):
+    store, states = MemoryStore(), np.random.default_rng(seed).integers(4, size=300)
+    count_added(store, build_file(position=states))
+    delete_rows(store)
+    assert count_added(store, build_file((np.arange(300) % 10 == 0).astype(int), position=states)) == 30
+
+
+@pytest.mark.parametrize("select_rows", [np.argsort, lambda _: np.flatnonzero(np.arange(300) % 5)])
+def test_sorted_or_filtered_discrete_file_with_deleted_rows_is_refused(select_rows):
+    store, states = MemoryStore(), np.random.default_rng(0).integers(4, size=300)
+    count_added(store, build_file(position=states))
+    store.begin_deletion(SampleSelection())
+    with pytest.raises(AmbiguousSampleError, match="give them ids"):
+        count_added(store, build_file(position=states[select_rows(states)]))
+    assert store.manifest.sample_count == 0
+
+
+@seeds
+def test_shuffled_or_resampled_drive_with_a_stop_restores_no_row(seed):
+    store, rng = MemoryStore(), np.random.default_rng(seed)
+    file = build_file(position=np.r_[rng.random(50), np.zeros(200)])
+    count_added(store, file)
+    delete_rows(store)
+    assert [count_added(store, file.select_rows(rng.permutation(250)[:count])) for count in (250, 100, 1)] == [0] * 3
+
+
+@pytest.mark.parametrize("is_same_file", [False, True])
+def test_concurrent_ingests_store_each_file_once(is_same_file):
     store = MemoryStore()
-    for inputs in files:
-        store.delete_samples(SampleSelection())
-        batch = SampleBatch({name: np.c_[values] for name, values in inputs.items()}, {"beam": np.ones((2, 4), "f4")})
-        receipt = store.add_samples(derive_sample_ids(batch), batch)
-    return receipt.sample_count
+    files = [create_states(np.random.default_rng(seed), "independent") for seed in (1, is_same_file * 1)]
+    for requests in zip(*[list_requests(store, file) for file in files], strict=True):
+        for request in requests * 2:
+            store.add_samples(**request)
+    assert store.manifest.sample_count == (400 if is_same_file else 800)
 
 
-def test_new_recording_with_an_added_sensor_and_a_constant_position_is_stored():
-    assert count_added_after_deletion({"position": [1, 1]}, {"position": [1, 1], "radar": [2, 3]}) == 2
+def test_evicted_rows_of_a_discrete_file_are_skipped_and_later_ones_are_not():
+    store, rng = MemoryStore(), np.random.default_rng(0)
+    settings = StorageSettings(sample_limit_bytes=10_000, sample_overflow="evict_oldest")
+    days = [create_states(rng, "independent", 100) for _ in range(4)]
+    counts = [len(store.add_samples(derive_sample_ids(day), day, settings).added) for day in days * 2]
+    assert store.manifest.evicted_sample_count > 200
+    assert counts == [100] * 4 + [0] * 4
+
+
+def test_samples_from_an_export_match_only_their_own_files():
+    source, store, rng = MemoryStore(), MemoryStore(), np.random.default_rng(0)
+    days = [create_states(rng, "independent") for _ in range(3)]
+    for day in days[:2]:
+        count_added(source, day)
+    store.add_samples(*source.export_samples(SampleSelection()))
+    assert [count_added(store, day) for day in days] == [0, 0, 400]
+
+
+@pytest.mark.parametrize("first_sensors", [(), ("camera",)])
+@pytest.mark.parametrize(("is_repeat", "file_row_count"), [(True, 300), (False, 300), (False, 2)])
+def test_labels_tell_a_repeat_from_a_new_recording_at_a_constant_position(first_sensors, is_repeat, file_row_count):
+    store, rng = MemoryStore(), np.random.default_rng(0)
+    beams, position = rng.integers(8, size=(2, 300)), np.ones(300)
+    count_added(store, build_file(beams[1], position=position, **dict.fromkeys(first_sensors, rng.random(300))))
+    delete_rows(store)
+    rows = build_file(beams[int(is_repeat)], position=position, radar=rng.random(300))
+    for start in [*range(0, 300, file_row_count)] * 2:
+        count_added(store, rows.select_rows(slice(start, start + file_row_count)))
+    assert store.manifest.sample_count == (0 if is_repeat else 300)
 
 
 def test_new_recording_with_another_sensor_and_one_recurring_position_is_stored():
-    assert (
-        count_added_after_deletion({"position": [1, 2], "radar": [4, 5]}, {"position": [1, 3], "camera": [6, 7]}) == 2
-    )
+    store = MemoryStore()
+    count_added(store, build_file(position=[1, 2], radar=[4, 5]))
+    delete_rows(store)
+    assert count_added(store, build_file(position=[1, 3], camera=[6, 7])) == 2
 
 
-def test_repeated_file_with_a_replaced_sensor_and_a_constant_position_is_skipped():
-    assert (
-        count_added_after_deletion({"position": [1, 1], "radar": [4, 5]}, {"position": [1, 1], "camera": [6, 7]}) == 0
-    )
+def test_file_with_a_replaced_sensor_and_only_constant_common_arrays_is_refused():
+    store = MemoryStore()
+    count_added(store, build_file(position=[1, 1], radar=[4, 5]))
+    delete_rows(store)
+    with pytest.raises(AmbiguousSampleError):
+        count_added(store, build_file(position=[1, 1], camera=[6, 7]))

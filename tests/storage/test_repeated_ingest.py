@@ -207,7 +207,9 @@ def test_stopped_node_evicts_the_first_rows_of_a_file_above_the_limit():
     assert store.load_sample_ids() == sample_ids[evicted_count:]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without ids, equal rows of two files are one sample")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="without ids, the second file may be an edit of the first"
+)
 def test_equal_rows_of_two_files_keep_their_frequency():
     store = MemoryStore()
     for readings in ([[1.0], [1.0], [2.0]], [[1.0], [3.0], [4.0]]):

@@ -10,6 +10,7 @@ import pytest
 
 from sheafmesh.storage import sample_writer
 from sheafmesh.storage.errors import StorageError
+from sheafmesh.storage.file_matching import match_file
 from sheafmesh.storage.sample_ids import derive_sample_ids
 from sheafmesh.storage.types import Commit, SampleBatch, SampleSelection
 from tests.storage.failing_disk import fail_commits
@@ -65,8 +66,6 @@ class StoreModel:
         """Start the ingest of a file with some of its arrays, in two requests."""
         index = self.rng.integers(FILE_COUNT)
         sensors, tasks = ["position", "radar"][: self.rng.integers(1, 3)], self.rng.permutation(list(self.classes))
-        if index == FILE_COUNT - 1:  # Equal readings match only while one set of arrays contains the other.
-            sensors, tasks = ["position"], ["speed", "beam"]
         labels = {
             str(task): self.encode_label(task, self.classes[task][index]) for task in tasks[self.rng.integers(2) :]
         }
@@ -75,15 +74,18 @@ class StoreModel:
         batch = SampleBatch(dict.fromkeys(sensors, self.readings[index]), labels)
         ids = derive_sample_ids(batch) if index % 2 else [f"{index}-{row}" for row in range(FILE_ROW_COUNT)]
         parts = np.split(np.arange(FILE_ROW_COUNT), [self.rng.integers(1, FILE_ROW_COUNT)])
-        self.requests.append((index, ids, batch, bool(self.rng.random() < 0.3), parts))
+        self.requests.append((index, ids, batch, bool(self.rng.random() < 0.3), [], parts))
 
     def send_request(self):
         self.requests = [request for request in self.requests if request[-1]]
         if not self.requests:
             return
-        index, ids, batch, restores_deleted, parts = self.requests[self.rng.integers(len(self.requests))]
+        index, ids, batch, restores_deleted, matches, parts = self.requests[self.rng.integers(len(self.requests))]
+        if parts[0][0] == 0:  # A client matches the whole file before its first request.
+            matches[:] = [match_file(ids, batch, self.store.find_histories, restores_deleted)]
+        match = matches[0] and matches[0].select_rows(slice(parts[0][0], parts[0][-1] + 1))
         arguments = [ids[row] for row in parts[0]], batch.select_rows(parts[0]), None, self.step_index, restores_deleted
-        if not self.apply_write(lambda: self.store.add_samples(*arguments)):
+        if not self.apply_write(lambda: self.store.add_samples(*arguments, file_match=match)):
             return
         for row in parts.pop(0):
             sample = self.samples.setdefault((index, row), ModelSample(ids[row], self.step_index))

@@ -48,7 +48,10 @@ from sheafmesh.runtime.samples.batches import (
     validate_samples,
 )
 from sheafmesh.runtime.samples.class_order import encode_class_order
+from sheafmesh.runtime.samples.match_encoding import encode_file_match
 from sheafmesh.runtime.tls import create_pinned_context
+from sheafmesh.storage.errors import AmbiguousSampleError
+from sheafmesh.storage.file_matching import HistoryPage, match_file
 from sheafmesh.storage.ragged import get_lengths, is_ragged, iterate_dense_groups
 from sheafmesh.storage.reader import ALL_SAMPLES
 from sheafmesh.storage.types import FloatArray, Readings, SampleBatch, SampleSelection
@@ -142,23 +145,28 @@ class NodeClient:
         """Store samples durably, and return the node's counts. `arrays` are named by sensor and task, and `id`."""
         converted = _convert_arrays(arrays)
         if "id" not in arrays and self.config is not None:
-            # Equal rows are numbered across the whole input, of which the node sees one request at a time.
+            # Rows are matched across the whole input, of which the node sees one request at a time.
             with _convert_input_errors():
                 return self.add_samples(*validate_samples(self.config, converted), restore_deleted)
-        query = urlencode(
-            {
-                "derive_ids": "id" not in arrays,
-                "restore_deleted": restore_deleted,
-                **encode_class_order(self.config, converted),
-            }
-        )
-        return self._send_rows("POST", f"/v1/samples?{query}", converted)
+        return self._post_samples(converted, derive_ids="id" not in arrays, restore_deleted=restore_deleted)
 
     def add_samples(
         self, sample_ids: Sequence[str], batch: SampleBatch, restore_deleted: bool = False
     ) -> dict[str, int]:
         """Call `ingest` with the arrays of `batch`."""
-        return self.ingest({"id": sample_ids, **batch.inputs, **batch.labels}, restore_deleted)
+        try:
+            match = match_file(sample_ids, batch, self._find_histories, restore_deleted)
+        except AmbiguousSampleError as error:
+            raise NodeRequestError(str(error), http.client.CONFLICT) from error
+        except NodeRequestError as error:
+            if error.status != http.client.NOT_FOUND:
+                raise
+            match = None  # A node before 0.4.0 matches rows only by their ids.
+        if match is None:
+            return self.ingest({"id": sample_ids, **batch.inputs, **batch.labels}, restore_deleted)
+        row_texts, file_text = encode_file_match(sample_ids, match)
+        arrays = _convert_arrays({"id": row_texts, **batch.inputs, **batch.labels})
+        return self._post_samples(arrays, file_match=file_text, restore_deleted=restore_deleted)
 
     def relabel_samples(self, sample_ids: Sequence[str], labels: Mapping[str, ArrayLike]) -> int:
         """Replace the labels of the tasks in `labels`, and return the number of samples that changed."""
@@ -244,6 +252,14 @@ class NodeClient:
     def _send_prediction(self, task: str, start: int, inputs: Mapping[str, Readings]) -> tuple[int, FloatArray]:
         request = encode_inference_request({name: split_complex_values(rows) for name, rows in inputs.items()})
         return decode_inference_response(*self._send_request("POST", f"/v2/models/{task}/infer", *request))
+
+    def _find_histories(self, keys: Sequence[int], excluded_layout: int | None, after_sequence: int) -> HistoryPage:
+        body = msgspec.json.encode({"keys": keys, "excluded_layout": excluded_layout, "after": after_sequence})
+        return msgspec.convert(self._request_json("GET", "/v1/samples/hashes", body), HistoryPage, str_keys=True)
+
+    def _post_samples(self, arrays: Mapping[str, NDArray[Any]], **parameters: object) -> dict[str, int]:
+        query = urlencode({**parameters, **encode_class_order(self.config, arrays)})
+        return self._send_rows("POST", f"/v1/samples?{query}", arrays)
 
     def _send_rows(self, method: str, path: str, arrays: Mapping[str, NDArray[Any]]) -> dict[str, int]:
         """Send the rows in as many requests as their size needs, and return the summed counts."""

@@ -15,6 +15,7 @@ from sheafmesh.runtime.samples.batches import summarize_receipt, validate_sample
 from sheafmesh.runtime.samples.files import ArraySpecification, read_array_files
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import DatabaseGrowthError, DirectoryLockedError, StorageError
+from sheafmesh.storage.file_matching import match_file
 from sheafmesh.storage.types import FloatArray, SampleBatch, SampleSelection
 
 logger = logging.getLogger(__name__)
@@ -55,13 +56,20 @@ class StoppedNode:
         A transaction needs twice its size free, so a batch that fits the disk only once is stored in parts.
         """
         settings, totals = self._config.settings.storage, Counter[str]()
+        file_match = match_file(sample_ids, batch, self._store.find_histories, restore_deleted)
         start, row_count = 0, len(batch)
         while start < len(batch):
             rows = slice(start, start + row_count)
-            part = batch.select_rows(rows)
+            part, part_match = batch.select_rows(rows), file_match.select_rows(rows) if file_match else None
             try:
                 receipt = self._store.add_samples(
-                    sample_ids[rows], part, settings, time.time(), restore_deleted, evicts_added=True
+                    sample_ids[rows],
+                    part,
+                    settings,
+                    time.time(),
+                    restore_deleted,
+                    evicts_added=True,
+                    file_match=part_match,
                 )
             except StorageError as error:
                 if isinstance(error, DatabaseGrowthError) and row_count > 1:

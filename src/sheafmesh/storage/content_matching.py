@@ -1,4 +1,7 @@
-"""Finds the sample of a row without an id, if it arrived with other sensors, tasks or label sizes.
+"""Finds the sample of a row with a derived id, if it arrived with other sensors, tasks or label sizes.
+
+This decides row by row, where `file_matching.py` cannot: for a part of an unknown file, such as an export, for samples
+that arrived meanwhile, and for those that earlier releases removed.
 
 A row matches the samples that equal it in every array that both batches had. Its id says that it is the n-th of the
 equal rows in its file, so it is the n-th of those samples. A matched sample gains the row's other arrays, and then
@@ -16,7 +19,7 @@ from sheafmesh.storage.fingerprints import Fingerprint, Layout
 from sheafmesh.storage.sample_history import HistoryTable, SampleHistory, list_index_keys
 
 
-class _Comparison(NamedTuple):
+class Comparison(NamedTuple):
     """How a group of samples is compared with the rows of a batch."""
 
     sensors: tuple[str, ...]
@@ -26,7 +29,17 @@ class _Comparison(NamedTuple):
     has_reading: bool
     is_nested: bool
 
+    @property
+    def array_count(self) -> int:
+        """The number of compared arrays."""
+        return len(self.sensors + self.tasks + self.resized_tasks)
+
+    def can_match(self, row: Fingerprint) -> bool:
+        """Return whether `row` has a compared reading, or it or the samples have no reading at all."""
+        return any(map(row.inputs.get, self.sensors)) or not (self.has_reading and any(row.inputs.values()))
+
     def build_key(self, row: Fingerprint) -> tuple[int, ...]:
+        """Return the compared hashes of `row`."""
         return (
             *(row.inputs[name] for name in self.sensors),
             *(row.labels[name].value_hash for name in self.tasks),
@@ -34,14 +47,41 @@ class _Comparison(NamedTuple):
         )
 
 
-class ContentMatcher:
-    """Matches the rows of one batch. It loads each sample that shares a reading with them once."""
+def compare_history(history: SampleHistory, layout: Layout) -> tuple[Comparison, Fingerprint]:
+    """Return how a sample is compared with rows of `layout`, and the hashes with which it arrived."""
+    sizes = layout.label_sizes
+    labels = {
+        task: next((label for label in history.labels[task] if label.size in (0, size)), history.labels[task][0])
+        for task, size in sizes.items()
+        if task in history.labels
+    }
+    resized_tasks = tuple(task for task, label in labels.items() if label.size not in (0, sizes[task]))
+    comparison = Comparison(
+        tuple(name for name in layout.sensors if name in history.inputs),
+        tuple(task for task in labels if task not in resized_tasks),
+        resized_tasks,
+        history.is_rounded,
+        any(history.inputs.values()),
+        history.is_nested(layout),
+    )
+    return comparison, Fingerprint(history.inputs, labels)
 
-    def __init__(self, table: HistoryTable, layout: Layout) -> None:
+
+def list_lookup_keys(row: Fingerprint) -> list[int]:
+    """Return the index keys of the samples that may equal `row`."""
+    keys = list_index_keys(row.inputs, has_reading=False)
+    return keys if any(row.inputs.values()) else keys + list_index_keys(row.inputs, has_reading=True)
+
+
+class ContentMatcher:
+    """Matches the rows of one batch of `recording`. It loads each sample that shares a reading with them once."""
+
+    def __init__(self, table: HistoryTable, layout: Layout, recording: int | None) -> None:
+        self._recording = recording
         self._table = table
         self._layout = layout
         self._sample_counts: Counter[int] = Counter()  # By index key.
-        self._groups: dict[_Comparison, dict[tuple[int, ...], list[int]]] = {}
+        self._groups: dict[Comparison, dict[tuple[int, ...], list[int]]] = {}
         self._group_by_sequence: dict[int, list[int]] = {}
         # By digest: the last occurrence that was looked up, and the number of unknown ids up to it.
         self._unknown_counts: dict[str, tuple[int, int]] = {}
@@ -57,9 +97,7 @@ class ContentMatcher:
                 self._sample_counts[row.inputs[name]] != 1 for name in comparison.sensors
             ):
                 continue
-            if any(map(row.inputs.get, comparison.sensors)) or not (
-                comparison.has_reading and any(row.inputs.values())
-            ):
+            if comparison.can_match(row):
                 groups.append(self._groups[comparison].get(comparison.build_key(row), []))
         if not any(groups):
             return None
@@ -75,30 +113,15 @@ class ContentMatcher:
         if history.layout_hash in (None, self._layout.hash):
             return
         self._exclude_sample(history.sequence)
-        sizes = self._layout.label_sizes
-        labels = {
-            task: next((label for label in history.labels[task] if label.size in (0, size)), history.labels[task][0])
-            for task, size in sizes.items()
-            if task in history.labels
-        }
-        resized_tasks = tuple(task for task, label in labels.items() if label.size not in (0, sizes[task]))
-        comparison = _Comparison(
-            tuple(name for name in self._layout.sensors if name in history.inputs),
-            tuple(task for task in labels if task not in resized_tasks),
-            resized_tasks,
-            history.is_rounded,
-            any(history.inputs.values()),
-            history.is_nested(self._layout),
-        )
-        key = comparison.build_key(Fingerprint(history.inputs, labels))
+        comparison, fingerprint = compare_history(history, self._layout)
+        if history.origin and history.origin.recording == self._recording:
+            comparison = comparison._replace(is_nested=True)
+        key = comparison.build_key(fingerprint)
         group = self._group_by_sequence[history.sequence] = self._groups.setdefault(comparison, {}).setdefault(key, [])
         insort(group, history.sequence)
 
     def _load_candidates(self, row: Fingerprint) -> None:
-        keys = list_index_keys(row.inputs, has_reading=False)
-        if not any(row.inputs.values()):
-            keys += list_index_keys(row.inputs, has_reading=True)
-        for key in [key for key in keys if key not in self._sample_counts]:
+        for key in [key for key in list_lookup_keys(row) if key not in self._sample_counts]:
             for sequence in self._table.find_sequences(key, self._layout.hash):
                 self._sample_counts[key] += 1
                 if sequence not in self._group_by_sequence:

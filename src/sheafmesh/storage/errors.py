@@ -29,6 +29,16 @@ class SampleConflictError(StorageError):
         self.row_index = row_index
 
 
+class AmbiguousSampleError(StorageError):
+    """A file without ids may be a new recording, or a changed copy of one with corrected samples."""
+
+    def __init__(self, row_index: int) -> None:
+        super().__init__(
+            f"row {row_index}: equals a deleted or relabelled sample of a similar file, and the rows recur too often "
+            "to tell whether it is that sample; to store the rows as new, give them ids or set restore_deleted"
+        )
+
+
 class SelectionSizeError(StorageError):
     """Only the first `row_count` of the selected samples fit the size limit."""
 

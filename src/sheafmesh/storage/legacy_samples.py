@@ -77,7 +77,7 @@ class TombstoneConverter:
         self._manifest = manifest
         self._layout = layout
         self._arrival_time = arrival_time
-        self._has_tombstones = self._execute("SELECT 1 FROM tombstones LIMIT 1").fetchone() is not None
+        self._has_tombstones = schema.has_tombstones(connection)
         self._visited_digests: set[str] = set()
         # A batch that cannot reproduce the hashes of the content is matched by its ids alone.
         self._is_comparable = {*layout.sensors, *layout.label_sizes}.issuperset(manifest.legacy_array_names)

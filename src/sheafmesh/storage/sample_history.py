@@ -1,6 +1,8 @@
 """What the store remembers of each sample, also after its removal: its position in time, and hashes of its arrays."""
 
 import sqlite3
+from collections.abc import Iterable
+from typing import NamedTuple
 
 import msgspec
 
@@ -22,6 +24,14 @@ from sheafmesh.storage.sample_ids import is_derived_from, is_derived_id
 UNKNOWN_LAYOUT = 0
 
 
+class Origin(NamedTuple):
+    """The file that added a sample without an id, as `file_matching.py` describes it."""
+
+    recording: int
+    position: int
+    file_hash: int
+
+
 class SampleHistory(msgspec.Struct, array_like=True):
     """`sequence` is the sample's rowid, which no other sample ever gets."""
 
@@ -38,6 +48,11 @@ class SampleHistory(msgspec.Struct, array_like=True):
     is_legacy: bool = False  # Format version 3 or earlier stored the sample.
     alias_hash: int | None = None  # Of the id that its row has now, if that version derived one.
     first_array_counts: tuple[int, int] = (0, 0)  # The leading `inputs` and `labels` that its first batch had.
+    origin: Origin | None = None
+
+    def is_corrected(self) -> bool:
+        """Return whether the sample is deleted, or was relabelled."""
+        return bool(self.corrections) or (self.id_hash is not None and not self.eviction_index)
 
     def mark_removed(self, sample_id: str, eviction_index: int | None) -> None:
         """Record an eviction, or for None a deletion. Of a given id, only a hash remains."""
@@ -132,6 +147,10 @@ class HistoryTable:
     def __init__(self, connection: sqlite3.Connection) -> None:
         self._execute = connection.execute
 
+    def has_history(self, sequence: int) -> bool:
+        """Return whether the store remembers the sample. It forgets one long after its eviction."""
+        return self._execute("SELECT 1 FROM histories WHERE rowid = ?", (sequence,)).fetchone() is not None
+
     def load_history(self, sequence: int) -> SampleHistory:
         """Return the history of a sample that is or was stored."""
         row = self._execute("SELECT checksum, value FROM histories WHERE rowid = ?", (sequence,)).fetchone()
@@ -154,11 +173,37 @@ class HistoryTable:
         stored = self.find_stored(sample_id)
         return ([stored] if stored else []) + self.find_removed(sample_id)
 
-    def find_sequences(self, index_key: int, excluded_layout_hash: int) -> list[int]:
+    def find_sequences(self, index_key: int, excluded_layout_hash: int | None, after_sequence: int = 0) -> list[int]:
         """Return the samples with a derived id and the reading of `index_key`, except those of one layout."""
-        query = "SELECT sequence FROM reading_hashes WHERE reading_hash = ?1 AND layout_hash"
-        rows = self._execute(f"{query} < ?2 UNION ALL {query} > ?2", (index_key, excluded_layout_hash))
+        query = "SELECT sequence FROM reading_hashes WHERE reading_hash = ?1 AND sequence > ?3 AND layout_hash"
+        query += " IS NOT ?2" if excluded_layout_hash is None else f" < ?2 UNION ALL {query} > ?2"
+        rows = self._execute(query, (index_key, excluded_layout_hash, after_sequence))
         return [row[0] for row in rows]
+
+    def find_page(
+        self, index_keys: Iterable[int], excluded_layout_hash: int | None, after_sequence: int, limit: int
+    ) -> list[SampleHistory]:
+        """Return the first `limit` histories of `find_sequences`, with those of pending deletions marked as removed."""
+        sequences = {
+            item for key in set(index_keys) for item in self.find_sequences(key, excluded_layout_hash, after_sequence)
+        }
+        histories = list(map(self.load_history, sorted(sequences)[:limit]))
+        for history in histories:
+            query = f"SELECT id FROM samples WHERE rowid = ? AND NOT {schema.IS_STORED}"
+            for (sample_id,) in self._execute(query, (history.sequence,)):
+                history.mark_removed(sample_id, None)
+        return histories
+
+    def get_recording_size(self, recording: int) -> int:
+        """Return the number of samples that `recording` has had."""
+        origins = [self.load_history(sequence).origin for sequence in self.find_sequences(hash_values(recording), None)]
+        return max((origin.position + 1 for origin in origins if origin), default=0)
+
+    def save_recording_end(self, recording: int, sequence: int) -> None:
+        """Index the last sample of `recording` under its hash, in place of the previous one."""
+        key = hash_values(recording)
+        self._execute("DELETE FROM reading_hashes WHERE reading_hash = ?", (key,))
+        self._execute("INSERT INTO reading_hashes VALUES (?, ?, ?)", (sequence, key, UNKNOWN_LAYOUT))
 
     def save_history(self, history: SampleHistory) -> None:
         """Insert or replace `history`."""

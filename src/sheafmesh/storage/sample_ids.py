@@ -1,7 +1,7 @@
 """The ids of samples that arrive without one: a digest of the row, and the count of equal rows up to it.
 
-A row's id changes with the node's sensors and tasks, because other parts of its file are read. `content_matching.py`
-then finds its sample.
+A row's id changes with the node's sensors and tasks, because other parts of its file are read, and equal rows of
+two files get the same id. `file_matching.py` finds the sample of each row.
 """
 
 import hashlib
@@ -14,14 +14,24 @@ from sheafmesh.storage.types import SampleBatch
 _DERIVED_ID = re.compile(r"[0-9a-f]{32}-[1-9][0-9]*")
 
 
-def derive_sample_ids(batch: SampleBatch) -> list[str]:
+class DerivedIds(list[str]):
+    """The ids of all rows of a file that has none. A part of them is a plain list."""
+
+
+def derive_sample_ids(batch: SampleBatch) -> DerivedIds:
     """Return the id of each row."""
     occurrences: Counter[str] = Counter()
-    sample_ids = []
+    sample_ids = DerivedIds()
     for digest in map(compute_digest, encode_samples(batch)):
         occurrences[digest] += 1
         sample_ids.append(f"{digest}-{occurrences[digest]}")
     return sample_ids
+
+
+def derive_alternative_id(sample_id: str, file_hash: int) -> str:
+    """Return the id of a new sample whose derived id an equal row of another file has taken."""
+    number = 1 + int(compute_digest(f"{file_hash} {sample_id}".encode())[:15], 16)
+    return f"{sample_id.partition('-')[0]}-{number}"
 
 
 def compute_digest(value: bytes) -> str:

@@ -9,11 +9,12 @@ from sheafmesh.storage import schema
 from sheafmesh.storage.class_changes import compute_permutation, permute_labels
 from sheafmesh.storage.content_matching import ContentMatcher
 from sheafmesh.storage.errors import SampleConflictError
+from sheafmesh.storage.file_matching import RECURRING_ROW, UNIQUE_ROW, FileMatch
 from sheafmesh.storage.fingerprints import Fingerprint, Layout
 from sheafmesh.storage.legacy_samples import TombstoneConverter
 from sheafmesh.storage.sample_encoding import StoredSample, decode_sample
-from sheafmesh.storage.sample_history import SampleHistory, select_layout_hash
-from sheafmesh.storage.sample_ids import compute_digest
+from sheafmesh.storage.sample_history import Origin, SampleHistory, select_layout_hash
+from sheafmesh.storage.sample_ids import compute_digest, derive_alternative_id
 from sheafmesh.storage.sample_writer import SampleWriter
 
 
@@ -29,15 +30,22 @@ class Outcome(Enum):
 
 
 class SampleInserter(SampleWriter):
-    """Inserts the rows of one batch, which has `layout`."""
+    """Inserts the rows of one batch, which has `layout`. `file_match` is that of a file without ids."""
 
     def __init__(
-        self, connection: sqlite3.Connection, manifest: schema.Manifest, layout: Layout, arrival_time: float
+        self,
+        connection: sqlite3.Connection,
+        manifest: schema.Manifest,
+        layout: Layout,
+        arrival_time: float,
+        file_match: FileMatch | None,
     ) -> None:
         super().__init__(connection, manifest)
         self._layout = layout
         self._arrival_time = arrival_time
-        self._matcher = ContentMatcher(self._histories, layout)
+        self._matcher = ContentMatcher(self._histories, layout, file_match.recording if file_match else None)
+        self._file_match = file_match
+        self._recording_size = self._histories.get_recording_size(file_match.recording) if file_match else 0
         self._converter = TombstoneConverter(connection, manifest, layout, arrival_time)
         self._first_orders = {
             task: permutation
@@ -57,7 +65,9 @@ class SampleInserter(SampleWriter):
             first_value = msgspec.msgpack.encode(permute_labels(sample, self._first_orders))
             sample_id = f"{compute_digest(first_value)}-{sample_id.partition('-')[2]}"
         histories = self._histories.find_all(sample_id)
-        if not histories and layout_hash == self._layout.hash:
+        if self._file_match and layout_hash == self._layout.hash:
+            sample_id, histories = self._apply_match(self._file_match, row_index, sample_id, rows, histories)
+        elif not histories and layout_hash == self._layout.hash:
             histories = list(filter(None, [self._matcher.find_history(sample_id, rows)]))
         elif layout_hash is None and not any(
             history.matches_readings(rows[history.is_rounded]) for history in histories
@@ -86,8 +96,41 @@ class SampleInserter(SampleWriter):
         self._manifest.last_sequence += 1
         history = SampleHistory(self._manifest.last_sequence, self._arrival_time, layout_hash)
         history.add_row(rows[False])
+        if self._file_match and layout_hash == self._layout.hash:
+            history.origin = Origin(self._file_match.recording, self._recording_size, self._file_match.file_hash)
+            self._recording_size += 1
+            self._histories.save_recording_end(self._file_match.recording, history.sequence)
         self._insert_row(history, sample_id, value)
         return Outcome.ADDED
+
+    def _apply_match(
+        self,
+        file: FileMatch,
+        row_index: int,
+        sample_id: str,
+        rows: dict[bool, Fingerprint],
+        owners: list[SampleHistory],
+    ) -> tuple[str, list[SampleHistory]]:
+        """Return the id and the samples of a row. `owners` are those that have or had `sample_id`."""
+        match = file.matches[row_index]
+        if match not in (UNIQUE_ROW, RECURRING_ROW) and self._histories.has_history(match):
+            return sample_id, [self._histories.load_history(match)]
+        if owners and match == UNIQUE_ROW:
+            return sample_id, owners
+
+        def is_unmatched_repeat(history: SampleHistory) -> bool:
+            """Return whether the sample is the row's, although `match_file` could not know that."""
+            is_new = history.sequence > file.last_sequence
+            if history.origin is None:
+                return is_new or history.is_corrected()
+            is_other_recording = bool(owners) and history.origin.recording != file.recording
+            return history.origin.file_hash == file.file_hash or (is_new and not is_other_recording)
+
+        candidates = owners or filter(None, [self._matcher.find_history(sample_id, rows)])
+        if (histories := list(filter(is_unmatched_repeat, candidates))) or not owners:
+            return sample_id, histories
+        alternative_id = derive_alternative_id(sample_id, file.file_hash)
+        return alternative_id, self._histories.find_all(alternative_id)
 
     def _extend_sample(self, history: SampleHistory, sample: StoredSample, row: Fingerprint) -> Outcome | None:
         """Add the arrays of `sample` that the stored one never had. Return None if it is another sample."""

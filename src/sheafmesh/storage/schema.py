@@ -143,6 +143,11 @@ def load_sample_row(connection: sqlite3.Connection, sequence: int) -> tuple[str,
     return row[0], value
 
 
+def has_tombstones(connection: sqlite3.Connection) -> bool:
+    """Return whether format version 2 or 3 has removed or relabelled a sample."""
+    return connection.execute("SELECT 1 FROM tombstones LIMIT 1").fetchone() is not None
+
+
 @contextmanager
 def translate_errors(location: str) -> Iterator[None]:
     """Raise SQLite and file system failures as `StorageError`, with `location` in the message."""

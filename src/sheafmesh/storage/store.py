@@ -18,6 +18,7 @@ from sheafmesh.config import Peer, StorageSettings
 from sheafmesh.storage import schema
 from sheafmesh.storage.class_changes import update_class_lists
 from sheafmesh.storage.errors import StorageError
+from sheafmesh.storage.file_matching import HISTORY_PAGE_SIZE, FileMatch, HistoryPage, match_file
 from sheafmesh.storage.fingerprints import ClassNames, Layout
 from sheafmesh.storage.legacy_samples import migrate_samples
 from sheafmesh.storage.reader import StoreReader
@@ -100,18 +101,20 @@ class Store(StoreReader):
         arrival_time: float = 0.0,
         restores_deleted: bool = False,
         evicts_added: bool = False,
+        file_match: FileMatch | None = None,
     ) -> SampleReceipt:
         """Store all rows of `batch` or none. Rows that are stored, or were evicted or deleted, are skipped.
 
         A stored sample gains the arrays that it lacks. A batch whose new rows alone exceed the limit is refused, unless
-        `evicts_added` lets `evict_oldest` remove its first rows too.
+        `evicts_added` lets `evict_oldest` remove its first rows too. A part of a file without ids has its `file_match`.
         """
         if len(sample_ids) != len(batch):
             raise ValueError(f"got {len(sample_ids)} sample ids for {len(batch)} rows")
         settings = settings or StorageSettings()
+        file_match = file_match or match_file(sample_ids, batch, self.find_histories, restores_deleted)
         layout = Layout(batch.inputs, {task: rows.shape[1] for task, rows in batch.labels.items()}, self._class_names)
         with self._begin_write() as manifest:
-            inserter = SampleInserter(self._connection, manifest, layout, arrival_time)
+            inserter = SampleInserter(self._connection, manifest, layout, arrival_time, file_match)
             outcomes, added_rows, evicted_count = [], [], 0
             for row_index, (sample_id, value) in enumerate(zip(sample_ids, encode_samples(batch), strict=True)):
                 if self._is_stopping:
@@ -131,6 +134,23 @@ class Store(StoreReader):
             sample_count=manifest.sample_count,
             needs_reload=Outcome.EXTENDED in outcomes or Outcome.RESTORED in outcomes,
         )
+
+    def find_histories(
+        self, index_keys: Sequence[int], excluded_layout_hash: int | None, after_sequence: int
+    ) -> HistoryPage:
+        """Return a page of the samples with derived ids and one of the readings `index_keys`, for `match_file`."""
+        with self._begin_transaction() as manifest:
+            table = HistoryTable(self._connection)
+            histories = table.find_page(index_keys, excluded_layout_hash, after_sequence, HISTORY_PAGE_SIZE)
+            recordings = {history.origin.recording for history in histories if history.origin}
+            return HistoryPage(
+                histories,
+                {recording: table.get_recording_size(recording) for recording in recordings},
+                manifest.last_sequence,
+                dict(self._class_names),
+                manifest.has_rounded_ids,
+                schema.has_tombstones(self._connection),
+            )
 
     def delete_samples(self, selection: SampleSelection) -> int:
         """Delete the selected samples, and return their number."""
@@ -217,7 +237,7 @@ class Store(StoreReader):
                     self._connection.execute(statement)
             manifest.has_rounded_ids |= format_version == 1 and manifest.sample_count > 0
             if format_version < 3:
-                has_tombstones = self._connection.execute("SELECT 1 FROM tombstones LIMIT 1").fetchone() is not None
+                has_tombstones = schema.has_tombstones(self._connection)
                 manifest.needs_vacuum = has_tombstones or manifest.evicted_sample_count > 0
                 # Removed samples no longer show their layout, which is most likely the configured one.
                 manifest.sample_layouts = [SampleLayout(tuple(sorted(configured_names)))] if has_tombstones else []

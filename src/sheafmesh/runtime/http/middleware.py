@@ -19,6 +19,7 @@ from sheafmesh.runtime.http.bodies import RESERVE_LARGE_BODY, check_body_size
 from sheafmesh.runtime.http.metrics import NodeMetrics
 from sheafmesh.runtime.http.tensors import JSON_HEADERS, NODE_HEADER, Headers
 from sheafmesh.storage.errors import (
+    AmbiguousSampleError,
     SampleConflictError,
     SelectionSizeError,
     StorageError,
@@ -43,6 +44,7 @@ _ERROR_STATUSES: Mapping[type[Exception], int] = {
     OverloadError: 429,
     UnknownSampleError: 404,
     SampleConflictError: 409,
+    AmbiguousSampleError: 409,
     StorageFullError: 507,
     StorageError: 503,
     EncoderError: 500,

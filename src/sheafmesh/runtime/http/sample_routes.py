@@ -16,7 +16,9 @@ from sheafmesh.runtime.http.middleware import build_json_response
 from sheafmesh.runtime.http.tensors import parse_json
 from sheafmesh.runtime.samples import batches
 from sheafmesh.runtime.samples.class_order import check_class_order
+from sheafmesh.runtime.samples.match_encoding import decode_file_match
 from sheafmesh.storage.errors import StorageError
+from sheafmesh.storage.file_matching import HISTORY_PAGE_SIZE
 from sheafmesh.storage.reader import NO_LIMIT
 from sheafmesh.storage.store import Store
 from sheafmesh.storage.types import SampleSelection
@@ -25,12 +27,20 @@ ResultT = TypeVar("ResultT")
 # A long deletion sends an interim response at this interval, so that neither end's timeout closes the connection.
 KEEP_ALIVE_SECONDS = 15.0
 LAST_SEQUENCE_HEADER = "Sheafmesh-Last-Sequence"
+_Hash = Annotated[int, Meta(ge=-(2**63), le=2**63 - 1)]
 
 
 class _AdditionQuery(Section, frozen=True, kw_only=True):
     derive_ids: bool = False
     restore_deleted: bool = False
+    file_match: str = ""
     class_order: str = ""
+
+
+class _HashQuery(Section, frozen=True, kw_only=True):
+    keys: Annotated[tuple[_Hash, ...], Meta(max_length=HISTORY_PAGE_SIZE)] = ()
+    excluded_layout: _Hash | None = None
+    after: Annotated[int, Meta(ge=0, lt=2**63 - 1)] = 0
 
 
 class _RelabellingQuery(Section, frozen=True, kw_only=True):
@@ -86,8 +96,12 @@ class SampleRoutes:
 
         def store_samples(store: Store) -> tuple[dict[str, int], Any]:
             sample_ids, batch = batches.decode_samples(self._config, body, query.derive_ids)
-            settings = self._config.settings.storage
-            receipt = store.add_samples(sample_ids, batch, settings, time.time(), query.restore_deleted)
+            settings, match = self._config.settings.storage, None
+            if query.file_match:
+                sample_ids, match = decode_file_match(sample_ids, query.file_match)
+            receipt = store.add_samples(
+                sample_ids, batch, settings, time.time(), query.restore_deleted, file_match=match
+            )
             samples = None if receipt.needs_reload else receipt.added
             return batches.summarize_receipt(self._config, batch, receipt), samples
 
@@ -134,6 +148,13 @@ class SampleRoutes:
         page = query.build_selection(), query.offset, query.limit or batches.MAX_SAMPLE_ROWS
         summaries = await self._read_store(lambda store: batches.describe_samples(store.list_samples(*page)))
         return build_json_response({"samples": summaries})
+
+    async def find_hashes(self, request: web.Request) -> web.Response:
+        query = await _read_query(request, _HashQuery)
+        page = await self._read_store(
+            lambda store: store.find_histories(query.keys, query.excluded_layout, query.after)
+        )
+        return build_json_response(page)
 
     async def export_samples(self, request: web.Request) -> web.Response:
         query = await _read_query(request, _PageQuery)

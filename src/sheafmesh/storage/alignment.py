@@ -1,0 +1,200 @@
+"""Decides whether a file without ids is a version of an earlier recording, and pairs its rows with the samples.
+
+Both are sequences of keys, which are equal for equal rows. Equal rows prove nothing if rows recur, as those of a
+discrete sensor do. So a version, which may be grown, trimmed or edited, needs agreement that chance does not explain.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from functools import cached_property
+from itertools import accumulate, pairwise
+
+import numpy as np
+from numpy.typing import NDArray
+
+# Independent sequences agree to this extent once in 65,536 comparisons.
+MIN_EVIDENCE_BITS = 16
+# Among independent rows of which a tenth or more recur, each shared key that recurs comes with a few that do not.
+MAX_CHANCE_RATIO = 4
+# Without proof, a file may still be an edited version if at most this fraction of its rows differs.
+MAX_EDITED_FRACTION = 0.1
+_HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
+
+# For each paired row of a file, the position of its sample in the recording.
+Pairs = dict[int, int]
+
+
+class FileKeys:
+    """The keys of a file's rows, with the statistics that tell how likely independent rows are to equal them."""
+
+    def __init__(self, keys: list[int]) -> None:
+        self.keys = keys
+        self.rows_by_key: dict[int, list[int]] = {}
+        for row, key in enumerate(keys):
+            self.rows_by_key.setdefault(key, []).append(row)
+        self._window_hashes = [_convert_keys(keys)]
+        self._window_indices: dict[int, tuple[NDArray[np.uint64], NDArray[np.intp]]] = {}
+
+    @cached_property
+    def cumulative_bits(self) -> NDArray[np.float64]:
+        """The information of the first n rows, under a Markov model of the file's other rows."""
+        counts, transitions = Counter(self.keys), Counter(pairwise(self.keys))
+        probabilities = [counts[self.keys[0]] / len(self.keys)] + [
+            (transitions[previous, key] - 1 + counts[key] / len(self.keys)) / counts[previous]
+            for previous, key in pairwise(self.keys)
+        ]
+        return np.array(list(accumulate((-math.log2(value) for value in probabilities), initial=0.0)))
+
+    def find_windows(self, level: int, hashes: NDArray[np.uint64]) -> NDArray[np.intp]:
+        """Return the first row of a window of 2**`level` rows with each of `hashes`, or -1 if there is none."""
+        while len(self._window_hashes) <= level:
+            self._window_hashes.append(_join_windows(self._window_hashes[-1], len(self._window_hashes) - 1))
+        if level not in self._window_indices:
+            self._window_indices[level] = np.unique(self._window_hashes[level], return_index=True)
+        known_hashes, rows = self._window_indices[level]
+        indices = known_hashes.searchsorted(hashes) % len(known_hashes)
+        return np.where(known_hashes[indices] == hashes, rows[indices], -1)
+
+
+class Alignment:
+    """Compares a file with a recording of `size` samples. `keys` has, by position, at least those that it shares."""
+
+    def __init__(self, file: FileKeys, keys: dict[int, int], size: int) -> None:
+        self._file = file
+        self._row_count = len(file.keys)
+        self._keys = {position: key for position, key in sorted(keys.items()) if key in file.rows_by_key}
+        self._size = size
+        self._counts = Counter(self._keys.values())
+        # Of the keys that occur once in each.
+        self._unique_pairs = {
+            file.rows_by_key[key][0]: position
+            for position, key in self._keys.items()
+            if self._counts[key] == len(file.rows_by_key[key]) == 1
+        }
+        self._shared_count = sum(min(count, len(file.rows_by_key[key])) for key, count in self._counts.items())
+
+    def pair_unique_rows(self) -> Pairs:
+        """Return the pairs whose keys occur once in each, unless so many other keys recur that chance explains them."""
+        has_recurrence = any(count > 1 < len(self._file.rows_by_key[key]) for key, count in self._counts.items())
+        recurring_count = len(self._counts) - len(self._unique_pairs)
+        is_chance = has_recurrence and len(self._unique_pairs) <= MAX_CHANCE_RATIO * recurring_count
+        return {} if is_chance else self._unique_pairs
+
+    def find_version(self) -> tuple[Pairs, int]:
+        """Return pairs that prove the file a version of the recording, if any, and the first position that it spans."""
+        for find_pairs in (self._pair_runs, self._pair_edited_rows, self._pair_overlap):
+            if pairs := find_pairs():
+                return pairs, min(pairs.values()) - 2 * min(pairs)  # Half of its first rows may have been removed.
+        is_reordered = 2 * len(self._unique_pairs) > len(self._counts) and (
+            2 * self._shared_count > self._measure_overlap(self._unique_pairs)
+        )
+        return self._unique_pairs if is_reordered else {}, 0
+
+    def pair_whole_file(self) -> Pairs:
+        """Return a pair for every row, if the file is a contiguous part of the recording."""
+        if self._shared_count < self._row_count:
+            return {}
+        positions, keys = self._list_separated_keys()
+        index = _convert_keys(keys).tobytes().find(_convert_keys(self._file.keys).tobytes())
+        return {} if index < 0 else self._pair_diagonal(positions[index // 8])
+
+    def pair_whole_recording(self, first_row: int) -> Pairs:
+        """Return a pair for every sample, if the recording is the part of the file that starts at `first_row`."""
+        pairs = self._pair_diagonal(-first_row)
+        return pairs if len(pairs) == self._size else {}
+
+    def is_similar(self) -> bool:
+        """Return whether the file may be a sorted, filtered or edited version, without proof."""
+        if 2 * self._shared_count <= max(self._row_count, self._size):
+            return False
+        overlap = min(self._row_count, self._size)
+        equal_pair_count = sum(count * len(self._file.rows_by_key[key]) for key, count in self._counts.items())
+        chance_difference_count = overlap * (1 - equal_pair_count / (self._row_count * self._size))
+        return (
+            # The counts of two keys often agree by chance.
+            (self._shared_count == self._row_count == self._size and len(self._counts) > 2)
+            or overlap - len(self._pair_diagonal(0)) <= min(chance_difference_count / 2, MAX_EDITED_FRACTION * overlap)
+            or _is_subsequence(self._file.keys, self._keys.values())
+            or (self._shared_count == self._size and _is_subsequence(self._keys.values(), self._file.keys))
+        )
+
+    def _pair_runs(self) -> Pairs:
+        """Pair the runs of equal rows that are too long for chance, if they make up most of the overlap."""
+        positions, keys = self._list_separated_keys()
+        hashes, bits, seeds = _convert_keys(keys), self._file.cumulative_bits, []
+        for level in range(min(self._row_count, len(keys)).bit_length()):
+            rows = self._file.find_windows(level, hashes)
+            if not len(indices := np.flatnonzero(rows >= 0)):
+                break
+            window_bits = bits[rows[indices] + 2**level] - bits[rows[indices]]
+            indices = indices[window_bits >= MIN_EVIDENCE_BITS + math.log2(self._row_count * self._size)]
+            seeds.append((rows[indices], indices))
+            hashes = _join_windows(hashes, level)
+        pairs: Pairs = {}
+        free_keys = dict(self._keys)
+        for rows, indices in reversed(seeds):
+            for first_row, index in zip(rows.tolist(), indices.tolist(), strict=True):
+                if first_row in pairs or positions[index] not in free_keys:
+                    continue
+                offset = positions[index] - first_row
+                for direction in (range(first_row, self._row_count), range(first_row - 1, -1, -1)):
+                    for row in direction:
+                        if row in pairs or free_keys.get(row + offset) != self._file.keys[row]:
+                            break
+                        pairs[row] = row + offset
+                        del free_keys[row + offset]
+        return pairs if pairs and 2 * len(pairs) > self._measure_overlap(pairs) else {}
+
+    def _pair_edited_rows(self) -> Pairs:
+        """Pair the rows by position, if the equal ones hold more information than a list of the others would."""
+        pairs, overlap, bits = self._pair_diagonal(0), min(self._row_count, self._size), self._file.cumulative_bits
+        if 2 * len(pairs) <= overlap:
+            return {}
+        equal_bits = sum(bits[row + 1] - bits[row] for row in pairs if row == 0 or row - 1 in pairs)
+        list_bits = sum(count * math.log2(overlap / count) for count in (len(pairs), overlap - len(pairs)) if count)
+        return pairs if equal_bits - list_bits >= MIN_EVIDENCE_BITS else {}
+
+    def _pair_overlap(self) -> Pairs:
+        """Pair the rows if one sequence starts with a unique row of the other, and they are equal from there."""
+        for row, position in self._unique_pairs.items():
+            if 0 in (row, position):
+                pairs = self._pair_diagonal(position - row)
+                if len(pairs) == self._measure_overlap(pairs):
+                    return pairs
+        return {}
+
+    def _pair_diagonal(self, offset: int) -> Pairs:
+        """Pair each row with the sample `offset` positions after it, where the two are equal."""
+        return {
+            position - offset: position
+            for position, key in self._keys.items()
+            if 0 <= position - offset < self._row_count and self._file.keys[position - offset] == key
+        }
+
+    def _measure_overlap(self, pairs: Pairs) -> int:
+        """Return the number of rows that the file and the recording both span, if `pairs` aligns them."""
+        row_bounds = 0, min(pairs), max(pairs), self._row_count
+        position_bounds = 0, min(pairs.values()), max(pairs.values()), self._size
+        return int(np.minimum(np.diff(row_bounds), np.diff(position_bounds)).sum())
+
+    def _list_separated_keys(self) -> tuple[list[int], list[int]]:
+        """Return the positions and their keys, with the key 0 in each gap."""
+        positions = sorted({*self._keys, *(position + 1 for position in self._keys)})
+        return positions, [self._keys.get(position, 0) for position in positions]
+
+
+def _convert_keys(keys: Sequence[int]) -> NDArray[np.uint64]:
+    return np.array(keys, np.int64).view(np.uint64)
+
+
+def _join_windows(hashes: NDArray[np.uint64], level: int) -> NDArray[np.uint64]:
+    """Return the hashes of all windows of twice the length, from those of 2**`level` rows."""
+    mixed = hashes[: -(2**level)] * _HASH_MULTIPLIER
+    joined: NDArray[np.uint64] = (mixed ^ (mixed >> np.uint64(29 + level % 7))) * _HASH_MULTIPLIER + hashes[2**level :]
+    return joined
+
+
+def _is_subsequence(keys: Iterable[int], other_keys: Iterable[int]) -> bool:
+    remaining_keys = iter(other_keys)
+    return all(key in remaining_keys for key in keys)

@@ -1,0 +1,276 @@
+"""Finds the samples that the rows of a whole file without ids repeat, before any part of the file is stored.
+
+A *recording* is the samples that the versions of one file have added, in order. A row repeats a sample of a recording
+of which its file is a version (`alignment.py`), or one that equals it where chance is no explanation. Others are new.
+A node sees one request at a time, so the client runs this, on the histories that share a reading with the file.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import NamedTuple
+
+import msgspec
+
+from sheafmesh.storage.alignment import Alignment, FileKeys, Pairs
+from sheafmesh.storage.content_matching import Comparison, compare_history, list_lookup_keys
+from sheafmesh.storage.errors import AmbiguousSampleError
+from sheafmesh.storage.fingerprints import Fingerprint, Layout, hash_values
+from sheafmesh.storage.sample_encoding import decode_sample, encode_samples
+from sheafmesh.storage.sample_history import SampleHistory
+from sheafmesh.storage.sample_ids import DerivedIds
+from sheafmesh.storage.types import SampleBatch
+
+HISTORY_PAGE_SIZE = 4096  # Of the keys in one lookup, and of the histories in its answer.
+# The matches of rows that repeat no sample. A unique one is still the sample that has its id; a recurring one is not.
+UNIQUE_ROW = 0
+RECURRING_ROW = -1
+
+
+class HistoryPage(msgspec.Struct):
+    """The answer to a lookup, with what is needed to hash rows as the store does."""
+
+    histories: list[SampleHistory]
+    recording_sizes: dict[int, int]
+    last_sequence: int
+    class_keys: dict[str, tuple[str, ...]]
+    has_rounded_ids: bool
+    has_tombstones: bool
+
+
+# `Store.find_histories`, or a request to it.
+FindHistories = Callable[[Sequence[int], int | None, int], HistoryPage]
+
+
+class FileMatch(NamedTuple):
+    """For each row, the sequence of its sample, `UNIQUE_ROW` or `RECURRING_ROW`. New samples join `recording`."""
+
+    matches: list[int]
+    file_hash: int
+    recording: int
+    last_sequence: int  # Of the samples that the file was compared with.
+
+    def select_rows(self, rows: slice) -> "FileMatch":
+        """Return the match of a part of the file."""
+        return self._replace(matches=self.matches[rows])
+
+
+class _Sample(NamedTuple):
+    history: SampleHistory
+    comparison: Comparison
+    fingerprint: Fingerprint
+
+
+class _Recording(NamedTuple):
+    id: int | None  # None for samples whose file is unknown.
+    samples: dict[int, _Sample]  # By position.
+    size: int
+    comparison: Comparison  # Of the arrays that all of its samples share with the file.
+    alignment: Alignment
+
+
+def match_file(
+    sample_ids: Sequence[str], batch: SampleBatch, find_histories: FindHistories, restores_deleted: bool
+) -> FileMatch | None:
+    """Match the rows of a file. Raise `AmbiguousSampleError` if they may undo a correction.
+
+    Return None, which leaves each row to its id and to `content_matching.py`, if the ids are not `DerivedIds`, or if
+    rows equal samples whose files are unknown and which may have been corrected.
+    """
+    if not isinstance(sample_ids, DerivedIds):
+        return None
+    state = find_histories([], None, 0)
+    layout = Layout(batch.inputs, {task: rows.shape[1] for task, rows in batch.labels.items()}, state.class_keys)
+    rows = {
+        flag: [layout.compute_fingerprint(decode_sample(value), flag) for value in encode_samples(batch)]
+        for flag in {False, state.has_rounded_ids}
+    }
+    all_rows = [row for fingerprints in rows.values() for row in fingerprints]
+    pages = list(_load_pages(find_histories, (list_lookup_keys(row) for row in all_rows), layout.hash))
+    digests = [sample_id.partition("-")[0] for sample_id in sample_ids]
+    digest_counts = Counter(digests)
+    # Otherwise the ids find all equal samples.
+    if len(digest_counts) < len(digests) or any(page.histories for page in pages):
+        sensors = sorted(layout.sensors, key=lambda name: -len({row.inputs[name] for row in all_rows}))
+        rarest_keys = (
+            list(filter(None, map(row.inputs.get, sensors)))[:1] or list_lookup_keys(row) for row in all_rows
+        )
+        pages += _load_pages(find_histories, rarest_keys, None)
+    matcher = _FileMatcher(layout, rows, pages)
+    if any(
+        sample.history.origin is None and (state.has_tombstones or sample.history.is_corrected())
+        for sample in matcher.equal_samples
+    ):
+        return None
+    recording = matcher.match_rows()
+    if not restores_deleted:
+        matcher.check_corrections()
+    recurring_rows = matcher.list_equal_rows() | {row for row, item in enumerate(digests) if digest_counts[item] > 1}
+    matches = [
+        matcher.sequences.get(row, RECURRING_ROW if row in recurring_rows else UNIQUE_ROW) for row in range(len(batch))
+    ]
+    file_hash = hash_values(digests)
+    return FileMatch(matches, file_hash, recording or file_hash, state.last_sequence)
+
+
+def _load_pages(
+    find_histories: FindHistories, row_keys: Iterable[list[int]], excluded_layout_hash: int | None
+) -> Iterator[HistoryPage]:
+    """Yield the histories that have one of the index keys in `row_keys`."""
+    keys = list({key for items in row_keys for key in items})
+    for start in range(0, len(keys), HISTORY_PAGE_SIZE):
+        after_sequence = 0
+        while True:
+            page = find_histories(keys[start : start + HISTORY_PAGE_SIZE], excluded_layout_hash, after_sequence)
+            yield page
+            if len(page.histories) < HISTORY_PAGE_SIZE:
+                break
+            after_sequence = page.histories[-1].sequence
+
+
+class _FileMatcher:
+    """`sequences` pairs rows and samples one to one. `rows` has the file's fingerprints by `is_rounded`."""
+
+    def __init__(self, layout: Layout, rows: dict[bool, list[Fingerprint]], pages: Sequence[HistoryPage]) -> None:
+        self._layout = layout
+        self._rows = rows
+        self._row_count = len(rows[False])
+        self._file_keys: dict[Comparison, FileKeys] = {}
+        self.sequences: dict[int, int] = {}
+        self._taken_sequences: set[int] = set()
+        self.equal_samples: list[_Sample] = []
+        groups: dict[int | Comparison, list[_Sample]] = {}
+        for _, history in sorted({item.sequence: item for page in pages for item in page.histories}.items()):
+            sample = _Sample(history, *compare_history(history, layout))
+            if self._find_equal_rows(sample):
+                self.equal_samples.append(sample)
+                groups.setdefault(history.origin.recording if history.origin else sample.comparison, []).append(sample)
+        sizes = {recording: size for page in pages for recording, size in page.recording_sizes.items()}
+        self._recordings = [self._build_recording(samples, sizes) for samples in groups.values()]
+
+    def match_rows(self) -> int | None:
+        """Fill `sequences`, and return the recording that the file's new rows continue."""
+        versions = [(*self._find_version(recording), recording) for recording in self._recordings]
+        last_rows: dict[int, int | None] = {-1: None}
+        accepted = []
+        for pairs, first_position, recording in sorted(
+            versions, key=lambda version: (-len(version[0]), -version[2].comparison.array_count)
+        ):
+            if 2 * len(pairs.keys() - self.sequences.keys()) > len(pairs):
+                self._add_pairs(recording, pairs)
+                last_rows[max(pairs)] = recording.id
+                accepted.append((recording, first_position))
+        for recording, first_position in accepted:
+            self._add_pairs(recording, self._pair_remaining_rows(recording, first_position))
+        first_row = 0
+        for recording in self._recordings:  # A file may join several short ones.
+            while first_row in self.sequences:
+                first_row += 1
+            pairs = {} if self._adds_sensor(recording) else recording.alignment.pair_whole_recording(first_row)
+            if self._add_pairs(recording, pairs):
+                last_rows[max(pairs)] = recording.id
+        self._match_unique_rows()
+        return last_rows[max(last_rows)]
+
+    def check_corrections(self) -> None:
+        """Raise if a new row equals a deleted or relabelled sample of a recording that the file may be a version of."""
+        for recording in self._recordings:
+            if any(sample.history.is_corrected() for sample in recording.samples.values()):
+                pairs = self._pair_remaining_rows(recording, 0)
+                rows = [row for row, position in pairs.items() if recording.samples[position].history.is_corrected()]
+                if rows and 2 * len(pairs) > recording.size and recording.alignment.is_similar():
+                    raise AmbiguousSampleError(min(rows))
+
+    def list_equal_rows(self) -> set[int]:
+        """Return the rows that equal a sample."""
+        groups = {(item.comparison, (rows := self._find_equal_rows(item))[0]): rows for item in self.equal_samples}
+        return {row for rows in groups.values() for row in rows}
+
+    def _find_version(self, recording: _Recording) -> tuple[Pairs, int]:
+        """As `Alignment.find_version`. A mere repeat needs no proof, unless a further sensor could tell it apart."""
+        is_repeat = recording.comparison.is_nested and recording.size == self._row_count
+        pairs = recording.alignment.pair_whole_file() or recording.alignment.pair_whole_recording(0)
+        if pairs and (is_repeat or not self._adds_sensor(recording)):
+            return pairs, pairs[0]
+        return recording.alignment.find_version()
+
+    def _match_unique_rows(self) -> None:
+        """Pair single rows of other files. Rows with further arrays are paired only if most of the file is known."""
+        candidates = [(recording, recording.alignment.pair_unique_rows()) for recording in self._recordings]
+        is_known = 2 * len(set(self.sequences).union(*(pairs for _, pairs in candidates))) > self._row_count
+        array_count = len(self._layout.sensors) + len(self._layout.label_sizes)
+        for recording, pairs in sorted(candidates, key=lambda candidate: -candidate[0].comparison.array_count):
+            if is_known or recording.comparison.array_count == array_count:
+                self._add_pairs(recording, pairs)
+
+    def _pair_remaining_rows(self, recording: _Recording, first_position: int) -> Pairs:
+        """Pair the n-th of some equal rows that have no sample with the n-th such sample from `first_position` on."""
+        pairs: Pairs = {}
+        free_rows: dict[tuple[Comparison, int], Iterator[int]] = {}
+        for position, sample in recording.samples.items():
+            if position >= first_position and sample.history.sequence not in self._taken_sequences:
+                rows = self._find_equal_rows(sample)
+                for row in free_rows.setdefault((sample.comparison, rows[0]), iter(rows)):
+                    if row not in self.sequences and row not in pairs:
+                        pairs[row] = position
+                        break
+        return pairs
+
+    def _add_pairs(self, recording: _Recording, pairs: Pairs) -> bool:
+        """Add the free pairs that are equal in all arrays of their own sample, and return whether there were any."""
+        initial_count = len(self.sequences)
+        for row, position in pairs.items():
+            history, comparison, fingerprint = recording.samples[position]
+            is_free = row not in self.sequences and history.sequence not in self._taken_sequences
+            if is_free and self._get_file_keys(comparison).keys[row] == _compute_key(comparison, fingerprint):
+                self.sequences[row] = history.sequence
+                self._taken_sequences.add(history.sequence)
+        return len(self.sequences) > initial_count
+
+    def _adds_sensor(self, recording: _Recording) -> bool:
+        return len(recording.comparison.sensors) < len(self._layout.sensors)
+
+    def _build_recording(self, samples: list[_Sample], sizes: dict[int, int]) -> _Recording:
+        first = samples[0].history
+        by_position = {
+            item.history.origin.position if item.history.origin else item.history.sequence - first.sequence: item
+            for item in samples
+        }
+        size = sizes[first.origin.recording] if first.origin else max(by_position) + 1
+        comparison = _intersect_comparisons({sample.comparison for sample in samples})
+        keys = {position: _compute_key(comparison, sample.fingerprint) for position, sample in by_position.items()}
+        alignment = Alignment(self._get_file_keys(comparison), keys, size)
+        return _Recording(first.origin.recording if first.origin else None, by_position, size, comparison, alignment)
+
+    def _find_equal_rows(self, sample: _Sample) -> list[int]:
+        file_keys = self._get_file_keys(sample.comparison)
+        return file_keys.rows_by_key.get(_compute_key(sample.comparison, sample.fingerprint), [])
+
+    def _get_file_keys(self, comparison: Comparison) -> FileKeys:
+        if comparison not in self._file_keys:
+            rows = self._rows[comparison.is_rounded]
+            keys = [_compute_key(comparison, row) if comparison.can_match(row) else 1 for row in rows]
+            self._file_keys[comparison] = FileKeys(keys)
+        return self._file_keys[comparison]
+
+
+def _compute_key(comparison: Comparison, row: Fingerprint) -> int:
+    return hash(comparison.build_key(row))
+
+
+def _intersect_comparisons(comparisons: set[Comparison]) -> Comparison:
+    """Return the comparison of what all `comparisons` compare."""
+    first = min(comparisons)
+    tasks = [
+        task
+        for task in first.tasks + first.resized_tasks
+        if all(task in item.tasks + item.resized_tasks for item in comparisons)
+    ]
+    resized_tasks = tuple(task for task in tasks if any(task in item.resized_tasks for item in comparisons))
+    return Comparison(
+        tuple(name for name in first.sensors if all(name in item.sensors for item in comparisons)),
+        tuple(task for task in tasks if task not in resized_tasks),
+        resized_tasks,
+        first.is_rounded,
+        all(item.has_reading for item in comparisons),
+        all(item.is_nested for item in comparisons),
+    )

@@ -1,21 +1,33 @@
 # Buses that fill their slots with each other never link to the fleet again
 
-- State: open: A group of buses that have filled all their `max_candidate_links` with each other (at least seven, by default) stops searching, and stays apart from the fleet until one of those links fails.
+- State: fixed
 - Rank: 2
 - Promises: P18, P126
 - Scripts: `bus_group_never_rejoins`
 - Found by: an independent model that tested the fixes of the mesh
-- Tests: `tests/mesh/test_liveness.py::test_buses_that_have_filled_their_slots_with_each_other_link_to_a_returning_candidate`
+- Tests: `tests/mesh/test_detached_groups.py`
 
-## How it shows
+## How it showed
 
-Seven buses each list a rooftop and the next three buses. The rooftop is out of range and returns. No bus asks it again, and the two logs stay forked.
+Seven buses each list a rooftop and the next three buses. The rooftop was out of range and returned. No bus asked it
+again, and the two logs stayed forked.
 
 ## Cause
 
-A bus stops searching once it has requested `max_candidate_links` links, wherever they lead.
+A bus stopped searching once it had requested `max_candidate_links` links, wherever they led.
 
-## A fix to try
+## Fix
 
-None has been tried. An offer could say whether its sender has candidates itself. A bus with only such links would keep searching, and replace one of
-them with a stationary candidate. That would not join two full groups that list only buses, and the replaced link may be another bus's only one.
+Hellos and offers on links of candidates and guests carry a root: the lowest number within six hops, where a stationary
+node has 0 and a bus a hash of its id. A bus whose root is not 0 keeps searching, and replaces its newest link with a
+candidate that offers a lower root. No node with the lowest root gives up a link, so the links settle. Two groups
+without a stationary node join only if the one with the higher root lists the other.
+
+## Cost
+
+7 bytes in each such hello. A bus that reaches no stationary node spends up to 4% of its budget on link requests. A lost
+root lingers for up to six rounds, which delays the search after a short outage.
+
+## Attempts that failed
+
+One bit for "this node is stationary" was considered. It would not join two groups that list only buses.

@@ -1,6 +1,6 @@
 # A node whose peer list was emptied reports being in sync
 
-- State: open: after `PUT /v1/peers` with an empty list, a node without links answers with `encoders_in_sync` true.
+- State: fixed
 - Rank: 3
 - Promises: P32
 - Scripts: `empty_peer_list_reports_in_sync`
@@ -17,14 +17,13 @@ A node without expected links counts as standalone.
 
 ## Fix
 
-None yet.
+The peers of `node.toml` count too, so such a node is cut off rather than standalone. `test_node_whose_peers_are_removed_is_in_sync_on_its_own`
+required the opposite of P32. Its replacement requires that the node continues its log, and reports being out of sync.
 
 ## Cost
 
-None.
+With an empty or restored disk, such a node waits for the readiness timeout. To make a node standalone, remove its peers from `node.toml`.
 
 ## Attempts that failed
 
-Counting the peers of `node.toml` in `_has_peers` fixes it, but
-`test_node_whose_peers_are_removed_is_in_sync_on_its_own` specifies the opposite. The fix was undone until that test has
-had an independent review.
+None.

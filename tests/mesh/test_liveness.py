@@ -88,14 +88,3 @@ def test_candidate_that_has_moved_is_found_again_at_either_address(address):
     network.blocked_pairs, network.addresses["roof"] = set(), address
     network.run_rounds(2)
     assert (network.get_live_links("bus"), network.get_live_links("roof")) == ({"roof": address}, {"bus": "bus:1"})
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-bus-group-never-rejoins.md")
-def test_buses_that_have_filled_their_slots_with_each_other_link_to_a_returning_candidate():
-    network, bus_ids = Network(), [f"bus-{index}" for index in range(7)]
-    for index, bus_id in enumerate(bus_ids):
-        network.start_node(bus_id, candidates=list_peers(["roof", *(2 * bus_ids)[index + 1 : index + 4]]))
-    network.run_rounds(5)
-    network.start_node("roof")
-    network.run_rounds(15)
-    assert network.get_live_links("roof")

@@ -1,9 +1,6 @@
-import pytest
-
 from tests.node.test_core import create_pair
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node with an empty peer list counts as standalone")
 def test_node_whose_peer_list_was_emptied_is_not_in_sync():
     simulation = create_pair()
     simulation.run_until(12)

@@ -47,3 +47,17 @@ def test_empty_buses_that_reach_only_each_other_are_not_in_sync():
     hosts = wipe_hosts(simulation, [1, 2])
     simulation.run_until(36)
     assert [host.node.served.is_in_sync for host in hosts] == [False, False]
+
+
+def test_sole_holder_becomes_in_sync_when_a_candidate_starts_after_its_slots_are_full():
+    simulation = create_line(["camera", "radar", "camera"])
+    for index in (0, 2):
+        discover_links(simulation, index, candidates=())
+    discover_links(simulation, 1, max_candidate_links=1)
+    simulation.run_until(10)
+    simulation.hosts[2].kill_process()
+    (host,) = wipe_hosts(simulation, [1])
+    simulation.run_until(13)
+    simulation.hosts[2].start_process()
+    simulation.run_until(25)
+    assert host.node.served.is_in_sync

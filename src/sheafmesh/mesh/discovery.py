@@ -12,6 +12,8 @@ The offer names the boot id of the request, so no replay takes a slot at either 
 
 A node searches until `max_candidate_links` of its links are *outgoing*. A link that a candidate requested is not, so
 nodes that list each other keep slots for the others. If both ends requested it, it is outgoing for the smaller id.
+While its root (`mesh.roots`) is not 0, it searches even without a free slot, and a candidate with a lower root replaces
+one of its links.
 """
 
 import logging
@@ -22,6 +24,7 @@ from sheafmesh.config import NodeConfig
 from sheafmesh.config.schema import DEFAULT_GUEST_LINK_COUNT
 from sheafmesh.mesh.links import Link, LinkRole, LinkTable
 from sheafmesh.mesh.paths import LINK_TIMEOUT_ROUNDS, PATHS
+from sheafmesh.mesh.roots import RootTable
 
 _logger = logging.getLogger(__name__)
 
@@ -37,6 +40,7 @@ class Discovery:
     """Assigns the slots. `max_link_count` bounds the links of all roles together.
 
     `search_end_seconds` is when a first pass over the candidates that took several rounds ended, and inf during it.
+    While `needs_all_answers` is set, a node without a free slot still asks the candidates that have never answered.
     """
 
     def __init__(self, config: NodeConfig, link_table: LinkTable, max_link_count: int) -> None:
@@ -50,6 +54,8 @@ class Discovery:
         self._activation_seconds: dict[str, float] = {}
         self._outgoing_ids: set[str] = set()
         self._offer_seconds: dict[str, float] = {}
+        self.needs_all_answers = False
+        self.roots = RootTable(config, link_table)
 
     def record_offer(self, link: Link, now: float) -> None:
         """Note that a link request was answered."""
@@ -73,6 +79,12 @@ class Discovery:
             return counts[role] < self._max_guest_count
         return not is_outgoing or len(self._outgoing_ids) < self._config.max_candidate_links
 
+    def may_activate_link(self, link: Link, is_outgoing: bool, now: float) -> bool:
+        """Return whether `link`, which is on standby, can get a free slot or that of another link."""
+        has_replaceable_link = any(active.role is not LinkRole.PEER for active in self._table.links.values())
+        is_replacing = is_outgoing and has_replaceable_link and self.roots.has_lower_root(link.peer.id, now)
+        return is_replacing or self.has_free_slot(link.role, is_outgoing)
+
     def list_missing_ids(self) -> list[str]:
         """Return the candidates without a link or, once the node has stopped searching, those that never answered."""
         is_searching = self.has_free_slot(LinkRole.CANDIDATE, is_outgoing=True)
@@ -80,7 +92,10 @@ class Discovery:
         return [peer_id for peer_id in self._request_order if peer_id not in found_ids]
 
     def activate_link(self, link: Link, is_outgoing: bool, now: float) -> None:
-        """Give a free slot to a link on standby."""
+        """Give a slot to a link on standby: a free one, or that of the newest link, an outgoing one if possible."""
+        if not self.has_free_slot(link.role, is_outgoing):
+            active_ids = [i for i, active in self._table.links.items() if active.role is not LinkRole.PEER]
+            self._deactivate_link(self._table.links[sorted(active_ids, key=self._outgoing_ids.__contains__)[-1]])
         if is_outgoing:
             self._outgoing_ids.add(link.peer.id)
         self._table.activate_link(link)
@@ -97,25 +112,27 @@ class Discovery:
                 continue
             is_silent = not self._table.is_up(link, now) and now - activation_seconds > timeout_seconds
             if is_silent or len(self._table.links) > self._max_link_count:
-                del self._activation_seconds[peer_id]
-                self._table.deactivate_link(link)
-                _logger.info("node %s: unlinked %s %s", self._config.id, link.role, peer_id)
+                self._deactivate_link(link)
         self._outgoing_ids &= self._activation_seconds.keys()
 
     def select_candidates(self, now: float) -> list[tuple[str, str]]:
         """Return the ids and addresses that get a link request now. Successive rounds cycle through the list."""
         if not self._request_order or now < self._next_request_seconds:
             return []
+        missing_ids = [peer_id for peer_id in self._request_order if peer_id not in self._table.links]
         if not self.has_free_slot(LinkRole.CANDIDATE, is_outgoing=True):
             self._unrequested_ids.clear()
             self.search_end_seconds = min(self.search_end_seconds, now)
-            return []
+            if self.roots.compute_root(now).number == 0:
+                if not self.needs_all_answers:
+                    return []
+                missing_ids = self.list_missing_ids()
         self._next_request_seconds = now + _MIN_REQUEST_INTERVAL_ROUNDS * self._config.fleet.round_seconds
         is_linked = any(self._table.is_up(link, now) for link in self._table.links.values())
         bytes_per_request = _LINKED_BUDGET_BYTES_PER_REQUEST if is_linked else _ISOLATED_BUDGET_BYTES_PER_REQUEST
         request_count = max(1, self._config.fleet.budget_bytes // bytes_per_request)
         requests: list[tuple[str, str]] = []
-        for link in filter(None, (self._table.get_link(i) for i in self._request_order if i not in self._table.links)):
+        for link in filter(None, map(self._table.get_link, missing_ids)):
             # A candidate that has moved may have stayed there, or returned.
             addresses = dict.fromkeys((link.peer.address, link.path.address))
             if requests and len(requests) + len(addresses) > request_count:
@@ -127,3 +144,9 @@ class Discovery:
         self._unrequested_ids.difference_update(selected_ids, self._table.links)
         self.search_end_seconds = inf if self._unrequested_ids else min(self.search_end_seconds, now)
         return requests
+
+    def _deactivate_link(self, link: Link) -> None:
+        self._activation_seconds.pop(link.peer.id, None)
+        self._outgoing_ids.discard(link.peer.id)
+        self._table.deactivate_link(link)
+        _logger.info("node %s: unlinked %s %s", self._config.id, link.role, link.peer.id)

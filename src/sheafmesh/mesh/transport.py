@@ -11,12 +11,13 @@ from sheafmesh.mesh import wire
 from sheafmesh.mesh.budget import Priority
 from sheafmesh.mesh.clock import MeshClock
 from sheafmesh.mesh.discovery import Discovery
-from sheafmesh.mesh.links import MAX_EXTRA_HELLOS_PER_ROUND, Delivery, Link, LinkTable
+from sheafmesh.mesh.links import MAX_EXTRA_HELLOS_PER_ROUND, Delivery, Link, LinkRole, LinkTable
 from sheafmesh.mesh.outbox import Item, Outbox
 from sheafmesh.mesh.paths import PATH_FRAME_BYTES, PathMessageKind, decode_path_message, encode_path_frame
 from sheafmesh.mesh.quotas import ReplyLimiter
 from sheafmesh.mesh.refusals import RefusalError
 from sheafmesh.mesh.revocation import RevocationSet
+from sheafmesh.mesh.roots import ROOT_FRAME_BYTES
 
 _logger = logging.getLogger(__name__)
 
@@ -46,6 +47,7 @@ class Transport:
         header_bytes = wire.get_network_header_bytes(config.listen_address)
         self.outbox = Outbox(config.fleet.budget_bytes, config.fleet.round_seconds, config.uplink_kbps, header_bytes)
         reply_bytes = header_bytes + wire.ENVELOPE_BYTES + wire.INTRODUCTION_BYTES + 2 * PATH_FRAME_BYTES
+        reply_bytes += ROOT_FRAME_BYTES
         self._reply_limiter = ReplyLimiter(config.fleet, reply_bytes)
 
     def is_exchanging(self, now: float) -> bool:
@@ -86,6 +88,9 @@ class Transport:
         time = self._clock.get_time(now) if self._clock.is_confirmed else None
         delivery = self.link_table.open_datagram(data, now, source_address, time)
         peer_id, packet, peer_state, is_current, needs_reply, max_age_rounds, *_ = delivery
+        for frame_type, payload in packet.frames if packet else ():
+            if frame_type is wire.FrameType.ROOT and (is_current or peer_id not in self.link_table.links):
+                self.discovery.roots.receive_payload(peer_id, payload)
         is_new_link = peer_id not in self.link_table.links
         if is_new_link and not self._negotiate_link(delivery, source_address, now):
             return peer_id, ()
@@ -109,7 +114,7 @@ class Transport:
         for frame_type, payload in frames:
             if frame_type is wire.FrameType.REVOCATION:
                 self.revocations.receive_payload(peer_id, payload, now)
-        return peer_id, [frame for frame in frames if frame[0] is not wire.FrameType.REVOCATION]
+        return peer_id, [frame for frame in frames if frame[0] not in (wire.FrameType.REVOCATION, wire.FrameType.ROOT)]
 
     def has_hellos_due(self, now: float) -> bool:
         """Return whether `queue_hellos` must be called."""
@@ -133,6 +138,7 @@ class Transport:
             for moved in self.link_table.links.values():
                 if moved.path.address != moved.peer.address and not self.link_table.is_up(moved, now):
                     self._send_probe(moved, moved.peer.address, True, now)
+        root_payload = self.discovery.roots.encode_payload(now)
         for peer_id in dict(hellos):
             link = self.link_table.links.get(peer_id)
             if link is not None:
@@ -140,6 +146,7 @@ class Transport:
                     wire.FrameType.SYNC: get_beacon(peer_id),
                     wire.FrameType.READINESS: report if self.link_table.is_up(link, now) else b"",
                     wire.FrameType.REVOCATION: self.revocations.digest_payload,
+                    wire.FrameType.ROOT: b"" if link.role is LinkRole.PEER else root_payload,
                 }
                 has_frames = (peer_id, False) in hellos and link.is_established and self.is_exchanging(now)
                 frames = [frame for frame in payloads.items() if frame[1] and has_frames]
@@ -184,7 +191,7 @@ class Transport:
         tokens = dict(decode_path_message(data) for kind, data in frames if kind is wire.FrameType.PATH)
         is_response = delivery.is_current and PathMessageKind.RESPONSE in tokens
         is_outgoing = self.discovery.is_outgoing(link, delivery.request_boot_id is not None, is_response, now)
-        if not self.discovery.has_free_slot(link.role, is_outgoing):
+        if not self.discovery.may_activate_link(link, is_outgoing, now):
             return False
         is_offered = tokens.get(PathMessageKind.OFFER) == int.from_bytes(self.link_table.boot_id)
         is_offered |= self.link_table.is_up(link, now) or (delivery.is_current and bool(tokens))
@@ -250,6 +257,7 @@ class Transport:
             frames = [encode_path_frame(PathMessageKind.CHALLENGE, token)]
             if request_boot_id is not None:
                 frames.append(encode_path_frame(PathMessageKind.OFFER, int.from_bytes(request_boot_id)))
+                frames.append((wire.FrameType.ROOT, self.discovery.roots.encode_payload(now)))
                 self.discovery.record_offer(link, now)
             self._send_path_frames(link, address, frames, now)
 

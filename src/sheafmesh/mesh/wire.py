@@ -68,6 +68,7 @@ class FrameType(IntEnum):
     READINESS = 3
     PATH = 4
     REVOCATION = 5
+    ROOT = 6
 
 
 Frame = tuple[FrameType, bytes]

@@ -238,6 +238,7 @@ class Readiness:
             self._revise_boot_states(now)
         self._may_be_cut_off = self._may_be_cut_off and not self._transport.get_live_peers(now)
         sensors = self._list_unverified_sensors()
+        self._transport.discovery.needs_all_answers = bool(sensors)
         announced_search_hops, self._search_hops = self._search_hops, self._compute_search_radius(now)
         if not sensors and not self._search_hops:
             return False
@@ -420,7 +421,8 @@ class Readiness:
         return [sensor for sensor, state in self._states.items() if state is not EncoderState.VERIFIED]
 
     def _has_peers(self) -> bool:
-        return bool(self._transport.link_table.get_expected_ids() or self._config.max_guest_links)
+        """A node whose configured peers were removed at run time is cut off from its fleet, not standalone."""
+        return bool(self._transport.link_table.get_expected_ids() or self._config.peers or self._config.max_guest_links)
 
     def _compute_search_radius(self, now: float) -> int:
         """A node with a connected radius has every neighbour's report, and so knows whether a holder attests."""

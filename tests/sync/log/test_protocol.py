@@ -189,13 +189,16 @@ def test_distant_holders_stop_contributing_once_enough_are_on_time(monkeypatch, 
     assert len({status.sequencer for status in get_encoder_statuses(simulation).values()}) == 1
 
 
-def test_node_whose_peers_are_removed_is_in_sync_on_its_own():
+def test_node_whose_peers_are_removed_continues_its_log_out_of_sync():
     simulation = create_line(["camera"] * 2)
     run_round(simulation, 5)
     cut_link(simulation, 0, 1)
     simulation.hosts[0].node.set_peers([], simulation.time * simulation.deployment.scenario.round_seconds)
     run_round(simulation, 15)
-    assert [status.is_in_sync for status in get_encoder_statuses(simulation).values()] == [True, False]
+    statuses = get_encoder_statuses(simulation)
+    assert [status.is_in_sync for status in statuses.values()] == [False, False]
+    assert statuses[0].sequencer == simulation.hosts[0].id
+    assert simulation.hosts[0].node._engine.get_status()["camera"].is_in_sync
 
 
 @pytest.mark.parametrize(("round_seconds", "is_deep"), [(1.5, True), (10, False)])

@@ -1,11 +1,11 @@
 # A report judges no heal while one node's disk is full
 
-- State: open: a report does not judge a heal while a `full_disk` event lasts, so a fleet that never agrees can pass.
+- State: fixed
 - Rank: 3
 - Promises: P163
 - Scripts: `full_disk_disables_reconvergence_check`
 - Found by: an independent model that tested the fixes of the reports
-- Tests: `tests/report/test_absent_nodes.py::test_fleet_that_never_agrees_fails_while_one_disk_stays_full`
+- Tests: `tests/report/test_absent_nodes.py::test_fleet_that_never_agrees_fails_while_one_disk_stays_full`, `tests/simulator/test_fault_search.py::test_node_with_a_full_disk_does_not_fail_the_heal_of_the_others`
 
 ## How it showed
 
@@ -18,7 +18,7 @@ others'.
 
 ## Fix
 
-None yet. The simulator and the cluster would have to leave it out of the probes.
+A node is left out of the probes while its disk is full, and the bound restarts for the others, as for a node that is down.
 
 ## Cost
 

@@ -38,7 +38,9 @@ async def collect_results(behaviours, is_listening=True):
             await web.SockSite(runner, listener).start()
         limits = PoolLimits(connection_count=2, timeout_ticks=3)
         pool = RequestPool(
-            listener.getsockname(), lambda rank, version: results.update({rank: (version, tick_count)}), limits
+            listener.getsockname(),
+            lambda rank, version, is_error: results.update({rank: (version, is_error, tick_count)}),
+            limits,
         )
         for rank, behaviour in enumerate(behaviours):
             pool.send_request(encode_http_request("/", behaviour.encode(), {}), rank)
@@ -54,15 +56,16 @@ async def collect_results(behaviours, is_listening=True):
 
 def test_only_a_finite_answer_succeeds_and_a_failure_does_not_affect_later_requests():
     results = uvloop.run(collect_results(["answer", "nan", "error", "disconnect", *["answer"] * 5]))
-    assert [version for version, _ in results] == [7, None, None, None, *[7] * 5]
+    assert [version for version, _, _ in results] == [7, None, None, None, *[7] * 5]
+    assert [is_error for _, is_error, _ in results] == [False, True, False, True, *[False] * 5]
 
 
 def test_requests_in_flight_and_waiting_time_out_by_ticks():
-    assert uvloop.run(collect_results(["hang", "hang", "answer"])) == [(None, 4)] * 3
+    assert uvloop.run(collect_results(["hang", "hang", "answer"])) == [(None, True, 4)] * 3
 
 
 def test_a_refused_connection_is_a_failure():
-    assert uvloop.run(collect_results(["answer"] * 5, is_listening=False)) == [(None, 0)] * 5
+    assert uvloop.run(collect_results(["answer"] * 5, is_listening=False)) == [(None, True, 0)] * 5
 
 
 def test_generators_scale_with_the_peak_rate(monkeypatch):

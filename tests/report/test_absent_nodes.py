@@ -81,7 +81,6 @@ def test_wait_for_the_epoch_is_exempt_only_if_every_clock_is_slow(tmp_path, targ
     assert synthetic.load_run().is_serving(0, np.array([4.5, 6.5]), 0.0).sum() == expected_count
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no heal is judged while a disk is full")
 def test_fleet_that_never_agrees_fails_while_one_disk_stays_full(tmp_path):
     events = [create_event("partition", 4, 8), create_event("full_disk", 2, ROUND_COUNT, fraction=0.1)]
     synthetic = SyntheticRun(tmp_path, event=events, round_count=ROUND_COUNT)

@@ -8,16 +8,19 @@ ROUND_COUNT = 80
 START_ROUND = 20
 
 
-def count_refusal_violations(directory, checkpoint_round, failed_rounds, in_sync_round=None, events=()):
-    synthetic = SyntheticRun(directory, round_count=ROUND_COUNT, event=events)
+def count_refusal_violations(
+    directory, checkpoint_round, failed_rounds, in_sync_round=None, events=(), is_error=False, **keys
+):
+    synthetic = SyntheticRun(directory, round_count=ROUND_COUNT, event=events, **keys)
     recorder, node_id = synthetic.recorder, synthetic.ids[0]
+    recorder.record_request(node_id, 5.5, 1.0, 5, 5.5)
     recorder.record_process_event(node_id, 19.0, "exit")
     recorder.record_disk(node_id, START_ROUND, checkpoint_round, [], is_disk_kept=False)
     recorder.record_process_event(node_id, START_ROUND, "start")
     if in_sync_round is not None:
         recorder.record_status(node_id, in_sync_round, create_status(node_id, in_sync_round), in_sync_round)
     for round_number in failed_rounds(synthetic.schedule.catch_up_bound_rounds):
-        recorder.record_request(node_id, round_number, 1.0, None, round_number)
+        recorder.record_request(node_id, round_number, 1.0, None, round_number, is_error)
     return count_run_violations(synthetic.load_run()).get("availability", 0)
 
 
@@ -53,3 +56,19 @@ def test_current_disk_exempts_only_the_first_round(tmp_path):
 @pytest.mark.parametrize(("in_sync_round", "expected_count"), [(None, 0), (30, 2)])
 def test_second_period_of_refusals_is_exempt_only_before_the_node_was_in_sync(tmp_path, in_sync_round, expected_count):
     assert count_refusal_violations(tmp_path, None, lambda _: [21, 22, 50, 51], in_sync_round) == expected_count
+
+
+def test_error_other_than_a_refusal_is_found_in_a_catch_up(tmp_path):
+    assert count_refusal_violations(tmp_path, None, lambda _: [22, 23], is_error=True) == 2
+
+
+def test_disk_whose_last_round_began_four_rounds_ago_is_current(tmp_path):
+    assert count_refusal_violations(tmp_path, START_ROUND - 4, lambda _: [21, 22]) == 2
+
+
+@pytest.mark.parametrize(("partition_end_round", "expected_count"), [(40, 3), (START_ROUND + 2, 0)])
+def test_intact_node_that_starts_cut_off_must_answer_in_its_fourth_round(tmp_path, partition_end_round, expected_count):
+    groups = [{"name": name, "node_count": 1, "sensor_sets": ["radar"]} for name in "ab"]
+    events = [create_event("partition", 10, partition_end_round)]
+    count = count_refusal_violations(tmp_path, 5, lambda _: range(20, 26), events=events, group=groups, bridges=[])
+    assert count == expected_count

@@ -84,6 +84,10 @@ def test_fault_schedule_with_a_lost_disk_and_a_wrong_clock_breaks_no_promise(see
     assert not result.failures, result.format_failures()
 
 
+def test_node_with_a_full_disk_does_not_fail_the_heal_of_the_others(run_events):
+    assert run_events(create_event("partition", 4, 8), create_event("full_disk", 6, 38, targets=["b"])) == set()
+
+
 def test_contribution_that_is_added_twice_is_found(monkeypatch):
     add_part = Accumulator.add_part
     monkeypatch.setattr(

@@ -58,6 +58,16 @@ def test_promotion_that_is_ignored_is_found(list_failure_kinds, monkeypatch):
     assert list_failure_kinds(rollout=rollout) == {"promotion"}
 
 
+def test_loss_long_after_a_promotion_is_found(list_failure_kinds, monkeypatch):
+    operations = {
+        "rollout": Rollout("reseeded", "radar", [6, 7], [], {0: 10}),
+        "correction": Correction("deletion", 0, 22, 25, 1500),
+    }
+    assert list_failure_kinds(**operations) == set()
+    monkeypatch.setattr(Host, "edit_samples", lambda host, edit: edit(host.store))
+    assert list_failure_kinds(**operations) == {"answers"}
+
+
 def test_revocation_that_does_not_spread_over_a_discovered_link_is_found(list_failure_kinds, monkeypatch):
     operations = {"revocation": Revocation(2, 10), "discovering_nodes": {0}}
     assert list_failure_kinds("abc", **operations) == set()

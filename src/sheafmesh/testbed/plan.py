@@ -89,6 +89,10 @@ class Plan:
         """Return when to start a node that died at `kill_time` by a trigger or from outside."""
         return self._find_start_time(node_index, kill_time + RESTART_DELAY_ROUNDS)
 
+    def is_disk_full(self, index: int, time: float) -> bool:
+        """Return whether the node's writes failed just before `time`."""
+        return any(start < time <= end for start, end in self.full_disk_intervals.get(index, ()))
+
     def get_clock_offset_seconds(self, node_index: int, time: float) -> float:
         """Return the error of the node's wall clock at `time`."""
         events = self._clock_steps.get(node_index, ())

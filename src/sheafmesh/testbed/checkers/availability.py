@@ -5,9 +5,9 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from sheafmesh.testbed.checkers.catch_up import STATED_TIMEOUT_ROUNDS
+from sheafmesh.testbed.checkers.catch_up import STATED_CONTACT_ROUNDS, STATED_TIMEOUT_ROUNDS
 from sheafmesh.testbed.checkers.run import STARTUP_ROUNDS, Run
-from sheafmesh.testbed.record.format import FAILURE_BIN, SLOTS_PER_ROUND, Finding, Stall
+from sheafmesh.testbed.record.format import ERROR_BIN, FAILURE_BIN, SLOTS_PER_ROUND, Finding, Stall
 
 FAILED_REQUEST_DETAIL = "answered a request with an error or a NaN, or not at all"
 
@@ -19,8 +19,8 @@ def check_availability(run: Run) -> Iterable[Finding]:
         if _is_stall_violation(run, stall):
             duration = stall.end_time - stall.start_time
             details[math.floor(stall.end_time), stall.node] = f"did not train and commit for {duration:.1f} rounds"
-    for node, slot, _, _ in run.evaluated_requests[run.evaluated_requests[:, 2] == FAILURE_BIN].tolist():
-        if not _is_first_commit_blocked(run, node, slot / SLOTS_PER_ROUND):
+    for node, slot, latency_bin, _ in run.evaluated_requests[run.evaluated_requests[:, 2] >= FAILURE_BIN].tolist():
+        if latency_bin == ERROR_BIN or not _is_first_commit_blocked(run, node, slot / SLOTS_PER_ROUND):
             details[slot // SLOTS_PER_ROUND, node] = FAILED_REQUEST_DETAIL
     for (round_number, node), detail in details.items():
         yield Finding("availability", round_number, node, detail)
@@ -38,13 +38,10 @@ def _is_first_commit_blocked(run: Run, node: int, time: float) -> bool:
     if not full_intervals:
         return False
     boot_time = max((start for start in run.start_times[node] if start <= time), default=-math.inf)
-    nodes, slots, latency_bins, _ = run.tables["requests"].T
-    answer_times = slots[(nodes == node) & (latency_bins != FAILURE_BIN)] / SLOTS_PER_ROUND
-    has_answered = ((boot_time < answer_times) & (answer_times < time)).any()
     up_time = max([0.0, *(start for start, _ in run.up_intervals[node] if start <= time)])
     is_outdated = any(boot_time >= outdated for outdated in run.outdated_boots.get(node, ()))
     ready_time = up_time + (run.schedule.catch_up_bound_rounds if is_outdated else STARTUP_ROUNDS)
-    return not has_answered and any(
+    return not run.has_answered(node, boot_time, time) and any(
         start < ready_time and time < end + 2 * STARTUP_ROUNDS for start, end in full_intervals
     )
 
@@ -54,9 +51,10 @@ def _is_stall_violation(run: Run, stall: Stall) -> bool:
 
     Its first commit on an empty or outdated disk waits for a neighbour's time, at most for the stated timeout.
     """
-    boot_times = run.outdated_boots.get(stall.node, ())
-    if any(0 <= stall.end_time - time <= STATED_TIMEOUT_ROUNDS + 2 * STARTUP_ROUNDS for time in boot_times):
-        return False
+    for boot_time in run.outdated_boots.get(stall.node, ()):
+        wait_rounds = STATED_CONTACT_ROUNDS if run.is_cut_off_start(stall.node, boot_time) else STATED_TIMEOUT_ROUNDS
+        if 0 <= stall.end_time - boot_time <= wait_rounds + 2 * STARTUP_ROUNDS:
+            return False
     full_intervals = run.deployment.plan.full_disk_intervals.get(stall.node, ())
     if any(start < stall.end_time and stall.start_time < end + STARTUP_ROUNDS for start, end in full_intervals):
         return False

@@ -7,10 +7,10 @@ from itertools import pairwise
 from sheafmesh.testbed.plan import Interval, Plan
 from sheafmesh.testbed.record.format import DiskState
 
-# A plain restart comes sooner than this after the start of its last durable round.
-MAX_CURRENT_DISK_AGE_ROUNDS = 3.0
-# The readiness timeout that docs/guarantees.md states. It is not imported: a node must not set its own limit.
+# The readiness limits that docs/guarantees.md states. They are not imported: a node must not set its own limits.
+MAX_CURRENT_DISK_AGE_ROUNDS = 4.0
 STATED_TIMEOUT_ROUNDS = 6.0
+STATED_CONTACT_ROUNDS = 1.5
 
 
 def list_outdated_boots(disks: Sequence[DiskState], start_times: Sequence[float], plan: Plan, node: int) -> list[float]:

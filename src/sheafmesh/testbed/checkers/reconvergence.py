@@ -17,8 +17,8 @@ from sheafmesh.testbed.record.schedule import HEALING_KINDS, Heal
 # Nodes that start at a heal have no copy in the probes before this, so agreement until then says nothing of them.
 RESTART_ROUNDS = 2
 _INTERRUPTING_KINDS = (*HEALING_KINDS, "pause", "full_disk")
-# During the other interrupting events, the targets do not run.
-_RUNNING_KINDS = ("partition", "one_way", "full_disk")
+# The targets of the other interrupting events are not probed.
+_CUTTING_KINDS = ("partition", "one_way")
 
 HealVerdict = Literal["passed", "failed", "not judged"]
 
@@ -72,7 +72,7 @@ def _find_agreed_round(run: Run, heal: Heal, worst: dict[int, float]) -> int | N
     One that stays down is not waited for, if one of the targets has been seen.
     """
     event, city = heal.event, run.deployment.city
-    is_cut = event.kind in ("partition", "one_way")
+    is_cut = event.kind in _CUTTING_KINDS
     rounds = [number for number in worst if number >= event.end_time + (0 if is_cut else RESTART_ROUNDS)]
     nodes = [
         node
@@ -108,10 +108,11 @@ def _find_restarted_bound(run: Run, heal: Heal, worst: dict[int, float]) -> tupl
     times = {max(time, heal_round) for event in events for time in (event.start_time, event.end_time)}
     for start, stop in pairwise([*sorted(times), run.scenario.round_count]):
         active_events = [event for event in events if event.start_time <= start < event.end_time]
-        if start >= next_heal_round or any(event.kind in _RUNNING_KINDS for event in active_events):
+        if start >= next_heal_round or any(event.kind in _CUTTING_KINDS for event in active_events):
             continue
         targets = (n for n in range(len(city.nodes)) if any(city.is_target(event, n, start) for event in active_events))
-        absent_nodes = [node for node in targets if not run.is_up(node, (start + stop) / 2)]
+        middle, plan = (start + stop) / 2, run.deployment.plan
+        absent_nodes = [node for node in targets if not run.is_up(node, middle) or plan.is_disk_full(node, middle)]
         bound_round = start + (run.schedule.build_heal(heal.event, start, absent_nodes).bound_rounds or math.inf)
         for number, value in worst.items():
             if bound_round <= number <= stop and (value > threshold or number >= agreed_round):

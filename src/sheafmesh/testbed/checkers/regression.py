@@ -11,7 +11,6 @@ from typing import NamedTuple
 import numpy as np
 
 from sheafmesh.testbed.checkers.run import Run
-from sheafmesh.testbed.links import LinkModel
 from sheafmesh.testbed.plan import ActionKind
 from sheafmesh.testbed.record.format import Finding, NodeScore
 
@@ -118,7 +117,7 @@ class _DiskLosses:
 
     def __init__(self, run: Run) -> None:
         self._run = run
-        self._links = LinkModel(run.deployment.city)
+        self._links = run.links
         self._loss_times: defaultdict[int, list[float]] = defaultdict(list)
         for action in run.deployment.plan.actions:
             if action.kind in (ActionKind.WIPE, ActionKind.RESTORE_DISK):

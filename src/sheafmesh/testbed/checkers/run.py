@@ -10,8 +10,15 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from sheafmesh.testbed.checkers.catch_up import list_catch_up_intervals, list_outdated_boots
+from sheafmesh.testbed.checkers.catch_up import (
+    STATED_CONTACT_ROUNDS,
+    STATED_TIMEOUT_ROUNDS,
+    list_catch_up_intervals,
+    list_outdated_boots,
+)
 from sheafmesh.testbed.deployment import Deployment
+from sheafmesh.testbed.links import LinkModel
+from sheafmesh.testbed.plan import ActionKind
 from sheafmesh.testbed.record.format import FAILURE_BIN, SLOTS_PER_ROUND, DiskState, Finding, IntTable
 from sheafmesh.testbed.record.merge import load_record
 from sheafmesh.testbed.record.schedule import Schedule
@@ -81,8 +88,10 @@ class Run:
         intervals = {}
         for node in self.outdated_boots.keys() & failures.keys():
             times = (failures[node][:, 1] / SLOTS_PER_ROUND).tolist()
-            intervals[node] = list_catch_up_intervals(
-                self.outdated_boots[node],
+            cut_off_times = [time for time in self.outdated_boots[node] if self.is_cut_off_start(node, time)]
+            intervals[node] = [(time, time + STATED_CONTACT_ROUNDS + STARTUP_ROUNDS) for time in cut_off_times]
+            intervals[node] += list_catch_up_intervals(
+                [time for time in self.outdated_boots[node] if time not in cut_off_times],
                 self.start_times[node],
                 [time for time in times if self.is_up(node, time)],
                 in_sync_rows.get(node, statuses[:0])[:, 0].tolist(),
@@ -102,6 +111,29 @@ class Run:
         """Return whether the node's process exists at `time` and is not paused."""
         return any(start <= time < end for start, end in self.up_intervals.get(node, ()))
 
+    def is_cut_off_start(self, node: int, boot_time: float) -> bool:
+        """Return whether an outdated start has an intact disk that has served, and hears nobody until the timeout."""
+        previous_time = max((time for time in self.start_times[node] if time < boot_time), default=math.inf)
+        is_disk_lost = any(
+            action.node_index == node and action.time <= boot_time
+            for action in self.deployment.plan.actions
+            if action.kind in (ActionKind.WIPE, ActionKind.RESTORE_DISK)
+        )
+        if is_disk_lost or not self.has_answered(node, previous_time, boot_time):
+            return False
+        city = self.deployment.city
+        return not any(
+            self.links.is_reachable(peer, node, time) and self.is_up(peer, time)
+            for time in np.linspace(boot_time - 1, boot_time + STATED_TIMEOUT_ROUNDS + STARTUP_ROUNDS, 33).tolist()
+            for peer in city.get_neighbors(node, time)
+        )
+
+    def has_answered(self, node: int, start_time: float, end_time: float) -> bool:
+        """Return whether the node answered a request that was due between the two times."""
+        _, slots, latency_bins, _ = self._requests_by_node.get(node, self.tables["requests"][:0]).T
+        times = slots[latency_bins < FAILURE_BIN] / SLOTS_PER_ROUND
+        return bool(((start_time < times) & (times < end_time)).any())
+
     def is_serving(self, node: int, start_times: NDArray[np.float64], duration_rounds: float) -> NDArray[np.bool_]:
         """Return whether the node is up, and past its first round, throughout each of the intervals.
 
@@ -117,13 +149,22 @@ class Run:
     def evaluated_requests(self) -> IntTable:
         """The request rows that were due at a serving node, except refusals in a catch-up or without samples."""
         evaluated = [self.tables["requests"][:0]]
-        for node, rows in split_by_column(self.tables["requests"], 0).items():
+        for node, rows in self._requests_by_node.items():
             times = rows[:, 1] / SLOTS_PER_ROUND
             is_evaluated = self.is_serving(node, times, 1 / SLOTS_PER_ROUND)
             for start, end in (*self.catch_up_intervals.get(node, ()), (-math.inf, self._get_first_model_time(node))):
                 is_evaluated &= (rows[:, 2] != FAILURE_BIN) | (times < start) | (times >= end)
             evaluated.append(rows[is_evaluated])
         return np.concatenate(evaluated)
+
+    @cached_property
+    def links(self) -> LinkModel:
+        """The links that the scenario's events leave."""
+        return LinkModel(self.deployment.city)
+
+    @cached_property
+    def _requests_by_node(self) -> dict[int, IntTable]:
+        return split_by_column(self.tables["requests"], 0)
 
     def _get_first_model_time(self, node: int) -> float:
         """Return when a node that starts without samples has had a round for its first one; for others, 0."""

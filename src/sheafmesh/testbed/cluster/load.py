@@ -167,8 +167,10 @@ class LoadGenerator:
                 for due_time, index, row in zip(due_times, indices, rows, strict=True)
             ]
 
-    def _record_result(self, index: int, due_time: float, model_version: int | None) -> None:
+    def _record_result(self, index: int, due_time: float, model_version: int | None, is_error: bool) -> None:
         deployment, reply_time = self._shard.deployment, self._shard.get_time()
         latency_ms = 1000 * (reply_time - due_time) * deployment.fleet.round_seconds
         node_id = deployment.node_ids[index]
-        self._recorder.submit_call(Recorder.record_request, node_id, due_time, latency_ms, model_version, reply_time)
+        self._recorder.submit_call(
+            Recorder.record_request, node_id, due_time, latency_ms, model_version, reply_time, is_error
+        )

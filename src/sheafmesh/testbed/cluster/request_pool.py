@@ -43,10 +43,13 @@ def encode_http_request(path: str, body: bytes, headers: Mapping[str, str]) -> b
 
 
 class RequestPool:
-    """Calls `on_result(due_time, model_version)` for each request. An error, a NaN or a timeout has version None."""
+    """Calls `on_result(due_time, model_version, is_error)` for each request.
+
+    A failure has version None. `is_error` marks one other than status 503: another status, a NaN or no answer.
+    """
 
     def __init__(
-        self, address: tuple[str, int], on_result: Callable[[float, int | None], None], limits: PoolLimits
+        self, address: tuple[str, int], on_result: Callable[[float, int | None, bool], None], limits: PoolLimits
     ) -> None:
         self._address = address
         self._on_result = on_result
@@ -71,7 +74,7 @@ class RequestPool:
         self._tick += 1
         expired_tick = self._tick - self._limits.timeout_ticks
         while self._waiting and self._waiting[0].start_tick < expired_tick:
-            self._on_result(self._waiting.popleft().due_time, None)
+            self._on_result(self._waiting.popleft().due_time, None, True)
         expired = [connection for connection, request in self._busy.items() if request.start_tick < expired_tick]
         expired += [
             connection for connection, tick in self._idle.items() if tick < self._tick - self._limits.idle_ticks
@@ -79,18 +82,18 @@ class RequestPool:
         for connection in expired:
             self.remove_connection(connection)
 
-    def finish_request(self, connection: "_Connection", model_version: int | None) -> None:
+    def finish_request(self, connection: "_Connection", model_version: int | None, is_error: bool) -> None:
         """Take a connection's reply, and reuse the connection."""
-        self._on_result(self._busy.pop(connection).due_time, model_version)
+        self._on_result(self._busy.pop(connection).due_time, model_version, is_error)
         self._idle[connection] = self._tick
         self._dispatch_requests()
 
-    def remove_connection(self, connection: "_Connection") -> None:
+    def remove_connection(self, connection: "_Connection", is_error: bool = True) -> None:
         """Close a connection, and fail its request if it has one."""
         connection.abort_connection()
         self._idle.pop(connection, None)
         if request := self._busy.pop(connection, None):
-            self._on_result(request.due_time, None)
+            self._on_result(request.due_time, None, is_error)
         self._dispatch_requests()
 
     def _dispatch_requests(self) -> None:
@@ -132,10 +135,11 @@ class _Connection(asyncio.Protocol):
         if head.startswith(b"http/1.1 200") and (json_length := _JSON_LENGTH.search(head)):
             version, values = decode_inference_response(body, {JSON_LENGTH_HEADER: json_length[1].decode()})
             model_version = version if np.isfinite(values).all() else None
+        is_error = model_version is None and not head.startswith(b"http/1.1 503")
         if b"\r\nconnection: close" in head and model_version is None:
-            self._pool.remove_connection(self)
+            self._pool.remove_connection(self, is_error)
         else:
-            self._pool.finish_request(self, model_version)
+            self._pool.finish_request(self, model_version, is_error)
 
     def connection_lost(self, error: Exception | None) -> None:
         self._pool.remove_connection(self)

@@ -27,10 +27,12 @@ RECORD_DIRECTORY_NAME = "record"
 MANIFEST_NAME = "manifest.json"
 BLOCK_HEADER = struct.Struct("<I")
 SLOTS_PER_ROUND = 64
-# Latency bin b covers up to MIN_LATENCY_MS * LATENCY_BIN_RATIO ** b. Failures have a bin of their own.
+# Latency bin b covers up to MIN_LATENCY_MS * LATENCY_BIN_RATIO ** b. Status 503 has FAILURE_BIN, and any other
+# error, a NaN or no answer has ERROR_BIN.
 MIN_LATENCY_MS = 0.25
 LATENCY_BIN_RATIO = 2 ** (1 / 16)
 FAILURE_BIN = 400
+ERROR_BIN = 401
 
 # The columns of each integer table. `node` is an index into the scenario's nodes, `link` one into the part's links.
 TABLE_COLUMNS = {

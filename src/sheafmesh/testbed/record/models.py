@@ -74,6 +74,9 @@ class ModelObserver:
                 self._score_node(round_number, node.index, model)
             if model is None or round_number not in self.schedule.probed_rounds:
                 continue
+            # A node that cannot commit rightly keeps its old copies.
+            if self._deployment.plan.is_disk_full(node.index, round_number):
+                continue
             for sensor, weights in shared_encoders.items():
                 if not self._get_probes(sensor):
                     continue

@@ -12,6 +12,7 @@ from pathlib import Path
 from sheafmesh.node.status import NodeStatus
 from sheafmesh.storage.types import AppliedUpdate
 from sheafmesh.testbed.record.format import (
+    ERROR_BIN,
     FAILURE_BIN,
     LATENCY_BIN_RATIO,
     MIN_LATENCY_MS,
@@ -68,14 +69,20 @@ class Recorder:
             self._counters.pop(node, None)
 
     def record_request(
-        self, node_id: str, due_time: float, latency_ms: float, model_version: int | None, reply_time: float
+        self,
+        node_id: str,
+        due_time: float,
+        latency_ms: float,
+        model_version: int | None,
+        reply_time: float,
+        is_error: bool = False,
     ) -> None:
         """Note a prediction request, also to a node that is down.
 
-        `model_version` is None for an error, a NaN or no answer. `latency_ms` counts from `due_time`; a simulation
-        passes 0.
+        `model_version` is None for a failure, and `is_error` marks a failure other than status 503. `latency_ms` counts
+        from `due_time`; a simulation passes 0.
         """
-        latency_bin = FAILURE_BIN
+        latency_bin = ERROR_BIN if is_error else FAILURE_BIN
         if model_version is not None:
             latency_bin = _get_latency_bin(latency_ms)
             self._record_reported_round(self.node_indices[node_id], model_version, due_time, reply_time)

@@ -76,7 +76,7 @@ def list_totals(run: Run, prefix: str) -> dict[str, int]:
 
 
 def _summarize_requests(run: Run, rows: IntTable) -> Latency:
-    counts = np.bincount(rows[:, 2], rows[:, 3], FAILURE_BIN + 1)
+    counts = np.bincount(np.minimum(rows[:, 2], FAILURE_BIN), rows[:, 3], FAILURE_BIN + 1)
     cumulative = counts.cumsum()
 
     def find_quantile(share: float) -> float | None:

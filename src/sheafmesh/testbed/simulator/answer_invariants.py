@@ -23,8 +23,14 @@ MIN_LABEL_COUNTS = {"beam": 25, "blockage": 4}
 def check_answers(
     run: Run, operations: Operations, acknowledgement_times: Mapping[str, Sequence[float]]
 ) -> Iterator[Finding]:
-    """Find each node and round with a score over the node's limit below its best mean of three rounds."""
+    """Find each node and round with a score over the node's limit below its best mean of three rounds.
+
+    A promotion may cost any number of points, so later scores are compared only with each other.
+    """
     scores, reset_rounds = select_scores(run, run.observations.scores)
+    for node in operations.rollout.promotion_times if operations.rollout else ():
+        times = acknowledgement_times.get("promotion", ())
+        reset_rounds[node] = [*reset_rounds.get(node, ()), *map(math.ceil, times)]
     points: defaultdict[int, dict[int, dict[int, float]]] = defaultdict(dict)
     for score in scores:
         intervals = _list_exempt_intervals(score.node, operations, acknowledgement_times)
@@ -62,4 +68,4 @@ def _list_exempt_intervals(
     if (correction := operations.correction) and correction.node == node:
         yield correction.start_time, get_end_time("correction") + CORRECTION_RECOVERY_ROUNDS
     if (rollout := operations.rollout) and node in rollout.promotion_times:
-        yield rollout.promotion_times[node], math.inf
+        yield rollout.promotion_times[node], get_end_time("promotion")

@@ -69,9 +69,8 @@ class RecordingObserver(Observer):
                 self._recorder.record_status(host.id, round_number, status, round_number)
                 if status is not None and status.is_ready:
                     ready_ids.add(host.id)
-                self._recorder.record_request(
-                    host.id, round_number, 0.0, self._request_prediction(host, round_number), round_number
-                )
+                model_version, is_error = self._request_prediction(host, round_number)
+                self._recorder.record_request(host.id, round_number, 0.0, model_version, round_number, is_error)
                 if self._models.schedule.is_observed(host.index, round_number):
                     models.append((host.id, *_get_served_model(host, host.node.served)))
         if models:
@@ -88,17 +87,17 @@ class RecordingObserver(Observer):
     def _is_captured(self, sender_id: str, time: float) -> bool:
         return self._models.schedule.is_captured(sender_id, time)
 
-    def _request_prediction(self, host: Host, round_number: int) -> int | None:
-        """Return the round that answered a request for each of the node's tasks, or None if one failed."""
+    def _request_prediction(self, host: Host, round_number: int) -> tuple[int | None, bool]:
+        """Return the round that answered a request for each of the node's tasks, or None, and whether one raised."""
         served = host.node.served if host.node else None
         if served is None:
-            return None
+            return None, False
         inputs = self._deployment.samples.render_request_inputs(host.index, round_number, 1)
         try:
             outputs = Predictor(host.config).predict_tasks(served.model, inputs)
         except EncoderError:
-            return None
-        return served.round if all(task in outputs for task in host.config.tasks) else None
+            return None, True
+        return (served.round if all(task in outputs for task in host.config.tasks) else None), False
 
 
 def _get_served_model(host: Host, served: ServedModel | None) -> tuple[ModelState | None, Mapping[str, FloatArray]]:

@@ -4,9 +4,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from sheafmesh.config import TaskDefinition
+from sheafmesh.config import InputError, TaskDefinition
 from sheafmesh.runtime.client import NodeRequestError, create_client
-from sheafmesh.runtime.samples.batches import validate_samples
+from sheafmesh.runtime.ingestion import read_sample_files
+from sheafmesh.runtime.samples.batches import decode_samples, encode_export, validate_samples
+from sheafmesh.runtime.samples.class_order import check_class_order, encode_class_order
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.reader import open_reader
 from tests.runtime.support import NodeProcess, build_config
@@ -54,3 +56,34 @@ def test_running_node_refuses_indices_of_another_class_order(tmp_path):
         with pytest.raises(NodeRequestError, match="the node runs with the classes"):
             client.relabel_samples(["0"], {"kind": [1]})
         assert client.relabel_samples(["0"], {"kind": ["bus"]}) == 1
+
+
+@pytest.mark.parametrize("last_classes", [["car", "bus", "truck"], ["truck", "car", "bus"]])
+def test_class_that_is_added_after_a_removal_inherits_no_label(tmp_path, last_classes):
+    ingest_rows(build_class_config(tmp_path, CLASSES))
+    DiskStore(build_class_config(tmp_path, CLASSES[:2])).close()
+    with DiskStore(build_class_config(tmp_path, last_classes)) as store:
+        np.testing.assert_array_equal(store.load_samples().labels["kind"], np.eye(3, 4))
+    with DiskStore(build_class_config(tmp_path, ["truck", *CLASSES])) as store:
+        np.testing.assert_array_equal(store.load_samples().labels["kind"], np.eye(3, 4, 1))
+
+
+def test_indices_of_a_client_are_accepted_only_if_its_classes_start_those_of_the_node(tmp_path):
+    def check_classes(client_classes, node_classes):
+        query = encode_class_order(build_class_config(tmp_path, client_classes), ARRAYS)
+        check_class_order(build_class_config(tmp_path, node_classes), **query)
+
+    check_classes(CLASSES, [*CLASSES, "truck"])
+    for class_lists in ((CLASSES, ["truck", *CLASSES]), (["truck", *CLASSES], CLASSES)):
+        with pytest.raises(InputError, match="the node runs with the classes"):
+            check_classes(*class_lists)
+
+
+def test_export_keeps_its_classes_after_a_reordering(tmp_path):
+    config, path = build_class_config(tmp_path, CLASSES), tmp_path / "export.npz"
+    path.write_bytes(encode_export(config, *validate_samples(config, ARRAYS)))
+    config = build_class_config(tmp_path, REORDERED_CLASSES)
+    for batch in (read_sample_files(config, [path])[0].batch, decode_samples(config, path.read_bytes())[1]):
+        assert [REORDERED_CLASSES[index] for index in batch.labels["kind"].argmax(axis=1)] == CLASSES
+    with pytest.raises(InputError, match="kind: row 2: class 2 of the export"):
+        read_sample_files(build_class_config(tmp_path, ["car", "bus", "truck"]), [path])

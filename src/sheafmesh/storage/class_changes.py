@@ -18,12 +18,13 @@ Permutations = Mapping[str, list[int]]
 def update_class_lists(class_lists: list[ClassList], names: tuple[str, ...]) -> list[int]:
     """Make `names` the last of a task's lists, and return the permutation of its stored labels of that size.
 
-    A new name is a renaming of a class that has left the list of the same size, or else its index in the last list.
+    A new name renames a class of the last list: one that has left the list of the same size, or else that of its index.
     """
     known_keys = {name: key for item in class_lists for name, key in zip(item.names, item.keys, strict=True)}
     previous = next((item for item in class_lists if len(item.names) == len(names)), None)
-    free_keys = [key for key in previous.keys if key not in map(known_keys.get, names)] if previous else []
     last_keys = dict(enumerate(class_lists[-1].keys)) if class_lists else {}
+    renamed_keys = set(last_keys.values()).difference(map(known_keys.get, names))
+    free_keys = [key for key in previous.keys if key in renamed_keys] if previous else []
     new_keys = map(str, count(1 + max((int(key) for item in class_lists for key in item.keys), default=-1)))
     keys: list[str] = []
     for index, name in enumerate(names):
@@ -37,9 +38,12 @@ def update_class_lists(class_lists: list[ClassList], names: tuple[str, ...]) -> 
     class_lists.append(ClassList(names, tuple(keys), previous.first_keys if previous else tuple(keys)))
     if previous and set(previous.keys) != set(keys):
         # Labels of a removed class must not become another's. In a larger list's size they are kept, and do not train.
-        for item in class_lists:
-            if set(previous.keys) < set(item.keys):
-                return [previous.keys.index(key) if key in previous.keys else -1 for key in item.keys]
+        larger = next((item for item in class_lists if set(previous.keys) < set(item.keys)), None)
+        if larger is None:
+            all_names = {key: name for name, key in known_keys.items()} | dict(zip(keys, names, strict=True))
+            larger = ClassList(tuple(all_names.values()), tuple(all_names), tuple(all_names))
+            class_lists.insert(0, larger)
+        return [previous.keys.index(key) if key in previous.keys else -1 for key in larger.keys]
     return compute_permutation(previous.keys if previous else keys, keys)
 
 

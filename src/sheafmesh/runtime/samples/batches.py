@@ -16,7 +16,9 @@ from sheafmesh.data.readings import find_trainable_rows
 from sheafmesh.runtime.errors import SizeLimitError
 from sheafmesh.runtime.samples.archives import VALUES_SUFFIX, read_npz, unpack_arrays, write_npz
 from sheafmesh.runtime.samples.arrays import convert_readings, pad_missing_rows
+from sheafmesh.runtime.samples.class_order import apply_class_order, write_class_order
 from sheafmesh.storage.dtypes import narrow_readings
+from sheafmesh.storage.fingerprints import get_class_names
 from sheafmesh.storage.ragged import get_lengths, is_ragged
 from sheafmesh.storage.sample_ids import derive_sample_ids
 from sheafmesh.storage.store import SampleReceipt
@@ -46,7 +48,9 @@ def encode_export(config: NodeConfig, sample_ids: Sequence[str], batch: SampleBa
     row_count, (name, task) = len(sample_ids), next(iter(get_tasks(config).items()))
     inputs = batch.inputs or {config.sensors[0]: np.full(row_count, np.nan, np.float32)}
     labels = batch.labels or {name: np.full((row_count, task.label_size), np.nan, np.float32)}
-    return encode_samples(sample_ids, SampleBatch(inputs, labels))
+    buffer = io.BytesIO(encode_samples(sample_ids, SampleBatch(inputs, labels)))
+    write_class_order(buffer, get_class_names(config))
+    return buffer.getvalue()
 
 
 def decode_samples(config: NodeConfig, body: bytes, derives_ids: bool = False) -> tuple[list[str], SampleBatch]:
@@ -67,7 +71,7 @@ def _decode_body(config: NodeConfig, body: bytes) -> dict[str, NDArray[Any]]:
     for name, array in members.items():
         if array.ndim and len(array) > MAX_SAMPLE_ROWS and not name.endswith(VALUES_SUFFIX):
             raise SizeLimitError(f"{name:.80}: {len(array)} rows exceed the limit of {MAX_SAMPLE_ROWS} per request")
-    arrays = unpack_arrays(members)
+    arrays = apply_class_order(io.BytesIO(body), unpack_arrays(members), get_class_names(config))
     for name, array in arrays.items():
         # In memory, a missing row of fixed shape is as large as a present one.
         row_shape = config.get_input_shape(name) if name in config.sensors else ()

@@ -1,18 +1,24 @@
-"""Ensures that a client and a running node mean the same class by a label's index."""
+"""Ensures that a client, an export and a node mean the same class by a label's index."""
 
-from collections.abc import Mapping
-from typing import Any
+import zipfile
+import zlib
+from collections.abc import Iterable, Mapping
+from typing import IO, Any
 
+import numpy as np
 from numpy.typing import NDArray
 
 from sheafmesh.config import InputError, NodeConfig
-from sheafmesh.storage.fingerprints import get_class_names, hash_values
+from sheafmesh.storage.fingerprints import ClassNames, get_class_names, hash_values
+
+# In an export's ZIP comment, so that every member is still an array with one row per sample.
+_COMMENT_PREFIX = "sheafmesh classes of "
 
 
 def encode_class_order(config: NodeConfig | None, arrays: Mapping[str, NDArray[Any]]) -> dict[str, str]:
     """Return the query parameter `class_order`, if `arrays` has numeric labels of a task with class names."""
     items = [
-        f"{task}:{len(names)}:{hash_values(names)}"
+        _describe_classes(task, names)
         for task, names in (get_class_names(config) if config else {}).items()
         if names and task in arrays and arrays[task].dtype.kind not in "US"
     ]
@@ -20,11 +26,52 @@ def encode_class_order(config: NodeConfig | None, arrays: Mapping[str, NDArray[A
 
 
 def check_class_order(config: NodeConfig, class_order: str) -> None:
-    """Raise `InputError` if the client has as many classes as the node, but other ones or in another order."""
-    hashes = {key: value for key, _, value in (item.rpartition(":") for item in class_order.split(","))}
+    """Raise `InputError` unless the client's classes are the first of the node's, in the same order."""
+    items = {item.partition(":")[0]: item for item in class_order.split(",")}
     for task, names in get_class_names(config).items():
-        if hashes.get(f"{task}:{len(names)}") not in (None, str(hash_values(names))):
+        prefixes = (_describe_classes(task, names[:count]) for count in range(len(names), 0, -1))
+        if names and task in items and items[task] not in prefixes:
             raise InputError(
                 f"{task}: the node runs with the classes {list(names)!s:.200}, but the client has others; "
                 "restart whichever has the earlier fleet.toml"
             )
+
+
+def write_class_order(archive_file: IO[bytes], class_names: ClassNames) -> None:
+    """Record in an `.npz` archive the classes that the columns of its labels stand for."""
+    lines = [f"{_COMMENT_PREFIX}{task}:{','.join(_hash_names(names))}" for task, names in class_names.items() if names]
+    with zipfile.ZipFile(archive_file, "a") as archive:
+        archive.comment = "\n".join(lines).encode()
+
+
+def apply_class_order(
+    archive_file: IO[bytes], arrays: Mapping[str, NDArray[Any]], class_names: ClassNames
+) -> dict[str, NDArray[Any]]:
+    """Return the `arrays` of an archive, with the labels of `write_class_order` in the order of `class_names`."""
+    with zipfile.ZipFile(archive_file) as archive:
+        lines = dict(line.partition(":")[::2] for line in archive.comment.decode(errors="replace").splitlines())
+    arrays = dict(arrays)
+    for task in class_names.keys() & arrays.keys():
+        old_hashes, new_hashes = lines.get(_COMMENT_PREFIX + task, "").split(","), _hash_names(class_names[task])
+        labels = arrays[task]
+        if len(old_hashes) != len(new_hashes) or labels.shape[1:] != (len(old_hashes),) or labels.dtype.kind != "f":
+            continue
+        old_indices = {name_hash: index for index, name_hash in enumerate(old_hashes)}
+        unknown_indices = sorted(set(range(len(old_hashes))).difference(map(old_indices.get, new_hashes)))
+        if len(cells := np.argwhere(labels[:, unknown_indices] > 0)):
+            raise InputError(
+                f"{task}: row {cells[0, 0]}: class {unknown_indices[cells[0, 1]]} of the export is none of "
+                f"{list(class_names[task])!s:.200}; if it was only renamed, save the arrays again with numpy.savez"
+            )
+        arrays[task] = labels[
+            :, [old_indices[item] if item in old_indices else unknown_indices[0] for item in new_hashes]
+        ]
+    return arrays
+
+
+def _describe_classes(task: str, names: tuple[str, ...]) -> str:
+    return f"{task}:{len(names)}:{hash_values(names)}"
+
+
+def _hash_names(names: Iterable[str]) -> list[str]:
+    return [f"{zlib.crc32(name.casefold().encode()):x}" for name in names]

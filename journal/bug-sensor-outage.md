@@ -1,11 +1,11 @@
 # After an outage of one sensor, its requests get 503
 
-- State: open: Once a sensor is missing from a head's newest 1,024 to 4,096 samples, requests with only that sensor get 503 until it has 8 new ones.
+- State: fixed
 - Rank: 2
 - Promises: P2, P69, P102
 - Scripts: `sensor_outage_discards_its_head`
 - Found by: an independent model that tested the fixes
-- Tests: `tests/model/test_sensor_subsets.py::test_sensor_keeps_its_head_through_an_outage`
+- Tests: `tests/model/test_sensor_subsets.py::test_sensor_keeps_its_head_through_an_outage`, `tests/model/test_sensor_outage.py`
 
 ## How it showed
 
@@ -13,9 +13,25 @@ After 4,300 rows without radar, requests with only radar went from a score of 91
 
 ## Cause
 
-The heads take the newest rows, whatever their sensors, so the radar counts as untrained.
+The loader, the buffer and the heads took the newest rows, whatever their sensors, so the radar counted as untrained.
+
+## Fix
+
+The loader and the buffer keep each sensor's newest rows. The heads for subsets of sensors take up to 768 of them, and the
+task's own head takes none. A sensor with only such rows answers a row only if no current sensor is present.
+
+If a head on the current sensors contradicts the older rows' labels, those rows get its outputs as their targets. After a
+turn by 4 beams in the outage, the camera alone then scores 86, against 88 to 91 without a turn.
+
+A subset's regression head also had its targets scaled by all rows, and its outputs by its own. Both now use its own.
+
+## Cost
+
+A sensor in an outage takes up to an eighth of the buffer, and 768 more embeddings a round. Its rows still train the
+encoders. If they have no other sensor, they cannot show a change, and the sensor keeps its old head.
 
 ## Attempts that failed
 
-Keeping the newest rows of each sensor gave 75. But after a change of the site, those rows decided all requests with
-both sensors, which were then 0% right (bug-outdated-labels.md). It was undone, since a refusal is better.
+- One head on all kept rows: after a change, requests with both sensors were 0% right (bug-outdated-labels.md).
+- A residual head for the older rows took another part of the site for a change, and scored 35 there in place of 96. Only
+  rows within the leverage of the newer ones count now.

@@ -35,7 +35,6 @@ def test_one_sensor_gets_a_head_that_was_fitted_for_it(model, sensor):
     np.testing.assert_allclose(predictor.predict(model, "beam", masked), scores, atol=1e-4)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a head takes the newest rows, whatever their sensors")
 def test_sensor_keeps_its_head_through_an_outage():
     samples, test_samples = create_samples(0, 5000), create_samples(1)
     samples.inputs["radar"][700:] = np.nan

@@ -152,9 +152,12 @@ class SampleBuffer:
         """Keep the rows of the largest limit for each task under which all fit, and at least one row for each."""
         sketches = [index.sketches.values for index in self._indexes.values()]
         scenes = find_scenes(self._reading_digests.values, sketches, self._label_sketches.values)
-        labels = (self._columns[task].values for task in self._config.tasks)
+        labels = [self._columns[task].values for task in self._config.tasks]
         output_rows = (rows for values in labels for rows in retention.list_output_rows(values))
         task_ranks = [(rows, rank_rows(scenes[rows])) for rows in output_rows]
+        masks = [index.find_present_rows() for index in self._indexes.values()]
+        sensor_rows = (rows for values in labels for rows in retention.list_sensor_rows(values, masks))
+        sensor_ranks = [(rows, rank_rows(scenes[rows])) for rows in sensor_rows]
         row_bytes = np.zeros(len(scenes), np.intp)
         for values in (column.values for column in self._columns.values()):
             if is_ragged(values):
@@ -166,6 +169,8 @@ class SampleBuffer:
             is_kept = np.zeros(len(scenes), np.bool_)
             for rows, ranks in task_ranks:
                 is_kept[rows[retention.select_newest_rows(ranks, limit)]] = True
+            for rows, ranks in sensor_ranks:
+                is_kept[rows[retention.select_newest_rows(ranks, int(retention.MIN_SENSOR_FRACTION * limit))]] = True
             return np.flatnonzero(is_kept)
 
         def exceeds_capacity(rows: Indices) -> bool:

@@ -49,11 +49,11 @@ def load_samples_in_steps(config: NodeConfig, read_store: StoreAccess) -> Sample
     loader, samples = _Loader(config, read_store), dict[int, StoredSample]()
     for task in config.tasks:
         sequences = loader.list_sequences(task)
-        newest, is_full = loader.load_newest_samples(task, sequences)
-        if is_full and len(remaining := loader.skip_surplus_repeats(task, sequences, len(newest))) < len(sequences):
-            newest, _ = loader.load_newest_samples(task, remaining)
+        newest, is_full = loader.load_distinct_samples(task, sequences)
         if is_full and len(older := loader.find_rows_of_missing_outputs(task, sequences, newest)):
             newest |= loader.load_newest_samples(task, older)[0]
+        for sensor in config.sensors if is_full else ():
+            samples |= loader.load_rows_of_rare_sensor(task, sensor, sequences, newest)
         samples = newest | samples
     for (name, shape, expected_shape), count in Counter(loader.mismatches.values()).items():
         message = "%d stored samples have %s of shape %s, not %s: those arrays are kept but not used for training"
@@ -88,6 +88,13 @@ class _Loader:
         rows = (row for samples, _ in self._read_chunks(task, sequences[::-1]) for row in samples.items())
         return dict(takewhile(lambda row: capacity.reserve_row(row[1]), rows)), capacity.is_exceeded
 
+    def load_distinct_samples(self, task: str, sequences: Indices) -> tuple[dict[int, StoredSample], bool]:
+        """Like `load_newest_samples`, but older samples replace surplus repeats if not all fit."""
+        newest, is_full = self.load_newest_samples(task, sequences)
+        if is_full and len(remaining := self.skip_surplus_repeats(task, sequences, len(newest))) < len(sequences):
+            newest, _ = self.load_newest_samples(task, remaining)
+        return newest, is_full
+
     def skip_surplus_repeats(self, task: str, sequences: Indices, fitting_count: int) -> Indices:
         """Return `sequences` without those between probed rows that a buffer of `fitting_count` drops as repeats."""
         stride = _compute_probe_stride(len(sequences), fitting_count)
@@ -116,6 +123,14 @@ class _Loader:
         for samples, batch in self._read_chunks(task, sequences[::stride]):
             probes += compress(samples, find_labelled_rows(batch.labels[task][:, is_missing]))
         return sequences[np.flatnonzero(np.repeat(np.isin(sequences[::stride], probes), stride)[: len(sequences)])]
+
+    def load_rows_of_rare_sensor(
+        self, task: str, sensor: str, sequences: Indices, loaded: dict[int, StoredSample]
+    ) -> dict[int, StoredSample]:
+        """Return the newest of `sequences` with `sensor`, unless `loaded` has as many as the buffer keeps for it."""
+        if sum(sensor in sample.inputs for sample in loaded.values()) >= retention.MIN_SENSOR_FRACTION * len(loaded):
+            return {}
+        return self.load_distinct_samples(task, np.intersect1d(sequences, self.list_sequences(sensor)))[0]
 
     def _read_chunks(self, task: str, sequences: Indices) -> Iterator[tuple[dict[int, StoredSample], SampleBatch]]:
         """Yield the samples of `sequences` on which `task` can train, by their sequences and as a batch."""

@@ -1,10 +1,11 @@
 """Decides which rows train. The loader, the buffer and the heads all use `select_newest_rows`, each with its own limit.
 
 Each output of each task keeps its own newest rows. Where those exceed the limit, the scenes with the most repeats give
-way first, so neither a busy task nor a parked vehicle displaces the other rows.
+way first, so neither a busy task nor a parked vehicle displaces the other rows. Each sensor keeps a smaller number of
+its own newest rows, so that it still has a head after an outage.
 """
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -26,6 +27,8 @@ from sheafmesh.tasks import find_labelled_rows, get_tasks
 
 # A scene gives way down to this fraction of a limit.
 MIN_SCENE_FRACTION = 1 / 32
+# A sensor keeps this fraction of the buffer's limit.
+MIN_SENSOR_FRACTION = 1 / 8
 # 2^64 over the golden ratio. Its multiples are spread evenly over the 64-bit values.
 GOLDEN_INCREMENT = np.uint64(0x9E3779B97F4A7C15)
 
@@ -48,6 +51,11 @@ def list_output_rows(labels: FloatArray) -> list[Indices]:
     """Return the rows that have each of a task's label values, once for values that are missing together."""
     masks = {mask.tobytes(): mask for mask in ~np.isnan(labels).T}
     return list(map(np.flatnonzero, masks.values()))
+
+
+def list_sensor_rows(labels: FloatArray, sensor_masks: Collection[NDArray[np.bool_]]) -> list[Indices]:
+    """Return the part of each of `list_output_rows` that has a sensor, for each sensor that some of its rows lack."""
+    return [rows[mask[rows]] for rows in list_output_rows(labels) for mask in sensor_masks if not mask[rows].all()]
 
 
 def find_surplus_repeats(repeat_ranks: Indices, limit: int) -> NDArray[np.bool_]:

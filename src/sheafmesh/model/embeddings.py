@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import TrainingRows
 from sheafmesh.data.readings import has_variable_length
-from sheafmesh.data.retention import list_output_rows, select_newest_rows
+from sheafmesh.data.retention import list_output_rows, list_sensor_rows, select_newest_rows
 from sheafmesh.model.failures import EncoderError, isolate_failures
 from sheafmesh.model.fusion import fuse_embeddings, stack_embeddings
 from sheafmesh.model.heads import solve_ridge
@@ -164,6 +164,19 @@ def select_head_rows(
         task: np.unique(np.concatenate(list(map(select_rows, list_output_rows(values)))))
         for task, values in labels.items()
     }
+
+
+def add_sensor_rows(
+    sensors: Mapping[str, SensorRows], rows: TrainingRows, head_rows: Mapping[str, RowIndices]
+) -> dict[str, RowIndices]:
+    """Return `head_rows` and the newest rows of each sensor, which are older than those after its outage."""
+    masks, result = [sensor_rows.is_usable for sensor_rows in sensors.values()], dict(head_rows)
+    for task in head_rows:
+        for indices in list_sensor_rows(rows.samples.labels[task], masks):
+            if np.isin(indices, head_rows[task]).sum() < LIMITS.sensor_head_rows:
+                newest = select_newest_rows(rows.repeat_ranks[indices], LIMITS.sensor_head_rows)
+                result[task] = np.union1d(result[task], indices[newest])
+    return result
 
 
 def remove_outdated_labels(sensors: Mapping[str, SensorRows], rows: TrainingRows) -> TrainingRows:

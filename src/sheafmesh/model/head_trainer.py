@@ -17,7 +17,7 @@ from sheafmesh.model.kernel_head import READINGS, SHARED, STEPPED, KernelContext
 from sheafmesh.model.progress import PROGRESS_KEY, HeadProgress, advance_progress
 from sheafmesh.model.row_history import ROW_KEYS_KEY, EarlierRows
 from sheafmesh.model.served_head import ServedHead, fit_served_head
-from sheafmesh.model.subset_heads import fit_subset_heads
+from sheafmesh.model.subset_fitting import create_subset_rows, fit_subset_heads
 from sheafmesh.model.validation import ScoredRows, TaskScore, UnseenRows
 from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks import SCORE_METRIC, Task, get_tasks
@@ -121,11 +121,15 @@ class HeadTrainer:
         self,
         task_features: Mapping[str, TaskFeatures],
         stepped_features: Mapping[str, TaskFeatures],
+        subset_features: Mapping[str, TaskFeatures],
         coupler: HeadCoupler | None,
         context: KernelContext,
         fusion: FloatArray,
     ) -> HeadResult:
-        """Fit a head for each task of `task_features`, which come from encoders that predate this round's training."""
+        """Fit a head for each task of `task_features`, which come from encoders that predate this round's training.
+
+        `subset_features` also have the older rows of each rare sensor.
+        """
         self._drift = tracking.update_correction(
             self._drift, self._tasks, task_features, self._samples, self._is_untrained
         )
@@ -152,9 +156,7 @@ class HeadTrainer:
             head = fit_served_head(self._config, name, sources, samples, coupler, context)
             self._readings_fits[name] = problem, head.kernels.get(READINGS)
             errors, heads = errors + head.fit.compute_errors(), heads | head.encode_arrays(name)
-            heads |= fit_subset_heads(
-                self._tasks[name], name, self._config.sensors, head, features, labels[name][rows], fusion
-            )
+            heads |= self._fit_subset_heads(name, head, rows, labels[name][rows], subset_features[name], fusion)
             inputs = _ScoringInputs(head, rows + self._drift.rows.start, last_repeats[rows] - rows)
             scorer.predict_arrivals(inputs, int(rows.searchsorted(self._first_arrival)), self._drift.round_count)
             if scored := scorer.select_rows(inputs, self._is_held_out[rows], labels[name], self._drift.rows.start):
@@ -175,6 +177,21 @@ class HeadTrainer:
             compute_report(self._drift.reports),
             scored_rows,
         )
+
+    def _fit_subset_heads(
+        self,
+        name: str,
+        head: ServedHead,
+        head_rows: NDArray[np.intp],
+        head_labels: FloatArray,
+        features: TaskFeatures,
+        fusion: FloatArray,
+    ) -> dict[str, FloatArray]:
+        """The drift correction covers only `head_rows`, so the other rows of `features` have their stored labels."""
+        task, labels = self._tasks[name], self._samples.labels[name][features.rows]
+        labels[features.rows.searchsorted(head_rows)] = head_labels
+        rows = create_subset_rows(task, head, features, labels, head_rows, fusion)
+        return fit_subset_heads(task, name, self._config.sensors, head, rows, fusion)
 
 
 class _ScoringInputs(NamedTuple):

@@ -69,13 +69,18 @@ class HeadCoupler(Protocol):
 
 def fit_task_head(task: Task, features: Tensor, labels: FloatArray) -> HeadFit:
     """Fit a head on the finite fused `features` and the stored `labels` of one or more labelled rows."""
-    features, targets = scale_task_features(task, features), torch.from_numpy(task.compute_targets(labels))
+    features = scale_task_features(task, features)
+    return fit_ridge(features, torch.from_numpy(complete_targets(task, features, task.compute_targets(labels))), RIDGE)
+
+
+def complete_targets(task: Task, features: Tensor, values: FloatArray) -> FloatArray:
+    """Return the result `values` of `Task.compute_targets` without NaN, and smoothed. `features` are scaled."""
+    targets = torch.from_numpy(values)
     if (is_missing := targets.isnan()).any():
         # Each column is fitted on its known rows. Targets that equal those outputs leave that fit unchanged.
         heads, _ = solve_ridge(features * ~is_missing.T[..., None], targets.nan_to_num().T[..., None], RIDGE)
         targets = torch.where(is_missing, features @ heads[:, 0].T, targets)
-    targets = torch.from_numpy(task.smooth_targets(targets.numpy()))
-    return fit_ridge(features, targets, RIDGE)
+    return task.smooth_targets(targets.numpy())
 
 
 def fit_ridge(features: Tensor, targets: Tensor, ridge: float) -> HeadFit:

@@ -21,7 +21,7 @@ from sheafmesh.model.fusion import FUSION_KEY, fuse_embeddings, stack_embeddings
 from sheafmesh.model.kernel_head import STEPPED, STEPPED_KEY_PREFIX, load_kernel_heads
 from sheafmesh.model.layers import run_encoder, sketch_readings
 from sheafmesh.model.state import ModelState
-from sheafmesh.model.subset_heads import SubsetHeads, list_trained_sensors
+from sheafmesh.model.subset_heads import SubsetHeads, list_sensor_priorities, select_used_sensors
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks import get_tasks
 from sheafmesh.tasks.features import scale_task_features
@@ -31,7 +31,7 @@ class NodeModel(nn.Module):
     """Maps the readings of `encoders`' sensors to the predictions of each of `tasks` that has a head in `private`."""
 
     fusion: Tensor
-    is_trained: Tensor  # (tasks, sensors)
+    sensor_priorities: Tensor  # (tasks, sensors)
     stages: Any  # An `InputStage` for each sensor.
     kernel_heads: Any  # For each task, its heads by source.
 
@@ -58,9 +58,9 @@ class NodeModel(nn.Module):
             nn.Parameter(scale_task_features(task, torch.tensor(private[name])), requires_grad=False)
             for name, task in self.tasks.items()
         )
-        flags = [np.isin(self.sensors, list_trained_sensors(private, name, self.sensors)) for name in self.tasks]
-        self.register_buffer("is_trained", torch.from_numpy(np.array(flags, np.bool_)))
-        self._has_untrained_sensors = [not row.all() for row in flags]
+        priorities = [list_sensor_priorities(private, name, self.sensors) for name in self.tasks]
+        self.register_buffer("sensor_priorities", torch.tensor(priorities))
+        self._has_unfused_sensors = [min(row) < 1 for row in priorities]
         self.subset_heads = nn.ModuleList(
             SubsetHeads(task, name, self.sensors, private) for name, task in self.tasks.items()
         )
@@ -104,9 +104,8 @@ class NodeModel(nn.Module):
         outputs = {}
         for index, (name, head) in enumerate(zip(self.tasks, self.heads.parameters(), strict=True)):
             features, is_used = all_features, is_present
-            if self._has_untrained_sensors[index]:
-                is_used = self.is_trained[index : index + 1]
-                is_used = is_used if is_present is None else is_used & is_present
+            if self._has_unfused_sensors[index]:
+                is_used = select_used_sensors(self.sensor_priorities[index : index + 1], is_present)
                 features = [self._fuse_present(item, is_used) for item in embeddings]
             result, weight_change = self.subset_heads[index](functional.linear(features[0], head), features[0], is_used)
             for source, kernel_head in self.kernel_heads[index].items():

@@ -30,6 +30,8 @@ class WorkLimits:
     # A head is fitted on as many of the newest rows as a forward pass of `head_flops` covers, within the range.
     head_flops: float = 2e8
     head_row_range: tuple[int, int] = (1_024, 4_096)
+    # If fewer of those rows have a sensor, the heads for that sensor take older rows too.
+    sensor_head_rows: int = 768
     # A longer pass is split into chunks. A chunk's activations are the sum of all its intermediate results.
     chunk_activation_bytes: int = 96 * MEBIBYTE
     chunk_flops: float = 2e10

@@ -9,7 +9,7 @@ from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import SampleBuffer
 from sheafmesh.data.scene_counts import SceneCounter
 from sheafmesh.data.stage import get_state_key
-from sheafmesh.model.embeddings import EmbeddingCache, remove_outdated_labels, select_head_rows
+from sheafmesh.model.embeddings import EmbeddingCache, add_sensor_rows, remove_outdated_labels, select_head_rows
 from sheafmesh.model.fitting import create_initial_fusion, fit_input_stages
 from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.head_trainer import HeadTrainer
@@ -97,9 +97,15 @@ class Trainer:
             self._scheduler.run_steps(self._optimizer.take_step)
             fusion = self._optimizer.fusion
         task_rows = select_head_rows(self._sensors, buffer.samples.labels, buffer.get_rows().repeat_ranks)
-        task_features = self._embeddings.compute_task_features(
-            self._sensors, task_rows, encoders, fusion, self._scheduler, is_serving
+        subset_rows = add_sensor_rows(self._sensors, buffer.get_rows(), task_rows)
+        subset_features = self._embeddings.compute_task_features(
+            self._sensors, subset_rows, encoders, fusion, self._scheduler, is_serving
         )
+        task_features = {
+            task: features.select_rows(is_head_row)
+            for task, features in subset_features.items()
+            if (is_head_row := np.isin(features.rows, task_rows[task])).any()
+        }
         self._head_rows = {task: features.rows for task, features in task_features.items()}
         deltas = self._optimizer.take_deltas()
         stepped_weights = average_steps(private, encoders, start_weights, deltas, progress)
@@ -107,7 +113,9 @@ class Trainer:
             self._sensors, task_rows, stepped_weights, fusion, self._scheduler
         )
         context = KernelContext(private, progress.tuning_step_count, label_count)
-        fitted = self._head_trainer.fit_heads(task_features, stepped_features, coupler, context, fusion)
+        fitted = self._head_trainer.fit_heads(
+            task_features, stepped_features, subset_features, coupler, context, fusion
+        )
         if any(list_kernel_sensors(get_kernel_prefix(name, STEPPED), fitted.heads) for name in config.tasks):
             fitted_private |= stepped_weights
         updates = {

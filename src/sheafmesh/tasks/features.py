@@ -29,6 +29,12 @@ class TaskFeatures(NamedTuple):
         """Return whether each row has a reading of each sensor."""
         return self.layers[:, :, 0].any(dim=2)
 
+    def select_rows(self, is_selected: NDArray[np.bool_]) -> "TaskFeatures":
+        """Return the features of the rows at which `is_selected` is true."""
+        if is_selected.all():
+            return self
+        return TaskFeatures(self.rows[is_selected], self.values[is_selected], self.layers[is_selected])
+
 
 def scale_task_features(task: Task, features: "Tensor") -> "Tensor":
     """Return the inputs of the task's head, from fused features (..., embedding + 1) that end with the bias."""

@@ -21,4 +21,5 @@ The adapter is refused if it would resample up to 7 columns, or between 3 and 4 
 
 ## Cost
 
-A node with such an adapter does not start until it has a factory that selects the columns.
+A node with such an adapter does not start until it has a factory that selects the columns. A fleet of an earlier
+release has no such check (bug-upgrade-refuses-validation-file.md).

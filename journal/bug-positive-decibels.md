@@ -22,7 +22,7 @@ It refuses a positive row whose maximum is 6 to 150 and in which most beams have
 
 ## Cost
 
-Real linear powers have that shape too, if their unit puts them in the range. A node whose `validation_file` has such rows
-does not start until the unit is set.
+Real linear powers have that shape too, if their unit puts them in the range. So a fleet of an earlier release has no
+such check (bug-upgrade-refuses-validation-file.md).
 Linear powers of that shape need `power_unit = "linear"`. Ratios in dB that are clipped to 0 on most beams are still
 read as linear.

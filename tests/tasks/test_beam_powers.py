@@ -1,6 +1,5 @@
 """Beam powers of an unknown unit, or without a best beam, and turns among smooth drives."""
 
-from contextlib import suppress
 
 import numpy as np
 import pytest
@@ -29,13 +28,12 @@ def test_positive_decibels_need_their_unit():
     np.testing.assert_allclose(labels, TASK.convert_labels(40 * POWERS), atol=1e-5)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="linear powers in percent have the shape of ratios in dB")
-def test_linear_powers_that_release_0_3_0_took_need_no_unit():
-    labels = None
-    with suppress(ValueError):
-        labels = TASK.convert_labels(20 + 60 * POWERS)
+@pytest.mark.parametrize("scale", [0.002, 100])
+def test_one_row_in_the_range_of_decibels_does_not_refuse_linear_powers(scale):
+    powers = 20 + 60 * POWERS
+    powers[1:] *= scale
 
-    assert labels is not None
+    np.testing.assert_allclose(TASK.convert_labels(powers), powers / powers.max(axis=1, keepdims=True))
 
 
 def test_rows_of_an_outage_change_neither_targets_nor_metrics():

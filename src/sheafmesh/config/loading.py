@@ -86,5 +86,6 @@ def convert_fleet(table: Any, path: Path) -> FleetDefinition:
 
 
 def _convert_deployed_fleet(table: Any, path: Path) -> FleetDefinition:
-    """A definition without `format_version` keeps the encoders of version 2."""
-    return convert_fleet({"format_version": 2} | table if isinstance(table, dict) else table, path)
+    """A definition without `format_version` or `strict_input` keeps the behaviour from before that key."""
+    defaults = {"format_version": 2, "strict_input": None}
+    return convert_fleet(defaults | table if isinstance(table, dict) else table, path)

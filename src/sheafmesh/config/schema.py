@@ -51,6 +51,9 @@ class FleetDefinition(Section, frozen=True, kw_only=True):
     """What all nodes of a fleet have in common."""
 
     format_version: Literal[1, 2, 3] = 3
+    # Whether nodes refuse powers that may be in dB, and adapters that mix columns. It is None if a file lacks it, so
+    # that a fleet of an earlier release accepts what it did, and its files stay readable by that release.
+    strict_input: bool | None = True
     name: Name
     authority_key: str
     revoked_keys: tuple[str, ...] = ()

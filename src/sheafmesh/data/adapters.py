@@ -11,7 +11,7 @@ from torch import Tensor, nn
 from sheafmesh.config import VARIABLE_LENGTH, AdapterDefinition, NodeConfig
 from sheafmesh.data.independence import FIRST_CHECKED_VERSION, RowDependenceError, verify_independent_rows
 from sheafmesh.data.readings import create_example_readings, matches_input_shape
-from sheafmesh.tasks.isolation import USER_ERRORS
+from sheafmesh.tasks.isolation import USER_ERRORS, is_user_factory
 
 MAX_CACHED_ADAPTERS = 32
 # A last axis of up to this size in a vector or a table holds different quantities, such as x, y, z and intensity.
@@ -43,6 +43,7 @@ def build_resizing_adapter(
     axes: Sequence[int] | None = None,
     scale: float = 1.0,
     offset: float = 0.0,
+    mixes_columns: bool = False,
 ) -> nn.Module:
     """Return the default adapter. `axes = [2, 0, 1]` moves the channels of an image from last to first."""
     axes = range(len(input_shape)) if axes is None else axes
@@ -53,7 +54,7 @@ def build_resizing_adapter(
     for axis, encoder_size in enumerate(encoder_input_shape):
         sizes = {input_shape[axes[axis]], encoder_size}
         is_columns = axis == len(input_shape) - 1 <= 1 and 0 < min(sizes) < max(sizes) <= MAX_COLUMN_COUNT
-        if is_columns or sizes == RGB_AND_RGBA_SIZES:
+        if not mixes_columns and (is_columns or sizes == RGB_AND_RGBA_SIZES):
             raise ValueError(
                 f"resampling {input_shape[axes[axis]]} columns or channels to {encoder_size} would mix them; "
                 "send only those that the encoder takes, or select them in a factory of your own"
@@ -65,7 +66,10 @@ def get_adapter(config: NodeConfig, sensor: str) -> nn.Module | None:
     """Return the node's float64 adapter for `sensor`, if it has one. Raise `ValueError` if it is unusable."""
     if sensor not in config.adapters:
         return None
-    fields = (sensor, config.adapters[sensor], config.fleet.encoders[sensor].input_shape, config.fleet.format_version)
+    definition = config.adapters[sensor]
+    if not config.fleet.strict_input and not is_user_factory(definition.factory):
+        definition = msgspec.structs.replace(definition, arguments={"mixes_columns": True} | definition.arguments)
+    fields = (sensor, definition, config.fleet.encoders[sensor].input_shape, config.fleet.format_version)
     return _build_adapter(msgspec.msgpack.encode(fields))
 
 

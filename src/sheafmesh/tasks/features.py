@@ -33,7 +33,8 @@ class TaskFeatures(NamedTuple):
         """Return the features of the rows at which `is_selected` is true."""
         if is_selected.all():
             return self
-        return TaskFeatures(self.rows[is_selected], self.values[is_selected], self.layers[is_selected])
+        indices = np.flatnonzero(is_selected).tolist()
+        return TaskFeatures(self.rows[indices], self.values[indices], self.layers[indices])
 
 
 def scale_task_features(task: Task, features: "Tensor") -> "Tensor":

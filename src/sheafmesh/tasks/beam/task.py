@@ -34,12 +34,12 @@ CHANGE_MODEL = ChangeModel(variance=1.2, effective_output_count=1.0)
 class BeamTask(Task):
     """Labels are linear powers with a row maximum of 1. An index is stored as a power of 1 on that beam alone.
 
-    `beam_count` 0 stands for the node's own. With `power_unit` "auto", a row with no positive value is in dB,
-    and a positive row that may be in either unit is refused.
+    `beam_count` 0 stands for the node's own. With `power_unit` "sign", a row with no positive value is in dB.
+    "auto" also refuses positive rows that may be in either unit, if the fleet has `strict_input`.
     """
 
     beam_count: Annotated[int, Meta(ge=0)] = 0
-    power_unit: Literal["auto", "linear", "db"] = "auto"
+    power_unit: Literal["auto", "sign", "linear", "db"] = "auto"
     drift_correction: bool = True
     output_name = "scores"
     depends_on_antenna = True
@@ -49,7 +49,8 @@ class BeamTask(Task):
         return self.beam_count
 
     def bind_node(self, config: NodeConfig) -> Self:
-        return replace(self, beam_count=self.beam_count or config.beam_count)
+        power_unit = "sign" if self.power_unit == "auto" and not config.fleet.strict_input else self.power_unit
+        return replace(self, beam_count=self.beam_count or config.beam_count, power_unit=power_unit)
 
     def convert_labels(self, array: NDArray[Any]) -> FloatArray:
         if array.shape[1:] != (self.beam_count,):
@@ -61,11 +62,11 @@ class BeamTask(Task):
         maxima = values.max(axis=1, keepdims=True)
         minima = values.min(axis=1, keepdims=True)
         is_decibel = (self.power_unit == "db") & ~((maxima == 1) & (minima >= 0))  # Stored labels stay as they are.
-        if self.power_unit == "auto":
+        if self.power_unit in ("auto", "sign"):
             is_decibel = (maxima <= 0) & (minima < 0)
-            is_ambiguous = (minima >= 0) & (minima < maxima) & (maxima == maxima.clip(*DECIBEL_MAXIMUM_RANGE))
-            is_ambiguous &= np.mean(values > DECIBEL_MEDIAN_FRACTION * maxima, axis=1, keepdims=True) > 0.5
-            check_values(maxima, is_ambiguous, 'a power of known unit; set the task\'s power_unit to "db" or "linear"')
+        if self.power_unit == "auto":
+            expected = 'a power of known unit; set the task\'s power_unit to "db" or "linear"'
+            check_values(maxima[:, 0], _find_ambiguous_rows(values), expected)
         expected = 'linear powers of at least 0; for powers in dB, set the task\'s argument power_unit = "db"'
         check_values(values, ~is_decibel & (values < 0), expected)
         check_values(maxima, maxima == np.where(is_decibel, -np.inf, 0), "a positive power on at least one beam")
@@ -119,6 +120,16 @@ class BeamTask(Task):
 
     def count_scored_rows(self, predictions: FloatArray, labels: FloatArray) -> int:
         return int(np.count_nonzero(~_find_flat_rows(labels)))
+
+
+def _find_ambiguous_rows(powers: FloatArray) -> NDArray[np.bool_]:
+    """Return which positive rows may be in dB. All have one unit, so there are none if the typical row is linear."""
+    maxima, (low, high) = powers.max(axis=1), DECIBEL_MAXIMUM_RANGE
+    is_positive = (powers.min(axis=1) >= 0) & ~_find_flat_rows(powers) & (maxima != 1)  # 1 is that of stored labels.
+    if not is_positive.any() or not 1 < np.median(maxima[is_positive]) <= high:
+        return np.zeros(len(powers), np.bool_)
+    is_wide = np.mean(powers > DECIBEL_MEDIAN_FRACTION * maxima[:, None], axis=1) > 0.5
+    return np.asarray(is_positive & is_wide & (low <= maxima) & (maxima <= high))
 
 
 def _find_flat_rows(labels: FloatArray) -> NDArray[np.bool_]:

@@ -1,22 +1,25 @@
 # `held_out_score` is too high for samples that trained under release 0.1.0
 
-- State: open: After an upgrade from 0.1.0, `held_out_score` is too high while the encoders remember the samples of that time.
+- State: fixed
 - Rank: 3
 - Promises: P112
 - Scripts: none
 - Found by: the journal
-- Tests: `tests/model/test_upgraded_scores.py::test_rows_that_trained_before_an_upgrade_are_not_scored`
+- Tests: `tests/model/test_upgraded_scores.py`
 
 ## How it showed
 
-An encoder that has trained on all of 300 random labels gets a score above chance by more than its margin.
+An encoder that had trained on all of 300 random labels got a score above chance by more than its margin.
 
 ## Cause
 
-That release held out no rows. The first start after it cannot tell, and holds out rows on which the encoders have
-trained.
+That release held out no rows. The first start after it held out rows on which the encoders had trained.
 
 ## Fix
 
-None was tried. Counting all of an upgraded node's rows as trained would leave it without a score, and without rows on
-which to decide a rollout, until new samples arrive. A `validation_file` gives a true score.
+Only the models of that release lack the record of arrivals. With such a model, all stored rows count as trained.
+
+## Cost
+
+Until new samples arrive, such a node has no score without a `validation_file`, and a rollout may need `promote`. A node
+that has run 0.2.0 or 0.3.0 since cannot be told from one that began there, and keeps its held-out rows.

@@ -1,21 +1,26 @@
 # A task whose number of targets depends on the rows trains on only some of them
 
-- State: open: if `compute_targets` returns a number of columns that depends on the labels, as `one_hot` without `num_classes` does, the node logs it once and trains on the rows of the most common number.
+- State: fixed
 - Rank: 3
 - Promises: P108
 - Scripts: `task_target_count_comes_from_single_rows`
 - Found by: an independent model that tested the fixes for user code
-- Tests: `tests/model/test_user_code_failures.py::test_task_with_a_varying_target_count_keeps_or_refuses_all_labels`
+- Tests: `tests/model/test_user_code_failures.py::test_task_with_a_varying_target_count_keeps_or_refuses_all_labels`, `tests/tasks/test_varying_target_count.py`
 
 ## How it showed
 
-Such a task answered 200 at the accuracy of its largest class.
+A task that used `one_hot` without `num_classes` answered 200 at the accuracy of its largest class, and had no export.
 
 ## Cause
 
-The guard takes any other number of columns for a failure of those rows.
+The guard took the number of targets from single rows, and any other number for a failure. A stored head of another size
+than that of one label was dropped.
 
 ## Fix
 
-None was tried. Padding with zeros would be right only for `one_hot`, and a refusal would let one bad label stop a whole
-task. The documents now state the requirement.
+The guard takes the joint result of all rows that raise nothing, if its further columns only pad a single row's values. A
+stored head is dropped for its size only if the task's size is fixed. A blend omits a half of another size.
+
+## Cost
+
+One label with a large index widens the head to that size.

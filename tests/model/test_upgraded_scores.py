@@ -3,14 +3,12 @@
 from unittest import mock
 
 import numpy as np
-import pytest
 
 from sheafmesh.model import validation
 from sheafmesh.model.state import ModelState
 from tests.model.test_validation import CHANCE_SCORE, Learner, create_samples
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="release 0.1.0 stored no record of its trained rows")
 def test_rows_that_trained_before_an_upgrade_are_not_scored():
     samples = create_samples(300, 0, signal=0.0)
     learner = Learner(samples)
@@ -22,3 +20,17 @@ def test_rows_that_trained_before_an_upgrade_are_not_scored():
     score = learner.train_rounds(1).task_scores.get("kind")
 
     assert score is None or score.metrics["score"] - score.margin < CHANCE_SCORE
+
+
+def test_only_samples_from_after_an_upgrade_are_scored_also_after_a_restart():
+    samples = create_samples(2000, 0)
+    learner = Learner(samples.select_rows(slice(1000)))
+    learner.train_rounds(1)
+    learner.model = ModelState(learner.encoders, {key: learner.model.private[key] for key in ("kind", "fusion")})
+    for _ in range(2):
+        learner.restart_trainer(samples.select_rows(slice(1000)))
+        assert not learner.train_rounds(1).task_scores
+
+    learner.trainer.add_samples(samples.select_rows(slice(1000, None)))
+
+    assert learner.train_rounds(1).scored_rows["kind"].numbers.min() >= 1000

@@ -89,7 +89,6 @@ class OneHotTask(idioms.TensorTask):
         return torch.nn.functional.one_hot(torch.tensor(labels[:, 0]).long())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rows of another target count are taken for failures")
 def test_task_with_a_varying_target_count_keeps_or_refuses_all_labels():
     targets = get_tasks(build_config(task=OneHotTask))["beam"].compute_targets(np.float32([[0], [0], [0], [1], [2]]))
 

@@ -1,6 +1,5 @@
 """Beam powers of an unknown unit, or without a best beam, and turns among smooth drives."""
 
-
 import numpy as np
 import pytest
 

@@ -86,7 +86,8 @@ class NodeModel(nn.Module):
         intermediates = [] if intermediates is None else intermediates
         blended = {} if self.blend is None else self.blend.compute_outputs(inputs, is_complete, intermediates)
         outputs = self.compute_outputs(inputs, is_complete, intermediates)
-        outputs |= {name: (outputs[name] + blended[name]) / 2 for name in outputs if name in blended}
+        names = [name for name in outputs if name in blended and blended[name].shape[1] == outputs[name].shape[1]]
+        outputs |= {name: (outputs[name] + blended[name]) / 2 for name in names}
         return {name: task.convert_outputs(outputs[name]) for name, task in self.tasks.items()}
 
     def compute_outputs(

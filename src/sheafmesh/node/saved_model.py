@@ -136,6 +136,8 @@ def select_private(config: NodeConfig, sensors: Sequence[str], private: dict[str
     for name, task in get_tasks(config).items():
         # A head for another number of labels would give wrong answers until labels of the new size arrive.
         targets = task.compute_targets(np.eye(1, task.label_size, dtype="f4"))
-        if name in private and not np.isnan(targets).all() and len(private[name]) != targets.size:
+        joint_targets = task.compute_targets(np.array([[1], [2]], "f4") * np.eye(1, task.label_size, dtype="f4"))
+        is_size_known = not np.isnan(targets).all() and joint_targets.shape[1] == targets.size
+        if name in private and is_size_known and len(private[name]) != targets.size:
             del private[name]
     return private

@@ -59,7 +59,9 @@ class BlockageTask(Task):
         """Penalise curvature across the horizons, less so with more rows. It gains 2 points under 50 labels."""
         identity = np.eye(self.output_size)
         # Slopes are per default horizon step, so horizons that are further apart constrain each other less.
-        steps = np.diff(self.horizons_seconds)[:, None] / DEFAULT_HORIZONS_SECONDS[0]
+        # Closer ones constrain each other no more, since their labels may differ as much.
+        steps = np.diff(self.horizons_seconds)[:, None]
+        steps = steps / steps.min(initial=DEFAULT_HORIZONS_SECONDS[0])
         curvature = np.diff(np.diff(identity, axis=0) / steps, axis=0)
         smoother = np.linalg.inv(identity + SMOOTHING_ROW_COUNT / len(targets) * curvature.T @ curvature)
         return targets @ smoother.astype(np.float32)

@@ -68,10 +68,34 @@ class GuardedTask(Task):
         probe_rows = _select_probe_rows(np.arange(len(labels)))
         sizes = [self.call_hook("compute_targets", partial(count_targets, row), 0) for row in probe_rows]
         target_size = mode([size for size in sizes if size] or [self.output_size])
-        targets = self._map_rows("compute_targets", self._task.compute_targets, labels, target_size)
+        targets = self._compute_padded_targets(labels, target_size)
+        if targets is None:
+            targets = self._map_rows("compute_targets", self._task.compute_targets, labels, target_size)
         if (is_too_large := np.abs(targets) > MAX_TARGET_MAGNITUDE).any():
             self._log_failure("compute_targets", f"a target is {targets[is_too_large][0]}")
             targets[is_too_large] = np.nan
+        return targets
+
+    def _compute_padded_targets(self, labels: FloatArray, row_size: int) -> FloatArray | None:
+        """Return the joint targets of the rows that raise nothing, if they only pad a single row's `row_size` values.
+
+        An encoding such as `one_hot` without `num_classes` has as many columns as its labels need.
+        """
+        log_failure = partial(self._log_row_failure, "compute_targets", labels)
+        compute_part = partial(_apply_to_rows, self._task.compute_targets, labels)
+        with np.errstate(all="ignore"):
+            if not (parts := list(isolate_failures(compute_part, np.arange(len(labels)), log_failure))):
+                return np.full((len(labels), row_size), np.nan, np.float32)
+        rows, values = np.concatenate([part_rows for part_rows, _ in parts]), parts[0][1]
+        if len(parts) > 1 or len(rows) == row_size:
+            rows = np.append(rows, rows[:1]) if len(rows) == row_size else rows  # A square result may be transposed.
+            values = self.call_hook("compute_targets", partial(compute_part, rows), values)
+        if values.ndim != 2 or len(values) != len(rows) or values.shape[1] < max(row_size, 1):
+            return None
+        if np.count_nonzero(values != values.min(), axis=1).max() > row_size:
+            return None
+        targets = np.full((len(labels), values.shape[1]), np.nan, np.float32)
+        targets[rows] = values
         return targets
 
     def convert_outputs(self, outputs: "Tensor") -> "Tensor":
@@ -162,14 +186,15 @@ class GuardedTask(Task):
                 raise ValueError(f"its result has shape {result.shape}, expected {(len(rows), size)}")
             return result.reshape(len(rows), size)
 
-        def log_failure(rows: NDArray[np.intp], reason: str) -> None:
-            self._log_failure(hook, f"{reason}, for the row {values[rows[0]].tolist()!s:.80}")
-
+        log_failure = partial(self._log_row_failure, hook, values)
         results = np.full((len(values), size), np.nan, np.float32)
         with np.errstate(all="ignore"):
             for rows, part in isolate_failures(map_part, np.arange(len(values)), log_failure):
                 results[rows] = part
         return results
+
+    def _log_row_failure(self, hook: str, values: FloatArray, rows: NDArray[np.intp], reason: str) -> None:
+        self._log_failure(hook, f"{reason}, for the row {values[rows[0]].tolist()!s:.80}")
 
     def _log_failure(self, hook: str, reason: str) -> None:
         if (key := (self._name, type(self._task), hook)) not in _logged_hooks:

@@ -9,6 +9,11 @@ from sheafmesh.config import PositiveInt
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks.base import SCORE_METRIC, Calibration, Metrics, Task
 
+# So few labels so far from all others cannot be learned, and their squared errors would decide the whole head.
+MAX_OUTLIER_COUNT = 4
+ROWS_PER_OUTLIER = 32
+OUTLIER_RANGE_RATIO = 10.0
+
 
 @dataclass(frozen=True, kw_only=True)
 class RegressionTask(Task):
@@ -18,11 +23,11 @@ class RegressionTask(Task):
     output_name = "values"
 
     def compute_targets(self, labels: FloatArray) -> FloatArray:
-        means, deviations = _compute_moments(labels)
+        means, deviations = _compute_moments(labels := _clip_outliers(labels))
         return ((labels - means) / np.where(deviations > 0, deviations, 1)).astype(np.float32)
 
     def calibrate_outputs(self, held_out_outputs: FloatArray, labels: FloatArray) -> Calibration:
-        means, deviations = _compute_moments(labels)
+        means, deviations = _compute_moments(_clip_outliers(labels))
         return Calibration(deviations.astype(np.float32), means.astype(np.float32))
 
     def compute_metrics(self, predictions: FloatArray, labels: FloatArray) -> Metrics:
@@ -34,6 +39,18 @@ class RegressionTask(Task):
             return metrics
         r_squared = 1 - np.nanmean(errors[:, is_varying] ** 2, axis=0) / deviations[is_varying] ** 2
         return {SCORE_METRIC: 100 * float(r_squared.clip(min=0).mean()), **metrics}
+
+
+def _clip_outliers(labels: FloatArray) -> FloatArray:
+    """Move each column's isolated extreme values, such as one -9999, to the end of its other values' range."""
+    clipped = labels.copy()
+    for column in clipped.T:
+        ordered = np.sort(column[~np.isnan(column)]).astype(np.float64)
+        count = min(len(ordered) // ROWS_PER_OUTLIER, MAX_OUTLIER_COUNT)
+        if count and (high := ordered[-1 - count]) > (low := ordered[count]):
+            margin = OUTLIER_RANGE_RATIO * (high - low)
+            column[column < low - margin], column[column > high + margin] = low, high
+    return clipped
 
 
 def _compute_moments(labels: FloatArray) -> tuple[NDArray[np.float64], NDArray[np.float64]]:

@@ -31,6 +31,10 @@ A sorted, filtered or lightly edited copy of a file whose rows recur may lack th
 a deleted or relabelled row again, and is otherwise stored twice. A copy that is changed more, such as a random third of
 a discrete file, counts as a new recording, deleted rows included. In 0.3.0 all of these were skipped.
 
+CPU seconds for 100,000 rows, from one run each on a busy machine: adding distinct rows went from 3.9 to 5.4, and repeating
+them from 3.1 to 4.2. Repeating discrete rows went from 3.8 to 8.7. A file whose rows recur loads every equal sample, so
+1,000 more took 4.1 in place of 0.05. Rows with ids are unaffected.
+
 ## Attempts and alternatives
 
 Adding the file's name or the preceding rows to the digest would duplicate a renamed, trimmed or edited file, and bring

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from sheafmesh.config import TaskDefinition, load_node_config
 from sheafmesh.runtime.samples.batches import validate_samples
 from sheafmesh.storage.disk import DiskStore
+from sheafmesh.storage.errors import AmbiguousSampleError
 from sheafmesh.storage.reader import open_reader
 from tests.compatibility import samples
 
@@ -64,9 +65,34 @@ def test_repeated_ingests_undo_no_correction(corrected_node, first_tasks):
         ingest_and_check(*corrected_node, tasks)
 
 
-@pytest.mark.parametrize("node_id", ["roof", pytest.param("pole", marks=NO_ID_TO_COMPARE)])
+@pytest.mark.parametrize("node_id", ["roof"])
 def test_first_ingest_without_a_removed_task_undoes_no_correction(corrected_node):
     ingest_and_check(*corrected_node, ("beam",))
+
+
+@pytest.mark.parametrize("node_id", ["pole"])
+def test_file_without_ids_is_refused_until_it_has_been_ingested_with_its_removed_task(corrected_node):
+    with pytest.raises(AmbiguousSampleError, match=r"row 15: .* blockage"):
+        ingest_and_check(*corrected_node, ("beam",))
+    for tasks in (("beam", "blockage"), ("beam",)):
+        ingest_and_check(*corrected_node, tasks)
+
+
+def count_added_without_blockage(config, arrays):
+    with DiskStore(config) as store:
+        return len(store.add_samples(*validate_samples(config, dict(list(arrays.items())[:3]))).added)
+
+
+@pytest.mark.parametrize("node_id", ["pole"])
+def test_new_file_without_a_removed_task_is_stored(corrected_node):
+    assert count_added_without_blockage(corrected_node[0], samples.create_arrays(samples.TEST_SEED, 50)) == 50
+
+
+@NO_ID_TO_COMPARE
+@pytest.mark.parametrize("node_id", ["pole"])
+def test_wholly_deleted_file_without_a_removed_task_stays_deleted(corrected_node):
+    arrays = {name: array[samples.DELETED_ROWS] for name, array in samples.create_node_arrays("pole").items()}
+    assert count_added_without_blockage(corrected_node[0], arrays) == 0
 
 
 def test_deleted_samples_can_be_restored(corrected_node):

@@ -10,7 +10,9 @@ from sheafmesh.runtime.ingestion import read_sample_files
 from sheafmesh.runtime.samples.batches import decode_samples, encode_export, validate_samples
 from sheafmesh.runtime.samples.class_order import check_class_order, encode_class_order
 from sheafmesh.storage.disk import DiskStore
+from sheafmesh.storage.fingerprints import hash_bytes
 from sheafmesh.storage.reader import open_reader
+from sheafmesh.storage.sample_encoding import encode_samples
 from tests.runtime.support import NodeProcess, build_config
 from tests.storage.test_repeated_ingest import build_class_config, delete_rows
 
@@ -87,3 +89,19 @@ def test_export_keeps_its_classes_after_a_reordering(tmp_path):
         assert [REORDERED_CLASSES[index] for index in batch.labels["kind"].argmax(axis=1)] == CLASSES
     with pytest.raises(InputError, match="kind: row 2: class 2 of the export"):
         read_sample_files(build_class_config(tmp_path, ["car", "bus", "truck"]), [path])
+
+
+@pytest.mark.parametrize("ids", [{}, {"id": np.arange(3)}], ids=["derived ids", "given ids"])
+def test_tombstone_of_an_earlier_release_holds_after_a_reordering(tmp_path, ids):
+    sample_ids, batch = validate_samples(
+        config := build_class_config(tmp_path, CLASSES), ARRAYS | ids | {"kind": np.array(CLASSES)}
+    )
+    with DiskStore(config) as store:
+        hashes = hash_bytes(sample_ids[0].encode()), hash_bytes(next(encode_samples(batch)))
+        store._connection.execute("INSERT INTO tombstones VALUES (?, ?, NULL)", hashes)
+    for classes in (REORDERED_CLASSES, REORDERED_CLASSES, CLASSES):
+        with DiskStore(config := build_class_config(tmp_path, classes)) as store:
+            assert (
+                store.add_samples(*validate_samples(config, ARRAYS | ids | {"kind": np.array(CLASSES)})).sample_count
+                == 2
+            )

@@ -45,6 +45,7 @@ from sheafmesh.runtime.samples.batches import (
     build_selection,
     convert_samples,
     encode_samples,
+    get_batch_arrays,
     validate_samples,
 )
 from sheafmesh.runtime.samples.class_order import encode_class_order
@@ -163,9 +164,9 @@ class NodeClient:
                 raise
             match = None  # A node before 0.4.0 matches rows only by their ids.
         if match is None:
-            return self.ingest({"id": sample_ids, **batch.inputs, **batch.labels}, restore_deleted)
+            return self.ingest({"id": sample_ids, **get_batch_arrays(batch)}, restore_deleted)
         row_texts, file_text = encode_file_match(sample_ids, match)
-        arrays = _convert_arrays({"id": row_texts, **batch.inputs, **batch.labels})
+        arrays = _convert_arrays({"id": row_texts, **get_batch_arrays(batch)})
         return self._post_samples(arrays, file_match=file_text, restore_deleted=restore_deleted)
 
     def relabel_samples(self, sample_ids: Sequence[str], labels: Mapping[str, ArrayLike]) -> int:

@@ -32,11 +32,8 @@ class SampleConflictError(StorageError):
 class AmbiguousSampleError(StorageError):
     """A file without ids may be a new recording, or a changed copy of one with corrected samples."""
 
-    def __init__(self, row_index: int) -> None:
-        super().__init__(
-            f"row {row_index}: equals a deleted or relabelled sample of a similar file, and the rows recur too often "
-            "to tell whether it is that sample; to store the rows as new, give them ids or set restore_deleted"
-        )
+    def __init__(self, row_index: int, reason: str) -> None:
+        super().__init__(f"row {row_index}: {reason}; to store the rows anyway, give them ids or set restore_deleted")
 
 
 class SelectionSizeError(StorageError):

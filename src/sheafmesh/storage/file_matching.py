@@ -35,6 +35,7 @@ class HistoryPage(msgspec.Struct):
     class_keys: dict[str, tuple[str, ...]]
     has_rounded_ids: bool
     has_tombstones: bool
+    tombstone_array_names: tuple[str, ...]  # Those that rows need, to be compared with an earlier release's deletions.
 
 
 # `Store.find_histories`, or a request to it.
@@ -96,12 +97,15 @@ def match_file(
         )
         pages += _load_pages(find_histories, rarest_keys, None)
     matcher = _FileMatcher(layout, rows, pages)
+    recording = matcher.match_rows()
+    absent_names = {name for page in pages for name in page.tombstone_array_names}.difference(batch.array_names)
+    if absent_names and not restores_deleted:
+        matcher.check_legacy_gaps(sorted(absent_names))
     if any(
         sample.history.origin is None and (state.has_tombstones or sample.history.is_corrected())
         for sample in matcher.equal_samples
     ):
         return None
-    recording = matcher.match_rows()
     if not restores_deleted:
         matcher.check_corrections()
     recurring_rows = matcher.list_equal_rows() | {row for row, item in enumerate(digests) if digest_counts[item] > 1}
@@ -178,7 +182,24 @@ class _FileMatcher:
                 pairs = self._pair_remaining_rows(recording, 0)
                 rows = [row for row, position in pairs.items() if recording.samples[position].history.is_corrected()]
                 if rows and 2 * len(pairs) > recording.size and recording.alignment.is_similar():
-                    raise AmbiguousSampleError(min(rows))
+                    raise AmbiguousSampleError(
+                        min(rows),
+                        "equals a deleted or relabelled sample of a similar file, but the rows recur too often "
+                        "to tell whether it is that sample",
+                    )
+
+    def check_legacy_gaps(self, absent_names: list[str]) -> None:
+        """Raise if a row that equals no sample follows one that an earlier release stored, or precedes the first."""
+        legacy_sequences = {sample.history.sequence for sample in self.equal_samples if sample.history.is_legacy}
+        equal_rows, sequence = self.list_equal_rows(), self.sequences.get(min(self.sequences, default=0))
+        for row in range(self._row_count):
+            sequence = self.sequences.get(row, sequence)
+            if row not in equal_rows and sequence in legacy_sequences:
+                raise AmbiguousSampleError(
+                    row,
+                    "may have been deleted before release 0.4.0, which only an ingest with "
+                    f"{', '.join(absent_names)} can tell",
+                )
 
     def list_equal_rows(self) -> set[int]:
         """Return the rows that equal a sample."""

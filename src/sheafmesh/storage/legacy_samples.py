@@ -65,6 +65,13 @@ def migrate_samples(
         manifest.last_sequence = sequence
 
 
+def has_unconverted_deletions(connection: sqlite3.Connection) -> bool:
+    """Return whether the tombstone of a deletion or a relabelling has no history of a removed sample."""
+    has_history = "EXISTS (SELECT 1 FROM histories WHERE histories.id_hash = tombstones.id_hash)"
+    query = f"SELECT 1 FROM tombstones WHERE eviction_index IS NULL AND NOT {has_history} LIMIT 1"
+    return connection.execute(query).fetchone() is not None
+
+
 class TombstoneConverter:
     """Converts the tombstones that match the rows of one batch."""
 

@@ -46,24 +46,27 @@ class SampleInserter(SampleWriter):
         self._matcher = ContentMatcher(self._histories, layout, file_match.recording if file_match else None)
         self._file_match = file_match
         self._recording_size = self._histories.get_recording_size(file_match.recording) if file_match else 0
-        self._converter = TombstoneConverter(connection, manifest, layout, arrival_time)
         self._first_orders = {
             task: permutation
             for task, (*_, classes) in manifest.class_lists.items()
             if (permutation := compute_permutation(classes.keys, classes.first_keys))
         }
+        first_keys = {task: manifest.class_lists[task][-1].first_keys for task in self._first_orders}
+        first_layout = Layout(layout.sensors, layout.label_sizes, {**layout.class_names, **first_keys})
+        self._converter = TombstoneConverter(connection, manifest, first_layout, arrival_time)
 
-    def insert_sample(self, row_index: int, sample_id: str, value: bytes, restores_deleted: bool) -> Outcome:
-        """Add a sample unless it is or was stored. Raise `SampleConflictError` if `sample_id` names another one."""
-        for converted in self._converter.convert_tombstones(sample_id, value):
-            self._matcher.update_history(converted)
+    def insert_sample(
+        self, row_index: int, sample_id: str, value: bytes, restores_deleted: bool, earlier_value: bytes | None
+    ) -> Outcome:
+        """Add a sample unless it is or was stored. Raise `SampleConflictError` if `sample_id` names another one.
+
+        `earlier_value` is the row with the batch's `earlier_labels`.
+        """
         sample, layout_hash = decode_sample(value), select_layout_hash(sample_id, value, self._layout)
         rows = {
             flag: self._layout.compute_fingerprint(sample, flag) for flag in {False, self._manifest.has_rounded_ids}
         }
-        if self._first_orders and layout_hash == self._layout.hash:  # An id does not change with the classes' order.
-            first_value = msgspec.msgpack.encode(permute_labels(sample, self._first_orders))
-            sample_id = f"{compute_digest(first_value)}-{sample_id.partition('-')[2]}"
+        sample_id, first_value = self._convert_tombstones(sample_id, value, layout_hash)
         histories = self._histories.find_all(sample_id)
         if self._file_match and layout_hash == self._layout.hash:
             sample_id, histories = self._apply_match(self._file_match, row_index, sample_id, rows, histories)
@@ -72,8 +75,11 @@ class SampleInserter(SampleWriter):
         elif layout_hash is None and not any(
             history.matches_readings(rows[history.is_rounded]) for history in histories
         ):
-            candidates = self._converter.find_by_earlier_id(sample_id, value)
+            candidates = self._converter.find_by_earlier_id(sample_id, first_value)
             histories[:0] = [history for history in candidates if history.matches_row(rows[history.is_rounded])]
+        if earlier_value and not any(history.matches_row(rows[history.is_rounded]) for history in histories):
+            earlier_id, _ = self._convert_tombstones(sample_id, earlier_value, layout_hash)
+            histories = self._find_misread_samples(earlier_id, decode_sample(earlier_value), rows) or histories
         is_id_taken = False
         for history in histories:
             self._remove_if_pending(history)
@@ -102,6 +108,31 @@ class SampleInserter(SampleWriter):
             self._histories.save_recording_end(self._file_match.recording, history.sequence)
         self._insert_row(history, sample_id, value)
         return Outcome.ADDED
+
+    def _convert_tombstones(self, sample_id: str, value: bytes, layout_hash: int | None) -> tuple[str, bytes]:
+        """Convert those of a row. Return its id and its value, both for the first order of each task's classes."""
+        if self._first_orders:
+            value = msgspec.msgpack.encode(permute_labels(decode_sample(value), self._first_orders))
+        if layout_hash == self._layout.hash:
+            sample_id = f"{compute_digest(value)}-{sample_id.partition('-')[2]}"
+        for converted in self._converter.convert_tombstones(sample_id, value):
+            self._matcher.update_history(converted)
+        return sample_id, value
+
+    def _find_misread_samples(
+        self, sample_id: str, earlier_sample: StoredSample, rows: dict[bool, Fingerprint]
+    ) -> list[SampleHistory]:
+        """Return the samples that arrived as `earlier_sample`, and record that the row's labels are theirs too."""
+        if earlier_sample.labels.keys() != {task for task, label in rows[False].labels.items() if label.size}:
+            return []
+        histories = [
+            history
+            for history in self._histories.find_all(sample_id)
+            if history.matches_row(self._layout.compute_fingerprint(earlier_sample, history.is_rounded))
+        ]
+        for history in histories:
+            self._remember_row(history, rows[history.is_rounded])
+        return histories
 
     def _apply_match(
         self,

@@ -20,7 +20,7 @@ from sheafmesh.storage.class_changes import update_class_lists
 from sheafmesh.storage.errors import StorageError
 from sheafmesh.storage.file_matching import HISTORY_PAGE_SIZE, FileMatch, HistoryPage, match_file
 from sheafmesh.storage.fingerprints import ClassNames, Layout
-from sheafmesh.storage.legacy_samples import migrate_samples
+from sheafmesh.storage.legacy_samples import has_unconverted_deletions, migrate_samples
 from sheafmesh.storage.reader import StoreReader
 from sheafmesh.storage.sample_encoding import encode_labels, encode_samples
 from sheafmesh.storage.sample_history import HistoryTable
@@ -116,10 +116,12 @@ class Store(StoreReader):
         with self._begin_write() as manifest:
             inserter = SampleInserter(self._connection, manifest, layout, arrival_time, file_match)
             outcomes, added_rows, evicted_count = [], [], 0
+            earlier_values = encode_samples(SampleBatch(batch.inputs, {**batch.labels, **batch.earlier_labels}))
             for row_index, (sample_id, value) in enumerate(zip(sample_ids, encode_samples(batch), strict=True)):
                 if self._is_stopping:
                     raise StorageError("the node is stopping")
-                outcomes.append(inserter.insert_sample(row_index, sample_id, value, restores_deleted))
+                earlier_value = next(earlier_values) if batch.earlier_labels else None
+                outcomes.append(inserter.insert_sample(row_index, sample_id, value, restores_deleted, earlier_value))
                 if outcomes[-1] in (Outcome.ADDED, Outcome.RESTORED):
                     added_rows.append(row_index)
                 if outcomes[-1] in (Outcome.ADDED, Outcome.RESTORED, Outcome.EXTENDED):
@@ -143,6 +145,7 @@ class Store(StoreReader):
             table = HistoryTable(self._connection)
             histories = table.find_page(index_keys, excluded_layout_hash, after_sequence, HISTORY_PAGE_SIZE)
             recordings = {history.origin.recording for history in histories if history.origin}
+            has_legacy = any(history.is_legacy for history in histories)
             return HistoryPage(
                 histories,
                 {recording: table.get_recording_size(recording) for recording in recordings},
@@ -150,6 +153,7 @@ class Store(StoreReader):
                 dict(self._class_names),
                 manifest.has_rounded_ids,
                 schema.has_tombstones(self._connection),
+                manifest.legacy_array_names if has_legacy and has_unconverted_deletions(self._connection) else (),
             )
 
     def delete_samples(self, selection: SampleSelection) -> int:

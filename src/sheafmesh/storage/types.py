@@ -1,7 +1,7 @@
 """The values that a node stores."""
 
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -18,13 +18,15 @@ class SampleBatch:
 
     `inputs[sensor]` is (rows, *input_shape). `labels[task]` has the task's stored form. A batch with `is_replacement`
     holds all of a node's samples, and takes the place of those that it was given before. Its
-    `withdrawn_count` is the store's `withdrawn_sample_count`.
+    `withdrawn_count` is the store's `withdrawn_sample_count`. `earlier_labels` are those that another setting of a task
+    gave the same rows, which may be stored with them.
     """
 
     inputs: Mapping[str, Readings]
     labels: Mapping[str, FloatArray]
     is_replacement: bool = False
     withdrawn_count: int = 0
+    earlier_labels: Mapping[str, FloatArray] = field(default_factory=dict)
 
     def __len__(self) -> int:
         return max((len(array) for array in self.inputs.values()), default=0)
@@ -39,6 +41,7 @@ class SampleBatch:
         return SampleBatch(
             {sensor: array[rows] for sensor, array in self.inputs.items()},
             {task: array[rows] for task, array in self.labels.items()},
+            earlier_labels={task: array[rows] for task, array in self.earlier_labels.items()},
         )
 
 

@@ -2,8 +2,10 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Sequence
+from contextlib import nullcontext
 from dataclasses import replace
+from functools import partial
 from typing import Annotated, Any, TypeVar
 
 from aiohttp import HttpVersion11, web
@@ -18,7 +20,7 @@ from sheafmesh.runtime.samples import batches
 from sheafmesh.runtime.samples.class_order import check_class_order
 from sheafmesh.runtime.samples.match_encoding import decode_file_match
 from sheafmesh.storage.errors import StorageError
-from sheafmesh.storage.file_matching import HISTORY_PAGE_SIZE
+from sheafmesh.storage.file_matching import HISTORY_PAGE_SIZE, FileMatch, HistoryPage, match_file
 from sheafmesh.storage.reader import NO_LIMIT
 from sheafmesh.storage.store import Store
 from sheafmesh.storage.types import SampleSelection
@@ -89,24 +91,36 @@ class SampleRoutes:
         self._driver = driver
         self._config = driver.config
         self._get_write_slot = get_write_slot
+        self._matching_lock = asyncio.Lock()
 
     async def add_samples(self, request: web.Request) -> web.Response:
         query, body = await _read_query(request, _AdditionQuery, has_json_body=False), await read_body(request)
         check_class_order(self._config, query.class_order)
+        loop = asyncio.get_running_loop()
 
-        def store_samples(store: Store) -> tuple[dict[str, int], Any]:
+        def find_histories(keys: Sequence[int], excluded_layout: int | None, after_sequence: int) -> HistoryPage:
+            read = self._driver.read_store(lambda store: store.find_histories(keys, excluded_layout, after_sequence))
+            return asyncio.run_coroutine_threadsafe(self._driver.run_on_node_loop(read), loop).result()
+
+        def match_rows() -> FileMatch | None:
+            """Only each lookup takes the storage thread, so commits continue."""
+            sample_ids, batch = batches.decode_samples(self._config, body, derives_ids=True)
+            return match_file(sample_ids, batch, find_histories, query.restore_deleted)
+
+        def store_samples(match: FileMatch | None, store: Store) -> tuple[dict[str, int], Any]:
             sample_ids, batch = batches.decode_samples(self._config, body, query.derive_ids)
-            settings, match = self._config.settings.storage, None
             if query.file_match:
                 sample_ids, match = decode_file_match(sample_ids, query.file_match)
+            settings = self._config.settings.storage
             receipt = store.add_samples(
-                sample_ids, batch, settings, time.time(), query.restore_deleted, file_match=match
+                list(sample_ids), batch, settings, time.time(), query.restore_deleted, file_match=match
             )
             samples = None if receipt.needs_reload else receipt.added
             return batches.summarize_receipt(self._config, batch, receipt), samples
 
-        async with self._get_write_slot():
-            return build_json_response(await self._driver.run_on_node_loop(self._driver.add_samples(store_samples)))
+        async with self._get_write_slot(), self._matching_lock if query.derive_ids else nullcontext():
+            write = partial(store_samples, await asyncio.to_thread(match_rows) if query.derive_ids else None)
+            return build_json_response(await self._driver.run_on_node_loop(self._driver.add_samples(write)))
 
     async def delete_samples(self, request: web.Request) -> web.Response:
         query = await _read_query(request, _DeletionQuery)

@@ -24,11 +24,13 @@ from sheafmesh.storage.sample_ids import derive_sample_ids
 from sheafmesh.storage.store import SampleReceipt
 from sheafmesh.storage.types import FloatArray, SampleBatch, SampleSelection, SampleSummary
 from sheafmesh.tasks import Task, get_tasks
+from sheafmesh.tasks.beam.task import BeamTask
 from sheafmesh.tasks.classification import ClassificationTask
 
 MAX_BODY_BYTES = 16 * 2**20
 MAX_SAMPLE_ROWS = 20_000
 MAX_ID_LENGTH = 128
+EARLIER_LABELS_SUFFIX = ":earlier"
 _AGE_UNIT_SECONDS = {"s": 1, "m": 60, "h": 3600, "d": 86400}
 # `datetime.fromisoformat` takes any character between the date and the time, and reads 14.5 as 14:00:00.5.
 _ISO_TIME = re.compile(
@@ -36,10 +38,16 @@ _ISO_TIME = re.compile(
 )
 
 
+def get_batch_arrays(batch: SampleBatch) -> dict[str, NDArray[Any]]:
+    """Return the arrays from which `convert_samples` gives `batch`."""
+    earlier_labels = {task + EARLIER_LABELS_SUFFIX: array for task, array in batch.earlier_labels.items()}
+    return {**batch.inputs, **batch.labels, **earlier_labels}
+
+
 def encode_samples(sample_ids: Sequence[str], batch: SampleBatch) -> bytes:
     """Return the body of a `POST /v1/samples` request."""
     buffer = io.BytesIO()
-    write_npz(buffer, {"id": np.array(sample_ids, dtype=str), **batch.inputs, **batch.labels})
+    write_npz(buffer, {"id": np.array(sample_ids, dtype=str), **get_batch_arrays(batch)})
     return buffer.getvalue()
 
 
@@ -158,7 +166,14 @@ def convert_samples(config: NodeConfig, arrays: Mapping[str, NDArray[Any]]) -> S
     for sensor in filter(arrays.__contains__, config.sensors):
         readings = convert_readings(sensor, arrays[sensor], config.get_input_shape(sensor))
         inputs[sensor] = readings if is_ragged(readings) else narrow_readings(readings)
-    return SampleBatch(inputs, _convert_label_arrays(config, arrays))
+    labels, earlier_labels = _convert_label_arrays(config, arrays), {}
+    for name, task in get_tasks(config).items():
+        if name in labels and (key := name + EARLIER_LABELS_SUFFIX) in arrays:
+            earlier_labels[name] = _convert_labels(key, task, arrays[key])
+        elif name in labels and isinstance(task, BeamTask):
+            misread_labels = task.convert_misread_labels(pad_missing_rows(name, arrays[name]))
+            earlier_labels |= {} if misread_labels is None else {name: misread_labels}
+    return SampleBatch(inputs, labels, earlier_labels=earlier_labels)
 
 
 def validate_labels(config: NodeConfig, arrays: Mapping[str, NDArray[Any]]) -> tuple[list[str], dict[str, FloatArray]]:
@@ -180,7 +195,7 @@ def _check_arrays(config: NodeConfig, arrays: Mapping[str, NDArray[Any]]) -> Non
     known_names = ("id", *config.sensors, *config.tasks)
     row_count = next((len(arrays[name]) for name in known_names if name in arrays and arrays[name].ndim), 0)
     for name, array in arrays.items():
-        if name not in known_names:
+        if name not in known_names and name.removesuffix(EARLIER_LABELS_SUFFIX) not in config.tasks:
             raise InputError(f"array {name!r:.80} is not one of this node's: {', '.join(known_names)}")
         if array.shape[:1] != (row_count,):
             raise InputError(f"{name}: shape {array.shape}, expected {row_count} rows")

@@ -73,6 +73,16 @@ class BeamTask(Task):
         with np.errstate(divide="ignore", invalid="ignore"):
             return np.asarray(np.where(is_decibel, 10 ** ((values - maxima) / 10), values / maxima), np.float32)
 
+    def convert_misread_labels(self, array: NDArray[Any]) -> FloatArray | None:
+        """Return the labels that positive powers in dB had without `power_unit`, or None if `array` has none."""
+        if self.power_unit != "db" or array.shape[1:] != (self.beam_count,):
+            return None
+        values = convert_to_matrix(array, self.beam_count, allow_infinite=True)
+        is_positive = (values.min(axis=1) >= 0) & (values.max(axis=1) > 1)
+        if not is_positive.any():
+            return None
+        return replace(self, power_unit="linear").convert_labels(np.where(is_positive[:, None], values, np.nan))
+
     def compute_targets(self, labels: FloatArray) -> FloatArray:
         """Raise the powers to `choose_exponent`: real adjacent beams differ too little for a squared error.
 

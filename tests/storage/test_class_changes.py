@@ -9,7 +9,9 @@ from sheafmesh.runtime.client import NodeRequestError, create_client
 from sheafmesh.runtime.ingestion import read_sample_files
 from sheafmesh.runtime.samples.batches import decode_samples, encode_export, validate_samples
 from sheafmesh.runtime.samples.class_order import check_class_order, encode_class_order
+from sheafmesh.storage import sample_writer
 from sheafmesh.storage.disk import DiskStore
+from sheafmesh.storage.errors import StorageError
 from sheafmesh.storage.fingerprints import hash_bytes
 from sheafmesh.storage.reader import open_reader
 from sheafmesh.storage.sample_encoding import encode_samples
@@ -105,3 +107,20 @@ def test_tombstone_of_an_earlier_release_holds_after_a_reordering(tmp_path, ids)
                 store.add_samples(*validate_samples(config, ARRAYS | ids | {"kind": np.array(CLASSES)})).sample_count
                 == 2
             )
+
+
+def test_interrupted_reordering_is_not_read_and_ends_at_the_next_start(tmp_path, monkeypatch):
+    def permute_or_fail(sample, permutations, permute_labels=sample_writer.permute_labels):
+        if sample.labels["kind"].decode_values()[2]:
+            raise StorageError("interrupted")
+        return permute_labels(sample, permutations)
+
+    ingest_rows(config := build_class_config(tmp_path, CLASSES))
+    with monkeypatch.context() as patch, pytest.raises(StorageError, match="interrupted"):
+        patch.setattr(sample_writer, "DELETION_STEP_ROW_COUNT", 1)
+        patch.setattr(sample_writer, "permute_labels", permute_or_fail)
+        DiskStore(build_class_config(tmp_path, REORDERED_CLASSES))
+    with open_reader(tmp_path, config) as reader, pytest.raises(StorageError, match="start the node"):
+        reader.load_samples()
+    with DiskStore(config) as store:
+        np.testing.assert_array_equal(store.load_samples().labels["kind"], np.eye(3))

@@ -8,12 +8,14 @@ import numpy as np
 import pytest
 
 from sheafmesh.runtime.ingestion import StoppedNode
+from sheafmesh.runtime.samples.batches import validate_samples
 from sheafmesh.storage import disk
 from sheafmesh.storage.errors import StorageFullError
 from sheafmesh.storage.types import Commit, SampleSelection
 from tests.data.support import build_batch, build_config
 from tests.storage.full_disk import build_commit, fill_disk
 from tests.storage.test_disk import open_store
+from tests.storage.test_repeated_ingest import build_class_config
 from tests.storage.test_reserve import run_on_small_file_system
 
 
@@ -70,6 +72,17 @@ def start_beside_a_writer_that_takes_all_free_space(directory):
         store.write_commit(build_commit(1, 100_000))
 
 
+def reorder_classes(directory):
+    classes, indices = ["car", "bus", "van"], np.arange(10_000) % 3
+    with disk.DiskStore(config := build_class_config(directory, classes)) as store:
+        arrays = {"id": np.arange(10_000), "position": np.zeros((10_000, 2)), "kind": indices}
+        StoppedNode(config, store).add_samples(*validate_samples(config, arrays))
+    fill_disk(directory)
+    with disk.DiskStore(build_class_config(directory, classes[::-1])) as store:
+        np.testing.assert_array_equal(store.load_samples().labels["kind"].argmax(axis=1), 2 - indices)
+        store.write_commit(build_commit(0, 100_000))
+
+
 def start_often_while_the_checkpoint_grows(directory):
     for round_number in range(200):
         with open_store(directory) as store:
@@ -89,6 +102,7 @@ RESERVE_RUNS_OUT = pytest.mark.xfail(
         ingest_a_file_that_fits_only_once,
         delete_all_samples,
         commit_until_the_node_serves,
+        reorder_classes,
         start_beside_a_writer_that_takes_all_free_space,
         pytest.param(start_often_while_the_checkpoint_grows, marks=RESERVE_RUNS_OUT),
     ],

@@ -9,6 +9,8 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, NamedTuple
 
+import numpy as np
+
 from sheafmesh.config import InputError, NodeConfig, prefix_input_errors
 from sheafmesh.runtime.client import NodeClient, create_client
 from sheafmesh.runtime.samples.batches import summarize_receipt, validate_samples
@@ -16,7 +18,9 @@ from sheafmesh.runtime.samples.files import ArraySpecification, read_array_files
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import DatabaseGrowthError, DirectoryLockedError, StorageError
 from sheafmesh.storage.file_matching import match_file
-from sheafmesh.storage.types import FloatArray, SampleBatch, SampleSelection
+from sheafmesh.storage.ragged import is_ragged
+from sheafmesh.storage.sample_encoding import decode_sample, encode_samples
+from sheafmesh.storage.types import FloatArray, Readings, SampleBatch, SampleSelection
 
 logger = logging.getLogger(__name__)
 
@@ -39,7 +43,24 @@ def read_sample_files(
     for name, arrays in read_array_files(paths, ArraySpecification.from_config(config, columns, is_growing)):
         with prefix_input_errors(name):
             files.append(SampleFile(name, *validate_samples(config, arrays)))
+        _log_incomplete_values(name, arrays, files[-1].batch)
     return files
+
+
+def _log_incomplete_values(filename: str, arrays: Mapping[str, Readings], batch: SampleBatch) -> None:
+    """Warn about the readings and labels of `arrays` that have values, but are stored as missing because of a NaN."""
+    for name in (*batch.inputs, *batch.labels):
+        if (array := arrays[name]).dtype.kind not in "fcO":
+            continue
+        if is_ragged(array):
+            nan_fractions = np.array([np.mean(row != row) if row.size else 0 for row in array])
+        else:
+            nan_fractions = np.isnan(array).reshape(len(array), -1).mean(axis=1) if array.size else np.zeros(0)
+        rows = np.flatnonzero((nan_fractions > 0) & (nan_fractions < 1))
+        samples = map(decode_sample, encode_samples(batch.select_rows(rows)))
+        if len(rows) and len(lost_rows := rows[[name not in sample.inputs | sample.labels for sample in samples]]):
+            message = "note: %s: %s counts as missing in %d rows, from row %d, because a part of it is NaN or empty"
+            logger.warning(message, filename, name, len(lost_rows), lost_rows[0])
 
 
 class StoppedNode:

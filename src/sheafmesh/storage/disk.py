@@ -104,17 +104,17 @@ class DiskStore(Store):
         """Delete the selected samples, if necessary with the reserved space, and return their number."""
         return self._write_with_reserve(partial(super().begin_deletion, selection))
 
-    def _remove_deleted_rows(self, step_fraction: float) -> bool:
-        """Remove as many rows as the log has room for, and return False if there were none."""
+    def _write_step(self, write: Callable[[float], ResultT], step_fraction: float) -> ResultT:
+        """Change as many rows as the log has room for."""
         while step_fraction > MIN_STEP_FRACTION:
             with suppress(StorageFullError):
-                return super().continue_deletion(step_fraction)
+                return write(step_fraction)
             step_fraction /= 4
-        return self._write_with_reserve(partial(super().continue_deletion, step_fraction))
+        return self._write_with_reserve(partial(write, step_fraction))
 
     def continue_deletion(self, step_fraction: float = 1.0) -> bool:
         """Also erase the copies of deleted samples and of replaced labels, once no row remains to be removed."""
-        if self._remove_deleted_rows(step_fraction):
+        if self._write_step(super().continue_deletion, step_fraction):
             return True
         if self.manifest.erased_sample_count < (withdrawn_count := self.manifest.withdrawn_sample_count):
             with schema.translate_errors(self._location):

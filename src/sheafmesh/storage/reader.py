@@ -119,6 +119,7 @@ class StoreReader:
         samples, size = [], StackedSize()
         with self._begin_transaction() as manifest:
             self._check_sample_count(manifest)
+            self._check_label_order(manifest)
             for sample_id, checksum, value in self._select_samples("id, checksum, value", selection, offset, limit):
                 sample = self._decode_row(sample_id, checksum, value)
                 samples.append(sample if array_names is None else sample.select_arrays(array_names))
@@ -130,7 +131,8 @@ class StoreReader:
     def list_samples(self, selection: SampleSelection, offset: int = 0, limit: int = NO_LIMIT) -> list[SampleSummary]:
         """Describe a page of the selected samples."""
         summaries = []
-        with self._begin_transaction():
+        with self._begin_transaction() as manifest:
+            self._check_label_order(manifest)
             rows = self._select_samples("rowid, arrival_time, id, checksum, value", selection, offset, limit)
             for sequence, arrival_time, sample_id, checksum, value in rows:
                 inputs, labels = self._decode_row(sample_id, checksum, value)
@@ -157,6 +159,10 @@ class StoreReader:
             return configured_peers
         replaced_peers, peers = msgspec.msgpack.decode(override, type=tuple[tuple[Peer, ...], tuple[Peer, ...]])
         return peers if replaced_peers == configured_peers else configured_peers
+
+    def _check_label_order(self, manifest: schema.Manifest) -> None:
+        if manifest.pending_permutations:
+            raise StorageError(f"{self._location}: a reordering of classes is unfinished; start the node to finish it")
 
     def _decode_row(self, sample_id: str, checksum: int, value: bytes) -> StoredSample:
         return permute_labels(

@@ -12,7 +12,7 @@ import msgspec
 
 from sheafmesh.config import StorageSettings
 from sheafmesh.storage import schema
-from sheafmesh.storage.class_changes import Permutations, permute_labels
+from sheafmesh.storage.class_changes import permute_labels
 from sheafmesh.storage.errors import StorageFullError, UnknownSampleError
 from sheafmesh.storage.fingerprints import ClassNames, hash_label
 from sheafmesh.storage.sample_encoding import StoredArray, StoredSample, decode_sample
@@ -20,7 +20,7 @@ from sheafmesh.storage.sample_history import HistoryTable, SampleHistory
 
 # Only the histories of the newest evicted samples are kept. Those of deleted samples are kept for ever.
 MAX_EVICTION_TOMBSTONES = 2**20
-# One transaction of a deletion ends at either limit, after about 0.1 s.
+# One transaction of a deletion or a reordering of classes ends at either limit, after about 0.1 s.
 DELETION_STEP_ROW_COUNT = 4096
 DELETION_STEP_BYTES = 4 * 2**20
 
@@ -61,12 +61,22 @@ class SampleWriter:
         self._manifest.count_withdrawals(not sample.labels.keys().isdisjoint(changed_tasks), history.sequence)
         return True
 
-    def permute_stored_labels(self, permutations: Permutations) -> None:
-        """Rewrite the stored labels for a new order of their classes."""
-        for (sequence,) in self._execute(f"SELECT rowid FROM samples WHERE {schema.IS_STORED}").fetchall():
+    def permute_stored_labels(self, step_fraction: float) -> None:
+        """Apply the manifest's `pending_permutations`, up to `step_fraction` of the limits of one transaction."""
+        manifest, size_bytes = self._manifest, 0
+        query = f"SELECT rowid FROM samples WHERE rowid > ? AND {schema.IS_STORED} ORDER BY rowid LIMIT ?"
+        rows = self._execute(
+            query, (manifest.permuted_sequence, math.ceil(step_fraction * DELETION_STEP_ROW_COUNT))
+        ).fetchall()
+        for (sequence,) in rows:
             sample_id, value = schema.load_sample_row(self._connection, sequence)
-            if (permuted := permute_labels(sample := decode_sample(value), permutations)) != sample:
+            if (permuted := permute_labels(sample := decode_sample(value), manifest.pending_permutations)) != sample:
                 self._replace_row(sequence, sample_id, value, permuted)
+            manifest.permuted_sequence, size_bytes = sequence, size_bytes + len(value)
+            if size_bytes > step_fraction * DELETION_STEP_BYTES:
+                break
+        if not rows:
+            manifest.pending_permutations, manifest.permuted_sequence = {}, 0
 
     def enforce_limit(self, settings: StorageSettings, min_sample_count: int) -> int:
         """Evict samples down to `min_sample_count` or raise, as `settings` says, and return the number evicted."""

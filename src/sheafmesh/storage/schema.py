@@ -96,6 +96,8 @@ class Manifest(msgspec.Struct):
     pin_sequence: int | None = None
     fitted_withdrawn_count: int = 0  # The withdrawals that the latest fitted model reflects.
     class_lists: dict[str, list[ClassList]] = {}  # For each task, those of its stored labels, one for each size.
+    pending_permutations: dict[str, list[int]] = {}  # Of the labels of the samples after `permuted_sequence`.
+    permuted_sequence: int = 0
     last_sequence: int = 0
     arrival_checksum_sum: int = 0
 

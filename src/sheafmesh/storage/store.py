@@ -7,7 +7,7 @@ A deletion takes effect in its first transaction. Further ones remove its rows, 
 """
 
 import sqlite3
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
 from typing import NamedTuple
@@ -22,6 +22,7 @@ from sheafmesh.storage.file_matching import HISTORY_PAGE_SIZE, FileMatch, Histor
 from sheafmesh.storage.fingerprints import ClassNames, Layout
 from sheafmesh.storage.legacy_samples import has_unconverted_deletions, migrate_samples
 from sheafmesh.storage.reader import StoreReader
+from sheafmesh.storage.reserve import ResultT
 from sheafmesh.storage.sample_encoding import encode_labels, encode_samples
 from sheafmesh.storage.sample_history import HistoryTable
 from sheafmesh.storage.sample_inserter import Outcome, SampleInserter
@@ -210,6 +211,7 @@ class Store(StoreReader):
 
     def _apply_class_names(self, class_names: ClassNames) -> None:
         """Record the configured classes, convert the stored labels to their order, and hash labels by their keys."""
+        self._finish_permutations()
         stored_names = {task: class_lists[-1].names for task, class_lists in self.manifest.class_lists.items()}
         if changes := {task: names for task, names in class_names.items() if names and names != stored_names.get(task)}:
             with self._begin_write() as manifest:
@@ -217,10 +219,24 @@ class Store(StoreReader):
                     task: update_class_lists(manifest.class_lists.setdefault(task, []), names)
                     for task, names in changes.items()
                 }
-                if any(permutations.values()):
-                    SampleWriter(self._connection, manifest).permute_stored_labels(permutations)
+                manifest.pending_permutations = {task: indices for task, indices in permutations.items() if indices}
+            self._finish_permutations()
         class_keys = {task: class_lists[-1].keys for task, class_lists in self.manifest.class_lists.items()}
         self._class_names = {task: class_keys.get(task, ()) for task in class_names}
+
+    def _finish_permutations(self) -> None:
+        """Rewrite the labels in steps, since the log of a full disk has no room for all samples."""
+
+        def permute_labels(step_fraction: float) -> None:
+            with self._begin_write() as manifest:
+                SampleWriter(self._connection, manifest).permute_stored_labels(step_fraction)
+
+        while self.manifest.pending_permutations:
+            self._write_step(permute_labels, 1.0)
+
+    def _write_step(self, write: Callable[[float], ResultT], step_fraction: float) -> ResultT:
+        """Call `write`, which is one transaction, with a fraction of a step's limits of at most `step_fraction`."""
+        return write(step_fraction)
 
     def _is_deleted(self, sample_id: str) -> bool:
         row = self._connection.execute(f"SELECT {schema.IS_STORED} FROM samples WHERE id = ?", (sample_id,)).fetchone()

@@ -5,7 +5,6 @@ import time
 from collections.abc import Callable, Coroutine, Sequence
 from contextlib import nullcontext
 from dataclasses import replace
-from functools import partial
 from typing import Annotated, Any, TypeVar
 
 from aiohttp import HttpVersion11, web
@@ -20,10 +19,10 @@ from sheafmesh.runtime.samples import batches
 from sheafmesh.runtime.samples.class_order import check_class_order
 from sheafmesh.runtime.samples.match_encoding import decode_file_match
 from sheafmesh.storage.errors import StorageError
-from sheafmesh.storage.file_matching import HISTORY_PAGE_SIZE, FileMatch, HistoryPage, match_file
+from sheafmesh.storage.file_matching import HISTORY_PAGE_SIZE, HistoryPage, match_file
 from sheafmesh.storage.reader import NO_LIMIT
 from sheafmesh.storage.store import Store
-from sheafmesh.storage.types import SampleSelection
+from sheafmesh.storage.types import SampleBatch, SampleSelection
 
 ResultT = TypeVar("ResultT")
 # A long deletion sends an interim response at this interval, so that neither end's timeout closes the connection.
@@ -102,25 +101,32 @@ class SampleRoutes:
             read = self._driver.read_store(lambda store: store.find_histories(keys, excluded_layout, after_sequence))
             return asyncio.run_coroutine_threadsafe(self._driver.run_on_node_loop(read), loop).result()
 
-        def match_rows() -> FileMatch | None:
-            """Only each lookup takes the storage thread, so commits continue."""
-            sample_ids, batch = batches.decode_samples(self._config, body, derives_ids=True)
-            return match_file(sample_ids, batch, find_histories, query.restore_deleted)
+        def decode_body(_: Store) -> tuple[list[str], SampleBatch]:
+            return batches.decode_samples(self._config, body, query.derive_ids)
 
-        def store_samples(match: FileMatch | None, store: Store) -> tuple[dict[str, int], Any]:
-            sample_ids, batch = batches.decode_samples(self._config, body, query.derive_ids)
-            if query.file_match:
-                sample_ids, match = decode_file_match(sample_ids, query.file_match)
+        def store_samples(store: Store) -> tuple[dict[str, int], Any]:
+            sample_ids, batch = decoded or decode_body(store)
+            sample_ids, file_match = (
+                decode_file_match(sample_ids, query.file_match) if query.file_match else (list(sample_ids), match)
+            )
             settings = self._config.settings.storage
             receipt = store.add_samples(
-                list(sample_ids), batch, settings, time.time(), query.restore_deleted, file_match=match
+                sample_ids, batch, settings, time.time(), query.restore_deleted, file_match=file_match
             )
             samples = None if receipt.needs_reload else receipt.added
             return batches.summarize_receipt(self._config, batch, receipt), samples
 
         async with self._get_write_slot(), self._matching_lock if query.derive_ids else nullcontext():
-            write = partial(store_samples, await asyncio.to_thread(match_rows) if query.derive_ids else None)
-            return build_json_response(await self._driver.run_on_node_loop(self._driver.add_samples(write)))
+            decoded = (
+                await self._driver.run_on_node_loop(self._driver.read_store(decode_body)) if query.derive_ids else None
+            )
+            # Only each lookup takes the storage thread, so commits continue.
+            match = (
+                await asyncio.to_thread(match_file, *decoded, find_histories, query.restore_deleted)
+                if decoded
+                else None
+            )
+            return build_json_response(await self._driver.run_on_node_loop(self._driver.add_samples(store_samples)))
 
     async def delete_samples(self, request: web.Request) -> web.Response:
         query = await _read_query(request, _DeletionQuery)

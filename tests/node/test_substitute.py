@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from sheafmesh.node import candidates
 from sheafmesh.node.definition import get_layouts
 from sheafmesh.node.selection import Comparison, Source
+from sheafmesh.node.stored_logs import StoredLogs
 from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
 from sheafmesh.testbed.simulator.fault_search import run_seed
 from tests.node.test_rollout import Fleet, roll_out_larger_encoder
@@ -15,11 +16,20 @@ from tests.sync.log.test_forks import compute_distance
 
 @pytest.fixture
 def fleet():
-    """Each node keeps the first definition, as `enroll` arranges."""
-    fleet = Fleet()
+    return keep_first_definition(Fleet())
+
+
+def keep_first_definition(fleet):
+    """Give each node the first definition, as `enroll` does."""
     deployment, build_config = fleet.simulation.deployment, fleet.simulation.deployment.build_node_config
     deployment.build_node_config = lambda *items: replace(build_config(*items), earlier_fleets=(deployment.fleet,))
     return fleet
+
+
+@pytest.fixture
+def no_snapshots(monkeypatch):
+    """No reachable node has the replaced log."""
+    monkeypatch.setattr(StoredLogs, "has_log", lambda *_: False)
 
 
 def wipe_node(fleet, host):
@@ -54,7 +64,6 @@ def test_wiped_node_serves_the_earlier_encoder_within_the_bound_and_rejoins_its_
     assert fleet.list_served_sources(host, 25)[-1] == (Source.SHARED,)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the substitute learns from the node's own samples alone")
 def test_wiped_node_regains_the_retained_weights_of_its_neighbours(fleet):
     for host in fleet.hosts:
         fleet.restart_node(host, radar=replace(fleet.encoders["radar"], arguments={"hidden_sizes": [1]}))
@@ -72,6 +81,7 @@ def fix_comparisons(monkeypatch, gain):
     monkeypatch.setattr(candidates, "compare_candidates", compare_candidates)
 
 
+@pytest.mark.usefixtures("no_snapshots")
 @pytest.mark.parametrize("gain", [Comparison(), Comparison(-10, 5, 300)], ids=["uncompared", "slightly_worse"])
 def test_wiped_node_with_few_labels_takes_a_trained_log(fleet, monkeypatch, gain):
     fix_comparisons(monkeypatch, gain)
@@ -82,6 +92,7 @@ def test_wiped_node_with_few_labels_takes_a_trained_log(fleet, monkeypatch, gain
     assert set(wipe_node(fleet, fleet.hosts[3])) == {(), (Source.SHARED,)}
 
 
+@pytest.mark.usefixtures("no_snapshots")
 def test_substitute_trains_on_samples_that_return_after_it_began_to_serve(fleet, monkeypatch):
     fix_comparisons(monkeypatch, Comparison(-50, 5, 300))
     host = fleet.hosts[3]
@@ -128,10 +139,6 @@ def test_wiped_node_without_the_earlier_definition_does_not_follow_a_trial_of_a_
     assert set(wipe_node(fleet, fleet.hosts[0])) == {()}
 
 
-@pytest.mark.parametrize("seed", [131, 7673, 7819, 20309, 25587])
+@pytest.mark.parametrize("seed", [131, 7538, 7673, 7819, 20309, 25587])
 def test_fault_schedule_with_an_empty_disk_in_a_rollout_has_no_failure(seed):
     assert run_seed(seed, "log").failures == []
-
-
-def test_fault_schedule_that_wipes_a_whole_partition_in_a_rollout_loses_only_accuracy():
-    assert {failure.partition(":")[0] for failure in run_seed(7538, "log").failures} <= {"answers"}

@@ -69,6 +69,7 @@ class FrameType(IntEnum):
     PATH = 4
     REVOCATION = 5
     ROOT = 6
+    SNAPSHOT = 7
 
 
 Frame = tuple[FrameType, bytes]

@@ -15,8 +15,8 @@ from sheafmesh.model.state import TrainingResult
 from sheafmesh.model.validation import PARAMETERS as VALIDATION
 from sheafmesh.model.validation import ScoredRows, TaskScore, estimate_score
 from sheafmesh.node import checkpoint
-from sheafmesh.node.definition import describe_model
-from sheafmesh.node.local_model import LocalModel, SharedRound
+from sheafmesh.node.definition import describe_model, get_log_ids
+from sheafmesh.node.local_model import LocalModel, SharedRound, compute_sufficient_evidence
 from sheafmesh.node.retained_model import RetainedModel, score_blend
 from sheafmesh.node.saved_model import SavedModel
 from sheafmesh.node.selection import (
@@ -55,7 +55,8 @@ class RoundCandidates(NamedTuple):
     """The candidates that a round has fitted, and their records. `baseline_gain` is SHARED's over training alone.
 
     `local_reliability` is that of LOCAL's updates, once LOCAL has scored significantly higher than SHARED. The labels
-    then only look random, since the shared encoders have discarded what they depend on.
+    then only look random, since the shared encoders have discarded what they depend on. `required_logs` has the least
+    evidence of each snapshot that RETAINED or a substitute needs, by log id.
     """
 
     candidates: Mapping[Source, Candidate]
@@ -65,6 +66,7 @@ class RoundCandidates(NamedTuple):
     substitute: tuple[Candidate, Mapping[str, bytes]] | None = None
     local_reliability: float = 0.0
     blend_scores: Mapping[str, TaskScore] = {}
+    required_logs: Mapping[int, float] = {}
 
     def retain_substitute(self) -> "RoundCandidates":
         """Return the candidates with the substitute, if one was fitted, as RETAINED."""
@@ -95,6 +97,7 @@ class CandidateTrainer:
         self._retained = model_type(config, records) if checkpoint.RETAINED_MODEL_RECORD in records else None
         self._substitutes = SubstituteFinder(config, digests)
         self._retained_evidence: Mapping[str, float] = {}
+        self._required_logs: Mapping[int, float] = {}
         self._outgrown_candidate: Candidate | None = None
         self._previous: _TrainedRound | None = None
         self._baseline_gain: Comparison | None = None
@@ -137,25 +140,33 @@ class CandidateTrainer:
                 self._local_reliability = min(update.reliability for update in result.updates.values())
         trained = candidates[select_trained_source(selection, local)]
         has_jumped = self._update_retained_model(selection, trained, shared)
+        may_be_outdated = selection.is_substitute or served.is_disk_outdated or bool(self._required_logs)
+        self._required_logs, frozen = {}, self._retained
         if self._retained:
+            if selection.is_rollout_open and may_be_outdated:
+                self._adopt_snapshots(self._retained, served, shared, selection.evidence)
             result = self._retained.fit_heads(shared, selection.evidence)
             candidates[Source.RETAINED] = self._create_candidate(Source.RETAINED, result)
             records[Source.RETAINED] = self._retained.encode_records()
             blend_scores, _ = score_blend(self._tasks, trained.scored_rows, candidates[Source.RETAINED].scored_rows)
             retained = self._compare_retained(trained, candidates[Source.RETAINED], self._retained)
         if not selection.is_rollout_open and (found := self._substitutes.find_model(served, shared.round)):
-            model, is_attested = found
-            candidate = self._create_candidate(Source.RETAINED, model.fit_heads(shared, {}))
+            frozen, is_attested = found
+            self._adopt_snapshots(frozen, served, shared, {})
+            candidate = self._create_candidate(Source.RETAINED, frozen.fit_heads(shared, {}))
             if candidate.model.private:
                 substitute = SubstituteObservation(compare_candidates(self._tasks, trained, candidate), is_attested)
-                fitted_substitute = candidate, model.encode_records()
+                fitted_substitute = candidate, frozen.encode_records()
         evidence = {sensor: round(item.learned) for sensor, item in shared.plan.evidence.items()}
         is_outgrown = _is_outgrown(self._retained_evidence, evidence)
         self._outgrown_candidate = candidates.get(Source.RETAINED) if is_outgrown else None
         if retained and is_outgrown and not retained.gains[0].is_probably_negative:
             self._retained, self._retained_evidence, retained, has_jumped = None, {}, None, False
-        loss_points = estimate_substitute_loss(shared) if substitute or selection.is_substitute else 0.0
-        observation = Observation(evidence, local, retained, has_jumped, substitute, loss_points)
+        is_fetched = isinstance(frozen, SubstituteModel) and not frozen.trained_sensors
+        is_trained_alone = (substitute or selection.is_substitute) and not is_fetched
+        loss_points = estimate_substitute_loss(shared) if is_trained_alone else 0.0
+        adopted = dict(frozen.adopted_evidence) if frozen else {}
+        observation = Observation(evidence, local, retained, has_jumped, substitute, loss_points, is_fetched, adopted)
         return RoundCandidates(
             candidates,
             observation,
@@ -164,7 +175,22 @@ class CandidateTrainer:
             fitted_substitute,
             self._local_reliability,
             blend_scores,
+            self._required_logs,
         )
+
+    def _adopt_snapshots(
+        self, model: RetainedModel, served: ServedLogs, shared: SharedRound, evidence: Mapping[str, int]
+    ) -> None:
+        """Then require a snapshot of each encoder that has no evidence, or under half of the other holders'."""
+        model.adopt_snapshots(served.snapshots, shared, evidence)
+        evidence, digests = {**evidence, **model.adopted_evidence}, model.definition.digests
+        count_samples = shared.buffer.count_distinct_samples
+        self._required_logs = {
+            log_id: max(served.required_evidence.get(sensor, 1), compute_sufficient_evidence(count_samples(sensor)))
+            for sensor, log_id in get_log_ids(digests).items()
+            if digests[sensor] != self._definition.digests[sensor]
+            if sensor not in evidence or 2 * evidence[sensor] < served.required_evidence.get(sensor, 0)
+        }
 
     def _update_retained_model(self, selection: Selection, trained: Candidate, shared: SharedRound) -> bool:
         """Retain the last round's model if `trained` does not continue it, and return whether that is so.

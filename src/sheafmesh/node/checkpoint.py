@@ -221,6 +221,11 @@ def get_engine_key(digests: Mapping[str, str], key: str) -> str:
     return f"{_ENGINE_RECORD_PREFIX}{digests[key.partition('/')[0]]}/{key}"
 
 
+def get_engine_digest(key: str) -> str:
+    """Return the digest in a result of `get_engine_key`, or an empty string for another key."""
+    return key.split("/")[1] if key.startswith(_ENGINE_RECORD_PREFIX) else ""
+
+
 def get_engine_records(records: Mapping[str, bytes], digests: Mapping[str, str]) -> dict[str, bytes]:
     """Return the records of the encoders `digests`, under the engine's own keys."""
     prefixes = tuple(f"{_ENGINE_RECORD_PREFIX}{digest}/" for digest in digests.values())

@@ -61,7 +61,9 @@ from sheafmesh.node.reports import ReportTable
 from sheafmesh.node.rounds import RoundCounter
 from sheafmesh.node.saved_model import PinnedModel
 from sheafmesh.node.selector import Selector
+from sheafmesh.node.snapshot_transfer import SnapshotTransfer
 from sheafmesh.node.status import LinkStatus, NodeStatus, ServedModel
+from sheafmesh.node.stored_logs import StoredLogs
 from sheafmesh.storage.types import Checkpoint, Commit, FloatArray, SampleBatch
 from sheafmesh.sync.engine import SyncContext
 from sheafmesh.sync.privacy import merge_exposure_records
@@ -136,6 +138,8 @@ class Node:
             log_ids,
         )
         self._engine = ENGINES[config.settings.encoder.sync](context, self._clock.get_time(now))
+        self._stored_logs = logs = StoredLogs(config, digests, stored)
+        self._snapshots = SnapshotTransfer(self._exchange, self._exchange.send_snapshot_payload, logs.has_log)
         self._reports = ReportTable(log_ids, READINESS.timeout_rounds)
         self._readiness = Readiness(
             config, stored, self._reports, self._engine, self._transport, self._clock, history, now
@@ -238,6 +242,8 @@ class Node:
                         self._exchange.receive_projection(peer_id, payload)
                 elif frame_type is FrameType.READINESS:
                     self._reports.receive_report(peer_id, payload, time)
+                elif frame_type is FrameType.SNAPSHOT:
+                    self._snapshots.receive_payload(peer_id, payload, time)
                 else:
                     self._engine.receive_payload(peer_id, payload, time)
             except ValueError as error:
@@ -248,7 +254,8 @@ class Node:
 
     def get_timer(self) -> float:
         """Return the monotonic second at which the driver must call `handle_timer`."""
-        timer = min(self._transport.get_timer(), self._clock.get_seconds(self._engine.get_timer()))
+        mesh_timer = min(self._engine.get_timer(), self._snapshots.timer)
+        timer = min(self._transport.get_timer(), self._clock.get_seconds(mesh_timer))
         if self._phase is _Phase.EARLY:
             return min(timer, self._rounds.next_round_seconds)
         if self._phase is _Phase.TRAINED:
@@ -266,6 +273,8 @@ class Node:
             self.served = replace(self.served, is_in_sync=False)
         if time >= self._engine.get_timer():
             self._engine.handle_timer(time)
+        if time >= self._snapshots.timer:
+            self._snapshots.handle_timer(time)
         if self._phase is _Phase.EARLY:
             self.finish_job(self._result, now)
 
@@ -285,6 +294,7 @@ class Node:
         new_samples, self._new_samples, self._has_new_labels = self._new_samples, [], False
         self._fitted_sample_count = self._sample_count
         self._readiness.start_round()
+        served_logs = self._readiness.get_served_logs(now)._replace(snapshots=self._snapshots.downloads)
         job = JobInput(
             max(0, floor(time)),
             self._engine.start_training(time),
@@ -293,7 +303,8 @@ class Node:
             self._exchange.take_projections(),
             self._engine.get_training_plan,
             self.served is not None and not self._readiness.is_catching_up,
-            self._selector.prepare_training(self._readiness.get_served_logs(now)),
+            self._selector.prepare_training(served_logs),
+            self._stored_logs.prepare_snapshots(self._snapshots.list_pending_log_ids()),
         )
         return partial(self._learner.run_round, job)
 
@@ -376,6 +387,9 @@ class Node:
         self._rounds.record_commit(self._commit.round, model is not None)
         self._uncommitted_records.clear()
         self._engine.confirm_records()
+        self._stored_logs.apply_changes(self._commit.records)
+        self._snapshots.add_snapshots(result.snapshots, time)
+        self._snapshots.set_required_logs(result.get_candidates().required_logs, time)
         is_in_sync = all(status.is_in_sync for status in self._readiness.get_encoder_statuses(now).values())
         served = self._selector.create_served_model(self._commit.round, model, is_in_sync) if model else None
         self.served = replace(served, in_sync_deadline=self._in_sync_deadline) if served and self._may_serve() else None

@@ -1,6 +1,7 @@
 """What gives a model's weights their meaning. Each encoder has a digest of its own, which names its log."""
 
 import hashlib
+import logging
 import os
 from collections.abc import Mapping
 from pathlib import Path
@@ -16,6 +17,8 @@ from sheafmesh.model.state import EncoderLayout
 
 _DIGEST_BYTES = 8
 _LOG_ID_BYTES = 4
+
+_logger = logging.getLogger(__name__)
 
 
 class ModelDefinition(msgspec.Struct, frozen=True, kw_only=True):
@@ -152,6 +155,20 @@ def apply_definition(config: NodeConfig, definition: ModelDefinition) -> NodeCon
                 "restore its factory and its weights file, or end a rollout with the setting encoder.rollout=immediate"
             ) from error
     return applied
+
+
+def list_earlier_definitions(config: NodeConfig) -> list[ModelDefinition]:
+    """Return the definitions of `config.earlier_fleets` that the node can build, latest first."""
+    definitions = []
+    for fleet in reversed(config.earlier_fleets):
+        sensors = tuple(sensor for sensor in config.sensors if sensor in fleet.encoders)
+        earlier = replace(config, fleet=replace(fleet, tasks=config.fleet.tasks), sensors=sensors)
+        try:
+            definition = describe_model(earlier, {name: compute_encoder_digest(fleet, name) for name in sensors})
+            definitions.append(describe_model(apply_definition(config, definition), definition.digests))
+        except (OSError, ValueError) as error:
+            _logger.warning("node %s cannot use an earlier fleet definition: %s", config.id, error)
+    return definitions
 
 
 def _locate_weights(config: NodeConfig, definition: ModelDefinition, sensor: str) -> EncoderDefinition:

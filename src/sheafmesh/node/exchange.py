@@ -1,4 +1,4 @@
-"""Routes frames between the transport and its two consumers, the encoder engine and the sheaf."""
+"""Routes frames between the transport and its consumers: the encoder engine, the snapshot transfer and the sheaf."""
 
 from collections import Counter
 from collections.abc import Mapping
@@ -39,6 +39,10 @@ class Exchange:
 
     def send_payload(self, peer_id: str, payload: bytes, priority: Priority, expiry_time: float) -> None:
         self._transport.send_frame(peer_id, (FrameType.SYNC, payload), priority, expiry_time, self.now)
+
+    def send_snapshot_payload(self, peer_id: str, payload: bytes, priority: Priority, expiry_time: float) -> None:
+        """Queue a message of `SnapshotTransfer`."""
+        self._transport.send_frame(peer_id, (FrameType.SNAPSHOT, payload), priority, expiry_time, self.now)
 
     def get_send_time(self, priority: Priority, payload_bytes: int) -> float:
         return self._clock.get_time(self._transport.outbox.get_send_time(priority, payload_bytes, self.now))

@@ -1,7 +1,7 @@
 """The part of a round that runs on the worker thread: encoder updates, training and the sheaf step."""
 
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.model.scheduling import Scheduler
@@ -13,6 +13,7 @@ from sheafmesh.node.engines import STALKS
 from sheafmesh.node.local_model import LabelCoupler, SharedRound
 from sheafmesh.node.saved_model import encode_arrays
 from sheafmesh.node.selection import Candidate, Source
+from sheafmesh.node.snapshot_transfer import LogSnapshot
 from sheafmesh.sheaf.coupling import Sheaf
 from sheafmesh.storage.types import FloatArray, SampleBatch
 
@@ -31,6 +32,7 @@ class JobInput:
     get_training_plan: Callable[[], TrainingPlan]
     is_serving: bool = True
     train_candidates: Callable[[SharedRound], RoundCandidates] | None = None
+    create_snapshots: Callable[[], Mapping[int, LogSnapshot | None]] = dict
 
 
 @dataclass(frozen=True)
@@ -43,6 +45,7 @@ class JobResult:
     projections: Mapping[str, bytes]
     link_weights: Mapping[str, float]
     fitted: RoundCandidates | None = None
+    snapshots: Mapping[int, LogSnapshot | None] = field(default_factory=dict)
 
     def get_candidates(self) -> RoundCandidates:
         """Return `fitted`, or SHARED alone if the job had no other candidates."""
@@ -92,4 +95,5 @@ class Learner:
                 for sensor, update in training.updates.items()
             }
             training = replace(training, updates=updates)
-        return JobResult(job.round, training, records, projections, self._sheaf.get_link_weights(), fitted)
+        link_weights = self._sheaf.get_link_weights()
+        return JobResult(job.round, training, records, projections, link_weights, fitted, job.create_snapshots())

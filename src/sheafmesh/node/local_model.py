@@ -59,6 +59,16 @@ def count_earned_updates(row_count: int) -> int:
     return LOCAL.min_update_count + row_count // LOCAL.rows_per_update
 
 
+def compute_sufficient_evidence(label_count: float) -> float:
+    """Return the evidence from which a log is as good as training alone on `label_count` labels."""
+    return max(min(label_count, LOCAL.sufficient_evidence), label_count / 2)
+
+
+def select_row_history(private: Mapping[str, FloatArray]) -> dict[str, FloatArray]:
+    """Return the entries of `private` that also apply to other encoders."""
+    return {key: private[key] for key in (ARRIVALS_KEY, ROW_KEYS_KEY) if key in private}
+
+
 class LabelCoupler:
     """Reads the sheaf's label sections. Its head sections do not apply, since they rest on the shared encoders."""
 
@@ -176,7 +186,7 @@ class LocalModel:
             successor = self._successor = _Successor(
                 Trainer(self._config, 0, buffer=buffer),
                 checkpoint.get_initial_weights(self._config),
-                {key: self._private[key] for key in (ARRIVALS_KEY, ROW_KEYS_KEY) if key in self._private},
+                select_row_history(self._private),
                 count_earned_updates(len(buffer.samples)),
                 buffer.withdrawn_row_count,
             )
@@ -202,7 +212,7 @@ class LocalModel:
             # A holder without a budget gives the log all that it would learn alone.
             is_limited = update and compute_budget(update.trained_fraction * update.label_count) < inf
             label_count = update.label_count if update and is_limited else 0
-            own_evidence = max(min(label_count, LOCAL.sufficient_evidence), label_count / 2)
+            own_evidence = compute_sufficient_evidence(label_count)
             if own_evidence and (required or evidence.expected < own_evidence):
                 if not required and not (is_chosen and not self.required_evidence):
                     self._weights[sensor] = shared.encoders[sensor]

@@ -213,6 +213,9 @@ class Readiness:
             is_log_uncompared=any(Subject(sensor, Claim.RETAINED) in attested for sensor in uncompared),
             is_isolated=self.get_served_logs(now).is_incomplete,
             is_retained_weak=any(2 * retained[sensor] < required[sensor] for sensor in self.retained_log_ids),
+            is_log_unserved=any(
+                Subject(name, Claim.REPLACEMENT) in attested and Subject(name) not in attested for name in self._states
+            ),
         )
 
     def get_served_logs(self, now: float) -> ServedLogs:
@@ -223,7 +226,9 @@ class Readiness:
             state in (EncoderState.EMPTY, EncoderState.PROVISIONAL) and Subject(sensor) not in attested
             for sensor, state in self._states.items()
         )
-        return ServedLogs(self._reports.list_served_log_ids(time), is_unreached and self._has_peers())
+        log_ids, is_incomplete = self._reports.list_served_log_ids(time), is_unreached and self._has_peers()
+        required = {sensor: self._get_required_evidence(sensor, now) for sensor in self._states}
+        return ServedLogs(log_ids, is_incomplete, self.is_disk_outdated, required)
 
     def verify_provisional_encoders(self) -> None:
         """Take note that the encoders are as good as the retained ones, so that serving never pauses for them."""

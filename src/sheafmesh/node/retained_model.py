@@ -2,14 +2,18 @@
 
 Its heads are refitted in every round, so that corrected labels take effect and it is scored on the same rows as the
 other candidates. Its sheaf keeps the sections of that time, since the neighbours' new ones are in another space.
-A rollout retains both halves of a blend.
+A rollout retains both halves of a blend. Encoders from a lost or outdated disk are replaced by a peer's snapshot of
+their log.
 """
 
+import logging
 from collections.abc import Mapping
 from dataclasses import replace
+from math import inf
 
 import msgspec
 import numpy as np
+import safetensors.numpy
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import SampleBuffer
@@ -17,18 +21,23 @@ from sheafmesh.model.state import LogEvidence, TrainingPlan, TrainingResult
 from sheafmesh.model.trainer import Trainer
 from sheafmesh.model.validation import ScoredRows, TaskScore, estimate_score
 from sheafmesh.node import checkpoint
-from sheafmesh.node.definition import describe_model
+from sheafmesh.node.definition import describe_model, get_log_ids
 from sheafmesh.node.engines import STALKS
-from sheafmesh.node.local_model import SharedRound
+from sheafmesh.node.local_model import SharedRound, compute_sufficient_evidence
 from sheafmesh.node.saved_model import encode_arrays
+from sheafmesh.node.snapshot_transfer import LogSnapshot
+from sheafmesh.node.stored_logs import decode_log_snapshot
 from sheafmesh.sheaf.coupling import Sheaf
+from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks import Task, get_tasks
+
+_logger = logging.getLogger(__name__)
 
 
 class RetainedModel:
     """Only the worker thread calls it. The constructor raises `ValueError` if an encoder can no longer be built.
 
-    `blend` is the earlier half of a retained blend.
+    `blend` is the earlier half of a retained blend. `adopted_evidence` has the sensors whose weights it has replaced.
     """
 
     def __init__(self, config: NodeConfig, records: Mapping[str, bytes]) -> None:
@@ -40,16 +49,31 @@ class RetainedModel:
         self.blend: RetainedModel | None = RetainedModel(config, blend_records) if blend_records else None
         self.added_row_fraction = 1.0  # Of the samples. A row without the added sensors says nothing about them.
         self._added_sensors = [sensor for sensor in config.sensors if sensor not in self._config.sensors]
-        self._sheaf_state = sheaf_state = records[checkpoint.RETAINED_SHEAF_RECORD]
         # The first heads may hold sketches of samples that are deleted later, so only the latest ones are stored.
-        self._records = checkpoint.encode_retained_model(msgspec.structs.replace(saved, private=b""), sheaf_state)
-        self._sheaf = Sheaf(self._config, STALKS[config.settings.sheaf.mode], sheaf_state, 0, self._model.private)
+        self._records = checkpoint.encode_retained_model(msgspec.structs.replace(saved, private=b""), b"")
+        self._load_sheaf(records[checkpoint.RETAINED_SHEAF_RECORD])
         self._trainer: Trainer | None = None
         self._withdrawn_row_count = 0
+        self.adopted_evidence: dict[str, int] = {}
+
+    def adopt_snapshots(
+        self, snapshots: Mapping[int, LogSnapshot], shared: SharedRound, evidence: Mapping[str, int]
+    ) -> None:
+        """Take the weights of each of `snapshots`, by log id, that has learned more than the encoder's `evidence`."""
+        for sensor, log_id in get_log_ids(self.definition.digests).items():
+            snapshot = snapshots.get(log_id)
+            if snapshot and self._is_improved_by(sensor, snapshot.evidence, shared, evidence):
+                try:
+                    weights, sheaf_state = decode_log_snapshot(self._config, sensor, snapshot)
+                except ValueError as error:
+                    _logger.warning("node %s has fetched an invalid %s snapshot: %s", self._config.id, sensor, error)
+                else:
+                    self._adopt_weights(sensor, weights, snapshot.evidence)
+                    self._load_sheaf(sheaf_state)
 
     def fit_heads(self, shared: SharedRound, evidence: Mapping[str, int]) -> TrainingResult:
         """Return the model with heads for the round's samples. `evidence` is that behind its encoders."""
-        buffer, plan = shared.buffer, self._plan_round(shared.buffer, evidence)
+        buffer, plan = shared.buffer, self._plan_round(shared.buffer, {**evidence, **self.adopted_evidence})
         fractions = (buffer.count_distinct_samples(name) / max(len(buffer.samples), 1) for name in self._added_sensors)
         self.added_row_fraction = min([1.0, *fractions])
         self._trainer = self._trainer or Trainer(self._config, 0, buffer=buffer)
@@ -71,6 +95,29 @@ class RetainedModel:
         heads = msgspec.msgpack.encode((self.definition, encode_arrays(self._model.private)))
         blend_records = checkpoint.encode_blend_records(self.blend.encode_records()) if self.blend else {}
         return self._records | {checkpoint.RETAINED_PRIVATE_RECORD: heads} | blend_records
+
+    def _load_sheaf(self, state: bytes) -> None:
+        self._sheaf_state = self._records[checkpoint.RETAINED_SHEAF_RECORD] = state
+        self._sheaf = Sheaf(self._config, STALKS[self._config.settings.sheaf.mode], state, 0, self._model.private)
+
+    def _is_improved_by(self, sensor: str, offered: float, shared: SharedRound, evidence: Mapping[str, int]) -> bool:
+        sufficient_evidence = compute_sufficient_evidence(shared.buffer.count_distinct_samples(sensor))
+        own_evidence = {**evidence, **self.adopted_evidence}.get(sensor, 0)
+        is_replaceable = self._is_replaceable(evidence.get(sensor, inf) < sufficient_evidence)
+        return is_replaceable and offered >= sufficient_evidence and offered > own_evidence
+
+    def _is_replaceable(self, was_log_weaker: bool) -> bool:
+        """A former LOCAL that was chosen over a sufficient log has scored better than that."""
+        return bool(self._sheaf_state) or was_log_weaker or bool(self.adopted_evidence)
+
+    def _adopt_weights(self, sensor: str, weights: FloatArray, evidence: int) -> None:
+        """The earlier half of a blend belongs to the replaced weights."""
+        self._model = replace(self._model, encoders={**self._model.encoders, sensor: weights})
+        self.adopted_evidence[sensor], self.blend = evidence, None
+        saved = checkpoint.decode_retained_model(self._records)
+        encoders = encode_arrays(safetensors.numpy.load(saved.encoders) | {sensor: weights})
+        saved = msgspec.structs.replace(saved, encoders=encoders)
+        self._records = checkpoint.encode_retained_model(saved, self._sheaf_state)
 
     def _plan_round(self, buffer: SampleBuffer, evidence: Mapping[str, int]) -> TrainingPlan:
         """After a deletion or a relabelling, one series of steps replaces the stepped weights."""

@@ -174,7 +174,9 @@ class SubstituteObservation(NamedTuple):
 class Observation(NamedTuple):
     """What one round's training has found. A candidate that was not fitted in that round has no observation.
 
-    `substitute_loss_points` is the result of `estimate_substitute_loss`, or 0 without a substitute.
+    `substitute_loss_points` is the result of `estimate_substitute_loss`, or 0 without a substitute that trains alone.
+    `is_substitute_fetched` if it has the logs' weights. `adopted_evidence` is that of the weights that it or RETAINED
+    has taken from logs.
     """
 
     evidence: Mapping[str, int] = {}
@@ -183,6 +185,8 @@ class Observation(NamedTuple):
     has_jumped: bool = False
     substitute: SubstituteObservation | None = None
     substitute_loss_points: float = 0.0
+    is_substitute_fetched: bool = False
+    adopted_evidence: Mapping[str, int] = {}
 
 
 class MeshState(NamedTuple):
@@ -191,6 +195,7 @@ class MeshState(NamedTuple):
     `has_missed_rollout` if the node has started from an outdated disk, and other holders serve its new encoders.
     `is_overdue` once the reconvergence bound has passed since the start. `is_log_unproved` if other holders retain
     an encoder, and the new one is rejected or untrained. `is_log_uncompared` if they have too few rows to tell.
+    `is_log_unserved` if none of them has switched to it.
     `is_retained_weak` if other holders' RETAINED has far more evidence than this node's.
     `is_isolated` if a node with an empty disk has peers, but reaches no holder that serves one of its logs.
     """
@@ -206,6 +211,7 @@ class MeshState(NamedTuple):
     is_log_uncompared: bool = False
     is_isolated: bool = False
     is_retained_weak: bool = False
+    is_log_unserved: bool = False
 
 
 def select_candidate(previous: Selection, observation: Observation, mesh: MeshState) -> Selection:
@@ -217,17 +223,19 @@ def select_candidate(previous: Selection, observation: Observation, mesh: MeshSt
             trained_source=trained_source,
             pinned_round=previous.pinned_round,
             is_rollout_open=True,
+            evidence=dict(observation.adopted_evidence),
             has_served_retained=True,
             is_substitute=True,
         )
     if retained and previous.is_rollout_open:
-        # A substitute has learned from this node's rows alone, so the new encoders need not match the fleet's.
+        # A substitute serves only for as long as the node would open a rollout for it.
         is_sufficient = previous.is_substitute and not _is_substitute_preferred(retained.gains[0], observation, mesh)
         has_passed = retained.has_readings and (is_sufficient or any(list_passed_gains(retained, mesh)))
         rollout = replace(
             previous,
             trained_source=trained_source,
             passed_round_count=previous.passed_round_count + 1 if has_passed else 0,
+            evidence={**previous.evidence, **observation.adopted_evidence},
             has_served_retained=previous.has_served_retained or (mesh.is_serving and not mesh.has_missed_rollout),
         )
         if not _is_rollout_finished(rollout, observation, retained, mesh):
@@ -313,7 +321,7 @@ def _is_substitute_preferred(
 ) -> bool:
     """Where no comparison is conclusive, the earlier encoder is the safer one only if the node can train it alone."""
     can_train_alone = not observation.substitute_loss_points
-    if is_attested and mesh.is_log_unproved:
+    if is_attested and (mesh.is_log_unproved or (mesh.is_log_unserved and observation.is_substitute_fetched)):
         return True
     if is_attested and mesh.is_log_uncompared and can_train_alone:
         return gain.points <= gain.margin

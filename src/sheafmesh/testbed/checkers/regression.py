@@ -18,6 +18,7 @@ MAX_LOSS_POINTS = 2.0
 BASELINE_SCORE_COUNT = 3
 # The time in which a node learns that a link works again: one exchange of hellos, and one retry.
 LINK_DETECTION_ROUNDS = 2
+SILENT_ROUNDS = 1
 
 
 class Regression(NamedTuple):
@@ -141,11 +142,19 @@ class _DiskLosses:
                 if is_two_way and self._run.is_up(peer, time):
                     reached.add(peer)
                     queue.append(peer)
-                    if self._get_disk_start_time(peer, time) < loss_time:
+                    if self._may_have_encoders(peer, loss_time, time):
                         missing_sensors -= set(city.nodes[peer].sensors)
             if not missing_sensors:
                 return True
         return False
+
+    def _may_have_encoders(self, peer: int, loss_time: float, time: float) -> bool:
+        """A peer with a new disk has them only if it could recover at some time after its silent first round."""
+        start_time, peer_loss_time = self._get_disk_start_time(peer, time), self._get_loss_time(peer, time)
+        if start_time >= loss_time or peer_loss_time == -math.inf:
+            return start_time < loss_time
+        times = np.arange(start_time + SILENT_ROUNDS, time, 0.5).tolist()
+        return any(self._run.is_up(peer, item) and self._can_recover(peer, peer_loss_time, item) for item in times)
 
     def _get_loss_time(self, node: int, time: float) -> float:
         return max((loss for loss in self._loss_times.get(node, ()) if loss <= time), default=-math.inf)

@@ -1,0 +1,116 @@
+"""Creates snapshots of the logs on a node's disk, for peers that need a replaced encoder (snapshot_transfer.py).
+
+Invariant: a snapshot has only what peers could have received before the rollout: a log's weights, and the sheaf's
+messages for them. LOCAL encoders and private logs have none.
+"""
+
+import logging
+from collections.abc import Callable, Collection, Mapping
+from functools import partial
+
+import msgspec
+
+from sheafmesh.config import NodeConfig
+from sheafmesh.mesh.wire import MAX_PAYLOAD_BYTES
+from sheafmesh.model.encoders import create_initial_weights, get_encoder_layout
+from sheafmesh.node import checkpoint
+from sheafmesh.node.definition import apply_definition, describe_model, get_log_ids, list_earlier_definitions
+from sheafmesh.node.engines import STALKS
+from sheafmesh.node.snapshot_transfer import LogSnapshot
+from sheafmesh.sheaf.coupling import MESSAGE_OVERHEAD_BYTES, Sheaf
+from sheafmesh.sheaf.messages import decode_message
+from sheafmesh.storage.types import FloatArray
+from sheafmesh.sync.log.chain import get_private_log_key, replay_chain
+from sheafmesh.sync.log.migration import load_chain
+from sheafmesh.sync.log.store import create_codec
+from sheafmesh.sync.snapshot import decode_snapshot, encode_snapshot
+
+_SHEAF_KEYS = (checkpoint.SHEAF_RECORD, checkpoint.RETAINED_SHEAF_RECORD, checkpoint.RETAINED_MODEL_RECORD)
+_LINK_ID = "snapshot"
+
+_logger = logging.getLogger(__name__)
+
+
+class StoredLogs:
+    """Follows the durable records of the engine and the sheaf, from a checkpoint's converted `records` on."""
+
+    def __init__(self, config: NodeConfig, digests: Mapping[str, str], records: Mapping[str, bytes]) -> None:
+        self._config = config
+        self._definitions = [describe_model(config, digests), *checkpoint.list_definitions(records)]
+        self._records: dict[str, bytes] = {}
+        self._unusable_log_ids: set[int] = set()
+        self.apply_changes(records)
+
+    def apply_changes(self, changes: Mapping[str, bytes | None]) -> None:
+        """Take the records of a durable commit."""
+        if self._config.settings.encoder.sync == "log":
+            items = {**self._records, **changes}.items()
+            self._records = {
+                key: value
+                for key, value in items
+                if value and (key in _SHEAF_KEYS or checkpoint.get_engine_digest(key))
+            }
+
+    def has_log(self, log_id: int) -> bool:
+        """Return whether `prepare_snapshots` may find the log."""
+        log_ids = get_log_ids({digest: digest for digest in map(checkpoint.get_engine_digest, self._records) if digest})
+        return log_id in log_ids.values() and log_id not in self._unusable_log_ids
+
+    def prepare_snapshots(self, log_ids: Collection[int]) -> Callable[[], dict[int, LogSnapshot | None]]:
+        """Return the function, for the worker thread, that creates the snapshot of each log that has one."""
+        create_snapshot = partial(self._create_snapshot, self._records)
+        return lambda: {log_id: create_snapshot(log_id) for log_id in log_ids}
+
+    def _create_snapshot(self, records: Mapping[str, bytes], log_id: int) -> LogSnapshot | None:
+        matches = [
+            (definition, sensor)
+            for definition in (*self._definitions, *list_earlier_definitions(self._config))
+            for sensor, own_id in get_log_ids(definition.digests).items()
+            if own_id == log_id
+        ]
+        for definition, sensor in matches:
+            log_records = checkpoint.get_engine_records(records, definition.digests)
+            try:
+                fleet = apply_definition(self._config, definition).fleet
+            except ValueError as error:
+                _logger.info("node %s cannot pass on an earlier %s encoder: %s", self._config.id, sensor, error)
+                continue
+            if sensor in fleet.encoders and get_private_log_key(sensor) not in log_records:
+                codec, weights = create_codec(get_encoder_layout(fleet, sensor)), create_initial_weights(fleet, sensor)
+                replay = replay_chain(load_chain(sensor, log_records, codec, weights)[0], None, codec, weights)
+                evidence = round(replay.chain.tip.fields.progress.valid_evidence)
+                data = encode_snapshot(replay.replica, codec.layout, replay.chain.snapshot)
+                return LogSnapshot(msgspec.msgpack.encode((data, self._encode_sections(records, log_id))), evidence)
+        self._unusable_log_ids.add(log_id)
+        return None
+
+    def _encode_sections(self, records: Mapping[str, bytes], log_id: int) -> list[bytes]:
+        """Return sheaf messages with all stored sections that rest on the log's encoder."""
+        state = None
+        if log_id in get_log_ids(self._definitions[0].digests).values():
+            state = records.get(checkpoint.SHEAF_RECORD)
+        elif any(log_id in get_log_ids(item.digests).values() for item in checkpoint.list_definitions(records)):
+            state = records.get(checkpoint.RETAINED_SHEAF_RECORD)
+        payloads: list[bytes] = []
+        sheaf, keys = _create_sheaf(self._config, state), set[object]()
+        while True:
+            sheaf.start_round(len(payloads), {_LINK_ID: b""}, {})
+            payload = sheaf.build_messages(MESSAGE_OVERHEAD_BYTES + MAX_PAYLOAD_BYTES, 0.0).get(_LINK_ID)
+            if not payload or (new_keys := {item.key for item in decode_message(payload).projections}) <= keys:
+                return payloads
+            keys |= new_keys
+            payloads.append(payload)
+
+
+def decode_log_snapshot(config: NodeConfig, sensor: str, snapshot: LogSnapshot) -> tuple[FloatArray, bytes]:
+    """Return the weights, and the sheaf's state, which is empty without sections. Raise `ValueError` if invalid."""
+    data, payloads = msgspec.msgpack.decode(snapshot.data, type=tuple[bytes, list[bytes]])
+    sheaf = _create_sheaf(config, None)
+    for payload in payloads:
+        sheaf.start_round(0, {_LINK_ID: b""}, {_LINK_ID: payload})
+    weights = decode_snapshot(data, get_encoder_layout(config.fleet, sensor)).served_weights
+    return weights, sheaf.encode_state() if payloads else b""
+
+
+def _create_sheaf(config: NodeConfig, state: bytes | None) -> Sheaf:
+    return Sheaf(config, STALKS[config.settings.sheaf.mode], state, 0, {})

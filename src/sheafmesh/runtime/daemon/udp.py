@@ -37,6 +37,7 @@ class DatagramSocket:
         self._destinations: dict[str, Any] = {}
         self._addresses_by_destination: dict[Any, str] = {}
         self._named_addresses: list[str] = []
+        self._heard_addresses: set[str] = set()
         self._addresses_changed = asyncio.Event()
         # The event loop waits for its default executor at exit, and a look-up cannot be interrupted.
         self._resolver_executor = ThreadPoolExecutor(thread_name_prefix="resolver")
@@ -66,7 +67,10 @@ class DatagramSocket:
         self._addresses_changed.set()
 
     async def resolve_host_names(self) -> None:
-        """Refresh the destinations forever. A failed look-up keeps the last result."""
+        """Refresh the destinations forever. A failed look-up keeps the last result.
+
+        A name with several IP addresses keeps one while datagrams arrive from it, and otherwise takes the next.
+        """
         while True:
             self._addresses_changed.clear()
             await asyncio.gather(*map(self._refresh_destination, self._named_addresses))
@@ -91,7 +95,9 @@ class DatagramSocket:
                 data, source = self._socket.recvfrom(RECEIVE_BUFFER_BYTES)
             except BlockingIOError:
                 return
-            yield data, self._addresses_by_destination.get(source) or _format_address(*source)
+            if address := self._addresses_by_destination.get(source):
+                self._heard_addresses.add(address)
+            yield data, address or _format_address(*source)
 
     def _index_destinations(self) -> None:
         self._addresses_by_destination = {destination: address for address, destination in self._destinations.items()}
@@ -99,25 +105,35 @@ class DatagramSocket:
     def _parse_destination(self, address: str) -> Any:
         """Return None for a host name, and for an IP address of a family that the socket lacks."""
         try:
-            return self._resolve_address(address, socket.AI_NUMERICHOST)
+            return self._resolve_address(address, socket.AI_NUMERICHOST)[0]
         except (OSError, UnicodeError):
             return None
 
-    def _resolve_address(self, address: str, flags: int = 0) -> Any:
+    def _resolve_address(self, address: str, flags: int = socket.AI_ALL) -> list[Any]:
         host, port = parse_address(address)
         results = socket.getaddrinfo(host, port, self._socket.family, socket.SOCK_DGRAM, 0, flags | socket.AI_V4MAPPED)
-        return results[0][-1]
+        return list(dict.fromkeys(result[-1] for result in results))
 
     async def _refresh_destination(self, address: str) -> None:
         loop = asyncio.get_running_loop()
         try:
-            destination = await loop.run_in_executor(self._resolver_executor, self._resolve_address, address)
+            destinations = await loop.run_in_executor(self._resolver_executor, self._resolve_address, address)
         except (OSError, UnicodeError) as error:
             logger.warning("cannot resolve peer address %r for %s: %s", address, self._socket.family.name, error)
             return
         if address in self._destinations:
-            self._destinations[address] = destination
+            self._destinations[address] = self._select_destination(address, destinations)
+            self._heard_addresses.discard(address)
             self._index_destinations()
+
+    def _select_destination(self, address: str, destinations: list[Any]) -> Any:
+        """A resolver may shuffle its results, so the next address is that of the sorted order."""
+        current = self._destinations[address]
+        if current not in destinations:
+            return destinations[0]
+        if address in self._heard_addresses:
+            return current
+        return min((item for item in destinations if item > current), default=min(destinations))
 
 
 def _format_address(host: str, port: int, _flow_label: int = 0, scope_id: int = 0) -> str:

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from numpy.lib.stride_tricks import sliding_window_view
 
-from tests.data.test_normalization import normalize_readings
+from tests.data.test_normalization import build_versioned_config, normalize_readings
 
 
 def create_positions():
@@ -35,9 +35,14 @@ def test_channels_on_the_first_axis_get_their_own_offsets(is_coordinate):
     assert 0.25 < normalize_readings(traces)[:, 0].std() < 1.1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="widely spread rows beyond a gap are no outliers")
-def test_long_drive_far_away_does_not_rescale_the_route():
+@pytest.mark.parametrize("format_version", [3, 4])
+def test_long_drive_far_away_does_not_rescale_the_route(format_version):
     positions = create_positions()
     distant = positions[0] + 0.05 + np.linspace(0, 0.01, 300)[:, None]
 
-    assert normalize_readings(np.concatenate([positions, distant]))[:600, 0].std() > 0.25
+    assert (
+        normalize_readings(np.concatenate([positions, distant]), build_versioned_config((2,), format_version))[
+            :600, 0
+        ].std()
+        > 0.25
+    )

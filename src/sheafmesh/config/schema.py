@@ -50,7 +50,7 @@ class TaskDefinition(Section, frozen=True, kw_only=True):
 class FleetDefinition(Section, frozen=True, kw_only=True):
     """What all nodes of a fleet have in common."""
 
-    format_version: Literal[1, 2, 3] = 3
+    format_version: Literal[1, 2, 3, 4] = 4
     # Whether nodes refuse powers that may be in dB, and adapters that mix columns. It is None if a file lacks it, so
     # that a fleet of an earlier release accepts what it did, and its files stay readable by that release.
     strict_input: bool | None = True

@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Collection, Mapping, Sequence
-from contextlib import ExitStack
 
 import numpy as np
 import torch
@@ -10,7 +9,7 @@ from numpy.typing import NDArray
 from torch import Tensor, nn
 
 from sheafmesh.config import VARIABLE_LENGTH, NodeConfig
-from sheafmesh.data import frames
+from sheafmesh.data import encoder_inputs, frames, legacy_encoder_inputs
 from sheafmesh.data.readings import find_usable_readings, has_variable_length
 from sheafmesh.data.stage import LINEAR_LIMIT, Frame, InputStage, get_state_key, normalize_values
 from sheafmesh.storage.ragged import (
@@ -82,9 +81,9 @@ def _fit_state(
         return None
     state = frame.encode_state()
     probe = inputs[:: max(len(inputs) // MIN_STATISTICS_ROWS, 1)]
-    if not frames.is_well_scaled(statistics) and _has_scaled_input(encoder, probe.to(torch.float32, copy=True)):
-        return None
-    return state if _has_scaled_input(encoder, normalize_values(probe, torch.tensor(state)), is_default=True) else None
+    normalized = normalize_values(probe, torch.tensor(state))
+    rule = encoder_inputs if version >= encoder_inputs.FIRST_FORMAT_VERSION else legacy_encoder_inputs
+    return None if rule.needs_raw_readings(encoder, probe, normalized, frames.is_well_scaled(statistics)) else state
 
 
 def _sample_inputs(
@@ -132,40 +131,3 @@ def _thin_values(values: Readings, feature_axes: Sequence[int]) -> Readings:
         axis = max(axes, key=lambda axis: values.shape[axis])
         values = values.take(range(0, values.shape[axis], 3), axis)
     return values
-
-
-class _LayerReachedError(Exception):
-    """Ends a forward pass. Its argument is the inputs of the first layer with parameters."""
-
-
-def _has_scaled_input(encoder: nn.Module, inputs: Tensor, is_default: bool = False) -> bool:
-    """Return whether `inputs` reach the encoder's first layer with parameters well scaled, or as indices.
-
-    An encoder may scale its input itself, take a logarithm or look up tokens, and then it needs the raw readings.
-    The answer is `is_default` if no layer can be observed.
-    """
-
-    def stop_forward_pass(layer: nn.Module, arguments: tuple[object, ...]) -> None:
-        if arguments and isinstance(arguments[0], Tensor):
-            raise _LayerReachedError(arguments[0])
-
-    with ExitStack() as hooks, torch.no_grad():
-        for layer in encoder.modules():
-            if next(layer.parameters(recurse=False), None) is not None and not isinstance(
-                layer, torch.jit.ScriptModule
-            ):
-                hooks.enter_context(layer.register_forward_pre_hook(stop_forward_pass))
-        try:
-            encoder(inputs)
-            return is_default
-        except _LayerReachedError as reached:
-            values: Tensor = reached.args[0]
-        except Exception:  # The encoder is the user's code.
-            return False
-    if not values.is_floating_point():
-        return not is_default
-    if values.isfinite().logical_not().sum() > inputs.isnan().sum():
-        return False
-    rows = values.reshape(len(values), -1).double().numpy()
-    rows = rows[find_usable_readings(rows, is_variable_length=True)]
-    return len(rows) > 0 and frames.is_well_scaled(frames.compute_statistics(rows, ()))

@@ -7,7 +7,7 @@ Invariant: a run reads only its inputs, the weights, constants, and what it has 
 writes to the weights, or to a storage whose earlier values a step needs and no step of the same run restores.
 """
 
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import Any
@@ -18,6 +18,7 @@ from torch import Tag, Tensor
 from torch.overrides import TorchFunctionMode
 from torch.utils._python_dispatch import TorchDispatchMode
 
+from sheafmesh.data.tensors import get_address, index_tensors, list_tensors
 from sheafmesh.model.kernels import KERNEL_BUILDERS, build_copy
 from sheafmesh.model.native import Array, Call, PanelCache, Step, fuse_steps
 from sheafmesh.storage.types import FloatArray, Readings
@@ -106,8 +107,8 @@ class _Recorder(TorchDispatchMode):  # type: ignore[no-untyped-call]
         self.input_steps: list[Step | Call] = []
         self.weight_steps: list[Step | Call] = []
         self._weights_by_id = weights_by_id
-        self._input_dependent = _index_tensors(inputs)
-        self._weight_dependent = _index_tensors(list(weights_by_id.values()))
+        self._input_dependent = index_tensors(inputs)
+        self._weight_dependent = index_tensors(list(weights_by_id.values()))
         self._weight_addresses = set(self._weight_dependent)
         self._read_by_input_steps: dict[int, Tensor] = {}
         self._read_by_weight_steps: dict[int, Tensor] = {}
@@ -120,7 +121,7 @@ class _Recorder(TorchDispatchMode):  # type: ignore[no-untyped-call]
         args, kwargs = _map_tensors(lambda tensor: self._weights_by_id.get(id(tensor), tensor), [args, kwargs or {}])
         if func.is_view:
             return func(*args, **kwargs)
-        arguments, written = _index_tensors([args, list(kwargs.values())]), _index_written_tensors(func, args, kwargs)
+        arguments, written = index_tensors([args, list(kwargs.values())]), _index_written_tensors(func, args, kwargs)
         if not self._weight_addresses.isdisjoint(written):
             raise ValueError(f"{func} writes to a tensor of the module")
         if Tag.inplace_view in func.tags and "resize" not in func.__name__ and "set_" not in func.__name__:
@@ -142,7 +143,7 @@ class _Recorder(TorchDispatchMode):  # type: ignore[no-untyped-call]
         if steps is self.weight_steps:
             self._verify_writes(func, written.keys())
         result = func(*args, **kwargs)
-        if not (results := _index_tensors(result)).keys() <= arguments.keys() or written:
+        if not (results := index_tensors(result)).keys() <= arguments.keys() or written:
             variables |= results | written
             read |= arguments
             steps += _build_steps(func, args, kwargs, result, variables)
@@ -172,9 +173,7 @@ def _get_name(operator: Any) -> str:
 def _index_written_tensors(operator: Any, args: Any, kwargs: Any) -> dict[int, Tensor]:
     parameters = operator._schema.arguments
     values = dict(zip((item.name for item in parameters), args, strict=False)) | kwargs
-    return _index_tensors(
-        [values.get(item.name) for item in parameters if item.alias_info and item.alias_info.is_write]
-    )
+    return index_tensors([values.get(item.name) for item in parameters if item.alias_info and item.alias_info.is_write])
 
 
 def _build_steps(
@@ -182,7 +181,7 @@ def _build_steps(
 ) -> Sequence[Step | Call]:
     def convert_tensor(tensor: Tensor) -> Array:
         array: Array = tensor.detach().numpy()
-        if _get_address(tensor) not in variables:
+        if get_address(tensor) not in variables:
             array.flags.writeable = False
         return array
 
@@ -191,28 +190,12 @@ def _build_steps(
             if steps := builder(*_map_tensors(convert_tensor, [result, *args]), **kwargs):
                 return steps
     args, kwargs, result = _map_tensors(Tensor.detach, [args, kwargs, result])
-    return [partial(_run_operator, partial(operator, *args, **kwargs), list(_list_tensors(result)))]
+    return [partial(_run_operator, partial(operator, *args, **kwargs), list(list_tensors(result)))]
 
 
 def _run_operator(operator: Callable[[], Any], targets: list[Tensor]) -> None:
-    for target, values in zip(targets, _list_tensors(operator()), strict=True):
+    for target, values in zip(targets, list_tensors(operator()), strict=True):
         target.copy_(values)
-
-
-def _get_address(tensor: Tensor) -> int:
-    return tensor.untyped_storage().data_ptr()
-
-
-def _index_tensors(value: Any) -> dict[int, Tensor]:
-    return {_get_address(tensor): tensor for tensor in _list_tensors(value)}
-
-
-def _list_tensors(value: Any) -> Iterator[Tensor]:
-    if isinstance(value, Tensor):
-        yield value
-    elif isinstance(value, list | tuple):
-        for item in value:
-            yield from _list_tensors(item)
 
 
 def _map_tensors(function: Callable[[Tensor], Any], value: Any) -> Any:

@@ -30,7 +30,7 @@ class ModelDefinition(msgspec.Struct, frozen=True, kw_only=True):
     tasks: dict[str, TaskDefinition]
     embedding_size: int
     seed: int
-    format_version: Literal[1, 2, 3]
+    format_version: Literal[1, 2, 3, 4]
 
 
 def get_layouts(fleet: FleetDefinition) -> dict[str, EncoderLayout]:

@@ -1,0 +1,37 @@
+# An encoder gets raw readings that it cannot learn from, or normalised tokens
+
+- State: fixed
+- Rank: 1
+- Promises: P100, P104
+- Scripts: `positional_encoder_gets_raw_degrees`, `token_encoder_with_own_parameter_fails`
+- Found by: an independent model that tested the clients and connectors
+- Tests: `tests/data/test_encoder_inputs.py`, `tests/data/test_position_traces.py::test_long_drive_far_away_does_not_rescale_the_route`
+
+## How it showed
+
+With positions in degrees, an encoder with a positional embedding or Fourier features scored 11 instead of 92, with no
+warning. A token encoder whose top module had a parameter answered 500. While fixing that, the built-in encoder was
+found to get variable-length readings of about 1e-4 unscaled.
+
+## Cause
+
+The node judged by the argument of the first module with parameters. That argument need not derive from the readings,
+the module may convert it itself, and a bounded function of any readings looks well scaled. If neither form was well
+scaled, the raw one won.
+
+## Fix
+
+The node follows the readings through the operators to the first one that also takes a parameter. Raw readings must keep
+a tenth of the normalised ones' signal there, which is the variance over rows that survives a small change of the input.
+If neither form is well scaled, the one nearer to unit range wins.
+That last rule applies to every `format_version` if outliers are why the normalised readings are not well scaled: 300 positions of a distant
+drive had given the built-in encoder raw degrees.
+
+## Cost
+
+A trained encoder must keep its inputs, so the rule needs `format_version = 4`. An existing fleet keeps the old rule
+until it rolls that version out.
+
+## Attempts that failed
+
+None.

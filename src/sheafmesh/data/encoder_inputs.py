@@ -1,0 +1,130 @@
+"""Decides whether an encoder needs raw readings, as one does that scales them, takes a logarithm or looks up tokens.
+
+The decision rests on its *first operand*: the first values that derive from the readings and meet a parameter.
+"""
+
+from contextlib import suppress
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+from torch.utils._python_dispatch import TorchDispatchMode
+
+from sheafmesh.data import frames
+from sheafmesh.data.readings import find_usable_readings
+from sheafmesh.data.tensors import get_address, index_tensors, list_tensors
+from sheafmesh.tasks.isolation import USER_ERRORS
+
+FIRST_FORMAT_VERSION = 4
+# A bounded function of any readings looks well scaled, even if it is nearly constant or varies like a hash. So raw
+# readings must also keep this fraction of the normalised ones' signal.
+MIN_SIGNAL_FRACTION = 0.1
+# The signal is the variance that remains when each row moves this far toward another.
+PERTURBATION_FRACTION = 0.02
+
+
+def needs_raw_readings(encoder: nn.Module, raw: Tensor, normalized: Tensor, is_raw_well_scaled: bool) -> bool:
+    """Return whether `encoder` works better on the rows `raw` than on their `normalized` form."""
+    operand = None if is_raw_well_scaled else _find_first_operand(encoder, raw)
+    if operand is not None and not operand.is_floating_point():
+        return True
+    normalized_operand = _find_first_operand(encoder, normalized)
+    if normalized_operand is None:
+        return False
+    if not _is_valid(normalized_operand, normalized):
+        return True
+    is_normalized_scaled = is_operand_well_scaled(normalized_operand, normalized, len(raw))
+    if operand is None:
+        return not is_normalized_scaled
+    if not _is_valid(operand, raw):
+        return False
+    min_signal = MIN_SIGNAL_FRACTION * min(_measure_signal(encoder, normalized, normalized_operand), 1)
+    if _measure_signal(encoder, raw, operand) < min_signal:
+        return False
+    if is_operand_well_scaled(operand, raw, len(raw)):
+        return True
+    return not is_normalized_scaled and _measure_scale_error(operand) <= _measure_scale_error(normalized_operand)
+
+
+def is_operand_well_scaled(operand: Tensor, inputs: Tensor, row_count: int) -> bool:
+    """Return whether the `row_count` rows of `operand`, which derives from `inputs`, are finite and of unit range."""
+    if not _is_valid(operand, inputs):
+        return False
+    rows = _split_rows(operand, row_count).numpy()
+    rows = rows[find_usable_readings(rows, is_variable_length=True)]
+    return len(rows) > 0 and frames.is_well_scaled(frames.compute_statistics(rows, ()))
+
+
+class _OperandFoundError(Exception):
+    """Ends a forward pass."""
+
+
+class _OperandFinder(TorchDispatchMode):  # type: ignore[no-untyped-call]
+    """Tracks by address what each tensor derives from. Integers from a mask, such as lengths, are no tokens."""
+
+    def __init__(self, encoder: nn.Module, inputs: Tensor) -> None:
+        super().__init__()  # type: ignore[no-untyped-call]
+        self.operand: Tensor | None = None
+        self._from_parameters = index_tensors(list(encoder.parameters()))
+        self._from_inputs, self._from_values = index_tensors(inputs), index_tensors(inputs)
+
+    @classmethod
+    def _should_skip_dynamo(cls) -> bool:
+        return False
+
+    def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        reads_only_shapes = "_like" in func.__name__ or func.__name__.startswith("new_")
+        tensors = [] if reads_only_shapes else [tensor for tensor in list_tensors(args) if tensor.numel()]
+        addresses = set(map(get_address, tensors))
+        operands = [
+            tensor
+            for tensor in tensors
+            if get_address(tensor) in (self._from_inputs if tensor.is_floating_point() else self._from_values)
+        ]
+        if operands and not addresses.isdisjoint(self._from_parameters):
+            self.operand = max(operands, key=Tensor.numel)
+            raise _OperandFoundError
+        result = func(*args, **(kwargs or {}))
+        for derived in (self._from_parameters, self._from_inputs):
+            if not addresses.isdisjoint(derived):
+                derived |= index_tensors(result)
+        if not addresses.isdisjoint(self._from_values):
+            self._from_values |= index_tensors([item for item in list_tensors(result) if item.dtype != torch.bool])
+        return result
+
+
+def _find_first_operand(encoder: nn.Module, inputs: Tensor) -> Tensor | None:
+    """Return the first operand: None if there is none, and infinity if the encoder raises before it."""
+    inputs = inputs.to(torch.float32, copy=True, memory_format=torch.contiguous_format)
+    finder = _OperandFinder(encoder, inputs)
+    with suppress(*USER_ERRORS), torch.no_grad(), finder:
+        encoder(inputs)
+        return None
+    if finder.operand is None:
+        return torch.full_like(inputs, torch.inf)
+    return torch.view_as_real(finder.operand.resolve_conj()) if finder.operand.is_complex() else finder.operand
+
+
+def _is_valid(operand: Tensor, inputs: Tensor) -> bool:
+    """An operand may keep the padding of `inputs`, but has no larger fraction of values that are not finite."""
+    invalid_count, padding_count = int(operand.isfinite().logical_not().sum()), int(inputs.isnan().sum())
+    return operand.is_floating_point() and invalid_count <= padding_count * max(operand.numel() / inputs.numel(), 1)
+
+
+def _measure_scale_error(operand: Tensor) -> float:
+    return float(operand.double().square().nanmean().log().abs())
+
+
+def _split_rows(operand: Tensor, row_count: int) -> Tensor:
+    """An operator may see all rows' elements on one axis, or only some of them."""
+    return operand.reshape(1 if operand.numel() % row_count else row_count, -1).double()
+
+
+def _measure_signal(encoder: nn.Module, inputs: Tensor, operand: Tensor) -> float:
+    """Return the mean covariance over the rows of `operand` with that of slightly changed `inputs`."""
+    changes = PERTURBATION_FRACTION * (inputs.roll(1, 0) - inputs).nan_to_num()
+    perturbed = _find_first_operand(encoder, inputs + changes)
+    if perturbed is None or perturbed.shape != operand.shape:
+        perturbed = operand
+    first, second = (_split_rows(values, len(inputs)) for values in (operand, perturbed))
+    return float(((first - first.nanmean(0)) * (second - second.nanmean(0))).nanmean())

@@ -1,0 +1,89 @@
+"""Whether an encoder gets raw or normalised readings depends on what it computes from them, not on its structure."""
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+from torch.nn import functional
+
+from sheafmesh.model.mlp import build_mlp_encoder
+from tests.data.support import build_config
+from tests.data.test_normalization import DEGREES, build_versioned_config, fit_state
+
+UNIT = np.random.default_rng(0).normal(size=(200, 8, 2))
+POSITIONS, PIXELS = DEGREES + 1e-3 * UNIT, np.random.default_rng(0).integers(0, 256, (200, 8, 2))
+FREQUENCIES = 0.3 * torch.randn(16, 32, generator=torch.Generator().manual_seed(0))
+
+
+class FunctionEncoder(nn.Module):
+    def __init__(self, function, has_own_parameter=False):
+        super().__init__()
+        self.function, self.embedding, self.layer = function, nn.Embedding(256, 2), nn.PReLU()
+        self.offsets = nn.Parameter(torch.zeros(2)) if has_own_parameter else 0
+
+    def forward(self, readings):
+        return self.function(self, readings) + self.offsets
+
+
+def add_position_embedding(encoder, readings):
+    offsets = encoder.embedding(torch.arange(readings.shape[1]))
+    return encoder.layer(readings) + offsets
+
+
+def add_length_embedding(encoder, readings):
+    offsets = encoder.embedding(readings.isfinite().all(2).sum(1, keepdim=True))
+    return encoder.layer(readings) + offsets
+
+
+def add_type_embedding(encoder, readings):
+    offsets = encoder.embedding(torch.zeros_like(readings[..., 0], dtype=torch.long))
+    return encoder.layer(readings) + offsets
+
+
+def compute_fourier_features(encoder, readings, scale=1):
+    phases = scale * readings.flatten(1) @ FREQUENCIES
+    return encoder.layer(torch.cat([phases.sin(), phases.cos()], 1))
+
+
+@pytest.mark.parametrize(
+    ("function", "readings"),
+    [
+        (add_position_embedding, POSITIONS),
+        (add_length_embedding, POSITIONS),
+        (add_type_embedding, POSITIONS),
+        (compute_fourier_features, POSITIONS),
+        (compute_fourier_features, 500 * UNIT),
+        (lambda encoder, readings: encoder.layer(functional.layer_norm(readings, (8, 2))), POSITIONS),
+        (lambda encoder, readings: encoder.layer(10 * torch.fft.rfft(readings, dim=1).abs()), 8 * UNIT - 70),
+        (lambda encoder, readings: encoder.layer(readings.diff(dim=1) / 50), POSITIONS),
+    ],
+)
+def test_encoder_that_does_not_scale_its_input_gets_normalized_readings(function, readings):
+    assert fit_state(readings, encoder=FunctionEncoder(function)) is not None
+
+
+@pytest.mark.parametrize("has_own_parameter", [False, True])
+@pytest.mark.parametrize(
+    ("function", "readings"),
+    [
+        (lambda encoder, readings: encoder.embedding(readings.long()), PIXELS),
+        (lambda encoder, readings: encoder.embedding(readings.long().clamp(0, 255)), PIXELS),
+        (lambda encoder, readings: encoder.embedding.weight[readings.long()], PIXELS),
+        (lambda encoder, readings: encoder.layer(readings / 255), PIXELS),
+        (lambda encoder, readings: encoder.layer(readings.div_(255)), PIXELS),
+        (lambda encoder, readings: add_position_embedding(encoder, readings / 255), PIXELS),
+        (lambda encoder, readings: compute_fourier_features(encoder, readings, 1 / 500), 500 * UNIT),
+    ],
+)
+def test_encoder_that_converts_its_input_gets_raw_readings(function, readings, has_own_parameter):
+    assert fit_state(readings, encoder=FunctionEncoder(function, has_own_parameter)) is None
+
+
+def test_built_in_encoder_gets_small_readings_of_variable_length_normalized():
+    assert fit_state(1e-4 * UNIT, encoder=build_mlp_encoder((-1, 2), 16), config=build_config((-1, 2))) is not None
+
+
+@pytest.mark.parametrize("format_version", [2, 3])
+def test_encoder_of_an_earlier_fleet_keeps_the_raw_readings_that_it_was_trained_on(format_version):
+    config = build_versioned_config((8, 2), format_version)
+    assert fit_state(POSITIONS, encoder=FunctionEncoder(add_position_embedding), config=config) is None

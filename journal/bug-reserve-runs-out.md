@@ -1,23 +1,28 @@
 # Repeated starts on a disk that stays full use up the reserve (K19)
 
-- State: open: On a disk that stays full, each start uses a little of `node.reserve`, and after many starts the node answers 503 until space is freed.
+- State: fixed
 - Rank: 3
-- Promises: P39
+- Promises: P17, P38, P39
 - Scripts: none
 - Found by: the journal
-- Tests: `tests/storage/test_full_disk.py::test_store_commits_on_a_small_file_system`
+- Tests: `tests/storage/test_full_disk.py::test_store_commits_on_a_small_file_system`, `tests/node/test_start_without_commits.py`
 
 ## How it showed
 
-The reserve lasted 80 to 105 starts.
+The reserve lasted 80 to 105 starts, after which the node answered 503.
 
 ## Cause
 
-A start's commits add log entries to the checkpoint, and that growth is taken from the reserve. It is refilled only when
-the disk has free space.
+A start's commits add log entries to the checkpoint, which no reserve of a fixed size covers for ever. A node served
+only after a commit, because its disk could be an old copy (P11).
 
 ## Fix
 
-None. The space of the write-ahead log returns to the reserve, but no reserve of a fixed size covers unlimited growth.
-Serving the stored model without a commit would avoid the write, but could report a round of an old copy of the disk
-(P11).
+The external record shows whether the disk holds the last commit. If it does, a node whose commits fail serves the
+stored model under its stored round, and not as in sync. A failed commit is taken back in that record, so that the next
+start can do the same.
+
+## Cost
+
+An outdated disk cannot catch up without a commit, so it still answers 503 while a peer is reachable (P21). So does a
+node with a changed model definition, or one that was killed inside a commit.

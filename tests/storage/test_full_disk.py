@@ -11,8 +11,13 @@ from sheafmesh.runtime.ingestion import StoppedNode
 from sheafmesh.runtime.samples.batches import validate_samples
 from sheafmesh.storage import disk
 from sheafmesh.storage.errors import StorageFullError
-from sheafmesh.storage.types import Commit, SampleSelection
+from sheafmesh.storage.reader import open_reader
+from sheafmesh.storage.reserve import RESERVE_FILENAME
+from sheafmesh.storage.types import SampleSelection
+from sheafmesh.storage.write_ahead_log import INDEX_BYTES
 from tests.data.support import build_batch, build_config
+from tests.runtime.support import NodeProcess, wait_until
+from tests.runtime.support import build_config as build_node_config
 from tests.storage.full_disk import build_commit, fill_disk
 from tests.storage.test_disk import open_store
 from tests.storage.test_repeated_ingest import build_class_config
@@ -83,16 +88,18 @@ def reorder_classes(directory):
         store.write_commit(build_commit(0, 100_000))
 
 
-def start_often_while_the_checkpoint_grows(directory):
-    for round_number in range(200):
-        with open_store(directory) as store:
-            store.write_commit(Commit(round_number, {f"entry-{round_number}": os.urandom(4000)}, ()))
-        fill_disk(directory)
-
-
-RESERVE_RUNS_OUT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the database's growth uses the reserve"
-)
+def serve_after_the_reserve_has_run_out(directory):
+    with NodeProcess(build_node_config(directory)) as node:
+        node.train_model()
+        for _ in range(2):
+            node.process.terminate()
+            node.process.join()
+            os.truncate(directory / "data" / RESERVE_FILENAME, INDEX_BYTES)  # What each stop frees.
+            fill_disk(directory)
+            node.start_process()
+            wait_until(lambda: node.client.get_status()["counters"].get("failed_commits"))
+            with open_reader(directory / "data") as reader:
+                assert node.client.predict("beam", {"position": [[0, 1]]})[0] == reader.load_manifest().round
 
 
 @pytest.mark.parametrize(
@@ -104,7 +111,7 @@ RESERVE_RUNS_OUT = pytest.mark.xfail(
         commit_until_the_node_serves,
         reorder_classes,
         start_beside_a_writer_that_takes_all_free_space,
-        pytest.param(start_often_while_the_checkpoint_grows, marks=RESERVE_RUNS_OUT),
+        serve_after_the_reserve_has_run_out,
     ],
 )
 def test_store_commits_on_a_small_file_system(tmp_path, scenario):

@@ -169,6 +169,12 @@ class Node:
         # The disk may be an old copy, so its round is reported only if no later one can exist yet.
         is_unchanged = had_model and records.decode_definition(stored) == describe_model(config, digests)
         is_unchanged = is_unchanged and records.decode_sensors(stored) == config.sensors
+        was_serving = records.decode_serving_state(stored) is records.ServingState.SERVING
+        # What serves if commits fail from the start.
+        self._fallback = (
+            Checkpoint(durable_round or 0, stored) if is_unchanged and was_serving and history.is_disk_latest else None
+        )
+        self._has_commit_failed = False
         if checkpoint and checkpoint.round == floor(wall_time) and is_unchanged and not history.has_later_commit:
             # An engine's first round gives its stored weights, and the engine keeps the replay for the next round.
             encoders = self._engine.start_training(wall_time)()
@@ -364,10 +370,15 @@ class Node:
         has_model = self._resumed_model is not None or self._selector.has_prepared_model()
         return self._history.create_record(self._commit.round, has_model, unix_time)
 
+    def create_failure_record(self, external_record: bytes) -> bytes:
+        """Return what should replace `external_record` if its commit fails."""
+        return self._history.create_failure_record(external_record)
+
     def finish_commit(self, now: float) -> None:
         """Report the committed round, serve its model and send its projections."""
         time, self._phase = self._advance_time(now), _Phase.IDLE
         self._history.finish_commit()
+        self._fallback, self._has_commit_failed = None, False
         if model := self._resumed_model:
             self._rounds.record_commit(self._commit.round, has_model=True)
             resumed = self._selector.create_served_model(self._commit.round, model, is_log_in_sync=False)
@@ -401,7 +412,11 @@ class Node:
         self._exchange.count_event("failed_commits")
         self._selector.finish_commit(is_durable=False)
         self._ledger.requeue_updates(self._commit.applied_updates)
-        self._phase, self._resumed_model = _Phase.IDLE, None
+        self._phase, self._resumed_model, self._has_commit_failed = _Phase.IDLE, None, True
+        if self._fallback and not self.served and self._may_serve() and self._readiness.may_serve_stored_model(now):
+            stored = self._fallback.records
+            if model := self._restore_model(stored, records.restore_encoders(self._config, self._digests, stored)):
+                self.served = self._selector.create_served_model(self._fallback.round, model, is_log_in_sync=False)
 
     def get_status(self, now: float) -> NodeStatus:
         """Return what the node reports about itself."""
@@ -436,7 +451,11 @@ class Node:
                 for peer_id, link in table.links.items()
             ),
             encoders={
-                sensor: structs.replace(status, is_private=sensor in private_sensors)
+                sensor: structs.replace(
+                    status,
+                    is_private=sensor in private_sensors,
+                    is_in_sync=status.is_in_sync and not self._has_commit_failed,
+                )
                 for sensor, status in self._readiness.get_encoder_statuses(now).items()
             },
             encoder_digests=self._digests,

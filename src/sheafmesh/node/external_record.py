@@ -5,6 +5,7 @@ round that the node has served, and a checkpoint with neither of the record's co
 """
 
 import msgspec
+from msgspec.structs import replace
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.storage.types import Checkpoint
@@ -13,7 +14,10 @@ COMMIT_ID_RECORD = "commit_id"
 
 
 class ExternalRecord(msgspec.Struct, frozen=True, kw_only=True):
-    """Describes the last commit that the node began. `previous_commit_id` names the durable commit before it."""
+    """Describes the last commit that the node began. `previous_commit_id` names the durable commit before it.
+
+    After a failure the two are swapped, since a restart may still apply a commit that the disk has refused.
+    """
 
     owner: tuple[str, str]
     round: int
@@ -44,6 +48,8 @@ class CommitHistory:
         self.first_unused_round = last.first_unused_round if last else 0
         self.has_later_commit = last is not None and last.commit_id != self._durable_id
         """Whether the node began a commit after that of the checkpoint."""
+        self.is_disk_latest = last is not None and not self.has_later_commit
+        """Whether the node is known to have served no model after that of its disk."""
         self.is_disk_intact = bool(
             last and checkpoint and self._durable_id in (last.commit_id, last.previous_commit_id)
         )
@@ -63,7 +69,7 @@ class CommitHistory:
 
     def finish_commit(self) -> None:
         """Note that the commit of the last `begin_commit` is durable."""
-        self._durable_id = self._commit_id
+        self._durable_id, self.is_disk_latest = self._commit_id, True
 
     def create_record(self, round_number: int, has_model: bool, unix_time: float) -> bytes:
         """Return the encoded external record for the commit of the last `begin_commit`."""
@@ -77,3 +83,10 @@ class CommitHistory:
             records=self.records,
         )
         return msgspec.msgpack.encode(record)
+
+    def create_failure_record(self, record: bytes) -> bytes:
+        """Return what replaces `record` if its commit fails, so that the next start may still serve the disk."""
+        if not self.is_disk_latest:
+            return record
+        decoded = msgspec.msgpack.decode(record, type=ExternalRecord)
+        return msgspec.msgpack.encode(replace(decoded, commit_id=self._durable_id, previous_commit_id=self._commit_id))

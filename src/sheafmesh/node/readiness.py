@@ -150,6 +150,11 @@ class Readiness:
         is_wait_over = self._is_overdue or self._is_cut_off or not self.is_disk_outdated
         return not self.is_catching_up or (is_frozen and is_wait_over)
 
+    def may_serve_stored_model(self, now: float) -> bool:
+        """Without a commit, an outdated disk cannot catch up. So it serves only while the node reaches nobody."""
+        is_current = self._is_disk_current() and not self._was_disk_outdated
+        return is_current or not self._transport.get_live_peers(now)
+
     def is_isolated(self, now: float) -> bool:
         """Return whether the node expects links, and has none that is up."""
         return self._has_peers() and not self._transport.get_live_peers(now)

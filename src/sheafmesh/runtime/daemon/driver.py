@@ -13,6 +13,7 @@ import os
 import time
 from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from typing import TypeVar
 
 from sheafmesh.config import InputError, NodeConfig, Peer, validate_peers
@@ -415,11 +416,17 @@ class NodeDriver:
     async def _write_commit(self, commit: Commit) -> None:
         reason, withdrawn_count = None, self._fitted_withdrawn_count
         external_record, is_serving = self.node.create_external_record(time.time()), self.node.served is not None
+        failure_record = self.node.create_failure_record(external_record)
 
         def store_commit() -> None:
             self._record_file.write_record(external_record)
             pins_model = bool(commit.records.get(PINNED_RECORD))
-            self._store.write_commit(commit, withdrawn_count, pins_model, uses_reserve=not is_serving)
+            try:
+                self._store.write_commit(commit, withdrawn_count, pins_model, uses_reserve=not is_serving)
+            except StorageError:
+                with suppress(StorageError):
+                    self._record_file.write_record(failure_record)
+                raise
 
         try:
             await self.run_on_storage_thread(store_commit)

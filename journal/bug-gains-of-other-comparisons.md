@@ -22,8 +22,5 @@ do not use. A node whose retained encoder has under half of the evidence that ot
 
 ## Cost
 
-In `benchmarks.fleet_upgrade --seed 301`, a node with 30 samples stayed in its rollout for 200 rounds, so that
-benchmark now promotes a node that asks for it.
-
-A node with few labels, and no node nearby with the same sensors and tasks, no longer switches by itself. Its status
+A node with few labels needs [comparable nodes nearby](bug-small-node-rollout-never-ends.md) to switch by itself. Otherwise its status
 gives `required_action`. A report can have one more entry per sensor.

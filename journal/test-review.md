@@ -104,7 +104,6 @@ Nobody else has checked the tests that it strengthened.
 | `reconvergence` | Agreement no longer waits for a node that stays down to the end, once one target of the heal has been probed. | Such a heal was not judged, and can now pass. A heal with a later fault was not judged either, and can now fail. |
 | `Run.is_serving` | If every clock is up to 900 s slow at the start, requests count only from the first node's epoch. | That wait is documented. One correct clock ends the exemption, and a test shows it. |
 | The fault schedules | A wiped node keeps its external record, and a node in a rollout has the earlier definition. | Both match a real data directory's wipe. No schedule loses the whole machine. |
-| `benchmarks.fleet_upgrade` | A node whose status has a `required_action` after half of the timeout is promoted. | That is the documented procedure, and the output names those nodes. But a rollout no longer has to end by itself. |
 | `test_store_equals_its_model`, which is new | Rows with equal readings and no ids no longer meet a change of arrays. | Without that exclusion, 7 of 20 seeds fail. That case now has expected failures (`bug-rows-without-ids-are-ambiguous.md`). |
 
 ### Promises that are narrower

@@ -9,7 +9,6 @@ the stage. A score is the mean of both tasks on 2,000 new samples of the node's 
 """
 
 import argparse
-import itertools
 import statistics
 import subprocess
 import sys
@@ -145,21 +144,8 @@ class Fleet:
         raise RuntimeError(f"expected {description} within {TIMEOUT_ROUNDS} rounds, but not on {waiting}")
 
     def _wait_for_rollouts(self):
-        """The earlier release has trained on all earlier samples, so only new ones compare the models fairly.
-
-        A node whose status still asks for it after half of the timeout is promoted.
-        """
-        round_counter, promoted_ids = itertools.count(), []
-
-        def run_round():
-            self._add_arrivals()
-            for node in self._members if next(round_counter) >= TIMEOUT_ROUNDS // 2 else ():
-                if (node.client.get_status()["rollout"] or {}).get("required_action"):
-                    node.client.finish_rollout()
-                    promoted_ids.append(node.id)
-
-        result = self._wait_until("all rollouts ended", lambda status: status["rollout"] is None, run_round)
-        return f"{result}; promoted: {', '.join(promoted_ids) or 'none'}"
+        """The earlier release has trained on all earlier samples, so only new ones compare the models fairly."""
+        return self._wait_until("all rollouts ended", lambda status: status["rollout"] is None, self._add_arrivals)
 
     def _add_arrivals(self):
         for index, node in enumerate(self.nodes):

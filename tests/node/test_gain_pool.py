@@ -56,3 +56,37 @@ def test_report_has_a_bounded_number_of_gains():
     report = Report(0, {}, {key: Gain(1, 100 + key) for key in range(100)})
 
     assert len(GainPool(CONFIG, NEW_DIGESTS, None).pool_gains([report])) == 8
+
+
+def pool_gain_of_two_sensors(retained_digests, own_gain, reports):
+    pool = GainPool(CONFIG, NEW_DIGESTS, None)
+    return pool.add_own_gains(retained_digests, (own_gain, Comparison()), reports, is_reported=True)[0]
+
+
+@pytest.mark.parametrize(("position_points", "expected"), [(5, Gain(5, 400)), (-5, Gain(-5, 400)), (None, Gain())])
+def test_node_without_rows_follows_the_worst_of_its_encoders_on_nodes_with_one_sensor(position_points, expected):
+    reports = [create_report(RADAR_CONFIG, OLD_RADAR)]
+    if position_points:
+        config = replace(CONFIG, sensors=("position",))
+        reports.append(create_report(config, {"position": OLD_DIGESTS["position"]}, position_points))
+
+    assert pool_gain_of_two_sensors(OLD_DIGESTS, Comparison(), reports) == expected
+
+
+def test_node_with_enough_rows_ignores_nodes_with_one_sensor():
+    reports = [create_report(RADAR_CONFIG, OLD_RADAR)]
+
+    assert pool_gain_of_two_sensors(NEW_DIGESTS | OLD_RADAR, Comparison(-3, 5, 100), reports) == Gain(-3, 100)
+
+
+@pytest.mark.parametrize(
+    ("own_gain", "expected_row_count"), [(Comparison(3, 30, 10), 410), (Comparison(-3, 30, 10), 10), (Comparison(), 0)]
+)
+def test_addition_to_other_sensors_only_confirms_a_gain(own_gain, expected_row_count):
+    digests, config = NEW_DIGESTS | {"camera": "ff" * 8}, replace(CONFIG, sensors=("camera", "radar"))
+    other = GainPool(config, digests, None)
+    other.add_own_gains({"camera": digests["camera"]}, (Comparison(20, 5, 500), Comparison()), [], is_reported=True)
+
+    gain = pool_gain_of_two_sensors({"position": digests["position"]}, own_gain, [Report(0, {}, other.pool_gains([]))])
+
+    assert gain.row_count == expected_row_count

@@ -134,7 +134,8 @@ class Encoder:
         changes = np.zeros_like(self.prototype.initial_weights)
         views = self.prototype.weight_map.get_views(changes)
         for slot, layer, view, bound_view in zip(self._slots, self._layers, views, self._bound_views, strict=True):
-            if not slot.is_parameter and layer.training:
+            is_cache = f"{slot.layer}.{slot.name}".removeprefix(".") in self.prototype.cache_names
+            if not slot.is_parameter and layer.training and not is_cache:
                 torch.sub(slot.encode_tensor(getattr(layer, slot.name)), bound_view, out=view)
         return changes
 

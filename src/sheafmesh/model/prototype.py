@@ -36,7 +36,8 @@ class Prototype:
     `frozen_layers` stay in evaluation mode. `counters` are the initial values of the buffers that training changes and
     that are not in the flat vector. `split` ends the frozen layers, and `resumed_cost` is that of a pass from there.
     `last_layer` names the submodule whose input the kernel heads take. An encoder `needs_second_row` if it fails on a
-    batch of one row or gives it other outputs, as after `squeeze()`.
+    batch of one row or gives it other outputs, as after `squeeze()`. `cache_names` are the buffers that training
+    reshapes. They never change the flat vector, but have slots, since an encoder's digest covers its layout.
     """
 
     module: nn.Module
@@ -50,6 +51,7 @@ class Prototype:
     last_layer: str | None = None
     is_user_code: bool = True
     needs_second_row: bool = False
+    cache_names: frozenset[str] = frozenset()
 
     @property
     def is_convolutional(self) -> bool:
@@ -158,7 +160,7 @@ def _probe_module(
     # to new values: ResNet-18 fell from 65 to 26 points (journal/learning-core.md).
     frozen_layers += tuple(name for name in pretrained_layers if has_trained_statistics(get_layer(module, name)))
     buffers = dict(module.named_buffers())
-    changed_names = _list_changing_buffers(module, frozen_layers, inputs) if buffers else set()
+    changed_names, cache_names = _list_changing_buffers(module, frozen_layers, inputs) if buffers else (set(), set())
     if version == 1:
         shared_names = {name for name in buffers if name.rpartition(".")[2] in _VERSION_1_BUFFER_SUFFIXES}
         weight_map = assign_slots(module, shared_names)
@@ -170,11 +172,16 @@ def _probe_module(
         )
     counters = {name: buffers[name] for name in changed_names - shared_names}
     cost = measure_cost(module, inputs.clone())
-    return Prototype(module, weight_map, weight_map.read_weights(module), frozen_layers, counters, cost, cost)
+    weights = weight_map.read_weights(module)
+    return Prototype(
+        module, weight_map, weights, frozen_layers, counters, cost, cost, cache_names=frozenset(cache_names)
+    )
 
 
-def _list_changing_buffers(module: nn.Module, frozen_layers: tuple[str, ...], inputs: Tensor) -> set[str]:
-    """Return the names of the buffers that training changes, except for caches, whose shape follows the batch's."""
+def _list_changing_buffers(
+    module: nn.Module, frozen_layers: tuple[str, ...], inputs: Tensor
+) -> tuple[set[str], set[str]]:
+    """Return the names of the buffers that training changes, and of those among them whose shape changes too."""
     trained = copy_module(module)
     set_training_mode(trained, frozen_layers)
     with torch.no_grad():
@@ -184,7 +191,8 @@ def _list_changing_buffers(module: nn.Module, frozen_layers: tuple[str, ...], in
         if shapes:
             with torch.random.fork_rng(devices=[]):  # The initial weights depend on the generator's later values.
                 trained(torch.cat([inputs, inputs]))
-    return {name for name, values in trained.named_buffers() if values.shape == shapes.get(name)}
+    fixed_names = {name for name, values in trained.named_buffers() if values.shape == shapes.get(name)}
+    return set(shapes), shapes.keys() - fixed_names
 
 
 def _add_split(prototype: Prototype, inputs: Tensor, other_inputs: Tensor) -> Prototype:

@@ -1,13 +1,15 @@
 """Pools the gains of new encoders over RETAINED with the neighbours', since one node's rows are too few.
 
 A gain compares two whole models, so its key names all their encoders and tasks, and only equal keys are pooled.
+Where those have too few rows, they are supplemented by gains in which no other encoder can hide a loss: for a replaced
+encoder, those of nodes with that sensor alone, and for an added sensor, those of nodes that change nothing else.
 A *loss* is a significantly negative gain, or 0. Its key is the id of a new log. It never ends a rollout, and only keeps
 a node without a RETAINED candidate from serving that log.
 """
 
 import math
 import zlib
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
 import msgspec
 
@@ -56,8 +58,10 @@ class GainPool:
         is_reported: bool,
     ) -> tuple[Gain, ...]:
         """Take this round's `gains` over the encoders `retained_digests`, and return each one pooled."""
-        checksum = zlib.crc32(msgspec.msgpack.encode((retained_digests, self._digests, self._tasks), order="sorted"))
-        self._compared_keys = [checksum ^ index for index in range(_GAIN_COUNT)]
+        self._compared_keys = self._compute_keys(retained_digests, self._digests)
+        changed = [sensor for sensor, digest in self._digests.items() if retained_digests.get(sensor) != digest]
+        sensor_keys = [self._compute_keys(retained_digests, [sensor]) for sensor in changed]
+        has_added_sensor = any(sensor not in retained_digests for sensor in changed)
         own_gains = {
             key: Gain(gain.points, gain.row_count, gain.error_gain)
             for key, gain in zip(self._compared_keys, gains, strict=True)
@@ -67,8 +71,17 @@ class GainPool:
             for sensor, digest in self._digests.items()
             if retained_digests.get(sensor, digest) != digest
         }
-        self._own_gains = own_gains | losses if is_reported else {}
-        return tuple(self._pool_gain(key, reports, gain) for key, gain in own_gains.items())
+        is_single_addition = has_added_sensor and len(changed) == 1
+        additions = dict(zip(sensor_keys[0], own_gains.values(), strict=True)) if is_single_addition else {}
+        self._own_gains = own_gains | additions | losses if is_reported else {}
+        return tuple(
+            _supplement_gain(
+                self._pool_gain(key, reports, gain),
+                [self._pool_gain(keys[index], reports, gain) for keys in sensor_keys],
+                has_added_sensor,
+            )
+            for index, (key, gain) in enumerate(own_gains.items())
+        )
 
     def finish_rollout(self, pooled_gains: Sequence[Gain], passed_flags: Sequence[bool]) -> None:
         """Give each reported gain that has passed enough weight to end a neighbour's rollout, and update `record`."""
@@ -79,6 +92,14 @@ class GainPool:
             self._own_gains[key] = Gain(row_count=max(self._own_gains[key].row_count, SELECTION.min_rollout_row_count))
         self.record = msgspec.msgpack.encode(self._own_gains)
 
+    def _compute_keys(self, retained_digests: Mapping[str, str], sensors: Collection[str]) -> list[int]:
+        """Return the keys of the gains of a node that has only `sensors`."""
+        old, new = (
+            {name: item[name] for name in sensors if name in item} for item in (retained_digests, self._digests)
+        )
+        checksum = zlib.crc32(msgspec.msgpack.encode((old, new, self._tasks), order="sorted"))
+        return [checksum ^ index for index in range(_GAIN_COUNT)]
+
     def _pool_gain(self, key: int, reports: Sequence[Report], own_gain: Gain | None = None) -> Gain:
         gains = [report.gains[key] for report in reports if key in report.gains]
         # The neighbours' rows overlap, so only the largest count is taken.
@@ -86,6 +107,19 @@ class GainPool:
         neighbor_gain = _combine_gains(gains)._replace(row_count=row_count)
         gain = _combine_gains([neighbor_gain, own_gain or self._own_gains.get(key, Gain())])
         return gain._replace(row_count=math.floor(gain.row_count)) if gain.row_count >= 1 else Gain()
+
+
+def _supplement_gain(gain: Gain, sensor_gains: Sequence[Gain], has_added_sensor: bool) -> Gain:
+    """Return `gain` if it has enough rows, and otherwise its mean with the worst of `sensor_gains` if that has more.
+
+    What an added sensor is worth depends on the node's other sensors, so `sensor_gains` can only confirm its gain.
+    """
+    is_favorable = gain.row_count > 0 and gain.points >= 0 and gain.error_gain >= SELECTION.min_error_gain
+    if gain.row_count >= SELECTION.min_rollout_row_count or (has_added_sensor and not is_favorable):
+        return gain
+    worst = Gain(*map(min, zip(*sensor_gains, strict=True)))
+    combined = _combine_gains([gain, worst])._replace(row_count=worst.row_count)
+    return combined if worst.row_count > gain.row_count else gain
 
 
 def _combine_gains(gains: Iterable[Gain]) -> Gain:

@@ -54,7 +54,6 @@ def test_held_out_rows_refute_a_change_that_is_memorised_noise():
     assert count_corrections_of_random_labels([6, 7]) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="memorised random labels look like a change of the site")
 def test_memorised_random_labels_never_change_the_older_ones():
     assert count_corrections_of_random_labels([0, 4, 5]) == 0
 

@@ -7,7 +7,7 @@ import logging
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import replace
-from itertools import compress, takewhile
+from itertools import takewhile
 from typing import Any
 
 import numpy as np
@@ -50,8 +50,9 @@ def load_samples_in_steps(config: NodeConfig, read_store: StoreAccess) -> Sample
     for task in config.tasks:
         sequences = loader.list_sequences(task)
         newest, is_full = loader.load_distinct_samples(task, sequences)
-        if is_full and len(older := loader.find_rows_of_missing_outputs(task, sequences, newest)):
-            newest |= loader.load_newest_samples(task, older)[0]
+        output_sequences = loader.find_rows_of_missing_outputs(task, sequences, newest) if is_full else []
+        for older in output_sequences:  # The outputs share the buffer, which bounds the memory here too.
+            samples |= loader.load_newest_samples(task, older[-2 * len(newest) // len(output_sequences) :])[0]
         for sensor in config.sensors if is_full else ():
             samples |= loader.load_rows_of_rare_sensor(task, sensor, sequences, newest)
         samples = newest | samples
@@ -114,15 +115,23 @@ class _Loader:
         is_skipped = np.repeat(sliding_window_view(np.pad(is_surplus, (2, 3)), 6).all(axis=1), stride)
         return sequences[np.flatnonzero(~is_skipped[: len(sequences)])]
 
-    def find_rows_of_missing_outputs(self, task: str, sequences: Indices, loaded: dict[int, StoredSample]) -> Indices:
-        """Return the parts of `sequences` whose probed row has a label value that all of `loaded` lack."""
-        is_missing = np.isnan([sample.labels[task].decode_values() for sample in loaded.values()]).all(axis=0)
-        if not is_missing.any():
-            return sequences[:0]
-        stride, probes = _compute_probe_stride(len(sequences), len(loaded)), list[int]()
+    def find_rows_of_missing_outputs(
+        self, task: str, sequences: Indices, loaded: dict[int, StoredSample]
+    ) -> list[Indices]:
+        """Return the parts of `sequences` whose probed row has a label value that most of `loaded` lack.
+
+        Each value has its own parts, so that the rows of one do not displace those of another.
+        """
+        is_rare = np.isnan([sample.labels[task].decode_values() for sample in loaded.values()]).mean(axis=0) > 0.5
+        if not is_rare.any():
+            return []
+        stride, probes, labels = _compute_probe_stride(len(sequences), len(loaded)), list[int](), []
         for samples, batch in self._read_chunks(task, sequences[::stride]):
-            probes += compress(samples, find_labelled_rows(batch.labels[task][:, is_missing]))
-        return sequences[np.flatnonzero(np.repeat(np.isin(sequences[::stride], probes), stride)[: len(sequences)])]
+            probes += samples
+            labels.append(batch.labels[task][:, is_rare])
+        output_rows = retention.list_output_rows(np.concatenate(labels)) if labels else []
+        masks = (np.isin(sequences[::stride], np.array(probes)[rows]) for rows in output_rows)
+        return [sequences[np.repeat(mask, stride)[: len(sequences)]] for mask in masks]
 
     def load_rows_of_rare_sensor(
         self, task: str, sensor: str, sequences: Indices, loaded: dict[int, StoredSample]

@@ -34,11 +34,15 @@ class Calibration(NamedTuple):
 
 
 class LabelHistory(NamedTuple):
-    """A head's inputs and labels in order of arrival, and whether each row is held out from the encoders' training."""
+    """A head's inputs and labels in order of arrival, and whether each row is held out from the encoders' training.
+
+    `sketches` are of the readings themselves, and 0 for one that is missing or has a variable length.
+    """
 
     features: FloatArray
     labels: FloatArray
     is_held_out: NDArray[np.bool_]
+    sketches: FloatArray | None = None
 
 
 class CorrectedLabels(NamedTuple):

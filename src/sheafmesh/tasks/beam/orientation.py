@@ -4,6 +4,8 @@ The state is an offset along the beam axis, on the grid `OFFSETS`, and a mode: a
 At change point k an antenna at rest starts to turn with probability `hazards[k]`, by an exponential distance of mean
 `FIRST_STEP_SCALE`. A turn continues in its direction with `CONTINUATION_PROBABILITY`, by a distance of mean
 `NEXT_STEP_SCALE`, so that one hypothesis covers a gradual rotation. The first offset has a flat prior.
+
+In a fourth mode the labels are random, and the offset stays. Without it, some turn would always fit them best.
 """
 
 from typing import NamedTuple
@@ -14,6 +16,8 @@ from numpy.typing import NDArray
 FIRST_STEP_SCALE = 0.1
 NEXT_STEP_SCALE = 0.03
 CONTINUATION_PROBABILITY = 0.2
+RANDOM_START_PROBABILITY = 1e-4
+RANDOM_END_PROBABILITY = 0.05
 UTILITY_SCALE = 0.06
 MIN_LIKELIHOOD = 1e-30  # Relative to a segment's best offset. It prevents underflow.
 OFFSETS = np.linspace(-0.625, 0.625, 161, dtype=np.float32)
@@ -39,22 +43,30 @@ _FIRST_STEPS, _NEXT_STEPS = _build_step_matrix(FIRST_STEP_SCALE), _build_step_ma
 _UTILITIES = np.exp(-np.square(OFFSETS - OFFSETS[:, None], dtype=np.float64) / (2 * UTILITY_SCALE**2))
 
 
-def infer_orientation(log_likelihoods: NDArray[np.floating], hazards: Matrix) -> Orientation:
-    """Run the forward-backward algorithm on `log_likelihoods` (segments, offsets) and `hazards` (segments - 1)."""
-    likelihoods = np.exp(log_likelihoods - log_likelihoods.max(axis=1, keepdims=True), dtype=np.float64)
-    likelihoods += MIN_LIKELIHOOD
-    posteriors = np.zeros((len(likelihoods), 3, len(OFFSETS)))
-    posteriors[0, 0] = likelihoods[0]
+def infer_orientation(
+    log_likelihoods: NDArray[np.floating],
+    hazards: Matrix,
+    random_log_likelihoods: NDArray[np.floating] | float = -np.inf,
+) -> Orientation:
+    """Run the forward-backward algorithm on `log_likelihoods` (segments, offsets) and `hazards` (segments - 1).
+
+    `random_log_likelihoods` are those of the mode of random labels.
+    """
+    by_mode = np.stack(np.broadcast_arrays(*[log_likelihoods] * 3, random_log_likelihoods), axis=1)
+    likelihoods = np.exp(by_mode - by_mode.max(axis=(1, 2), keepdims=True), dtype=np.float64)
+    likelihoods[:, :3] += MIN_LIKELIHOOD
+    posteriors = np.zeros_like(likelihoods)
+    posteriors[0, 0] = likelihoods[0, 0]
     for index, hazard in enumerate(hazards):
-        joint = _propagate_forward(posteriors[index], hazard) * likelihoods[index + 1]
+        joint = _propagate_modes_forward(posteriors[index], hazard) * likelihoods[index + 1]
         posteriors[index + 1] = joint / joint.sum()
     message = np.ones_like(posteriors[0])
     for index, hazard in reversed(list(enumerate(hazards))):
-        message = _propagate_backward(message * likelihoods[index + 1], hazard)
+        message = _propagate_modes_backward(message * likelihoods[index + 1], hazard)
         message /= message.max()
         posteriors[index] *= message
     posteriors /= posteriors.sum(axis=(1, 2), keepdims=True)
-    return Orientation(_select_offsets(posteriors.sum(axis=1)), posteriors[1:, 1:].sum(axis=(1, 2)))
+    return Orientation(_select_offsets(posteriors.sum(axis=1)), posteriors[1:, 1:3].sum(axis=(1, 2)))
 
 
 def _select_offsets(posteriors: Matrix) -> Matrix:
@@ -65,6 +77,21 @@ def _select_offsets(posteriors: Matrix) -> Matrix:
     """
     weights = posteriors * _UTILITIES[(posteriors @ _UTILITIES).argmax(axis=1)]
     return np.asarray(weights @ OFFSETS / weights.sum(axis=1))
+
+
+def _propagate_modes_forward(probabilities: Matrix, hazard: float) -> Matrix:
+    """Like `_propagate_forward`, with the mode of random labels as the last row."""
+    measured, random = probabilities[:-1].copy(), probabilities[-1]
+    measured[0] += RANDOM_END_PROBABILITY * random
+    random = (1 - RANDOM_END_PROBABILITY) * random + RANDOM_START_PROBABILITY * measured.sum(axis=0)
+    return np.vstack([(1 - RANDOM_START_PROBABILITY) * _propagate_forward(measured, hazard), random])
+
+
+def _propagate_modes_backward(likelihoods: Matrix, hazard: float) -> Matrix:
+    """Like `_propagate_backward`, with the mode of random labels as the last row."""
+    measured, random = _propagate_backward(likelihoods[:-1], hazard), likelihoods[-1]
+    measured = (1 - RANDOM_START_PROBABILITY) * measured + RANDOM_START_PROBABILITY * random
+    return np.vstack([measured, (1 - RANDOM_END_PROBABILITY) * random + RANDOM_END_PROBABILITY * measured[0]])
 
 
 def _propagate_forward(probabilities: Matrix, hazard: float) -> Matrix:

@@ -156,13 +156,14 @@ def _compute_own_probability(log_likelihoods: FloatArray, is_recent: NDArray[np.
     if not is_recent.any():
         return 0.0
     hazards = np.where(is_recent, REPORTING_ODDS / is_recent.sum(), UNREPORTED_ODDS)
-    return min(float(infer_orientation(log_likelihoods, hazards).turn_probabilities[is_recent].sum()), 1.0)
+    orientation = infer_orientation(log_likelihoods[0], hazards, log_likelihoods[1])
+    return min(float(orientation.turn_probabilities[is_recent].sum()), 1.0)
 
 
 def _estimate_shifts(
     features: FloatArray, powers: FloatArray, history: _History, hazards: Matrix
 ) -> tuple[FloatArray, FloatArray]:
-    """Return every row's shift, and the log likelihoods (segments, offsets) behind them."""
+    """Return every row's shift, and the log likelihoods (2, segments, offsets) of measured and of random labels."""
     spectra, rows, row_count = compute_spectra(powers), history.measured_rows, len(powers)
     halves = range(row_count // 2), range(row_count // 2, row_count)
     measurements = (measure_displacements(features, spectra, half, rows) for half in halves)
@@ -177,9 +178,12 @@ def _fit_shifts(displacements: Displacements, history: _History, hazards: Matrix
     gains = _compute_gains(history.peaks[history.measured_rows] - displacements.values / 2)
     weights = history.independences * min(MAX_RELIABLE_SCALE / float(displacements.scales.mean()), 1.0) ** 2
     errors = displacements.values[:, None] - gains[:, None] * OFFSETS
-    log_densities = weights[:, None] * _compute_log_densities((errors - errors.round()) / displacements.scales[:, None])
-    log_likelihoods = np.add.reduceat(log_densities, segments.searchsorted(np.arange(len(hazards) + 1)))
-    offsets = infer_orientation(log_likelihoods, hazards).offsets
+    # A random label's peak is as far from its prediction as those of two unrelated rows are from each other.
+    scales = np.stack([displacements.scales, np.sqrt(np.square(displacements.scales) + 2 * history.peaks.var())])
+    log_densities = _compute_log_densities((errors - errors.round()) / scales[..., None])
+    log_densities = weights[:, None] * (log_densities - np.log(scales / scales[0])[..., None])
+    log_likelihoods = np.add.reduceat(log_densities, segments.searchsorted(np.arange(len(hazards) + 1)), axis=1)
+    offsets = infer_orientation(log_likelihoods[0], hazards, log_likelihoods[1]).offsets
     distances = (offsets[-1] - offsets)[history.segments]
     halfway_peaks = history.peaks + (1 - CURVATURE / 3) * distances / 2
     return (distances * _compute_gains(halfway_peaks)).astype(np.float32), log_likelihoods

@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks.base import LabelHistory
 from sheafmesh.tasks.drift.changepoints import ChangePoint
+from sheafmesh.tasks.drift.randomness import has_random_labels
 from sheafmesh.tasks.features import RIDGE, compute_ridge_projection
 
 CHANGE_LOG_PRIOR = -3.0
@@ -68,6 +69,8 @@ def remove_residual_change(
     probabilities = np.exp(log_odds - np.logaddexp.reduce(log_odds, initial=0))
     new_rows = change_points[int(probabilities.argmax())].new.rows
     if probabilities.sum() < MIN_PROBABILITY or _is_noise(history.features[new_rows], history.labels[new_rows]):
+        return history.labels
+    if history.sketches is not None and has_random_labels(history.sketches, history.labels, new_rows.start):
         return history.labels
     if not _is_confirmed(history, new_rows, variance):
         return history.labels

@@ -173,11 +173,12 @@ def estimate_correction(
     """Correct the labels of the rows in `task_features`. After a rotation, the task's older labels are removed."""
     labels, rotation_probability = {}, 0.0
     is_held_out = np.zeros(len(samples), np.bool_) if is_held_out is None else is_held_out
-    for name, (rows, features, _) in task_features.items():
+    for name, (rows, features, layers) in task_features.items():
         if len(rows) < PARAMETERS.min_row_count:
             continue
         task, original = tasks[name], samples.labels[name][rows]
-        history = LabelHistory(scale_task_features(task, features).numpy(), original, is_held_out[rows])
+        sketches = layers[:, :, -1].flatten(1).numpy()
+        history = LabelHistory(scale_task_features(task, features).numpy(), original, is_held_out[rows], sketches)
         result = task.correct_labels(history, _reindex_prior(prior, rows))
         rotation_probability = max(rotation_probability, result.rotation_probability)
         if result.labels is not original:

@@ -1,0 +1,44 @@
+"""Random new labels are neither a turn nor another change of the site."""
+
+import numpy as np
+import pytest
+
+from sheafmesh.tasks.beam import orientation
+from sheafmesh.tasks.beam.rotation import align_beam_powers
+from sheafmesh.tasks.drift.changepoints import list_change_points
+from sheafmesh.tasks.drift.randomness import has_random_labels
+from sheafmesh.tasks.drift.reports import PARAMETERS, RotationPrior
+from tests.tasks.test_beam_powers import create_powers
+
+
+@pytest.mark.parametrize("random_count", [12, 32])
+def test_random_arrivals_are_neither_applied_nor_reported_as_a_turn(random_count):
+    for seed in range(20):
+        rng = np.random.default_rng(seed)
+        centres = rng.uniform(4, 28, 200 + random_count)
+        features = create_powers(rng.normal(centres, 0.3))
+        features /= np.linalg.norm(features, axis=1, keepdims=True)
+        powers = create_powers(np.append(centres[:200], rng.uniform(4, 28, random_count)))
+
+        alignment = align_beam_powers(features, powers, list_change_points(features, powers), RotationPrior())
+
+        assert alignment.powers is powers
+        assert alignment.rotation_probability < PARAMETERS.min_probability
+
+
+def test_readings_tell_random_labels_from_permuted_classes():
+    rng = np.random.default_rng(0)
+    sketches = rng.random((400, 2), np.float32)
+    labels = np.eye(8, dtype=np.float32)[(8 * sketches[:, 0]).astype(int)]
+
+    assert has_random_labels(sketches, np.vstack([labels[:350], rng.permutation(labels[350:])]), 350)
+    assert not has_random_labels(sketches, np.vstack([labels[:350], labels[350:, ::-1]]), 350)
+
+
+def test_backward_step_with_the_random_mode_is_the_transpose_of_the_forward_step():
+    row, column = np.random.default_rng(0).random((2, 4, len(orientation.OFFSETS)))
+
+    forward = orientation._propagate_modes_forward(row, 0.3)
+    backward = orientation._propagate_modes_backward(column, 0.3)
+
+    assert np.vdot(forward, column) == pytest.approx(np.vdot(row, backward), rel=1e-12)

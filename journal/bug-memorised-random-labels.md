@@ -1,30 +1,41 @@
-# Random new labels that an encoder memorises change the older labels
+# Random new labels change the older labels
 
-- State: open: A few hundred random labels that an encoder memorises can be taken for a change of the site, which alters the older labels until they are deleted.
-- Rank: 2
+- State: fixed
+- Rank: 1
 - Promises: P114, P152
 - Scripts: none
 - Found by: the journal's upgrade benchmark
-- Tests: `tests/tasks/test_drift_durability.py::test_held_out_rows_refute_a_change_that_is_memorised_noise`, `tests/tasks/test_drift_durability.py::test_memorised_random_labels_never_change_the_older_ones`
+- Tests: `tests/tasks/test_drift_durability.py::test_memorised_random_labels_never_change_the_older_ones`, `tests/tasks/test_drift_durability.py::test_held_out_rows_refute_a_change_that_is_memorised_noise`, `tests/tasks/test_random_labels.py`
 
 ## How it showed
 
-In `benchmarks.fleet_upgrade --seed 301`, from cba8f12 to 5dc159b with rounds of 2 s, the node with 300 shuffled labels
-after 800 good ones scored about 60 on beams, and lost 2.7 points as it gained a sensor. A lone camera node with such
-labels corrected the good ones on 5 of 8 seeds. On one it scored 70, against 79 on a seed without a correction.
+In `benchmarks.fleet_upgrade --seed 301`, the node with 300 shuffled labels after 800 good ones scored about 60 on beams.
+A lone camera node with such labels corrected the good ones on 5 of 8 seeds.
 
 ## Cause
 
-The tests for noise use features of rows on which the encoder has trained.
+- The residual head's tests for noise used features of rows that the encoder had memorised.
+- The model of the antenna's orientation had no hypothesis of random labels, so some turn always fitted them best. Such a
+  turn moved 99% of the best beams.
 
 ## Fix
 
-A correction is refused if 16 or more held-out rows after the change are not predicted by it. That leaves 3 of the 8
-seeds. A held-out block comes only about every 400 rows.
+- A residual head is refused if the nearest readings predict the old labels but not the new ones, or if 16 held-out rows
+  refute it.
+- The orientation model has a mode in which labels are random. Corrections in 60 histories, after 200 good labels:
+
+  | random arrivals | 4 | 8 | 16 | 32 | 100 |
+  | --- | --- | --- | --- | --- | --- |
+  | before | 7 | 19 | 31 | 34 | 0 |
+  | now | 4 | 1 | 1 | 0 | 0 |
+
+A few random labels can still agree on one turn by chance (bug-outlier-after-true-report.md). Readings of variable length
+have no sketch, so only held-out rows refute a residual head there.
 
 ## Cost
 
-None measured.
+A true change other than a turn may need more labels. The test of the readings refuses 0 to 63% of simulated changes at 16
+labels, depending on the sensor, 0 to 23% at 40, and none at 100.
 
 ## Attempts that failed
 

@@ -10,6 +10,7 @@
 **How it showed.** After an upgrade from 0.3.0 with no file changed: "cannot build the earlier radar encoder".
 
 **Cause.** [An earlier fix](bug-module-copies-share-closures.md) left such buffers out of the layout, which the encoder's digest covers.
+Another moved a probe pass to a copy of the module, after which a buffer that holds the last batch seemed constant.
 
 **Fix.** They have their slots again, as in 0.3.0, and no update changes those.
 

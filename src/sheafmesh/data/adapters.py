@@ -10,6 +10,7 @@ from torch import Tensor, nn
 
 from sheafmesh.config import VARIABLE_LENGTH, AdapterDefinition, NodeConfig
 from sheafmesh.data.independence import FIRST_CHECKED_VERSION, RowDependenceError, verify_independent_rows
+from sheafmesh.data.module_copy import copy_module
 from sheafmesh.data.readings import create_example_readings, matches_input_shape
 from sheafmesh.tasks.isolation import USER_ERRORS, is_user_factory
 
@@ -96,7 +97,7 @@ def _build_adapter(cache_key: bytes) -> nn.Module:
 
 def _verify_adapter_rows(adapter: nn.Module, example: Tensor) -> None:
     try:
-        verify_independent_rows(adapter, example.uniform_(generator=torch.Generator().manual_seed(0)))
+        verify_independent_rows(copy_module(adapter), example.uniform_(generator=torch.Generator().manual_seed(0)))
     except RowDependenceError:
         raise
     except USER_ERRORS:  # An adapter may refuse random values as implausible.

@@ -3,8 +3,6 @@
 import torch
 from torch import Tensor, nn
 
-from sheafmesh.data.module_copy import copy_module
-
 # A fleet of an earlier `format_version` keeps the modules that it runs.
 FIRST_CHECKED_VERSION = 3
 
@@ -15,7 +13,7 @@ class RowDependenceError(ValueError):
 
 def verify_independent_rows(module: nn.Module, inputs: Tensor) -> None:
     """Raise `RowDependenceError` if a row's outputs change with the other rows, which are multiples of `inputs`."""
-    module, outputs = copy_module(module), []
+    outputs = []
     for others in (inputs, inputs / 2):
         with torch.random.fork_rng(devices=[]), torch.no_grad():
             outputs.append(module(torch.cat([others, inputs[:1] / 4, others]))[len(inputs)].clone())

@@ -76,7 +76,7 @@ def build_prototype(field_name: str, definition: EncoderDefinition, embedding_si
             module.eval()  # An override of `train` may return None.
             output_shape = tuple(module(inputs.clone()).shape)
             if version >= FIRST_CHECKED_VERSION and output_shape == (len(inputs), embedding_size):
-                verify_independent_rows(module, inputs)
+                verify_independent_rows(module, inputs)  # Stored layouts depend on the buffers that this leaves.
     except USER_ERRORS as error:  # The factory and the module are the user's code.
         raise ValueError(f"{failure}: {error}") from error
     if output_shape != (len(inputs), embedding_size):

@@ -236,6 +236,8 @@ class NodeClient:
         tasks, metrics = get_tasks(self.config), {}
         for name, labels in batch.labels.items():
             if (is_labelled := find_labelled_rows(labels)).any():
+                if class_order := encode_class_order(self.config, {name: labels}):
+                    self._request_json("GET", f"/v2/models/{name}?{urlencode(class_order)}")
                 predictions = self.predict(name, batch.inputs)[1]
                 metrics[name] = tasks[name].compute_metrics(predictions[is_labelled], labels[is_labelled])
         return metrics

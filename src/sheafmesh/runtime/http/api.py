@@ -28,6 +28,7 @@ from sheafmesh.runtime.http.model_routes import ModelRoutes
 from sheafmesh.runtime.http.predictions import PredictionService
 from sheafmesh.runtime.http.sample_routes import SampleRoutes
 from sheafmesh.runtime.samples.batches import MAX_BODY_BYTES
+from sheafmesh.runtime.samples.class_order import check_class_order
 from sheafmesh.tasks import get_tasks
 
 MAX_PENDING_WRITES = 64
@@ -126,6 +127,7 @@ class InferenceRoutes:
 
     async def get_model_metadata(self, request: web.Request) -> web.Response:
         task = self._get_task(request)
+        check_class_order(self._config, request.query.get("class_order", ""))
         inputs, outputs = (
             [{"name": name, "datatype": "FP32", "shape": [-1, *shape]} for name, shape in shapes.items()]
             for shapes in self._get_tensor_shapes(task)

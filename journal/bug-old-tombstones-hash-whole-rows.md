@@ -1,6 +1,6 @@
 # Rows without ids that an earlier release deleted return after a task is removed
 
-- State: given up: A file without ids whose rows were all deleted before 0.4.0 returns if its first ingest after the upgrade has fewer arrays, and any row deleted then can return if it lacks a late label or a class was inserted before its own, so ingest such files once before changing the node.
+- State: given up: A file without ids whose rows were all deleted before 0.4.0 returns if its first ingest after the upgrade has fewer arrays, and any row deleted then can return if it lacks a late label, so ingest such files once before changing the node.
 - Rank: 2
 - Promises: P89
 - Scripts: none
@@ -19,7 +19,7 @@ Those releases kept only hashes of the whole row and of its id, which was itself
 ## Fix
 
 Two cases are fixed. A file that lacks an array is refused if it repeats samples of an earlier release and has unknown
-rows next to them. After a reordering of classes, a row is compared in their first order.
+rows next to them. After a reordering or an insertion of classes, a row is compared in their first order.
 
 A file of which no sample remains cannot be recognised: every hash of it depends on values that the node is not sent.
 Refusing all such files would refuse every new recording for good. One ingest of the complete rows converts their

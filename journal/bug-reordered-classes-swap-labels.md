@@ -19,8 +19,7 @@ A label is stored by class index, and the store did not know the names.
 ## Fix
 
 The manifest records each task's classes, and a start permutes the stored labels if their order has changed
-(`storage/class_changes.py`). Hashes and derived ids use the first names and order. A reordering that is made together
-with the upgrade to format 4 cannot be detected.
+(`storage/class_changes.py`). Hashes and derived ids use the first names and order.
 
 ## Cost
 

@@ -1,10 +1,13 @@
 """A label keeps its class through edits of the task's classes."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from sheafmesh.config import InputError, TaskDefinition
+from sheafmesh.node.checkpoint import encode_configuration
 from sheafmesh.runtime.client import NodeRequestError, create_client
 from sheafmesh.runtime.ingestion import read_sample_files
 from sheafmesh.runtime.samples.batches import decode_samples, encode_export, validate_samples
@@ -15,6 +18,7 @@ from sheafmesh.storage.errors import StorageError
 from sheafmesh.storage.fingerprints import hash_bytes
 from sheafmesh.storage.reader import open_reader
 from sheafmesh.storage.sample_encoding import encode_samples
+from sheafmesh.storage.types import Commit, SampleLayout
 from tests.runtime.support import NodeProcess, build_config
 from tests.storage.test_repeated_ingest import build_class_config, delete_rows
 
@@ -94,14 +98,16 @@ def test_export_keeps_its_classes_after_a_reordering(tmp_path):
 
 
 @pytest.mark.parametrize("ids", [{}, {"id": np.arange(3)}], ids=["derived ids", "given ids"])
-def test_tombstone_of_an_earlier_release_holds_after_a_reordering(tmp_path, ids):
+@pytest.mark.parametrize("new_classes", [REORDERED_CLASSES, ["truck", *CLASSES]])
+def test_tombstone_of_an_earlier_release_holds_after_a_reordering(tmp_path, ids, new_classes):
     sample_ids, batch = validate_samples(
         config := build_class_config(tmp_path, CLASSES), ARRAYS | ids | {"kind": np.array(CLASSES)}
     )
     with DiskStore(config) as store:
         hashes = hash_bytes(sample_ids[0].encode()), hash_bytes(next(encode_samples(batch)))
         store._connection.execute("INSERT INTO tombstones VALUES (?, ?, NULL)", hashes)
-    for classes in (REORDERED_CLASSES, REORDERED_CLASSES, CLASSES):
+        store._update_manifest(legacy_label_sizes={"kind": 3}, sample_layouts=[SampleLayout(batch.array_names)])
+    for classes in (new_classes, new_classes, CLASSES):
         with DiskStore(config := build_class_config(tmp_path, classes)) as store:
             assert (
                 store.add_samples(*validate_samples(config, ARRAYS | ids | {"kind": np.array(CLASSES)})).sample_count
@@ -124,3 +130,17 @@ def test_interrupted_reordering_is_not_read_and_ends_at_the_next_start(tmp_path,
         reader.load_samples()
     with DiskStore(config) as store:
         np.testing.assert_array_equal(store.load_samples().labels["kind"], np.eye(3))
+
+
+def test_labels_of_an_earlier_release_have_the_classes_of_its_last_model(tmp_path):
+    ingest_rows(config := build_class_config(tmp_path, CLASSES))
+    with DiskStore(config) as store:
+        store.write_commit(Commit(0, encode_configuration(config, dict.fromkeys(config.sensors, "")), ()))
+        store._update_manifest(class_lists={})
+        store._connection.executescript(
+            "DROP TABLE histories; DROP TABLE reading_hashes; DROP INDEX tombstones_by_content; PRAGMA user_version = 3"
+        )
+    config = build_class_config(tmp_path, REORDERED_CLASSES)
+    for open_store in (partial(open_reader, tmp_path), DiskStore):
+        with open_store(config) as store:
+            assert [REORDERED_CLASSES[index] for index in store.load_samples().labels["kind"].argmax(axis=1)] == CLASSES

@@ -8,8 +8,9 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from sheafmesh.config import NodeConfig
+from sheafmesh.config import NodeConfig, TaskDefinition
 from sheafmesh.storage.sample_encoding import StoredArray, StoredSample
+from sheafmesh.storage.types import Readings
 
 # For each task whose label has one value per class, the names of the classes, or none if they only have indices.
 ClassNames = Mapping[str, tuple[str, ...]]
@@ -38,9 +39,14 @@ class Fingerprint(NamedTuple):
 
 def get_class_names(config: NodeConfig) -> ClassNames:
     """Return the `ClassNames` of the fleet's tasks."""
+    return list_class_names(config.fleet.tasks)
+
+
+def list_class_names(tasks: Mapping[str, TaskDefinition]) -> ClassNames:
+    """Return the `ClassNames` of `tasks`."""
     return {
         name: tuple(str(item).casefold() for item in task.arguments.get("classes", ()))
-        for name, task in config.fleet.tasks.items()
+        for name, task in tasks.items()
         if (task.factory or name).lower() in ("beam", "classification")
     }
 
@@ -63,14 +69,19 @@ def hash_label(label: StoredArray | None, classes: tuple[str, ...] | None) -> La
     size = label.shape[0]
     if classes is None:
         return LabelHash(size, hash_bytes(label.data), NO_CLASSES)
-    data = label.data
-    if len(classes) >= size:
-        keys = list(map(int, classes[:size]))
-        values = np.zeros(max(keys) + 1, "<f4")
-        values[keys] = label.decode_values()
-        data = values.tobytes()
+    data = order_by_class_keys(label, classes).tobytes()
     class_hash = hash_bytes(data.rstrip(b"\0"))  # Independent of the order and the number of the classes.
     return LabelHash(size, class_hash, class_hash)
+
+
+def order_by_class_keys(label: StoredArray, class_keys: tuple[str, ...]) -> Readings:
+    """Return the values of `label`, each at the index that is its class's key."""
+    if len(class_keys) < label.shape[0]:
+        return label.decode_values()
+    keys = list(map(int, class_keys[: label.shape[0]]))
+    values = np.zeros(max(keys) + 1, "<f4")
+    values[keys] = label.decode_values()
+    return values
 
 
 def contains_label(labels: Sequence[LabelHash], label: LabelHash) -> bool:

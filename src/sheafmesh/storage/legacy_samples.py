@@ -13,7 +13,7 @@ import msgspec
 import numpy as np
 
 from sheafmesh.storage import legacy_ids, schema
-from sheafmesh.storage.fingerprints import MISSING_LABEL, ClassNames, Layout, hash_bytes
+from sheafmesh.storage.fingerprints import MISSING_LABEL, ClassNames, Layout, hash_bytes, order_by_class_keys
 from sheafmesh.storage.sample_encoding import StoredArray, StoredSample, decode_sample, round_sample
 from sheafmesh.storage.sample_history import UNKNOWN_LAYOUT, HistoryTable, SampleHistory, select_layout_hash
 from sheafmesh.storage.sample_ids import compute_digest, is_derived_from, is_derived_id
@@ -146,7 +146,10 @@ class TombstoneConverter:
         self, sample_id: str, sample: StoredSample, eviction_index: int | None
     ) -> Iterator[SampleHistory]:
         sizes = {task: label.shape[0] for task, label in sample.labels.items()}
-        layout = Layout(sample.inputs, sizes, self._layout.class_names)
+        class_keys = {
+            task: keys if len(keys) == sizes.get(task) else () for task, keys in self._layout.class_names.items()
+        }
+        layout = Layout(sample.inputs, sizes, class_keys)
         for history in self._table.find_all(sample_id):
             row = layout.compute_fingerprint(sample, history.is_rounded)
             if history.matches_readings(row):
@@ -167,7 +170,10 @@ class TombstoneConverter:
     def _list_parts(self, value: bytes) -> list[bytes]:
         """Return `value`, and the row in each earlier layout and with the earlier label sizes, the largest first."""
         sample, sizes = decode_sample(value), self._manifest.legacy_label_sizes
-        resized_labels = {task: _resize_label(label, sizes.get(task)) for task, label in sample.labels.items()}
+        resized_labels = {
+            task: _resize_label(label, sizes.get(task), self._layout.class_names.get(task))
+            for task, label in sample.labels.items()
+        }
         parts = {
             msgspec.msgpack.encode(variant.select_arrays(names))
             for names, _ in self._manifest.sample_layouts
@@ -183,9 +189,9 @@ class TombstoneConverter:
         ]
 
 
-def _resize_label(label: StoredArray, size: int | None) -> StoredArray:
-    """Return `label` with `size` values, if that only adds or removes trailing zeros."""
-    values = label.decode_values()
-    if size is None or size == len(values) or values[size:].any():
+def _resize_label(label: StoredArray, size: int | None, class_keys: tuple[str, ...] | None) -> StoredArray:
+    """Return `label` with the values of the task's first `size` classes, if that only adds or removes zeros."""
+    values = order_by_class_keys(label, class_keys or ())
+    if size is None or size == label.shape[0] or values[size:].any():
         return label
     return StoredArray((size,), np.pad(values, (0, size))[:size].tobytes())

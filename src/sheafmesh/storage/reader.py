@@ -10,14 +10,14 @@ from typing import Self
 
 import msgspec
 
-from sheafmesh.config import NodeConfig, Peer
+from sheafmesh.config import NodeConfig, Peer, TaskDefinition
 from sheafmesh.storage import schema
 from sheafmesh.storage.class_changes import Permutations, permute_labels, update_class_lists
 from sheafmesh.storage.errors import CorruptStorageError, SelectionSizeError, StorageError, UnknownSampleError
-from sheafmesh.storage.fingerprints import get_class_names
+from sheafmesh.storage.fingerprints import get_class_names, list_class_names
 from sheafmesh.storage.ragged import pad_readings
 from sheafmesh.storage.sample_encoding import StackedSize, StoredSample, decode_sample, stack_samples
-from sheafmesh.storage.types import AppliedUpdate, Checkpoint, SampleBatch, SampleSelection, SampleSummary
+from sheafmesh.storage.types import AppliedUpdate, Checkpoint, ClassList, SampleBatch, SampleSelection, SampleSummary
 from sheafmesh.storage.watermark import read_watermark
 
 BUSY_TIMEOUT_SECONDS = 2.0
@@ -33,6 +33,10 @@ def connect_database(uri: str, first_statement: str = "") -> sqlite3.Connection:
     )
     connection.executescript(f"{first_statement}; PRAGMA cache_size = -{PAGE_CACHE_KIB}")
     return connection
+
+
+class _StoredDefinition(msgspec.Struct):
+    tasks: dict[str, TaskDefinition]
 
 
 class StoreReader:
@@ -71,7 +75,8 @@ class StoreReader:
 
     def set_class_order(self, config: NodeConfig) -> None:
         """List and export labels in the order of the configured classes, which the store adopts at its next start."""
-        class_lists = self.load_manifest().class_lists
+        with self._begin_transaction() as manifest:
+            class_lists = manifest.class_lists or self._load_model_classes()
         self._permutations = {
             task: update_class_lists(class_lists.get(task, []), names)
             for task, names in get_class_names(config).items()
@@ -159,6 +164,16 @@ class StoreReader:
             return configured_peers
         replaced_peers, peers = msgspec.msgpack.decode(override, type=tuple[tuple[Peer, ...], tuple[Peer, ...]])
         return peers if replaced_peers == configured_peers else configured_peers
+
+    def _load_model_classes(self) -> dict[str, list[ClassList]]:
+        """Return the classes of the last commit's model. Before format version 4, nothing else records their order."""
+        class_lists: dict[str, list[ClassList]] = {}
+        for row in self._connection.execute("SELECT key, checksum, value FROM records WHERE key = 'definition'"):
+            definition = msgspec.msgpack.decode(schema.verify_row("records", *row), type=_StoredDefinition)
+            for task, names in list_class_names(definition.tasks).items():
+                if names:
+                    update_class_lists(class_lists.setdefault(task, []), names)
+        return class_lists
 
     def _check_label_order(self, manifest: schema.Manifest) -> None:
         if manifest.pending_permutations:

@@ -261,6 +261,7 @@ class Store(StoreReader):
                 manifest.needs_vacuum = has_tombstones or manifest.evicted_sample_count > 0
                 # Removed samples no longer show their layout, which is most likely the configured one.
                 manifest.sample_layouts = [SampleLayout(tuple(sorted(configured_names)))] if has_tombstones else []
+            manifest.class_lists = self._load_model_classes()
             migrate_samples(self._connection, manifest, format_version, self._class_names)
             totals = self._connection.execute(f"{schema.SELECT_TOTALS} WHERE {schema.IS_STORED}").fetchone()
             # Version 3 counted the samples in `pending_deletions` as stored.

@@ -24,5 +24,7 @@ deletion accepts ids that are already deleted. A saved model with an unreadable 
 
 ## Cost
 
-If erasure is still blocked after 30 s, no answer satisfies both P74 and P87. A relabelling then gets 200 with
+A relabelling waits for the database's readers before it changes anything, and is refused after 30 s
+(`test_running_node_refuses_a_relabelling_that_a_reader_would_keep_from_erasing`). If a fault or a reader begins later and
+lasts 30 s, no answer satisfies both P74 and P87, and giving none would hang the client. A relabelling then gets 200 with
 `erasure_error`, and a deletion an error that says that it holds.

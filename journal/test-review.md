@@ -104,7 +104,6 @@ Nobody else has checked the tests that it strengthened.
 | `reconvergence` | Agreement no longer waits for a node that stays down to the end, once one target of the heal has been probed. | Such a heal was not judged, and can now pass. A heal with a later fault was not judged either, and can now fail. |
 | `Run.is_serving` | If every clock is up to 900 s slow at the start, requests count only from the first node's epoch. | That wait is documented. One correct clock ends the exemption, and a test shows it. |
 | The fault schedules | A wiped node keeps its external record, and a node in a rollout has the earlier definition. | Both match a real data directory's wipe. No schedule loses the whole machine. |
-| `test_store_equals_its_model`, which is new | Rows with equal readings and no ids no longer meet a change of arrays. | Without that exclusion, 7 of 20 seeds fail. That case now has expected failures (`bug-rows-without-ids-are-ambiguous.md`). |
 
 ### Promises that are narrower
 
@@ -113,7 +112,7 @@ Each is the recorded cost of a fix.
 | page | 0.3.0 | now |
 | --- | --- | --- |
 | `data.md` | Repeats all train, unless their labels never differ. | 256 of a scene train, in proportion to its labels, and 1 or 3 of exact copies. |
-| `data.md`, `api.md` | A correction erases the old content before it succeeds. | If the erasure is blocked for 30 s, a relabelling gets 200 with `erasure_error`. A deletion gets an error, but holds. |
+| `data.md`, `api.md` | A correction erases the old content before it succeeds. | A reader makes a relabelling fail unapplied. If the erasure is blocked only afterwards, for 30 s, it gets 200 with `erasure_error`. A deletion gets an error, but holds. |
 | `data.md` | The default adapter resamples any axis. | It refuses 7 or fewer columns, and 3 against 4 channels. |
 | `api.md` | A request may have any subset of the sensors. | It gets 503 if the head has trained on none of them (`bug-sensor-outage.md`). |
 | `api.md` | A stored peer list lasts until `node.toml` changes. | A start also drops one that exceeds the budget. |

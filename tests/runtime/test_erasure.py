@@ -10,11 +10,13 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from sheafmesh.runtime.client import NodeRequestError, create_client
 from sheafmesh.runtime.daemon import erasure
 from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.daemon.model_archive import ModelArchive
 from sheafmesh.runtime.daemon.udp import DatagramSocket
 from sheafmesh.runtime.evaluation import load_exportable_model
+from sheafmesh.runtime.http.server import serve_http
 from sheafmesh.runtime.ingestion import StoppedNode
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import StorageError
@@ -110,9 +112,26 @@ def test_retry_finishes_an_erasure_that_a_reader_prevented(config, monkeypatch):
         with open_reader(config.data_directory) as reader, reader._begin_transaction():
             with pytest.raises(StorageError, match="the samples are changed"):
                 node.delete_samples(FIRST_SAMPLE)
-            assert node.relabel_samples(SAMPLE_IDS[1:2], {"beam": np.ones((1, 4), np.float32)}) == 1
+            with pytest.raises(StorageError, match="no label has changed"):
+                node.relabel_samples(SAMPLE_IDS[1:2], {"beam": np.ones((1, 4), np.float32)})
         assert node.delete_samples(FIRST_SAMPLE) == 0
         assert not has_first_reading(config)
+        assert node.relabel_samples(SAMPLE_IDS[1:2], {"beam": np.ones((1, 4), np.float32)}) == 1
+
+
+def test_running_node_refuses_a_relabelling_that_a_reader_would_keep_from_erasing(config, monkeypatch):
+    monkeypatch.setattr(erasure, "ERASURE_TIMEOUT_SECONDS", 0)
+
+    async def relabel_twice():
+        async with run_driver(config) as driver, serve_http(driver, None):
+            arguments = create_client(config).relabel_samples, SAMPLE_IDS[:1], {"beam": np.ones((1, 4))}
+            with open_reader(config.data_directory) as reader, reader._begin_transaction():
+                with pytest.raises(NodeRequestError, match=r"503.*no label has changed"):
+                    await asyncio.to_thread(*arguments)
+                assert driver.manifest.withdrawn_sample_count == 0
+            assert await asyncio.to_thread(*arguments) == 1
+
+    asyncio.run(relabel_twice())
 
 
 @pytest.mark.parametrize("is_pinned", [False, True])

@@ -2,7 +2,9 @@
 
 import os
 import shutil
+import subprocess
 import sys
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -120,3 +122,14 @@ def test_store_commits_on_a_small_file_system(tmp_path, scenario):
     code = f"import pathlib, sys, tests.storage.test_full_disk as tests; tests.{scenario.__name__}"
     result = run_on_small_file_system(tmp_path, sys.executable, "-c", code + "(pathlib.Path(sys.argv[1]))", tmp_path)
     assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SQLite must write the index of its log to open the file")
+def test_store_opens_while_every_write_fails(tmp_path):
+    open_store(tmp_path).close()
+    code = (
+        "import pathlib, resource, sys; from tests.storage.test_disk import open_store; "
+        "resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0)); open_store(pathlib.Path(sys.argv[1]))"
+    )
+    result = subprocess.run([sys.executable, "-c", code, tmp_path], cwd=Path(__file__).parents[2], capture_output=True)
+    assert result.returncode == 0, result.stderr[-200:]

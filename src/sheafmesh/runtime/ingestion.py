@@ -4,10 +4,10 @@ import logging
 import math
 import time
 from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
 
@@ -21,6 +21,9 @@ from sheafmesh.storage.file_matching import match_file
 from sheafmesh.storage.ragged import is_ragged
 from sheafmesh.storage.sample_encoding import decode_sample, encode_samples
 from sheafmesh.storage.types import FloatArray, Readings, SampleBatch, SampleSelection
+
+if TYPE_CHECKING:
+    from sheafmesh.runtime.daemon.erasure import Erasure
 
 logger = logging.getLogger(__name__)
 
@@ -112,6 +115,7 @@ class StoppedNode:
 
     def relabel_samples(self, sample_ids: Sequence[str], labels: Mapping[str, FloatArray]) -> int:
         """Replace validated labels, and return the number of samples that changed."""
+        _run_steps(self._create_erasure().poll_readers)
         changed_count = self._store.relabel_samples(sample_ids, labels, self._config.settings.storage)
         try:
             self._erase_old_copies()
@@ -120,13 +124,19 @@ class StoppedNode:
         return changed_count
 
     def _erase_old_copies(self) -> None:
+        _run_steps(self._create_erasure().run_step)
+
+    def _create_erasure(self) -> "Erasure":
         # These import PyTorch, unlike `add_samples`.
         from sheafmesh.runtime.daemon.erasure import Erasure
         from sheafmesh.runtime.daemon.model_archive import ModelArchive
 
-        erasure = Erasure(self._store, ModelArchive(self._config))
-        while (delay_seconds := erasure.run_step()) is not None:
-            time.sleep(delay_seconds)
+        return Erasure(self._store, ModelArchive(self._config))
+
+
+def _run_steps(run_step: Callable[[], float | None]) -> None:
+    while (delay_seconds := run_step()) is not None:
+        time.sleep(delay_seconds)
 
 
 @contextmanager

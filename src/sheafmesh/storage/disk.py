@@ -21,6 +21,7 @@ from pathlib import Path
 from sheafmesh.config import NodeConfig
 from sheafmesh.storage import schema
 from sheafmesh.storage.errors import (
+    ActiveReaderError,
     CorruptStorageError,
     DatabaseGrowthError,
     DirectoryLockedError,
@@ -124,6 +125,12 @@ class DiskStore(Store):
             self._write_with_reserve(partial(self._update_manifest, erased_sample_count=withdrawn_count))
         return False
 
+    def check_readers(self) -> None:
+        """Raise `ActiveReaderError` if a reader would block an erasure. That shows only after a write."""
+        self._update_manifest()
+        with schema.translate_errors(self._location):
+            self._empty_log()
+
     def erase_sketches(self, rewrite_models: Callable[[], None]) -> None:
         """Call `rewrite_models` if saved models may hold sketches of withdrawn samples. It may use the reserve."""
         if self.manifest.has_stale_sketches is not False:
@@ -221,7 +228,7 @@ class DiskStore(Store):
         self._connection.execute("PRAGMA busy_timeout = 0")
         try:
             if self._connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()[0]:
-                raise StorageError(f"{self._location}: another process is reading the write-ahead log")
+                raise ActiveReaderError(f"{self._location}: another process is reading the write-ahead log")
         finally:
             self._connection.execute(f"PRAGMA busy_timeout = {round(1000 * BUSY_TIMEOUT_SECONDS)}")
 

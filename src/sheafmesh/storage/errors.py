@@ -13,6 +13,10 @@ class DirectoryLockedError(StorageError):
     """Another process uses the data directory."""
 
 
+class ActiveReaderError(StorageError):
+    """Another process reads a state of the database whose pages an erasure must overwrite."""
+
+
 class StorageFullError(StorageError):
     """The disk is full, or the samples would exceed `sample_limit_bytes`."""
 

@@ -201,6 +201,12 @@ class NodeDriver:
             await asyncio.sleep(delay_seconds)
         raise build_erasure_error(StorageError("the node is stopping"))
 
+    async def wait_for_readers(self) -> None:
+        """Return once no reader of the database would block an erasure, or raise `StorageError`."""
+        erasure = Erasure(self._store, self._archive)
+        while (delay_seconds := await self.read_store(lambda _: erasure.poll_readers())) is not None:
+            await asyncio.sleep(delay_seconds)
+
     async def read_store(self, read: Callable[[Store], ResultT]) -> ResultT:
         """Call `read` on the storage thread, or raise `StorageError` if the node stops first."""
         async with self._request_lock:

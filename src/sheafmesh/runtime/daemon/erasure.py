@@ -4,7 +4,7 @@ import time
 
 from sheafmesh.runtime.daemon.model_archive import ModelArchive
 from sheafmesh.storage.disk import DiskStore
-from sheafmesh.storage.errors import CorruptStorageError, StorageError
+from sheafmesh.storage.errors import ActiveReaderError, CorruptStorageError, StorageError
 
 # A correction's answer waits this long for a reader of the database to finish, or for the disk to recover.
 ERASURE_TIMEOUT_SECONDS = 30.0
@@ -19,6 +19,16 @@ class Erasure:
         self._archive = archive
         self._timeout_seconds = ERASURE_TIMEOUT_SECONDS if timeout_seconds is None else timeout_seconds
         self._progress_time = time.monotonic()
+
+    def poll_readers(self) -> float | None:
+        """Before a relabelling, return the seconds until the next poll, or None once no reader would block it."""
+        try:
+            self._store.check_readers()
+        except ActiveReaderError as error:
+            if time.monotonic() - self._progress_time < self._timeout_seconds:
+                return RETRY_INTERVAL_SECONDS
+            raise StorageError(f"{error}, which prevents an erasure; no label has changed") from error
+        return None
 
     def run_step(self) -> float | None:
         """Return the seconds until the next step is due, or None once no copy remains."""

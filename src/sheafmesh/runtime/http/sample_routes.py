@@ -152,6 +152,7 @@ class SampleRoutes:
         settings = self._config.settings.storage
 
         async def relabel_and_erase() -> dict[str, object]:
+            await self._driver.wait_for_readers()
             changed_count = await self._driver.correct_samples(
                 lambda store: store.relabel_samples(*batches.decode_labels(self._config, body), settings)
             )

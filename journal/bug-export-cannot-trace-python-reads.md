@@ -1,11 +1,11 @@
 # `export` writes no file for an encoder that reads a size or a value in Python
 
-- State: open: `export` fails with an error for an encoder that `torch.export` cannot trace, such as one with `int(x.shape[0])` or a branch on a tensor's values.
+- State: fixed
 - Rank: 3
 - Promises: P148
 - Scripts: `export_refuses_common_idioms`
 - Found by: an independent model that tested the fixes for user code
-- Tests: `tests/model/test_answer_paths.py::test_encoder_that_reads_a_size_or_a_value_in_python_is_exported`
+- Tests: `tests/model/test_exported_branches.py`
 
 ## How it showed
 
@@ -18,6 +18,14 @@ A graph has one code path, and `int` ties a size to the example's.
 
 ## Fix
 
-The first two now export: a real pass applies the weight constraints before tracing, and the pooling becomes a reduction. The
-others remain. No fix was tried for them: shadowing `int`, as is done for `len`, would break `isinstance(x, int)` in the
-user's file.
+A real pass applies the weight constraints before tracing, and the pooling becomes a reduction. In the user's files, `int` is
+replaced with a type that leaves a size symbolic. A branch on a value is traced once for each path, and the graph selects one result.
+The program's answers are compared with the module's before the file is written.
+
+## Cost
+
+The file computes every path. Code that no graph can hold [remains open](bug-export-needs-tensor-code.md).
+
+## Attempts that failed
+
+A plain function in place of `int` would break `isinstance(x, int)`.

@@ -2,7 +2,6 @@
 
 import asyncio
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from functools import cache
 
 import numpy as np
@@ -22,7 +21,7 @@ from sheafmesh.runtime.samples.arrays import convert_readings
 from sheafmesh.tasks import get_tasks
 from tests.model import idioms
 from tests.model.idioms import build_config, draw_samples
-from tests.model.support import create_encoders, create_trainer, remove_kernel_heads, run_rounds, train_model
+from tests.model.support import create_encoders, create_trainer, remove_kernel_heads, run_rounds
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*(torch.jit|assigned during export)")
 
@@ -151,17 +150,6 @@ def test_export_answers_like_the_node_for_any_length_and_for_missing_points(name
     for readings in [incomplete, *(clouds[:, :length].copy() for length in (0, 1, 2, 20, 300))]:
         expected = Predictor(config).predict(model, "beam", {"sensor": convert_readings("sensor", readings, (-1, 4))})
         np.testing.assert_allclose(run_exported(readings), expected, atol=TOLERANCE, err_msg=str(readings.shape))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="torch.export cannot trace these encoders")
-@pytest.mark.parametrize("encoder", [idioms.IntegerSize, idioms.ConditionalScaling])
-def test_encoder_that_reads_a_size_or_a_value_in_python_is_exported(encoder, tmp_path):
-    config = build_config(encoder)
-
-    with suppress(ValueError):
-        export_model(config, train_model(config, draw_samples(config, 40), 1), tmp_path / "model.pt2")
-
-    assert (tmp_path / "model.pt2").exists()
 
 
 @pytest.mark.parametrize("factory", [idioms.EvaluationCache, idioms.MergedLowRankUpdate])

@@ -6,6 +6,7 @@ import math
 import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence, Sized
 from contextlib import ExitStack, contextmanager
+from functools import partial
 from pathlib import Path
 from typing import Any
 from unittest import mock
@@ -18,6 +19,8 @@ from torch.overrides import TorchFunctionMode
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.readings import create_example_readings, has_variable_length
+from sheafmesh.data.stage import InputStage
+from sheafmesh.model.branches import trace_branches
 from sheafmesh.model.network import NodeModel, copy_encoder
 from sheafmesh.model.state import ModelState
 from sheafmesh.storage.files import write_output_file
@@ -47,8 +50,12 @@ def export_model(config: NodeConfig, model: ModelState, output_path: Path) -> No
     }
     try:
         module(example)  # Applies the weight constraints of `forward`.
+        expected = module(example)
+        _wrap_user_calls(module)
         with _keep_sizes_symbolic(module), _TraceableCalls():
             program = torch.export.export(module, (example,), dynamic_shapes=(dynamic_axes,))
+        for _ in range(2):  # A path that is not taken may write to a buffer.
+            torch.testing.assert_close(program.module()(example), expected, rtol=1e-3, atol=1e-3, equal_nan=True)
     except USER_ERRORS as error:  # An encoder is the user's code.
         raise ValueError(f"torch.export cannot trace the encoders of {', '.join(config.sensors)}: {error}") from error
     _remove_dtype_assertions(program)
@@ -110,6 +117,29 @@ def _wrap_script_modules(module: nn.Module) -> None:
             _wrap_script_modules(child)
 
 
+def _wrap_user_calls(module: nn.Module) -> None:
+    for layer in module.modules():
+        for layer_type, name in ((NodeModel, "_run_encoders"), (InputStage, "adapt_readings")):
+            if isinstance(layer, layer_type):
+                setattr(layer, name, partial(trace_branches, getattr(layer, name)))
+
+
+class _IntType(type):
+    """The type of a replacement for `int` that leaves a size symbolic."""
+
+    def __call__(cls, *arguments: Any, **keywords: Any) -> Any:
+        return arguments[0] if arguments and isinstance(arguments[0], torch.SymInt) else int(*arguments, **keywords)
+
+    def __instancecheck__(cls, value: object) -> bool:
+        return isinstance(value, int | torch.SymInt)
+
+    def __eq__(cls, other: object) -> bool:
+        return other is int or other is cls
+
+    def __hash__(cls) -> int:
+        return hash(int)
+
+
 def _needs_symbolic_lengths(module: NodeModel) -> bool:
     """Return whether a length is variable, and PyTorch has the private settings that keep it so."""
     return any(module.variable_length_flags) and torch.__version__ >= "2.13"
@@ -117,16 +147,19 @@ def _needs_symbolic_lengths(module: NodeModel) -> bool:
 
 @contextmanager
 def _keep_sizes_symbolic(module: NodeModel) -> Iterator[None]:
-    """Without this, `len(x)`, a recurrent layer or a slice ties the program to sizes like the example's."""
+    """Without this, `len`, `int`, a recurrent layer or a slice ties the program to sizes like the example's."""
 
     def get_length(value: Sized) -> int:
         return value.shape[0] if isinstance(value, Tensor) else builtins.len(value)
 
     with ExitStack() as stack:
         task_types = [task.task_type for task in module.tasks.values() if isinstance(task, GuardedTask)]
-        for name in {item.__module__ for item in (*map(type, module.modules()), *task_types)}:
-            if name in sys.modules and not name.startswith("torch."):
+        for name in {base.__module__ for item in (*map(type, module.modules()), *task_types) for base in item.__mro__}:
+            if name in sys.modules and name.partition(".")[0] not in {"torch", *sys.stdlib_module_names}:
                 stack.enter_context(mock.patch.object(sys.modules[name], "len", get_length, create=True))
+                if not name.startswith("sheafmesh."):
+                    int_type = _IntType("int", (int,), {})
+                    stack.enter_context(mock.patch.object(sys.modules[name], "int", int_type, create=True))
         if _needs_symbolic_lengths(module):
             from torch.export import _patches
 

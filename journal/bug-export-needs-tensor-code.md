@@ -1,0 +1,28 @@
+# `export` writes no file for an encoder that leaves PyTorch, or loops on a value
+
+- State: given up: `export` fails with an error for an encoder that calls NumPy on its readings, or has a loop that ends on a tensor's value.
+- Rank: 3
+- Promises: P148
+- Scripts: none
+- Found by: an independent model that tested the fixes for user code
+- Tests: `tests/model/test_exported_branches.py::test_encoder_with_a_loop_on_values_is_exported`
+
+## How it showed
+
+`export` exits with status 2 and the cause. The node itself answers.
+
+## Cause
+
+A file that loads without the source can hold only PyTorch operators.
+
+## Fix
+
+None. It would need a compiler from arbitrary Python and NumPy to those operators.
+
+## Cost
+
+None.
+
+## Attempts that failed
+
+Tracing every path, as for [branches](bug-export-cannot-trace-python-reads.md), does not end for such a loop.

@@ -1,0 +1,92 @@
+"""An encoder that reads a size or branches on a value in Python is exported with all its paths."""
+
+import numpy as np
+import pytest
+import torch
+
+from sheafmesh.model.export import export_model
+from sheafmesh.model.predictor import Predictor
+from tests.model import idioms
+from tests.model.idioms import build_config, draw_samples
+from tests.model.support import train_model
+from tests.model.test_answer_paths import TOLERANCE, load_exported_model
+
+
+class ItemComparison(idioms.Plain):
+    def forward(self, readings):
+        if readings.max().item() > 50:
+            readings /= 255
+        return super().forward(readings)
+
+
+class NestedBranches(idioms.Plain):
+    def forward(self, readings):
+        if readings.abs().max() > 1e6:
+            raise ValueError("the readings are out of range")
+        if readings.max() > 50 and not readings.isnan().any():
+            readings = readings / 255
+        elif readings.abs().max() < 0.1:
+            readings = readings * 100
+        return super().forward(readings)
+
+
+class IntegerTypeTest(idioms.IntegerSize):
+    scale = 2
+
+    def forward(self, readings):
+        is_integer = isinstance(self.scale, int) and type(self.scale) == int  # noqa: E721
+        return super().forward(readings * int("3") if is_integer else readings)
+
+
+class UnboundedLoop(idioms.Plain):
+    def forward(self, readings):
+        while readings.abs().max() > 50:
+            readings = readings / 2
+        return super().forward(readings)
+
+
+class LazyOffset(idioms.Plain):
+    def __init__(self, input_shape, embedding_size):
+        super().__init__(input_shape, embedding_size)
+        self.register_buffer("offset", torch.ones(1))
+
+    def forward(self, readings):
+        if self.offset == 0:
+            self.offset.add_(5)
+        return super().forward(readings + self.offset)
+
+
+def train_encoder(encoder):
+    config = build_config(encoder)
+    return config, train_model(config, draw_samples(config, 40), 1)
+
+
+@pytest.mark.parametrize(
+    "encoder", [idioms.IntegerSize, IntegerTypeTest, idioms.ConditionalScaling, ItemComparison, NestedBranches]
+)
+def test_export_answers_like_the_node_on_every_path(encoder, tmp_path):
+    config, model = train_encoder(encoder)
+    run_exported = load_exported_model(config, model, tmp_path)
+    for scale, row_count in ((1, 5), (300, 1), (0.001, 1)):
+        readings = scale * draw_samples(config, row_count, 1).inputs["sensor"]
+        expected = Predictor(config).predict(model, "beam", {"sensor": readings})
+        np.testing.assert_allclose(run_exported(readings), expected, atol=TOLERANCE)
+
+
+def test_export_raises_on_the_path_on_which_the_encoder_does(tmp_path):
+    config, model = train_encoder(NestedBranches)
+    with pytest.raises(RuntimeError, match="out of range"):
+        load_exported_model(config, model, tmp_path)(1e8 * draw_samples(config, 1).inputs["sensor"])
+
+
+@pytest.mark.parametrize("encoder", [UnboundedLoop, LazyOffset])
+def test_encoder_that_no_graph_can_express_is_refused(encoder, tmp_path):
+    with pytest.raises(ValueError, match="cannot trace"):
+        export_model(*train_encoder(encoder), tmp_path / "model.pt2")
+    assert not (tmp_path / "model.pt2").exists()
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="journal/bug-export-needs-tensor-code.md")
+def test_encoder_with_a_loop_on_values_is_exported(tmp_path):
+    export_model(*train_encoder(UnboundedLoop), tmp_path / "model.pt2")
+    assert (tmp_path / "model.pt2").exists()

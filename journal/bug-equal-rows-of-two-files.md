@@ -40,3 +40,5 @@ them from 3.1 to 4.2. Repeating discrete rows went from 3.8 to 8.7. A file whose
 Adding the file's name or the preceding rows to the digest would duplicate a renamed, trimmed or edited file, and bring
 back its deleted rows (P89). Numbering equal rows across one command's files would not help a daily ingest. A first test
 for similar files used only the agreement beyond chance, and refused every later day of a fixed schedule after a deletion.
+The first version also took every recurring row for a discrete state, so a subset of a drive whose positions are held for
+several rows restored all of its deleted rows. A state now needs several separate runs.

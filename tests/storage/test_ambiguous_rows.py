@@ -173,3 +173,21 @@ def test_file_with_a_replaced_sensor_and_only_constant_common_arrays_is_refused(
     delete_rows(store)
     with pytest.raises(AmbiguousSampleError):
         count_added(store, build_file(position=[1, 1], camera=[6, 7]))
+
+
+@pytest.mark.parametrize(("fix_count", "is_deleted"), [(4, True), (100, True), (100, False)])
+def test_subset_of_a_drive_whose_readings_are_held_adds_nothing(fix_count, is_deleted):
+    store, rng = MemoryStore(), np.random.default_rng(0)
+    file = build_file(position=rng.random(fix_count).repeat(5))
+    count_added(store, file)
+    delete_rows(store, slice(None if is_deleted else 0))
+    for rows in (slice(None, None, 2), rng.permutation(len(file))[: 3 * fix_count]):
+        assert count_added(store, file.select_rows(rows)) == 0
+
+
+def test_few_deleted_rows_among_many_without_a_fix_are_skipped():
+    store, rng = MemoryStore(), np.random.default_rng(0)
+    file = build_file(rng.integers(8, size=600), position=rng.random(600) * (np.arange(600) % 3 > 0))
+    count_added(store, file.select_rows(slice(300)))
+    delete_rows(store)
+    assert count_added(store, file.select_rows(np.r_[7, 100, 300:600])) == 300

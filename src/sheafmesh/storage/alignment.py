@@ -19,6 +19,11 @@ MIN_EVIDENCE_BITS = 16
 MAX_CHANCE_RATIO = 4
 # Without proof, a file may still be an edited version if at most this fraction of its rows differs.
 MAX_EDITED_FRACTION = 0.1
+# A key with fewer separate runs may be one held or copied reading, and one with a smaller share a revisited position.
+MIN_STATE_RUN_COUNT = 3
+MIN_STATE_SHARE = 1 / 64
+# A sensor that changes rarely may have this many states with few runs.
+MAX_SLOW_STATE_COUNT = 16
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
 # For each paired row of a file, the position of its sample in the recording.
@@ -67,29 +72,47 @@ class Alignment:
         self._size = size
         self._counts = Counter(self._keys.values())
         # Of the keys that occur once in each.
-        self._unique_pairs = {
+        self.unique_pairs = {
             file.rows_by_key[key][0]: position
             for position, key in self._keys.items()
             if self._counts[key] == len(file.rows_by_key[key]) == 1
         }
         self._shared_count = sum(min(count, len(file.rows_by_key[key])) for key, count in self._counts.items())
 
+    @cached_property
+    def _run_counts(self) -> Counter[int]:
+        return Counter(key for position, key in self._keys.items() if self._keys.get(position - 1) != key)
+
+    def has_frequent_states(self) -> bool:
+        """Return whether most shared samples have keys to which the recording often returns, as others will too."""
+        state_counts = (
+            count
+            for key, count in self._counts.items()
+            if self._run_counts[key] >= MIN_STATE_RUN_COUNT and count >= MIN_STATE_SHARE * self._size
+        )
+        return 2 * sum(state_counts) > len(self._keys)
+
+    def has_rare_keys(self) -> bool:
+        """Return whether the two share many keys to which the recording seldom returns, unlike a discrete sensor."""
+        key_count = len(self._counts)
+        return key_count > MAX_SLOW_STATE_COUNT and self._run_counts.total() < MIN_STATE_RUN_COUNT * key_count
+
     def pair_unique_rows(self) -> Pairs:
         """Return the pairs whose keys occur once in each, unless so many other keys recur that chance explains them."""
         has_recurrence = any(count > 1 < len(self._file.rows_by_key[key]) for key, count in self._counts.items())
-        recurring_count = len(self._counts) - len(self._unique_pairs)
-        is_chance = has_recurrence and len(self._unique_pairs) <= MAX_CHANCE_RATIO * recurring_count
-        return {} if is_chance else self._unique_pairs
+        recurring_count = len(self._counts) - len(self.unique_pairs)
+        is_chance = has_recurrence and len(self.unique_pairs) <= MAX_CHANCE_RATIO * recurring_count
+        return {} if is_chance else self.unique_pairs
 
     def find_version(self) -> tuple[Pairs, int]:
         """Return pairs that prove the file a version of the recording, if any, and the first position that it spans."""
         for find_pairs in (self._pair_runs, self._pair_edited_rows, self._pair_overlap):
             if pairs := find_pairs():
                 return pairs, min(pairs.values()) - 2 * min(pairs)  # Half of its first rows may have been removed.
-        is_reordered = 2 * len(self._unique_pairs) > len(self._counts) and (
-            2 * self._shared_count > self._measure_overlap(self._unique_pairs)
+        is_reordered = 2 * len(self.unique_pairs) > len(self._counts) and (
+            2 * self._shared_count > self._measure_overlap(self.unique_pairs)
         )
-        return self._unique_pairs if is_reordered else {}, 0
+        return self.unique_pairs if is_reordered else {}, 0
 
     def pair_whole_file(self) -> Pairs:
         """Return a pair for every row, if the file is a contiguous part of the recording."""
@@ -157,7 +180,7 @@ class Alignment:
 
     def _pair_overlap(self) -> Pairs:
         """Pair the rows if one sequence starts with a unique row of the other, and they are equal from there."""
-        for row, position in self._unique_pairs.items():
+        for row, position in self.unique_pairs.items():
             if 0 in (row, position):
                 pairs = self._pair_diagonal(position - row)
                 if len(pairs) == self._measure_overlap(pairs):

@@ -136,6 +136,7 @@ class _FileMatcher:
 
     def __init__(self, layout: Layout, rows: dict[bool, list[Fingerprint]], pages: Sequence[HistoryPage]) -> None:
         self._layout = layout
+        self._array_count = len(layout.sensors) + len(layout.label_sizes)
         self._rows = rows
         self._row_count = len(rows[False])
         self._file_keys: dict[Comparison, FileKeys] = {}
@@ -173,6 +174,7 @@ class _FileMatcher:
             if self._add_pairs(recording, pairs):
                 last_rows[max(pairs)] = recording.id
         self._match_unique_rows()
+        self._match_rare_rows()
         return last_rows[max(last_rows)]
 
     def check_corrections(self) -> None:
@@ -218,10 +220,20 @@ class _FileMatcher:
         """Pair single rows of other files. Rows with further arrays are paired only if most of the file is known."""
         candidates = [(recording, recording.alignment.pair_unique_rows()) for recording in self._recordings]
         is_known = 2 * len(set(self.sequences).union(*(pairs for _, pairs in candidates))) > self._row_count
-        array_count = len(self._layout.sensors) + len(self._layout.label_sizes)
         for recording, pairs in sorted(candidates, key=lambda candidate: -candidate[0].comparison.array_count):
-            if is_known or recording.comparison.array_count == array_count:
+            if is_known or recording.comparison.array_count == self._array_count:
                 self._add_pairs(recording, pairs)
+
+    def _match_rare_rows(self) -> None:
+        """Pair rows that recur, but not as states do. For a corrected sample, doubt counts as a match."""
+        for recording in self._recordings:
+            if recording.comparison.array_count < self._array_count:
+                continue
+            alignment, samples = recording.alignment, recording.samples
+            if not alignment.has_rare_keys():
+                positions = alignment.unique_pairs.values() if alignment.has_frequent_states() else samples.keys()
+                samples = {index: samples[index] for index in positions if samples[index].history.is_corrected()}
+            self._add_pairs(recording, self._pair_remaining_rows(recording._replace(samples=samples), 0))
 
     def _pair_remaining_rows(self, recording: _Recording, first_position: int) -> Pairs:
         """Pair the n-th of some equal rows that have no sample with the n-th such sample from `first_position` on."""

@@ -16,8 +16,10 @@ Digests = NDArray[np.uint64]
 
 # A label or a reading with this many distinct values is a measurement, which does not recur by chance,
 _MEASURED_VALUE_COUNT = 8
-# unless the node has fewer distinct readings than this, which may be the codes of some states.
+# unless the node has fewer distinct readings than this, which may be the codes of some states,
 _MIN_COPIED_READING_COUNT = 16
+# and it has fewer distinct values than this, as such a code has.
+_MAX_CODE_VALUE_COUNT = 24
 # Other samples that all recur may be copies, or the stops of a route. This many of each serve both.
 _MAX_AMBIGUOUS_REPEATS = 3
 
@@ -63,14 +65,14 @@ def find_copied_rows(
     """
     _, first_rows, inverse = np.unique(reading_digests, return_index=True, return_inverse=True)
     is_copy = np.zeros(len(inverse), np.bool_)
-    has_copies = _MIN_COPIED_READING_COUNT <= len(first_rows) < len(inverse)
-    if has_copies and np.array_equal(label_digests, label_digests[first_rows[inverse]]):
+    may_be_codes = len(first_rows) < _MIN_COPIED_READING_COUNT
+    if len(first_rows) < len(inverse) and np.array_equal(label_digests, label_digests[first_rows[inverse]]):
         for values in arrays:
             value_counts = 1 + np.count_nonzero(
                 np.diff(np.sort(np.abs(values[first_rows]).astype(np.float32))) > 0, axis=1
             )
-            is_copy |= value_counts[inverse] >= _MEASURED_VALUE_COUNT
-        if np.median(np.bincount(inverse)) > _MAX_AMBIGUOUS_REPEATS:
+            is_copy |= value_counts[inverse] >= (_MAX_CODE_VALUE_COUNT if may_be_codes else _MEASURED_VALUE_COUNT)
+        if not may_be_codes and np.median(np.bincount(inverse)) > _MAX_AMBIGUOUS_REPEATS:
             is_copy |= rank_rows(inverse, np.arange(len(inverse))) >= _MAX_AMBIGUOUS_REPEATS
         is_copy[first_rows] = False
     return is_copy

@@ -8,7 +8,6 @@ from sheafmesh.testbed.simulator.fault_search import run_seed
 from sheafmesh.testbed.simulator.simulation import create_simulation
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node with few labels falls below its best score")
 @pytest.mark.parametrize("seed", [6502, 700583])
 def test_fault_schedule_with_few_labels_has_no_failure(seed):
     assert run_seed(seed, "log").failures == []

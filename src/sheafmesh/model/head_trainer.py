@@ -18,7 +18,7 @@ from sheafmesh.model.progress import PROGRESS_KEY, HeadProgress, advance_progres
 from sheafmesh.model.row_history import ROW_KEYS_KEY, EarlierRows
 from sheafmesh.model.served_head import ServedHead, fit_served_head
 from sheafmesh.model.subset_fitting import create_subset_rows, fit_subset_heads
-from sheafmesh.model.validation import ScoredRows, TaskScore, UnseenRows
+from sheafmesh.model.validation import FitErrors, ScoredRows, TaskScore, UnseenRows
 from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks import SCORE_METRIC, Task, get_tasks
 from sheafmesh.tasks.drift import tracking
@@ -45,6 +45,8 @@ class HeadResult(NamedTuple):
     held_out_score: float | None
     rotation_report: float
     scored_rows: Mapping[str, ScoredRows]
+    fit_errors: Mapping[str, FitErrors]
+    drift: tracking.DriftState
 
 
 class HeadTrainer:
@@ -127,19 +129,20 @@ class HeadTrainer:
         coupler: HeadCoupler | None,
         context: KernelContext,
         fusion: FloatArray,
+        drift: tracking.DriftState | None = None,
     ) -> HeadResult:
         """Fit a head for each task of `task_features`, which come from encoders that predate this round's training.
 
         `subset_features` also have the older rows of each rare sensor.
         """
-        self._drift = tracking.update_correction(
+        self._drift = drift or tracking.update_correction(
             self._drift, self._tasks, task_features, self._samples, self._is_untrained
         )
         labels = tracking.correct_samples(self._drift, self._samples).labels
         samples = SampleBatch(self._samples.inputs, labels)
         context = context._replace(untrained_rows=np.flatnonzero(self._is_untrained))
         heads: dict[str, FloatArray] = {}
-        errors, scores, scored_rows = np.zeros(2), {}, {}
+        errors, scores, scored_rows, fit_errors = np.zeros(2), {}, {}, {}
         last_repeats = np.full(len(samples), -1)
         np.maximum.at(last_repeats, self._scenes, np.arange(len(samples)))
         for name, features in task_features.items():
@@ -159,6 +162,7 @@ class HeadTrainer:
             self._readings_fits[name] = problem, head.kernels.get(READINGS)
             errors, heads = errors + head.fit.compute_errors(), heads | head.encode_arrays(name)
             heads |= self._fit_subset_heads(name, head, rows, labels[name][rows], subset_features[name], fusion)
+            fit_errors[name] = head.compute_fit_errors()
             inputs = _ScoringInputs(head, rows + self._drift.rows.start, last_repeats[rows] - rows)
             scorer.predict_arrivals(inputs, int(rows.searchsorted(self._first_arrival)), self._drift.round_count)
             if scored := scorer.select_rows(inputs, self._is_held_out[rows], labels[name], self._drift.rows.start):
@@ -178,6 +182,8 @@ class HeadTrainer:
             validation.compute_mean_score(scores.values()),
             compute_report(self._drift.reports),
             scored_rows,
+            fit_errors,
+            self._drift,
         )
 
     def _fit_subset_heads(

@@ -41,7 +41,7 @@ def compute_source_weights(
     residuals = {key: targets - np.concatenate(list(map(fit.predict_held_out, blocks))) for key, fit in kernels.items()}
     readings_residuals = residuals.pop(READINGS)
     encoder_residuals = np.mean(list(residuals.values()), axis=0)
-    weight = _fit_weight(encoder_residuals, readings_residuals, *_compute_readings_prior(kernels))
+    weight = fit_weight(encoder_residuals, readings_residuals, *_compute_readings_prior(kernels))
     error = np.square(encoder_residuals + weight * (readings_residuals - encoder_residuals)).sum()
     linear_outputs = np.concatenate([predict_without_block(linear, block)[is_complete[block]] for block in blocks])
     gain = np.nan_to_num(1 - error / (np.square(targets - linear_outputs).sum() + 1e-30))
@@ -54,14 +54,14 @@ def _compute_readings_prior(kernels: Mapping[str, KernelFit]) -> tuple[float, fl
     """Return the mean and the precision. Leave-one-out error flatters the encoders, so it gives a lower bound."""
     fit, shared = kernels[READINGS].fit, kernels[SHARED]
     residuals = fit.targets - fit.held_out_outputs
-    min_weight = shared.unbiased_fraction * _fit_weight(fit.targets - shared.predict_held_out(), residuals)
+    min_weight = shared.unbiased_fraction * fit_weight(fit.targets - shared.predict_held_out(), residuals)
     precision = READINGS_ROW_COUNT * float(np.square(residuals).sum(axis=1).mean())
     # Along a trajectory, a row's neighbours flatter the readings too.
     weight = READINGS_WEIGHT * fit.compute_explained_variance() ** 2 * fit.estimate_independence()
     return max(weight, min_weight), precision
 
 
-def _fit_weight(first: FloatArray, second: FloatArray, mean: float = 0.0, precision: float = 0.0) -> float:
+def fit_weight(first: FloatArray, second: FloatArray, mean: float = 0.0, precision: float = 0.0) -> float:
     """Return the posterior mean of the weight of the `second` residuals in a mixture with the `first`."""
     changes = first - second
     evidence = float(np.vdot(first, changes)) + precision * mean

@@ -17,6 +17,7 @@ from sheafmesh.data.readings import MAX_READING_MAGNITUDE, has_variable_length
 from sheafmesh.data.stage import InputStage, copy_tensor, get_state_key
 from sheafmesh.model.code_head import load_code_head
 from sheafmesh.model.encoders import Encoder, get_prototype
+from sheafmesh.model.ensemble import WEIGHT_KEY_PREFIX, list_members
 from sheafmesh.model.fusion import FUSION_KEY, fuse_embeddings, stack_embeddings
 from sheafmesh.model.kernel_head import STEPPED, STEPPED_KEY_PREFIX, load_kernel_heads
 from sheafmesh.model.layers import run_encoder, sketch_readings
@@ -46,8 +47,12 @@ class NodeModel(nn.Module):
         super().__init__()
         self.blend: NodeModel | None = None
         if blend and any(task in blend.private for task in tasks):
-            copies = {sensor: copy_encoder(config, sensor, blend.get_weights(sensor)) for sensor in encoders}
-            self.blend = NodeModel(config, copies, blend.private, tasks)
+            self.blend = _copy_model(config, encoders, blend, tasks)
+        self.members = nn.ModuleList(
+            _Member(_copy_model(config, encoders, member, names), member.private)
+            for member in list_members(private)
+            if (names := [name for name in tasks if name in private and WEIGHT_KEY_PREFIX + name in member.private])
+        )
         self.sensors = list(encoders)
         self.tasks = {name: task for name, task in get_tasks(config).items() if name in tasks and name in private}
         self.variable_length_flags = [has_variable_length(config, sensor) for sensor in encoders]
@@ -88,6 +93,8 @@ class NodeModel(nn.Module):
         outputs = self.compute_outputs(inputs, is_complete, intermediates)
         names = [name for name in outputs if name in blended and blended[name].shape[1] == outputs[name].shape[1]]
         outputs |= {name: (outputs[name] + blended[name]) / 2 for name in names}
+        for changes in [member(inputs, is_complete, intermediates, outputs) for member in self.members]:
+            outputs |= {name: outputs[name] + change for name, change in changes.items()}
         return {name: task.convert_outputs(outputs[name]) for name, task in self.tasks.items()}
 
     def compute_outputs(
@@ -163,6 +170,30 @@ class NodeModel(nn.Module):
             return embeddings, None
         hidden = torch.stack([hidden for _, hidden in parts], dim=1)
         return embeddings, torch.stack([embeddings, hidden, torch.stack(sketches, dim=1)], dim=2)
+
+
+class _Member(nn.Module):
+    """A member of `ensemble.py`."""
+
+    def __init__(self, model: NodeModel, private: Mapping[str, FloatArray]) -> None:
+        super().__init__()
+        self.model = model
+        self.weights = nn.ParameterList(
+            nn.Parameter(torch.tensor(private[WEIGHT_KEY_PREFIX + name]), requires_grad=False) for name in model.tasks
+        )
+
+    def forward(
+        self, inputs: dict[str, Tensor], is_complete: bool, intermediates: list[Tensor], current: dict[str, Tensor]
+    ) -> dict[str, Tensor]:
+        """Return the weighted difference of its outputs from the `current` model's."""
+        outputs = self.model.compute_outputs(inputs, is_complete, intermediates)
+        pairs = zip(outputs, self.weights.parameters(), strict=True)
+        return {name: weight * (outputs[name] - current[name]) for name, weight in pairs}
+
+
+def _copy_model(config: NodeConfig, sensors: Collection[str], model: ModelState, tasks: Collection[str]) -> NodeModel:
+    encoders = {sensor: copy_encoder(config, sensor, model.get_weights(sensor)) for sensor in sensors}
+    return NodeModel(config, encoders, model.private, tasks)
 
 
 def copy_encoder(config: NodeConfig, sensor: str, weights: FloatArray) -> nn.Module:

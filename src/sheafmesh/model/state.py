@@ -9,8 +9,9 @@ from numpy.typing import NDArray
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.model.parameters import STEPS
-from sheafmesh.model.validation import ScoredRows, TaskScore
+from sheafmesh.model.validation import FitErrors, ScoredRows, TaskScore
 from sheafmesh.storage.types import FloatArray
+from sheafmesh.tasks.drift.tracking import DriftState
 
 # An encoder's weights are one flat vector: the row-major concatenation of matrices of these (rows, columns) shapes.
 EncoderLayout = tuple[tuple[int, int], ...]
@@ -97,7 +98,7 @@ class TrainingPlan:
 
     A round that `is_frozen` takes no step. `evidence` and `retired_logs` are for the node's private model.
     With `has_outer_optimizer`, `step_count` is scaled by the node's rows. Without, as in LOCAL, the local steps are all
-    the training that a small node gets.
+    the training that a small node gets. `drift` is another trainer's for the same rows, and replaces an own estimate.
     """
 
     encoders: Mapping[str, FloatArray] = field(default_factory=dict)
@@ -106,6 +107,7 @@ class TrainingPlan:
     is_frozen: bool = False
     evidence: Mapping[str, LogEvidence] = field(default_factory=dict)
     retired_logs: Mapping[str, RetiredLog] = field(default_factory=dict)
+    drift: DriftState | None = None
 
 
 @dataclass(frozen=True)
@@ -122,3 +124,5 @@ class TrainingResult:
     rotation_report: float = 0.0
     failed_reading_count: int = 0
     scored_rows: Mapping[str, ScoredRows] = field(default_factory=dict)
+    fit_errors: Mapping[str, FitErrors] = field(default_factory=dict)
+    drift: DriftState | None = None

@@ -26,6 +26,15 @@ from sheafmesh.storage.types import FloatArray, SampleBatch
 WITHDRAWALS_KEY = "rows/withdrawals"
 
 
+def has_new_withdrawals(private: Mapping[str, FloatArray], buffer: SampleBuffer) -> bool:
+    """Return whether samples have been deleted or relabelled since `private` was fitted."""
+    return WITHDRAWALS_KEY in private and not np.array_equal(private[WITHDRAWALS_KEY], _encode_withdrawals(buffer))
+
+
+def _encode_withdrawals(buffer: SampleBuffer) -> FloatArray:
+    return np.array([buffer.withdrawn_row_count % 2**24], np.float32)
+
+
 class Trainer:
     """Holds a node's samples and what it has computed from them. Nothing in it needs to survive a restart.
 
@@ -78,10 +87,8 @@ class Trainer:
         torch.default_generator.manual_seed(int(self._rng.integers(2**63)))
         self._scheduler.start_job()
         label_count = min((item.learned for item in plan.evidence.values()), default=0)
-        withdrawals = np.array([buffer.withdrawn_row_count % 2**24], np.float32)
-        is_corrected = not np.array_equal(private.get(WITHDRAWALS_KEY, withdrawals), withdrawals)
-        movement = 1.0 if is_corrected else measure_movement(private, encoders, label_count)
-        fitted_private = self._load_samples(private) | {WITHDRAWALS_KEY: withdrawals}
+        movement = 1.0 if has_new_withdrawals(private, buffer) else measure_movement(private, encoders, label_count)
+        fitted_private = self._load_samples(private) | {WITHDRAWALS_KEY: _encode_withdrawals(buffer)}
         current_rows = remove_outdated_labels(self._sensors, buffer.get_rows())
         corrected, indices = self._head_trainer.start_round(current_rows, neighbor_reports, private, movement)
         progress = self._head_trainer.progress
@@ -114,7 +121,7 @@ class Trainer:
         )
         context = KernelContext(private, progress.tuning_step_count, label_count)
         fitted = self._head_trainer.fit_heads(
-            task_features, stepped_features, subset_features, coupler, context, fusion
+            task_features, stepped_features, subset_features, coupler, context, fusion, plan.drift
         )
         if any(list_kernel_sensors(get_kernel_prefix(name, STEPPED), fitted.heads) for name in config.tasks):
             fitted_private |= stepped_weights
@@ -137,6 +144,8 @@ class Trainer:
             fitted.rotation_report,
             sum(rows.failures.finish_round() for rows in self._sensors.values()),
             fitted.scored_rows,
+            fitted.fit_errors,
+            fitted.drift,
         )
 
     def _create_empty_updates(self, encoders: Mapping[str, FloatArray]) -> dict[str, EncoderUpdate]:

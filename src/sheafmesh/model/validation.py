@@ -84,6 +84,19 @@ class ScoredRows(NamedTuple):
     lag: int
 
 
+class FitErrors(NamedTuple):
+    """Squared leave-one-out errors on all fitted rows, over the targets' variance. Memorised rows lower them.
+
+    `served` is that of the task's mixture of heads. `shared` and `readings` are those of two kernel heads, or 0.
+    `kernel_weight` is that of all kernel heads in the mixture.
+    """
+
+    served: float
+    shared: float
+    readings: float
+    kernel_weight: float
+
+
 def has_early_blocks(row_count: int, first_row: int) -> bool:
     """Return whether a node with `row_count` rows, after `first_row` evicted ones, holds out some of its first rows."""
     return first_row == 0 and row_count <= PARAMETERS.max_early_row_count

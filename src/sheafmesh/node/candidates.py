@@ -16,6 +16,7 @@ from sheafmesh.model.validation import PARAMETERS as VALIDATION
 from sheafmesh.model.validation import ScoredRows, TaskScore, estimate_score
 from sheafmesh.node import checkpoint
 from sheafmesh.node.definition import describe_model, get_log_ids
+from sheafmesh.node.ensemble_trainer import CurrentModel, Ensemble, EnsembleTrainer
 from sheafmesh.node.local_model import LocalModel, SharedRound, compute_sufficient_evidence
 from sheafmesh.node.retained_model import RetainedModel, score_blend
 from sheafmesh.node.saved_model import SavedModel
@@ -67,6 +68,7 @@ class RoundCandidates(NamedTuple):
     local_reliability: float = 0.0
     blend_scores: Mapping[str, TaskScore] = {}
     required_logs: Mapping[int, float] = {}
+    ensemble: Ensemble = Ensemble()
 
     def retain_substitute(self) -> "RoundCandidates":
         """Return the candidates with the substitute, if one was fitted, as RETAINED."""
@@ -96,6 +98,7 @@ class CandidateTrainer:
         model_type = SubstituteModel if checkpoint.SUBSTITUTE_PROGRESS_RECORD in records else RetainedModel
         self._retained = model_type(config, records) if checkpoint.RETAINED_MODEL_RECORD in records else None
         self._substitutes = SubstituteFinder(config, digests)
+        self._ensemble = EnsembleTrainer(config, records)
         self._retained_evidence: Mapping[str, float] = {}
         self._required_logs: Mapping[int, float] = {}
         self._outgrown_candidate: Candidate | None = None
@@ -139,6 +142,7 @@ class CandidateTrainer:
             if result.updates and (self._local_reliability or is_better):
                 self._local_reliability = min(update.reliability for update in result.updates.values())
         trained = candidates[select_trained_source(selection, local)]
+        served_rows = trained.scored_rows
         has_jumped = self._update_retained_model(selection, trained, shared)
         may_be_outdated = selection.is_substitute or served.is_disk_outdated or bool(self._required_logs)
         self._required_logs, frozen = {}, self._retained
@@ -148,7 +152,7 @@ class CandidateTrainer:
             result = self._retained.fit_heads(shared, selection.evidence)
             candidates[Source.RETAINED] = self._create_candidate(Source.RETAINED, result)
             records[Source.RETAINED] = self._retained.encode_records()
-            blend_scores, _ = score_blend(self._tasks, trained.scored_rows, candidates[Source.RETAINED].scored_rows)
+            blend_scores, served_rows = score_blend(self._tasks, served_rows, candidates[Source.RETAINED].scored_rows)
             retained = self._compare_retained(trained, candidates[Source.RETAINED], self._retained)
         if not selection.is_rollout_open and (found := self._substitutes.find_model(served, shared.round)):
             frozen, is_attested = found
@@ -167,6 +171,12 @@ class CandidateTrainer:
         loss_points = estimate_substitute_loss(shared) if is_trained_alone else 0.0
         adopted = dict(frozen.adopted_evidence) if frozen else {}
         observation = Observation(evidence, local, retained, has_jumped, substitute, loss_points, is_fetched, adopted)
+        sheaf_state = shared.sheaf_state if trained.source is Source.SHARED else b""
+        current = CurrentModel(trained, served_rows, self._definition, evidence, sheaf_state)
+        if selection.is_rollout_open and self._retained:
+            candidate = candidates[Source.RETAINED]
+            current = CurrentModel(candidate, candidate.scored_rows, self._retained.definition, selection.evidence, b"")
+        may_add_member = bool(evidence) and shared.is_serving and not selection.is_rollout_open
         return RoundCandidates(
             candidates,
             observation,
@@ -176,6 +186,7 @@ class CandidateTrainer:
             self._local_reliability,
             blend_scores,
             self._required_logs,
+            self._ensemble.train_round(current, shared, may_add_member, self._create_candidate),
         )
 
     def _adopt_snapshots(
@@ -257,7 +268,7 @@ class CandidateTrainer:
                 columns = (rows - len(batch), predictions[name][rows], batch.labels[name][rows], rows >= 0)
                 if score := estimate_score(self._tasks[name], scored := ScoredRows(*columns, lag=1)):
                     scores[name], scored_rows[name] = score, scored
-        return Candidate(source, result.model, scores, scored_rows)
+        return Candidate(source, result.model, scores, scored_rows, result.fit_errors, result.drift)
 
 
 def _is_distant(old: FloatArray, new: FloatArray) -> bool:

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.model.encoders import create_initial_weights
+from sheafmesh.model.ensemble import add_members
 from sheafmesh.model.state import ModelState
 from sheafmesh.node.definition import (
     ModelDefinition,
@@ -27,6 +28,7 @@ from sheafmesh.node.definition import (
 from sheafmesh.node.engines import ENGINES
 from sheafmesh.node.saved_model import (
     PinnedModel,
+    SavedMember,
     SavedModel,
     decode_saved_model,
     encode_arrays,
@@ -55,6 +57,8 @@ RETAINED_PRIVATE_RECORD = "previous/private"
 SUBSTITUTE_PROGRESS_RECORD = "previous/progress"
 RETAINED_RECORDS = (RETAINED_MODEL_RECORD, RETAINED_SHEAF_RECORD, RETAINED_PRIVATE_RECORD, SUBSTITUTE_PROGRESS_RECORD)
 _BLEND_KEYS = {key: f"{key}/blend" for key in RETAINED_RECORDS}  # Those of the earlier half of a retained blend.
+MEMBERS_RECORD = "ensemble/members"
+MEMBER_WEIGHTS_RECORD = "ensemble/weights"
 GAINS_RECORD = "rollout_gains"
 SERVING_RECORD = "serving"
 _ENGINE_RECORD_PREFIX = "encoder/"
@@ -195,6 +199,7 @@ def decode_serving_state(records: Mapping[str, bytes]) -> ServingState:
 def select_selection_records(records: Mapping[str, bytes], digests: Mapping[str, str]) -> dict[str, bytes]:
     """Return the choice and the records of the candidates other than SHARED."""
     keys = (SELECTION_RECORD, PINNED_RECORD, GAINS_RECORD, LOCAL_STATE_RECORD, *RETAINED_RECORDS, *_BLEND_KEYS.values())
+    keys += MEMBERS_RECORD, MEMBER_WEIGHTS_RECORD
     return {key: records[key] for key in (*keys, *map(get_local_key, digests.values())) if key in records}
 
 
@@ -303,6 +308,11 @@ def decode_retained_model(records: Mapping[str, bytes]) -> SavedModel:
     return replace(saved, definition=definition, private=private)
 
 
+def decode_members(records: Mapping[str, bytes]) -> list[SavedMember]:
+    """Return the earlier models that are averaged with the candidate that serves without a pin."""
+    return msgspec.msgpack.decode(records[MEMBERS_RECORD], type=list[SavedMember]) if MEMBERS_RECORD in records else []
+
+
 def restore_model(config: NodeConfig, checkpoint: Checkpoint) -> ModelState | None:
     """Return the model that the checkpoint's selection names, or None if it has no trained heads.
 
@@ -324,13 +334,13 @@ def restore_selected_model(
         raise ValueError("the stored model has other adapters; run the node once with the new ones")
     if sources == (Source.RETAINED,):
         retained = decode_retained_model(records).restore_fitted_state(config)
-        return retained if retained.private else None
+        return _restore_ensemble(config, retained, records)
     if (sensors := decode_sensors(records)) != config.sensors:
         raise ValueError(f"the stored model has sensors {list(sensors)}; run the node once with the new ones")
     model = _restore_trained_model(config, digests, records, encoders)
     if Source.RETAINED in sources:
         model = blend_models(model, decode_retained_model(records).restore_state(config))
-    return model if model.private else None
+    return _restore_ensemble(config, model, records)
 
 
 def restore_encoders(
@@ -340,6 +350,13 @@ def restore_encoders(
     return ENGINES[config.settings.encoder.sync].restore_weights(
         get_engine_records(records, digests), get_layouts(config.fleet), get_initial_weights(config)
     )
+
+
+def _restore_ensemble(config: NodeConfig, model: ModelState, records: Mapping[str, bytes]) -> ModelState | None:
+    """Return `model` with its members, or None if it has no heads."""
+    if model.private and (members := [item.model.restore_state(config) for item in decode_members(records)]):
+        return add_members(model, members, msgspec.msgpack.decode(records[MEMBER_WEIGHTS_RECORD]))
+    return model if model.private else None
 
 
 def _restore_trained_model(

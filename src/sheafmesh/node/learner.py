@@ -87,7 +87,9 @@ class Learner:
         sheaf_state, coupler = self._sheaf.encode_state(), LabelCoupler(self._sheaf.label_sections)
         records = {checkpoint.PRIVATE_RECORD: encode_arrays(self._private), checkpoint.SHEAF_RECORD: sheaf_state}
         buffer = self._trainer.buffer
-        shared = SharedRound(job.round, training, encoders, plan, buffer, coupler, sheaf_state, neighbor_reports)
+        shared = SharedRound(
+            job.round, training, encoders, plan, buffer, coupler, sheaf_state, neighbor_reports, job.is_serving
+        )
         fitted = job.train_candidates(shared) if job.train_candidates else None
         if fitted and (reliability := fitted.local_reliability):
             updates = {

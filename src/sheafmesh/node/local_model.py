@@ -93,6 +93,7 @@ class SharedRound(NamedTuple):
     coupler: LabelCoupler
     sheaf_state: bytes
     neighbor_reports: Sequence[float]
+    is_serving: bool = True
 
 
 @dataclass

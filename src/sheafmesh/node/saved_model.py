@@ -9,6 +9,7 @@ import numpy as np
 import safetensors.numpy
 
 from sheafmesh.config import NodeConfig
+from sheafmesh.model.ensemble import MEMBER_KEY_PREFIX, list_members, remove_member_prefix
 from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.kernel_head import KERNEL_KEY_PREFIX, has_kernel_head
 from sheafmesh.model.row_history import ROW_KEYS_KEY
@@ -46,10 +47,10 @@ class SavedModel(msgspec.Struct, frozen=True, kw_only=True):
     def remove_kernel_heads(self) -> "SavedModel":
         """Return the model without its sketches and hashes of readings. Its linear heads then answer."""
         arrays = safetensors.numpy.load(self.private)
-        prefixes = KERNEL_KEY_PREFIX, ROW_KEYS_KEY
+        prefixes = KERNEL_KEY_PREFIX, ROW_KEYS_KEY, MEMBER_KEY_PREFIX
         private = encode_arrays({key: array for key, array in arrays.items() if not key.startswith(prefixes)})
         blend = self.blend.remove_kernel_heads() if self.blend else None
-        score = None if has_kernel_head(arrays) else self.score
+        score = None if has_kernel_head(arrays) or list_members(arrays) else self.score
         return msgspec.structs.replace(self, private=private, score=score, blend=blend)
 
     def restore_state(self, config: NodeConfig) -> ModelState:
@@ -76,6 +77,16 @@ class SavedModel(msgspec.Struct, frozen=True, kw_only=True):
             if (model.config or config).adapters.get(sensor) != self.definition.adapters.get(sensor):
                 raise ValueError(f"adapters.{sensor} has changed since round {self.round}")
         return model
+
+
+class SavedMember(NamedTuple):
+    """A member of an ensemble with its latest heads. The other fields are from the round in which it was frozen."""
+
+    model: SavedModel
+    sheaf_state: bytes
+    evidence: dict[str, int]
+    label_counts: dict[str, int]
+    withdrawn_count: int
 
 
 class PinnedModel(NamedTuple):
@@ -129,10 +140,10 @@ def encode_arrays(arrays: Mapping[str, FloatArray]) -> bytes:
 
 def select_private(config: NodeConfig, sensors: Sequence[str], private: dict[str, FloatArray]) -> dict[str, FloatArray]:
     """Return what applies to `config` of the heads and the fusion parameters that were fitted for `sensors`."""
-    if private:
-        rows = dict(zip(sensors, private[FUSION_KEY], strict=True))
-        new_row = np.zeros_like(private[FUSION_KEY][0])
-        private = private | {FUSION_KEY: np.array([rows.get(sensor, new_row) for sensor in config.sensors])}
+    for key in [key for key in private if remove_member_prefix(key) == FUSION_KEY]:
+        rows = dict(zip(sensors, private[key], strict=True))
+        new_row = np.zeros_like(private[key][0])
+        private = private | {key: np.array([rows.get(sensor, new_row) for sensor in config.sensors])}
     for name, task in get_tasks(config).items():
         # A head for another number of labels would give wrong answers until labels of the new size arrive.
         targets = task.compute_targets(np.eye(1, task.label_size, dtype="f4"))

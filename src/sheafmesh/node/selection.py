@@ -31,10 +31,11 @@ from msgspec.structs import replace
 
 from sheafmesh.model.state import ModelState
 from sheafmesh.model.validation import PARAMETERS as VALIDATION
-from sheafmesh.model.validation import ScoredRows, TaskScore
+from sheafmesh.model.validation import FitErrors, ScoredRows, TaskScore
 from sheafmesh.node.reports import Gain
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks import SCORE_METRIC, Task
+from sheafmesh.tasks.drift.tracking import DriftState
 
 
 @dataclass(frozen=True)
@@ -76,6 +77,8 @@ class Candidate(NamedTuple):
     model: ModelState
     task_scores: Mapping[str, TaskScore] = {}
     scored_rows: Mapping[str, ScoredRows] = {}
+    fit_errors: Mapping[str, FitErrors] = {}
+    drift: DriftState | None = None
 
 
 class Comparison(NamedTuple):
@@ -366,13 +369,13 @@ def _is_acceptable(gain: Gain) -> bool:
     return gain.points >= 0 and gain.error_gain >= SELECTION.min_error_gain
 
 
-def _compute_squared_errors(task: Task, labels: FloatArray, predictions: FloatArray) -> FloatArray:
-    """Return each row's squared distance from the prediction of a perfect head, with each output at unit scale."""
+def compute_residuals(task: Task, labels: FloatArray, predictions: FloatArray) -> FloatArray:
+    """Return each row's difference from the prediction of a perfect head, with each output at unit scale."""
     targets = task.compute_targets(labels)
     scale, offset = task.calibrate_outputs(np.nan_to_num(targets), labels)
     expected = task.convert_outputs(torch.tensor(scale * targets + offset, dtype=torch.float32)).numpy()
     unit = np.where(np.equal(scale, 0), 1, scale) if expected.shape == targets.shape else 1
-    return np.asarray(np.nansum(np.square((predictions - expected) / unit), axis=-1))
+    return np.asarray((predictions - expected) / unit)
 
 
 def _compare_rows(task: Task, first: ScoredRows, second: ScoredRows, is_arrivals_only: bool) -> Comparison | None:
@@ -387,7 +390,7 @@ def _compare_rows(task: Task, first: ScoredRows, second: ScoredRows, is_arrivals
 
     if group_count <= 1:
         return None
-    errors = _compute_squared_errors(task, labels, np.array(pair))
+    errors = np.nansum(np.square(compute_residuals(task, labels, np.array(pair))), axis=-1)
 
     def compute_gains(is_selected: np.ndarray) -> tuple[float, float]:
         metrics = [task.compute_metrics(item[is_selected], labels[is_selected]) for item in pair]

@@ -13,11 +13,13 @@ import msgspec
 from msgspec import structs
 
 from sheafmesh.config import NodeConfig
+from sheafmesh.model.ensemble import add_members
 from sheafmesh.model.state import ModelState
 from sheafmesh.model.validation import TaskScore, compute_mean_score
 from sheafmesh.node import checkpoint
 from sheafmesh.node.candidates import CandidateTrainer, RoundCandidates
 from sheafmesh.node.definition import get_log_ids, list_usable_sensors
+from sheafmesh.node.ensemble_trainer import Ensemble
 from sheafmesh.node.local_model import SharedRound
 from sheafmesh.node.reports import Gain, Report
 from sheafmesh.node.rollout import GainPool
@@ -148,12 +150,18 @@ class Selector:
         if compared and not selection.is_rollout_open:
             self.gain_pool.finish_rollout(mesh.pooled_gains, list_passed_gains(compared, mesh))
         fitted = fitted.retain_substitute() if selection.is_rollout_open else fitted
+        # The members are those of the candidate that `previous` names.
+        if not (
+            previous.is_rollout_open if selection.is_rollout_open else fitted.ensemble.digests == self._own_digests
+        ):
+            fitted = fitted._replace(ensemble=Ensemble())
         kept = {selection.trained_source, *selection.unpinned_sources}
         if observation.local and observation.local.is_log_weaker:
             kept.add(Source.LOCAL)
         optional = {checkpoint.PINNED_RECORD: pin_record, checkpoint.GAINS_RECORD: self.gain_pool.record}
         records = {key: value for source in kept for key, value in fitted.records.get(source, {}).items()}
         records |= {key: value for key, value in optional.items() if value}
+        records |= fitted.ensemble.records
         records[checkpoint.SELECTION_RECORD] = msgspec.msgpack.encode(selection)
         self._committing = _Choice(selection, records, pinned_model, fitted, mesh.pooled_gains)
         return checkpoint.list_changes(self._durable.records, records)
@@ -182,7 +190,8 @@ class Selector:
             return choice.pinned_model
         models = [choice.fitted.candidates[source].model for source in choice.selection.sources]
         model = blend_models(*models) if len(models) > 1 else models[0]
-        return model if model.private else None
+        ensemble = choice.fitted.ensemble
+        return add_members(model, ensemble.members, ensemble.weights) if model.private else None
 
     def create_served_model(self, round_number: int, model: ModelState, is_log_in_sync: bool) -> ServedModel:
         """Describe `model`, which the commit of `round_number` names."""
@@ -194,10 +203,10 @@ class Selector:
 
     def get_task_scores(self) -> Mapping[str, TaskScore]:
         """Return the scores of the candidate that serves, or that would serve without the pin."""
-        if len(self.selection.unpinned_sources) > 1:
-            return self._durable.fitted.blend_scores
-        candidate = self._durable.fitted.candidates.get(self.selection.unpinned_sources[0])
-        return candidate.task_scores if candidate else {}
+        fitted, sources = self._durable.fitted, self.selection.unpinned_sources
+        candidate = fitted.candidates.get(sources[0])
+        scores = fitted.blend_scores if len(sources) > 1 else candidate.task_scores if candidate else {}
+        return {**scores, **fitted.ensemble.task_scores}
 
     def get_mesh_gain(self) -> MeshGain | None:
         """Return the trained candidate's gain over training alone, which is 0 for LOCAL."""

@@ -8,6 +8,7 @@ import numpy as np
 from msgspec import Struct
 
 from sheafmesh.config import InputError, NodeConfig, prefix_input_errors
+from sheafmesh.model.ensemble import list_members
 from sheafmesh.model.kernel_head import has_kernel_head
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.state import ModelState
@@ -76,7 +77,8 @@ def load_exportable_model(config: NodeConfig) -> tuple[int, ModelState]:
             time.sleep(POLL_INTERVAL_SECONDS)
         checkpoint = reader.load_checkpoint()
     round_number, model = _restore_durable_model(config, checkpoint)
-    if checkpoint and any(has_kernel_head(part.private) for part in (model, model.blend) if part):
+    parts = model, model.blend, *list_members(model.private)
+    if checkpoint and any(has_kernel_head(part.private) for part in parts if part):
         problem = "holds sketches of deleted or relabelled samples"
         if (pinned_round := decode_selection(checkpoint.records).pinned_round) is None:
             if manifest.fitted_withdrawn_count < withdrawn_count:

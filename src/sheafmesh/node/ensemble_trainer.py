@@ -1,0 +1,212 @@
+"""Keeps earlier models of a node with few labels, whose outputs are averaged with those of the selected candidate.
+
+The shared encoders can move away from such a node's task, and it has too few held-out rows to detect that. In squared
+error, an even mean of two models recovers three quarters of a loss and forfeits a quarter of a gain. So a member stays
+until the node has a reason to expect a large gain (journal/ensemble.md).
+
+Invariants:
+- A member's encoders are frozen. Its heads are fitted to the current rows, under the candidate's drift correction.
+- The members have the encoder definitions of the candidate, and none has more weight than it.
+"""
+
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, replace
+from functools import reduce
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from sheafmesh.config import NodeConfig
+from sheafmesh.data.buffer import SampleBuffer
+from sheafmesh.model.kernel_head import STEPPED_KEY_PREFIX
+from sheafmesh.model.mixing import READINGS_ROW_COUNT, fit_weight
+from sheafmesh.model.state import ModelState, TrainingPlan, TrainingResult
+from sheafmesh.model.trainer import has_new_withdrawals
+from sheafmesh.model.validation import ScoredRows, TaskScore, estimate_score
+from sheafmesh.node import checkpoint
+from sheafmesh.node.definition import ModelDefinition
+from sheafmesh.node.local_model import LOCAL, SharedRound
+from sheafmesh.node.retained_model import RetainedModel
+from sheafmesh.node.saved_model import SavedMember, SavedModel
+from sheafmesh.node.selection import Candidate, Source, compare_candidates, compute_residuals
+from sheafmesh.tasks import Task, find_labelled_rows, get_tasks
+from sheafmesh.tasks.drift.tracking import DriftState
+
+CandidateFactory = Callable[[Source, TrainingResult], Candidate]
+
+
+@dataclass(frozen=True)
+class EnsembleParameters:
+    """journal/ensemble.md gives the reasons for the values."""
+
+    member_count: int = 2
+    interval_round_count: int = 6
+    """A free slot takes the candidate once the node has served this many rounds since it last added a member,"""
+    max_row_count: int = 256
+    """if it has at most this many rows."""
+    error_ratio: float = 0.7
+    """A model supersedes another if its leave-one-out error is under this fraction of the other's."""
+    label_ratio: int = 2
+    evidence_ratio: int = 8
+    """A member is removed once a task's labels or a log's evidence have grown by these factors."""
+
+
+ENSEMBLE = EnsembleParameters()
+
+
+class CurrentModel(NamedTuple):
+    """The candidate that serves without a pin. `scored_rows` are those of its blend, if it has one."""
+
+    candidate: Candidate
+    scored_rows: Mapping[str, ScoredRows]
+    definition: ModelDefinition
+    evidence: Mapping[str, int]
+    sheaf_state: bytes
+
+
+class Ensemble(NamedTuple):
+    """One round's members for a candidate with the encoders `digests`. Each has `weights`, by task."""
+
+    digests: Mapping[str, str] = {}
+    members: Sequence[ModelState] = ()
+    weights: Mapping[str, float] = {}
+    task_scores: Mapping[str, TaskScore] = {}
+    records: Mapping[str, bytes] = {}
+
+
+class _Member(RetainedModel):
+    """`candidate` and `saved` are those of the latest `refit_heads`."""
+
+    def __init__(self, config: NodeConfig, saved: SavedMember) -> None:
+        super().__init__(config, checkpoint.encode_retained_model(saved.model, saved.sheaf_state))
+        self.saved = saved
+        self.candidate: Candidate
+        self._drift: DriftState | None = None
+
+    def refit_heads(self, shared: SharedRound, drift: DriftState, create_candidate: CandidateFactory) -> None:
+        """Fit the heads unless the rows and their correction are those of the last call."""
+        previous, self._drift = self._drift, drift
+        if previous is None or previous.rows != drift.rows or previous.correction is not drift.correction:
+            self.candidate = create_candidate(Source.RETAINED, self.fit_heads(shared, self.saved.evidence))
+            model = SavedModel.create(self.saved.model.round, self.definition, self.candidate.model)
+            self.saved = self.saved._replace(model=model)
+
+    def _plan_round(self, buffer: SampleBuffer, evidence: Mapping[str, int]) -> TrainingPlan:
+        is_frozen = not has_new_withdrawals(self._model.private, buffer)
+        return replace(super()._plan_round(buffer, evidence), is_frozen=is_frozen, drift=self._drift)
+
+
+class EnsembleTrainer:
+    """Starts from a checkpoint's converted `records`. Only the worker thread calls it."""
+
+    def __init__(self, config: NodeConfig, records: Mapping[str, bytes]) -> None:
+        self._config, self._tasks = config, get_tasks(config)
+        self._stored = checkpoint.decode_members(records)
+        self._members: list[_Member] = []
+        self._wait_round_count = ENSEMBLE.interval_round_count
+
+    def train_round(
+        self, current: CurrentModel, shared: SharedRound, may_add_member: bool, create_candidate: CandidateFactory
+    ) -> Ensemble:
+        """Refit the members, remove the outdated ones, and add `current` if a slot is due."""
+        candidate, digests = current.candidate, current.definition.digests
+        stored, self._stored = self._stored, []
+        members = [_Member(self._config, item) for item in stored if item.model.definition.digests == digests]
+        members += [member for member in self._members if member.definition.digests == digests]
+        if candidate.drift is None or not any(errors.kernel_weight for errors in candidate.fit_errors.values()):
+            self._members, self._wait_round_count = [], ENSEMBLE.interval_round_count
+            return Ensemble()
+        members = [member for member in members if not _has_other_samples(member.saved, shared.buffer)]
+        for member in members:
+            member.refit_heads(shared, candidate.drift, create_candidate)
+        self._members = [member for member in members if not self._is_outdated(member, current)]
+        self._wait_round_count = self._wait_round_count - 1 if may_add_member else ENSEMBLE.interval_round_count
+        if self._wait_round_count <= 0 and self._can_add_member(candidate, shared.buffer):
+            self._members.append(member := _Member(self._config, _save_member(current, shared)))
+            member.refit_heads(shared, candidate.drift, create_candidate)
+            self._wait_round_count = ENSEMBLE.interval_round_count
+        return self._create_ensemble(current) if self._members else Ensemble()
+
+    def _can_add_member(self, candidate: Candidate, buffer: SampleBuffer) -> bool:
+        """A model has no stepped weights if its encoders are costly, or if the shared ones explain its labels."""
+        return (
+            len(self._members) < ENSEMBLE.member_count
+            and len(buffer.samples) <= ENSEMBLE.max_row_count
+            and any(key.startswith(STEPPED_KEY_PREFIX) for key in candidate.model.private)
+            and not any(_is_superseded(candidate, member.candidate) for member in self._members)
+        )
+
+    def _is_outdated(self, member: _Member, current: CurrentModel) -> bool:
+        """Evidence counts only for encoders that predict the node's labels better than its readings alone do."""
+        gain = compare_candidates(self._tasks, current.candidate, member.candidate)
+        is_outgrown = any(
+            evidence > ENSEMBLE.evidence_ratio * member.saved.evidence.get(sensor, 0)
+            for sensor, evidence in current.evidence.items()
+        )
+        is_informative = all(errors.shared <= errors.readings for errors in current.candidate.fit_errors.values())
+        return (
+            _is_superseded(member.candidate, current.candidate)
+            or (gain.points >= 0 and gain.error_gain > gain.error_margin)
+            or (is_outgrown and is_informative and not gain.is_probably_negative)
+        )
+
+    def _create_ensemble(self, current: CurrentModel) -> Ensemble:
+        """The members fade with the kernel heads, as the shared encoders come to explain the task's labels."""
+        candidates = [member.candidate for member in self._members]
+        weights, scores = {}, {}
+        for name, errors in current.candidate.fit_errors.items():
+            task, head, rows = self._tasks[name], current.candidate.model.private[name], current.scored_rows.get(name)
+            if any(np.shape(item.model.private.get(name, ())) != head.shape for item in candidates):
+                continue
+            total = errors.kernel_weight * len(candidates) / (len(candidates) + 1)
+            if rows and all(name in item.scored_rows for item in candidates):
+                total, rows = _weigh_members(task, rows, [item.scored_rows[name] for item in candidates], total)
+                if score := estimate_score(task, rows):
+                    scores[name] = score
+            weights[name] = total / len(candidates)
+        records = {
+            checkpoint.MEMBERS_RECORD: msgspec.msgpack.encode([member.saved for member in self._members]),
+            checkpoint.MEMBER_WEIGHTS_RECORD: msgspec.msgpack.encode(weights),
+        }
+        return Ensemble(current.definition.digests, [item.model for item in candidates], weights, scores, records)
+
+
+def _count_labels(buffer: SampleBuffer) -> dict[str, int]:
+    return {task: int(find_labelled_rows(labels).sum()) for task, labels in buffer.samples.labels.items()}
+
+
+def _save_member(current: CurrentModel, shared: SharedRound) -> SavedMember:
+    """The stepped weights have learned from the node's own samples, however little evidence a log has."""
+    buffer, model = shared.buffer, SavedModel.create(shared.round, current.definition, current.candidate.model)
+    evidence = {name: max(count, buffer.count_distinct_samples(name)) for name, count in current.evidence.items()}
+    return SavedMember(model, current.sheaf_state, evidence, _count_labels(buffer), buffer.withdrawn_row_count)
+
+
+def _has_other_samples(member: SavedMember, buffer: SampleBuffer) -> bool:
+    """Return whether many samples have been added or withdrawn since the member's encoders trained."""
+    withdrawn_count = buffer.withdrawn_row_count - member.withdrawn_count
+    return withdrawn_count >= LOCAL.retraining_fraction * len(buffer.samples) or any(
+        count > ENSEMBLE.label_ratio * member.label_counts.get(task, 0) for task, count in _count_labels(buffer).items()
+    )
+
+
+def _is_superseded(candidate: Candidate, other: Candidate) -> bool:
+    error, other_error = (sum(errors.served for errors in item.fit_errors.values()) for item in (candidate, other))
+    return other_error < ENSEMBLE.error_ratio * error
+
+
+def _weigh_members(
+    task: Task, rows: ScoredRows, member_rows: Sequence[ScoredRows], prior: float
+) -> tuple[float, ScoredRows]:
+    """Return the members' total weight, which is at most `prior`, and `rows` with the ensemble's predictions."""
+    numbers = reduce(np.intersect1d, [item.numbers for item in member_rows], rows.numbers)
+    if not len(numbers):
+        return prior, rows
+    indices, predictions = rows.numbers.searchsorted(numbers), rows.predictions.copy()
+    mean = np.mean([item.predictions[item.numbers.searchsorted(numbers)] for item in member_rows], axis=0)
+    residuals = np.nan_to_num(compute_residuals(task, rows.labels[indices], np.array([predictions[indices], mean])))
+    precision = READINGS_ROW_COUNT * float(np.square(residuals).sum(axis=2).mean())
+    total = min(fit_weight(residuals[0], residuals[1], prior, precision), prior)
+    predictions[indices] += total * (mean - predictions[indices])
+    return total, rows._replace(predictions=predictions)

@@ -1,11 +1,11 @@
 # A long drive far from the site rescales its route
 
-- State: open: If over 15% of a node's positions come from a long drive far from its site, they set the scale, and accuracy at the site falls.
+- State: fixed
 - Rank: 2
 - Promises: P100
 - Scripts: `distant_drive_rescales_route`
 - Found by: an independent model that tested the fixes
-- Tests: `tests/data/test_position_traces.py::test_long_drive_far_away_does_not_rescale_the_route`
+- Tests: `tests/data/test_coordinate_scales.py::test_long_drive_leaves_the_accuracy_at_the_site`, `tests/data/test_coordinate_scales.py::test_fixed_terminal_leaves_the_accuracy_on_the_road`
 
 ## How it showed
 
@@ -13,9 +13,26 @@
 
 ## Cause
 
-Over 15% of the rows are outliers only if they are not spread far more widely than the others.
+The drive set the scale. By their coordinates alone, a site beside a drive looks like a fixed terminal beside a road.
+
+## Fix
+
+A dense part of the coordinates sets the scale if grid cells at that scale explain significantly more of the labels. The
+code head tries both scales. Scores on real drives, after 800 rows at the site:
+
+| other rows | before | now |
+| --- | --- | --- |
+| none | 91 | 91 |
+| 300, 7 km away | 50 | 92 |
+| 300 of a drive from the site | 30 | 92 |
+| 2,000, 7 km away | 5 | 85 |
+
+Beside a fixed terminal, it stays at 90 to 92.
+
+## Cost
+
+The model resolves little outside the chosen part. A site needs an eighth of the rows to be chosen.
 
 ## Attempts that failed
 
-Without that condition, a road became the outlier of a fixed terminal (bug-distant-positions.md). The two cases differ
-only in their absolute size.
+Taking all rows beyond a gap for outliers made a road the outlier of a fixed terminal (bug-distant-positions.md).

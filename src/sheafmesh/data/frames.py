@@ -99,7 +99,7 @@ class Statistics(NamedTuple):
         deviation = np.sqrt(self.variance * self.value_count / np.maximum(self.value_count - 1, 1))
         ordered, is_coordinate = np.sort(deviation, axis=None), self.find_world_coordinates()
         shared_deviation = ordered[ordered.searchsorted(PARAMETERS.same_unit_ratio * deviation, "right") - 1]
-        for has_unit in _find_coordinate_units(np.abs(self.mean), deviation):
+        for has_unit in find_coordinate_units(np.abs(self.mean), deviation):
             largest = deviation.max(where=has_unit, initial=0)
             shared_deviation = np.maximum(shared_deviation, largest * (has_unit & is_coordinate))
         deviation = np.minimum(shared_deviation, np.where(is_coordinate, np.inf, PARAMETERS.max_shrinkage * deviation))
@@ -132,7 +132,7 @@ class Statistics(NamedTuple):
 IDENTITY = Frame(np.zeros(()), np.ones(()))
 
 
-def _find_coordinate_units(magnitude: Float64Array, deviation: Float64Array) -> list[NDArray[np.bool_]]:
+def find_coordinate_units(magnitude: Float64Array, deviation: Float64Array) -> list[NDArray[np.bool_]]:
     """Return which features may be degrees, and which may be the metres of UTM or ECEF."""
     max_deviation = np.minimum(magnitude / PARAMETERS.same_unit_ratio, PARAMETERS.max_degree_deviation)
     min_metres, max_metres = PARAMETERS.metre_range
@@ -175,12 +175,16 @@ def compute_statistics(values: Float64Array, feature_axes: Sequence[int]) -> Sta
 
 
 def choose_statistics(values: Float64Array, input_shape: Sequence[int]) -> Statistics:
-    """Return `compute_statistics` for `list_feature_axes`, unless a sequence clearly has its features on axis 0."""
+    """Return `compute_statistics` for `list_feature_axes`, unless the features clearly lie along another short axis."""
     statistics = compute_statistics(values, feature_axes := list_feature_axes(input_shape))
-    if len(input_shape) == 2 and feature_axes == (1,) and 1 < input_shape[0] <= PARAMETERS.max_channel_count:
-        channels = compute_statistics(values, (0,))
+    is_sequence = sum(size != 1 for size in input_shape) == 2
+    for axis, size in enumerate(input_shape):
+        if axis in feature_axes or not 1 < size <= PARAMETERS.max_channel_count or values.shape[axis + 1] != size:
+            continue
+        channels = compute_statistics(values, (axis,))
+        is_separated = PARAMETERS.min_channel_ratio**2 * channels.variance.max() < statistics.variance.min()
         has_coordinates = channels.find_world_coordinates().any() and not statistics.find_world_coordinates().any()
-        if has_coordinates or PARAMETERS.min_channel_ratio**2 * channels.variance.max() < statistics.variance.min():
+        if has_coordinates or (is_sequence and is_separated):
             return channels
     return statistics
 

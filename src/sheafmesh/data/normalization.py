@@ -1,7 +1,8 @@
 """Fits the private state of each sensor's input stage to a node's samples."""
 
 import math
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
+from functools import partial
 
 import numpy as np
 import torch
@@ -10,7 +11,10 @@ from torch import Tensor, nn
 
 from sheafmesh.config import VARIABLE_LENGTH, NodeConfig
 from sheafmesh.data import encoder_inputs, frames, legacy_encoder_inputs
+from sheafmesh.data.altitude import ignore_drifting_altitude
+from sheafmesh.data.frames import Float64Array, Statistics
 from sheafmesh.data.readings import find_usable_readings, has_variable_length
+from sheafmesh.data.sites import choose_site_statistics, list_dense_statistics
 from sheafmesh.data.stage import LINEAR_LIMIT, Frame, InputStage, get_state_key, normalize_values
 from sheafmesh.storage.ragged import (
     MAX_PADDING_RATIO,
@@ -22,6 +26,7 @@ from sheafmesh.storage.ragged import (
     split_readings,
 )
 from sheafmesh.storage.types import FloatArray, Readings, SampleBatch
+from sheafmesh.tasks import find_labelled_rows, get_tasks
 from sheafmesh.tasks.isolation import isolate_failures
 
 # The statistics come from evenly spaced rows with this many values in all, but from at least `MIN_STATISTICS_ROWS`.
@@ -46,9 +51,7 @@ def fit_input_states(
     for sensor in config.sensors:
         state = fitted.pop(get_state_key(sensor), None)
         if config.fleet.is_normalized(sensor):
-            state = _fit_state(
-                config, sensor, samples.inputs[sensor], rows, state, encoders[sensor], sensor in rescaled_sensors
-            )
+            state = _fit_state(config, sensor, samples, rows, state, encoders[sensor], sensor in rescaled_sensors)
             if state is not None:
                 fitted[get_state_key(sensor)] = state
     return fitted
@@ -57,22 +60,24 @@ def fit_input_states(
 def _fit_state(
     config: NodeConfig,
     sensor: str,
-    readings: Readings,
+    samples: SampleBatch,
     rows: NDArray[np.intp],
     state: FloatArray | None,
     encoder: nn.Module,
     is_rescaled: bool,
 ) -> FloatArray | None:
     input_shape = config.fleet.encoders[sensor].input_shape
-    inputs = _sample_inputs(
-        InputStage(config, sensor), readings, rows, has_variable_length(config, sensor), input_shape
+    rows, inputs = _sample_inputs(
+        InputStage(config, sensor), samples.inputs[sensor], rows, has_variable_length(config, sensor), input_shape
     )
     feature_axes = frames.list_feature_axes(input_shape)
     values = _thin_values(inputs.numpy(), feature_axes).astype(np.float64)
-    values = values[find_usable_readings(values, input_shape[0] == VARIABLE_LENGTH)]
+    is_usable = find_usable_readings(values, input_shape[0] == VARIABLE_LENGTH)
+    rows, values = rows[is_usable], values[is_usable]
     if not len(values):
         return state
-    statistics = frames.choose_statistics(values, input_shape)
+    get_targets = partial(_compute_targets, config, samples.labels, rows)
+    statistics = _refine_statistics(values, frames.choose_statistics(values, input_shape), get_targets, state)
     version = config.fleet.format_version
     if state is not None and frames.is_frame_current(Frame.decode_state(state), statistics, version, is_rescaled):
         return state
@@ -86,14 +91,35 @@ def _fit_state(
     return None if rule.needs_raw_readings(encoder, probe, normalized, frames.is_well_scaled(statistics)) else state
 
 
+def _refine_statistics(
+    values: Float64Array, statistics: Statistics, get_targets: Callable[[], Float64Array], state: FloatArray | None
+) -> Statistics:
+    """Apply the rules for world coordinates that depend on the labels."""
+    current = Frame.decode_state(state) if state is not None and state.shape[1:] == statistics.mean.shape else None
+    if dense_statistics := list_dense_statistics(values, statistics):
+        statistics = choose_site_statistics(values, get_targets(), [statistics, *dense_statistics], current)
+    return ignore_drifting_altitude(values, statistics, get_targets, current)
+
+
+def _compute_targets(config: NodeConfig, labels: Mapping[str, FloatArray], rows: NDArray[np.intp]) -> Float64Array:
+    """Return the centred targets of all tasks side by side, with 0 for those of `rows` that lack a label."""
+    parts = [np.zeros((len(rows), 0))]
+    for name, task in get_tasks(config).items():
+        if name in labels and (is_labelled := find_labelled_rows(labels[name][rows])).any():
+            targets = np.ma.masked_invalid(task.compute_targets(labels[name][rows[is_labelled]]))
+            parts.append(np.zeros((len(rows), targets.shape[1])))
+            parts[-1][is_labelled] = targets.anom(axis=0).filled(0)
+    return np.hstack(parts)
+
+
 def _sample_inputs(
     stage: InputStage,
     readings: Readings,
     all_rows: NDArray[np.intp],
     is_variable_length: bool,
     input_shape: Sequence[int],
-) -> Tensor:
-    """Return evenly spaced usable rows after the adapter, without those on which it raises an exception."""
+) -> tuple[NDArray[np.intp], Tensor]:
+    """Return evenly spaced usable rows and their adapted readings, without those on which the adapter raises."""
     value_count = (
         sum(row.size for row in readings) / max(len(readings), 1)
         if is_ragged(readings)
@@ -113,15 +139,17 @@ def _sample_inputs(
     groups = [rows[group] for group in group_by_length(get_lengths(readings[rows]))]
     chunk_count = 1 + int(len(rows) * value_count) // (4 * MAX_STATISTICS_VALUES)
     chunks = [chunk for group in groups for chunk in np.array_split(group, chunk_count)]
-    parts = [values for chunk in chunks for _, values in isolate_failures(adapt_rows, chunk, lambda *_: None)]
-    if not parts:
-        return torch.empty(0, 1)
+    results = [item for chunk in chunks for item in isolate_failures(adapt_rows, chunk, lambda *_: None)]
+    if not results:
+        return rows[:0], torch.empty(0, 1)
+    rows, parts = np.concatenate([indices for indices, _ in results]), [values for _, values in results]
     if input_shape[0] != VARIABLE_LENGTH:
-        return torch.from_numpy(np.concatenate(parts))
+        return rows, torch.from_numpy(np.concatenate(parts))
     # Thinning the long rows bounds the padding, and their weight in the statistics.
     unpadded = np.concatenate(list(map(split_readings, parts)))
     max_length = MAX_PADDING_RATIO * max(int(np.median(get_lengths(unpadded))), 1)
-    return torch.from_numpy(pad_readings(build_ragged([row[:: len(row) // (max_length + 1) + 1] for row in unpadded])))
+    thinned = build_ragged([row[:: len(row) // (max_length + 1) + 1] for row in unpadded])
+    return rows, torch.from_numpy(pad_readings(thinned))
 
 
 def _thin_values(values: Readings, feature_axes: Sequence[int]) -> Readings:

@@ -21,8 +21,10 @@ import torch
 from torch import Tensor, nn
 
 from sheafmesh.config import NodeConfig
-from sheafmesh.data.frames import compute_statistics
+from sheafmesh.data.altitude import IGNORED_SCALE, ignore_drifting_altitude
+from sheafmesh.data.frames import Statistics, compute_statistics
 from sheafmesh.data.readings import MAX_READING_MAGNITUDE, find_usable_readings
+from sheafmesh.data.sites import list_dense_statistics
 from sheafmesh.data.stage import Frame, adapt_stored_readings, normalize_values
 from sheafmesh.model.heads import HeadFit
 from sheafmesh.storage.types import FloatArray, Readings
@@ -201,21 +203,31 @@ def _regress_readings(config: NodeConfig, sensor: str, readings: Readings, targe
     with torch.no_grad():
         adapted = adapt_stored_readings(config, sensor, readings)
         values = adapted.double().numpy()
-        values = values[find_usable_readings(values)][-PARAMETERS.max_row_count :]
+        rows = np.flatnonzero(find_usable_readings(values))[-PARAMETERS.max_row_count :]
+        values = values[rows]
         if len(values) < PARAMETERS.min_row_count:
             return []
         statistics = compute_statistics(values, range(values.ndim - 1))
-        if not (deviations := np.sqrt(statistics.variance)).max() > 1e-30:
-            return []
-        regressions, largest = [], deviations.max()
-        for scale in (np.full_like(deviations, largest), np.where(deviations > 1e-9 * largest, deviations, largest)):
-            frame = Frame(statistics.mean, scale).encode_state()
+        candidates = [
+            ignore_drifting_altitude(values, item, lambda: targets[rows] - targets[rows].mean(axis=0))
+            for item in (statistics, *list_dense_statistics(values, statistics))
+        ]
+        regressions = []
+        for frame in itertools.chain(*map(_list_frames, candidates)):
             basis = _ReadingBasis(frame)(adapted).double().numpy()
             variances = np.ones((len(PARAMETERS.kernel_variances), basis.shape[1]))
-            variances[:, scale.size : -1] = np.array(PARAMETERS.kernel_variances)[:, None]
+            variances[:, frame[0].size : -1] = np.array(PARAMETERS.kernel_variances)[:, None]
             if np.isfinite(basis).all(axis=1).sum() >= PARAMETERS.min_row_count:
                 regressions.append(_regress_robustly(basis, variances, targets)._replace(sensor=sensor, frame=frame))
     return regressions
+
+
+def _list_frames(statistics: Statistics) -> list[FloatArray]:
+    deviations = np.sqrt(statistics.variance)
+    if not (largest := deviations.max(where=deviations != IGNORED_SCALE, initial=0)) > 1e-30:
+        return []
+    scales = np.maximum(deviations, largest), np.where(deviations > 1e-9 * largest, deviations, largest)
+    return [Frame(statistics.mean, scale).encode_state() for scale in scales]
 
 
 def _regress_robustly(basis: Matrix, prior_variances: Matrix, targets: Matrix) -> _Regression:

@@ -1,0 +1,63 @@
+"""The scale of coordinates beside a distant drive or a fixed terminal, and that of their altitude."""
+
+import numpy as np
+import pytest
+
+from sheafmesh.config import EncoderDefinition
+from sheafmesh.model.predictor import Predictor
+from sheafmesh.storage.types import SampleBatch
+from tests.data.test_normalization import normalize_readings
+from tests.model.support import build_config, train_model
+
+ORIGIN = np.array([33.4, -111.9])
+
+
+def create_drives(row_count, seed):
+    """Return positions in degrees of drives of 80 rows along 60 m, and the best of 16 unordered beams."""
+    fractions = np.arange(row_count) % 80 / 80
+    positions = np.random.default_rng(seed).normal(ORIGIN + fractions[:, None] * [5e-4, 2e-4], 1e-6)
+    return positions, (16 * fractions).astype(int) * 7 % 16
+
+
+def measure_accuracy(readings, beams, test_readings, test_beams):
+    definition = EncoderDefinition(input_shape=readings.shape[1:])
+    config = build_config(("position",), ("beam",), beam_count=16, position=definition)
+    model = train_model(config, SampleBatch({"position": readings}, {"beam": np.eye(16, dtype=np.float32)[beams]}), 5)
+    return np.mean(Predictor(config).predict(model, "beam", {"position": test_readings}).argmax(axis=1) == test_beams)
+
+
+@pytest.mark.parametrize(("first_degrees", "row_count"), [(0.05, 300), (0.001, 300), (0.001, 1500)])
+def test_long_drive_leaves_the_accuracy_at_the_site(first_degrees, row_count):
+    positions, beams = create_drives(640, 0)
+    distant_positions = ORIGIN + np.linspace(first_degrees, 0.06, row_count)[:, None]
+    beams = np.append(beams, np.random.default_rng(0).integers(16, size=row_count))
+
+    assert measure_accuracy(np.vstack([positions, distant_positions]), beams, *create_drives(160, 1)) > 0.8
+
+
+def test_fixed_terminal_leaves_the_accuracy_on_the_road():
+    positions, beams = np.random.default_rng(0).normal(ORIGIN - 4e-4, 5e-6, (1920, 2)), np.zeros(1920, int)
+    positions[::3], beams[::3] = create_drives(640, 0)
+
+    assert measure_accuracy(positions, beams, *create_drives(160, 1)) > 0.8
+
+
+def test_drifting_altitude_leaves_the_accuracy_on_later_drives():
+    positions, beams = create_drives(2000, 0)
+    readings = np.column_stack([positions, np.linspace(350, 356, 2000)])
+
+    assert measure_accuracy(readings[:640], beams[:640], readings[1500:], beams[1500:]) > 0.8
+
+
+def test_drifting_third_value_that_decides_the_labels_is_learned():
+    values = np.linspace(0, 0.0999, 640)
+    readings, beams = np.column_stack([create_drives(640, 0)[0], values]), (40 * values).astype(int)
+
+    assert measure_accuracy(readings[::2], beams[::2], readings[1::2], beams[1::2]) > 0.9
+
+
+@pytest.mark.parametrize("axes", [(0, 3, 2, 1), (0, 1, 2, 3)])
+def test_trace_with_an_axis_of_size_one_has_an_offset_for_each_coordinate(axes):
+    traces = create_drives(640, 0)[0][:, None, :, None].repeat(24, axis=1).transpose(axes).copy()
+
+    assert 0.25 < normalize_readings(traces)[:, :, 0].std() < 1.1

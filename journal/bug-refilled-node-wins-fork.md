@@ -1,15 +1,38 @@
 # Deleted labels count again in a fork once a node has trained on others
 
-- State: open: a cut-off node that deletes many samples and then trains on a few keeps the evidence of the deleted ones, and its encoder can replace a better one at the heal; wipe its data directory before linking it.
+- State: fixed
 - Rank: 1
 - Promises: P60, P63
 - Scripts: `refilled_node_wins_fork`
 - Found by: an independent model that tested the fixes
-- Tests: `tests/sync/log/test_branch_evidence.py::test_deleted_labels_are_no_evidence_after_steps_on_fewer_labels`
+- Tests: `tests/sync/log/test_branch_evidence.py::test_deleted_labels_are_no_evidence_after_steps_on_fewer_labels`, `tests/sync/log/test_deletion_forks.py`
 
-**Symptom.** 450 labels, after 8,000 deleted ones, beat 2,060. A small node fell from 79 to 48.
+## How it showed
 
-**Cause.** Steps restore `valid_percentage`, while the evidence keeps the deleted labels.
+450 labels, after 8,000 deleted ones, beat 2,060. A small node fell from 79 to 48.
 
-**Attempts.** Ordering by `valid_percentage` covers only the time before 17 steps. Lowering the evidence at a withdrawal is
-untried: a holder that returns with an earlier term would then outrank the branch that has unlearned.
+## Cause
+
+Steps restored `valid_percentage`, while the evidence kept the deleted labels. A lead over a rival also stayed for good,
+whatever became of its labels.
+
+## Fix
+
+The steps after a withdrawal limit the *remaining* evidence to the present labels, plus the square of the absent holders'
+weight. Branches are ordered by it. A lead counts only up to the labels that are present.
+
+An order that falls would let a holder that missed the deletion bring the old branch back. So between branches of one log,
+the larger deletion counts for both, except for labels surveyed since (`sync/log/order.py`).
+
+## Cost
+
+An announcement has four more fields and an entry five. The order is no longer transitive: a retrained branch, a stale
+branch of the same log and a third log can each outrank the next. No run has shown that.
+
+Deletions below a fifth of the fleet's weight restart no training, and still count. A log whose labels were all deleted
+loses to a small one even if they were right, since nothing tells them from a wrong file.
+
+## Attempts that failed
+
+With only the new order, the fleet won and lost two rounds later: [the loser's withdrawals](bug-withdrawals-exceed-contributions.md)
+were subtracted from the winner.

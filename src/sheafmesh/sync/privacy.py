@@ -98,9 +98,10 @@ class PrivacyAccount:
         reserved = self._durable_exposure - self.exposure
         return min(snr, reserved / _compute_cost(basis)) if reserved >= PARAMETERS.min_charge else 0.0
 
-    def charge_contribution(self, snr: float, basis: Basis) -> None:
-        """Spend the exposure of one factor on `basis`."""
-        self.exposure += snr * _compute_cost(basis)
+    def charge_contribution(self, snr: float, basis: Basis) -> float:
+        """Spend the exposure of one factor on `basis`, and return it."""
+        self.exposure += (charge := snr * _compute_cost(basis))
+        return charge
 
 
 def compute_update_budget(update: EncoderUpdate) -> float:

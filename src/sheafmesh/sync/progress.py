@@ -1,7 +1,8 @@
 """What a branch of the log has learned from, and what it learns from now. Each entry carries one `Progress`.
 
 A branch's `evidence` is the number of distinct labels that its weights reflect. It approaches the label count of the
-holders that contribute or have contributed, at a limited speed, and never falls. It orders branches.
+holders that contribute or have contributed, at a limited speed, and never falls. Branches are ordered by the part
+of it that *remains* after deletions (`log/order.py`).
 Its `coverage` does the same for the sum of the holders' weights, but falls when labels are deleted or relabelled.
 A branch that falls short of its coverage is anchored (`anchoring.py`). journal/forks.md has the measurements.
 """
@@ -47,6 +48,18 @@ class ProgressParameters:
 PARAMETERS = ProgressParameters()
 
 
+def compute_evidence_level(scaled_root: int) -> int:
+    """Return the leading bits of the `scaled_root` of an evidence. Successive levels are 6 to 13% of it apart."""
+    shift = max(0, scaled_root.bit_length() - PARAMETERS.evidence_bit_count)
+    return scaled_root >> shift << shift
+
+
+def _advance_root(scaled_root: int, label_count: int) -> int:
+    distance = max(0.0, math.sqrt(label_count) - scaled_root / UNITS)
+    growth = min(PARAMETERS.evidence_growth_fraction * distance, PARAMETERS.max_evidence_growth)
+    return scaled_root + int(UNITS * growth)
+
+
 class Progress(msgspec.Struct, array_like=True, frozen=True):
     """The state after an entry. A *step* is an entry with a factor."""
 
@@ -66,21 +79,28 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
     # Of `known_stored_weight`: what remains after withdrawals that too few steps have followed, for lack of budget.
     valid_percentage: Annotated[int, msgspec.Meta(ge=0, le=100)] = 100
     known_recent_weight: _Count = 0  # The part of the surveys' recently withdrawn weight that has been subtracted.
+    scaled_root_deficit: _Count = 0  # The part of `scaled_evidence_root` whose labels were deleted and not replaced.
 
     @property
     def evidence(self) -> float:
         return self.scaled_evidence_root**2 / UNITS**2
 
     @property
+    def scaled_remaining_root(self) -> int:
+        return self.scaled_evidence_root - self.scaled_root_deficit
+
+    @property
+    def remaining_evidence(self) -> float:
+        return self.scaled_remaining_root**2 / UNITS**2
+
+    @property
     def valid_evidence(self) -> float:
         """`evidence` without the labels that have been withdrawn. A weight is the square root of a label count."""
-        return self.evidence * (self.valid_percentage / 100) ** 2
+        return min(self.remaining_evidence, self.evidence * (self.valid_percentage / 100) ** 2)
 
     @property
     def evidence_level(self) -> int:
-        """A number that grows with `evidence`, in steps of 6 to 13% of it."""
-        shift = max(0, self.scaled_evidence_root.bit_length() - PARAMETERS.evidence_bit_count)
-        return self.scaled_evidence_root >> shift << shift
+        return compute_evidence_level(self.scaled_remaining_root)
 
     @property
     def mean_weight(self) -> float:
@@ -90,15 +110,26 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
     def training_fraction(self) -> float:
         return self.anchoring.training_fraction
 
-    def record_labels(self, label_count: int) -> "Progress":
-        """Return the state after any entry whose survey has `label_count`. Holders with spent budgets send no step."""
+    def record_labels(self, label_count: int, is_step: bool = True) -> "Progress":
+        """Return the state after any entry whose survey has `label_count`. Holders with spent budgets send no step.
+
+        The steps after a withdrawal leave as evidence only the present labels, and the most that absent holders have.
+        """
         if not self.step_count:
             return self
         mean_label_count = self._update_mean(self.mean_label_count, label_count, self.step_count)
-        distance = max(0.0, math.sqrt(min(label_count, mean_label_count)) - self.scaled_evidence_root / UNITS)
-        growth = min(PARAMETERS.evidence_growth_fraction * distance, PARAMETERS.max_evidence_growth)
-        scaled_root = self.scaled_evidence_root + int(UNITS * growth)
-        return replace(self, scaled_evidence_root=scaled_root, mean_label_count=mean_label_count)
+        scaled_root = _advance_root(self.scaled_evidence_root, min(label_count, mean_label_count))
+        remaining_root = _advance_root(self.scaled_remaining_root, min(label_count, mean_label_count))
+        if is_step and self.valid_percentage < 100:
+            # Weights are rounded down, and no set of holders has more labels than the square of its weight.
+            absent_weight = max(0, self.known_stored_weight - self.last_stored_weight) + 1
+            remaining_root = min(remaining_root, math.isqrt((label_count + absent_weight**2) * UNITS**2))
+        return replace(
+            self,
+            scaled_evidence_root=scaled_root,
+            mean_label_count=mean_label_count,
+            scaled_root_deficit=scaled_root - remaining_root,
+        )
 
     def record_withdrawals(self, withdrawn_weight: int, recent_weight: int = 0) -> "Progress":
         """Return the state after an entry that is no step, and so unlearns nothing."""
@@ -111,13 +142,20 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
         return replace(self, fresh_percentage=math.ceil(100 * fresh_weight / max(1, fresh_weight, holder_weight)))
 
     def record_step(
-        self, weight: int, holder_weight: int, stored_weight: int, withdrawn_weight: int = 0, recent_weight: int = 0
+        self,
+        weight: int,
+        holder_weight: int,
+        stored_weight: int,
+        withdrawn_weight: int = 0,
+        recent_weight: int = 0,
+        spent_weight: int = 0,
     ) -> "Progress":
         """Return the state after a step whose contributions have a total `weight` >= 1.
 
         The other arguments are the survey's (`LabelSummary`), which also covers holders whose contribution was lost.
         """
         state = self._subtract_withdrawn_weight(withdrawn_weight, recent_weight)
+        state = replace(state, coverage=max(state.coverage, min(self.coverage, spent_weight)))
         valid_percentage = self.record_withdrawals(withdrawn_weight, recent_weight).valid_percentage
         valid_percentage += math.ceil(PARAMETERS.relearned_percentage * (holder_weight / max(1, stored_weight)) ** 2)
         step_count, mean_weight = self.step_count + 1, state.mean_weight

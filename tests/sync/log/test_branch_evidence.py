@@ -18,7 +18,6 @@ def test_node_that_has_deleted_all_its_samples_loses_against_a_trained_log():
     assert len({status.entry_hash for status in get_encoder_statuses(simulation).values()}) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a spent holder counts for whichever log it follows")
 def test_labels_whose_budget_was_spent_on_a_lost_branch_are_no_evidence():
     simulation = create_fleet(2, 100, ("partition", "away", 0, 60), home_label_count=450)
     run_round(simulation, 60)
@@ -46,7 +45,6 @@ def test_branch_that_keeps_a_fifth_of_its_labels_outranks_a_smaller_one():
     assert get_evidence_level(reduced) > get_evidence_level(train_branch(Progress(), 600))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="steps restore the evidence of deleted labels")
 def test_deleted_labels_are_no_evidence_after_steps_on_fewer_labels():
     refilled = train_branch(train_branch(Progress(), 8000), 450, withdrawn_weight=int(8000**0.5))
     assert get_evidence_level(refilled) < get_evidence_level(train_branch(Progress(), 2000))

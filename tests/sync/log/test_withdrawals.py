@@ -66,7 +66,7 @@ def test_encoder_trains_on_the_remaining_labels_after_a_holder_deletes_all_of_it
 
 
 def test_withdrawn_labels_stop_counting_as_learned_until_steps_have_followed():
-    trained = Progress(30, 10 * UNITS, known_stored_weight=10)
+    trained = Progress(30, 10 * UNITS, last_stored_weight=10, known_stored_weight=10)
     survey = LabelSummary(label_count=25, holder_weight=5, stored_weight=5, withdrawn_weight=5)
 
     stalled = LabelSummary().advance_progress(survey.advance_progress(trained, weight=0), weight=0)
@@ -76,4 +76,10 @@ def test_withdrawn_labels_stop_counting_as_learned_until_steps_have_followed():
     assert 25 < progress.valid_evidence < 30
     for _ in range(16):
         progress = survey.advance_progress(progress, weight=5)
-    assert progress.valid_evidence == 100
+    assert progress.valid_percentage == 100
+    assert 25 < progress.valid_evidence < 30
+    refilled = msgspec.structs.replace(survey, label_count=100, holder_weight=10, stored_weight=10)
+    relabelled = refilled.advance_progress(trained, weight=0)
+    for _ in range(17):
+        relabelled = refilled.advance_progress(relabelled, weight=10)
+    assert relabelled.valid_evidence == 100

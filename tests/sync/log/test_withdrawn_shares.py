@@ -7,6 +7,9 @@ from sheafmesh.model.state import EncoderUpdate
 from sheafmesh.sync.log.labels import LabelSummary
 from sheafmesh.sync.log.withdrawals import WithdrawalCounter
 from sheafmesh.sync.progress import Progress
+from tests.sync.log.support import run_round
+from tests.sync.log.test_deletion_forks import get_head, replace_samples
+from tests.sync.log.test_privacy_budget import create_fleet
 
 
 class Fleet:
@@ -54,3 +57,25 @@ def test_window_of_samples_withdraws_nothing_from_an_absent_holder():
 
     assert progress.coverage >= coverage - 22
     assert progress.training_fraction < 0.5
+    assert progress.remaining_evidence > 4000
+
+
+@pytest.mark.parametrize("window_size", [20, 450])
+def test_window_of_samples_withdraws_nothing_from_holders_with_spent_budgets(window_size):
+    simulation = create_fleet(window_size, 100, 100, 100)
+    run_round(simulation, 50)
+    evidence = get_head(simulation, 1).fields.progress.valid_evidence
+    for round_number in range(50, 66, 2):
+        replace_samples(simulation, 0, window_size, round_number)
+    run_round(simulation, 85)
+
+    progress = get_head(simulation, 1).fields.progress
+    assert progress.valid_evidence > 0.5 * evidence
+    assert progress.coverage > 21  # The weight of the larger window.
+
+
+def test_holder_withdraws_at_most_its_weight_until_the_log_has_subtracted_it():
+    counter = WithdrawalCounter("radar", {})
+    updates = (EncoderUpdate(np.zeros(1, np.float32), 36, withdrawn_count=36 * index) for index in range(6))
+    weights = [counter.record_update(next(updates), known_weight=known) for known in (0, 0, 0, 0, 30, 30)]
+    assert weights == [0, 6, 6, 6, 6, 12]

@@ -1,9 +1,12 @@
 """What the sequencer writes into the next entry: the step, the next factor size, snapshots and handovers."""
 
 import random
+from collections.abc import Callable
 from math import ceil, floor
 
-from sheafmesh.sync.log.entry import FRACTION_UNITS, GENESIS, MAX_FRACTION, Entry, EntryFields
+from msgspec.structs import replace
+
+from sheafmesh.sync.log.entry import FRACTION_UNITS, GENESIS, MAX_FRACTION, Entry, EntryFields, Term
 from sheafmesh.sync.log.lag import compute_fleet_lag
 from sheafmesh.sync.log.messages import SubtreeStatistics
 from sheafmesh.sync.log.parameters import CATCH_UP, ENTRIES
@@ -16,12 +19,16 @@ from sheafmesh.sync.plan import compute_step_plan
 from sheafmesh.sync.progress import Progress
 
 _ORIGIN_DRAW_COUNT = 1000
+_LOG_NONCE_COUNT = 2**16
 # Even the first entry of a term is a snapshot entry if the last one is this far back.
 FORCED_SNAPSHOT_INTERVAL = CATCH_UP.max_snapshot_interval + 3
 
 
 class EntryBuilder:
-    """Builds one modality's entries. `modality_budget_bytes` is the budget divided by the number of modalities."""
+    """Builds one modality's entries. `modality_budget_bytes` is the budget divided by the number of modalities.
+
+    `get_terms` returns `Chain.terms` of the head.
+    """
 
     def __init__(
         self,
@@ -30,7 +37,9 @@ class EntryBuilder:
         generator: random.Random,
         modality_budget_bytes: float,
         pretrained_fraction: float,
+        get_terms: Callable[[], tuple[Term, ...]] = tuple,
     ) -> None:
+        self._get_terms = get_terms
         self._pretrained_fraction = pretrained_fraction
         self.lead_entry_count = 0
         self._generator = generator
@@ -75,10 +84,12 @@ class EntryBuilder:
         mean_path_delay, mean_holder_count = _update_statistics_means(
             parent, SubtreeStatistics() if is_new_term else statistics
         )
-        best_holder = statistics.best_holder
+        best_holder, origin = statistics.best_holder, self._choose_origin(head, time)
+        term_nonce = self._generator.getrandbits(32) if is_new_term else parent.term_nonce
+        present_count = parent.present_label_count * ENTRIES.present_label_decay ** max(1, floor(time) - parent.round)
         fields = EntryFields(
             index=index,
-            origin=self._choose_origin(head, time),
+            origin=origin,
             parent=head.hash,
             parent_digest=digest,
             round=floor(time),
@@ -97,9 +108,16 @@ class EntryBuilder:
             mean_path_delay=mean_path_delay,
             mean_lag=mean_lag,
             factor=factor,
-            term_nonce=self._generator.getrandbits(32) if is_new_term else parent.term_nonce,
+            term_nonce=term_nonce,
             min_evidence_level=min_evidence_level,
+            log_nonce=term_nonce % _LOG_NONCE_COUNT if head is GENESIS else parent.log_nonce,
+            present_label_count=max(statistics.labels.label_count, int(present_count)),
+            term_start_round=floor(time) if is_new_term else parent.term_start_round,
+            deletion_round=parent.deletion_round,
+            recent_terms=self._get_terms()[-ENTRIES.snapshot_term_count :] if is_snapshot else (),
         )
+        if fields.compute_evidence().compute_remainder() < head.order.evidence.compute_remainder():
+            fields = replace(fields, deletion_round=fields.round)
         return Entry.create(fields)
 
     def _choose_origin(self, head: Entry, time: float) -> int:

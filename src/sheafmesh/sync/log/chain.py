@@ -11,7 +11,7 @@ from functools import cached_property
 import msgspec
 
 from sheafmesh.storage.types import FloatArray
-from sheafmesh.sync.log.entry import GENESIS, Entry
+from sheafmesh.sync.log.entry import GENESIS, Entry, EntryId, Term
 from sheafmesh.sync.log.store import derive_basis
 from sheafmesh.sync.lowrank import FactorCodec
 from sheafmesh.sync.outer import Replica, apply_entry
@@ -44,6 +44,18 @@ class Chain:
     def offsets(self) -> dict[bytes, int]:
         """The offset of each entry, by hash."""
         return {entry.hash: offset for offset, entry in enumerate(self.entries)}
+
+    @cached_property
+    def terms(self) -> tuple[Term, ...]:
+        """The terms of the tip and of its recent ancestors, oldest first."""
+        terms = ((entry.fields.term_start_index, entry.term_id) for entry in self.entries if entry is not GENESIS)
+        return tuple(dict.fromkeys((*self.base.fields.recent_terms, *terms)))
+
+    def has_ancestor(self, entry_id: EntryId) -> bool:
+        """Return whether the tip is that entry or descends from it. One of this log that precedes `terms` counts."""
+        log_nonce, term_id, index = entry_id
+        own_id = next((own_id for start_index, own_id in reversed(self.terms) if start_index <= index), term_id)
+        return (log_nonce, term_id) == (self.tip.fields.log_nonce, own_id) and index <= self.tip.index
 
     def append_entries(self, entries: Sequence[Entry]) -> "Chain":
         """Return the chain in which `entries` replace all that follows their parent."""

@@ -8,12 +8,16 @@ Invariants:
 """
 
 from collections import deque
-from math import inf
+from math import inf, sqrt
+
+from msgspec.structs import replace
 
 from sheafmesh.model.state import EncoderUpdate
 from sheafmesh.sync.engine import SyncContext
 from sheafmesh.sync.feedback import ErrorFeedback
 from sheafmesh.sync.freshness import FreshnessTracker
+from sheafmesh.sync.log.chain import Chain
+from sheafmesh.sync.log.contributions import ContributionHistory
 from sheafmesh.sync.log.entry import GENESIS, Entry
 from sheafmesh.sync.log.labels import LabelSummary
 from sheafmesh.sync.log.parameters import SUMS
@@ -30,6 +34,11 @@ from sheafmesh.sync.privacy import (
     compute_update_budget,
     discount_weight,
 )
+
+
+def get_private_log_key(sensor: str) -> str:
+    """Return the key of the record that marks the log of `sensor` as private."""
+    return f"{sensor}/private/log"
 
 
 class Contributor:
@@ -53,9 +62,10 @@ class Contributor:
         self._stored_exposure: float | None = EXPOSURE_RECORD.unpack(record)[0] if record else None
         self._has_had_peers = record is not None or context.port.has_peers()
         self._account = PrivacyAccount(self._stored_exposure or 0.0)
+        self._contributions = ContributionHistory(sensor, context.records, stored_tip, self._account.exposure)
         self._withdrawals = WithdrawalCounter(sensor, context.records)
         self._freshness = FreshnessTracker(sensor, context.records)
-        self.private_log_key = f"{sensor}/private/log"
+        self.private_log_key = get_private_log_key(sensor)
         self.is_log_private = self._is_private_record_stored = self.private_log_key in context.records
 
     def compute_snr(self, update: EncoderUpdate, base: Entry) -> float:
@@ -67,17 +77,22 @@ class Contributor:
             return inf
         return self._account.compute_snr(update, self._store.get_basis(base))
 
-    def summarize_labels(self, update: EncoderUpdate, base: Entry, has_lost_fork: bool) -> LabelSummary:
-        """Return the holder's part of the survey. Call it once for each update."""
-        snr, withdrawn_weight = self.compute_snr(update, base), self._withdrawals.record_update(update)
+    def summarize_labels(self, update: EncoderUpdate, chain: Chain, has_lost_fork: bool) -> LabelSummary:
+        """Return the holder's part of the survey. Call it once for each update, with the chain that it trained from."""
+        snr, withdrawals = self.compute_snr(update, chain.tip), self._withdrawals
+        withdrawals.follow_chain(chain)
+        withdrawn_weight = withdrawals.record_update(update, snr > 0, chain.tip.fields.progress.known_withdrawn_weight)
         is_fresh = self._freshness.record_update(update, has_lost_fork)
-        return LabelSummary.from_update(
-            update, snr, self._account.exposure > 0, withdrawn_weight, is_fresh, self._withdrawals.recent_weight
+        remaining_budget = compute_update_budget(update) - self._account.exposure if 0 < snr < inf else snr
+        fraction = self._contributions.compute_label_fraction(chain, remaining_budget)
+        summary = LabelSummary.from_update(
+            update, snr, fraction > 0, withdrawn_weight, is_fresh, withdrawals.recent_weight, fraction
         )
+        return summary if snr else replace(summary, spent_weight=int(sqrt(fraction) * withdrawals.contributed_weight))
 
     def take_records(self) -> dict[str, bytes | None]:
         """Return the changed records. The account's exists only if the node has ever had a peer."""
-        records = self._withdrawals.take_records() | self._freshness.take_records()
+        records = self._withdrawals.take_records() | self._freshness.take_records() | self._contributions.take_records()
         if self.is_log_private and not self._is_private_record_stored:
             self._is_private_record_stored, records[self.private_log_key] = True, b"1"
         exposure = self._account.reserve_exposure()
@@ -104,7 +119,7 @@ class Contributor:
                 if snr < inf:
                     if has_budget and not (snr := self._account.limit_snr(snr, basis)):
                         return
-                    self._account.charge_contribution(snr, basis)
+                    self._contributions.add_contribution(base, self._account.charge_contribution(snr, basis))
                 elif self._is_protected and has_budget:
                     self.is_log_private = True
                 delta, weight = weigh_update(self.feedback.add_residual(discount_weight(update, snr), basis))

@@ -63,6 +63,13 @@ class _IncomingSum:
     attempt: int = 0
 
 
+def _transfer_statistics(statistics: SubtreeStatistics, entry: Entry | None, head: Entry) -> SubtreeStatistics:
+    """Return the `statistics` that were collected for `entry`, as far as they apply to the branch of `head`."""
+    if entry is not None and entry.is_in_term_of(head):
+        return statistics
+    return msgspec.structs.replace(statistics, labels=statistics.labels.remove_withdrawals())
+
+
 class Echo:
     """One modality's collection of sums at one node."""
 
@@ -96,6 +103,7 @@ class Echo:
         if position.head.is_in_term_of(self._position.head):
             late_count = self._accumulator.get_contributor_count()
             self._statistics = self._statistics.merge(SubtreeStatistics(late_count=late_count))
+        self._statistics = _transfer_statistics(self._statistics, self._position.head, position.head)
         self.deadline = compute_deadline(position) if position.upstream else inf
         self._position = position
         self._route = Route(position, self._channel)
@@ -254,6 +262,9 @@ class Echo:
         return is_large or self._channel.has_spare_bytes(SUMS.small_sum_headroom * self._get_message_bytes(), time)
 
     def _finish_child(self, peer_id: str, offer: Offer) -> None:
-        self._statistics = self._statistics.merge(offer.statistics)
+        statistics = _transfer_statistics(
+            offer.statistics, self._store.get_header(offer.basis_hash), self._position.head
+        )
+        self._statistics = self._statistics.merge(statistics)
         if offer.basis_hash == self._position.head.hash:
             self._position.finished_peers.add(peer_id)

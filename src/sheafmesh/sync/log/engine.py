@@ -127,7 +127,7 @@ class LogEngine:
             progress = tip.fields.progress
             if self._had_peers and self._holders[sensor].is_log_private:
                 weights[sensor] = self._empty_context.initial_weights[sensor]
-                self._retired_logs[sensor] = RetiredLog(progress.evidence, weights[sensor])
+                self._retired_logs[sensor] = RetiredLog(progress.remaining_evidence, weights[sensor])
             else:
                 learned, expected = progress.valid_evidence, _predict_evidence(tip) if is_limited else inf
                 evidence[sensor] = LogEvidence(learned, expected, self._holders[sensor].has_lost_fork(item))
@@ -185,4 +185,4 @@ def _predict_evidence(tip: Entry) -> float:
     if tip.index < _SURVEY_ENTRY_COUNT:
         return inf
     is_stalled = tip.index - progress.step_count >= _SURVEY_ENTRY_COUNT
-    return progress.valid_evidence if is_stalled else max(progress.evidence, progress.mean_label_count)
+    return progress.valid_evidence if is_stalled else max(progress.remaining_evidence, progress.mean_label_count)

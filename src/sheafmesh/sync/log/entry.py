@@ -5,13 +5,13 @@ import zlib
 from dataclasses import dataclass, field
 from enum import IntEnum
 from functools import cached_property
-from math import isqrt
-from typing import Annotated, NamedTuple
+from typing import Annotated
 
 import msgspec
 
+from sheafmesh.sync.log.order import BranchEvidence, BranchOrder
 from sheafmesh.sync.log.parameters import ENTRIES, SUMS
-from sheafmesh.sync.progress import Progress
+from sheafmesh.sync.progress import UNITS, Progress
 
 HASH_BYTES = 8
 # A `Fraction` is a duration in units of 1 / FRACTION_UNITS round.
@@ -35,6 +35,10 @@ class Kind(IntEnum):
 
 # The kind, a scope and the entry's index. The scope is a `term_id`, the start of an entry's hash, or a sum's name.
 ObjectKey = tuple[Kind, Count, Count]
+# The index of a term's first entry, and its `term_id`.
+Term = tuple[Count, Count]
+# An entry's `log_nonce`, `term_id` and index, from which a chain tells whether it is an ancestor.
+EntryId = tuple[Count, Count, Count]
 
 
 class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
@@ -62,32 +66,30 @@ class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
     factor: bytes = b""
     term_nonce: Count = 0  # Random, since a sequencer whose disk was restored can repeat a term's number.
     min_evidence_level: Count = 0  # For the order only. It is the evidence of a lead over a rival (`rivals.py`).
+    log_nonce: Count = 0  # Drawn for a log's first entry. It is 0 in the logs of earlier releases.
+    present_label_count: Count = 0  # The recent peak of the surveys' label counts.
+    term_start_round: Count = 0
+    deletion_round: Count = 0  # Of the latest entry that has less remaining evidence than its parent.
+    recent_terms: tuple[Term, ...] = ()  # Only in a snapshot entry, which replaces its ancestors.
 
     @property
     def has_sufficient_contributors(self) -> bool:
         """Whether recent entries had so many contributors that more add little and late ones do harm."""
         return self.mean_contributor_count >= SUMS.sufficient_contributor_count
 
-
-class BranchOrder(NamedTuple):
-    """The total order of branch heads. The greater head wins.
-
-    The branch that has learned from more labels wins, and at equal evidence the one that has trained on them for
-    longer. Among new logs the oldest wins, since logs of similar size would each lead near their own sequencer, which
-    is a round ahead there.
-
-    The order increases along a chain, unless most of its labels are withdrawn. Within a term, the later entry wins.
-    """
-
-    negated_origin: int
-    evidence_level: int
-    support: int
-    term: int
-    term_id: int
-
-    def outranks(self, other: "BranchOrder") -> bool:
-        """Return whether a node with the head `other` must follow this one."""
-        return self.support > other.support if self.term_id == other.term_id else self > other
+    def compute_evidence(self) -> BranchEvidence:
+        """Return what orders this entry. A lead over a rival counts only as far as its labels are still present."""
+        progress = self.progress
+        scaled_root = max(progress.scaled_evidence_root, self.min_evidence_level)
+        lead = min(self.min_evidence_level**2, self.present_label_count * UNITS**2)
+        remainder = max(progress.scaled_remaining_root**2, lead)
+        if progress.valid_percentage < ENTRIES.min_valid_percentage:
+            remainder = min(remainder, scaled_root**2 * progress.valid_percentage // 100)
+        deleted_count = max(0, scaled_root**2 - remainder) // UNITS**2
+        deletion_round = min(self.deletion_round, self.term_start_round) if deleted_count else 0
+        return BranchEvidence(
+            scaled_root, self.log_nonce, self.present_label_count, deleted_count, deletion_round, self.round
+        )
 
 
 _DECODER = msgspec.msgpack.Decoder(EntryFields)
@@ -122,7 +124,7 @@ class Entry:
 
     def encode_header(self) -> bytes:
         """Return what a relay needs to add sums on this entry's basis."""
-        return msgspec.msgpack.encode((self.hash, msgspec.structs.replace(self.fields, factor=b"")))
+        return msgspec.msgpack.encode((self.hash, msgspec.structs.replace(self.fields, factor=b"", recent_terms=())))
 
     @property
     def index(self) -> int:
@@ -136,10 +138,7 @@ class Entry:
     @cached_property
     def order(self) -> BranchOrder:
         fields = self.fields
-        evidence_level = max(fields.progress.evidence_level, fields.min_evidence_level)
-        if fields.progress.valid_percentage < ENTRIES.min_valid_percentage:
-            evidence_level = isqrt(evidence_level**2 * fields.progress.valid_percentage // 100)
-        return BranchOrder(-fields.origin, evidence_level, fields.support, fields.term, self.term_id)
+        return BranchOrder.create(fields.origin, fields.compute_evidence(), fields.support, fields.term, self.term_id)
 
     @cached_property
     def term_id(self) -> int:
@@ -149,6 +148,10 @@ class Entry:
     @cached_property
     def key(self) -> ObjectKey:
         return Kind.ENTRY, self.term_id, self.index
+
+    @property
+    def id(self) -> EntryId:
+        return self.fields.log_nonce, self.term_id, self.index
 
     def is_in_term_of(self, other: "Entry") -> bool:
         """Return whether one sequencer appended both entries without interruption."""

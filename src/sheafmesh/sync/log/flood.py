@@ -111,12 +111,13 @@ class Flood:
         """Describe the head to a neighbour."""
         position, head, upload = self._state.position, self._state.position.head, self.uploads.get(peer_id)
         request_round = floor(upload.request_time) if upload and head.key in upload.standing_keys else head.fields.round
+        evidence = head.order.evidence
         return Announcement(
             self._modality,
             head.term_id,
             head.index,
             head.fields.origin,
-            head.order.evidence_level,
+            evidence.scaled_root,
             head.fields.support,
             head.fields.term,
             head.fields.round,
@@ -127,6 +128,10 @@ class Flood:
             self._state.is_at_head,
             is_pushed,
             max(position.one_way_rounds, head.fields.round - request_round),
+            evidence.log_nonce,
+            evidence.present_count,
+            evidence.deleted_count,
+            evidence.deletion_round,
         )
 
     def is_known_to(self, peer_id: str) -> bool:

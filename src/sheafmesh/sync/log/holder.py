@@ -31,10 +31,12 @@ class Holder(Participant):
         self._state = relay.state
         self._weights = HolderWeights(sensor, context, relay.store.codec)
         self._follower = CatchUp(self._weights.served_chain, relay.store)
-        self._sequencer = Sequencer(context.config, relay, compute_pretrained_fraction(context.initial_weights[sensor]))
+        pretrained_fraction = compute_pretrained_fraction(context.initial_weights[sensor])
+        self._sequencer = Sequencer(context.config, relay, self._follower, pretrained_fraction)
         self._contributor = Contributor(sensor, context, relay.store, relay.accumulator, self._follower.chain.tip)
         self._lag_meter = LagMeter()
         self._labels, self._labels_expiry_time = LabelSummary(), -inf
+        self._labels_entry_id = GENESIS.id
         self._contribution_time = inf
         self._state.set_tip(self._follower.chain.tip)
         self._state.abandon_head(time)
@@ -64,6 +66,7 @@ class Holder(Participant):
             link_count = len(self._relay.channel.port.get_live_peers())
             score = compute_successor_score(position, contributor_count, statistics.labels.label_count, link_count)
             best_holder = (score, self._node_id) if score else None
+        labels = self._labels if self._state.is_at_head and time < self._labels_expiry_time else LabelSummary()
         own_statistics = SubtreeStatistics(
             holder_count=1,
             late_count=int(is_beyond_horizon(position) or self.is_contribution_pending()),
@@ -71,7 +74,7 @@ class Holder(Participant):
             lag_sum=round(self._lag_meter.mean_lag * FRACTION_UNITS),
             needs_snapshot=self._follower.needs_snapshot,
             best_holder=best_holder,
-            labels=self._labels if self._state.is_at_head and time < self._labels_expiry_time else LabelSummary(),
+            labels=labels if self._follower.chain.has_ancestor(self._labels_entry_id) else labels.remove_withdrawals(),
         )
         return statistics.merge(own_statistics)
 
@@ -117,8 +120,8 @@ class Holder(Participant):
         base = weights.chain.tip
         if update is not None:
             self._sequencer.election.label_count = update.label_count
-            self._labels = self._contributor.summarize_labels(update, base, has_lost_fork)
-            self._labels_expiry_time = time + SUMS.label_lifetime_rounds
+            self._labels = self._contributor.summarize_labels(update, weights.chain, has_lost_fork)
+            self._labels_entry_id, self._labels_expiry_time = base.id, time + SUMS.label_lifetime_rounds
         self._follower.take_replay(weights)
         if weights.rejected is not None:
             self._relay.channel.port.count_event("replica_drifts")

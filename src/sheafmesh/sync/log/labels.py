@@ -28,6 +28,7 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
     contributed, `holder_weight` those that contribute now, and `stored_weight` all, without any discount.
     `withdrawn_weight` is of all labels that the holders have ever deleted or relabelled. `fresh_weight` is the part
     of `holder_weight` whose labels are fresh (`freshness.py`), and `recent_weight` the new part of `withdrawn_weight`.
+    `spent_weight` is of the labels that have trained this branch, at holders whose privacy budgets are spent.
     """
 
     label_count: Count = 0
@@ -37,6 +38,7 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
     withdrawn_weight: Count = 0
     fresh_weight: Count = 0
     recent_weight: Count = 0
+    spent_weight: Count = 0
 
     @classmethod
     def from_update(
@@ -47,10 +49,15 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
         withdrawn_weight: int = 0,
         is_fresh: bool = False,
         recent_weight: int = 0,
+        label_fraction: float = 1.0,
     ) -> "LabelSummary":
-        """Return the summary of a holder that may contribute at `snr`. Unpredictable labels count less."""
+        """Return the summary of a holder that may contribute at `snr`. Unpredictable labels count less.
+
+        Only `label_fraction` of its labels are evidence for this branch (`contributions.py`).
+        """
         label_count = math.ceil(update.reliability * update.label_count) if snr or has_contributed else 0
         holder_weight = math.isqrt(math.ceil(label_count * compute_present_fraction(snr)))
+        label_count = math.ceil(label_fraction * label_count)
         sets = (SampleSet(update.sample_fingerprint, label_count, 1),) if update.sample_fingerprint else ()
         stored_weight = math.isqrt(update.label_count)
         return cls(
@@ -61,12 +68,21 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
         """Return the progress after an entry with this survey, whose contributions have `weight` in all."""
         if weight:
             progress = progress.record_step(
-                weight, self.holder_weight, self.stored_weight, self.withdrawn_weight, self.recent_weight
+                weight,
+                self.holder_weight,
+                self.stored_weight,
+                self.withdrawn_weight,
+                self.recent_weight,
+                self.spent_weight,
             )
             progress = progress.record_freshness(self.fresh_weight, self.holder_weight)
         else:
             progress = progress.record_withdrawals(self.withdrawn_weight, self.recent_weight)
-        return progress.record_labels(self.label_count)
+        return progress.record_labels(self.label_count, is_step=weight > 0)
+
+    def remove_withdrawals(self) -> "LabelSummary":
+        """Return the summary for another branch than its own, which may not have learned from the withdrawn labels."""
+        return msgspec.structs.replace(self, withdrawn_weight=0, recent_weight=0)
 
     def merge(self, other: "LabelSummary") -> "LabelSummary":
         """Return the summary of both subtrees."""
@@ -91,4 +107,5 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
             self.withdrawn_weight + other.withdrawn_weight,
             self.fresh_weight + other.fresh_weight,
             self.recent_weight + other.recent_weight,
+            self.spent_weight + other.spent_weight,
         )

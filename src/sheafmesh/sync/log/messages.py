@@ -7,8 +7,9 @@ from typing import Annotated
 
 import msgspec
 
-from sheafmesh.sync.log.entry import BranchOrder, Count, Fraction, Hash, Kind, ObjectKey
+from sheafmesh.sync.log.entry import Count, Fraction, Hash, Kind, ObjectKey
 from sheafmesh.sync.log.labels import LabelSummary
+from sheafmesh.sync.log.order import BranchEvidence, BranchOrder
 from sheafmesh.sync.log.parameters import CATCH_UP
 
 CHUNK_BYTES = 1095
@@ -31,7 +32,7 @@ class Announcement(Message, tag=0, frozen=True, dict=True):
     term_id: Count
     entry_index: Count
     origin: Count
-    evidence_level: Count
+    scaled_evidence_root: Count
     support: Count
     term: Count
     round: Count
@@ -42,10 +43,16 @@ class Announcement(Message, tag=0, frozen=True, dict=True):
     is_at_head: bool = False  # The sender is a holder that needs no backlog.
     is_pushed: bool = False
     one_way_rounds: Count = 0
+    log_nonce: Count = 0  # `BranchEvidence` defines this field and the next three.
+    present_count: Count = 0
+    deleted_count: Count = 0
+    deletion_round: Count = 0
 
     @cached_property
     def order(self) -> BranchOrder:
-        return BranchOrder(-self.origin, self.evidence_level, self.support, self.term, self.term_id)
+        counts = self.present_count, self.deleted_count
+        evidence = BranchEvidence(self.scaled_evidence_root, self.log_nonce, *counts, self.deletion_round, self.round)
+        return BranchOrder.create(self.origin, evidence, self.support, self.term, self.term_id)
 
     @cached_property
     def key(self) -> ObjectKey:

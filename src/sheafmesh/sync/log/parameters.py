@@ -174,7 +174,10 @@ class EntryParameters:
     new_log_entry_count: int = 6
     # A branch whose `Progress.valid_percentage` is below this is ordered by the evidence that remains.
     min_valid_percentage: int = 50
+    # A survey can miss holders, so the present labels are a peak that keeps this fraction with each round.
+    present_label_decay: float = 0.6
     min_snapshot_interval: int = 4
+    snapshot_term_count: int = 12
 
     # A holder that is this many entries behind still agrees at the scheduled rate.
     tolerated_lag: int = 2

@@ -4,6 +4,7 @@ from math import inf
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.sync.log.builder import EntryBuilder
+from sheafmesh.sync.log.catchup import CatchUp
 from sheafmesh.sync.log.chain import Replay
 from sheafmesh.sync.log.election import Election
 from sheafmesh.sync.log.parameters import ELECTION, FLOOD
@@ -14,13 +15,18 @@ from sheafmesh.sync.log.state import Role
 class Sequencer:
     """Every holder has one, whatever its role."""
 
-    def __init__(self, config: NodeConfig, relay: Relay, pretrained_fraction: float) -> None:
+    def __init__(self, config: NodeConfig, relay: Relay, follower: CatchUp, pretrained_fraction: float) -> None:
         self._relay = relay
         self._remaining_poll_count = 0
         self.election = Election(config.id, len(config.peers), relay.channel, relay.flood.timeout, relay.generator)
         modality_budget_bytes = config.fleet.budget_bytes / len(config.fleet.encoders)
         self._builder = EntryBuilder(
-            config.id, relay.store, relay.generator, modality_budget_bytes, pretrained_fraction
+            config.id,
+            relay.store,
+            relay.generator,
+            modality_budget_bytes,
+            pretrained_fraction,
+            lambda: follower.chain.terms,
         )
 
     def get_timer(self) -> float:

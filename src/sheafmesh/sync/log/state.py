@@ -14,8 +14,7 @@ The *tip* is the last entry of a holder's chain.
 has reached the head, which is at once if the head extends the tip.
 
 Invariants:
-- The order of the head only increases, except that a head that no holder extends expires for good, and that
-  a later entry of the head's term has less evidence if most labels were withdrawn.
+- Each head outranks the one before it, except that a head that no holder extends expires for good.
 - A holder contributes and appends only while its tip is the head, so an old or empty disk first catches up.
 - A node is the sequencer only for an entry that this process appended, and only until it sees a greater head.
 """

@@ -1,0 +1,65 @@
+"""Which of two branch heads a node follows.
+
+The branch with more *remaining* evidence wins: the labels that it has learned from, less those that were deleted. At
+equal evidence, the one that has trained on them for longer wins. Among new logs the oldest wins, since logs of similar
+size would each lead near their own sequencer, which is a round ahead there.
+
+Two branches of one log may have learned from the same labels, and only one may know of their deletion. So the larger
+deletion counts for both, except for the labels that a branch has surveyed since. An entry thus outranks its ancestors.
+"""
+
+from math import isqrt
+from typing import NamedTuple
+
+from sheafmesh.sync.progress import UNITS, compute_evidence_level
+
+
+class BranchEvidence(NamedTuple):
+    """`scaled_root` is the root of all labels that were learned from, and `present_count` of those recently surveyed.
+
+    Every ancestor from an earlier term that has more remaining evidence is from `deletion_round` or before.
+    """
+
+    scaled_root: int
+    log_nonce: int
+    present_count: int
+    deleted_count: int
+    deletion_round: int
+    round: int
+
+    def compute_remainder(self, deleted_count: int = 0) -> int:
+        """Return the evidence times `UNITS`^2, less the larger of `deleted_count` and this branch's."""
+        return max(0, self.scaled_root**2 - max(self.deleted_count, deleted_count) * UNITS**2)
+
+    def compute_level(self, other: "BranchEvidence") -> int:
+        """Return the level of this branch's remaining evidence in a comparison with `other`."""
+        remainder = self.compute_remainder()
+        if other.log_nonce == self.log_nonce and other.deleted_count > self.deleted_count:
+            present_count = self.present_count if self.round > other.deletion_round else 0
+            remainder = max(self.compute_remainder(other.deleted_count), min(remainder, present_count * UNITS**2))
+        return compute_evidence_level(isqrt(remainder))
+
+
+class BranchOrder(NamedTuple):
+    """`outranks` decides between two heads. The order as tuples, which ignores shared deletions, ranks downloads."""
+
+    negated_origin: int
+    evidence_level: int
+    support: int
+    term: int
+    term_id: int
+    evidence: BranchEvidence
+
+    @classmethod
+    def create(cls, origin: int, evidence: BranchEvidence, support: int, term: int, term_id: int) -> "BranchOrder":
+        """Return the order of a head with these fields."""
+        return cls(-origin, evidence.compute_level(evidence), support, term, term_id, evidence)
+
+    def outranks(self, other: "BranchOrder") -> bool:
+        """Return whether a node with the head `other` must follow this one. Within a term, the later entry wins."""
+        if self.term_id == other.term_id:
+            return self.support > other.support
+        return self._adjust_level(other) > other._adjust_level(self)
+
+    def _adjust_level(self, other: "BranchOrder") -> "BranchOrder":
+        return self._replace(evidence_level=self.evidence.compute_level(other.evidence))

@@ -12,6 +12,7 @@ from sheafmesh.config import VARIABLE_LENGTH, NodeConfig
 from sheafmesh.data import retention
 from sheafmesh.data.column import Column
 from sheafmesh.data.duplicates import Digests, estimate_cluster_count, find_copied_rows, rank_rows
+from sheafmesh.data.reading_sets import ReadingSet
 from sheafmesh.data.scenes import Indices, find_first_rows, find_scenes
 from sheafmesh.data.sketches import DIGEST_SKETCH_SIZE, compute_row_digests, compute_sketches
 from sheafmesh.storage.ragged import is_ragged
@@ -51,6 +52,7 @@ class _SensorIndex:
     def __init__(self) -> None:
         self.sketches, self.digests = Column((0,), np.float64), Column((), np.uint64)
         self.distinct_count = self.uncounted_row_count = 0
+        self.reading_set: ReadingSet | None = None
 
     def find_present_rows(self) -> NDArray[np.bool_]:
         return np.asarray(~np.isnan(self.sketches.values[:, :1]).all(axis=1))
@@ -111,6 +113,14 @@ class SampleBuffer:
             index.distinct_count = min(estimate_cluster_count(sketches, labels), len(np.unique(self._scenes[rows])))
             index.uncounted_row_count = 0
         return index.distinct_count
+
+    def get_reading_set(self, sensor: str) -> ReadingSet:
+        """Return the readings of `sensor` in `get_rows`. It is the same object until samples are added."""
+        rows, index = self.get_rows(), self._indexes[sensor]
+        sketches = rows.sketches[list(self._indexes).index(sensor)]
+        if index.reading_set is None or index.reading_set.sketches is not sketches:
+            index.reading_set = ReadingSet(sketches, self.count_distinct_samples(sensor), rows.repeat_ranks)
+        return index.reading_set
 
     def compute_fingerprint(self, sensor: str) -> int:
         """Return a 16-bit value that is equal on nodes with the same readings of `sensor`, or 0 without readings."""

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sheafmesh.config import NodeConfig
+from sheafmesh.data.reading_sets import ReadingSet
 from sheafmesh.model.parameters import STEPS
 from sheafmesh.model.validation import FitErrors, ScoredRows, TaskScore
 from sheafmesh.storage.types import FloatArray
@@ -63,6 +64,7 @@ class EncoderUpdate:
     `sample_fingerprint` is equal on nodes that store the same samples, and 0 if it is unknown.
     `trained_fraction` of the samples are behind `delta`; see `TrainingSet.compute_trained_fraction`.
     `withdrawn_count` samples have been deleted or relabelled since the store was created.
+    `readings` identifies the samples for the privacy budget, and is None if they are unknown.
     """
 
     delta: FloatArray
@@ -71,6 +73,7 @@ class EncoderUpdate:
     sample_fingerprint: int = 0
     trained_fraction: float = 1.0
     withdrawn_count: int = 0
+    readings: ReadingSet | None = None
 
 
 class LogEvidence(NamedTuple):

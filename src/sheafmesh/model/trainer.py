@@ -133,6 +133,7 @@ class Trainer:
                 buffer.compute_fingerprint(sensor),
                 training_set.compute_trained_fraction(sensor),
                 buffer.withdrawn_row_count,
+                buffer.get_reading_set(sensor),
             )
             for sensor, delta in deltas.items()
         }

@@ -66,7 +66,7 @@ from sheafmesh.node.status import LinkStatus, NodeStatus, ServedModel
 from sheafmesh.node.stored_logs import StoredLogs
 from sheafmesh.storage.types import Checkpoint, Commit, FloatArray, SampleBatch
 from sheafmesh.sync.engine import SyncContext
-from sheafmesh.sync.privacy import merge_exposure_records
+from sheafmesh.sync.exposure import merge_exposure_records
 
 __all__ = ["JobResult", "Node"]
 

@@ -10,8 +10,6 @@ The budget is calibrated against attacks, and is not differential privacy. journ
 """
 
 import math
-import struct
-from collections.abc import Mapping
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -46,10 +44,6 @@ class PrivacyParameters:
 
 
 PARAMETERS = PrivacyParameters()
-EXPOSURE_RECORD = struct.Struct("<d")
-EXPOSURE_KEY_SUFFIX = "/exposure"
-# Of the encoders that a node has had, so that a return to an earlier one does not renew its budget.
-MAX_EXTERNAL_ACCOUNT_COUNT = 64
 
 
 def compute_budget(sample_count: float) -> float:
@@ -63,7 +57,7 @@ def compute_budget(sample_count: float) -> float:
 
 
 class PrivacyAccount:
-    """The `exposure` that a holder has spent on one encoder.
+    """The `exposure` that a holder has spent on one encoder with its present readings (`exposure.py`).
 
     A contribution leaves before its round's commit. So each commit stores the exposure including the next charge, and
     `limit_snr` allows only what is stored. A start counts all that is stored as spent.
@@ -107,15 +101,6 @@ class PrivacyAccount:
 def compute_update_budget(update: EncoderUpdate) -> float:
     """Return the lifetime exposure that the samples behind `update` allow."""
     return compute_budget(update.trained_fraction * update.label_count)
-
-
-def merge_exposure_records(external: Mapping[str, bytes], records: Mapping[str, bytes | None]) -> dict[str, bytes]:
-    """Return the accounts to keep outside the data directory: those of both arguments, each at its larger exposure."""
-    merged = dict(external)
-    for key, value in records.items():
-        if value and key.endswith(EXPOSURE_KEY_SUFFIX):
-            merged[key] = max(merged.pop(key, value), value, key=EXPOSURE_RECORD.unpack)
-    return dict(list(merged.items())[-MAX_EXTERNAL_ACCOUNT_COUNT:])
 
 
 def discount_weight(update: EncoderUpdate, snr: float) -> EncoderUpdate:

@@ -77,7 +77,6 @@ def test_crashes_before_the_commit_of_each_contribution_do_not_bypass_the_budget
     assert sum(released_snrs) <= exposure_limit
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the budget is kept by encoder, not by sample")
 def test_wiped_holder_contributes_samples_that_it_has_never_exposed(released_snrs, exposure_limit):
     simulation = create_fleet(UNLIMITED_SAMPLE_COUNT, SAMPLE_COUNT)
     host = simulation.hosts[1]

@@ -38,6 +38,10 @@ class ContributionHistory:
         contributions = sorted([*self._contributions, contribution], key=lambda item: -item.exposure)
         self._contributions = contributions[:MAX_CONTRIBUTION_COUNT]
 
+    def clear_contributions(self) -> None:
+        """Note that new readings have replaced those of all contributions."""
+        self._contributions = []
+
     def compute_label_fraction(self, chain: Chain, remaining_budget: float) -> float:
         """Return the fraction of the holder's labels that the branch of `chain` has learned from, or will."""
         spent = sum(item.exposure for item in self._contributions)

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from sheafmesh.model.state import EncoderUpdate
 from sheafmesh.sync.engine import SyncContext
+from sheafmesh.sync.exposure import EXPOSURE_KEY_SUFFIX, ExposureLedger
 from sheafmesh.sync.feedback import ErrorFeedback
 from sheafmesh.sync.freshness import FreshnessTracker
 from sheafmesh.sync.log.chain import Chain
@@ -27,13 +28,7 @@ from sheafmesh.sync.log.store import ObjectStore
 from sheafmesh.sync.log.sums import Accumulator, Part
 from sheafmesh.sync.log.withdrawals import WithdrawalCounter
 from sheafmesh.sync.outer import weigh_update
-from sheafmesh.sync.privacy import (
-    EXPOSURE_KEY_SUFFIX,
-    EXPOSURE_RECORD,
-    PrivacyAccount,
-    compute_update_budget,
-    discount_weight,
-)
+from sheafmesh.sync.privacy import compute_update_budget, discount_weight
 
 
 def get_private_log_key(sensor: str) -> str:
@@ -59,10 +54,9 @@ class Contributor:
         self._is_protected = context.config.settings.encoder.privacy != "off"
         self._record_key = sensor + EXPOSURE_KEY_SUFFIX
         record = context.records.get(self._record_key)
-        self._stored_exposure: float | None = EXPOSURE_RECORD.unpack(record)[0] if record else None
         self._has_had_peers = record is not None or context.port.has_peers()
-        self._account = PrivacyAccount(self._stored_exposure or 0.0)
-        self._contributions = ContributionHistory(sensor, context.records, stored_tip, self._account.exposure)
+        self._ledger = ExposureLedger(record)
+        self._contributions = ContributionHistory(sensor, context.records, stored_tip, self._ledger.account.exposure)
         self._withdrawals = WithdrawalCounter(sensor, context.records)
         self._freshness = FreshnessTracker(sensor, context.records)
         self.private_log_key = get_private_log_key(sensor)
@@ -75,15 +69,19 @@ class Contributor:
             return 0.0
         if not (self._is_protected and self._has_had_peers):
             return inf
-        return self._account.compute_snr(update, self._store.get_basis(base))
+        return self._ledger.account.compute_snr(update, self._store.get_basis(base))
 
     def summarize_labels(self, update: EncoderUpdate, chain: Chain, has_lost_fork: bool) -> LabelSummary:
         """Return the holder's part of the survey. Call it once for each update, with the chain that it trained from."""
+        if update.readings and self._ledger.select_readings(update.readings):
+            self.feedback = ErrorFeedback(self._store.codec)  # Its residual is of the earlier readings.
+            if not self._ledger.account.exposure:
+                self._contributions.clear_contributions()
         snr, withdrawals = self.compute_snr(update, chain.tip), self._withdrawals
         withdrawals.follow_chain(chain)
         withdrawn_weight = withdrawals.record_update(update, snr > 0, chain.tip.fields.progress.known_withdrawn_weight)
         is_fresh = self._freshness.record_update(update, has_lost_fork)
-        remaining_budget = compute_update_budget(update) - self._account.exposure if 0 < snr < inf else snr
+        remaining_budget = compute_update_budget(update) - self._ledger.account.exposure if 0 < snr < inf else snr
         fraction = self._contributions.compute_label_fraction(chain, remaining_budget)
         summary = LabelSummary.from_update(
             update, snr, fraction > 0, withdrawn_weight, is_fresh, withdrawals.recent_weight, fraction
@@ -95,14 +93,13 @@ class Contributor:
         records = self._withdrawals.take_records() | self._freshness.take_records() | self._contributions.take_records()
         if self.is_log_private and not self._is_private_record_stored:
             self._is_private_record_stored, records[self.private_log_key] = True, b"1"
-        exposure = self._account.reserve_exposure()
-        if self._has_had_peers and exposure != self._stored_exposure:
-            self._stored_exposure, records[self._record_key] = exposure, EXPOSURE_RECORD.pack(exposure)
+        if self._has_had_peers and (record := self._ledger.take_record()):
+            records[self._record_key] = record
         return records
 
     def confirm_records(self) -> None:
         """Note that all results of `take_records` are durable."""
-        self._account.confirm_reservation()
+        self._ledger.account.confirm_reservation()
 
     def has_contributed(self, entry: Entry) -> bool:
         """Return whether the update from `entry` has been taken."""
@@ -117,9 +114,9 @@ class Contributor:
             if update is not None and not is_beyond_horizon(position) and (snr := self.compute_snr(update, base)):
                 basis, has_budget = self._store.get_basis(base), compute_update_budget(update) < inf
                 if snr < inf:
-                    if has_budget and not (snr := self._account.limit_snr(snr, basis)):
+                    if has_budget and not (snr := self._ledger.account.limit_snr(snr, basis)):
                         return
-                    self._contributions.add_contribution(base, self._account.charge_contribution(snr, basis))
+                    self._contributions.add_contribution(base, self._ledger.account.charge_contribution(snr, basis))
                 elif self._is_protected and has_budget:
                     self.is_log_private = True
                 delta, weight = weigh_update(self.feedback.add_residual(discount_weight(update, snr), basis))

@@ -1,0 +1,114 @@
+"""On which readings a holder has spent its privacy budget. The account of its present readings is that of the most
+exposed among them, so neither a wipe nor a deletion renews a reading's budget, and new readings have their own.
+
+A record is the largest exposure as a double, and then a `_Record`. Earlier releases stored only the double.
+"""
+
+import struct
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+import msgspec
+
+from sheafmesh.data.reading_sets import ReadingHashes, ReadingSet, merge_hashes
+from sheafmesh.sync.privacy import PrivacyAccount
+
+EXPOSURE_KEY_SUFFIX = "/exposure"
+# Beyond this many, the two oldest groups are merged. All groups share the digests.
+MAX_GROUP_COUNT = 4
+MAX_DIGEST_COUNT = 384
+# Of the encoders that a node has had, so that a return to an earlier one does not renew its budget.
+MAX_EXTERNAL_ACCOUNT_COUNT = 64
+MAX_EXTERNAL_BYTES = 14_000
+_PREFIX = struct.Struct("<d")
+
+
+class _Group(NamedTuple):
+    """Readings that have each had at most `exposure`."""
+
+    exposure: float
+    hashes: ReadingHashes
+
+
+class _Record(NamedTuple):
+    """`version` grows with each change. `base_exposure` counts for every reading, since its own are not known."""
+
+    version: int = 0
+    base_exposure: float = 0.0
+    groups: tuple[_Group, ...] = ()
+
+    @classmethod
+    def decode(cls, data: bytes) -> "_Record":
+        body = data[_PREFIX.size :]
+        return msgspec.msgpack.decode(body, type=cls) if body else cls(0, *_PREFIX.unpack(data))
+
+    def encode(self) -> bytes:
+        return _PREFIX.pack(self.compute_exposure(self.groups)) + msgspec.msgpack.encode(self)
+
+    def compute_exposure(self, groups: Sequence[_Group]) -> float:
+        return max([self.base_exposure, *(group.exposure for group in groups)])
+
+
+class ExposureLedger:
+    """One encoder's exposures. `account` is that of the readings of the last `select_readings`."""
+
+    def __init__(self, data: bytes | None) -> None:
+        self._record = _Record.decode(data) if data else _Record()
+        self._stored = self._record if data else None
+        self._readings: ReadingSet | None = None
+        self._matched_groups = list(self._record.groups)
+        self.account = PrivacyAccount(self._record.compute_exposure(self._matched_groups))
+
+    def select_readings(self, readings: ReadingSet) -> bool:
+        """Take the readings behind the next update, and return whether they have another `account`."""
+        if readings is self._readings:
+            return False
+        record, previous_groups, self._readings = self._record, self._matched_groups, readings
+        if not record.version and record.base_exposure:
+            record = self._record = _Record(groups=_limit_groups([_Group(record.base_exposure, readings.hashes)]))
+        self._matched_groups = [group for group in record.groups if readings.overlaps(group.hashes)]
+        if self._matched_groups == previous_groups:
+            return False
+        self.account = PrivacyAccount(record.compute_exposure(self._matched_groups))
+        return True
+
+    def take_record(self) -> bytes | None:
+        """Reserve the account's next charge, and return the record if it has changed."""
+        record, exposure = self._record, self.account.reserve_exposure()
+        if exposure != record.compute_exposure(self._matched_groups):
+            if self._readings is None:
+                record = record._replace(base_exposure=exposure)
+            else:
+                hashes = merge_hashes([self._readings.hashes, *(group.hashes for group in self._matched_groups)])
+                others = (group for group in record.groups if group not in self._matched_groups)
+                record = record._replace(groups=_limit_groups([*others, _Group(exposure, hashes)]))
+                self._matched_groups = [record.groups[-1]]
+        if record == self._stored:
+            return None
+        self._record = self._stored = record._replace(version=record.version + 1)
+        return self._record.encode()
+
+
+def _limit_groups(groups: list[_Group]) -> tuple[_Group, ...]:
+    if len(groups) > MAX_GROUP_COUNT:
+        hashes = merge_hashes([groups[1].hashes, groups[0].hashes], is_uniform=True)
+        groups = [_Group(max(groups[0].exposure, groups[1].exposure), hashes), *groups[2:]]
+    return tuple(_Group(item.exposure, item.hashes.limit_digests(MAX_DIGEST_COUNT // len(groups))) for item in groups)
+
+
+def merge_exposure_records(external: Mapping[str, bytes], records: Mapping[str, bytes | None]) -> dict[str, bytes]:
+    """Return the ledgers to keep outside the data directory: those of both arguments, each in its later version.
+
+    Above `MAX_EXTERNAL_BYTES`, the least recently changed keep only their largest exposure, for every reading.
+    """
+    merged = dict(external)
+    for key, value in records.items():
+        if value and key.endswith(EXPOSURE_KEY_SUFFIX):
+            merged[key] = max(merged.pop(key, value), value, key=lambda data: _Record.decode(data)[:2])
+    merged = dict(list(merged.items())[-MAX_EXTERNAL_ACCOUNT_COUNT:])
+    for key, value in merged.items():
+        if len(msgspec.msgpack.encode(merged)) <= MAX_EXTERNAL_BYTES:
+            break
+        record = _Record.decode(value)
+        merged[key] = _Record(record.version, record.compute_exposure(record.groups)).encode()
+    return merged

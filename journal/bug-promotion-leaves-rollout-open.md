@@ -5,7 +5,7 @@
 - Promises: P143, P144
 - Scripts: `promotion_leaves_rollout_open`
 - Found by: an independent model that tested recorded histories
-- Tests: `tests/runtime/test_serving_state.py::test_promotion_during_the_catch_up_is_answered_when_the_rollout_has_ended`, `tests/runtime/test_serving_state.py::test_promotion_without_readings_of_the_added_sensor_is_refused`
+- Tests: `tests/runtime/test_serving_state.py::test_promotion_during_the_catch_up_is_answered_when_the_rollout_has_ended`, `tests/runtime/test_serving_state.py::test_promotion_without_readings_of_the_added_sensor_ends_the_rollout_and_ignores_it`
 
 ## How it showed
 
@@ -22,4 +22,4 @@ The route waits up to 14 rounds until the rollout can end, and otherwise answers
 
 ## Cost
 
-A promotion can take that much longer.
+A promotion can take that much longer. It needs no readings of an added sensor, since the heads ignore one on which they have not trained.

@@ -22,4 +22,5 @@ The definition keeps the sensors of the fit. A model that has lost one serves on
 
 ## Cost
 
-A pinned node that loses one of several sensors answers 503 until `unpin`.
+A pin from before 0.4.0 that loses one of several sensors answers 503 until `unpin`. Later models have heads for subsets of their
+sensors, and answer as they did a request without that sensor: 88 in the script (`tests/node/test_stored_heads.py`).

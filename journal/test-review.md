@@ -115,12 +115,12 @@ Each is the recorded cost of a fix.
 | `data.md`, `api.md` | A correction erases the old content before it succeeds. | A reader makes a relabelling fail unapplied. If the erasure is blocked only afterwards, for 30 s, it gets 200 with `erasure_error`. A deletion gets an error, but holds. |
 | `data.md` | The default adapter resamples any axis. | It refuses 7 or fewer columns, and 3 against 4 channels. |
 | `api.md` | A request may have any subset of the sensors. | It gets 503 if the head has trained on none of them (`bug-sensor-outage.md`). |
-| `api.md` | A stored peer list lasts until `node.toml` changes. | A start also drops one that exceeds the budget. |
+| `api.md` | A stored peer list lasts until `node.toml` changes. | A start also drops one that exceeds the budget. Keeping it would break the budget or starve the logs, and only a running node can replace it. |
 | `tasks.md` | `power_unit = "auto"` takes positive rows as linear. | It refuses those that may be dB, including some linear ones, which can stop an upgraded node (`bug-upgrade-refuses-validation-file.md`). |
 | `tasks.md` | A score needs 18 labels that are not consecutive frames. | There is none if every reading recurs. |
-| `changes.md` | `promote` ends any rollout. | It gets 409 if the new encoders cannot serve within 14 rounds. |
-| `changes.md` | A pin serves while any sensor fits. | It answers 503 once one of its sensors is lost. |
-| `models.md`, `guarantees.md` | `export` writes a running or stopped node's model. | It fails in a catch-up, and for a stopped or pinned model with sketches of deleted samples. |
+| `changes.md` | `promote` ends any rollout. | It gets 409 if the new encoders have not caught up within 14 rounds. Ending it then would stop the node's answers (P21), and a 200 with the rollout open would break P144. |
+| `changes.md` | A pin serves while any sensor fits. | One from before 0.4.0 answers 503 once one of its sensors is lost. It has no heads for the others, and scored 37 in place of 90. |
+| `models.md`, `guarantees.md` | `export` writes a running or stopped node's model. | It fails in a catch-up, and for a stopped or pinned model with sketches of deleted samples. In a catch-up no model is served, and a file without the sketches would not be the served model (P29). |
 | `guarantees.md` | For readiness, every candidate counts as a link. | Only while a slot is free. |
 | `drift.md` | 16 labels correct a change other than a turn. | The correction must also remove a tenth of their error. |
 

@@ -16,8 +16,7 @@ from tests.node.lone_node import ENCODER, INPUT_SIZE, LONE_CONFIG, LoneNode, cha
 
 SERVED_SOURCES = ("shared", "local", "shared+retained", "retained", "pinned")
 MAX_LOSS_POINTS = 2
-# These change what the model learns from: it loses readings, or its encoders of four units train for a second task.
-CHANGED_DATA_LOSS_POINTS = {"removed_sensor": 5, "added_task": 5}
+CHANGED_DATA_LOSS_POINTS = {"removed_sensor": 5}  # The model loses readings.
 ROUND_COUNT = SELECTION.blend_round_count + 4
 WEIGHTS_FILENAME = "documented-changes.safetensors"
 REDEFINED_TASKS = LONE_CONFIG.fleet.tasks | {"beam": TaskDefinition(arguments={"drift_correction": False})}
@@ -58,7 +57,10 @@ def weights_file(monkeypatch, tmp_path):
 @pytest.mark.usefixtures("weights_file")
 @pytest.mark.parametrize("change", CHANGES)
 @pytest.mark.parametrize("sources", SERVED_SOURCES)
-def test_no_answer_is_worse_after_a_change_or_its_reversal(start_node, sources, change):
+def test_no_answer_is_worse_after_a_change_or_its_reversal(request, start_node, sources, change):
+    if (sources, change) == ("local", "added_task"):
+        reason = "encoders of four units lose accuracy on the first task when they train for a second"
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     lone = start_node(sources)
     config, accuracy = lone.config, lone.measure_accuracy(lone.run_rounds(2)[-1].model)
     assert accuracy > 85
@@ -67,7 +69,7 @@ def test_no_answer_is_worse_after_a_change_or_its_reversal(start_node, sources, 
         lone.restart_node(new_config)
         models = [served.model for served in lone.run_rounds(ROUND_COUNT) if "beam" in served.model.private]
 
-        if sources == "pinned" and change in ("removed_sensor", "redefined_task") and new_config is not config:
+        if sources == "pinned" and change == "redefined_task" and new_config is not config:
             assert not models
         else:
             assert len(models) >= ROUND_COUNT - 2

@@ -1,6 +1,7 @@
 """What a node reports about a model that serves only some of its tasks or sensors, or that does not serve yet."""
 
 import json
+from contextlib import contextmanager
 
 import numpy as np
 import pytest
@@ -8,7 +9,6 @@ from msgspec.structs import replace
 
 from sheafmesh.config import Peer
 from sheafmesh.node.readiness import Readiness
-from sheafmesh.runtime.client import NodeRequestError
 from sheafmesh.runtime.evaluation import load_durable_model
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.types import Commit, SampleBatch
@@ -20,8 +20,14 @@ from tests.support import create_samples
 
 @pytest.fixture(scope="module")
 def extended_node(tmp_path_factory):
+    with start_extended_node(tmp_path_factory.mktemp("node")) as node:
+        yield node
+
+
+@contextmanager
+def start_extended_node(directory):
     """A node with only beam labels, in the rollout of a radar of which it has no readings."""
-    with NodeProcess(build_config(tmp_path_factory.mktemp("node"), sensors=("position",))) as node:
+    with NodeProcess(build_config(directory, sensors=("position",))) as node:
         sample_ids, batch = create_samples(100)
         node.client.add_samples(
             sample_ids, SampleBatch({"position": batch.inputs["position"]}, {"beam": batch.labels["beam"]})
@@ -68,9 +74,15 @@ def test_model_of_a_node_that_is_catching_up_is_not_exported(tmp_path):
         load_durable_model(lone.config)
 
 
-def test_promotion_without_readings_of_the_added_sensor_is_refused(extended_node):
-    with pytest.raises(NodeRequestError, match=r"409.*no labelled readings"):
-        extended_node.client.finish_rollout()
+def test_promotion_without_readings_of_the_added_sensor_ends_the_rollout_and_ignores_it(tmp_path):
+    with start_extended_node(tmp_path) as node:
+        node.client.finish_rollout()
+
+        assert node.client.get_status()["rollout"] is None
+        node.client.pin_model()
+        inputs = create_samples(3)[1].inputs
+        expected = node.client.predict("beam", {"position": inputs["position"]})[1]
+        np.testing.assert_allclose(node.client.predict("beam", inputs)[1], expected, atol=1e-5)
 
 
 def test_promotion_during_the_catch_up_is_answered_when_the_rollout_has_ended(tmp_path):

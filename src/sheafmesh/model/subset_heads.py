@@ -21,6 +21,11 @@ UNTRAINED_KEY_PREFIX = "untrained/"  # Followed by task/sensor.
 FALLBACK_KEY_PREFIX = "fallback/"  # Followed by task/sensor: its priority.
 
 
+def has_subset_heads(private: Mapping[str, FloatArray]) -> bool:
+    """Return whether `private` was also fitted for rows that lack a sensor. Releases before 0.4.0 did not do that."""
+    return any(key.startswith((SUBSET_KEY_PREFIX, UNTRAINED_KEY_PREFIX)) for key in private)
+
+
 def list_trained_sensors(private: Mapping[str, FloatArray], task: str, sensors: Collection[str]) -> list[str]:
     """Return those of `sensors` whose readings affect the predictions of `task`."""
     return [sensor for sensor in sensors if f"{UNTRAINED_KEY_PREFIX}{task}/{sensor}" not in private]

@@ -254,6 +254,7 @@ class CandidateTrainer:
             is_validated=self._validation is not None and gain.row_count > 0,
             is_undone=model.definition.digests == self._definition.digests,
             is_blend=model.blend is not None,
+            has_heads=bool(trained.model.private),
         )
 
     def _create_candidate(self, source: Source, result: TrainingResult) -> Candidate:

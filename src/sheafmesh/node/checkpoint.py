@@ -4,6 +4,7 @@ An engine's record and a LOCAL encoder are stored under the digest of their defi
 """
 
 from collections.abc import Mapping
+from contextlib import suppress
 from enum import Enum
 from typing import NamedTuple
 
@@ -15,14 +16,17 @@ from msgspec.structs import replace
 from sheafmesh.config import NodeConfig
 from sheafmesh.model.encoders import create_initial_weights
 from sheafmesh.model.ensemble import add_members
+from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.state import ModelState
 from sheafmesh.node.definition import (
     ModelDefinition,
     apply_definition,
+    build_fleet,
     compute_encoder_digests,
     compute_legacy_digest,
     describe_model,
     get_layouts,
+    list_redefined_tasks,
     list_usable_sensors,
 )
 from sheafmesh.node.engines import ENGINES
@@ -119,7 +123,7 @@ def convert_records(config: NodeConfig, digests: Mapping[str, str], checkpoint: 
         records |= _convert_legacy_selection(stored, records)
     new_sensors = [sensor for sensor in config.sensors if stored.digests.get(sensor) != digests[sensor]]
     selection, is_compared = decode_selection(records), config.settings.encoder.rollout == "compared"
-    retained = decode_retained_model(records).definition if selection.is_rollout_open else None
+    retained = decode_whole_retained_model(records).definition if selection.is_rollout_open else None
     if retained and not (is_compared and list_usable_sensors(config, retained)):
         retained = None
     if retained is None and (selection.is_rollout_open or new_sensors):
@@ -132,6 +136,7 @@ def convert_records(config: NodeConfig, digests: Mapping[str, str], checkpoint: 
             pinned_round=selection.pinned_round,
             is_rollout_open=bool(served),
             evidence=selection.evidence,
+            pre_promotion_digests=selection.pre_promotion_digests,
         )
     if any(sensor in stored.digests for sensor in new_sensors) or len(new_sensors) == len(config.sensors):
         # These are in the space of the replaced encoder.
@@ -139,7 +144,8 @@ def convert_records(config: NodeConfig, digests: Mapping[str, str], checkpoint: 
         records = {key: value for key, value in records.items() if key not in replaced_keys}
         records[SENSORS_RECORD] = msgspec.json.encode([name for name in stored.digests if name not in new_sensors])
     if new_sensors:
-        selection = replace(selection, is_promoted=False, passed_round_count=0)
+        is_trial_undone = selection.pre_promotion_digests == {sensor: digests[sensor] for sensor in config.sensors}
+        selection = replace(selection, is_promoted=False, passed_round_count=0, is_trial_undone=is_trial_undone)
         # The encoders of the last configuration and of the retained model remain, so that the change can be undone.
         kept = {*digests.values(), *stored.digests.values(), *(retained or stored).digests.values()}
         records = {
@@ -308,6 +314,23 @@ def decode_retained_model(records: Mapping[str, bytes]) -> SavedModel:
     return replace(saved, definition=definition, private=private)
 
 
+def decode_whole_retained_model(records: Mapping[str, bytes]) -> SavedModel:
+    """Return `decode_retained_model`, also with the sensors that its latest heads lack. Those need a refit."""
+    latest, frozen = decode_retained_model(records), decode_saved_model(records[RETAINED_MODEL_RECORD])
+    definition, private = frozen.definition, safetensors.numpy.load(latest.private)
+    lost_sensors = definition.digests.keys() - latest.definition.digests.keys()
+    if not lost_sensors or not lost_sensors <= safetensors.numpy.load(frozen.encoders).keys():
+        return latest
+    if private:
+        rows = dict(zip(latest.definition.digests, private[FUSION_KEY], strict=True))
+        private[FUSION_KEY] = np.array([rows.get(sensor, 0 * private[FUSION_KEY][0]) for sensor in definition.digests])
+        # Earlier releases kept no fusion parameters with the frozen encoders.
+        private |= safetensors.numpy.load(frozen.private) if frozen.private else {}
+    adapters = {sensor: adapter for sensor, adapter in definition.adapters.items() if sensor in lost_sensors}
+    definition = replace(definition, adapters=latest.definition.adapters | adapters, tasks=latest.definition.tasks)
+    return replace(latest, definition=definition, private=encode_arrays(private))
+
+
 def decode_members(records: Mapping[str, bytes]) -> list[SavedMember]:
     """Return the earlier models that are averaged with the candidate that serves without a pin."""
     return msgspec.msgpack.decode(records[MEMBERS_RECORD], type=list[SavedMember]) if MEMBERS_RECORD in records else []
@@ -337,6 +360,8 @@ def restore_selected_model(
         return _restore_ensemble(config, retained, records)
     if (sensors := decode_sensors(records)) != config.sensors:
         raise ValueError(f"the stored model has sensors {list(sensors)}; run the node once with the new ones")
+    for task in set(config.tasks).intersection(list_redefined_tasks(config, stored)):
+        raise ValueError(f"the stored model has another definition of task {task!r}; run the node once first")
     model = _restore_trained_model(config, digests, records, encoders)
     if Source.RETAINED in sources:
         model = blend_models(model, decode_retained_model(records).restore_state(config))
@@ -378,6 +403,9 @@ def _retain_served_model(
     if decode_serving_state(records) is ServingState.NEVER_SERVED:
         return {}
     applied = apply_definition(config, definition)
+    with suppress(ValueError):  # A lost sensor may return, but its factory need not have been kept.
+        fleet, sensors = build_fleet(config.fleet, definition, definition.encoders), tuple(definition.digests)
+        applied = apply_definition(replace(config, fleet=fleet, sensors=sensors, adapters={}), definition)
     encoders = restore_encoders(applied, definition.digests, records)
     model = _restore_trained_model(applied, definition.digests, records, encoders)
     selection = decode_selection(records)
@@ -395,7 +423,7 @@ def _resume_retained_model(
     config: NodeConfig, digests: Mapping[str, str], records: Mapping[str, bytes], source: Source
 ) -> dict[str, bytes]:
     """Return the records with which `source` continues the RETAINED candidate, after a change has been undone."""
-    model = decode_retained_model(records).restore_state(config)
+    model = decode_whole_retained_model(records).restore_state(config)
     resumed_states = {sensor: "empty" for sensor in config.sensors if sensor not in decode_sensors(records)}
     changes = {
         SENSORS_RECORD: msgspec.json.encode(config.sensors),

@@ -218,7 +218,7 @@ class Node:
             return None
         if self._readiness.is_catching_up:
             return "the new encoders are still catching up with their logs"
-        return None if self._selector.has_new_readings else "the new encoders have no labelled readings yet"
+        return None if self._selector.has_new_heads else "the new encoders have no labelled readings yet"
 
     def set_pinned_model(self, pinned: PinnedModel | None) -> None:
         """Request that `pinned` serves, or the selected model for None."""

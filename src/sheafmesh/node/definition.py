@@ -99,6 +99,18 @@ def has_same_input(config: NodeConfig, definition: ModelDefinition, sensor: str)
     return config.fleet.encoders[sensor].input_shape == definition.encoders[sensor].input_shape
 
 
+def list_redefined_tasks(config: NodeConfig, definition: ModelDefinition) -> list[str]:
+    """Return the tasks whose heads no longer apply. A beam's `power_unit` only says how later labels are read."""
+
+    def describe_task(name: str, task: TaskDefinition) -> TaskDefinition:
+        factory = task.factory or name
+        ignored_key = "power_unit" if factory.lower() == "beam" else None
+        return TaskDefinition(factory=factory, arguments={k: v for k, v in task.arguments.items() if k != ignored_key})
+
+    tasks = {name: describe_task(name, task) for name, task in config.fleet.tasks.items()}
+    return [name for name, task in definition.tasks.items() if tasks.get(name) != describe_task(name, task)]
+
+
 def list_usable_sensors(config: NodeConfig, definition: ModelDefinition) -> tuple[str, ...]:
     """Return the sensors of `definition` that the node still has, and whose readings an adapter can pass on."""
     return tuple(

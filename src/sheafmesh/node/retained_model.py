@@ -17,6 +17,7 @@ import safetensors.numpy
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import SampleBuffer
+from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.state import LogEvidence, TrainingPlan, TrainingResult
 from sheafmesh.model.trainer import Trainer
 from sheafmesh.model.validation import ScoredRows, TaskScore, estimate_score
@@ -41,16 +42,19 @@ class RetainedModel:
     """
 
     def __init__(self, config: NodeConfig, records: Mapping[str, bytes]) -> None:
-        saved = msgspec.structs.replace(checkpoint.decode_retained_model(records), blend=None)
+        saved = msgspec.structs.replace(checkpoint.decode_whole_retained_model(records), blend=None)
         self._model = saved.restore_state(config)
         self._config = self._model.config or config
         self.definition = describe_model(self._config, saved.definition.digests)
         blend_records = checkpoint.select_blend_records(records)
-        self.blend: RetainedModel | None = RetainedModel(config, blend_records) if blend_records else None
+        blend_config = msgspec.structs.replace(config, sensors=self._config.sensors)
+        self.blend: RetainedModel | None = RetainedModel(blend_config, blend_records) if blend_records else None
         self.added_row_fraction = 1.0  # Of the samples. A row without the added sensors says nothing about them.
         self._added_sensors = [sensor for sensor in config.sensors if sensor not in self._config.sensors]
         # The first heads may hold sketches of samples that are deleted later, so only the latest ones are stored.
-        self._records = checkpoint.encode_retained_model(msgspec.structs.replace(saved, private=b""), b"")
+        fusion = {key: array for key, array in safetensors.numpy.load(saved.private).items() if key == FUSION_KEY}
+        saved = msgspec.structs.replace(saved, private=encode_arrays(fusion))
+        self._records = checkpoint.encode_retained_model(saved, b"")
         self._load_sheaf(records[checkpoint.RETAINED_SHEAF_RECORD])
         self._trainer: Trainer | None = None
         self._withdrawn_row_count = 0

@@ -14,7 +14,14 @@ from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.kernel_head import KERNEL_KEY_PREFIX, has_kernel_head
 from sheafmesh.model.row_history import ROW_KEYS_KEY
 from sheafmesh.model.state import ModelState
-from sheafmesh.node.definition import ModelDefinition, apply_definition, compute_encoder_digest, describe_model
+from sheafmesh.model.subset_heads import has_subset_heads
+from sheafmesh.node.definition import (
+    ModelDefinition,
+    apply_definition,
+    compute_encoder_digest,
+    describe_model,
+    list_redefined_tasks,
+)
 from sheafmesh.node.status import ServedModel
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks import get_tasks
@@ -59,20 +66,22 @@ class SavedModel(msgspec.Struct, frozen=True, kw_only=True):
         copies, private = split_legacy_copies(safetensors.numpy.load(self.private))
         encoders = safetensors.numpy.load(self.encoders) | {sensor: copy.weights for sensor, copy in copies.items()}
         private = select_private(applied, list(self.definition.digests), private)
-        for name, task in self.definition.tasks.items():
-            if config.fleet.tasks.get(name) != task:
-                private.pop(name, None)
+        for name in list_redefined_tasks(config, self.definition):
+            private.pop(name, None)
         blend = replace(self.blend.restore_state(config), config=None) if self.blend else None
         return ModelState({sensor: encoders[sensor] for sensor in applied.sensors}, private, applied, blend)
 
-    def restore_fitted_state(self, config: NodeConfig) -> ModelState:
+    def restore_fitted_state(self, config: NodeConfig, allows_subset: bool = False) -> ModelState:
         """Return `restore_state`. Raise `ValueError` unless the heads get the inputs for which they were fitted.
 
-        Another adapter may mean other readings or other units, and which one is unknown.
+        Another adapter may mean other readings or other units, and which one is unknown. With `allows_subset`, a
+        model that has heads for subsets of its sensors may lack some.
         """
         model = self.restore_state(config)
         for sensor in self.definition.digests:
             if sensor not in model.encoders:
+                if allows_subset and all(has_subset_heads(part.private) for part in (model, model.blend) if part):
+                    continue
                 raise ValueError(f"the model of round {self.round} needs {sensor} readings of its earlier input_shape")
             if (model.config or config).adapters.get(sensor) != self.definition.adapters.get(sensor):
                 raise ValueError(f"adapters.{sensor} has changed since round {self.round}")
@@ -100,7 +109,7 @@ class PinnedModel(NamedTuple):
     def restore(cls, config: NodeConfig, record: bytes) -> "PinnedModel":
         """Raise `ValueError` if a node with `config` cannot serve the model without refitting it."""
         saved = decode_saved_model(record)
-        return cls(saved.round, saved.restore_fitted_state(config), record)
+        return cls(saved.round, saved.restore_fitted_state(config, allows_subset=True), record)
 
 
 class LegacyCopy(NamedTuple):

@@ -109,7 +109,8 @@ class Selection(Struct, frozen=True, kw_only=True):
 
     `evidence` is that of each sensor's log, and during a rollout that of the log behind RETAINED.
     `has_served_retained` and `is_substitute` describe the open rollout.
-    `has_finished_rollout` lasts until the encoders change again.
+    `has_finished_rollout` lasts until the encoders change again. `pre_promotion_digests` are the encoders that a
+    promotion has replaced, and `is_trial_undone` is set in a rollout back to them.
     """
 
     trained_source: Source = Source.SHARED
@@ -122,6 +123,8 @@ class Selection(Struct, frozen=True, kw_only=True):
     has_served_retained: bool = False
     is_substitute: bool = False
     has_finished_rollout: bool = False
+    pre_promotion_digests: dict[str, str] = {}
+    is_trial_undone: bool = False
 
     @property
     def unpinned_sources(self) -> tuple[Source, ...]:
@@ -158,6 +161,7 @@ class RetainedObservation(NamedTuple):
     The held-out rows favour retained encoders that once trained on them. New samples have no such bias, but may never
     arrive. `has_readings` is false until the trained candidate has heads and readings of each added sensor.
     `is_undone` if RETAINED has the configured encoders, and `is_blend` if it has two halves.
+    `has_heads` if the trained candidate can serve. It ignores a sensor of which it has no readings.
     """
 
     gains: tuple[Comparison, Comparison]
@@ -165,6 +169,7 @@ class RetainedObservation(NamedTuple):
     is_validated: bool = False
     is_undone: bool = False
     is_blend: bool = False
+    has_heads: bool = False
 
 
 class SubstituteObservation(NamedTuple):
@@ -256,6 +261,7 @@ def select_candidate(previous: Selection, observation: Observation, mesh: MeshSt
         blend_round_count=max(blend_round_count, int(is_extended)) if is_blended else 0,
         evidence=dict(observation.evidence),
         has_finished_rollout=previous.has_finished_rollout or is_final,
+        pre_promotion_digests=previous.pre_promotion_digests if previous.is_promoted or not is_final else {},
     )
 
 
@@ -336,12 +342,13 @@ def _is_substitute_preferred(
 def _is_rollout_finished(
     rollout: Selection, observation: Observation, retained: RetainedObservation, mesh: MeshState
 ) -> bool:
-    if mesh.is_catching_up or not retained.has_readings:
+    if mesh.is_catching_up or not (retained.has_readings or (rollout.is_promoted and retained.has_heads)):
         return False
     gain = retained.gains[0]
     has_proved = mesh.is_in_sync and rollout.passed_round_count >= SELECTION.passed_round_count
     is_worse = gain.is_negative and gain.points < SELECTION.min_loss_points
     is_resumed = retained.is_undone and (retained.is_blend or observation.has_jumped or not is_worse)
+    is_resumed |= rollout.is_trial_undone and not is_worse
     is_outdated = mesh.has_missed_rollout and not rollout.has_served_retained
     is_superseded = is_outdated and _is_superseded(rollout, observation, mesh, gain)
     return rollout.is_promoted or has_proved or is_resumed or is_superseded

@@ -106,10 +106,10 @@ class Selector:
         return tuple(name for name, digest in self._own_digests.items() if self._retained_digests.get(name) != digest)
 
     @property
-    def has_new_readings(self) -> bool:
-        """Whether the last commit's trained candidate has heads, and readings of each sensor that a rollout adds."""
+    def has_new_heads(self) -> bool:
+        """Whether the last commit's trained candidate has heads."""
         compared = self._durable.fitted.observation.retained
-        return compared is not None and compared.has_readings
+        return compared is not None and compared.has_heads
 
     def request_pin(self, pinned: PinnedModel | None) -> None:
         """Pin a model, or remove the pin for None."""
@@ -138,7 +138,7 @@ class Selector:
             pinned_round, pinned_model, pin_record = self._requested_pin[0] or (None, None, None)
             previous = structs.replace(previous, pinned_round=pinned_round)
         if self._is_promotion_requested:
-            previous = structs.replace(previous, is_promoted=True)
+            previous = structs.replace(previous, is_promoted=True, pre_promotion_digests=self._retained_digests)
         self._requested_pin, self._is_promotion_requested = None, False
         if self._committing.selection.blend_round_count > previous.blend_round_count:
             observation = observation._replace(has_jumped=True)
@@ -232,7 +232,7 @@ class Selector:
         )
 
     def _load_rollout(self, records: Mapping[str, bytes]) -> None:
-        saved = checkpoint.decode_retained_model(records)
+        saved = checkpoint.decode_whole_retained_model(records)
         sensors = list_usable_sensors(self._config, saved.definition)
         self._retained_round = saved.round
         self._retained_digests = {sensor: saved.definition.digests[sensor] for sensor in sensors}

@@ -1,0 +1,17 @@
+# A node that was promoted on trial keeps the rejected encoder after the change is undone
+
+- State: fixed
+- Rank: 2
+- Promises: P142
+- Scripts: `undone_trial_keeps_rejected_encoder`
+- Found by: an independent model that tested upgrades and changes
+- Tests: `tests/node/test_undone_changes.py::test_node_that_was_promoted_on_trial_returns_to_the_earlier_encoders`
+
+**How it showed.** A node with 60 labels went from 57 to 29, and stayed there until a second `promote`.
+
+**Cause.** The return opened an ordinary rollout, which the node had too few rows to end.
+
+**Fix.** A promotion records the encoders that it replaces. A rollout back to exactly those ends after the catch-up, as an undone
+rollout does, unless they are significantly worse on the node's own rows.
+
+**Cost.** Such a return is not otherwise compared, however long ago the promotion was.

@@ -9,7 +9,7 @@ from sheafmesh.node import checkpoint, substitute_model
 from sheafmesh.node.definition import compute_encoder_digests, get_log_ids
 from sheafmesh.node.selection import Comparison, Source
 from sheafmesh.node.stored_logs import StoredLogs, decode_log_snapshot
-from sheafmesh.sync.log.chain import get_private_log_key
+from sheafmesh.sync.log.contributor import get_private_log_key
 from sheafmesh.testbed.scoring import score_model
 from tests.node.test_rollout import Fleet
 from tests.node.test_substitute import keep_first_definition, wipe_node

@@ -20,7 +20,8 @@ from sheafmesh.node.snapshot_transfer import LogSnapshot
 from sheafmesh.sheaf.coupling import MESSAGE_OVERHEAD_BYTES, Sheaf
 from sheafmesh.sheaf.messages import decode_message
 from sheafmesh.storage.types import FloatArray
-from sheafmesh.sync.log.chain import get_private_log_key, replay_chain
+from sheafmesh.sync.log.chain import replay_chain
+from sheafmesh.sync.log.contributor import get_private_log_key
 from sheafmesh.sync.log.migration import load_chain
 from sheafmesh.sync.log.store import create_codec
 from sheafmesh.sync.snapshot import decode_snapshot, encode_snapshot

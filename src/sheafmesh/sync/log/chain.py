@@ -20,11 +20,6 @@ from sheafmesh.sync.snapshot import decode_snapshot, encode_snapshot
 _decode_base_record = msgspec.msgpack.Decoder(tuple[bytes, bytes]).decode
 
 
-def get_private_log_key(sensor: str) -> str:
-    """Return the key of the record that marks the sensor's log as private."""
-    return f"{sensor}/private/log"
-
-
 @dataclass(frozen=True, eq=False)
 class Chain:
     """Consecutive entries from a snapshot entry on. `snapshot` holds the weights after the first; genesis has none."""

@@ -59,9 +59,8 @@ class ServedHead(NamedTuple):
         served = (1 - kernel_weight) * self.fit.held_out_outputs[rows]
         served += sum(weight * outputs[source] for source, weight in self.weights.items())
         variance = float(targets.var(axis=0).mean()) or np.inf
-        parts = served, outputs.get(SHARED, targets), outputs.get(READINGS, targets)
-        errors = [float(np.square(part - targets).mean()) / variance for part in parts]
-        return FitErrors._make([*errors, kernel_weight])
+        errors = [float(np.square(part - targets).mean()) / variance for part in (served, outputs.get(SHARED, served))]
+        return FitErrors(errors[0], errors[1], kernel_weight)
 
     def predict_without_block(self, block: slice, has_trained: bool = False) -> FloatArray:
         """Return the outputs for the fitted rows `block`, without their own labels' effect on the fits.

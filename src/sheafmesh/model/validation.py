@@ -87,13 +87,12 @@ class ScoredRows(NamedTuple):
 class FitErrors(NamedTuple):
     """Squared leave-one-out errors on all fitted rows, over the targets' variance. Memorised rows lower them.
 
-    `served` is that of the task's mixture of heads. `shared` and `readings` are those of two kernel heads, or 0.
+    `served` is that of the task's mixture of heads. `shared` is that of the head on the encoders alone.
     `kernel_weight` is that of all kernel heads in the mixture.
     """
 
     served: float
     shared: float
-    readings: float
     kernel_weight: float
 
 

@@ -42,14 +42,16 @@ class EnsembleParameters:
 
     member_count: int = 2
     interval_round_count: int = 6
-    """A free slot takes the candidate once the node has served this many rounds since it last added a member,"""
+    """A free slot takes the candidate after this many rounds, in which its heads settle,"""
     max_row_count: int = 256
-    """if it has at most this many rows."""
+    """if the node has at most this many rows."""
     error_ratio: float = 0.7
     """A model supersedes another if its leave-one-out error is under this fraction of the other's."""
     label_ratio: int = 2
     evidence_ratio: int = 8
-    """A member is removed once a task's labels or a log's evidence have grown by these factors."""
+    """A member is removed once a task's labels, or a log's evidence beyond those, have grown by these factors."""
+    max_shared_error: float = 0.5
+    """Encoders fit a task if a head on them leaves at most this fraction of the targets' variance."""
 
 
 ENSEMBLE = EnsembleParameters()
@@ -117,38 +119,42 @@ class EnsembleTrainer:
         if candidate.drift is None or not any(errors.kernel_weight for errors in candidate.fit_errors.values()):
             self._members, self._wait_round_count = [], ENSEMBLE.interval_round_count
             return Ensemble()
+        member_count = len(members)
         members = [member for member in members if not _has_other_samples(member.saved, shared.buffer)]
+        is_eligible = may_add_member and len(members) == member_count and _is_eligible(candidate, shared.buffer)
+        self._wait_round_count = self._wait_round_count - 1 if is_eligible else ENSEMBLE.interval_round_count
         for member in members:
             member.refit_heads(shared, candidate.drift, create_candidate)
-        self._members = [member for member in members if not self._is_outdated(member, current)]
-        self._wait_round_count = self._wait_round_count - 1 if may_add_member else ENSEMBLE.interval_round_count
-        if self._wait_round_count <= 0 and self._can_add_member(candidate, shared.buffer):
+        self._members = [
+            member for member in members if not self._is_outdated(member, current, len(shared.buffer.samples))
+        ]
+        # The candidate replaces the last member at once, since the next round may lose a fork.
+        is_due = self._wait_round_count <= 0 or (members and not self._members)
+        if is_eligible and is_due and self._has_slot(candidate):
             self._members.append(member := _Member(self._config, _save_member(current, shared)))
             member.refit_heads(shared, candidate.drift, create_candidate)
             self._wait_round_count = ENSEMBLE.interval_round_count
         return self._create_ensemble(current) if self._members else Ensemble()
 
-    def _can_add_member(self, candidate: Candidate, buffer: SampleBuffer) -> bool:
-        """A model has no stepped weights if its encoders are costly, or if the shared ones explain its labels."""
-        return (
-            len(self._members) < ENSEMBLE.member_count
-            and len(buffer.samples) <= ENSEMBLE.max_row_count
-            and any(key.startswith(STEPPED_KEY_PREFIX) for key in candidate.model.private)
-            and not any(_is_superseded(candidate, member.candidate) for member in self._members)
-        )
+    def _has_slot(self, candidate: Candidate) -> bool:
+        is_superseded = any(_is_superseded(candidate, member.candidate) for member in self._members)
+        return len(self._members) < ENSEMBLE.member_count and not is_superseded
 
-    def _is_outdated(self, member: _Member, current: CurrentModel) -> bool:
-        """Evidence counts only for encoders that predict the node's labels better than its readings alone do."""
+    def _is_outdated(self, member: _Member, current: CurrentModel, row_count: int) -> bool:
+        """A log's evidence may come from other tasks or sites, so the candidate must also fit the node's rows."""
         gain = compare_candidates(self._tasks, current.candidate, member.candidate)
         is_outgrown = any(
-            evidence > ENSEMBLE.evidence_ratio * member.saved.evidence.get(sensor, 0)
+            evidence - row_count > max(ENSEMBLE.evidence_ratio * (member.saved.evidence[sensor] - row_count), row_count)
             for sensor, evidence in current.evidence.items()
+            if sensor in member.saved.evidence
         )
-        is_informative = all(errors.shared <= errors.readings for errors in current.candidate.fit_errors.values())
+        fits_rows = not _is_superseded(current.candidate, member.candidate) or all(
+            errors.shared <= ENSEMBLE.max_shared_error for errors in current.candidate.fit_errors.values()
+        )
         return (
             _is_superseded(member.candidate, current.candidate)
             or (gain.points >= 0 and gain.error_gain > gain.error_margin)
-            or (is_outgrown and is_informative and not gain.is_probably_negative)
+            or (is_outgrown and fits_rows and not gain.is_probably_negative)
         )
 
     def _create_ensemble(self, current: CurrentModel) -> Ensemble:
@@ -172,15 +178,21 @@ class EnsembleTrainer:
         return Ensemble(current.definition.digests, [item.model for item in candidates], weights, scores, records)
 
 
+def _is_eligible(candidate: Candidate, buffer: SampleBuffer) -> bool:
+    """A model has no stepped weights if its encoders are costly, or if the shared ones explain its labels."""
+    has_stepped_weights = any(key.startswith(STEPPED_KEY_PREFIX) for key in candidate.model.private)
+    return has_stepped_weights and len(buffer.samples) <= ENSEMBLE.max_row_count
+
+
 def _count_labels(buffer: SampleBuffer) -> dict[str, int]:
     return {task: int(find_labelled_rows(labels).sum()) for task, labels in buffer.samples.labels.items()}
 
 
 def _save_member(current: CurrentModel, shared: SharedRound) -> SavedMember:
-    """The stepped weights have learned from the node's own samples, however little evidence a log has."""
     buffer, model = shared.buffer, SavedModel.create(shared.round, current.definition, current.candidate.model)
-    evidence = {name: max(count, buffer.count_distinct_samples(name)) for name, count in current.evidence.items()}
-    return SavedMember(model, current.sheaf_state, evidence, _count_labels(buffer), buffer.withdrawn_row_count)
+    return SavedMember(
+        model, current.sheaf_state, dict(current.evidence), _count_labels(buffer), buffer.withdrawn_row_count
+    )
 
 
 def _has_other_samples(member: SavedMember, buffer: SampleBuffer) -> bool:

@@ -1,6 +1,6 @@
 # After a neighbour's true turn, one outlier turns an unchanged node's labels
 
-- State: given up: After a neighbour's antenna has really turned, one outlier can turn an unchanged node's labels until its next label arrives.
+- State: given up: After a neighbour's antenna has really turned, one outlier can turn an unchanged node's labels, usually until its next label arrives.
 - Rank: 2
 - Promises: P114
 - Scripts: none
@@ -14,4 +14,9 @@ The test shifts the one label that follows a report by 5 beams, and all labels t
 ## Cause
 
 P113 promises a correction from one label after a report. That label and an outlier of the same shape are the same
-input, so no rule can follow one and ignore the other.
+input, so no rule can follow one and ignore the other. P114 states this exception.
+
+## Attempts that failed
+
+Requiring two labels breaks P113. `retained_model_ignores_rotation_report` and `restart_discards_antenna_correction` each
+turn an antenna and give one label, and both then scored 0. bug-outlier-outlasts-next-label.md shortens the false turn.

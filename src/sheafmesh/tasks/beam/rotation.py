@@ -55,6 +55,9 @@ MIN_UNREPORTED_ROWS = 4  # For a turn without a report, and for a report. Fewer 
 MIN_GAIN_STATISTIC = 1.5
 MIN_UNORDERED_GAIN_STATISTIC = 2.4  # Without a confirmed order, the gain is the only evidence. It takes 6 rows.
 MAX_UNCONFIRMED_ROWS = 32  # More rows after a turn must confirm it, as in a batch that was loaded late.
+# A row supports a turn within this many scales of its error, or this fraction of the turn.
+MAX_SUPPORTING_SCALES = 3.0
+MAX_SUPPORTING_FRACTION = 0.3
 
 
 class Alignment(NamedTuple):
@@ -111,7 +114,22 @@ def align_beam_powers(
             return Alignment(powers, 0.0)
     if len(powers) - first_new_row < MIN_UNREPORTED_ROWS and hazards[point_index] < UNREPORTED_ODDS:
         return Alignment(powers, 0.0)
+    is_recent = 1 < len(powers) - first_new_row <= MAX_UNCONFIRMED_ROWS
+    if is_recent and not _has_majority(features, ordered_powers, history, shifts, first_new_row):
+        return Alignment(powers, 0.0)
     return Alignment(aligned[:, np.argsort(order)], probability)
+
+
+def _has_majority(
+    features: FloatArray, powers: FloatArray, history: _History, shifts: FloatArray, first_new_row: int
+) -> bool:
+    """Return whether most rows after a turn fit it, and better than no turn. After a report, one outweighs several."""
+    rows, spectra = history.measured_rows, shift_spectra(compute_spectra(powers), shifts)
+    errors, scales, _ = measure_displacements(features, spectra, range(first_new_row), rows)
+    turn = np.median(shifts[:first_new_row][np.abs(shifts[:first_new_row]) >= np.abs(shifts).max() / 2])
+    is_near = np.abs(errors) < np.maximum(MAX_SUPPORTING_SCALES * scales, MAX_SUPPORTING_FRACTION * abs(turn))
+    is_supporting = is_near & (np.abs(errors) < np.abs(errors + turn - shifts[rows]))
+    return bool(is_supporting[rows >= first_new_row].mean() > 0.5)
 
 
 def _is_conclusive(segment: Segment) -> bool:

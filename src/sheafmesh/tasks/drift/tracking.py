@@ -32,6 +32,7 @@ class TrackingParameters:
     start_round_count: int = 32  # Young encoders need every row, so they train on all that arrive in these rounds.
     min_interval_rounds: int = 8  # Between estimates, if there is new evidence.
     max_interval_rounds: int = 32
+    max_tentative_row_count: int = 4
     min_new_report_weight: float = 0.05  # Less is not new evidence.
 
 
@@ -39,10 +40,14 @@ PARAMETERS = TrackingParameters()
 
 
 class Correction(NamedTuple):
-    """New labels for the tasks that changed, in the samples' shapes, and the node's own probability of a rotation."""
+    """New labels for the tasks that changed, in the samples' shapes, and the node's own probability of a rotation.
+
+    It `is_tentative` if it may rest on a report and so few labels that the next one can undo it.
+    """
 
     labels: Mapping[str, FloatArray] = {}
     rotation_probability: float = 0.0
+    is_tentative: bool = False
 
     def relabel_samples(self, samples: SampleBatch, indices: NDArray[np.intp] | None = None) -> SampleBatch:
         """Return the corrected samples. Since the estimate, its rows may have moved to `indices` (-1 if removed)."""
@@ -137,7 +142,10 @@ def update_correction(
 ) -> DriftState:
     """Estimate the correction again if that is due, from this round's uncorrected `samples`."""
     has_new_evidence = state.rows != state.estimated_rows or state.new_report_weight >= PARAMETERS.min_new_report_weight
-    if state.age_rounds < (PARAMETERS.min_interval_rounds if has_new_evidence else PARAMETERS.max_interval_rounds):
+    interval_rounds = PARAMETERS.min_interval_rounds if has_new_evidence else PARAMETERS.max_interval_rounds
+    if state.age_rounds < interval_rounds and not (
+        state.correction.is_tentative and state.rows != state.estimated_rows
+    ):
         return state
     prior = build_prior(state.reports, state.rows.start)
     correction = estimate_correction(tasks, task_features, samples, prior, is_held_out)
@@ -171,7 +179,7 @@ def estimate_correction(
     is_held_out: NDArray[np.bool_] | None = None,
 ) -> Correction:
     """Correct the labels of the rows in `task_features`. After a rotation, the task's older labels are removed."""
-    labels, rotation_probability = {}, 0.0
+    labels, rotation_probability, is_tentative = {}, 0.0, False
     is_held_out = np.zeros(len(samples), np.bool_) if is_held_out is None else is_held_out
     for name, (rows, features, layers) in task_features.items():
         if len(rows) < PARAMETERS.min_row_count:
@@ -179,14 +187,16 @@ def estimate_correction(
         task, original = tasks[name], samples.labels[name][rows]
         sketches = layers[:, :, -1].flatten(1).numpy()
         history = LabelHistory(scale_task_features(task, features).numpy(), original, is_held_out[rows], sketches)
-        result = task.correct_labels(history, _reindex_prior(prior, rows))
+        result = task.correct_labels(history, task_prior := _reindex_prior(prior, rows))
         rotation_probability = max(rotation_probability, result.rotation_probability)
         if result.labels is not original:
             labels[name] = samples.labels[name].copy()
             labels[name][rows] = result.labels
             if result.is_rotated:
                 labels[name][: rows[0]] = np.nan
-    return Correction(labels, rotation_probability)
+                newest_rows = range(len(rows))[-PARAMETERS.max_tentative_row_count :]
+                is_tentative |= any(row in newest_rows for row in task_prior.report_weights)
+    return Correction(labels, rotation_probability, is_tentative)
 
 
 def _reindex_prior(prior: RotationPrior, rows: NDArray[np.intp]) -> RotationPrior:

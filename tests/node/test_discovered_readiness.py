@@ -8,13 +8,13 @@ from tests.node.test_readiness import discover_links, get_entry_index, wait_unti
 from tests.sync.log.support import create_line
 
 
-def measure_restart_lag(simulation, start_time):
+def measure_restart_lag(simulation, start_time, peer_index=0):
     """Stop the second host from round 25 to `start_time`, and return by how many entries its first model is behind."""
     host = simulation.hosts[1]
     simulation.run_until(25)
     host.kill_process()
     simulation.run_until(start_time)
-    entry_index = get_entry_index(simulation.hosts[0])
+    entry_index = get_entry_index(simulation.hosts[peer_index])
     host.start_process()
     return entry_index - wait_until_ready(simulation, [host], 15)[0]
 
@@ -61,3 +61,21 @@ def test_sole_holder_becomes_in_sync_when_a_candidate_starts_after_its_slots_are
     simulation.hosts[2].start_process()
     simulation.run_until(25)
     assert host.node.served.is_in_sync
+
+
+@pytest.mark.parametrize(("absent_count", "restarts_bus"), [(16, True), (100, False)])
+@pytest.mark.parametrize("start_time", [45.2, 46.2])
+def test_outdated_host_waits_for_a_guest_with_many_absent_candidates(absent_count, restarts_bus, start_time):
+    simulation = create_line(["radar"] * 4)
+    simulation.run_until(2)
+    simulation.hosts[0].kill_process()
+    absent = [Peer(id=f"absent-{index}", address=format_address(0)) for index in range(absent_count)]
+    hosts = [Peer(id=f"n-{index}", address=format_address(index)) for index in (1, 3)]
+    discover_links(simulation, 2, candidates=(*hosts, *absent))
+    for index in (1, 3):
+        discover_links(simulation, index, candidates=(), max_guest_links=4)
+    for index in (1, 2, 3):
+        simulation.hosts[index].restart_process()
+    if restarts_bus:
+        simulation.schedule_call(30, 2, simulation.hosts[2].restart_process)
+    assert measure_restart_lag(simulation, start_time, peer_index=2) <= 0

@@ -101,3 +101,8 @@ def test_link_between_two_unreachable_apis_does_not_cut_the_fleet():
     results = [create_result("a", "b"), create_result("d", "c"), *(PollResult(i, None, "timed out") for i in "bc")]
     nodes = assess_fleet(results, HealthLimits(), [("a", "b"), ("b", "c"), ("c", "d")])
     assert {problem for node in nodes for problem in node.problems} == {"no answer"}
+
+
+def test_node_is_not_late_because_the_round_numbers_of_the_others_lead_mesh_time():
+    results = [create_result(node_id, ["c"], round=115, round_lead=15) for node_id in "ab"]
+    assert not any(node.problems for node in assess_fleet([*results, create_result("c", ["a", "b"])], HealthLimits()))

@@ -52,6 +52,7 @@ class Discovery:
         self._next_request_seconds = self.search_end_seconds = -inf
         self._unrequested_ids = set(self._request_order)
         self._activation_seconds: dict[str, float] = {}
+        self._lost_ids: deque[str] = deque(maxlen=config.max_candidate_links)
         self._outgoing_ids: set[str] = set()
         self._offer_seconds: dict[str, float] = {}
         self.needs_all_answers = False
@@ -113,10 +114,15 @@ class Discovery:
             is_silent = not self._table.is_up(link, now) and now - activation_seconds > timeout_seconds
             if is_silent or len(self._table.links) > self._max_link_count:
                 self._deactivate_link(link)
+                if link.role is LinkRole.CANDIDATE and peer_id not in self._lost_ids:
+                    self._lost_ids.appendleft(peer_id)
         self._outgoing_ids &= self._activation_seconds.keys()
 
     def select_candidates(self, now: float) -> list[tuple[str, str]]:
-        """Return the ids and addresses that get a link request now. Successive rounds cycle through the list."""
+        """Return the ids and addresses that get a link request now. Successive rounds cycle through the list.
+
+        The links that were lost last are asked in every round: their hosts may have restarted, and wait only briefly.
+        """
         if not self._request_order or now < self._next_request_seconds:
             return []
         missing_ids = [peer_id for peer_id in self._request_order if peer_id not in self._table.links]
@@ -132,6 +138,8 @@ class Discovery:
         bytes_per_request = _LINKED_BUDGET_BYTES_PER_REQUEST if is_linked else _ISOLATED_BUDGET_BYTES_PER_REQUEST
         request_count = max(1, self._config.fleet.budget_bytes // bytes_per_request)
         requests: list[tuple[str, str]] = []
+        lost_ids = [peer_id for peer_id in self._lost_ids if peer_id in missing_ids][: (request_count - 1) // 2]
+        missing_ids = list(dict.fromkeys(lost_ids + missing_ids))
         for link in filter(None, map(self._table.get_link, missing_ids)):
             # A candidate that has moved may have stayed there, or returned.
             addresses = dict.fromkeys((link.peer.address, link.path.address))
@@ -139,7 +147,7 @@ class Discovery:
                 break
             requests += [(link.peer.id, address) for address in addresses]
         selected_ids = [peer_id for peer_id, _ in requests]
-        if selected_ids:
+        if selected_ids and selected_ids[-1] not in lost_ids:
             self._request_order.rotate(-1 - self._request_order.index(selected_ids[-1]))
         self._unrequested_ids.difference_update(selected_ids, self._table.links)
         self.search_end_seconds = inf if self._unrequested_ids else min(self.search_end_seconds, now)

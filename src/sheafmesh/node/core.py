@@ -429,6 +429,7 @@ class Node:
         return NodeStatus(
             id=self._config.id,
             round=self._rounds.durable_round if result or self.served else None,
+            round_lead=self._rounds.lead,
             is_ready=self.served is not None,
             unavailable_tasks=unavailable_tasks,
             is_catching_up=self._readiness.is_catching_up and self.served is None,

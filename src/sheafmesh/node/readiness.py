@@ -130,7 +130,9 @@ class Readiness:
         self._boot_states = self._compute_boot_states()
         self._states = dict(self._boot_states)
         self._was_disk_outdated = checkpoint.OUTDATED_RECORD in records
-        self._may_be_cut_off = history.is_disk_intact and not self._was_disk_outdated
+        # A node with only guests cannot ask them, and a bus may take several rounds to ask it.
+        has_only_guests = bool(config.max_guest_links) and not config.peers and not config.candidates
+        self._may_be_cut_off = history.is_disk_intact and not self._was_disk_outdated and not has_only_guests
         self.is_disk_outdated = self._was_disk_outdated or not self._is_disk_current()
         self.rollout_evidence: Mapping[str, int] = {}
         self.retained_log_ids: Mapping[str, int] = {}

@@ -24,6 +24,8 @@ class RoundCounter:
         # Monotonic seconds, which stay valid when the clock steps.
         self.next_round_seconds = -inf
         self.durable_round = durable_round
+        self.lead = 0
+        """How far the number of the latest commit is ahead of its mesh round."""
 
     @property
     def is_first_round(self) -> bool:
@@ -37,7 +39,8 @@ class RoundCounter:
     def claim_round(self, mesh_round: int) -> int:
         """Return the number for the commit of `mesh_round`, and schedule the next round."""
         round_number = max(mesh_round, self._first_unused_round)
-        is_skipping = round_number > mesh_round and mesh_round % _SKIP_INTERVAL_ROUNDS == 0
+        self.lead = round_number - mesh_round
+        is_skipping = self.lead > 0 and mesh_round % _SKIP_INTERVAL_ROUNDS == 0
         self.resume_after(mesh_round + is_skipping)
         return round_number
 

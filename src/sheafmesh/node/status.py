@@ -95,5 +95,6 @@ class NodeStatus(Struct, frozen=True, kw_only=True):
     served_sources: tuple[Source, ...] = ()
     rollout: RolloutStatus | None = None
     pinned_round: int | None = None
+    round_lead: int = 0
     late_round_fraction: float = 0.0
     mesh_gain: MeshGain | None = None

@@ -80,7 +80,11 @@ class _FleetView:
         self._component_sizes = {node_id: len(component) for component in components for node_id in component}
         self._main_component: set[str] = max(components, key=len, default=set())
         # A poll can take many rounds, so each node's round counts relative to the time at which it was read.
-        offsets = {i: status["round"] - reply_times[i] for i, status in statuses.items() if status["round"] is not None}
+        offsets = {
+            i: status["round"] - status.get("round_lead", 0) - reply_times[i]
+            for i, status in statuses.items()
+            if status["round"] is not None
+        }
         median_offset = statistics.median_high(offsets.values() or [0])
         self._round_lags = {node_id: round(median_offset - offset) for node_id, offset in offsets.items()}
         scores = defaultdict(list)

@@ -3,7 +3,7 @@
 import math
 from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from functools import cached_property, partial
 from pathlib import Path
 
@@ -33,8 +33,9 @@ IN_FLIGHT_ROUNDS = 0.05
 class Run:
     """The input of every checker."""
 
-    def __init__(self, directories: Sequence[Path]) -> None:
+    def __init__(self, directories: Sequence[Path], guest_only_nodes: Collection[int] = ()) -> None:
         """Merge the shards in `directories`. Raise `InputError` unless they belong to one run."""
+        self._guest_only_nodes = guest_only_nodes
         self.record = load_record(directories)
         self.manifest = self.record.manifest
         self.observations = self.record.observations
@@ -119,7 +120,7 @@ class Run:
             for action in self.deployment.plan.actions
             if action.kind in (ActionKind.WIPE, ActionKind.RESTORE_DISK)
         )
-        if is_disk_lost or not self.has_answered(node, previous_time, boot_time):
+        if is_disk_lost or node in self._guest_only_nodes or not self.has_answered(node, previous_time, boot_time):
             return False
         city = self.deployment.city
         return not any(

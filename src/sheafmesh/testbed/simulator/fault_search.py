@@ -21,7 +21,7 @@ from sheafmesh.testbed.simulator.fault_schedule import (
     list_faults,
     list_quiet_times,
 )
-from sheafmesh.testbed.simulator.host import CrashPoint
+from sheafmesh.testbed.simulator.host import CrashPoint, format_address
 from sheafmesh.testbed.simulator.log_invariants import LogInvariants
 from sheafmesh.testbed.simulator.observer import combine_observers
 from sheafmesh.testbed.simulator.operation_schedule import OperatedDeployment, Operations, draw_operations
@@ -88,7 +88,10 @@ def run_seed(seed: int, engine: str, overrides: Sequence[str] = (), has_operatio
             return result
         result.failures += serving.failures + operator.failures
         result.coverage["served_rounds"] = serving.served_round_count
-        run = Run([output_directory])
+        peerless_nodes = {
+            index for index in range(scenario.node_count) if not deployment.build_peers(index, 0, format_address)
+        }
+        run = Run([output_directory], guest_only_nodes=peerless_nodes - set(operations.discovering_nodes))
         _check_run(
             run, link_faults + list_faults(run) + operations.list_faults(operator.acknowledgement_times), log, result
         )

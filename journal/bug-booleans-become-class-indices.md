@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 1
 - Promises: P90, P95, P110
-- Scripts: `boolean_labels_are_inverted`
+- Scripts: `boolean_labels_are_inverted`, `boolean_column_with_gaps_is_inverted`
 - Found by: an independent model that tested the clients and connectors
 - Tests: `tests/runtime/test_label_types.py::test_client_sends_booleans_and_names_with_missing_labels`, `tests/runtime/test_label_types.py::test_matlab_logicals_name_their_classes`
 
@@ -25,4 +25,4 @@ A MATLAB file with a column of named classes is read twice, since SciPy drops im
 
 ## Attempts that failed
 
-None.
+The first fix missed columns of shape (rows, 1), and -1 as the missing label.

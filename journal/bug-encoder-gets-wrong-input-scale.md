@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 1
 - Promises: P100, P104
-- Scripts: `positional_encoder_gets_raw_degrees`, `token_encoder_with_own_parameter_fails`
+- Scripts: `positional_encoder_gets_raw_degrees`, `token_encoder_with_own_parameter_fails`, `centring_encoder_gets_raw_degrees`
 - Found by: an independent model that tested the clients and connectors
 - Tests: `tests/data/test_encoder_inputs.py`, `tests/data/test_position_traces.py::test_long_drive_far_away_does_not_rescale_the_route`
 
@@ -26,6 +26,7 @@ a tenth of the normalised ones' signal there, which is the variance over rows th
 If neither form is well scaled, the one nearer to unit range wins.
 That last rule applies to every `format_version` if outliers are why the normalised readings are not well scaled: 300 positions of a distant
 drive had given the built-in encoder raw degrees.
+If the encoder shrinks or enlarges well-scaled readings, as by centring a short trace, a gain of a power of 2 undoes that.
 
 ## Cost
 
@@ -34,4 +35,4 @@ until it rolls that version out.
 
 ## Attempts that failed
 
-None.
+Without the gain, the encoder that centres its trace fell from 60 on raw degrees to 8 on normalised ones. With it, it scores 95.

@@ -34,6 +34,13 @@ def test_reissue_replaces_the_token_and_names_the_nodes_that_shared_it(run_comma
     assert load_token("fleet/nodes/a/http.token") != load_token("fleet/nodes/b/http.token")
 
 
+def test_default_http_port_follows_the_address(run_command):
+    for port in (7401, 7409):
+        write_inventory(f"a,127.0.0.1:{port},,,")
+        run_command(ENROLL)
+        assert load_config("a").http_address == f"127.0.0.1:{port}"
+
+
 def test_concurrent_enrolment_is_refused(run_command):
     run_command(ENROLL)
     files, descriptor = read_fleet_files(), lock_directory(Path("fleet"))

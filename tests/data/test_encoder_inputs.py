@@ -6,6 +6,7 @@ import torch
 from torch import nn
 from torch.nn import functional
 
+from sheafmesh.data.stage import InputStage
 from sheafmesh.model.mlp import build_mlp_encoder
 from tests.data.support import build_config
 from tests.data.test_normalization import DEGREES, build_versioned_config, fit_state
@@ -87,3 +88,12 @@ def test_built_in_encoder_gets_small_readings_of_variable_length_normalized():
 def test_encoder_of_an_earlier_fleet_keeps_the_raw_readings_that_it_was_trained_on(format_version):
     config = build_versioned_config((8, 2), format_version)
     assert fit_state(POSITIONS, encoder=FunctionEncoder(add_position_embedding), config=config) is None
+
+
+def test_encoder_that_centres_a_short_trace_gets_it_at_unit_range():
+    traces = DEGREES + 1e-3 * (UNIT[:, :1] + 0.01 * UNIT)
+    encoder = FunctionEncoder(lambda encoder, readings: encoder.layer(readings - readings[:, -1:]))
+
+    inputs = InputStage(build_config((8, 2)), "sensor", fit_state(traces, encoder=encoder))(torch.from_numpy(traces))
+
+    assert 0.5 < (inputs - inputs[:, -1:]).std() < 2

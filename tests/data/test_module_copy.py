@@ -1,8 +1,10 @@
 import logging
 import queue
+import weakref
 from functools import partial
 from types import SimpleNamespace
 
+import pytest
 from torch import nn
 
 from sheafmesh.data.module_copy import copy_module
@@ -40,3 +42,32 @@ def test_closure_inside_a_helper_object_refers_to_the_copy():
 
     assert copy.helper.get_owner() is copy
     assert module.helper.get_owner() is module
+
+
+def test_weak_reference_to_a_layer_refers_to_its_copy():
+    module = nn.Sequential(nn.Linear(2, 2))
+    module[0].get_parent = weakref.ref(module)
+
+    copy = copy_module(module)
+
+    assert copy[0].get_parent() is copy
+
+
+class AttributeDict(dict):
+    __getattr__ = dict.__getitem__
+
+
+class Options:
+    def __init__(self, **values):
+        self.values = values
+
+    def __getattr__(self, name):
+        return self.values[name]
+
+
+@pytest.mark.parametrize("options_type", [AttributeDict, Options])
+def test_module_with_options_that_raise_key_errors_is_copied(options_type):
+    module = nn.Linear(2, 2)
+    module.options = options_type(scale=2)
+
+    assert copy_module(module).options.scale == 2

@@ -222,6 +222,30 @@ class WeightConstraints(Plain):
         return super().forward(readings)
 
 
+class PaddingAdapter(nn.Module):
+    def __init__(self, input_shape, encoder_input_shape):
+        super().__init__()
+
+    def forward(self, readings):
+        return functional.pad(readings, (0, 0, 0, 2), value=torch.nan)
+
+
+class EmptyParameters(Plain):
+    def __init__(self, input_shape, embedding_size):
+        super().__init__(input_shape, embedding_size)
+        self.device_marker, self.registers = nn.Parameter(torch.empty(0)), nn.Parameter(torch.empty(0, 4))
+
+    def forward(self, readings):
+        return super().forward(readings.to(self.device_marker.device))
+
+
+class ZeroOutputLayer(Plain):
+    def __init__(self, input_shape, embedding_size):
+        super().__init__(input_shape, embedding_size)
+        nn.init.zeros_(self.last.weight)
+        nn.init.zeros_(self.last.bias)
+
+
 class IntegerSize(Plain):
     def forward(self, readings):
         return super().forward(readings.reshape(int(readings.shape[0]), *SHAPE))

@@ -1,14 +1,16 @@
 """A row gets one answer on every path, with any encoder, adapter and task."""
 
 import asyncio
+import dataclasses
 from concurrent.futures import ThreadPoolExecutor
 from functools import cache
 
 import numpy as np
 import pytest
 import torch
+from msgspec.structs import replace
 
-from sheafmesh.config import AdapterDefinition
+from sheafmesh.config import AdapterDefinition, EncoderDefinition
 from sheafmesh.data import adapters
 from sheafmesh.model import encoders
 from sheafmesh.model.acceleration import CALLS_BEFORE_RECORDING
@@ -46,12 +48,14 @@ ENCODERS = [
     idioms.WeightConstraints,
     idioms.EvaluationCache,
     idioms.MergedLowRankUpdate,
+    idioms.EmptyParameters,
 ]
 CONFIGS = {
     "built-in MLP": build_config(normalization="auto"),
     "built-in CNN": build_config(shape=(24, 24), normalization="auto"),
     "built-in pooling": build_config(shape=(-1, 4), normalization="auto"),
     **{encoder.__name__: build_config(encoder) for encoder in ENCODERS},
+    "zero output layer": build_config(idioms.ZeroOutputLayer, version=4),
     "in-place encoder": build_config(idioms.InPlaceScaling, shape=(2,)),
     "recurrent": build_config(idioms.Recurrent, shape=(-1, 4)),
     "global pooling": build_config(idioms.GlobalPooling, shape=(-1, 4)),
@@ -61,6 +65,10 @@ CONFIGS = {
     "centroid adapter": build_config(
         adapter=AdapterDefinition(input_shape=(-1, 4), factory=idioms.get_factory_name(idioms.CentroidAdapter)),
         shape=(4,),
+    ),
+    "padding adapter": build_config(
+        adapter=AdapterDefinition(input_shape=idioms.SHAPE, factory=idioms.get_factory_name(idioms.PaddingAdapter)),
+        shape=(-1, 4),
     ),
     "squeezing task": build_config(task=idioms.SqueezingTask),
     "tensor task": build_config(task=idioms.TensorTask),
@@ -150,6 +158,22 @@ def test_export_answers_like_the_node_for_any_length_and_for_missing_points(name
     for readings in [incomplete, *(clouds[:, :length].copy() for length in (0, 1, 2, 20, 300))]:
         expected = Predictor(config).predict(model, "beam", {"sensor": convert_readings("sensor", readings, (-1, 4))})
         np.testing.assert_allclose(run_exported(readings), expected, atol=TOLERANCE, err_msg=str(readings.shape))
+
+
+def test_export_of_a_retained_model_takes_and_ignores_an_added_sensor(tmp_path):
+    config, (*_, model) = train_models("built-in MLP")
+    fleet = replace(config.fleet, encoders={**config.fleet.encoders, "added": EncoderDefinition(input_shape=(-1, 3))})
+    readings = draw_samples(config, 3, seed=1).inputs["sensor"]
+
+    export_model(
+        replace(config, fleet=fleet, sensors=("added", "sensor")),
+        dataclasses.replace(model, config=config),
+        tmp_path / "model.pt2",
+    )
+
+    inputs = {"added": torch.ones(3, 7, 3), "sensor": torch.from_numpy(readings)}
+    actual = torch.export.load(tmp_path / "model.pt2").module()(inputs)["beam"]
+    np.testing.assert_allclose(actual, Predictor(config).predict(model, "beam", {"sensor": readings}), atol=TOLERANCE)
 
 
 @pytest.mark.parametrize("factory", [idioms.EvaluationCache, idioms.MergedLowRankUpdate])

@@ -55,6 +55,13 @@ class Encoder(nn.Module):
                 values = self.adapter(values) if values.abs().max() < 2 else values
             case "frames":
                 values = self.first(torch.stack([values, -values], dim=1).flatten(0, 1)).view(-1, 2, 12)[:, 1]
+            case "zero mask":
+                values = self.first(values) * (values != 0)
+            case "branch on the readings":
+                values = -self.first(values) if values.min() < 0 else self.first(values)
+            case "selection":
+                selected = self.first(values[values[:, -1] != 0])
+                values = torch.zeros_like(values).index_put((values[:, -1] != 0,), selected)
             case "frames first":
                 values = self.first(torch.cat([values, -values])).view(2, -1, 12)[1]
             case "adapter first":
@@ -92,6 +99,18 @@ def test_resumed_pass_equals_the_whole_pass(structure):
     outputs = encoder.resume_pass(encoder.compute_frozen_features(readings)[2:7], chunk_rows=9)
 
     torch.testing.assert_close(outputs, encoder.module(readings[2:7]))
+
+
+@pytest.mark.parametrize("structure", ["zero mask", "branch on the readings", "selection"])
+def test_resumed_pass_equals_the_whole_pass_for_values_that_no_probe_has(structure):
+    encoder = get_encoder(build_position_config(Encoder, structure=structure).fleet, "position")
+    encoder.bind(encoder.prototype.initial_weights)
+    readings = torch.linspace(-1, 1, 48).reshape(4, 3, 4)
+    readings[::2, 1:] = 0
+
+    outputs = encoder.resume_pass(encoder.compute_frozen_features(readings), chunk_rows=9)
+
+    torch.testing.assert_close(outputs, encoder.module(readings))
 
 
 @pytest.mark.parametrize("structure", ["frames first", "adapter first", "augmentation"])

@@ -26,6 +26,9 @@ def test_client_sends_booleans_and_names_with_missing_labels(tmp_path):
     columns = [
         [True, None, False],
         np.ma.array([True, True, False], mask=[0, 1, 0]),
+        [[True], [None], [False]],
+        np.ma.array([[True], [True], [False]], mask=[[0], [1], [0]]),
+        [True, -1, False],
         np.array(["yes", np.nan, "no"], object),
     ]
     with NodeProcess(build_config(tmp_path, **build_fields("yes", "no"))) as node:

@@ -12,7 +12,7 @@ from torch.utils._python_dispatch import TorchDispatchMode
 
 from sheafmesh.data import frames
 from sheafmesh.data.readings import find_usable_readings
-from sheafmesh.data.tensors import get_address, index_tensors, list_tensors
+from sheafmesh.data.tensors import get_address, index_tensors, list_read_tensors, list_tensors
 from sheafmesh.tasks.isolation import USER_ERRORS
 
 FIRST_FORMAT_VERSION = 4
@@ -46,6 +46,19 @@ def needs_raw_readings(encoder: nn.Module, raw: Tensor, normalized: Tensor, is_r
     return not is_normalized_scaled and _measure_scale_error(operand) <= _measure_scale_error(normalized_operand)
 
 
+def compute_input_gain(encoder: nn.Module, normalized: Tensor) -> float:
+    """Return the power of 2 that gives the first operand unit range, as after a difference or an FFT, or else 1."""
+
+    def is_scaled(operand: Tensor | None) -> bool:
+        return operand is not None and is_operand_well_scaled(operand, normalized, len(normalized))
+
+    operand = _find_first_operand(encoder, normalized)
+    if operand is None or is_scaled(operand) or not is_scaled(normalized):
+        return 1.0
+    gain = float(operand.double().square().nanmean().rsqrt().log2().round().exp2())
+    return gain if is_scaled(_find_first_operand(encoder, gain * normalized)) else 1.0
+
+
 def is_operand_well_scaled(operand: Tensor, inputs: Tensor, row_count: int) -> bool:
     """Return whether the `row_count` rows of `operand`, which derives from `inputs`, are finite and of unit range."""
     if not _is_valid(operand, inputs):
@@ -73,8 +86,7 @@ class _OperandFinder(TorchDispatchMode):  # type: ignore[no-untyped-call]
         return False
 
     def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        reads_only_shapes = "_like" in func.__name__ or func.__name__.startswith("new_")
-        tensors = [] if reads_only_shapes else [tensor for tensor in list_tensors(args) if tensor.numel()]
+        tensors = list_read_tensors(func, args)
         addresses = set(map(get_address, tensors))
         operands = [
             tensor

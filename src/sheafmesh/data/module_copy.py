@@ -6,9 +6,11 @@ Calling the factory again would not do: it may draw random constants, download w
 import copy
 import copyreg
 import gc
+import weakref
 from collections import OrderedDict
 from collections.abc import Iterator
 from contextlib import suppress
+from dataclasses import dataclass
 from operator import attrgetter
 from types import CellType, FunctionType
 from typing import Any
@@ -26,6 +28,7 @@ def copy_module(module: nn.Module) -> nn.Module:
     """
     memo: dict[int, Any] = {}
     functions: list[FunctionType] = []
+    references: dict[int, _LayerReference] = {}
     cells: dict[int, CellType] = {}
     for value in (values := list(_list_reachable_values(module))):
         if isinstance(value, nn.Parameter):
@@ -38,6 +41,9 @@ def copy_module(module: nn.Module) -> nn.Module:
             functions.append(value)
             closure = tuple(cells.setdefault(id(cell), CellType()) for cell in value.__closure__ or ())
             memo[id(value)] = FunctionType(value.__code__, value.__globals__, value.__name__, None, closure)
+        elif isinstance(value, weakref.ref):
+            if isinstance(layer := value(), nn.Module):
+                memo[id(value)] = references[id(layer)] = references.get(id(layer)) or _LayerReference(layer)
         elif type(value) is OrderedDict and not value:  # Empty hook tables take most of a generic copy's time.
             memo[id(value)] = OrderedDict()
         elif not _is_copyable(value):
@@ -47,6 +53,8 @@ def copy_module(module: nn.Module) -> nn.Module:
             memo |= {id(item): copy.deepcopy(item) for item in layer.parameters()}
     memo[id(memo)] = values  # The key under which `deepcopy` keeps originals alive.
     result = copy.deepcopy(module, memo)
+    for key, reference in references.items():
+        reference.layer = memo.get(key, reference.layer)
     for parameter in result.parameters():
         if not parameter.is_leaf:  # TorchScript clones its parameters, which records a gradient function.
             parameter.detach_().requires_grad_()
@@ -57,6 +65,16 @@ def copy_module(module: nn.Module) -> nn.Module:
             with suppress(ValueError):  # The cell is empty.
                 cells[id(cell)].cell_contents = copy.deepcopy(cell.cell_contents, memo)
     return result
+
+
+@dataclass
+class _LayerReference:
+    """Replaces a weak reference, which `deepcopy` would leave pointing at the original."""
+
+    layer: nn.Module
+
+    def __call__(self) -> nn.Module:
+        return self.layer
 
 
 def get_layer(module: nn.Module, name: str) -> nn.Module:
@@ -87,9 +105,12 @@ def _list_reachable_values(module: nn.Module) -> Iterator[object]:
 
 def _list_state(value: object) -> list[object] | None:
     """Return the parts from which `deepcopy` builds a copy, such as a logger's name, or None if it cannot build one."""
-    if isinstance(value, (*_CONTAINER_TYPES, type, FunctionType)) or hasattr(type(value), "__deepcopy__"):
-        return []
     try:
+        # An object with options as attributes may raise `KeyError` here, as it would in `deepcopy`.
+        if getattr(value, "__deepcopy__", None) or isinstance(
+            value, (*_CONTAINER_TYPES, type, FunctionType, weakref.ref)
+        ):
+            return []
         reduce_value = copyreg.dispatch_table.get(type(value))
         parts = reduce_value(value) if reduce_value else value.__reduce_ex__(_PICKLE_PROTOCOL)
     except Exception:  # The class is the user's choice.

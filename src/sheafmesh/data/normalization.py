@@ -88,7 +88,10 @@ def _fit_state(
     probe = inputs[:: max(len(inputs) // MIN_STATISTICS_ROWS, 1)]
     normalized = normalize_values(probe, torch.tensor(state))
     rule = encoder_inputs if version >= encoder_inputs.FIRST_FORMAT_VERSION else legacy_encoder_inputs
-    return None if rule.needs_raw_readings(encoder, probe, normalized, frames.is_well_scaled(statistics)) else state
+    if rule.needs_raw_readings(encoder, probe, normalized.clone(), frames.is_well_scaled(statistics)):
+        return None
+    gain = encoder_inputs.compute_input_gain(encoder, normalized) if rule is encoder_inputs else 1.0
+    return state if gain == 1 else np.concatenate([state, np.full_like(state[:1], gain)])
 
 
 def _refine_statistics(

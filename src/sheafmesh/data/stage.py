@@ -7,7 +7,7 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor, nn
 
-from sheafmesh.config import NodeConfig
+from sheafmesh.config import VARIABLE_LENGTH, NodeConfig
 from sheafmesh.data.adapters import get_adapter
 from sheafmesh.data.module_copy import copy_module
 from sheafmesh.data.readings import find_usable_readings, has_variable_length, matches_input_shape
@@ -46,7 +46,7 @@ class InputStage(nn.Module):
     """Maps readings of any real dtype to the encoder's float32 input: the adapter, then the normalisation in `state`.
 
     Readings are cast to float32 only after their offset is subtracted, so float64 coordinates keep their precision.
-    An instance with an adapter belongs to one thread.
+    An instance with an adapter belongs to one thread. It `may_pad` the readings with NaN for a variable length.
     """
 
     state: Tensor | None
@@ -55,6 +55,7 @@ class InputStage(nn.Module):
         super().__init__()
         self.adapter = None if (adapter := get_adapter(config, sensor)) is None else copy_module(adapter)
         self._encoder_input_shape = config.fleet.encoders[sensor].input_shape
+        self.may_pad = adapter is not None and self._encoder_input_shape[0] == VARIABLE_LENGTH
         self.register_buffer("state", None if state is None else torch.tensor(state))
 
     def adapt_readings(self, readings: Tensor) -> Tensor:
@@ -100,9 +101,10 @@ def adapt_stored_readings(config: NodeConfig, sensor: str, readings: Readings) -
 
 
 def normalize_values(values: Tensor, state: Tensor) -> Tensor:
-    """Return float32 `values` in the frame that `state` encodes."""
-    offset, offset_error, scale = state.unbind()
+    """Return float32 `values` in the frame that `state` encodes. A fourth row is a gain, which applies last."""
+    offset, offset_error, scale, *gains = state.unbind()
     values = (values - offset).sub_(offset_error).div_(scale).float()
     clipped = values.clamp(-LINEAR_LIMIT, LINEAR_LIMIT)
     excess = values.sub_(clipped)
-    return clipped.add_(excess.abs().log1p_().copysign_(excess))
+    clipped.add_(excess.abs().log1p_().copysign_(excess))
+    return clipped.mul_(gains[0]) if gains else clipped

@@ -3,7 +3,9 @@
 from collections.abc import Iterator
 from typing import Any
 
+import torch
 from torch import Tensor
+from torch.utils._python_dispatch import TorchDispatchMode
 
 
 def get_address(tensor: Tensor) -> int:
@@ -23,3 +25,34 @@ def list_tensors(value: Any) -> Iterator[Tensor]:
     elif isinstance(value, list | tuple):
         for item in value:
             yield from list_tensors(item)
+
+
+def list_read_tensors(operator: Any, arguments: Any) -> list[Tensor]:
+    """Return the tensors among `arguments` of which `operator` reads the values, not only the shape."""
+    reads_only_shapes = "_like" in operator.__name__ or operator.__name__.startswith("new_")
+    return [] if reads_only_shapes else [tensor for tensor in list_tensors(arguments) if tensor.numel()]
+
+
+class DependencyTracker(TorchDispatchMode):  # type: ignore[no-untyped-call]
+    """Follows the values of one tensor through the operators that run within it."""
+
+    def __init__(self, source: Tensor) -> None:
+        super().__init__()  # type: ignore[no-untyped-call]
+        self._derived = index_tensors(source)
+        self._has_reached_python = False
+
+    @classmethod
+    def _should_skip_dynamo(cls) -> bool:
+        return False
+
+    def may_affect(self, tensor: Tensor) -> bool:
+        """Return whether `tensor` derives from the source, or Python code has read a value that does."""
+        return self._has_reached_python or get_address(tensor) in self._derived
+
+    def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        result = func(*args, **(kwargs or {}))
+        tensors = list_read_tensors(func, [args, list((kwargs or {}).values())])
+        if any(get_address(tensor) in self._derived for tensor in tensors):
+            self._derived |= index_tensors(result)
+            self._has_reached_python |= torch.Tag.data_dependent_output in func.tags
+        return result

@@ -101,7 +101,7 @@ class _SensorEmbeddings:
             self.values[positions, :-1], self.is_present[positions] = values[is_finite], True
             unsketched = positions[~self.values[positions, -1].any(axis=1)]
             if len(unsketched) and not self._is_variable_length:
-                sketches = sketch_rows(rows.load_inputs(indices[unsketched]), values.shape[2])
+                sketches = sketch_rows(rows.load_inputs(indices[unsketched]).nan_to_num(), values.shape[2])
                 self.values[unsketched, -1] = sketches.numpy()
             add_failure(part[~is_finite], "the outputs are not finite")
 

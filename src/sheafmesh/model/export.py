@@ -17,8 +17,8 @@ from torch.fx.experimental import _config as symbolic_shape_config
 from torch.fx.experimental.symbolic_shapes import statically_known_true
 from torch.overrides import TorchFunctionMode
 
-from sheafmesh.config import NodeConfig
-from sheafmesh.data.readings import create_example_readings, has_variable_length
+from sheafmesh.config import VARIABLE_LENGTH, NodeConfig
+from sheafmesh.data.readings import create_example_readings
 from sheafmesh.data.stage import InputStage
 from sheafmesh.model.branches import trace_branches
 from sheafmesh.model.network import NodeModel, copy_encoder
@@ -35,6 +35,8 @@ def export_model(config: NodeConfig, model: ModelState, output_path: Path) -> No
 
     Raise `ValueError`, and write nothing, if the model has no head or an encoder cannot be traced.
     """
+    # A retained or pinned model ignores the sensors that the node has gained since.
+    shapes = {sensor: config.get_input_shape(sensor) for sensor in config.sensors}
     config = model.config or config
     if not any(task in model.private for task in config.tasks):
         raise ValueError(f"the model has no head for {' or '.join(config.tasks)}; it needs labelled samples")
@@ -42,10 +44,9 @@ def export_model(config: NodeConfig, model: ModelState, output_path: Path) -> No
     module = _ExportedModel(config, encoders, model.private, config.tasks, model.blend)
     module.eval().requires_grad_(False)
     _wrap_script_modules(module)
-    shapes = {sensor: config.get_input_shape(sensor) for sensor in config.sensors}
     example = {sensor: torch.from_numpy(create_example_readings(shape, 2)).double() for sensor, shape in shapes.items()}
     dynamic_axes = {
-        sensor: dict.fromkeys(range(1 + has_variable_length(config, sensor)), torch.export.Dim.DYNAMIC)
+        sensor: dict.fromkeys(range(1 + (shapes[sensor][0] == VARIABLE_LENGTH)), torch.export.Dim.DYNAMIC)
         for sensor in shapes
     }
     try:

@@ -3,7 +3,8 @@
 The split is found by experiment, so it needs no particular module structure and survives any control flow:
 
 1. A call of a submodule is constant if its result is the same in training mode with other weights.
-2. The readings, and each tensor that a constant call returns, are features, unless a placeholder does as well.
+2. The readings, and each tensor that a constant call returns, are features, unless the rest of the pass does not
+   use their values, and a placeholder does as well.
 3. The module resumes from the features by running as usual, while the constant calls return features or placeholders.
 """
 
@@ -20,6 +21,7 @@ from torch import Tensor, nn
 from torch.utils._pytree import TreeSpec, tree_flatten, tree_unflatten
 
 from sheafmesh.data.module_copy import get_layer
+from sheafmesh.data.tensors import DependencyTracker
 
 Call = tuple[str, int]  # A submodule's name, and the number of its earlier calls in the pass.
 Recording = dict[Call, tuple[list[Any], TreeSpec]]
@@ -85,10 +87,7 @@ class FrozenSplit:
         results = {
             call: tree_unflatten(map(restore_leaf, leaves), tree) for call, (leaves, tree) in self.results.items()
         }
-        names = {name for name, _ in self.results}
-        with _intercept_calls(module, names, lambda call, run: results[call] if call in results else run()):
-            outputs: Tensor = module(results[_INPUT])
-        return outputs
+        return _run_with_results(module, results)
 
     def _list_feature_calls(self) -> list[Call]:
         return [call for call, (leaves, _) in self.results.items() if any(_is_feature(leaf) for leaf in leaves)]
@@ -104,7 +103,7 @@ def record_calls(
         result = run()
         if calls is None or call in calls:
             leaves, tree = tree_flatten(result)
-            recording[call] = [leaf.clone() if isinstance(leaf, Tensor) else leaf for leaf in leaves], tree
+            recording[call] = list(map(_clone_leaf, leaves)), tree
             if calls is not None and len(recording) == len(calls):
                 raise _RecordingCompleteError
         return result
@@ -129,9 +128,11 @@ def find_split(module: nn.Module, inputs: Tensor, first: Recording, second: Reco
     with torch.no_grad():
         expected = module(inputs.clone())
     split = FrozenSplit(results)
-    for leaves, _ in results.values():
+    for call, (leaves, _) in results.items():
         for index, leaf in enumerate(leaves):
-            for kind in _Kind if isinstance(leaf, _Leaf) else ():
+            if not isinstance(leaf, _Leaf) or _is_used(module, {key: first[key] for key in results}, call, index):
+                continue
+            for kind in _Kind:
                 if kind is _Kind.NAN and not leaf.dtype.is_floating_point:
                     continue
                 leaves[index] = leaf._replace(kind=kind)
@@ -148,6 +149,47 @@ def verify_split(split: FrozenSplit, module: nn.Module, inputs: Tensor) -> bool:
     except Exception:  # The module is the user's code.
         return False
     return _is_result_equal(split, module, [features[1:].flip(0)], expected)
+
+
+def has_fixed_shapes(split: FrozenSplit, module: nn.Module, inputs: Tensor) -> bool:
+    """Return whether zero padding in `inputs` leaves the features' shapes unchanged. A module may skip the padding."""
+    names, padded = {name for name, _ in split.results}, inputs.clone()
+    padded[1, padded.shape[1] // 2 :] = 0
+
+    def list_shapes(rows: Tensor) -> list[torch.Size]:
+        return [features.shape for features in split.select_features(record_calls(module, names, rows), 1)]
+
+    try:
+        return list_shapes(inputs) == list_shapes(padded)
+    except Exception:  # The module is the user's code.
+        return False
+
+
+def _run_with_results(module: nn.Module, results: Mapping[Call, Any]) -> Tensor:
+    names = {name for name, _ in results}
+    with _intercept_calls(module, names, lambda call, run: results[call] if call in results else run()):
+        outputs: Tensor = module(results[_INPUT])
+    return outputs
+
+
+def _is_used(module: nn.Module, recording: Recording, call: Call, index: int) -> bool:
+    """Return whether a recorded tensor affects the outputs other than through the recorded calls.
+
+    Equal outputs cannot show that: a mask may be all true for the probe and for a placeholder.
+    """
+    copies = {key: [_clone_leaf(leaf) for leaf in leaves] for key, (leaves, _) in recording.items()}
+    results = {key: tree_unflatten(copies[key], tree) for key, (_, tree) in recording.items()}
+    tracker = DependencyTracker(copies[call][index])
+    try:
+        with torch.no_grad(), tracker:
+            outputs = _run_with_results(module, results)
+    except Exception:  # The module is the user's code, and may need a side effect of a recorded call.
+        return True
+    return tracker.may_affect(outputs)
+
+
+def _clone_leaf(leaf: Any) -> Any:
+    return leaf.clone() if isinstance(leaf, Tensor) else leaf
 
 
 def _is_result_equal(split: FrozenSplit, module: nn.Module, features: list[Tensor], expected: Tensor) -> bool:

@@ -134,7 +134,7 @@ def assign_slots(
             name: tensor for name, tensor in layer.named_buffers(recurse=False) if prefix + name in buffer_names
         }
         for name, tensor in tensors.items():
-            if id(tensor) in slots:
+            if id(tensor) in slots or not tensor.numel():
                 continue
             is_parameter = isinstance(tensor, nn.Parameter)
             is_variance = not is_parameter and "var" in name and bool((tensor >= 0).all())

@@ -104,7 +104,10 @@ class NodeModel(nn.Module):
         adapted, values, is_present = self._run_stages(inputs, is_complete)
         sketches = None
         if any(map(len, self.kernel_heads)):
-            parts = zip(values, self.variable_length_flags, strict=True)
+            unpadded = (
+                rows.nan_to_num() if stage.may_pad else rows for rows, stage in zip(values, self.stages, strict=True)
+            )
+            parts = zip(unpadded, self.variable_length_flags, strict=True)
             sketches = [sketch_readings(rows, flag, self.fusion.shape[1] - 1) for rows, flag in parts]
         encoder_lists = (self.encoders, self.stepped_encoders) if self.stepped_encoders else (self.encoders,)
         embeddings, layers = zip(*(self._run_encoders(items, values, sketches) for items in encoder_lists), strict=True)

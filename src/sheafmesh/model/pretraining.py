@@ -35,7 +35,7 @@ def find_pretrained_layers(module: nn.Module, factory_values: Mapping[Tensor, Te
     following_names = []  # Layers without a matrix belong to the matrix before them.
     for name, layer in reversed(list(module.named_modules())):
         following_names.append(name)
-        if matrices := [tensor for tensor in layer.parameters(recurse=False) if tensor.ndim >= 2]:
+        if matrices := [tensor for tensor in layer.parameters(recurse=False) if tensor.ndim >= 2 and tensor.numel()]:
             if names or any(
                 _has_trained_spectrum(m) or _has_other_distribution(m, factory_values[m]) for m in matrices
             ):

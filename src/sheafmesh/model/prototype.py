@@ -1,5 +1,6 @@
 """Builds an encoder's module, and learns by probe passes how it may be trained and what it costs."""
 
+import math
 import pkgutil
 from collections.abc import Mapping
 from contextlib import nullcontext
@@ -16,7 +17,7 @@ from sheafmesh.data.module_copy import copy_module, get_layer
 from sheafmesh.model.cnn import select_factory
 from sheafmesh.model.cost import Cost, measure_cost
 from sheafmesh.model.factorization import find_factorization
-from sheafmesh.model.frozen import FrozenSplit, find_split, record_calls, verify_split
+from sheafmesh.model.frozen import FrozenSplit, find_split, has_fixed_shapes, record_calls, verify_split
 from sheafmesh.model.layers import find_last_layer
 from sheafmesh.model.layout import WeightMap, assign_scales, assign_slots
 from sheafmesh.model.pretraining import find_pretrained_layers, has_trained_statistics, sample_matrices
@@ -95,6 +96,8 @@ def build_prototype(field_name: str, definition: EncoderDefinition, embedding_si
     # A stored log of an earlier version keeps its layout, and given weights are not a product of two factors.
     is_factorized = version > 2 and not pretrained_layers and definition.pretrained_weights is None
     try:
+        if version > 3:
+            _initialize_zero_output_layer(module, inputs)
         prototype = _probe_module(module, frozen_layers, pretrained_layers, inputs, version, is_factorized)
         prototype = _add_split(prototype, inputs, _create_probe(definition, _PROBE_ROW_COUNT + 2, PROBE_LENGTH + 1))
         with torch.no_grad():
@@ -124,6 +127,23 @@ def _accepts_single_row(module: nn.Module, inputs: Tensor) -> bool:
         return actual.shape == expected[:1].shape and torch.allclose(actual, expected[:1], 1e-4, 1e-4, equal_nan=True)
     except USER_ERRORS:
         return False
+
+
+@torch.no_grad()
+def _initialize_zero_output_layer(module: nn.Module, inputs: Tensor) -> None:
+    """Draw a matrix of zeros anew if it makes all embeddings equal, since the heads then give no gradient."""
+    matrices = [item for item in module.parameters() if item.requires_grad and item.ndim > 1 and item.numel()]
+    for matrix in reversed([matrix for matrix in matrices if not matrix.any()]):
+        old_outputs = copy_module(module)(inputs.clone())
+        if not old_outputs[0].equal(old_outputs[1]):
+            return
+        with PortableSampling():  # type: ignore[no-untyped-call]
+            nn.init.kaiming_uniform_(matrix, math.sqrt(5))
+        outputs = copy_module(module)(inputs.clone())
+        # The probe's rows are equal for an encoder that rounds them to tokens.
+        if not outputs[0].equal(outputs[1]) or (outputs.any() and not old_outputs.any()):
+            return
+        matrix.zero_()
 
 
 def _load_weights(module: nn.Module, path: str, field_name: str) -> None:
@@ -207,7 +227,11 @@ def _add_split(prototype: Prototype, inputs: Tensor, other_inputs: Tensor) -> Pr
         tensor = getattr(get_layer(perturbed, slot.layer), slot.name)
         tensor.data = tensor.data + 0.01 * torch.rand_like(tensor)
     split = find_split(module, inputs, record_calls(module, names, inputs), record_calls(perturbed, names, inputs))
-    if split is None or not verify_split(split, module, other_inputs):
+    if (
+        split is None
+        or not verify_split(split, module, other_inputs)
+        or not has_fixed_shapes(split, module, other_inputs)
+    ):
         return prototype
     resumed_cost = measure_cost(partial(split.resume_pass, module), split.compute_features(module, inputs))
     return replace(prototype, split=split, resumed_cost=resumed_cost)

@@ -36,7 +36,6 @@ from sheafmesh.runtime.samples.archives import unpack_arrays, write_npz
 from sheafmesh.runtime.samples.arrays import (
     convert_readings,
     convert_to_array,
-    is_missing_value,
     split_complex_values,
     unpack_rows,
 )
@@ -58,6 +57,7 @@ from sheafmesh.storage.reader import ALL_SAMPLES
 from sheafmesh.storage.types import FloatArray, Readings, SampleBatch, SampleSelection
 from sheafmesh.tasks import get_tasks
 from sheafmesh.tasks.base import Metrics, find_labelled_rows
+from sheafmesh.tasks.isolation import RowIndices
 
 __all__ = [
     "NodeClient",
@@ -229,7 +229,10 @@ class NodeClient:
         return answers[-1][0], np.concatenate([values for _, values in answers])[np.concatenate(row_indices).argsort()]
 
     def evaluate(self, arrays: Mapping[str, ArrayLike]) -> dict[str, Metrics]:
-        """Return each labelled task's metrics on `arrays`, which are as for `ingest`. They are not stored."""
+        """Return each labelled task's metrics on `arrays`, which are as for `ingest`. They are not stored.
+
+        Rows on which the model fails are left out, with a warning.
+        """
         if self.config is None:
             raise InputError("evaluate needs the node's tasks: create the client with connect_node('node.toml')")
         batch = convert_samples(self.config, _convert_arrays(arrays))
@@ -238,9 +241,30 @@ class NodeClient:
             if (is_labelled := find_labelled_rows(labels)).any():
                 if class_order := encode_class_order(self.config, {name: labels}):
                     self._request_json("GET", f"/v2/models/{name}?{urlencode(class_order)}")
-                predictions = self.predict(name, batch.inputs)[1]
-                metrics[name] = tasks[name].compute_metrics(predictions[is_labelled], labels[is_labelled])
+                indices, predictions = self._predict_rows(name, batch.inputs, np.flatnonzero(is_labelled))
+                metrics[name] = tasks[name].compute_metrics(predictions, labels[indices])
         return metrics
+
+    def _predict_rows(
+        self, task: str, inputs: Mapping[str, Readings], indices: RowIndices
+    ) -> tuple[RowIndices, FloatArray]:
+        """Return those of `indices` on which the node's model does not fail, and their values."""
+        pending, results, errors = [indices], [], []
+        for part in pending:
+            try:
+                results.append((part, self.predict(task, {name: rows[part] for name, rows in inputs.items()})[1]))
+            except NodeRequestError as error:
+                if error.status != http.client.INTERNAL_SERVER_ERROR:
+                    raise
+                if len(part) > 1:
+                    pending.extend(np.array_split(part, 2))
+                else:
+                    errors.append(error)
+        if not results:
+            raise errors[0]
+        if errors:
+            logging.getLogger(__name__).warning("%d of %d rows are left out: %s", len(errors), len(indices), errors[0])
+        return np.concatenate([part for part, _ in results]), np.concatenate([values for _, values in results])
 
     def _convert_readings(self, task: str, name: str, values: ArrayLike) -> Readings:
         array, shapes = convert_to_array(name, values), {}
@@ -332,9 +356,14 @@ def _convert_arrays(arrays: Mapping[str, ArrayLike]) -> dict[str, NDArray[Any]]:
 def _convert_column(name: str, values: Any) -> NDArray[Any]:
     """Booleans with missing rows become a ragged array, which keeps their type."""
     array = convert_to_array(name, values)
-    if array.ndim == 1 and array.dtype.kind == "f" and not (is_missing := np.isnan(array)).all():
-        is_boolean = all(isinstance(value, bool | np.bool_) or is_missing_value(value) for value in values)
-        return unpack_rows(array[~is_missing] == 1, (~is_missing).astype(np.intp)) if is_boolean else array
+    is_plain_array = type(values) is np.ndarray and values.dtype != object
+    if is_plain_array or array.dtype.kind not in "if" or array.shape not in ((array.size,), (array.size, 1)):
+        return array
+    cells = np.array(values.tolist() if isinstance(values, np.ndarray) else values, object).ravel()
+    is_boolean = np.array([isinstance(cell, bool | np.bool_) for cell in cells], np.bool_)
+    others = array.ravel()[~is_boolean]
+    if is_boolean.any() and (np.isnan(others) | (others == -1)).all():
+        return unpack_rows(array.ravel()[is_boolean] == 1, is_boolean.astype(np.intp))
     return array
 
 

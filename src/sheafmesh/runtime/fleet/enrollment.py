@@ -263,11 +263,16 @@ def _build_node_table(
 ) -> dict[str, Any]:
     """Return the existing `node.toml`, if any, with the inventory's values in place of its own."""
     node = inventory.nodes[node_id]
-    _, port = configuration.parse_address(node.address)
-    table: dict[str, Any] = {"id": node.id, "fleet": FLEET_FILENAME, "http_address": f"127.0.0.1:{port}"}
+    table: dict[str, Any] = {
+        "id": node.id,
+        "fleet": FLEET_FILENAME,
+        "http_address": _get_default_http_address(node.address),
+    }
     if (node_directory / NODE_FILENAME).exists():
         old_table = read_toml(node_directory / NODE_FILENAME)
         cleared_values = {key: getattr(cells, key, None) for key in old_table if getattr(node, key, None) is None}
+        if cells and not cells.http_address:
+            cleared_values["http_address"] = _get_default_http_address(cells.address)
         table |= {key: value for key, value in old_table.items() if value != cleared_values.get(key)}
     candidates = inventory.list_candidates(node_id)
     inventory_values = {
@@ -288,6 +293,10 @@ def _build_node_table(
     if not configuration.is_loopback_host(http_host):
         table.setdefault("token_file", TOKEN_FILENAME)
     return table
+
+
+def _get_default_http_address(address: str) -> str:
+    return f"127.0.0.1:{configuration.parse_address(address)[1]}"
 
 
 def _validate_node_table(table: dict[str, Any], fleet: FleetDefinition, inventory: Inventory) -> NodeConfig:

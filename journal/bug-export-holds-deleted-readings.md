@@ -21,6 +21,10 @@ The manifest records the first round that was fitted after the latest withdrawal
 has kernel heads, and names the remedy. A failed erasure is now retried (journal/bug-erasure-failures.md). The sketches
 stay in `node.sqlite` itself until that commit or `unpin`, as P87 states.
 
+An earlier release did not record when samples were withdrawn, so a model that it had pinned was still exported
+(`upgraded_pin_exports_deleted_readings`). The migration now takes every earlier model to predate the withdrawals, if there are any
+(`tests/storage/test_migrated_pins.py`).
+
 ## Cost
 
 A stopped node must run for a round between a correction and an export.

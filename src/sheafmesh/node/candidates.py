@@ -97,6 +97,9 @@ class CandidateTrainer:
         self._local = LocalModel(config, digests, records)
         model_type = SubstituteModel if checkpoint.SUBSTITUTE_PROGRESS_RECORD in records else RetainedModel
         self._retained = model_type(config, records) if checkpoint.RETAINED_MODEL_RECORD in records else None
+        selection = checkpoint.decode_selection(records)
+        if earlier_half := self._retained.blend if self._retained and selection.is_rollout_open else self._retained:
+            earlier_half.excluded_tasks = tuple(task for task in selection.unblended_tasks if task in config.tasks)
         self._substitutes = SubstituteFinder(config, digests)
         self._ensemble = EnsembleTrainer(config, records)
         self._retained_evidence: Mapping[str, float] = {}
@@ -129,6 +132,7 @@ class CandidateTrainer:
         records: dict[Source, Mapping[str, bytes]] = {}
         local = retained = substitute = fitted_substitute = None
         blend_scores: Mapping[str, TaskScore] = {}
+        earlier_tasks = self._local.list_fitted_tasks()
         is_scored = bool(candidates[Source.SHARED].task_scores)
         if result := self._local.train_round(shared, selection.trained_source is Source.LOCAL, is_scored):
             candidates[Source.LOCAL] = self._create_candidate(Source.LOCAL, result)
@@ -144,6 +148,8 @@ class CandidateTrainer:
         trained = candidates[select_trained_source(selection, local)]
         served_rows = trained.scored_rows
         has_jumped = self._update_retained_model(selection, trained, shared)
+        if self._retained is None and selection.trained_source is trained.source is Source.LOCAL:
+            has_jumped = self._retain_earlier_tasks(earlier_tasks, trained, shared.round)
         may_be_outdated = selection.is_substitute or served.is_disk_outdated or bool(self._required_logs)
         self._required_logs, frozen = {}, self._retained
         if self._retained:
@@ -171,6 +177,7 @@ class CandidateTrainer:
         loss_points = estimate_substitute_loss(shared) if is_trained_alone else 0.0
         adopted = dict(frozen.adopted_evidence) if frozen else {}
         observation = Observation(evidence, local, retained, has_jumped, substitute, loss_points, is_fetched, adopted)
+        observation = observation._replace(unblended_tasks=self._retained.excluded_tasks if self._retained else ())
         sheaf_state = shared.sheaf_state if trained.source is Source.SHARED else b""
         current = CurrentModel(trained, served_rows, self._definition, evidence, sheaf_state)
         if selection.is_rollout_open and self._retained:
@@ -237,6 +244,16 @@ class CandidateTrainer:
             saved = SavedModel.create(previous.round, self._definition, old)
             self._retained = RetainedModel(self._config, checkpoint.encode_retained_model(saved, previous.sheaf_state))
             self._retained_evidence = lost_evidence
+        return True
+
+    def _retain_earlier_tasks(self, tasks: tuple[str, ...], local: Candidate, round_number: int) -> bool:
+        """Retain `local` for `tasks` if its encoders are about to train for a further one, and return whether so."""
+        new_tasks = tuple(task for task in self._local.list_fitted_tasks() if task not in tasks)
+        if not tasks or not new_tasks:
+            return False
+        saved = SavedModel.create(round_number, self._definition, local.model)
+        self._retained = RetainedModel(self._config, checkpoint.encode_retained_model(saved, b""))
+        self._retained.excluded_tasks = new_tasks
         return True
 
     def _replaces_blend(self, local: Candidate) -> bool:

@@ -137,6 +137,7 @@ def convert_records(config: NodeConfig, digests: Mapping[str, str], checkpoint: 
             is_rollout_open=bool(served),
             evidence=selection.evidence,
             pre_promotion_digests=selection.pre_promotion_digests,
+            unblended_tasks=selection.unblended_tasks,
         )
     if any(sensor in stored.digests for sensor in new_sensors) or len(new_sensors) == len(config.sensors):
         # These are in the space of the replaced encoder.

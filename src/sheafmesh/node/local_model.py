@@ -133,6 +133,10 @@ class LocalModel:
         """Whether the model is what the node would have alone. One with fewer updates would flatter the mesh."""
         return not self.required_evidence and self._missing_update_count <= 0
 
+    def list_fitted_tasks(self) -> tuple[str, ...]:
+        """Return the tasks that have a head."""
+        return tuple(task for task in self._config.tasks if task in self._private)
+
     def train_round(self, shared: SharedRound, is_chosen: bool, is_scored: bool) -> TrainingResult | None:
         """Fit the heads and take an update that is due. Return None in a round in which an idle LOCAL does neither."""
         plan, buffer = shared.plan, shared.buffer

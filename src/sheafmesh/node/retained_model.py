@@ -39,6 +39,7 @@ class RetainedModel:
     """Only the worker thread calls it. The constructor raises `ValueError` if an encoder can no longer be built.
 
     `blend` is the earlier half of a retained blend. `adopted_evidence` has the sensors whose weights it has replaced.
+    It has no heads for `excluded_tasks`.
     """
 
     def __init__(self, config: NodeConfig, records: Mapping[str, bytes]) -> None:
@@ -59,6 +60,7 @@ class RetainedModel:
         self._trainer: Trainer | None = None
         self._withdrawn_row_count = 0
         self.adopted_evidence: dict[str, int] = {}
+        self.excluded_tasks: tuple[str, ...] = ()
 
     def adopt_snapshots(
         self, snapshots: Mapping[int, LogSnapshot], shared: SharedRound, evidence: Mapping[str, int]
@@ -85,8 +87,10 @@ class RetainedModel:
         coupler = self._sheaf if self._sheaf_state else shared.coupler  # A former LOCAL has no sheaf.
         model = self._model
         result = self._trainer.train_round(model.encoders, model.private, coupler, plan, shared.neighbor_reports)
-        self._model = replace(result.model, config=self._config)
-        result = replace(result, model=self._model)
+        private = {key: array for key, array in result.model.private.items() if key not in self.excluded_tasks}
+        scored_rows = {task: rows for task, rows in result.scored_rows.items() if task not in self.excluded_tasks}
+        self._model = replace(result.model, private=private, config=self._config)
+        result = replace(result, model=self._model, scored_rows=scored_rows)
         if self.blend is None:
             return result
         other = self.blend.fit_heads(shared, evidence)

@@ -7,7 +7,8 @@
     SHARED                 otherwise
 
 After a discontinuity, which is a lost fork or a switch between LOCAL and SHARED, the chosen one is blended evenly with
-RETAINED, the model from before: for `blend_round_count` rounds, or while RETAINED is better.
+RETAINED, the model from before: for `blend_round_count` rounds, or while RETAINED is better. So is LOCAL, for its
+earlier tasks only, when it begins to train for a further one.
 
 A node that has lost its RETAINED candidate with its disk opens a rollout with a substitute (substitute_model.py), if
 the new encoders score worse than that, or if the other holders have not found them as good as their own.
@@ -110,7 +111,8 @@ class Selection(Struct, frozen=True, kw_only=True):
     `evidence` is that of each sensor's log, and during a rollout that of the log behind RETAINED.
     `has_served_retained` and `is_substitute` describe the open rollout.
     `has_finished_rollout` lasts until the encoders change again. `pre_promotion_digests` are the encoders that a
-    promotion has replaced, and `is_trial_undone` is set in a rollout back to them.
+    promotion has replaced, and `is_trial_undone` is set in a rollout back to them. A blend's RETAINED
+    has no heads for `unblended_tasks`.
     """
 
     trained_source: Source = Source.SHARED
@@ -125,6 +127,7 @@ class Selection(Struct, frozen=True, kw_only=True):
     has_finished_rollout: bool = False
     pre_promotion_digests: dict[str, str] = {}
     is_trial_undone: bool = False
+    unblended_tasks: tuple[str, ...] = ()
 
     @property
     def unpinned_sources(self) -> tuple[Source, ...]:
@@ -195,6 +198,7 @@ class Observation(NamedTuple):
     substitute_loss_points: float = 0.0
     is_substitute_fetched: bool = False
     adopted_evidence: Mapping[str, int] = {}
+    unblended_tasks: tuple[str, ...] = ()
 
 
 class MeshState(NamedTuple):
@@ -249,9 +253,13 @@ def select_candidate(previous: Selection, observation: Observation, mesh: MeshSt
         if not _is_rollout_finished(rollout, observation, retained, mesh):
             return rollout
         has_jumped |= retained.is_undone and retained.is_blend
+    has_jumped |= previous.blend_round_count > 0 and previous.unblended_tasks != observation.unblended_tasks
     blend_round_count = SELECTION.blend_round_count if has_jumped else previous.blend_round_count - 1
     gain = retained.gains[0] if retained else Comparison()
-    is_extended = previous.blend_round_count > 0 and gain.is_probably_negative
+    # The loss from a further task grows with each update, so it is not yet significant when the blend would end.
+    has_further_task = bool(observation.unblended_tasks) and trained_source is Source.LOCAL
+    is_worse = gain.is_probably_negative or (has_further_task and gain.points < 0)
+    is_extended = previous.blend_round_count > 0 and is_worse
     # A substitute may be needed again if the holders reject the log later.
     is_final = previous.is_rollout_open and (previous.is_promoted or not previous.is_substitute)
     is_blended = retained and gain.points <= gain.margin
@@ -259,6 +267,7 @@ def select_candidate(previous: Selection, observation: Observation, mesh: MeshSt
         trained_source=trained_source,
         pinned_round=previous.pinned_round,
         blend_round_count=max(blend_round_count, int(is_extended)) if is_blended else 0,
+        unblended_tasks=observation.unblended_tasks,
         evidence=dict(observation.evidence),
         has_finished_rollout=previous.has_finished_rollout or is_final,
         pre_promotion_digests=previous.pre_promotion_digests if previous.is_promoted or not is_final else {},

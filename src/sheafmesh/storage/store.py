@@ -271,6 +271,8 @@ class Store(StoreReader):
             _, manifest.sample_bytes, manifest.arrival_checksum_sum = totals
             manifest.has_stale_sketches = None if manifest.withdrawn_sample_count else False
             manifest.fitted_withdrawn_count = manifest.withdrawn_sample_count
+            if manifest.withdrawn_sample_count:  # Any pinned model may be from before a withdrawal.
+                manifest.first_refitted_round = manifest.pin_refitted_round = None
             manifest.count_withdrawals(pending_count, min_sequence=0)
 
     def _write_manifest(self, manifest: schema.Manifest) -> None:

@@ -116,8 +116,7 @@ def test_fleet_status_refuses_the_certificate_of_a_revoked_node(run_command):
     with NodeProcess(load_node_config("stolen/node.toml")):
         assert poll_endpoints(list_endpoints(Path("fleet")), TIMEOUT_SECONDS)[0].status
         run_command(f"{ENROLL} --reissue a")
-        Path("fleet").rename("reissued")  # A process reads each path once.
-        assert "CERTIFICATE_VERIFY_FAILED" in poll_endpoints(list_endpoints(Path("reissued")), TIMEOUT_SECONDS)[0].error
+        assert "CERTIFICATE_VERIFY_FAILED" in poll_endpoints(list_endpoints(Path("fleet")), TIMEOUT_SECONDS)[0].error
 
 
 def test_dry_run_names_changed_links_and_addresses(run_command):

@@ -1,6 +1,7 @@
 """Encoders, adapters and tasks that use common PyTorch idioms. Readings are (6, 4), or (length, 4)."""
 
 import io
+import random
 import sys
 import threading
 import warnings
@@ -220,6 +221,42 @@ class WeightConstraints(Plain):
         self.first.weight.data *= torch.ones(24, 4).tril()
         self.last.weight.data = torch.renorm(self.last.weight.data, 2, 0, 0.5)
         return super().forward(readings)
+
+
+class ComplexFilter(Plain):
+    def __init__(self, input_shape, embedding_size):
+        super().__init__(input_shape, embedding_size)
+        self.filter = nn.Linear(2, 2, dtype=torch.cfloat)
+
+    def forward(self, readings):
+        values = self.filter(torch.complex(readings[..., :2], readings[..., 2:]))
+        return super().forward(torch.cat([values.real, values.imag], -1))
+
+
+class DoublePrecision(Plain):
+    def __init__(self, input_shape, embedding_size):
+        super().__init__(input_shape, embedding_size)
+        self.double()
+
+    def forward(self, readings):
+        return super().forward(readings.double()).float()
+
+
+class RandomConstants(Plain):
+    def __init__(self, input_shape, embedding_size):
+        super().__init__(input_shape, embedding_size)
+        self.register_buffer("offsets", torch.tensor(self.draw_offsets(), dtype=torch.float32))
+
+    def draw_offsets(self):
+        return np.random.randn(4) + random.random()
+
+    def forward(self, readings):
+        return super().forward(readings + self.offsets)
+
+
+class UnseededConstants(RandomConstants):
+    def draw_offsets(self):
+        return np.random.default_rng().normal(size=4)
 
 
 class PaddingAdapter(nn.Module):

@@ -49,6 +49,8 @@ ENCODERS = [
     idioms.EvaluationCache,
     idioms.MergedLowRankUpdate,
     idioms.EmptyParameters,
+    idioms.ComplexFilter,
+    idioms.DoublePrecision,
 ]
 CONFIGS = {
     "built-in MLP": build_config(normalization="auto"),

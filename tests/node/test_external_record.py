@@ -47,6 +47,19 @@ def test_node_that_is_restored_within_a_round_does_not_reuse_its_number():
     assert host.node.served.round == 7
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-corrected-clock-delays-readiness.md")
+def test_node_that_restarts_at_once_with_a_corrected_clock_is_ready_within_a_round():
+    simulation = create_line(["radar"] * 2)
+    host = simulation.hosts[1]
+    simulation.run_until(5)
+    host.clock_offset_seconds = -HOUR_SECONDS
+    simulation.run_until(10.8)
+    host.kill_process()
+    host.clock_offset_seconds = 0
+    host.start_process()
+    assert any(list_served_models(simulation, host, 11.8))
+
+
 def test_intact_node_that_starts_cut_off_commits_and_answers_in_every_round():
     simulation, host, _ = stop_second_node(19.2)
     host.start_process()

@@ -46,7 +46,9 @@ def run_status_command(
     fetch_status: Callable[[], Any]
     render_status: Callable[[Any], RenderableType]
     if node is not None and fleet_directory is None:
-        fetch_status = partial(_fetch_status, _create_node_client(node, token_file, ca_file), is_watching)
+        create_client = partial(_create_node_client, node, token_file, ca_file)
+        create_client()  # Bad input ends the command, also in a watch.
+        fetch_status = partial(_fetch_status, create_client, is_watching)
         render_status = _render_status
     elif node is None and fleet_directory is not None:
         from sheafmesh.runtime.monitoring.polling import list_endpoints
@@ -90,12 +92,16 @@ def _fetch_fleet_health(endpoints: Sequence["Endpoint"]) -> list["NodeHealth"]:
     return assess_fleet(poll_endpoints(endpoints, FLEET_TIMEOUT_SECONDS), HealthLimits(), links)
 
 
-def _fetch_status(client: "NodeClient", is_watching: bool) -> Any:
+def _fetch_status(create_client: Callable[[], "NodeClient"], is_watching: bool) -> Any:
     """Return the status. With `is_watching`, a failed request returns `{"error": message}` instead of exiting."""
     from sheafmesh.runtime.client import NodeRequestError
 
     try:
-        return client.get_status()
+        return create_client().get_status()  # The token or the certificate may have been renewed.
+    except InputError as error:
+        if is_watching:
+            return {"error": str(error)}
+        raise
     except NodeRequestError as error:
         if is_watching:
             return {"error": str(error)}

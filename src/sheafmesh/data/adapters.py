@@ -9,6 +9,7 @@ import torch
 from torch import Tensor, nn
 
 from sheafmesh.config import VARIABLE_LENGTH, AdapterDefinition, NodeConfig
+from sheafmesh.data.factories import FIRST_REPRODUCIBLE_VERSION, seed_global_generators, verify_equal_builds
 from sheafmesh.data.independence import FIRST_CHECKED_VERSION, RowDependenceError, verify_independent_rows
 from sheafmesh.data.module_copy import copy_module
 from sheafmesh.data.readings import create_example_readings, matches_input_shape
@@ -81,10 +82,19 @@ def _build_adapter(cache_key: bytes) -> nn.Module:
     )
     prefix = f"adapters.{sensor}.factory {definition.factory!r}"
     try:
-        factory = pkgutil.resolve_name(definition.factory)
-        adapter: nn.Module = factory(definition.input_shape, output_shape, **definition.arguments)
-        adapter.double().requires_grad_(False).eval()
+        with seed_global_generators("import"):
+            factory = pkgutil.resolve_name(definition.factory)
+
+        def call_factory() -> nn.Module:
+            with seed_global_generators(sensor):
+                module: nn.Module = factory(definition.input_shape, output_shape, **definition.arguments)
+            module.double().requires_grad_(False).eval()
+            return module
+
+        adapter = call_factory()
         example = torch.from_numpy(create_example_readings(definition.input_shape, 2)).double()
+        if version >= FIRST_REPRODUCIBLE_VERSION:
+            verify_equal_builds(adapter, call_factory(), example)
         shape = tuple(adapter(example.clone()).shape)
         if version >= FIRST_CHECKED_VERSION and matches_input_shape(shape, (2, *output_shape)):
             _verify_adapter_rows(adapter, example)

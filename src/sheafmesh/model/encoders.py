@@ -5,9 +5,10 @@ per definition and thread.
 """
 
 import functools
+import pkgutil
 import threading
-import zlib
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from operator import attrgetter
 
 import msgspec
@@ -17,14 +18,18 @@ from torch import Tensor, nn
 from torch.utils.checkpoint import checkpoint
 
 from sheafmesh.config import EncoderDefinition, FleetDefinition
+from sheafmesh.data.factories import FIRST_REPRODUCIBLE_VERSION, seed_global_generators, verify_equal_builds
 from sheafmesh.data.module_copy import copy_module, get_layer
+from sheafmesh.data.readings import create_example_readings
 from sheafmesh.data.stage import copy_tensor
 from sheafmesh.model.cnn import build_image_encoder
 from sheafmesh.model.dense import is_plain_mlp
+from sheafmesh.model.layout import split_complex_tensor
 from sheafmesh.model.mlp import build_mlp_encoder
 from sheafmesh.model.prototype import Prototype, build_prototype, set_training_mode
 from sheafmesh.model.state import EncoderLayout
 from sheafmesh.storage.types import FloatArray
+from sheafmesh.tasks.isolation import USER_ERRORS, is_user_factory
 
 __all__ = [
     "Encoder",
@@ -38,8 +43,6 @@ __all__ = [
 
 MAX_CACHED_ENCODERS = 32
 
-# Seeded initialisation uses PyTorch's global generator, so only one thread may build a module at a time.
-_build_lock = threading.Lock()
 _global_hook_lock = threading.RLock()
 
 
@@ -120,9 +123,9 @@ class Encoder:
                 view.copy_(reduced_gradient).mul_(slot.scale)
                 self.prototype.weight_map.get_mixing_view(flat).copy_(mixing_gradient)
             elif slot.scale == 1:
-                view.copy_(next(gradients).to_dense())
+                view.copy_(split_complex_tensor(next(gradients).to_dense()))
             else:
-                view.copy_(next(gradients).to_dense()).mul_(slot.scale)
+                view.copy_(split_complex_tensor(next(gradients).to_dense())).mul_(slot.scale)
             if slot.is_parameter and slot.anchor is not None and view.ndim > 1:
                 # Inputs after a ReLU have a common mean, so a row's mean shifts all outputs, which fixed statistics
                 # do not undo (gradient centralisation, Yong et al., 2020).
@@ -189,6 +192,19 @@ def _build_prototype(cache_key: bytes) -> Prototype:
     sensor, definition, embedding_size, seed, version = msgspec.msgpack.decode(
         cache_key, type=tuple[str, EncoderDefinition, int, int, int]
     )
-    with _build_lock, torch.random.fork_rng(devices=[]), torch.inference_mode(False):
-        torch.default_generator.manual_seed(zlib.crc32(f"{seed}/{sensor}".encode()))
-        return build_prototype(f"encoders.{sensor}", definition, embedding_size, version)
+
+    def build_seeded_prototype() -> Prototype:
+        with seed_global_generators(f"{seed}/{sensor}"), torch.inference_mode(False):
+            return build_prototype(f"encoders.{sensor}", definition, embedding_size, version)
+
+    if version < FIRST_REPRODUCIBLE_VERSION or not is_user_factory(definition.factory):
+        return build_seeded_prototype()
+    with seed_global_generators("import"), suppress(*USER_ERRORS):
+        pkgutil.resolve_name(definition.factory)  # An import may draw or seed, and runs only once in a process.
+    prototype, other = build_seeded_prototype(), build_seeded_prototype()
+    try:
+        example = torch.from_numpy(create_example_readings(definition.input_shape, 2))
+        verify_equal_builds(prototype.module, other.module, example)
+    except ValueError as error:
+        raise ValueError(f"encoders.{sensor}.factory {definition.factory!r}: {error}") from error
+    return prototype

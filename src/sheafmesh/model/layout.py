@@ -40,6 +40,7 @@ class Slot:
     columns: slice
     is_parameter: bool
     is_variance: bool
+    dtype: torch.dtype = torch.float32  # The tensor's. A complex one has a last axis of 2 in `shape`.
     scale: float = 1.0
     anchor: Tensor | None = None
     factorization: Factorization | None = None  # If there is one, `shape` is that of the reduced factor.
@@ -50,10 +51,15 @@ class Slot:
             values = self.anchor.add(values, alpha=self.scale)
         elif self.scale != 1:
             values = values * self.scale
+        if self.dtype.is_complex:
+            return torch.complex(values[..., 0], values[..., 1]).to(self.dtype)
+        if self.dtype == torch.float64:
+            values = values.double()
         return values.exp() if self.is_variance else values
 
     def encode_tensor(self, tensor: Tensor) -> Tensor:
         """Invert `decode_values`."""
+        tensor = split_complex_tensor(tensor)
         values = tensor.detach().clamp(min=_MIN_VARIANCE).log() if self.is_variance else tensor.detach()
         return (values if self.anchor is None else values - self.anchor) / self.scale
 
@@ -119,6 +125,11 @@ class WeightMap:
                 change /= 1 + squared_distance / SCALES.statistics_distance**2
 
 
+def split_complex_tensor(tensor: Tensor) -> Tensor:
+    """Return complex values as their real and imaginary parts along a new last axis, and others as they are."""
+    return torch.view_as_real(tensor.resolve_conj()) if tensor.is_complex() else tensor
+
+
 def assign_slots(
     module: nn.Module, buffer_names: Collection[str], factorization: Factorization | None = None
 ) -> WeightMap:
@@ -139,14 +150,15 @@ def assign_slots(
             is_parameter = isinstance(tensor, nn.Parameter)
             is_variance = not is_parameter and "var" in name and bool((tensor >= 0).all())
             row_count = len(tensor) if is_parameter and tensor.ndim >= 2 else 1
-            column_count = tensor.numel() // row_count
-            slot = Slot(layer_name, name, tensor.shape, len(shapes), slice(column_count), is_parameter, is_variance)
+            shape, dtype = split_complex_tensor(tensor).shape, torch.promote_types(tensor.dtype, torch.float32)
+            column_count = shape.numel() // row_count
+            slot = Slot(layer_name, name, shape, len(shapes), slice(column_count), is_parameter, is_variance, dtype)
             if factorization and (layer_name, name) == (factorization.layer, "weight"):
                 column_count = factorization.reduced_column_count
                 slot = replace(slot, shape=(row_count, column_count), columns=slice(column_count))
                 slots[id(tensor)] = replace(slot, factorization=factorization)
             slots.setdefault(id(tensor), slot)
-            bias = tensors.get("bias") if name == "weight" and tensor.ndim >= 2 else None
+            bias = tensors.get("bias") if name == "weight" and tensor.ndim >= 2 and not dtype.is_complex else None
             if bias is not None and bias.shape == (row_count,) and id(bias) not in slots:
                 slots[id(bias)] = replace(slot, name="bias", shape=bias.shape, columns=slice(column_count, None))
                 column_count += 1
@@ -169,7 +181,9 @@ def assign_scales(
             scale = 1.0
         else:
             is_matrix = min(weight_map.layout[slot.matrix_index]) > 1
-            row_norm = (float(tensor.detach().double().norm()) / math.sqrt(len(tensor)) if is_matrix else 0.0) or 1.0
+            row_norm = (
+                float(tensor.detach().abs().double().norm()) / math.sqrt(len(tensor)) if is_matrix else 0.0
+            ) or 1.0
             low, high = SCALES.row_norm_range
             scale = row_norm * (fine_tuning_scale if is_pretrained else 1 / min(max(row_norm, low), high))
         anchor = slot.encode_tensor(tensor) if is_pretrained else None

@@ -51,7 +51,7 @@ def has_trained_statistics(layer: nn.Module) -> bool:
 
 
 def _sample_values(tensor: Tensor) -> Tensor:
-    return tensor.detach().flatten()[:: tensor.numel() // _MAX_SAMPLE_SIZE + 1].float().sort().values
+    return tensor.detach().real.flatten()[:: tensor.numel() // _MAX_SAMPLE_SIZE + 1].float().sort().values
 
 
 def _has_other_distribution(tensor: Tensor, expected: Tensor) -> bool:
@@ -68,7 +68,7 @@ def _has_other_distribution(tensor: Tensor, expected: Tensor) -> bool:
 
 def _has_trained_spectrum(tensor: Tensor) -> bool:
     """Return whether the largest singular value is beyond that of independent random values."""
-    matrix = tensor.detach().flatten(1).float()
+    matrix = tensor.detach().real.flatten(1).float()
     matrix = matrix - matrix.mean()
     vector = matrix[matrix.norm(dim=1).argmax()]
     for _ in range(_POWER_ITERATION_COUNT):

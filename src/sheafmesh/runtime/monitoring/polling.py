@@ -155,10 +155,13 @@ async def _poll_endpoint(session: aiohttp.ClientSession, endpoint: Endpoint) -> 
     return PollResult(endpoint.id, status, is_ready=is_ready, reply_time_rounds=reply_time_rounds)
 
 
-@cache
 def _get_tls_context(ca_file: str | None, certificate_file: str | None) -> ssl.SSLContext:
-    if certificate_file:
-        return create_pinned_context(certificate_file)
+    """A node's own certificate is read for each request, since it may be renewed during a watch."""
+    return create_pinned_context(certificate_file) if certificate_file else _get_authority_context(ca_file)
+
+
+@cache
+def _get_authority_context(ca_file: str | None) -> ssl.SSLContext:
     context = create_client_context(ca_file)
     context.load_default_certs()  # For the nodes that have a certificate from a public authority.
     return context

@@ -33,9 +33,12 @@ IN_FLIGHT_ROUNDS = 0.05
 class Run:
     """The input of every checker."""
 
-    def __init__(self, directories: Sequence[Path], guest_only_nodes: Collection[int] = ()) -> None:
-        """Merge the shards in `directories`. Raise `InputError` unless they belong to one run."""
-        self._guest_only_nodes = guest_only_nodes
+    def __init__(self, directories: Sequence[Path], waiting_nodes: Collection[int] = ()) -> None:
+        """Merge the shards in `directories`. Raise `InputError` unless they belong to one run.
+
+        `waiting_nodes` never count as cut off at a start: they have only guests, or hear peers that refuse them.
+        """
+        self._waiting_nodes = waiting_nodes
         self.record = load_record(directories)
         self.manifest = self.record.manifest
         self.observations = self.record.observations
@@ -120,7 +123,7 @@ class Run:
             for action in self.deployment.plan.actions
             if action.kind in (ActionKind.WIPE, ActionKind.RESTORE_DISK)
         )
-        if is_disk_lost or node in self._guest_only_nodes or not self.has_answered(node, previous_time, boot_time):
+        if is_disk_lost or node in self._waiting_nodes or not self.has_answered(node, previous_time, boot_time):
             return False
         city = self.deployment.city
         return not any(

@@ -91,7 +91,8 @@ def run_seed(seed: int, engine: str, overrides: Sequence[str] = (), has_operatio
         peerless_nodes = {
             index for index in range(scenario.node_count) if not deployment.build_peers(index, 0, format_address)
         }
-        run = Run([output_directory], guest_only_nodes=peerless_nodes - set(operations.discovering_nodes))
+        revoked_nodes = {operations.revocation.node} if operations.revocation else set()
+        run = Run([output_directory], waiting_nodes=peerless_nodes - operations.discovering_nodes | revoked_nodes)
         _check_run(
             run, link_faults + list_faults(run) + operations.list_faults(operator.acknowledgement_times), log, result
         )

@@ -1,0 +1,28 @@
+# An encoder with a trainable complex or float64 layer never serves
+
+- State: fixed
+- Rank: 3
+- Promises: P104
+- Scripts: `complex_and_double_layers_never_serve`
+- Found by: an independent model that tested the clients and connectors
+- Tests: `tests/model/test_answer_paths.py::test_encoder_trains_and_all_paths_give_the_same_answers`
+
+## How it showed
+
+`enroll` accepted it, and it then failed on every sample.
+
+## Cause
+
+Every parameter was replaced with float32 values.
+
+## Fix
+
+A slot keeps its tensor's dtype. A complex tensor is shared as its real and imaginary parts.
+
+## Cost
+
+None.
+
+## Attempts that failed
+
+None.

@@ -1,0 +1,30 @@
+# An encoder's random constants differ in each process
+
+- State: fixed
+- Rank: 1
+- Promises: P29, P37, P104
+- Scripts: `numpy_random_constants_differ_by_process`
+- Found by: an independent model that tested the clients and connectors
+- Tests: `tests/model/test_random_constants.py`
+
+## How it showed
+
+With a projection from `np.random`, the node scored 92, but `evaluate`, the export and the pin after a restart scored 2
+to 14.
+
+## Cause
+
+Constants are not stored, and only PyTorch's generator was seeded. For an adapter, none was.
+
+## Fix
+
+The generators of PyTorch, NumPy and Python are seeded for encoders and adapters. From `format_version = 4`, a user's
+factory is called twice, and refused if the results differ.
+
+## Cost
+
+A start builds a user's encoder twice.
+
+## Attempts that failed
+
+None.

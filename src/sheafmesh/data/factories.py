@@ -1,0 +1,48 @@
+"""Makes a user's factory build the same module in every process. Its constants are neither stored nor sent."""
+
+import random
+import threading
+import zlib
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+
+from sheafmesh.data.module_copy import copy_module
+from sheafmesh.tasks.isolation import USER_ERRORS
+
+# A fleet of an earlier `format_version` keeps the modules that it runs.
+FIRST_REPRODUCIBLE_VERSION = 4
+
+_generator_lock = threading.RLock()
+
+
+@contextmanager
+def seed_global_generators(seed_text: str) -> Iterator[None]:
+    """Seed the generators of PyTorch, NumPy and Python for one thread at a time, and restore them afterwards."""
+    seed = zlib.crc32(seed_text.encode())
+    with _generator_lock, torch.random.fork_rng(devices=[]):
+        numpy_state, python_state = np.random.get_state(), random.getstate()
+        torch.default_generator.manual_seed(seed)
+        np.random.seed(seed)
+        random.seed(seed)
+        try:
+            yield
+        finally:
+            np.random.set_state(numpy_state)
+            random.setstate(python_state)
+
+
+def verify_equal_builds(first: nn.Module, second: nn.Module, example: Tensor) -> None:
+    """Raise `ValueError` if two results of one factory differ on random inputs like `example`."""
+    outputs = []
+    for module in (first, second):
+        with seed_global_generators("probe"), torch.no_grad():
+            try:
+                outputs.append(copy_module(module)(torch.rand_like(example)))
+            except USER_ERRORS:  # A module may refuse random values as implausible.
+                return
+    if not torch.allclose(outputs[0], outputs[1], 1e-4, 1e-4, equal_nan=True):
+        raise ValueError("it builds another module in each call; seed the generator of its random constants")

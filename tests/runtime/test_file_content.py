@@ -149,3 +149,8 @@ def test_wildcards_that_may_be_blocks_or_coordinates_are_refused(tmp_path):
     (tmp_path / "a.csv").write_text("range0,range1,range2,angle0,angle1,angle2,beam\n1,2,3,4,5,6,0\n")
     with pytest.raises(InputError, match="may be a block or one coordinate"):
         read_file(tmp_path / "a.csv", build_config((-1, 2)), ["sensor=range*,angle*"])
+
+
+def test_numbered_lists_that_may_be_points_or_coordinates_are_refused(read_csv):
+    with pytest.raises(InputError, match="may be a row or a column"):
+        read_csv("sensor_0,sensor_1,beam", '"[1,2]","[3,4]",1', config=build_config((-1, 2)))

@@ -144,3 +144,14 @@ def test_labels_of_an_earlier_release_have_the_classes_of_its_last_model(tmp_pat
     for open_store in (partial(open_reader, tmp_path), DiskStore):
         with open_store(config) as store:
             assert [REORDERED_CLASSES[index] for index in store.load_samples().labels["kind"].argmax(axis=1)] == CLASSES
+
+
+@pytest.mark.parametrize("classes", [[*CLASSES, "truck"], ["truck", *REORDERED_CLASSES]])
+def test_ingest_after_an_added_class_converts_corrected_labels_too(tmp_path, classes):
+    arrays = ARRAYS | {"id": np.arange(3), "kind": np.array(["car", "car", ""])}
+    with DiskStore(config := build_class_config(tmp_path, CLASSES)) as store:
+        store.add_samples(*validate_samples(config, arrays))
+        store.relabel_samples(["1", "2"], {"kind": np.eye(3, dtype="f4")[1:]})
+    with DiskStore(config := build_class_config(tmp_path, classes)) as store:
+        assert [store.add_samples(*validate_samples(config, arrays)).extended_count for _ in range(2)] == [3, 0]
+        assert [classes[index] for index in store.load_samples().labels["kind"].argmax(axis=1)] == CLASSES

@@ -70,3 +70,12 @@ def test_removed_label_does_not_return(add_batch):
     store.relabel_samples(store.load_sample_ids(), {"blockage": np.full((6, 8), np.nan, np.float32)})
     assert add_batch(store, FULL_BATCH).previously_deleted_count == 6
     assert list(store.load_samples().labels) == ["beam"]
+
+
+@pytest.mark.parametrize(("stored_id", "other_id"), [("12.0", "12"), ("12", "12.00")])
+def test_integer_id_is_the_same_with_a_decimal_point(stored_id, other_id):
+    store, batch = MemoryStore(), FULL_BATCH.select_rows([0])
+    store.add_samples([stored_id], batch)
+    assert store.add_samples([other_id], batch).duplicate_count == 1
+    assert store.relabel_samples([other_id], {"beam": np.full((1, 4), 0.5, np.float32)}) == 1
+    assert store.add_samples([other_id], FULL_BATCH.select_rows([1])).sample_count == 2

@@ -99,6 +99,8 @@ class StoreModel:
                 sample.replaced_tasks -= labels.keys()
             sample.sensors |= batch.inputs.keys()
             sample.labels |= {task: labels[task] for task in labels.keys() - sample.replaced_tasks}
+            if "beam" in labels and "beam" in sample.labels:  # A corrected index takes the new size too.
+                sample.labels["beam"] = self.encode_label("beam", np.argmax(sample.labels["beam"])).tolist()
 
     def list_stored(self):
         return [sample for sample in self.samples.values() if not sample.is_deleted]

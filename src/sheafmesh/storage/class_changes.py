@@ -64,3 +64,13 @@ def permute_labels(sample: StoredSample, permutations: Permutations) -> StoredSa
                 (len(indices),), np.append(label.decode_values(), np.float32(0))[indices].tobytes()
             )
     return sample._replace(labels=sample.labels | labels)
+
+
+def resize_label(label: StoredArray, size: int, class_lists: Sequence[ClassList]) -> StoredArray | None:
+    """Return `label` for `size` classes, or None if they lack one of its own. Without names, it must be an index."""
+    keys = {len(item.keys): list(map(int, item.keys)) for item in class_lists}
+    old_keys, new_keys = (keys.get(length, range(length)) for length in (label.shape[0], size))
+    values = {key: value for key, value in zip(old_keys, label.decode_values(), strict=True) if value}
+    if not values.keys() <= set(new_keys) or (len(values) > 1 and not class_lists):
+        return None
+    return StoredArray((size,), np.array([values.get(key, 0) for key in new_keys], "<f4").tobytes())

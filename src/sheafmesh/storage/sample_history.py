@@ -18,7 +18,7 @@ from sheafmesh.storage.fingerprints import (
     hash_bytes,
     hash_values,
 )
-from sheafmesh.storage.sample_ids import is_derived_from, is_derived_id
+from sheafmesh.storage.sample_ids import is_derived_from, is_derived_id, list_decimal_spellings
 
 # The `layout_hash` of a sample whose id was derived from other content than it arrived with.
 UNKNOWN_LAYOUT = 0
@@ -172,6 +172,11 @@ class HistoryTable:
         """Return the histories of all samples that have or had `sample_id`."""
         stored = self.find_stored(sample_id)
         return ([stored] if stored else []) + self.find_removed(sample_id)
+
+    def resolve_id(self, sample_id: str) -> str:
+        """Return `sample_id`, or another spelling of its number if only that is known."""
+        spellings = [sample_id, *list_decimal_spellings(sample_id, max_zero_count=9)]
+        return next(filter(self.find_all, spellings), sample_id)
 
     def find_sequences(self, index_key: int, excluded_layout_hash: int | None, after_sequence: int = 0) -> list[int]:
         """Return the samples with a derived id and the reading of `index_key`, except those of one layout."""

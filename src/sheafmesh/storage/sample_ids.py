@@ -12,6 +12,7 @@ from sheafmesh.storage.sample_encoding import encode_samples
 from sheafmesh.storage.types import SampleBatch
 
 _DERIVED_ID = re.compile(r"[0-9a-f]{32}-[1-9][0-9]*")
+_INTEGER_ID = re.compile(r"(-?[0-9]+)(\.0+)?")
 
 
 class DerivedIds(list[str]):
@@ -32,6 +33,13 @@ def derive_alternative_id(sample_id: str, file_hash: int) -> str:
     """Return the id of a new sample whose derived id an equal row of another file has taken."""
     number = 1 + int(compute_digest(f"{file_hash} {sample_id}".encode())[:15], 16)
     return f"{sample_id.partition('-')[0]}-{number}"
+
+
+def list_decimal_spellings(sample_id: str, max_zero_count: int) -> list[str]:
+    """Return 12 for 12.0, and 12.0, 12.00, ... for 12. A CSV file's ids keep such zeros unless all are integers."""
+    if not (match := _INTEGER_ID.fullmatch(sample_id)):
+        return []
+    return [match[1]] if match[2] else [f"{sample_id}.{'0' * count}" for count in range(1, max_zero_count + 1)]
 
 
 def compute_digest(value: bytes) -> str:

@@ -6,15 +6,15 @@ from enum import Enum, auto
 import msgspec
 
 from sheafmesh.storage import schema
-from sheafmesh.storage.class_changes import compute_permutation, permute_labels
+from sheafmesh.storage.class_changes import compute_permutation, permute_labels, resize_label
 from sheafmesh.storage.content_matching import ContentMatcher
 from sheafmesh.storage.errors import SampleConflictError
 from sheafmesh.storage.file_matching import RECURRING_ROW, UNIQUE_ROW, FileMatch
 from sheafmesh.storage.fingerprints import Fingerprint, Layout
 from sheafmesh.storage.legacy_samples import TombstoneConverter
-from sheafmesh.storage.sample_encoding import StoredSample, decode_sample
+from sheafmesh.storage.sample_encoding import StoredArray, StoredSample, decode_sample
 from sheafmesh.storage.sample_history import Origin, SampleHistory, select_layout_hash
-from sheafmesh.storage.sample_ids import compute_digest, derive_alternative_id
+from sheafmesh.storage.sample_ids import compute_digest, derive_alternative_id, list_decimal_spellings
 from sheafmesh.storage.sample_writer import SampleWriter
 
 
@@ -76,6 +76,8 @@ class SampleInserter(SampleWriter):
             history.matches_readings(rows[history.is_rounded]) for history in histories
         ):
             candidates = self._converter.find_by_earlier_id(sample_id, first_value)
+            for spelling in list_decimal_spellings(sample_id, max_zero_count=1):
+                candidates += self._histories.find_all(spelling)
             histories[:0] = [history for history in candidates if history.matches_row(rows[history.is_rounded])]
         if earlier_value and not any(history.matches_row(rows[history.is_rounded]) for history in histories):
             earlier_id, _ = self._convert_tombstones(sample_id, earlier_value, layout_hash)
@@ -175,13 +177,28 @@ class SampleInserter(SampleWriter):
             task: label for task, label in other_labels.items() if not history.is_replaced(task, row.labels[task])
         }
         self._remember_row(history, row)
-        if not inputs and not labels:
+        resized_labels = self._resize_corrected_labels(history, stored)
+        if not inputs and not labels and not resized_labels:
             return Outcome.DELETED_BEFORE if other_labels else Outcome.DUPLICATE
         for task in labels.keys() & history.corrections.keys():
             history.corrections[task].append(row.labels[task])
             self._histories.save_history(history)
-        self._replace_row(history.sequence, sample_id, stored_value, stored.merge_arrays(StoredSample(inputs, labels)))
+        self._replace_row(
+            history.sequence,
+            sample_id,
+            stored_value,
+            stored.merge_arrays(StoredSample(inputs, resized_labels | labels)),
+        )
         return Outcome.EXTENDED
+
+    def _resize_corrected_labels(self, history: SampleHistory, stored: StoredSample) -> dict[str, StoredArray]:
+        """Return those from before a change of the number of classes in the new size, since no file repeats them."""
+        labels = {}
+        for task in history.corrections.keys() & stored.labels.keys() & self._layout.class_names.keys():
+            label, size = stored.labels[task], self._layout.label_sizes.get(task)
+            if size and label.shape != (size,):
+                labels[task] = resize_label(label, size, self._manifest.class_lists.get(task, []))
+        return {task: label for task, label in labels.items() if label}
 
     def _restore_sample(self, history: SampleHistory, sample_id: str, value: bytes, row: Fingerprint) -> Outcome:
         """Store a deleted sample with the content of its row, whose labels replace all others that it had."""

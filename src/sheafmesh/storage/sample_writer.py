@@ -45,6 +45,7 @@ class SampleWriter:
 
     def relabel_sample(self, sample_id: str, labels: Mapping[str, StoredArray | None], class_names: ClassNames) -> bool:
         """Replace the labels of the tasks in `labels`, where None removes one, and return whether any changed."""
+        sample_id = self._histories.resolve_id(sample_id)
         history = self._histories.find_stored(sample_id)
         if history is None or self._remove_if_pending(history):
             raise UnknownSampleError(sample_id)

@@ -187,6 +187,12 @@ class Store(StoreReader):
             SampleWriter(self._connection, manifest).remove_pending_samples(step_fraction)
         return True
 
+    def check_sample_ids(self, sample_ids: Sequence[str]) -> None:
+        """Raise `UnknownSampleError` if `relabel_samples` would."""
+        with self._begin_transaction():
+            for sample_id in map(HistoryTable(self._connection).resolve_id, sample_ids):
+                self._find_rowid(sample_id)
+
     def relabel_samples(
         self, sample_ids: Sequence[str], labels: Mapping[str, FloatArray], settings: StorageSettings | None = None
     ) -> int:

@@ -145,9 +145,7 @@ class SampleRoutes:
         query, body = await _read_query(request, _RelabellingQuery, has_json_body=False), await read_body(request)
         check_class_order(self._config, query.class_order)
         if query.dry_run:
-            await self._read_store(
-                lambda store: store.load_sample_ids(SampleSelection(ids=batches.decode_labels(self._config, body)[0]))
-            )
+            await self._read_store(lambda store: store.check_sample_ids(batches.decode_labels(self._config, body)[0]))
             return build_json_response({"changed_count": 0, "sample_count": self._driver.manifest.sample_count})
         settings = self._config.settings.storage
 

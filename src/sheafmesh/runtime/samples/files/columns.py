@@ -109,15 +109,21 @@ class ArraySpecification:
     def join_arrays(self, arrays: Mapping[str, NDArray[Any]]) -> dict[str, NDArray[Any]]:
         """Return the node's arrays, each made of one or more of `arrays`."""
         groups = self.group_headings(list(arrays))
-        return {name: self.join_columns(name, [arrays[key] for key in keys]) for name, keys in groups.items()}
+        return {name: self.join_columns(name, keys, [arrays[key] for key in keys]) for name, keys in groups.items()}
 
-    def join_columns(self, name: str, columns: Sequence[NDArray[Any]]) -> NDArray[Any]:
+    def join_columns(self, name: str, headings: Sequence[str], columns: Sequence[NDArray[Any]]) -> NDArray[Any]:
         """Return `columns` side by side. Flat rows get the array's shape, if they have its number of values."""
         array, shape = columns[0], self.types[name].row_shape
         if len(columns) > 1:
             shapes = [[row.shape for row in column] if is_ragged(column) else column.shape for column in columns]
             if shapes.count(shapes[0]) < len(shapes):
                 raise InputError(f"{name}: its columns have different shapes: {shapes!s:.200}")
+            is_numbered = all(heading.rstrip("])")[-1:].isdigit() for heading in headings)
+            if is_numbered and {np.shape(row) for row in array} - {(0,)} == {(len(columns),)}:
+                raise InputError(
+                    f"{name}: each of the lists {list(headings)!s:.200} may be a row or a column of a reading; "
+                    "give one column of nested lists, or one column for each value"
+                )
             if is_ragged(array):
                 return build_ragged([np.stack(rows, axis=-1) for rows in zip(*columns, strict=True)])
             array = np.stack(columns, axis=-1)

@@ -42,7 +42,7 @@ def read_csv_arrays(path: Path, specification: ArraySpecification) -> dict[str, 
         column_type, is_only = specification.types[name], len(group) == 1
         cells = ((heading, [row[indices[heading]] for _, row in rows]) for heading in group)
         columns = [parser.parse_column(heading, column, column_type, is_only) for heading, column in cells]
-        arrays[name] = specification.join_columns(name, columns)
+        arrays[name] = specification.join_columns(name, group, columns)
     parser.check_decimal_separator()
     if table.delimiter == ";":
         _check_decimal_points(rows, [index for index in types if types[index].kind is not ColumnKind.ID])

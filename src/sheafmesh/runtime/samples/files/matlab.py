@@ -39,7 +39,7 @@ def read_matlab_arrays(path: Path, specification: ArraySpecification) -> dict[st
         columns = [_convert_variable(key, value, shapes[name]) for key, value in zip(keys, values, strict=True)]
         # A flattened reading may be in either order, so it is left for validation to refuse.
         has_several_axes = len(_squeeze_shape(shapes[name])) > 1
-        arrays[name] = columns[0] if has_several_axes else specification.join_columns(name, columns)
+        arrays[name] = columns[0] if has_several_axes else specification.join_columns(name, keys, columns)
     return arrays
 
 

@@ -32,7 +32,7 @@ def read_parquet_arrays(path: Path, specification: ArraySpecification) -> dict[s
     arrays = {}
     for name, group in groups.items():
         columns = [_convert_column(key, table[key].combine_chunks(), specification.types[name]) for key in group]
-        arrays[name] = specification.join_columns(name, columns)
+        arrays[name] = specification.join_columns(name, group, columns)
     return arrays
 
 

@@ -1,0 +1,25 @@
+# After a class is added, relabelled samples stop training
+
+- State: fixed
+- Rank: 2
+- Promises: P85, P98, P138
+- Scripts: none
+- Found by: an independent model that tested upgrades
+- Tests: `tests/storage/test_class_changes.py::test_ingest_after_an_added_class_converts_corrected_labels_too`
+
+## How it showed
+
+After the documented second ingest, accuracy fell from 97 to 64, and `samples export` failed
+(`added_class_drops_relabelled_samples`).
+
+## Cause
+
+An ingest gave labels their new size by storing the file's, which it skips for a relabelled sample.
+
+## Fix
+
+It converts the corrected label by its class, or by its index.
+
+## Cost
+
+A corrected power vector, or a label of a removed class, has no such conversion and must be relabelled.

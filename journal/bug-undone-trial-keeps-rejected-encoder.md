@@ -3,15 +3,16 @@
 - State: fixed
 - Rank: 2
 - Promises: P142
-- Scripts: `undone_trial_keeps_rejected_encoder`
+- Scripts: `undone_trial_keeps_rejected_encoder`, `wiped_node_keeps_undone_encoder`
 - Found by: an independent model that tested upgrades and changes
-- Tests: `tests/node/test_undone_changes.py::test_node_that_was_promoted_on_trial_returns_to_the_earlier_encoders`
+- Tests: `tests/node/test_undone_changes.py::test_node_that_was_promoted_on_trial_returns_to_the_earlier_encoders`, `tests/node/test_substitute.py::test_wiped_node_that_took_the_new_log_follows_the_reversal`
 
 **How it showed.** A node with 60 labels went from 57 to 29, and stayed there until a second `promote`.
 
 **Cause.** The return opened an ordinary rollout, which the node had too few rows to end.
 
-**Fix.** A promotion records the encoders that it replaces. A rollout back to exactly those ends after the catch-up, as an undone
+**Fix.** A promotion records the encoders that it replaces, and so does a wiped node that takes the new ones.
+A rollout back to exactly those ends after the catch-up, as an undone
 rollout does, unless they are significantly worse on the node's own rows.
 
 **Cost.** Such a return is not otherwise compared, however long ago the promotion was.

@@ -93,6 +93,20 @@ def test_wiped_node_with_few_labels_takes_a_trained_log(fleet, monkeypatch, gain
 
 
 @pytest.mark.usefixtures("no_snapshots")
+def test_wiped_node_that_took_the_new_log_follows_the_reversal(fleet, monkeypatch):
+    fix_comparisons(monkeypatch, Comparison())
+    for host in fleet.hosts:
+        fleet.restart_node(host, radar=replace(fleet.encoders["radar"], arguments={"hidden_sizes": [96]}))
+    fleet.run_rounds(10)
+    assert wipe_node(fleet, fleet.hosts[3])[-1] == (Source.SHARED,)
+
+    for host in fleet.hosts:
+        fleet.restart_node(host)
+
+    assert fleet.list_served_sources(fleet.hosts[3], 15)[-1] == (Source.SHARED,)
+
+
+@pytest.mark.usefixtures("no_snapshots")
 def test_substitute_trains_on_samples_that_return_after_it_began_to_serve(fleet, monkeypatch):
     fix_comparisons(monkeypatch, Comparison(-50, 5, 300))
     host = fleet.hosts[3]

@@ -110,8 +110,9 @@ class Selection(Struct, frozen=True, kw_only=True):
 
     `evidence` is that of each sensor's log, and during a rollout that of the log behind RETAINED.
     `has_served_retained` and `is_substitute` describe the open rollout.
-    `has_finished_rollout` lasts until the encoders change again. `pre_promotion_digests` are the encoders that a
-    promotion has replaced, and `is_trial_undone` is set in a rollout back to them. A blend's RETAINED
+    `has_finished_rollout` lasts until the encoders change again. `pre_trial_digests` are the encoders that the
+    node has left without proof, by a promotion or by declining a substitute, and
+    `is_trial_undone` is set in a rollout back to them. A blend's RETAINED
     has no heads for `unblended_tasks`.
     """
 
@@ -125,7 +126,7 @@ class Selection(Struct, frozen=True, kw_only=True):
     has_served_retained: bool = False
     is_substitute: bool = False
     has_finished_rollout: bool = False
-    pre_promotion_digests: dict[str, str] = {}
+    pre_trial_digests: dict[str, str] = {}
     is_trial_undone: bool = False
     unblended_tasks: tuple[str, ...] = ()
 
@@ -270,7 +271,7 @@ def select_candidate(previous: Selection, observation: Observation, mesh: MeshSt
         unblended_tasks=observation.unblended_tasks,
         evidence=dict(observation.evidence),
         has_finished_rollout=previous.has_finished_rollout or is_final,
-        pre_promotion_digests=previous.pre_promotion_digests if previous.is_promoted or not is_final else {},
+        pre_trial_digests=previous.pre_trial_digests if previous.is_promoted or not is_final else {},
     )
 
 

@@ -138,7 +138,10 @@ class Selector:
             pinned_round, pinned_model, pin_record = self._requested_pin[0] or (None, None, None)
             previous = structs.replace(previous, pinned_round=pinned_round)
         if self._is_promotion_requested:
-            previous = structs.replace(previous, is_promoted=True, pre_promotion_digests=self._retained_digests)
+            previous = structs.replace(previous, is_promoted=True, pre_trial_digests=self._retained_digests)
+        if fitted.substitute and observation.substitute and observation.substitute.is_attested:
+            digests = checkpoint.decode_retained_model(fitted.substitute[1]).definition.digests
+            previous = structs.replace(previous, pre_trial_digests=digests)
         self._requested_pin, self._is_promotion_requested = None, False
         if self._committing.selection.blend_round_count > previous.blend_round_count:
             observation = observation._replace(has_jumped=True)

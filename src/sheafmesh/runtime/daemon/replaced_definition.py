@@ -23,7 +23,9 @@ def keep_replaced_definition(config: NodeConfig, records: Mapping[str, bytes]) -
     definition = checkpoint.decode_definition(records)
     if checkpoint.RETAINED_MODEL_RECORD in records:
         definition = checkpoint.decode_retained_model(records).definition
-    fleet = build_fleet(config.fleet, definition, definition.encoders)
+    # A removed sensor's name may now be a task's, which `validate_fleet` would refuse.
+    kept_encoders = {sensor: item for sensor, item in definition.encoders.items() if sensor not in config.fleet.tasks}
+    fleet = build_fleet(config.fleet, definition, kept_encoders)
     is_known = any(
         fleet.encoders.keys() <= known.encoders.keys() and not find_replaced_sensors(known, fleet)
         for known in config.earlier_fleets

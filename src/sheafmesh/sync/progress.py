@@ -38,6 +38,8 @@ class ProgressParameters:
     restart_weight_fraction: float = 0.25
     # and the rate schedule moves back to this many steps per square root of the evidence, times the others' fraction.
     restart_step_ratio: float = 0.5
+    # Labels become predictable during this many steps. A later rise of their weight is like new labels.
+    settling_step_count: int = 24
     # A step of all holders, without noise, restores this much of `valid_percentage`.
     relearned_percentage: float = 3.0
     weight_smoothing_step_count: int = 64
@@ -80,6 +82,7 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
     valid_percentage: Annotated[int, msgspec.Meta(ge=0, le=100)] = 100
     known_recent_weight: _Count = 0  # The part of the surveys' recently withdrawn weight that has been subtracted.
     scaled_root_deficit: _Count = 0  # The part of `scaled_evidence_root` whose labels were deleted and not replaced.
+    reliable_percentage: _Count = 0  # The holders' weight over their stored weight, as the schedule has trained with it.
 
     @property
     def evidence(self) -> float:
@@ -141,6 +144,19 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
         """Return the state after a step whose survey has these weights."""
         return replace(self, fresh_percentage=math.ceil(100 * fresh_weight / max(1, fresh_weight, holder_weight)))
 
+    def record_reliability(self, holder_weight: int, stored_weight: int) -> "Progress":
+        """Return the state after a step whose survey has these weights. One that lacks many holders changes nothing."""
+        max_ratio, known_percentage = 1 + PARAMETERS.restart_weight_fraction, self.reliable_percentage
+        percentage = 100 * holder_weight // max(1, stored_weight, self.known_stored_weight)
+        if max_ratio * stored_weight < self.known_stored_weight or percentage <= known_percentage:
+            return self
+        if self.step_count <= PARAMETERS.settling_step_count or not known_percentage:
+            return replace(self, reliable_percentage=percentage)
+        if percentage <= max_ratio * known_percentage or holder_weight <= self.coverage:
+            return self
+        step_count = min(self.step_count, self._compute_restart_step(known_percentage / percentage))
+        return replace(self, step_count=step_count, reliable_percentage=percentage)
+
     def record_step(
         self,
         weight: int,
@@ -168,7 +184,7 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
         if changed_weight > PARAMETERS.restart_weight_fraction * known_weight:
             kept_fraction = known_weight / max(1, self.known_stored_weight)
             known_fraction = known_weight / max(1, self.known_stored_weight, confirmed_weight)
-            step_count = min(step_count, math.ceil(PARAMETERS.restart_step_ratio * known_fraction * root) + 1)
+            step_count = min(step_count, self._compute_restart_step(known_fraction))
             changed_fraction = changed_weight / max(confirmed_weight, known_weight + changed_weight)
             replaced_weight = self._compute_replaced_weight(removed_weight, stored_weight)
             # A window of samples turns over without end, so it counts by its fraction of the labels, not of the weight.
@@ -177,7 +193,7 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
             # The mean of the smaller fleet would give the larger one too strong a weight decay.
             mean_weight = max(kept_fraction * mean_weight, weight)
             known_weight += replaced_weight
-            state = replace(state, coverage=min(state.coverage + replaced_weight, self.coverage))
+            state = replace(state, coverage=min(state.coverage + replaced_weight, self.coverage), reliable_percentage=0)
         if anchoring.training_fraction == 1:
             mean_weight += (weight - mean_weight) / min(step_count, PARAMETERS.weight_smoothing_step_count)
             known_weight = max(known_weight, confirmed_weight)
@@ -195,6 +211,9 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
             anchoring=anchoring,
             valid_percentage=min(valid_percentage, 100),
         )
+
+    def _compute_restart_step(self, known_fraction: float) -> int:
+        return math.ceil(PARAMETERS.restart_step_ratio * known_fraction * (self.scaled_evidence_root / UNITS)) + 1
 
     def _compute_replaced_weight(self, removed_weight: int, stored_weight: int) -> int:
         """Return the part of `removed_weight` that new labels have replaced, or 0 unless holders are absent.

@@ -75,6 +75,7 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
                 self.recent_weight,
                 self.spent_weight,
             )
+            progress = progress.record_reliability(self.holder_weight, self.stored_weight)
             progress = progress.record_freshness(self.fresh_weight, self.holder_weight)
         else:
             progress = progress.record_withdrawals(self.withdrawn_weight, self.recent_weight)

@@ -28,7 +28,8 @@ from sheafmesh.tasks.features import TaskFeatures
 # A large node's updates carry little noise, so its new rows start to train in groups: a single one would stand out.
 ROW_GROUP_SIZE = 32
 MIN_GROUPED_ROW_COUNT = 256
-# An update has full weight if the heads explain this fraction of the targets' variance on held-out rows.
+# An update has full weight if the heads explain this fraction of the targets' variance on held-out rows,
+# or if the served heads have this skill. They can predict labels whose features the shared encoder has discarded.
 RELIABLE_EXPLAINED_VARIANCE = 0.4
 MIN_RELIABILITY = 0.05
 ARRIVALS_KEY = "drift/arrivals"  # In `ModelState.private`: the result of `tracking.encode_arrivals`.
@@ -170,6 +171,10 @@ class HeadTrainer:
                 if score := scorer.estimate_score(scored):
                     scores[name] = score
         unexplained_fraction = float(errors[0] / errors[1]) if errors[0] < errors[1] else 1.0
+        explained_fraction = 1 - unexplained_fraction
+        if scores and explained_fraction < RELIABLE_EXPLAINED_VARIANCE:
+            skills = [validation.estimate_skill(self._tasks[name], scored_rows[name], scores[name]) for name in scores]
+            explained_fraction = max(explained_fraction, sum(skills) / len(fit_errors))
         progress = self.progress._replace(unexplained_fraction=unexplained_fraction).encode_array()
         history = {
             ARRIVALS_KEY: tracking.encode_arrivals(self._drift),
@@ -177,7 +182,7 @@ class HeadTrainer:
         }
         return HeadResult(
             heads | history | {PROGRESS_KEY: progress} if heads else heads,
-            min(max((1 - unexplained_fraction) / RELIABLE_EXPLAINED_VARIANCE, MIN_RELIABILITY), 1.0),
+            min(max(explained_fraction / RELIABLE_EXPLAINED_VARIANCE, MIN_RELIABILITY), 1.0),
             scores,
             validation.compute_mean_score(scores.values()),
             compute_report(self._drift.reports),

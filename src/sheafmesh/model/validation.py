@@ -56,6 +56,7 @@ class ValidationParameters:
 
 
 PARAMETERS = ValidationParameters()
+_CHANCE_ORDER_COUNT = 3
 
 
 class TaskScore(Struct, frozen=True, kw_only=True):
@@ -179,6 +180,15 @@ def estimate_score(task: Task, rows: ScoredRows) -> TaskScore | None:
     trial_count = task.count_scored_rows(predictions, labels) / lag
     margin = max(jackknife_margin, _compute_binomial_margin(metrics[SCORE_METRIC], trial_count))
     return TaskScore(metrics=metrics, row_count=row_count, margin=margin)
+
+
+def estimate_skill(task: Task, rows: ScoredRows, score: TaskScore) -> float:
+    """Return a lower bound for `score` on a scale from 0, that of the same predictions in random order, to 1."""
+    orders = (np.random.default_rng(seed).permutation(len(rows.labels)) for seed in range(_CHANCE_ORDER_COUNT))
+    metrics = (task.compute_metrics(rows.predictions[order], rows.labels) for order in orders)
+    chance = float(np.max([item.get(SCORE_METRIC, math.nan) for item in metrics]))
+    gain = score.metrics[SCORE_METRIC] - score.margin - chance
+    return gain / (100 - chance) if gain > 0 else 0.0
 
 
 def compute_mean_score(scores: Collection[TaskScore]) -> float | None:

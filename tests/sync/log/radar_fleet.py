@@ -1,0 +1,48 @@
+"""A star of nodes with one sensor, whose encoder has the whole budget. Two of 32 latent values give a site's beam."""
+
+import numpy as np
+from msgspec.structs import replace
+
+from sheafmesh.config import EncoderDefinition
+from sheafmesh.model.predictor import Predictor
+from sheafmesh.storage.types import SampleBatch
+from sheafmesh.testbed.deployment import Deployment
+from sheafmesh.testbed.scenario import parse_scenario
+from sheafmesh.testbed.simulator.simulation import Simulation
+
+BEAM_COUNT = 8
+MIXING_MATRIX = np.linalg.qr(np.random.default_rng(0).normal(size=(32, 32)))[0]
+
+
+class RadarDeployment(Deployment):
+    def build_node_config(self, index, peers=()):
+        return replace(super().build_node_config(index, peers), beam_count=BEAM_COUNT)
+
+
+def create_star(node_count, encoder_arguments=None, **keys):
+    """Return a lossless simulation without samples, in which node 0 is the hub."""
+    group = {"name": "n", "node_count": node_count, "sensor_sets": ["radar"], "task_sets": ["beam"]}
+    group |= {"sample_count_range": [0, 0], "packet_loss": 0}
+    deployment = RadarDeployment(parse_scenario({"group": [group], "round_count": 1000, "budget_bytes": 32_000} | keys))
+    encoder = EncoderDefinition(input_shape=(32,), arguments=encoder_arguments or {})
+    deployment.fleet = replace(deployment.fleet, encoders={"radar": encoder})
+    deployment.city.get_neighbors = lambda index, time: [0] if index else list(range(1, node_count))
+    deployment.city.is_linked = lambda sender, receiver, time: True
+    return Simulation(deployment)
+
+
+def create_samples(row_count, seed, latent_index):
+    latent = np.random.default_rng(seed).normal(size=(row_count, 32))
+    beams = (np.arctan2(*latent.T[latent_index : latent_index + 2]) / np.pi + 1) * BEAM_COUNT / 2
+    labels = np.eye(BEAM_COUNT, dtype=np.float32)[beams.astype(int)]
+    return SampleBatch({"radar": (latent @ MIXING_MATRIX).astype(np.float32)}, {"beam": labels})
+
+
+def store_site_samples(host, row_count, latent_index=0):
+    host.store_samples(range(row_count), create_samples(row_count, host.index, latent_index))
+
+
+def measure_accuracy(host, latent_index=0):
+    samples = create_samples(1000, 999, latent_index)
+    predictions = Predictor(host.config).predict_rows(host.node.served.model, samples.inputs)["beam"]
+    return 100 * np.mean(predictions.argmax(axis=1) == samples.labels["beam"].argmax(axis=1))

@@ -13,7 +13,7 @@
 backlog reserves 14% of the budget.
 
 **Failed attempt.** The first version passed with leaves that sent no sums, and failed the script. A waiting head held back all
-backlog, and the limit ended with the overload. Backlog now passes such a head, the limit is 30% of the relay's bytes lower while a
-leaf lags, and it lasts 256 rounds. After that, entries grow, and leaves can lag again for about 10 rounds.
+backlog, and the limit ended with the overload. Backlog now passes such a head, the limit is 30% of the relay's bytes lower for each
+leaf that lags, and it lasts 256 rounds. After that, entries grow, and leaves can lag again for about 10 rounds.
 
 **Cost.** One hub shrinks the whole fleet's entries. The effect on rounds to the target was not measured against the earlier code.

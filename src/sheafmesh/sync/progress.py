@@ -82,7 +82,9 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
     valid_percentage: Annotated[int, msgspec.Meta(ge=0, le=100)] = 100
     known_recent_weight: _Count = 0  # The part of the surveys' recently withdrawn weight that has been subtracted.
     scaled_root_deficit: _Count = 0  # The part of `scaled_evidence_root` whose labels were deleted and not replaced.
-    reliable_percentage: _Count = 0  # The holders' weight over their stored weight, as the schedule has trained with it.
+    reliable_percentage: _Count = (
+        0  # The holders' weight over their stored weight, as the schedule has trained with it.
+    )
 
     @property
     def evidence(self) -> float:

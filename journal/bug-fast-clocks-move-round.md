@@ -23,6 +23,6 @@ three rounds after its boot. That wait is the cost, where the confirmed neighbou
 
 ## What remains
 
-A pair that hears nobody sees the same inputs as a pair with right clocks after a long outage, which must train together. When the two sides meet,
-one has to step. A step back would make the high-water marks refuse the updates of the repeated rounds, so the earlier side steps forward. This was
-reasoned, not tried. Round numbers jump, and none is used twice.
+No fix is possible within the other promises. A pair that hears nobody has the same inputs as a pair with right clocks after a long outage. That pair must
+train together (P58), so both clocks become confirmed. When it meets the fleet, the sides must agree on the time to exchange updates (P44), and a confirmed
+clock moves only forward (P45). So the fleet has to step. Round numbers jump, and none is used twice.

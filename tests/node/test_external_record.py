@@ -60,6 +60,24 @@ def test_node_that_restarts_at_once_with_a_corrected_clock_is_ready_within_a_rou
     assert any(list_served_models(simulation, host, 11.8))
 
 
+def test_round_that_a_lone_node_committed_with_a_fast_clock_does_not_spread():
+    simulation = create_line(["radar"] * 2)
+    other, host = simulation.hosts[0], simulation.hosts[1]
+    simulation.run_until(3)
+    other.kill_process()
+    host.clock_offset_seconds = HOUR_SECONDS
+    host.restart_process()
+    simulation.run_until(12)
+    fast_round = host.node.served.round
+    host.kill_process()
+    host.clock_offset_seconds = 0
+    host.start_process()
+    other.start_process()
+    simulation.run_until(30.9)
+    assert other.node.served.round == 30 < fast_round < host.node.served.round
+    assert other.node.served.is_in_sync and host.node.served.is_in_sync
+
+
 def test_intact_node_that_starts_cut_off_commits_and_answers_in_every_round():
     simulation, host, _ = stop_second_node(19.2)
     host.start_process()

@@ -12,6 +12,7 @@ Invariants:
 - A clock that has passed the epoch never returns to before it, where its node would wait instead of answering.
 - Of two unconfirmed clocks that disagree, the earlier wins, since a confirmed clock can still be corrected forward.
   The later wins if its node has a durable round after the earlier time, or if the earlier is only a lower bound.
+  A round that no neighbour confirmed does not count against two wall clocks that agree.
 """
 
 from enum import IntEnum
@@ -41,13 +42,23 @@ class ClockState(IntEnum):
 class MeshClock:
     """Maps monotonic seconds to mesh time."""
 
-    def __init__(self, round_seconds: float, wall_time: float, durable_round: int | None, now: float) -> None:
+    def __init__(
+        self,
+        round_seconds: float,
+        wall_time: float,
+        durable_round: int | None,
+        now: float,
+        confirmed_round: int | None = None,
+    ) -> None:
+        """`confirmed_round` is the last durable round with a confirmed clock, if that is not `durable_round`."""
         self._round_seconds = round_seconds
         self._boot_seconds = now
         self._earliest_time = durable_round or 0
         is_early_boot = durable_round is None and wall_time * round_seconds >= -_MAX_EPOCH_WAIT_SECONDS
         self._boot_time = wall_time if is_early_boot else max(wall_time, self._earliest_time)
         self.state = ClockState.UNCONFIRMED if self._boot_time == wall_time else ClockState.LOWER_BOUND
+        self._wall_time = wall_time
+        self.confirmed_round = self._earliest_time if confirmed_round is None else confirmed_round
         self._yield_at = inf
         self._is_contradicted = False
 
@@ -99,7 +110,9 @@ class MeshClock:
             self._yield_at = min(self._yield_at, now + _YIELD_TIMEOUT_ROUNDS * self._round_seconds)
             is_yielding = now > self._yield_at or (is_conflict_expired and self.state is ClockState.LOWER_BOUND)
         else:
-            is_possible = peer_time >= self._earliest_time and peer_state is not ClockState.LOWER_BOUND
+            agrees_with_wall_clock = abs(lead + self._boot_time - self._wall_time) < _AGREEMENT_ROUNDS
+            earliest_time = self.confirmed_round if agrees_with_wall_clock else self._earliest_time
+            is_possible = peer_time >= earliest_time and peer_state is not ClockState.LOWER_BOUND
             is_yielding = is_conflict_expired and is_possible
         if is_peer_confirmed or is_yielding:
             self._confirm_time(lead)

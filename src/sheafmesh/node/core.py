@@ -58,7 +58,7 @@ from sheafmesh.node.ledger import UpdateLedger, encode_time_base, select_marks
 from sheafmesh.node.limits import compute_max_link_count, verify_budget
 from sheafmesh.node.readiness import READINESS, Readiness
 from sheafmesh.node.reports import ReportTable
-from sheafmesh.node.rounds import RoundCounter
+from sheafmesh.node.rounds import RoundCounter, decode_confirmed_round, encode_confirmed_round
 from sheafmesh.node.saved_model import PinnedModel
 from sheafmesh.node.selector import Selector
 from sheafmesh.node.snapshot_transfer import SnapshotTransfer
@@ -112,7 +112,9 @@ class Node:
         seed = int.from_bytes(boot_id) >> 1
         self._config = config
         wall_time = (unix_time - fleet.epoch_unix_seconds) / fleet.round_seconds
-        self._clock = MeshClock(fleet.round_seconds, wall_time, records.decode_mesh_round(stored), now)
+        self._clock = MeshClock(
+            fleet.round_seconds, wall_time, records.decode_mesh_round(stored), now, decode_confirmed_round(stored)
+        )
         private = records.decode_private(config, stored)
         self._selector = Selector(config, digests, stored)
         had_model = checkpoint is not None and records.has_model(checkpoint.records)
@@ -346,6 +348,7 @@ class Node:
         if self._resumed_model:
             # Without the mesh round, the disk would look outdated after a few starts that each end before a job does.
             changes = {**self._commit.records, records.MESH_ROUND_RECORD: records.encode_mesh_round(current_round)}
+            changes |= encode_confirmed_round(self._clock)
             changes |= self._encode_serving_state(is_frozen=True) | commit_id_record
             self._commit = Commit(self._rounds.claim_round(current_round), changes, ())
             self._phase = _Phase.COMMITTING
@@ -358,6 +361,7 @@ class Node:
         self._uncommitted_records |= self._result.records
         self._uncommitted_records[records.MARKS_RECORD] = self._ledger.encode_marks(current_round)
         self._uncommitted_records[records.MESH_ROUND_RECORD] = records.encode_mesh_round(mesh_round)
+        self._uncommitted_records |= encode_confirmed_round(self._clock)
         selection_changes = self._select_candidate(bool(is_fitted), now)
         self._uncommitted_records |= self._readiness.encode_records() | commit_id_record
         round_number = self._rounds.claim_round(mesh_round)

@@ -7,12 +7,24 @@ A commit takes the number of its mesh round, or, if that number is used, the nex
 mesh time only after a wrong wall clock. The node then skips a round now and then, until mesh time has caught up.
 """
 
+from collections.abc import Mapping
 from math import floor, inf
 
 from sheafmesh.mesh.clock import MeshClock
 
 # A skipped round leaves the served encoders one entry behind, so all nodes skip the same few rounds.
 _SKIP_INTERVAL_ROUNDS = 8
+_CONFIRMED_ROUND_RECORD = "confirmed_round"
+
+
+def encode_confirmed_round(clock: MeshClock) -> dict[str, bytes | None]:
+    """Return the record of the last mesh round that had a confirmed clock. It is absent if that is the commit's own."""
+    return {_CONFIRMED_ROUND_RECORD: None if clock.is_confirmed else str(clock.confirmed_round).encode()}
+
+
+def decode_confirmed_round(records: Mapping[str, bytes]) -> int | None:
+    """Invert `encode_confirmed_round`."""
+    return int(records[_CONFIRMED_ROUND_RECORD]) if _CONFIRMED_ROUND_RECORD in records else None
 
 
 class RoundCounter:

@@ -29,7 +29,7 @@ def check_answers(
     """
     scores, reset_rounds = select_scores(run, run.observations.scores)
     for node in operations.rollout.promotion_times if operations.rollout else ():
-        times = acknowledgement_times.get("promotion", ())
+        times = acknowledgement_times.get("finished promotion", ())
         reset_rounds[node] = [*reset_rounds.get(node, ()), *map(math.ceil, times)]
     points: defaultdict[int, dict[int, dict[int, float]]] = defaultdict(dict)
     for score in scores:
@@ -68,4 +68,4 @@ def _list_exempt_intervals(
     if (correction := operations.correction) and correction.node == node:
         yield correction.start_time, get_end_time("correction") + CORRECTION_RECOVERY_ROUNDS
     if (rollout := operations.rollout) and node in rollout.promotion_times:
-        yield rollout.promotion_times[node], get_end_time("promotion")
+        yield rollout.promotion_times[node], get_end_time("finished promotion")

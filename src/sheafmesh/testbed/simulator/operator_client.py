@@ -202,6 +202,9 @@ class Operator(Observer):
 
     def _check_promotion(self, host: Host) -> None:
         rollout, status = self._operations.rollout, host.get_status()
+        if self._is_acknowledged("promotion", host) and status and status.is_ready and not status.rollout:
+            # The API answers a promotion only now.
+            self.acknowledgement_times.setdefault("finished promotion", [self._simulation.time])
         is_due = rollout and not rollout.undo_times and self._is_last_round()
         if is_due and self._is_acknowledged("promotion", host) and status and status.rollout:
             self._add_failure("promotion", host, "has not ended the rollout that it was told to end")

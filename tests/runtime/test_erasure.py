@@ -21,7 +21,7 @@ from sheafmesh.runtime.ingestion import StoppedNode
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import StorageError
 from sheafmesh.storage.reader import open_reader
-from sheafmesh.storage.types import SampleSelection
+from sheafmesh.storage.types import Commit, SampleSelection
 from tests.runtime.support import TIMEOUT_SECONDS, NodeProcess, build_config, wait_until
 from tests.support import AUTHORITY, create_samples
 
@@ -218,3 +218,12 @@ def test_pin_that_a_stopping_node_commits_is_acknowledged(config):
     asyncio.run(stop_during_pin())
     with open_reader(config.data_directory) as reader:
         assert "pinned" in reader.load_checkpoint().records
+
+
+def test_export_waits_for_a_running_node_whose_log_is_empty(config, monkeypatch):
+    with DiskStore(config) as store:
+        store.delete_samples(FIRST_SAMPLE)
+        store.check_readers()
+        commit = Commit(store.manifest.round + 1, {}, ())
+        monkeypatch.setattr("time.sleep", lambda _: store.write_commit(commit, withdrawn_count=1))
+        assert load_exportable_model(config)[0] == commit.round

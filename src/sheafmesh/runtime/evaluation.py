@@ -63,11 +63,10 @@ def _restore_durable_model(config: NodeConfig, checkpoint: Checkpoint | None) ->
 
 def load_exportable_model(config: NodeConfig) -> tuple[int, ModelState]:
     """Return `load_durable_model`. Raise `ValueError` if it may hold sketches of deleted or relabelled samples."""
+    # A node that has stopped cleanly will not refit its model. It deletes the log's index, which a reader creates.
+    may_be_running = Path(config.data_directory, f"{DATABASE_FILENAME}-shm").exists()
     with open_reader(config.data_directory, config) as reader:
         withdrawn_count = reader.load_manifest().withdrawn_sample_count
-        # A node that has stopped cleanly leaves an empty log, and will not refit its model.
-        log_path = Path(config.data_directory, f"{DATABASE_FILENAME}-wal")
-        may_be_running = log_path.exists() and log_path.stat().st_size > 0
         deadline = time.monotonic() + may_be_running * max(
             REFIT_TIMEOUT_ROUNDS * config.fleet.round_seconds, MIN_REFIT_TIMEOUT_SECONDS
         )

@@ -1,6 +1,6 @@
 # Sections give away the head of a node that has all of an area's labels (K16)
 
-- State: open: if one node has all of an area's labels, a neighbour with a few labels gets as good a head from its sections; `sheaf.mode=off` prevents that.
+- State: given up: if one node has all of an area's labels, a neighbour with a few labels gets as good a head from its sections; `sheaf.mode=off` prevents that.
 - Rank: 2
 - Promises: P16, P55
 - Scripts: none
@@ -24,3 +24,6 @@ None.
 More noise, over 300 rounds and three seeds: at 4 times the default the neighbour still reached 100, and at 16 times 90 to
 95, since a section averages fresh noise away. Waiting for a second contributor was not built: the first message of either
 would still be its own head.
+
+No fix is possible that keeps P4 and P6. Those require that the sections of a node with many labels improve the head of a neighbour with few, and with
+one contributor that improvement can only be toward its head. Sending nothing is `sheaf.mode=off`.

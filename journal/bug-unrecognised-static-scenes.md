@@ -25,5 +25,11 @@ events now gain 0.08, and 5 or 20 static positions send nothing.
 ## Attempts
 
 The [wider clustering rules](sample-buffer.md) that were tried earlier also merged up to half of the distinct rows of real
-recordings. No new rule was built. Counting by the scenes' participation ratio would give the second case 11 samples, and so
+recordings.
+
+A prototype took rows with equal labels for one scene if their residuals have the spectrum of white noise. It found 40 scenes with a label each, but not
+40 with 8 labels or 100 with 64. And the rows that it found are also 1,200 independent samples of 40 classes, whose means a shared encoder must
+learn (P5). No rule on the data can tell those apart, so the first case is given up.
+
+The second has a fix left to try: give each recognised cluster the weight of one row in the encoder's steps, also if its rows are not consecutive. Counting by the scenes' participation ratio would give the second case 11 samples, and so
 silence any vehicle that often stops.

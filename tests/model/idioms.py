@@ -11,6 +11,7 @@ import torch
 from msgspec.structs import replace
 from torch import nn
 from torch.nn import functional
+from torch.utils.checkpoint import checkpoint
 
 from sheafmesh.config import AdapterDefinition, EncoderDefinition, FleetDefinition, NodeConfig, TaskDefinition
 from sheafmesh.storage.types import SampleBatch
@@ -221,6 +222,33 @@ class WeightConstraints(Plain):
         self.first.weight.data *= torch.ones(24, 4).tril()
         self.last.weight.data = torch.renorm(self.last.weight.data, 2, 0, 0.5)
         return super().forward(readings)
+
+
+class SparseAdjacency(Plain):
+    def __init__(self, input_shape, embedding_size):
+        super().__init__(input_shape, embedding_size)
+        self.register_buffer("adjacency", torch.eye(4).to_sparse())
+
+    def forward(self, readings):
+        return super().forward(torch.sparse.mm(self.adjacency, readings.reshape(-1, 4).T).T.reshape(-1, *SHAPE))
+
+
+class RunningMinimum(Plain):
+    def __init__(self, input_shape, embedding_size):
+        super().__init__(input_shape, embedding_size)
+        self.register_buffer("minimum", torch.tensor(torch.inf))
+        self.register_buffer("unused_threshold", torch.tensor(torch.nan))
+
+    def forward(self, readings):
+        if self.training:
+            self.minimum.copy_(self.minimum.minimum(readings.min()))
+        return super().forward(readings)
+
+
+class ReentrantCheckpoint(Plain):
+    def forward(self, readings):
+        hidden = self.first(readings).relu().mean(1)
+        return checkpoint(self.last, hidden, use_reentrant=True) if self.training else self.last(hidden)
 
 
 class ComplexFilter(Plain):

@@ -50,6 +50,8 @@ ENCODERS = [
     idioms.MergedLowRankUpdate,
     idioms.EmptyParameters,
     idioms.ComplexFilter,
+    idioms.SparseAdjacency,
+    idioms.ReentrantCheckpoint,
     idioms.DoublePrecision,
 ]
 CONFIGS = {
@@ -58,6 +60,7 @@ CONFIGS = {
     "built-in pooling": build_config(shape=(-1, 4), normalization="auto"),
     **{encoder.__name__: build_config(encoder) for encoder in ENCODERS},
     "zero output layer": build_config(idioms.ZeroOutputLayer, version=4),
+    "running minimum": build_config(idioms.RunningMinimum, version=4),
     "in-place encoder": build_config(idioms.InPlaceScaling, shape=(2,)),
     "recurrent": build_config(idioms.Recurrent, shape=(-1, 4)),
     "global pooling": build_config(idioms.GlobalPooling, shape=(-1, 4)),

@@ -91,6 +91,8 @@ class _TraceableCalls(TorchFunctionMode):
     def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         if getattr(func, "__self__", None) is Tensor.data and isinstance(args[0], nn.Parameter):
             return args[0].detach().clone() if func.__name__ == "__get__" else None
+        if func is torch.sparse.mm:  # Its matrix has been made dense.
+            return torch.mm(*args)
         reduce_axis = _POOLING_REDUCTIONS.get(getattr(func, "__name__", ""))
         if (
             reduce_axis

@@ -92,7 +92,14 @@ def run_training_pass(weights: FloatArray, parts: Sequence[SensorBatch]) -> Trai
 
     def run_backward_pass(gradient: FloatArray) -> FloatArray:
         product = (outputs * torch.from_numpy(gradient)).sum()  # `grad_outputs` would import SymPy, which takes 1 s.
-        return encoder.flatten_gradients(iter(torch.autograd.grad(product, encoder.parameters, materialize_grads=True)))
+        try:
+            product.backward()  # type: ignore[no-untyped-call]  # A reentrant checkpoint refuses `autograd.grad`.
+            return encoder.flatten_gradients(
+                torch.zeros_like(item) if item.grad is None else item.grad for item in encoder.parameters
+            )
+        finally:
+            for parameter in encoder.parameters:
+                parameter.grad = None
 
     buffer_changes = encoder.read_buffer_changes() if encoder.has_buffers else None
     return TrainingPass(outputs.detach().numpy(), run_backward_pass, buffer_changes)

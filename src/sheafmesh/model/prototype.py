@@ -71,6 +71,7 @@ def build_prototype(field_name: str, definition: EncoderDefinition, embedding_si
         # A log of version 1 may start from the weights that PyTorch's own kernels give.
         with PortableSampling() if version > 1 else nullcontext():  # type: ignore[no-untyped-call]
             module: nn.Module = factory(definition.input_shape, embedding_size, **definition.arguments)
+        _convert_sparse_constants(module)
         frozen_layers = _list_frozen_layers(module)
         with torch.no_grad():
             inputs = _create_probe(definition, _PROBE_ROW_COUNT, PROBE_LENGTH)
@@ -146,6 +147,14 @@ def _initialize_zero_output_layer(module: nn.Module, inputs: Tensor) -> None:
         matrix.zero_()
 
 
+def _convert_sparse_constants(module: nn.Module) -> None:
+    """Make them dense. Comparisons, copies and recorded programs need a tensor's storage."""
+    for layer in module.modules():
+        for name, value in [*vars(layer).items(), *layer.named_buffers(recurse=False)]:
+            if isinstance(value, Tensor) and value.layout != torch.strided:
+                setattr(layer, name, value.to_dense())
+
+
 def _load_weights(module: nn.Module, path: str, field_name: str) -> None:
     """A file may hold tied weights once, as `safetensors.torch.save_model` writes them, or under each name."""
     try:
@@ -186,6 +195,8 @@ def _probe_module(
         weight_map = assign_slots(module, shared_names)
     else:
         shared_names = {name for name in changed_names if buffers[name].is_floating_point()}
+        if version > 3:  # No mean includes infinity, with which a running minimum starts.
+            shared_names = {name for name in shared_names if buffers[name].isfinite().all()}
         factorization = find_factorization(module, inputs) if is_factorized else None
         weight_map = assign_scales(
             module, assign_slots(module, shared_names, factorization), pretrained_layers, version

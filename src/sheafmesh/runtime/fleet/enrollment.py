@@ -211,7 +211,7 @@ def _load_registry(
             if not path.with_name(IDENTITY_FILENAME).exists():
                 raise InputError(
                     f"{registry_path} is missing, so the key of node {path.parent.name!r} is unknown; restore the "
-                    f"file, or create it empty to issue new keys to all nodes without an {IDENTITY_FILENAME}"
+                    "file, or create it empty to issue new keys to the nodes whose keys no other file records"
                 )
     registry = read_registry(directory)
     revoked_keys = {*registry.revoked_keys, *fleet.revoked_keys}

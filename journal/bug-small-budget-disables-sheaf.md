@@ -1,11 +1,11 @@
 # A budget under about 5,800 bytes silently turns beam sections off
 
-- State: open: a `budget_bytes` under about 5,800 is accepted, but no beam section is sent.
+- State: fixed
 - Rank: 3
 - Promises: P6, P119
 - Scripts: `small_budget_disables_sheaf`
 - Found by: an independent model that tested the core
-- Tests: `tests/node/test_section_traffic.py::test_accepted_budget_carries_beam_sections`
+- Tests: `tests/node/test_section_traffic.py::test_accepted_budget_carries_beam_sections`, `tests/sheaf/test_fragments.py`
 
 ## How it showed
 
@@ -13,16 +13,15 @@ With `budget_bytes = 5000`, `sheaf_weight` stayed 0.
 
 ## Cause
 
-A beam section takes about 810 bytes, and is dropped if that exceeds 14% of the budget.
+A beam section takes about 810 bytes, and was dropped if that exceeded 14% of the budget.
 
 ## Fix
 
-None yet. A refusal would stop fleets that run today at their upgrade, and saving the share over several rounds would
-exceed 14% in one. Splitting a section over rounds would keep every promise.
+Such a section is sent in fragments, one in each of the link's turns.
 
 ## Cost
 
-None.
+None at larger budgets. At small ones, a section takes several rounds for each neighbour, and a lost fragment loses it.
 
 ## Attempts that failed
 

@@ -32,15 +32,7 @@ def test_unlabelled_samples_start_no_extra_rounds():
     assert host.get_status().counters["commits"] - commit_count <= 4
 
 
-@pytest.mark.parametrize(
-    "budget_bytes",
-    [
-        7000,
-        pytest.param(
-            5000, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no section fits in 14% of it")
-        ),
-    ],
-)
+@pytest.mark.parametrize("budget_bytes", [7000, 5000, 3000])
 def test_accepted_budget_carries_beam_sections(monkeypatch, budget_bytes):
     """A simulated fleet relays four encoders and needs more, so its sections get the share of `budget_bytes`."""
     config = build_config((2,))

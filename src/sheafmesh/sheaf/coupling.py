@@ -6,6 +6,7 @@ the worker thread.
 
 import hashlib
 from collections.abc import Callable, Hashable, Mapping
+from contextlib import suppress
 from functools import partial
 from typing import Any
 
@@ -16,8 +17,10 @@ from msgspec import Struct
 from sheafmesh.config import NodeConfig
 from sheafmesh.mesh.wire import MAX_PAYLOAD_BYTES, PAYLOAD_OVERHEAD_BYTES, SHEAF_ROUND_BYTES
 from sheafmesh.model.heads import HeadFit
+from sheafmesh.sheaf.fragments import FRAGMENT_OVERHEAD_BYTES, FragmentLink
 from sheafmesh.sheaf.messages import (
     Projection,
+    decode_fragment,
     decode_message,
     decode_stored_projections,
     encode_message,
@@ -96,6 +99,7 @@ class Sheaf:
         if any(link.get("payload") for link in restored.links.values()):
             self._migration_round_count = PARAMETERS.migration_round_count
         self._round = 0
+        self._fragment_links: dict[str, FragmentLink] = {}
         self.label_sections: dict[str, Matrix | None] = {}  # The latest results of `couple_labels`.
         self._sent_rounds: dict[str, dict[Hashable, int]] = {}  # By peer and `Projection.key`. None is any message.
 
@@ -112,9 +116,16 @@ class Sheaf:
         """
         if not self._stalks:
             return
+        links = self._fragment_links if round_number - self._round <= self._max_stale_rounds else {}
+        self._fragment_links = {peer_id: links.get(peer_id) or FragmentLink() for peer_id in link_secrets}
         self._round = round_number
         self._sent_rounds = {peer_id: self._sent_rounds.get(peer_id, {}) for peer_id in link_secrets}
         messages = {peer_id: decode_message(received[peer_id]) for peer_id in link_secrets if peer_id in received}
+        for peer_id, message in messages.items():
+            if fragment := decode_fragment(received[peer_id]):
+                with suppress(ValueError):  # `validate_message` cannot check a part of a projection.
+                    payload = self._fragment_links[peer_id].add_fragment(fragment)
+                    message.projections.extend(decode_message(payload).projections)
         self._migration_round_count = max(self._migration_round_count - bool(messages), 0)
         reports = self._reports | {peer_id: (item.rotation_report, round_number) for peer_id, item in messages.items()}
         self._reports = {key: item for key, item in reports.items() if round_number - item[1] < self._max_stale_rounds}
@@ -138,19 +149,28 @@ class Sheaf:
         return self.label_sections[task]
 
     def build_messages(self, budget_bytes: int, rotation_report: float) -> dict[str, bytes]:
-        """Return payloads that fit in `budget_bytes`. Links, and a link's spaces, are served least recent first."""
+        """Return payloads that fit in `budget_bytes`. Links, and a link's spaces, are served least recent first.
+
+        A projection that exceeds the whole budget takes the link's turns until it has been sent in fragments.
+        """
         messages: dict[str, bytes] = {}
         encodings = {}  # By identity, since links share projections. Each value keeps its projection alive.
         max_bytes = min(budget_bytes - MESSAGE_OVERHEAD_BYTES, MAX_PAYLOAD_BYTES) - _FRAMING_BYTES
         for peer_id, sent_rounds in sorted(self._sent_rounds.items(), key=lambda item: item[1].get(None, -1)):
             projections = [item for stalk in self._stalks.values() for item in stalk.get_projections(peer_id)]
-            parts, free_bytes = {}, max_bytes
+            parts: dict[Hashable, bytes] = {}
+            free_bytes, fragment = max_bytes, None
             for item in sorted(projections, key=lambda item: sent_rounds.get(item.key, -1)):
                 if id(item) not in encodings:
                     encodings[id(item)] = (item, encode_projection(item) if is_encodable(item) else b"")
                 if 0 < len(part := encodings[id(item)][1]) <= free_bytes:
                     parts[item.key], free_bytes = part, free_bytes - len(part)
-            payload = encode_message(parts.values(), rotation_report)
+                elif len(part) > max_bytes > FRAGMENT_OVERHEAD_BYTES and not (parts or messages):
+                    fragment = self._fragment_links[peer_id].take_fragment(part, max_bytes)
+                    if not self._fragment_links[peer_id].is_sending:
+                        sent_rounds[item.key] = self._round
+                    break
+            payload = encode_message(parts.values(), rotation_report, fragment)
             if (budget_bytes := budget_bytes - len(payload) - MESSAGE_OVERHEAD_BYTES) < 0:
                 break
             messages[peer_id] = payload

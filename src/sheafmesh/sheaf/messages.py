@@ -31,6 +31,14 @@ class Projection(NamedTuple):
         return self.task, self.space
 
 
+class Fragment(NamedTuple):
+    """The bytes from `offset` on of the encoded projection whose CRC-32 is `checksum`."""
+
+    checksum: int
+    offset: Annotated[int, Meta(ge=0)]
+    data: bytes
+
+
 class Message(NamedTuple):
     """A link's projections, and the sender's report from 0 to 1 (tasks/drift/reports.py)."""
 
@@ -48,7 +56,13 @@ class _EncodedProjection(Struct, array_like=True, frozen=True, forbid_unknown_fi
     codes: Annotated[bytes, Meta(min_length=1)]
 
 
-_DECODER = msgspec.msgpack.Decoder(tuple[Annotated[int, Meta(ge=0, le=QUANTIZATION_LEVELS)], list[_EncodedProjection]])
+class _EncodedMessage(NamedTuple):
+    report_code: Annotated[int, Meta(ge=0, le=QUANTIZATION_LEVELS)]
+    projections: list[_EncodedProjection]
+    fragment: Fragment | None = None
+
+
+_DECODER = msgspec.msgpack.Decoder(_EncodedMessage)
 
 
 def is_encodable(projection: Projection) -> bool:
@@ -65,21 +79,29 @@ def encode_projection(projection: Projection) -> bytes:
     return msgspec.msgpack.encode(encoded)
 
 
-def encode_message(encoded_projections: Iterable[bytes], rotation_report: float = 0.0) -> bytes:
+def encode_message(
+    encoded_projections: Iterable[bytes], rotation_report: float = 0.0, fragment: Fragment | None = None
+) -> bytes:
     """Join results of `encode_projection`."""
     report_code = int(rotation_report * QUANTIZATION_LEVELS)
-    return msgspec.msgpack.encode((report_code, [msgspec.Raw(item) for item in encoded_projections]))
+    fields = report_code, [msgspec.Raw(item) for item in encoded_projections]
+    return msgspec.msgpack.encode((*fields, fragment) if fragment else fields)
 
 
 def decode_message(payload: bytes) -> Message:
     """Return the message in `payload`. Raise `ValueError` if it is malformed or a value is out of range."""
     try:
-        report_code, encoded = _DECODER.decode(payload)
+        report_code, encoded, _ = _DECODER.decode(payload)
         if len({(item.task, item.space) for item in encoded}) < len(encoded):
             raise ValueError("a task's space occurs twice")
         return Message([_decode_projection(item) for item in encoded], report_code / QUANTIZATION_LEVELS)
     except (msgspec.DecodeError, ValueError) as error:
         raise ValueError(f"invalid sheaf message: {error}") from error
+
+
+def decode_fragment(payload: bytes) -> Fragment | None:
+    """Return the fragment of a `payload` that `decode_message` accepts, if it has one."""
+    return _DECODER.decode(payload).fragment
 
 
 def decode_stored_projections(payload: bytes) -> list[Projection]:

@@ -7,7 +7,7 @@ from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
 from tests.sync.log.radar_fleet import create_star, store_site_samples
 from tests.sync.log.support import cut_link, get_encoder_statuses, get_relay, run_round
 
-LEAF_COUNT, HEAL_ROUND = 8, 30
+LEAF_COUNT, HEAL_ROUND = 8, 45
 
 
 def create_healed_star():
@@ -15,7 +15,7 @@ def create_healed_star():
     store_site_samples(simulation.hosts[0], 800)
     for index in range(LEAF_COUNT):
         store_site_samples(simulation.hosts[index + 1], 450)
-    run_round(simulation, 10)
+    run_round(simulation, 14)
     for index in range(LEAF_COUNT):
         cut_link(simulation, 0, index + 1)
     run_round(simulation, HEAL_ROUND - 1)

@@ -9,6 +9,7 @@ Invariants:
 - The members have the encoder definitions of the candidate, and none has more weight than it.
 """
 
+import math
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import reduce
@@ -23,6 +24,7 @@ from sheafmesh.model.kernel_head import STEPPED_KEY_PREFIX
 from sheafmesh.model.mixing import READINGS_ROW_COUNT, fit_weight
 from sheafmesh.model.state import ModelState, TrainingPlan, TrainingResult
 from sheafmesh.model.trainer import has_new_withdrawals
+from sheafmesh.model.validation import PARAMETERS as VALIDATION
 from sheafmesh.model.validation import ScoredRows, TaskScore, estimate_score
 from sheafmesh.node import checkpoint
 from sheafmesh.node.definition import ModelDefinition
@@ -152,7 +154,7 @@ class EnsembleTrainer:
             errors.shared <= ENSEMBLE.max_shared_error for errors in current.candidate.fit_errors.values()
         )
         return (
-            _is_superseded(member.candidate, current.candidate)
+            _is_superseded(member.candidate, current.candidate, row_count)
             or (gain.points >= 0 and gain.error_gain > gain.error_margin)
             or (is_outgrown and fits_rows and not gain.is_probably_negative)
         )
@@ -203,9 +205,11 @@ def _has_other_samples(member: SavedMember, buffer: SampleBuffer) -> bool:
     )
 
 
-def _is_superseded(candidate: Candidate, other: Candidate) -> bool:
+def _is_superseded(candidate: Candidate, other: Candidate, row_count: float = math.inf) -> bool:
+    """Return whether `other` has a far lower error, by more than sampling on `row_count` rows explains."""
     error, other_error = (sum(errors.served for errors in item.fit_errors.values()) for item in (candidate, other))
-    return other_error < ENSEMBLE.error_ratio * error
+    significant_ratio = math.exp(-VALIDATION.margin_standard_errors / math.sqrt(row_count))
+    return other_error < min(ENSEMBLE.error_ratio, significant_ratio) * error
 
 
 def _weigh_members(

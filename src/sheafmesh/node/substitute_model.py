@@ -15,6 +15,7 @@ import msgspec
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import SampleBuffer
+from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.parameters import STEPS
 from sheafmesh.model.state import EncoderUpdate, LogEvidence, ModelState, TrainingPlan, TrainingResult
 from sheafmesh.node import checkpoint
@@ -92,8 +93,11 @@ class SubstituteModel(RetainedModel):
     When it takes a log's weights, a copy continues to train alone, and replaces them if it would as LOCAL.
     """
 
-    def __init__(self, config: NodeConfig, records: Mapping[str, bytes]) -> None:
+    def __init__(
+        self, config: NodeConfig, records: Mapping[str, bytes], step_count_factor: int = _STEP_COUNT_FACTOR
+    ) -> None:
         super().__init__(config, records)
+        self._step_count_factor = step_count_factor
         progress = msgspec.msgpack.decode(records[checkpoint.SUBSTITUTE_PROGRESS_RECORD], type=_Progress)
         self._due_update_count, self._granted_row_count, self._is_better_alone = progress
         self._copy: SubstituteModel | None = None
@@ -148,11 +152,13 @@ class SubstituteModel(RetainedModel):
         return not self._is_better_alone
 
     def _adopt_weights(self, sensor: str, weights: FloatArray, evidence: int) -> None:
-        """The heads start anew, and further updates train only the fusion and the stepped weights."""
+        """Heads for weights that were trained alone start anew. Updates now train only private arrays."""
         if not self.adopted_evidence:
-            self._copy = SubstituteModel(self._config, self.encode_records())
+            self._copy = SubstituteModel(self._config, self.encode_records(), step_count_factor=1)
         super()._adopt_weights(sensor, weights, evidence)
-        self._model = replace(self._model, private=select_row_history(self._model.private))
+        if sensor in self.trained_sensors:
+            fusion = {key: array for key, array in self._model.private.items() if key == FUSION_KEY}
+            self._model = replace(self._model, private=select_row_history(self._model.private) | fusion)
         self._updates, self._due_update_count = {}, max(self._due_update_count, LOCAL.min_update_count)
 
     def _plan_round(self, buffer: SampleBuffer, evidence: Mapping[str, int]) -> TrainingPlan:
@@ -171,7 +177,7 @@ class SubstituteModel(RetainedModel):
         if not self.trained_sensors:
             logs = {sensor: LogEvidence(count, count) for sensor, count in evidence.items()}
             return TrainingPlan(is_frozen=self._due_update_count < 1, has_outer_optimizer=True, evidence=logs)
-        factor = _STEP_COUNT_FACTOR if self._due_update_count > LOCAL.min_update_count else 1
+        factor = self._step_count_factor if self._due_update_count > LOCAL.min_update_count else 1
         return TrainingPlan(step_count=factor * STEPS.step_count, is_frozen=self._due_update_count < 1)
 
 

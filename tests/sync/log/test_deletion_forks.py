@@ -8,7 +8,8 @@ from sheafmesh.storage.types import SampleSelection
 from sheafmesh.sync.log.builder import EntryBuilder
 from sheafmesh.sync.log.entry import Entry, EntryFields
 from sheafmesh.sync.progress import UNITS, Progress
-from tests.sync.log.support import get_encoder_statuses, get_relay, run_round
+from tests.sync.log.radar_fleet import create_samples, create_star, store_site_samples
+from tests.sync.log.support import cut_link, get_encoder_statuses, get_relay, run_round
 from tests.sync.log.test_forks import create_fleet
 
 
@@ -99,3 +100,25 @@ def test_budget_that_was_spent_before_a_fork_remains_evidence_after_a_snapshot()
     label_count = get_head(simulation, 0).fields.progress.mean_label_count
     run_round(simulation, 115)
     assert get_head(simulation, 0).fields.progress.mean_label_count > 0.95 * label_count
+
+
+@pytest.mark.parametrize("sample_count", [0, 450], ids=["emptied", "refilled"])
+def test_deletion_of_labels_from_after_the_fork_does_not_count_against_a_side_whose_main_holder_is_down(sample_count):
+    simulation = create_star(3)
+    pole, roof, bus = simulation.hosts.values()
+    store_site_samples(pole, 20)
+    store_site_samples(roof, 1200)
+    run_round(simulation, 20)
+    cut_link(simulation, pole.index, bus.index)
+    store_site_samples(bus, 3000, latent_index=2)
+    run_round(simulation, 30)
+    roof.kill_process()
+    run_round(simulation, 48)
+    bus.edit_samples(lambda store: store.delete_samples(SampleSelection()))
+    if sample_count:
+        bus.store_samples(range(3000, 3000 + sample_count), create_samples(sample_count, 7, 2))
+    run_round(simulation, 56)
+    term_id = get_relay(simulation, pole.index, "radar").state.position.head.term_id
+    simulation.blocked_links.clear()
+    run_round(simulation, 66)
+    assert {get_relay(simulation, host.index, "radar").state.position.head.term_id for host in (pole, bus)} == {term_id}

@@ -7,6 +7,7 @@ from math import ceil, floor
 from msgspec.structs import replace
 
 from sheafmesh.sync.log.entry import FRACTION_UNITS, GENESIS, MAX_FRACTION, Entry, EntryFields, Term
+from sheafmesh.sync.log.labels import LabelSummary
 from sheafmesh.sync.log.lag import compute_fleet_lag
 from sheafmesh.sync.log.messages import SubtreeStatistics
 from sheafmesh.sync.log.parameters import CATCH_UP, ENTRIES
@@ -115,10 +116,10 @@ class EntryBuilder:
             term_start_round=floor(time) if is_new_term else parent.term_start_round,
             deletion_round=parent.deletion_round,
             recent_terms=self._get_terms()[-ENTRIES.snapshot_term_count :] if is_snapshot else (),
+            holder_count=statistics.holder_count,
+            departure_index=head.index if statistics.holder_count < parent.holder_count else parent.departure_index,
         )
-        if fields.compute_evidence().compute_remainder() < head.order.evidence.compute_remainder():
-            fields = replace(fields, deletion_round=fields.round)
-        return Entry.create(fields)
+        return Entry.create(_record_deletions(fields, head, statistics.labels))
 
     def _choose_origin(self, head: Entry, time: float) -> int:
         """The random part orders logs that start in the same thousandth of a round."""
@@ -163,6 +164,16 @@ class EntryBuilder:
             factor_bytes *= 1 - ENTRIES.overload_gain * min(1.0, statistics.overloaded_count / holder_count)
         factor_bytes = min(factor_bytes, statistics.max_factor_bytes or factor_bytes)
         return max(self._store.codec.minimum_bytes, int(factor_bytes))
+
+
+def _record_deletions(fields: EntryFields, parent: Entry, labels: LabelSummary) -> EntryFields:
+    """Return `fields` with the `deletion_round` and the `unshared_count` for the evidence that it loses."""
+    old, new = parent.order.evidence, fields.compute_evidence()
+    if new.compute_remainder() >= old.compute_remainder():
+        return replace(fields, unshared_count=old.unshared_count)
+    shared_fraction = (1 - labels.unshared_weight / max(1, labels.unshared_weight, labels.recent_weight)) ** 2
+    added_count = int((1 - shared_fraction) * max(0, new.deleted_count - old.deleted_count))
+    return replace(fields, deletion_round=fields.round, unshared_count=old.unshared_count + added_count)
 
 
 def _update_statistics_means(parent: EntryFields, statistics: SubtreeStatistics) -> tuple[int, int]:

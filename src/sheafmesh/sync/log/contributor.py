@@ -86,7 +86,11 @@ class Contributor:
         summary = LabelSummary.from_update(
             update, snr, fraction > 0, withdrawn_weight, is_fresh, withdrawals.recent_weight, fraction
         )
-        return summary if snr else replace(summary, spent_weight=int(sqrt(fraction) * withdrawals.contributed_weight))
+        return replace(
+            summary,
+            spent_weight=0 if snr else int(sqrt(fraction) * withdrawals.contributed_weight),
+            unshared_weight=withdrawals.compute_unshared_weight(chain.tip.fields.departure_index),
+        )
 
     def take_records(self) -> dict[str, bytes | None]:
         """Return the changed records. The account's exists only if the node has ever had a peer."""

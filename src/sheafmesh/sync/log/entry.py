@@ -71,6 +71,9 @@ class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
     term_start_round: Count = 0
     deletion_round: Count = 0  # Of the latest entry that has less remaining evidence than its parent.
     recent_terms: tuple[Term, ...] = ()  # Only in a snapshot entry, which replaces its ancestors.
+    holder_count: Count = 0  # Of this entry's survey.
+    departure_index: Count = 0  # Of the latest entry after which the survey lacked a holder.
+    unshared_count: Count = 0  # Of the deleted labels, those that were learned after the departure before them.
 
     @property
     def has_sufficient_contributors(self) -> bool:
@@ -88,7 +91,13 @@ class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
         deleted_count = max(0, scaled_root**2 - remainder) // UNITS**2
         deletion_round = min(self.deletion_round, self.term_start_round) if deleted_count else 0
         return BranchEvidence(
-            scaled_root, self.log_nonce, self.present_label_count, deleted_count, deletion_round, self.round
+            scaled_root,
+            self.log_nonce,
+            self.present_label_count,
+            deleted_count,
+            min(self.unshared_count, deleted_count),
+            deletion_round,
+            self.round,
         )
 
 

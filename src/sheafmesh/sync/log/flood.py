@@ -131,6 +131,7 @@ class Flood:
             evidence.log_nonce,
             evidence.present_count,
             evidence.deleted_count,
+            evidence.unshared_count,
             evidence.deletion_round,
         )
 

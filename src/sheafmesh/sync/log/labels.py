@@ -29,6 +29,7 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
     `withdrawn_weight` is of all labels that the holders have ever deleted or relabelled. `fresh_weight` is the part
     of `holder_weight` whose labels are fresh (`freshness.py`), and `recent_weight` the new part of `withdrawn_weight`.
     `spent_weight` is of the labels that have trained this branch, at holders whose privacy budgets are spent.
+    `unshared_weight` is the part of `recent_weight` that was contributed after the branch's `departure_index`.
     """
 
     label_count: Count = 0
@@ -39,6 +40,7 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
     fresh_weight: Count = 0
     recent_weight: Count = 0
     spent_weight: Count = 0
+    unshared_weight: Count = 0
 
     @classmethod
     def from_update(
@@ -83,7 +85,7 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
 
     def remove_withdrawals(self) -> "LabelSummary":
         """Return the summary for another branch than its own, which may not have learned from the withdrawn labels."""
-        return msgspec.structs.replace(self, withdrawn_weight=0, recent_weight=0)
+        return msgspec.structs.replace(self, withdrawn_weight=0, recent_weight=0, unshared_weight=0)
 
     def merge(self, other: "LabelSummary") -> "LabelSummary":
         """Return the summary of both subtrees."""
@@ -109,4 +111,5 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
             self.fresh_weight + other.fresh_weight,
             self.recent_weight + other.recent_weight,
             self.spent_weight + other.spent_weight,
+            self.unshared_weight + other.unshared_weight,
         )

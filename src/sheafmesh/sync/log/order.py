@@ -5,7 +5,8 @@ equal evidence, the one that has trained on them for longer wins. Among new logs
 size would each lead near their own sequencer, which is a round ahead there.
 
 Two branches of one log may have learned from the same labels, and only one may know of their deletion. So the larger
-deletion counts for both, except for the labels that a branch has surveyed since. An entry thus outranks its ancestors.
+deletion counts for both, except for the labels that a branch has surveyed since, and for *unshared* ones: those
+that the deleting branch learned after it had last lost a holder, which no other branch can have.
 """
 
 from math import isqrt
@@ -18,12 +19,14 @@ class BranchEvidence(NamedTuple):
     """`scaled_root` is the root of all labels that were learned from, and `present_count` of those recently surveyed.
 
     Every ancestor from an earlier term that has more remaining evidence is from `deletion_round` or before.
+    `unshared_count` is a part of `deleted_count`.
     """
 
     scaled_root: int
     log_nonce: int
     present_count: int
     deleted_count: int
+    unshared_count: int
     deletion_round: int
     round: int
 
@@ -34,9 +37,13 @@ class BranchEvidence(NamedTuple):
     def compute_level(self, other: "BranchEvidence") -> int:
         """Return the level of this branch's remaining evidence in a comparison with `other`."""
         remainder = self.compute_remainder()
-        if other.log_nonce == self.log_nonce and other.deleted_count > self.deleted_count:
-            present_count = self.present_count if self.round > other.deletion_round else 0
-            remainder = max(self.compute_remainder(other.deleted_count), min(remainder, present_count * UNITS**2))
+        deleted_count = self.unshared_count + other.deleted_count - other.unshared_count
+        is_later = self.round > other.deletion_round
+        # A branch without labels has not retrained, so nothing is lost with it.
+        if other.log_nonce == self.log_nonce and (other.present_count or not is_later):
+            remainder = max(
+                self.compute_remainder(deleted_count), min(remainder, is_later * self.present_count * UNITS**2)
+            )
         return compute_evidence_level(isqrt(remainder))
 
 

@@ -59,6 +59,11 @@ class WithdrawalCounter:
         """The weight of the stored labels that have trained the log."""
         return int(self._record.contributed_weight)
 
+    def compute_unshared_weight(self, departure_index: int) -> int:
+        """Return the part of `recent_weight` that exceeds what the entries up to `departure_index` had learned."""
+        totals = (total for total, (_, _, index) in self._record.totals if index <= departure_index)
+        return int(min(self._record.recent_weight, max(0.0, self._record.weight - max(totals, default=0.0))))
+
     def record_update(self, update: EncoderUpdate, is_contributed: bool = True, known_weight: int | None = None) -> int:
         """Return the withdrawn weight, including the withdrawals since the previous update.
 

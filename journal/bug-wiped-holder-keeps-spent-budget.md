@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 2
 - Promises: P4, P5
-- Scripts: `wiped_holder_keeps_spent_budget`
+- Scripts: `wiped_holder_keeps_spent_budget`, `restored_readings_renew_budget`
 - Found by: an independent model that tested the fixes of the privacy budget
 - Tests: `tests/sync/log/test_privacy_durability.py::test_wiped_holder_contributes_samples_that_it_has_never_exposed`, `tests/sync/test_exposure.py`
 
@@ -40,3 +40,6 @@ shared by all earlier sets, so after many replacements a small part of an old se
 
 With a threshold of about two probes in any dimension, 21 of 30 new sets in a square were taken for old ones. The threshold now
 follows the estimated dimension.
+
+With one group for overlapping sets, 400 new rows displaced the digests of 40 old ones, which then got a new budget. The first
+set now keeps its own group, and the later ones are sampled.

@@ -81,3 +81,14 @@ def test_ledgers_of_many_encoders_fit_beside_the_identity_and_renew_nothing():
     assert len(merged) == 64
     assert len(msgspec.msgpack.encode(merged)) < SLOT_BYTES - 1000
     assert {select_readings(ExposureLedger(value), draw_readings(1, 30)) for value in merged.values()} == {5}
+
+
+@pytest.mark.parametrize("step", [20, 400])
+@pytest.mark.parametrize("change", ["shuffled", "float16"])
+def test_readings_keep_their_exposure_after_a_stream_has_overlapped_and_replaced_them(change, step):
+    readings = draw_readings(1, 1240)
+    record = expose_readings(None, readings[:40])
+    for stop in range(40 + step, len(readings) + 1, step):
+        record = expose_readings(record, readings[max(0, stop - 440) : stop])
+    assert select_readings(ExposureLedger(record), CHANGES[change](readings[:40], None)) >= 5
+    assert select_readings(ExposureLedger(record), readings[300:400]) >= 5

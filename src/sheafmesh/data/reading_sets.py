@@ -50,11 +50,14 @@ class ReadingHashes(NamedTuple):
         return self._replace(digests=self.digests[: digest_count * _DIGEST_DTYPE.itemsize])
 
 
-def merge_hashes(items: Sequence[ReadingHashes], is_uniform: bool = False) -> ReadingHashes:
-    """Return the first item's probes and all digests: in the items' order, or ascending if `is_uniform`."""
-    digests = np.frombuffer(b"".join(item.digests for item in items), _DIGEST_DTYPE)
-    indices = np.unique(digests, return_index=True)[1]
-    return ReadingHashes(digests[indices if is_uniform else np.sort(indices)].tobytes(), items[0].probes)
+def merge_hashes(latest: ReadingHashes, others: Sequence[ReadingHashes]) -> ReadingHashes:
+    """Return the probes of `latest`, and digests of which any prefix samples `latest` and `others` in equal parts."""
+    parts = [
+        np.unique(np.frombuffer(b"".join(item.digests for item in items), _DIGEST_DTYPE))
+        for items in ([latest], others)
+    ]
+    digests = np.concatenate(parts)[np.argsort(np.concatenate([np.arange(len(part)) for part in parts]), kind="stable")]
+    return ReadingHashes(digests[np.sort(np.unique(digests, return_index=True)[1])].tobytes(), latest.probes)
 
 
 class ReadingSet:

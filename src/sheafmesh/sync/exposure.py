@@ -79,10 +79,13 @@ class ExposureLedger:
             if self._readings is None:
                 record = record._replace(base_exposure=exposure)
             else:
-                hashes = merge_hashes([self._readings.hashes, *(group.hashes for group in self._matched_groups)])
-                others = (group for group in record.groups if group not in self._matched_groups)
-                record = record._replace(groups=_limit_groups([*others, _Group(exposure, hashes)]))
-                self._matched_groups = [record.groups[-1]]
+                # The first group keeps its hashes. It is usually the smallest, and so the most exposed.
+                hashes = [group.hashes for group in self._matched_groups]
+                if not hashes or not self._readings.hashes.digests.startswith(hashes[0].digests):
+                    hashes[1:] = [merge_hashes(self._readings.hashes, hashes[1:])]
+                others = [group for group in record.groups if group not in self._matched_groups]
+                record = record._replace(groups=_limit_groups(others + [_Group(exposure, item) for item in hashes]))
+                self._matched_groups = list(record.groups[-len(hashes) :])
         if record == self._stored:
             return None
         self._record = self._stored = record._replace(version=record.version + 1)
@@ -91,7 +94,7 @@ class ExposureLedger:
 
 def _limit_groups(groups: list[_Group]) -> tuple[_Group, ...]:
     if len(groups) > MAX_GROUP_COUNT:
-        hashes = merge_hashes([groups[1].hashes, groups[0].hashes], is_uniform=True)
+        hashes = merge_hashes(groups[1].hashes, [groups[0].hashes])
         groups = [_Group(max(groups[0].exposure, groups[1].exposure), hashes), *groups[2:]]
     return tuple(_Group(item.exposure, item.hashes.limit_digests(MAX_DIGEST_COUNT // len(groups))) for item in groups)
 

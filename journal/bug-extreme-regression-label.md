@@ -3,13 +3,13 @@
 - State: fixed
 - Rank: 2
 - Promises: P63, P110
-- Scripts: none
+- Scripts: `huge_regression_label_fails_requests`
 - Found by: a lead of an independent model
-- Tests: `tests/tasks/test_label_scales.py::test_one_extreme_label_leaves_the_regression_of_the_others`
+- Tests: `tests/tasks/test_label_scales.py::test_one_extreme_label_leaves_the_regression_of_the_others`, `tests/tasks/test_label_scales.py::test_no_data_values_of_float32_count_as_missing`
 
 ## How it showed
 
-One label of -9999 among powers near -70 dBm took R² to 0.
+One label of -9999 among powers near -70 dBm took R² to 0. One of -3.4e38 made requests fail with 500.
 
 ## Cause
 
@@ -18,8 +18,9 @@ Its squared error outweighed that of all other rows, and it set the targets' sca
 ## Fix
 
 Up to 4 values on each side, and 1 in 32 rows, are moved to the end of the others' range if they are 10 ranges beyond it.
+Any number of values with a magnitude of 1e30 or more count as missing.
 
 ## Cost
 
-A real event of that size is learned only from its fifth label. More markers than that count as real values; NaN marks a
+A real event of that size is learned only from its fifth label. More markers such as -9999 count as real values; NaN marks a
 missing one. Scores use the stored labels.

@@ -42,3 +42,13 @@ def test_close_horizons_keep_a_short_blockage():
     smoothed = BlockageTask(horizons_seconds=tuple(np.arange(1, 9) / 100)).smooth_targets(targets)
 
     np.testing.assert_array_equal(smoothed > 0.5, targets)
+
+
+def test_no_data_values_of_float32_count_as_missing():
+    task, labels = RegressionTask(), np.arange(20, dtype=np.float32)[:, None]
+    marked, missing = (np.where(labels < 8, np.float32(value), labels) for value in (np.finfo(np.float32).min, np.nan))
+
+    np.testing.assert_array_equal(task.compute_targets(marked), task.compute_targets(missing))
+    assert task.calibrate_outputs(labels, marked) == task.calibrate_outputs(labels, missing)
+    assert task.compute_metrics(labels, marked)["score"] == 100
+    assert task.compute_metrics(labels[:8], marked[:8]) == {}

@@ -13,6 +13,8 @@ from sheafmesh.tasks.base import SCORE_METRIC, Calibration, Metrics, Task
 MAX_OUTLIER_COUNT = 4
 ROWS_PER_OUTLIER = 32
 OUTLIER_RANGE_RATIO = 10.0
+# Larger values mark missing data in many formats, and would overflow a float32 head.
+MAX_LABEL_MAGNITUDE = 1e30
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -32,6 +34,8 @@ class RegressionTask(Task):
 
     def compute_metrics(self, predictions: FloatArray, labels: FloatArray) -> Metrics:
         """The score is the coefficient of determination in percent, at least 0, averaged over the outputs that vary."""
+        if np.isnan(labels := _mask_markers(labels)).all():
+            return {}
         errors = predictions.astype(np.float64) - labels
         metrics = {"rmse": float(np.sqrt(np.nanmean(errors**2))), "mae": float(np.nanmean(np.abs(errors)))}
         _, deviations = _compute_moments(labels)
@@ -41,9 +45,13 @@ class RegressionTask(Task):
         return {SCORE_METRIC: 100 * float(r_squared.clip(min=0).mean()), **metrics}
 
 
+def _mask_markers(labels: FloatArray) -> FloatArray:
+    return np.where(np.abs(labels) >= MAX_LABEL_MAGNITUDE, np.float32("nan"), labels)
+
+
 def _clip_outliers(labels: FloatArray) -> FloatArray:
     """Move each column's isolated extreme values, such as one -9999, to the end of its other values' range."""
-    clipped = labels.copy()
+    clipped = _mask_markers(labels)
     for column in clipped.T:
         ordered = np.sort(column[~np.isnan(column)]).astype(np.float64)
         count = min(len(ordered) // ROWS_PER_OUTLIER, MAX_OUTLIER_COUNT)

@@ -5,7 +5,7 @@
 - Promises: P113
 - Scripts: `turn_not_corrected_on_recorded_drives`
 - Found by: an independent model that tested files
-- Tests: `tests/tasks/test_beam_powers.py::test_turn_is_corrected_once_many_smooth_drives_show_it`
+- Tests: `tests/tasks/test_beam_powers.py::test_turn_is_corrected_once_many_smooth_drives_show_it`, `tests/tasks/test_pass_count.py`
 
 ## How it showed
 
@@ -17,7 +17,8 @@ The evidence followed the lag-1 autocorrelation, by which those rows counted as 
 
 ## Fix
 
-A segment also counts its passes across the site, and from 6 on each is one observation.
+A segment also counts its passes across the site, and from 6 on each is one observation. A pass is a return of
+the labels to a typical row's, within what the features' crossings allow.
 
 ## Cost
 
@@ -27,3 +28,6 @@ The score returns to about 82, not 94. The script shifts all beams equally, whil
 
 Lowering the required effective rows from 16 to 3 changed nothing on those drives, and took the position error of two
 drives for a turn.
+
+Counting only the crossings of the features' first principal component gave 10 or 20 passes for 21 drives, depending on the
+encoder. The correction then came and went between estimates: 5 of 20 had it, against all 20 now.

@@ -1,5 +1,6 @@
 """Candidate change points in a node's rows, which are in order of arrival."""
 
+import statistics
 from typing import NamedTuple
 
 import numpy as np
@@ -9,6 +10,7 @@ from sheafmesh.storage.types import FloatArray
 
 MIN_OLD_ROWS = 6
 SEGMENT_GROWTH = 1.3
+PROBE_COUNT = 15
 
 
 class Segment(NamedTuple):
@@ -35,9 +37,13 @@ def list_change_points(features: FloatArray, targets: FloatArray) -> list[Change
     steps = _compute_steps(features)
     max_ratio = min(float(steps.mean()), float(_compute_steps(targets).mean()), 1.0)
     crossings = _list_crossings(features)
+    visits = [_list_visits(targets, probe) for probe in targets[:: max(row_count // PROBE_COUNT, 1)]]
 
     def build_segment(start: int, stop: int) -> Segment:
-        pass_count = np.count_nonzero((start < crossings) & (crossings < stop)) / 2
+        # A drive crosses the site once, and again if the next one starts at the same end. The labels show which.
+        crossing_count = np.count_nonzero((start < crossings) & (crossings < stop))
+        visit_count = statistics.median(int(rows.searchsorted(stop) - rows.searchsorted(start + 1)) for rows in visits)
+        pass_count = float(np.clip(visit_count, crossing_count / 2, crossing_count))
         return Segment(slice(start, stop), _compute_independence(steps[start : stop - 1], max_ratio), pass_count)
 
     return [ChangePoint(build_segment(0, index), build_segment(index, row_count)) for index in indices]
@@ -50,6 +56,16 @@ def _list_crossings(features: FloatArray) -> NDArray[np.intp]:
     low, high = np.quantile(component, [1 / 3, 2 / 3])
     rows = np.flatnonzero((component < low) | (component > high))
     return rows[1 + np.flatnonzero(np.diff(component[rows] > high))]
+
+
+def _list_visits(targets: FloatArray, probe: FloatArray) -> NDArray[np.intp]:
+    """Return the rows at which `targets` return from the half furthest from `probe` to the nearest quarter."""
+    distances = np.square(targets - probe).sum(axis=1)
+    near, far = np.quantile(distances, [1 / 4, 1 / 2])
+    near = min(near, far / 2)  # With narrow beams, most rows are equally far from `probe`.
+    rows = np.flatnonzero((distances < near) | (distances > far))
+    is_near = distances[rows] < near
+    return rows[1 + np.flatnonzero(is_near[1:] & ~is_near[:-1])]
 
 
 def _compute_steps(values: FloatArray) -> FloatArray:

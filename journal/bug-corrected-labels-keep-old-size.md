@@ -23,3 +23,10 @@ It converts the corrected label by its class, or by its index.
 ## Cost
 
 A corrected power vector, or a label of a removed class, has no such conversion and must be relabelled.
+So must a corrected label from before a class that was added under an earlier release, which recorded no class list.
+
+## Attempts that failed
+
+Converting those by index turned 87 vans into bicycles (`upgrade_shifts_corrected_labels`). Converting only labels with a
+recorded correction missed the late labels of 0.3.0 (`upgraded_late_labels_keep_old_size`). Both have tests in
+`tests/storage/test_earlier_label_sizes.py`.

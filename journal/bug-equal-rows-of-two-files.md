@@ -33,7 +33,8 @@ a discrete file, counts as a new recording, deleted rows included. In 0.3.0 all 
 
 CPU seconds for 100,000 rows, from one run each on a busy machine: adding distinct rows went from 3.9 to 5.4, and repeating
 them from 3.1 to 4.2. Repeating discrete rows went from 3.8 to 8.7. A file whose rows recur loads every equal sample, so
-1,000 more took 4.1 in place of 0.05. Rows with ids are unaffected.
+1,000 more took 4.1 in place of 0.05. Beside 60,000 samples with the same position and other arrays or
+classes, one row took 7 s in place of 1. Rows with ids are unaffected.
 
 ## Attempts and alternatives
 
@@ -42,3 +43,6 @@ back its deleted rows (P89). Numbering equal rows across one command's files wou
 for similar files used only the agreement beyond chance, and refused every later day of a fixed schedule after a deletion.
 The first version also took every recurring row for a discrete state, so a subset of a drive whose positions are held for
 several rows restored all of its deleted rows. A state now needs several separate runs.
+Skipping single rows of a slow sensor as deleted then left gaps in its recording, so each version of a growing log was
+stored again (`grown_file_is_stored_again_after_deletion`). Such a file is now skipped whole or not at all. A second day
+with 30 states lost half of its rows (`second_day_loses_recurring_rows`), until a subset had to agree in its counts too.

@@ -1,10 +1,13 @@
 """A node reads its own export again, and an unedited one changes nothing."""
 
+import io
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from sheafmesh.runtime.samples import batches
+from sheafmesh.runtime.samples.archives import read_npz, write_npz
 from sheafmesh.storage.errors import StorageError
 from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.storage.types import SampleBatch, SampleSelection
@@ -28,3 +31,8 @@ def test_export_fits_a_node_that_lost_a_sensor_and_a_task(names):
 
     assert store.add_samples(*batches.decode_samples(config, body)).duplicate_count == len(GIVEN_IDS)
     assert store.relabel_samples(*batches.decode_labels(config, body)) == 0
+
+
+def test_arrays_may_have_the_names_of_numpy_parameters():
+    write_npz(buffer := io.BytesIO(), {"file": np.arange(2), "allow_pickle": np.arange(2)})
+    assert list(read_npz(buffer)) == ["file", "allow_pickle"]

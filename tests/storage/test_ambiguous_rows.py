@@ -191,3 +191,27 @@ def test_few_deleted_rows_among_many_without_a_fix_are_skipped():
     count_added(store, file.select_rows(slice(300)))
     delete_rows(store)
     assert count_added(store, file.select_rows(np.r_[7, 100, 300:600])) == 300
+
+
+def test_growing_log_of_a_slow_sensor_is_stored_once_after_a_deletion_in_another():
+    store = MemoryStore()
+    count_added(store, build_file(position=np.repeat([0, 1] * 2, [70, 45, 110, 75])))
+    delete_rows(store, slice(20, 25))
+    log = build_file(position=np.repeat([0, 1] * 4, [31, 52, 24, 66, 43, 181, 119, 84]))
+    assert sum(count_added(store, log.select_rows(slice(stop))) for stop in range(100, 700, 100)) == 600
+
+
+def test_second_day_of_a_slow_sensor_with_many_states_is_stored():
+    store, rng = MemoryStore(), np.random.default_rng(0)
+    days = [rng.integers(30, size=600).repeat(rng.geometric(0.1, 600))[:600] for _ in range(2)]
+    assert [count_added(store, build_file(position=states)) for states in days] == [600, 600]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a random subset of discrete rows is like a new recording"
+)
+def test_random_subset_of_a_deleted_discrete_file_stays_deleted():
+    store, rng = MemoryStore(), np.random.default_rng(0)
+    count_added(store, file := create_states(rng, "independent"))
+    delete_rows(store)
+    assert count_added(store, file.select_rows(rng.permutation(400)[:100])) == 0

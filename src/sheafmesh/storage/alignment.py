@@ -93,9 +93,19 @@ class Alignment:
         return 2 * sum(state_counts) > len(self._keys)
 
     def has_rare_keys(self) -> bool:
-        """Return whether the two share many keys to which the recording seldom returns, unlike a discrete sensor."""
+        """Return whether the file takes rows from many keys to which the recording seldom returns, and adds few."""
         key_count = len(self._counts)
-        return key_count > MAX_SLOW_STATE_COUNT and self._run_counts.total() < MIN_STATE_RUN_COUNT * key_count
+        equal_row_count = sum(len(self._file.rows_by_key[key]) for key in self._counts)
+        is_rare = key_count > MAX_SLOW_STATE_COUNT and self._run_counts.total() < MIN_STATE_RUN_COUNT * key_count
+        return is_rare and self._shared_count >= (1 - MAX_EDITED_FRACTION) * equal_row_count
+
+    def has_few_file_keys(self) -> bool:
+        """Return whether the file may be that of a slow sensor, whose versions are recognised only by whole parts."""
+        return len(self._file.rows_by_key) <= MAX_SLOW_STATE_COUNT
+
+    def contains_file(self) -> bool:
+        """Return whether the recording has a sample for every row, in any order."""
+        return self._shared_count == self._row_count
 
     def pair_unique_rows(self) -> Pairs:
         """Return the pairs whose keys occur once in each, unless so many other keys recur that chance explains them."""

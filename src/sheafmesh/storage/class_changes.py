@@ -69,6 +69,8 @@ def permute_labels(sample: StoredSample, permutations: Permutations) -> StoredSa
 def resize_label(label: StoredArray, size: int, class_lists: Sequence[ClassList]) -> StoredArray | None:
     """Return `label` for `size` classes, or None if they lack one of its own. Without names, it must be an index."""
     keys = {len(item.keys): list(map(int, item.keys)) for item in class_lists}
+    if keys and label.shape[0] not in keys:  # An earlier release did not record its classes.
+        return None
     old_keys, new_keys = (keys.get(length, range(length)) for length in (label.shape[0], size))
     values = {key: value for key, value in zip(old_keys, label.decode_values(), strict=True) if value}
     if not values.keys() <= set(new_keys) or (len(values) > 1 and not class_lists):

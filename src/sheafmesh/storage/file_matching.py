@@ -230,7 +230,11 @@ class _FileMatcher:
             if recording.comparison.array_count < self._array_count:
                 continue
             alignment, samples = recording.alignment, recording.samples
-            if not alignment.has_rare_keys():
+            if alignment.has_few_file_keys():  # All rows or none, since a recording with gaps would match no version.
+                is_subset = alignment.contains_file() and not alignment.has_frequent_states() and not self.sequences
+                if not is_subset or not any(sample.history.is_corrected() for sample in samples.values()):
+                    continue
+            elif not alignment.has_rare_keys():
                 positions = alignment.unique_pairs.values() if alignment.has_frequent_states() else samples.keys()
                 samples = {index: samples[index] for index in positions if samples[index].history.is_corrected()}
             self._add_pairs(recording, self._pair_remaining_rows(recording._replace(samples=samples), 0))

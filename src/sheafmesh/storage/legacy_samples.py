@@ -46,15 +46,19 @@ def migrate_samples(
     manifest.sample_layouts = sorted(
         SampleLayout(names, is_rounded) for names in name_sets for is_rounded in {False, manifest.has_rounded_ids}
     )
-    table, layouts = HistoryTable(connection), dict[frozenset[str], Layout]()
+    table, layouts = HistoryTable(connection), dict[tuple[object, ...], Layout]()
     query = "SELECT rowid, id, arrival_time, value FROM samples ORDER BY rowid"
     for sequence, sample_id, arrival_time, value in connection.execute(query):
         sample = decode_sample(value)
-        if (present_names := frozenset(sample.inputs | sample.labels)) not in layouts:
+        present_names = frozenset(sample.inputs | sample.labels)
+        all_sizes = manifest.legacy_label_sizes | {task: label.shape[0] for task, label in sample.labels.items()}
+        if (key := (present_names, *all_sizes.values())) not in layouts:
             names = set(min(filter(present_names.issubset, sorted(name_sets)), key=len, default=present_names))
-            sizes = {task: size for task, size in manifest.legacy_label_sizes.items() if task in names}
-            layouts[present_names] = Layout(names & sensors, sizes, class_names)
-        layout = layouts[present_names]
+            sizes = {task: size for task, size in all_sizes.items() if task in names}
+            layouts[key] = Layout(names & sensors, sizes, class_names)
+            if all_sizes not in (manifest.legacy_label_sizes, *manifest.other_legacy_label_sizes):
+                manifest.other_legacy_label_sizes.append(all_sizes)
+        layout = layouts[key]
         layout_hash = select_layout_hash(sample_id, value, layout)
         history = SampleHistory(sequence, arrival_time, layout_hash, is_legacy=True)
         history.is_rounded = manifest.has_rounded_ids and not arrival_time
@@ -134,6 +138,8 @@ class TombstoneConverter:
         if not (tombstones := self._load_tombstones(sample_id)):
             return
         parts = {hash_bytes(_PART_PREFIX + value): value}
+        if self._manifest.has_rounded_ids:
+            parts[hash_bytes(_PART_PREFIX + msgspec.msgpack.encode(decode_sample(round_sample(value))))] = value
         for part in self._list_parts(value) + self._list_extended_values(sample_id, value):
             parts |= {hash_bytes(part): part, zlib.crc32(round_sample(part)): part}
         if not self._is_comparable and self._table.find_stored(sample_id) is None:
@@ -169,15 +175,17 @@ class TombstoneConverter:
 
     def _list_parts(self, value: bytes) -> list[bytes]:
         """Return `value`, and the row in each earlier layout and with the earlier label sizes, the largest first."""
-        sample, sizes = decode_sample(value), self._manifest.legacy_label_sizes
-        resized_labels = {
-            task: _resize_label(label, sizes.get(task), self._layout.class_names.get(task))
-            for task, label in sample.labels.items()
-        }
+        variants, class_keys = [sample := decode_sample(value)], self._layout.class_names
+        for sizes in (self._manifest.legacy_label_sizes, *self._manifest.other_legacy_label_sizes):
+            labels = {
+                task: _resize_label(label, sizes.get(task), class_keys.get(task))
+                for task, label in sample.labels.items()
+            }
+            variants.append(StoredSample(sample.inputs, labels))
         parts = {
             msgspec.msgpack.encode(variant.select_arrays(names))
             for names, _ in self._manifest.sample_layouts
-            for variant in (sample, StoredSample(sample.inputs, resized_labels))
+            for variant in variants
         }
         return [value, *sorted(parts - {value}, key=lambda part: (len(part), part), reverse=True)]
 

@@ -177,7 +177,7 @@ class SampleInserter(SampleWriter):
             task: label for task, label in other_labels.items() if not history.is_replaced(task, row.labels[task])
         }
         self._remember_row(history, row)
-        resized_labels = self._resize_corrected_labels(history, stored)
+        resized_labels = self._resize_stored_labels(stored)
         if not inputs and not labels and not resized_labels:
             return Outcome.DELETED_BEFORE if other_labels else Outcome.DUPLICATE
         for task in labels.keys() & history.corrections.keys():
@@ -191,10 +191,10 @@ class SampleInserter(SampleWriter):
         )
         return Outcome.EXTENDED
 
-    def _resize_corrected_labels(self, history: SampleHistory, stored: StoredSample) -> dict[str, StoredArray]:
-        """Return those from before a change of the number of classes in the new size, since no file repeats them."""
+    def _resize_stored_labels(self, stored: StoredSample) -> dict[str, StoredArray]:
+        """Return those from before a change of the number of classes in the new size, which a file may not repeat."""
         labels = {}
-        for task in history.corrections.keys() & stored.labels.keys() & self._layout.class_names.keys():
+        for task in stored.labels.keys() & self._layout.class_names.keys():
             label, size = stored.labels[task], self._layout.label_sizes.get(task)
             if size and label.shape != (size,):
                 labels[task] = resize_label(label, size, self._manifest.class_lists.get(task, []))

@@ -82,6 +82,7 @@ class Manifest(msgspec.Struct):
     has_rounded_ids: bool = False  # Version 1 stored samples here, and derived ids from their float32 values.
     sample_layouts: list[SampleLayout] = []  # With `legacy_label_sizes`, of the samples of versions 1 to 3.
     legacy_label_sizes: dict[str, int] = {}
+    other_legacy_label_sizes: list[dict[str, int]] = []  # Of samples from before a change of a task.
     legacy_id_formats: tuple[str, ...] = ()  # As in `legacy_ids.py`.
     legacy_array_names: tuple[str, ...] = ()  # Those that a row needs to reproduce the hash in a tombstone.
     needs_vacuum: bool = False  # An earlier release has removed samples without `secure_delete`.

@@ -32,7 +32,10 @@ def write_npz(file: IO[bytes], arrays: Mapping[str, NDArray[Any]], max_padding_b
                 members |= {name + VALUES_SUFFIX: values, name + LENGTHS_SUFFIX: lengths}
                 continue
         members[name] = pad_readings(array)
-    np.savez(file, **members)
+    with zipfile.ZipFile(file, "w") as archive:  # `np.savez` takes names such as "file" for its own parameters.
+        for name, array in members.items():
+            with archive.open(f"{name}.npy", "w", force_zip64=True) as member:
+                np.lib.format.write_array(member, np.asarray(array))
 
 
 def read_npz(file: IO[bytes], max_bytes: float = math.inf) -> dict[str, NDArray[Any]]:

@@ -3,9 +3,9 @@
 - State: fixed
 - Rank: 1
 - Promises: P100
-- Scripts: none
+- Scripts: `informative_altitude_is_ignored`
 - Found by: a lead of an independent model
-- Tests: `tests/data/test_coordinate_scales.py::test_drifting_altitude_leaves_the_accuracy_on_later_drives`, `tests/data/test_coordinate_scales.py::test_drifting_third_value_that_decides_the_labels_is_learned`
+- Tests: `tests/data/test_coordinate_scales.py::test_drifting_altitude_leaves_the_accuracy_on_later_drives`, `tests/data/test_coordinate_scales.py::test_drifting_third_value_that_decides_the_labels_is_learned`, `tests/data/test_coordinate_scales.py::test_altitude_that_decides_among_many_beams_is_kept`
 
 ## How it showed
 
@@ -17,14 +17,16 @@ The altitude got unit scale, so the model told the drives apart by it. Later dri
 
 ## Fix
 
-A value after two horizontal coordinates is ignored if it drifts, and explains under 5% of the labels' variance beyond
-them. The score is 91 again.
+A value after two horizontal coordinates is ignored if it drifts, and if the labels of a place agree across distant values
+at least 85% as well as across similar ones. The score is 91 again.
 
 ## Cost
 
-Such a value is ignored too if its effect is real, but smaller or not linear. An altitude with white noise is kept, and
-costs 7 points there.
+Such a value is ignored too if its effect is real but smaller. It is kept where the labels of a place also differ between
+drives, as with the position errors of DeepSense scenarios 3 and 8, since that looks like an effect. An altitude with white
+noise is kept, and costs 7 points.
 
 ## Attempts that failed
 
-The horizontal scale in metres gave only 55 to 66: the encoder's weights for the altitude stay untrained.
+- A linear test of the effect ignored a drone's altitude that decided among 64 beams: 100 to 5.
+- The horizontal scale in metres gave only 55 to 66: the encoder's weights for the altitude stay untrained.

@@ -61,3 +61,14 @@ def test_trace_with_an_axis_of_size_one_has_an_offset_for_each_coordinate(axes):
     traces = create_drives(640, 0)[0][:, None, :, None].repeat(24, axis=1).transpose(axes).copy()
 
     assert 0.25 < normalize_readings(traces)[:, :, 0].std() < 1.1
+
+
+def test_altitude_that_decides_among_many_beams_is_kept():
+    positions, heights = create_drives(1280, 0)[0], np.repeat(np.linspace(20, 100, 16), 80)
+    beams = (0.6 * (heights - 20) + np.arange(1280) % 80 / 6).astype(int) * 27 % 64
+    config = build_config(("position",), ("beam",), beam_count=64, position=EncoderDefinition(input_shape=(3,)))
+    inputs = {"position": np.column_stack([positions, 520 + heights])}
+
+    model = train_model(config, SampleBatch(inputs, {"beam": np.eye(64, dtype=np.float32)[beams]}), 2)
+
+    assert np.mean(Predictor(config).predict(model, "beam", inputs).argmax(axis=1) == beams) > 0.3

@@ -9,7 +9,7 @@ from collections.abc import Callable
 import numpy as np
 
 from sheafmesh.data.frames import Float64Array, Statistics, find_coordinate_units
-from sheafmesh.data.sites import MIN_ROW_COUNT, compute_cell_residuals, compute_points
+from sheafmesh.data.sites import MIN_ROW_COUNT, compute_points
 from sheafmesh.data.stage import Frame
 
 ALTITUDE_INDEX = 2
@@ -18,7 +18,12 @@ IGNORED_SCALE = 2.0**30
 # for one that is already ignored.
 BLOCK_COUNT = 4
 MIN_DRIFT_FRACTIONS = (0.3, 0.05)
-MAX_EXPLAINED_FRACTION = 0.05  # Of the targets' variance, beyond what the coordinates explain.
+# It has no effect if a place's labels at distant altitudes agree significantly, and nearly as well as at similar ones.
+MIN_AGREEMENT_RATIOS = (0.85, 0.75)
+MIN_AGREEMENT_Z = 3.0
+MAX_COMPARED_ROWS = 1_024
+NEIGHBOR_COUNT = 4
+ADJACENT_FRACTION = 1 / 16  # Rows this close in time may be frames of one drive, which agree in any case.
 
 
 def ignore_drifting_altitude(
@@ -41,10 +46,23 @@ def ignore_drifting_altitude(
     drift_variance = np.var([block.mean() for block in np.array_split(altitudes, BLOCK_COUNT)])
     if drift_variance <= MIN_DRIFT_FRACTIONS[is_ignored] * altitudes.var():
         return statistics
-    residuals = compute_cell_residuals(points[:, :2] / deviation[:2].max(), targets := get_targets())
-    explained = np.square(altitudes @ residuals).sum() / (altitudes @ altitudes)
-    if explained >= MAX_EXPLAINED_FRACTION * np.vdot(targets, targets):
+    near, far = _compute_agreements(points[:, :2], altitudes, get_targets())
+    if far.sum() <= max(MIN_AGREEMENT_RATIOS[is_ignored] * near.sum(), MIN_AGREEMENT_Z * np.linalg.norm(far)):
         return statistics
     variance = statistics.variance.copy()
     variance.flat[ALTITUDE_INDEX] = IGNORED_SCALE**2
     return statistics._replace(variance=variance)
+
+
+def _compute_agreements(positions: Float64Array, altitudes: Float64Array, targets: Float64Array) -> list[Float64Array]:
+    """Return the products of rows' `targets` with their horizontal neighbours', at similar and at distant altitudes."""
+    rows = np.arange(0, len(positions), -(-len(positions) // MAX_COMPARED_ROWS))
+    is_adjacent = np.abs(rows[:, None] - rows) <= ADJACENT_FRACTION * len(positions)
+    positions, altitudes, targets = positions[rows], altitudes[rows], targets[rows]
+    differences, results = np.abs(altitudes[:, None] - altitudes), []
+    for sort_keys in (differences, -differences):
+        candidates = np.where(is_adjacent, np.inf, sort_keys).argsort(axis=1)[:, : len(rows) // 3]
+        distances = np.square(positions[candidates] - positions[:, None]).sum(axis=2)
+        neighbors = np.take_along_axis(candidates, distances.argsort(axis=1)[:, :NEIGHBOR_COUNT], axis=1)
+        results.append(np.vecdot(targets, targets[neighbors].mean(axis=1)))
+    return results

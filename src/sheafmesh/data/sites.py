@@ -51,7 +51,7 @@ def choose_site_statistics(
     if current is not None:
         best = int(np.argmin([np.abs(np.log(frame.scale / current.scale)).sum() for frame in estimates]))
     scaled_points = (((points - offset.ravel()) / scale.ravel())[:, is_coordinate] for offset, scale in estimates)
-    errors = [np.square(compute_cell_residuals(scaled, targets)).sum(axis=1) for scaled in scaled_points]
+    errors = [np.square(_compute_cell_residuals(scaled, targets)).sum(axis=1) for scaled in scaled_points]
     for index, candidate_errors in enumerate(errors):
         if (gains := errors[best] - candidate_errors).sum() > MIN_GAIN_Z * np.linalg.norm(gains):
             best = index
@@ -64,7 +64,7 @@ def compute_points(values: Float64Array, statistics: Statistics) -> Float64Array
     return np.asarray(np.nanmean(values, axes)).reshape(len(values), -1)
 
 
-def compute_cell_residuals(scaled_points: Float64Array, targets: Float64Array) -> Float64Array:
+def _compute_cell_residuals(scaled_points: Float64Array, targets: Float64Array) -> Float64Array:
     """Return the centred `targets` less the mean of the other rows of their cell, on the best grid of `CELL_SIZES`."""
 
     def compute_residuals(cell_size: float) -> Float64Array:

@@ -21,8 +21,11 @@ Radar was added to 7 of 20 nodes. The two that had only a position still served 
 A pool with under 100 rows is supplemented, for each changed sensor, by gains in which nothing hides a loss of that sensor.
 For a replaced encoder these come from nodes that have no other sensor. For an added sensor they come from nodes that change nothing
 else, and count only if the node's own pool is favourable. The worst sensor decides. The benchmark promotes no node again.
+From 0.3.0 with rounds of 2 s, it passed in one run: that rollout ended after 22 more rounds, and the camera's after 78. The failing
+run had rounds of 1 s.
 
 ## Cost
 
 A node that adds a sensor reports two more gains. A small node whose only large neighbours have further sensors, or other tasks,
 still needs `promote` or a `validation_file`: their gain can be 0 for a useless encoder, as `second_sensor_hides_worse_encoder` shows.
+P141 also keeps a rollout open whose gain stays just under 0: in the failing run, one node stayed at -0.05 on a weight of 2,470.

@@ -16,3 +16,7 @@ A rollout back to exactly those ends after the catch-up, as an undone
 rollout does, unless they are significantly worse on the node's own rows.
 
 **Cost.** Such a return is not otherwise compared, however long ago the promotion was.
+
+**Attempts that failed.** The first fix also applied after a third definition had deleted the earlier log, and took a node from 76 to 22
+(`return_to_discarded_log_skips_rollout`; `test_return_after_a_promotion_is_compared_if_the_earlier_log_is_gone`). Any other change now
+clears the record, and the earlier logs must have half the evidence of the served ones.

@@ -32,7 +32,8 @@ In the line of `tests/node/test_rollout.py`, with three of four nodes wiped at o
 | 400 | 61.9 | 56.5 | 61.3 |
 | 12 | 44.7 | 35.7 | 45.5 |
 
-With 10% packet loss, the small node was still 3.1 points below its earlier score at the bound.
+With 10% packet loss, the small node was still 3.1 points below its earlier score at the bound. In two runs of
+`audit changes --seed 302`, the wiped node lost at most 2.3 and 1.8 points, against 4.0 in one before.
 
 No fetch can help in seed 7538: all three nodes of the partition lose their disks before any can copy another's. P63 exempts such
 nodes, but the checker counted a peer as a source because its empty disk had started one round earlier, and a node sends nothing in

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from sheafmesh.node.reports import Gain, Report
 from sheafmesh.node.rollout import GainPool
-from sheafmesh.node.selection import Comparison
+from sheafmesh.node.selection import Comparison, MeshState, RetainedObservation, list_passed_gains
 from tests.support import CONFIG
 
 OLD_DIGESTS, NEW_DIGESTS = {"radar": "aa" * 8, "position": "bb" * 8}, {"radar": "cc" * 8, "position": "dd" * 8}
@@ -90,3 +90,14 @@ def test_addition_to_other_sensors_only_confirms_a_gain(own_gain, expected_row_c
     gain = pool_gain_of_two_sensors({"position": digests["position"]}, own_gain, [Report(0, {}, other.pool_gains([]))])
 
     assert gain.row_count == expected_row_count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rows that return from a neighbour count 2.8 times")
+def test_rollout_does_not_end_on_41_rows_that_cannot_exclude_a_loss():
+    pool, relay = (GainPool(RADAR_CONFIG, NEW_DIGESTS, None) for _ in range(2))
+    gains, reports = (Comparison(3.9, 10, 41), Comparison()), []
+    for _ in range(10):
+        pooled_gains = pool.add_own_gains(OLD_RADAR, gains, reports, is_reported=True)
+        reports = [Report(0, {}, relay.pool_gains([Report(0, {}, pool.pool_gains(reports))]))]
+
+    assert not any(list_passed_gains(RetainedObservation(gains, True), MeshState(False, True, False, pooled_gains)))

@@ -1,10 +1,13 @@
 """Restoring the earlier definition resumes the model that served, also after a trial or the loss of a sensor."""
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from sheafmesh.node import candidates
+from sheafmesh.node import checkpoint as records
 from sheafmesh.node.selection import Comparison
+from sheafmesh.storage.types import Commit
 from tests.node.lone_node import change_encoder, change_fleet
 
 MAX_LOSS_POINTS = 2
@@ -65,3 +68,25 @@ def test_retained_model_regains_a_sensor_that_the_node_had_lost(lone, is_undone)
 
     assert (served.sources, tuple(served.model.encoders)) == (("shared" if is_undone else "retained",), config.sensors)
     assert lone.measure_accuracy(served.model) >= accuracy - MAX_LOSS_POINTS
+
+
+@pytest.mark.parametrize("cause", ["another_change", "lost_records"])
+def test_return_after_a_promotion_is_compared_if_the_earlier_log_is_gone(lone, cause):
+    config = lone.config
+    lone.restart_node(change_fleet(config, seed=5))
+    lone.run_rounds(3)
+    lone.node.finish_rollout()
+    lone.run_rounds(2)
+    if cause == "another_change":
+        lone.restart_node(narrow_encoders(lone.config))
+        lone.run_rounds(3)
+    else:
+        stored = lone.store.load_checkpoint()
+        selection = replace(records.decode_selection(stored.records), evidence=dict.fromkeys(config.sensors, 500))
+        changes = dict.fromkeys(filter(records.get_engine_digest, stored.records))
+        changes[records.SELECTION_RECORD] = msgspec.msgpack.encode(selection)
+        lone.store.write_commit(Commit(stored.round + 1, changes, ()))
+
+    lone.restart_node(config)
+
+    assert lone.run_rounds(3)[-1].sources == ("retained",)

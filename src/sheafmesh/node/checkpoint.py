@@ -147,6 +147,7 @@ def convert_records(config: NodeConfig, digests: Mapping[str, str], checkpoint: 
     if new_sensors:
         is_trial_undone = selection.pre_trial_digests == {sensor: digests[sensor] for sensor in config.sensors}
         selection = replace(selection, is_promoted=False, passed_round_count=0, is_trial_undone=is_trial_undone)
+        selection = selection if is_trial_undone else replace(selection, pre_trial_digests={})
         # The encoders of the last configuration and of the retained model remain, so that the change can be undone.
         kept = {*digests.values(), *stored.digests.values(), *(retained or stored).digests.values()}
         records = {

@@ -358,7 +358,9 @@ def _is_rollout_finished(
     has_proved = mesh.is_in_sync and rollout.passed_round_count >= SELECTION.passed_round_count
     is_worse = gain.is_negative and gain.points < SELECTION.min_loss_points
     is_resumed = retained.is_undone and (retained.is_blend or observation.has_jumped or not is_worse)
-    is_resumed |= rollout.is_trial_undone and not is_worse
+    # The earlier logs may be lost, or on holders that the node cannot reach.
+    is_trained = all(2 * count >= rollout.evidence.get(sensor, 0) for sensor, count in observation.evidence.items())
+    is_resumed |= rollout.is_trial_undone and is_trained and not is_worse
     is_outdated = mesh.has_missed_rollout and not rollout.has_served_retained
     is_superseded = is_outdated and _is_superseded(rollout, observation, mesh, gain)
     return rollout.is_promoted or has_proved or is_resumed or is_superseded

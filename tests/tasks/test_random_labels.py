@@ -3,12 +3,13 @@
 import numpy as np
 import pytest
 
+from sheafmesh.tasks.base import LabelHistory
 from sheafmesh.tasks.beam import orientation
 from sheafmesh.tasks.beam.rotation import align_beam_powers
 from sheafmesh.tasks.drift.changepoints import list_change_points
 from sheafmesh.tasks.drift.randomness import has_random_labels
 from sheafmesh.tasks.drift.reports import PARAMETERS, RotationPrior
-from tests.tasks.test_beam_powers import create_powers
+from tests.tasks.test_beam_powers import TASK, create_powers
 
 
 @pytest.mark.parametrize("random_count", [12, 32])
@@ -42,3 +43,16 @@ def test_backward_step_with_the_random_mode_is_the_transpose_of_the_forward_step
     backward = orientation._propagate_modes_backward(column, 0.3)
 
     assert np.vdot(forward, column) == pytest.approx(np.vdot(row, backward), rel=1e-12)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="equal labels are also those of a stuck receiver")
+def test_one_best_beam_for_all_new_rows_corrects_the_older_ones():
+    rng = np.random.default_rng(0)
+    centres = rng.uniform(4, 24, 1200)
+    features = create_powers(centres)
+    features /= np.linalg.norm(features, axis=1, keepdims=True)
+    powers = create_powers(np.append(centres[:1000], rng.normal(29, 0.1, 200)))
+
+    corrected = TASK.correct_labels(LabelHistory(features, powers, np.zeros(1200, bool), features), RotationPrior())
+
+    assert np.mean(corrected.labels[:1000].argmax(axis=1) == 29) > 0.6

@@ -1,0 +1,21 @@
+# A change that leaves one best beam for all users is not corrected
+
+- State: given up: If an obstacle leaves one best beam for all users, the old labels are not corrected, and the node follows only once the new ones outweigh them or they are deleted.
+- Rank: 2
+- Promises: P113
+- Scripts: `single_reflector_change_not_corrected`
+- Found by: an independent model that tested the fixes
+- Tests: `tests/tasks/test_random_labels.py::test_one_best_beam_for_all_new_rows_corrects_the_older_ones`
+
+## How it showed
+
+After 2,000 labels, 200 that all name one beam left the score at 0. 03a54f2 scored 29.
+
+## Cause
+
+New labels that do not follow from the readings count as noise.
+
+## Attempts that failed
+
+Without the tests for noise, this case is corrected. But a receiver that is stuck on beam 0 gives the same input: 20 such
+labels then replaced half of 1,000 good ones, and 50 replaced all. The safe choice stays.

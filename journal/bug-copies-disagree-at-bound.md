@@ -1,14 +1,40 @@
-# Copies can disagree at the bound behind failing links, or after a lost entry
+# Copies can disagree at the bound behind failing links, or while an entry is in flight
 
-- State: open: a holder behind failing links, or one whose entry was lost, can be over the disagreement threshold at the bound.
+- State: open: a holder behind failing links, or one that is a single entry behind in a small fleet that learns fast, can be over the disagreement threshold at the bound.
 - Rank: 2
 - Promises: P18, P59
 - Scripts: none
 - Found by: the journal
 - Tests: `tests/sync/log/test_agreement_under_loss.py::test_copies_that_have_agreed_stay_equal_if_one_entry_is_delayed`
 
-**Cause.** A holder serves an entry without knowing that the others have it (K10). The test shows that mechanism, not the
-threshold.
+## How it showed
 
-**Attempts.** None aimed at this cause. After the changes to forks and budgets, `valley` with seed 8809 agreed after 29 rounds
-against a bound of 67, in one run. Its seed 203, long seed 154 and audit seed 103 were not run again.
+Long seed 154 is at 0.068 at its bound of 15 rounds (K10). Its copies agree 4 rounds after the join, and are equal at two probes
+of three from then on.
+
+## Cause
+
+A holder serves an entry as soon as it has committed it. After a join has restarted the rate schedule, one entry moves a small
+fleet's outputs by up to 0.18. In seed 154, mesh time has gained on the testbed's clock over 2,037 rounds, so some probes fall
+between two holders' commits of one entry. The test shows that mechanism with a delayed entry, not the threshold.
+
+## Fix
+
+None. No protocol lets two nodes switch at the same moment over a link that can lose the last message, so only small steps can
+keep the promise at every moment.
+
+## Cost
+
+None.
+
+## Attempts that failed
+
+We limited the served average's rate to 0.05, on seed 154 with the join at round 60 and the same gain of mesh time.
+
+| | largest disagreement | probes over 0.05 | points at rounds 5, 30 and 85 |
+| --- | --- | --- | --- |
+| unchanged | 0.197 | 9 | 76.7, 78.1, 83.1 |
+| limited | 0.069 | 6 | 74.5, 77.1, 82.4 |
+
+The probe at the bound then passed, but others did not, and the fleet stayed less accurate. It was not kept. Serving the previous
+entry would hide one delayed entry, but not this seed's cause, and was not built.

@@ -102,15 +102,30 @@ def test_budget_that_was_spent_before_a_fork_remains_evidence_after_a_snapshot()
     assert get_head(simulation, 0).fields.progress.mean_label_count > 0.95 * label_count
 
 
-@pytest.mark.parametrize("sample_count", [0, 450], ids=["emptied", "refilled"])
-def test_deletion_of_labels_from_after_the_fork_does_not_count_against_a_side_whose_main_holder_is_down(sample_count):
+@pytest.mark.parametrize(
+    ("sample_count", "linked_round_count"),
+    [
+        pytest.param(0, 0, id="emptied"),
+        pytest.param(450, 0, id="refilled"),
+        pytest.param(
+            450,
+            4,
+            id="briefly_shared",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="all deleted labels count as shared"),
+        ),
+    ],
+)
+def test_deletion_after_the_fork_does_not_count_against_a_side_whose_main_holder_is_down(
+    sample_count, linked_round_count
+):
     simulation = create_star(3)
     pole, roof, bus = simulation.hosts.values()
     store_site_samples(pole, 20)
     store_site_samples(roof, 1200)
     run_round(simulation, 20)
-    cut_link(simulation, pole.index, bus.index)
     store_site_samples(bus, 3000, latent_index=2)
+    run_round(simulation, 20 + linked_round_count)
+    cut_link(simulation, pole.index, bus.index)
     run_round(simulation, 30)
     roof.kill_process()
     run_round(simulation, 48)

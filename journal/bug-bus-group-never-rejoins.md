@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 2
 - Promises: P18, P126
-- Scripts: `bus_group_never_rejoins`
+- Scripts: `bus_group_never_rejoins`, `wired_bus_pair_stops_search`
 - Found by: an independent model that tested the fixes of the mesh
 - Tests: `tests/mesh/test_detached_groups.py`
 
@@ -18,7 +18,7 @@ A bus stopped searching once it had requested `max_candidate_links` links, where
 
 ## Fix
 
-Hellos and offers on links of candidates and guests carry a root: the lowest number within six hops, where a stationary
+The hellos and offers of buses and their hosts carry a root: the lowest number within six hops, where a stationary
 node has 0 and a bus a hash of its id. A bus whose root is not 0 keeps searching, and replaces its newest link with a
 candidate that offers a lower root. No node with the lowest root gives up a link, so the links settle. Two groups
 without a stationary node join only if the one with the higher root lists the other.
@@ -31,3 +31,5 @@ root lingers for up to six rounds, which delays the search after a short outage.
 ## Attempts that failed
 
 One bit for "this node is stationary" was considered. It would not join two groups that list only buses.
+
+At first any link to a peer counted as stationary, so two wired nodes on one vehicle stopped the search.

@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 3
 - Promises: P125
-- Scripts: none
+- Scripts: `outage_selects_dead_address`
 - Found by: an independent model that read the code
 - Tests: `tests/runtime/test_host_names.py::test_name_with_several_addresses_settles_on_the_one_that_answers`
 
@@ -18,12 +18,12 @@ Each look-up took the first result, and an IPv6 socket did not ask for IPv4 resu
 
 ## Fix
 
-At each look-up, a name keeps the address from which datagrams have arrived, and otherwise takes the next.
+While a name is silent, its addresses take turns for each datagram. It keeps the first one that answers.
 
 ## Cost
 
-Each address that does not answer delays the link by 30 s.
+None.
 
 ## Attempts that failed
 
-None.
+Changing the address only at each look-up delayed a heal by up to 30 s.

@@ -41,6 +41,17 @@ def test_group_links_to_a_stationary_candidate_that_starts_later():
     assert_connected_and_stable(network)
 
 
+def test_group_with_a_wired_pair_of_moving_nodes_keeps_searching():
+    network = Network()
+    start_group(network, "bus", ["roof"])
+    network.start_node("trailer", ["bus-0"], candidates=list_peers(["absent"]))
+    network.run_rounds(5)
+    network.nodes["bus-0"].set_peers(list_peers(["trailer"]), network.now)
+    network.run_rounds(15)
+    network.start_node("roof")
+    assert_connected_and_stable(network)
+
+
 @pytest.mark.parametrize("outage_rounds", [5, 30])
 def test_group_links_again_after_an_outage(outage_rounds):
     network = Network()

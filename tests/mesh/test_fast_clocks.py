@@ -35,3 +35,15 @@ def test_fast_pair_that_boots_cut_off_does_not_move_the_fleets_time():
     network = Network()
     network.blocked_pairs = {frozenset("bc")}
     assert run_fast_pair(network) < 1
+
+
+def test_fast_clock_that_restarts_during_the_conflict_does_not_move_its_neighbour():
+    network = Network()
+    network.start_node("leaf", ["hub"])
+    network.run_rounds(5)
+    network.clock_error_seconds = CLOCK_ERROR_SECONDS
+    for round_count in (2.9, 8):
+        network.start_node("hub", ["leaf"])
+        network.run_rounds(round_count)
+    assert network.nodes["leaf"].get_status(network.now).is_clock_confirmed
+    assert network.nodes["leaf"]._clock.get_time(network.now) - network.now < 1

@@ -46,8 +46,8 @@ def test_name_with_several_addresses_settles_on_the_one_that_answers(monkeypatch
         address, deliveries = f"peer.invalid:{peer.getsockname()[1]}", []
         with closing(DatagramSocket(listen_address)) as udp_socket:
             udp_socket.set_addresses([address])
+            await udp_socket._refresh_destination(address)
             for _ in range(5):
-                await udp_socket._refresh_destination(address)
                 udp_socket.send_datagram(b"hello", address)
                 deliveries.append(bool(select.select([peer], [], [], 0.5)[0]))
                 if deliveries[-1]:

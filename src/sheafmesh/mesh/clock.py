@@ -88,6 +88,10 @@ class MeshClock:
         """Take a neighbour's state from a bare introduction, which has no time."""
         self._is_contradicted |= peer_state in (ClockState.CONFIRMED, ClockState.CONTRADICTED)
 
+    def observe_restart(self) -> None:
+        """Note a neighbour's new process, which needs the whole timeout to give way."""
+        self._yield_at = inf
+
     def observe_peer_time(self, peer_time: float, peer_state: ClockState, max_age_rounds: float, now: float) -> None:
         """Take a neighbour's time from a datagram that was sent at most `max_age_rounds` ago."""
         lead = peer_time - self.get_time(now)

@@ -1,7 +1,7 @@
 """Tells a node with candidates whether its links lead to the rest of the mesh, or only to other such nodes.
 
-A node's *root* is the lowest number within `MAX_HOPS` over links that no peer list names. A node without candidates,
-or with a peer whose link is up, has the number 0; any other has a hash of its id. So a candidate that announces a
+A node's *root* is the lowest number within `MAX_HOPS`. A node without candidates has the number 0, which it does not
+announce to its peers; any other has a hash of its id. So a candidate that announces a
 lower root reaches a part of the mesh that this node does not.
 """
 
@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.mesh import wire
-from sheafmesh.mesh.links import LinkRole, LinkTable
+from sheafmesh.mesh.links import Link, LinkRole, LinkTable
 from sheafmesh.mesh.refusals import RefusalError
 
 # An unreachable root gains a hop in every round, so this is also the number of rounds for which it can outlast a link.
@@ -37,7 +37,7 @@ class RootTable:
     def compute_root(self, now: float) -> Root:
         """Return this node's root."""
         roots = [
-            Root(0, 0) if link.role is LinkRole.PEER else self._roots.get(peer_id, self._own_root)
+            self._roots.get(peer_id, Root(0, 1) if link.role is LinkRole.PEER else self._own_root)
             for peer_id, link in self._table.links.items()
             if self._table.is_up(link, now)
         ]
@@ -47,6 +47,10 @@ class RootTable:
         """Return whether `peer_id` has announced a lower root than any active link, also one that is still opening."""
         active_roots = [self._roots.get(active_id, self._own_root) for active_id in self._table.links]
         return self._roots.get(peer_id, self._own_root).number < min([self.compute_root(now), *active_roots]).number
+
+    def is_announced(self, link: Link) -> bool:
+        """Return whether the hellos on `link` carry the root."""
+        return link.role is not LinkRole.PEER or self._own_root.number != 0
 
     def encode_payload(self, now: float) -> bytes:
         """Return the payload of a ROOT frame."""

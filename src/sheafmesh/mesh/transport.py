@@ -11,7 +11,7 @@ from sheafmesh.mesh import wire
 from sheafmesh.mesh.budget import Priority
 from sheafmesh.mesh.clock import MeshClock
 from sheafmesh.mesh.discovery import Discovery
-from sheafmesh.mesh.links import MAX_EXTRA_HELLOS_PER_ROUND, Delivery, Link, LinkRole, LinkTable
+from sheafmesh.mesh.links import MAX_EXTRA_HELLOS_PER_ROUND, Delivery, Link, LinkTable
 from sheafmesh.mesh.outbox import Item, Outbox
 from sheafmesh.mesh.paths import PATH_FRAME_BYTES, PathMessageKind, decode_path_message, encode_path_frame
 from sheafmesh.mesh.quotas import ReplyLimiter
@@ -100,6 +100,8 @@ class Transport:
         if packet is None:
             self._clock.observe_introduction(peer_state)
             return peer_id, ()
+        if delivery.is_new_incarnation:
+            self._clock.observe_restart()
         was_confirmed = self._clock.is_confirmed
         self._clock.observe_peer_time(packet.time, peer_state, max_age_rounds, now)
         if self._clock.is_confirmed and not was_confirmed:
@@ -146,7 +148,7 @@ class Transport:
                     wire.FrameType.SYNC: get_beacon(peer_id),
                     wire.FrameType.READINESS: report if self.link_table.is_up(link, now) else b"",
                     wire.FrameType.REVOCATION: self.revocations.digest_payload,
-                    wire.FrameType.ROOT: b"" if link.role is LinkRole.PEER else root_payload,
+                    wire.FrameType.ROOT: root_payload if self.discovery.roots.is_announced(link) else b"",
                 }
                 has_frames = (peer_id, False) in hellos and link.is_established and self.is_exchanging(now)
                 frames = [frame for frame in payloads.items() if frame[1] and has_frames]

@@ -15,6 +15,7 @@ import uvloop
 from sheafmesh.allocator import configure_allocator
 from sheafmesh.config import InputError, NodeConfig, validate_node_config
 from sheafmesh.mesh.identity import Identity
+from sheafmesh.mesh.paths import LINK_TIMEOUT_ROUNDS
 from sheafmesh.runtime.daemon.descriptors import reserve_descriptors
 from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.daemon.udp import DatagramSocket
@@ -63,7 +64,8 @@ def _bound_exit_time() -> None:
 async def _serve_node(config: NodeConfig, identity: Identity, token: str | None) -> None:
     async with AsyncExitStack() as resources:
         store = resources.enter_context(DiskStore(config))
-        udp_socket = resources.enter_context(closing(DatagramSocket(config.listen_address)))
+        link_timeout_seconds = LINK_TIMEOUT_ROUNDS * config.fleet.round_seconds
+        udp_socket = resources.enter_context(closing(DatagramSocket(config.listen_address, link_timeout_seconds)))
         driver = resources.enter_context(closing(NodeDriver(config, identity, store, udp_socket)))
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, driver.request_stop)

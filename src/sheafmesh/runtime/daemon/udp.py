@@ -3,10 +3,12 @@
 import asyncio
 import logging
 import socket
+import time
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from math import inf
 from typing import Any
 
 from sheafmesh.config import InputError, parse_address
@@ -23,7 +25,8 @@ RESOLVE_INTERVAL_SECONDS = 30.0
 class DatagramSocket:
     """A non-blocking socket bound to `listen_address`. `dropped_counts` counts unsent datagrams by reason."""
 
-    def __init__(self, listen_address: str) -> None:
+    def __init__(self, listen_address: str, silence_timeout_seconds: float = RESOLVE_INTERVAL_SECONDS) -> None:
+        self._silence_timeout_seconds = silence_timeout_seconds
         host, port = parse_address(listen_address)
         self._socket = socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET, socket.SOCK_DGRAM)
         try:
@@ -37,7 +40,8 @@ class DatagramSocket:
         self._destinations: dict[str, Any] = {}
         self._addresses_by_destination: dict[Any, str] = {}
         self._named_addresses: list[str] = []
-        self._heard_addresses: set[str] = set()
+        self._alternatives: dict[str, list[Any]] = {}
+        self._heard_seconds: dict[str, float] = {}
         self._addresses_changed = asyncio.Event()
         # The event loop waits for its default executor at exit, and a look-up cannot be interrupted.
         self._resolver_executor = ThreadPoolExecutor(thread_name_prefix="resolver")
@@ -56,6 +60,7 @@ class DatagramSocket:
         """Replace the destinations. An IP address is usable at once, a host name after `resolve_host_names` ran."""
         self._destinations = {address: self._destinations.get(address) for address in addresses}
         self._named_addresses = []
+        self._alternatives = {name: items for name, items in self._alternatives.items() if name in self._destinations}
         for address in self._destinations:
             if destination := self._parse_destination(address):
                 self._destinations[address] = destination
@@ -69,7 +74,7 @@ class DatagramSocket:
     async def resolve_host_names(self) -> None:
         """Refresh the destinations forever. A failed look-up keeps the last result.
 
-        A name with several IP addresses keeps one while datagrams arrive from it, and otherwise takes the next.
+        A name with several IP addresses keeps one while datagrams arrive from it. Otherwise they take turns.
         """
         while True:
             self._addresses_changed.clear()
@@ -79,6 +84,9 @@ class DatagramSocket:
 
     def send_datagram(self, data: bytes, address: str) -> None:
         """Send one datagram, or count it as dropped."""
+        if (alternatives := self._alternatives.get(address)) and self._is_silent(address):
+            alternatives.append(alternatives.pop(0))
+            self._destinations[address] = alternatives[-1]
         destination = self._destinations.get(address) or self._parse_destination(address)
         if destination is None:
             self.dropped_counts["unresolved_address"] += 1
@@ -96,11 +104,18 @@ class DatagramSocket:
             except BlockingIOError:
                 return
             if address := self._addresses_by_destination.get(source):
-                self._heard_addresses.add(address)
+                if source == self._destinations[address] or self._is_silent(address):
+                    self._destinations[address], self._heard_seconds[address] = source, time.monotonic()
+                else:
+                    address = None
             yield data, address or _format_address(*source)
 
     def _index_destinations(self) -> None:
         self._addresses_by_destination = {destination: address for address, destination in self._destinations.items()}
+        self._addresses_by_destination |= {item: name for name, items in self._alternatives.items() for item in items}
+
+    def _is_silent(self, address: str) -> bool:
+        return time.monotonic() - self._heard_seconds.get(address, -inf) > self._silence_timeout_seconds
 
     def _parse_destination(self, address: str) -> Any:
         """Return None for a host name, and for an IP address of a family that the socket lacks."""
@@ -122,18 +137,11 @@ class DatagramSocket:
             logger.warning("cannot resolve peer address %r for %s: %s", address, self._socket.family.name, error)
             return
         if address in self._destinations:
-            self._destinations[address] = self._select_destination(address, destinations)
-            self._heard_addresses.discard(address)
+            if self._destinations[address] not in destinations:
+                self._destinations[address] = destinations[0]
+            if set(destinations) != set(self._alternatives.get(address, ())):
+                self._alternatives[address] = destinations
             self._index_destinations()
-
-    def _select_destination(self, address: str, destinations: list[Any]) -> Any:
-        """A resolver may shuffle its results, so the next address is that of the sorted order."""
-        current = self._destinations[address]
-        if current not in destinations:
-            return destinations[0]
-        if address in self._heard_addresses:
-            return current
-        return min((item for item in destinations if item > current), default=min(destinations))
 
 
 def _format_address(host: str, port: int, _flow_label: int = 0, scope_id: int = 0) -> str:

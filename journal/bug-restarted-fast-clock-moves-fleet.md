@@ -1,0 +1,28 @@
+# A fast clock that restarts during a conflict moves its neighbours
+
+- State: fixed
+- Rank: 3
+- Promises: P37, P45
+- Scripts: `restarted_fast_clock_moves_fleet`
+- Found by: an independent model that tested the fixes of the mesh
+- Tests: `tests/mesh/test_fast_clocks.py::test_fast_clock_that_restarts_during_the_conflict_does_not_move_its_neighbour`
+
+## How it showed
+
+A hub with a fast clock restarted 2 rounds after it met its unconfirmed leaves, and they jumped a day ahead.
+
+## Cause
+
+The time in which the later clock should give way passed during its restart.
+
+## Fix
+
+That time starts again with each new process of a neighbour.
+
+## Cost
+
+None.
+
+## Attempts that failed
+
+None.

@@ -3,9 +3,9 @@
 - State: fixed
 - Rank: 3
 - Promises: P90, P108
-- Scripts: `client_evaluate_fails_for_one_row`
+- Scripts: `client_evaluate_fails_for_one_row`, `client_evaluate_fails_after_appended_class`
 - Found by: an independent model that tested the clients and connectors
-- Tests: `tests/runtime/test_client_evaluation.py`
+- Tests: `tests/runtime/test_client_evaluation.py`, `tests/runtime/test_client_class_order.py::test_evaluate_refuses_a_node_with_an_appended_class`
 
 ## How it showed
 
@@ -25,4 +25,4 @@ None.
 
 ## Attempts that failed
 
-None.
+None. A node with more classes than the client gave NumPy's error, and now gives a `NodeRequestError`.

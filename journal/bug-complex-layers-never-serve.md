@@ -3,9 +3,9 @@
 - State: fixed
 - Rank: 3
 - Promises: P104
-- Scripts: `complex_and_double_layers_never_serve`
+- Scripts: `complex_and_double_layers_never_serve`, `factorized_layer_ignores_dtype`
 - Found by: an independent model that tested the clients and connectors
-- Tests: `tests/model/test_answer_paths.py::test_encoder_trains_and_all_paths_give_the_same_answers`
+- Tests: `tests/model/test_answer_paths.py::test_encoder_trains_and_all_paths_give_the_same_answers`, `tests/model/test_answer_paths.py::test_encoder_with_unusual_tensors_trains_in_every_round`
 
 ## How it showed
 
@@ -25,4 +25,4 @@ None.
 
 ## Attempts that failed
 
-None.
+The first fix missed the factorised layer of a CNN. Such an encoder is now not factorised.

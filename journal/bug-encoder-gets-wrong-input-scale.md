@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 1
 - Promises: P100, P104
-- Scripts: `positional_encoder_gets_raw_degrees`, `token_encoder_with_own_parameter_fails`, `centring_encoder_gets_raw_degrees`
+- Scripts: `positional_encoder_gets_raw_degrees`, `token_encoder_with_own_parameter_fails`, `centring_encoder_gets_raw_degrees`, `self_scaling_encoder_gets_normalised_readings`
 - Found by: an independent model that tested the clients and connectors
 - Tests: `tests/data/test_encoder_inputs.py`, `tests/data/test_position_traces.py::test_long_drive_far_away_does_not_rescale_the_route`
 
@@ -36,3 +36,6 @@ until it rolls that version out.
 ## Attempts that failed
 
 Without the gain, the encoder that centres its trace fell from 60 on raw degrees to 8 on normalised ones. With it, it scores 95.
+
+An encoder that converts powers to dB at first got normalised readings, and fell from 72 to 35. A logarithm now selects
+the raw ones, and a parameter that is only an offset or a factor does not end the search.

@@ -3,9 +3,9 @@
 - State: fixed
 - Rank: 3
 - Promises: P104
-- Scripts: none
+- Scripts: `sparse_constant_made_dense_stops_upgrade`, `backward_enters_global_constant`
 - Found by: an independent model that tested the clients and connectors
-- Tests: `tests/model/test_answer_paths.py::test_encoder_trains_and_all_paths_give_the_same_answers`
+- Tests: `tests/model/test_answer_paths.py::test_encoder_trains_and_all_paths_give_the_same_answers`, `tests/model/test_answer_paths.py::test_encoder_with_unusual_tensors_trains_in_every_round`
 
 ## How it showed
 
@@ -24,8 +24,9 @@ constants are made dense.
 
 ## Cost
 
-A sparse constant takes the memory of a dense one.
+A sparse buffer takes the memory of a dense one.
 
 ## Attempts that failed
 
-None.
+Making sparse attributes dense too stopped encoders that read their `indices`. Without `retain_graph`, a global constant
+with a graph failed from the second pass on.

@@ -1,9 +1,9 @@
 # `export` writes no file for an encoder that leaves PyTorch, or loops on a value
 
-- State: given up: `export` fails with an error for an encoder that calls NumPy on its readings, or has a loop that ends on a tensor's value.
+- State: given up: `export` fails with an error for an encoder that calls NumPy or `float` on its readings, loops on their values, or looks up indices after a branch on them.
 - Rank: 3
 - Promises: P148
-- Scripts: none
+- Scripts: `export_fails_for_converted_conditions`
 - Found by: an independent model that tested the fixes for user code
 - Tests: `tests/model/test_exported_branches.py::test_encoder_with_a_loop_on_values_is_exported`
 
@@ -26,3 +26,5 @@ None.
 ## Attempts that failed
 
 Tracing every path, as for [branches](bug-export-cannot-trace-python-reads.md), does not end for such a loop.
+
+A branch on `float(tensor)` or `torch.equal` fails too, as does a lookup after a branch.

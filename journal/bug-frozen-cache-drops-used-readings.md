@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 1
 - Promises: P104, P112
-- Scripts: `frozen_layers_lose_zero_padding_mask`
+- Scripts: `frozen_layers_lose_zero_padding_mask`, `frozen_cache_misses_tolist`
 - Found by: an independent model that tested the clients and connectors
 - Tests: `tests/model/test_frozen.py::test_resumed_pass_equals_the_whole_pass_for_values_that_no_probe_has`
 
@@ -28,4 +28,4 @@ step.
 
 ## Attempts that failed
 
-None.
+The first fix missed `tolist` and `numpy`, which run no operator.

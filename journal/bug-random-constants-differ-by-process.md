@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 1
 - Promises: P29, P37, P104
-- Scripts: `numpy_random_constants_differ_by_process`
+- Scripts: `numpy_random_constants_differ_by_process`, `upgrade_reseeds_user_constants`, `second_build_gets_mutated_arguments`
 - Found by: an independent model that tested the clients and connectors
 - Tests: `tests/model/test_random_constants.py`
 
@@ -18,7 +18,7 @@ Constants are not stored, and only PyTorch's generator was seeded. For an adapte
 
 ## Fix
 
-The generators of PyTorch, NumPy and Python are seeded for encoders and adapters. From `format_version = 4`, a user's
+From `format_version = 4`, the generators of PyTorch, NumPy and Python are seeded for encoders and adapters. A user's
 factory is called twice, and refused if the results differ.
 
 ## Cost
@@ -27,4 +27,5 @@ A start builds a user's encoder twice.
 
 ## Attempts that failed
 
-None.
+Seeding in every fleet changed the constants of a module that seeds NumPy at its import, and took a pinned model from 75
+to 12 after the upgrade. The second call at first got the arguments that the first had changed.

@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 2
 - Promises: P104
-- Scripts: `zero_initialised_output_never_learns`
+- Scripts: `zero_initialised_output_never_learns`, `zero_final_norm_never_learns`
 - Found by: an independent model that tested the clients and connectors
 - Tests: `tests/model/test_answer_paths.py::test_encoder_trains_and_all_paths_give_the_same_answers`
 
@@ -25,4 +25,4 @@ Initial weights must not change in an existing fleet, so this needs `format_vers
 
 ## Attempts that failed
 
-None.
+The first fix missed a last normalisation layer with a weight of zeros.

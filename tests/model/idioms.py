@@ -233,6 +233,33 @@ class SparseAdjacency(Plain):
         return super().forward(torch.sparse.mm(self.adjacency, readings.reshape(-1, 4).T).T.reshape(-1, *SHAPE))
 
 
+class SparseAttribute(Plain):
+    def __init__(self, input_shape, embedding_size):
+        super().__init__(input_shape, embedding_size)
+        self.adjacency = torch.eye(4).to_sparse()
+
+    def forward(self, readings):
+        return super().forward(readings[..., self.adjacency.indices()[1]] * self.adjacency.values())
+
+
+OFFSETS_WITH_GRAPH = torch.ones(4, requires_grad=True).square()
+
+
+class GlobalConstant(Plain):
+    def forward(self, readings):
+        return super().forward(readings + OFFSETS_WITH_GRAPH - 1)
+
+
+class ZeroFinalNorm(Plain):
+    def __init__(self, input_shape, embedding_size):
+        super().__init__(input_shape, embedding_size)
+        self.norm = nn.LayerNorm(embedding_size)
+        nn.init.zeros_(self.norm.weight)
+
+    def forward(self, readings):
+        return self.norm(super().forward(readings))
+
+
 class RunningMinimum(Plain):
     def __init__(self, input_shape, embedding_size):
         super().__init__(input_shape, embedding_size)

@@ -61,6 +61,7 @@ CONFIGS = {
     **{encoder.__name__: build_config(encoder) for encoder in ENCODERS},
     "zero output layer": build_config(idioms.ZeroOutputLayer, version=4),
     "running minimum": build_config(idioms.RunningMinimum, version=4),
+    "zero final norm": build_config(idioms.ZeroFinalNorm, version=4),
     "in-place encoder": build_config(idioms.InPlaceScaling, shape=(2,)),
     "recurrent": build_config(idioms.Recurrent, shape=(-1, 4)),
     "global pooling": build_config(idioms.GlobalPooling, shape=(-1, 4)),
@@ -148,6 +149,28 @@ def test_encoder_trains_and_all_paths_give_the_same_answers(name, tmp_path):
     assert evaluate_model(config, model, [samples])["beam"].metrics == pytest.approx(metrics)
     assert metrics["score"] > 60
     np.testing.assert_array_equal(readings, original_readings)
+
+
+class DoubleCnn(torch.nn.Sequential):
+    def __init__(self, input_shape, embedding_size):
+        super().__init__(torch.nn.Conv2d(1, 32, 3), torch.nn.Flatten(), torch.nn.Linear(32 * 14 * 14, embedding_size))
+        self.double()
+
+    def forward(self, readings):
+        return super().forward(readings.double()[:, None]).float()
+
+
+@pytest.mark.parametrize(
+    "config",
+    [
+        build_config(idioms.SparseAttribute, version=4, normalization="auto"),
+        build_config(idioms.GlobalConstant),
+        build_config(DoubleCnn, shape=(16, 16)),
+    ],
+)
+def test_encoder_with_unusual_tensors_trains_in_every_round(config):
+    results = run_rounds(create_trainer(config, draw_samples(config, 60)), create_encoders(config), 3)
+    assert all(result.updates["sensor"].delta.any() for result in results)
 
 
 @pytest.mark.parametrize("name", VARIABLE_LENGTH_NAMES)

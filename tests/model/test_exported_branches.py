@@ -38,6 +38,19 @@ class IntegerTypeTest(idioms.IntegerSize):
         return super().forward(readings * int("3") if is_integer else readings)
 
 
+class IntegerAsType(idioms.Plain):
+    def forward(self, readings):
+        return super().forward(readings * (readings > 0).to(int) if type(2) is int else readings)  # noqa: UP003
+
+
+class GuardedLookup(idioms.Plain):
+    def forward(self, readings):
+        indices = readings.abs().long()
+        if (indices > 3).any():
+            indices = indices.clamp(max=3)
+        return super().forward(readings + torch.arange(4.0)[indices])
+
+
 class UnboundedLoop(idioms.Plain):
     def forward(self, readings):
         while readings.abs().max() > 50:
@@ -62,7 +75,8 @@ def train_encoder(encoder):
 
 
 @pytest.mark.parametrize(
-    "encoder", [idioms.IntegerSize, IntegerTypeTest, idioms.ConditionalScaling, ItemComparison, NestedBranches]
+    "encoder",
+    [idioms.IntegerSize, IntegerTypeTest, IntegerAsType, idioms.ConditionalScaling, ItemComparison, NestedBranches],
 )
 def test_export_answers_like_the_node_on_every_path(encoder, tmp_path):
     config, model = train_encoder(encoder)
@@ -79,7 +93,7 @@ def test_export_raises_on_the_path_on_which_the_encoder_does(tmp_path):
         load_exported_model(config, model, tmp_path)(1e8 * draw_samples(config, 1).inputs["sensor"])
 
 
-@pytest.mark.parametrize("encoder", [UnboundedLoop, LazyOffset])
+@pytest.mark.parametrize("encoder", [UnboundedLoop, LazyOffset, GuardedLookup])
 def test_encoder_that_no_graph_can_express_is_refused(encoder, tmp_path):
     with pytest.raises(ValueError, match="cannot trace"):
         export_model(*train_encoder(encoder), tmp_path / "model.pt2")

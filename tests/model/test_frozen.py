@@ -59,6 +59,8 @@ class Encoder(nn.Module):
                 values = self.first(values) * (values != 0)
             case "branch on the readings":
                 values = -self.first(values) if values.min() < 0 else self.first(values)
+            case "listed mask":
+                values = self.first(values) * torch.tensor((values != 0).tolist())
             case "selection":
                 selected = self.first(values[values[:, -1] != 0])
                 values = torch.zeros_like(values).index_put((values[:, -1] != 0,), selected)
@@ -101,7 +103,7 @@ def test_resumed_pass_equals_the_whole_pass(structure):
     torch.testing.assert_close(outputs, encoder.module(readings[2:7]))
 
 
-@pytest.mark.parametrize("structure", ["zero mask", "branch on the readings", "selection"])
+@pytest.mark.parametrize("structure", ["zero mask", "listed mask", "branch on the readings", "selection"])
 def test_resumed_pass_equals_the_whole_pass_for_values_that_no_probe_has(structure):
     encoder = get_encoder(build_position_config(Encoder, structure=structure).fleet, "position")
     encoder.bind(encoder.prototype.initial_weights)

@@ -2,8 +2,10 @@
 
 import random
 
+import numpy as np
 import pytest
 import torch
+from msgspec.structs import replace
 
 from sheafmesh.data import adapters
 from sheafmesh.model import encoders
@@ -11,7 +13,7 @@ from tests.model import idioms
 
 
 def test_constants_from_the_global_generators_are_the_same_in_each_build():
-    fleet, state, offsets = idioms.build_config(idioms.RandomConstants).fleet, random.getstate(), []
+    fleet, state, offsets = idioms.build_config(idioms.RandomConstants, version=4).fleet, random.getstate(), []
     for _ in range(2):
         encoders._build_prototype.cache_clear()
         offsets.append(encoders.get_prototype(fleet, "sensor").module.offsets)
@@ -30,8 +32,34 @@ class RandomProjection(torch.nn.Linear):
 
 
 def test_random_weights_of_an_adapter_are_the_same_in_each_build():
-    config, weights = idioms.build_config(adapter=RandomProjection), []
+    config, weights = idioms.build_config(adapter=RandomProjection, version=4), []
     for _ in range(2):
         adapters._build_adapter.cache_clear()
         weights.append(adapters.get_adapter(config, "sensor").weight)
     assert torch.equal(*weights)
+
+
+def test_earlier_fleet_keeps_the_constants_that_the_users_own_seed_gave():
+    encoders._build_prototype.cache_clear()
+    adapters._build_adapter.cache_clear()
+    config, results = idioms.build_config(idioms.RandomConstants, RandomProjection), []
+    for build_modules in (
+        lambda: (idioms.RandomConstants(idioms.SHAPE, 16), torch.manual_seed(0) and RandomProjection((4,), (4,))),
+        lambda: (encoders.get_prototype(config.fleet, "sensor").module, adapters.get_adapter(config, "sensor")),
+    ):
+        for set_seed in (np.random.seed, random.seed, torch.manual_seed):
+            set_seed(0)
+        encoder, adapter = build_modules()
+        results.append((encoder.offsets, adapter.weight.float()))
+    torch.testing.assert_close(*results)
+
+
+def build_from_mutated_sizes(input_shape, embedding_size, sizes):
+    sizes.insert(0, 24)
+    return torch.nn.Sequential(torch.nn.Flatten(), *map(torch.nn.Linear, sizes, [*sizes[1:], embedding_size]))
+
+
+def test_factory_may_change_its_arguments():
+    fleet = idioms.build_config(build_from_mutated_sizes, version=4).fleet
+    fleet = replace(fleet, encoders={"sensor": replace(fleet.encoders["sensor"], arguments={"sizes": [8]})})
+    assert encoders.get_encoder_layout(fleet, "sensor") == ((8, 25), (16, 9))

@@ -3,6 +3,8 @@
 import functools
 import pkgutil
 from collections.abc import Sequence
+from contextlib import nullcontext
+from copy import deepcopy
 
 import msgspec
 import torch
@@ -82,12 +84,11 @@ def _build_adapter(cache_key: bytes) -> nn.Module:
     )
     prefix = f"adapters.{sensor}.factory {definition.factory!r}"
     try:
-        with seed_global_generators("import"):
-            factory = pkgutil.resolve_name(definition.factory)
+        factory = pkgutil.resolve_name(definition.factory)
 
         def call_factory() -> nn.Module:
-            with seed_global_generators(sensor):
-                module: nn.Module = factory(definition.input_shape, output_shape, **definition.arguments)
+            with seed_global_generators(sensor) if version >= FIRST_REPRODUCIBLE_VERSION else nullcontext():
+                module: nn.Module = factory(definition.input_shape, output_shape, **deepcopy(definition.arguments))
             module.double().requires_grad_(False).eval()
             return module
 

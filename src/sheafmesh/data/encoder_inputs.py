@@ -1,9 +1,9 @@
 """Decides whether an encoder needs raw readings, as one does that scales them, takes a logarithm or looks up tokens.
 
-The decision rests on its *first operand*: the first values that derive from the readings and meet a parameter.
+The decision rests on its *first operand*: the first values that derive from the readings and meet a parameter,
+other than as an offset or a factor.
 """
 
-from contextlib import suppress
 from typing import Any
 
 import torch
@@ -12,10 +12,11 @@ from torch.utils._python_dispatch import TorchDispatchMode
 
 from sheafmesh.data import frames
 from sheafmesh.data.readings import find_usable_readings
-from sheafmesh.data.tensors import get_address, index_tensors, list_read_tensors, list_tensors
+from sheafmesh.data.tensors import get_address, index_tensors, list_dense_tensors, list_read_tensors
 from sheafmesh.tasks.isolation import USER_ERRORS
 
 FIRST_FORMAT_VERSION = 4
+_ARITHMETIC_NAMES, _LOGARITHM_NAMES = ("add", "sub", "mul", "div"), ("log", "log1p", "log2", "log10")
 # A bounded function of any readings looks well scaled, even if it is nearly constant or varies like a hash. So raw
 # readings must also keep this fraction of the normalised ones' signal.
 MIN_SIGNAL_FRACTION = 0.1
@@ -41,7 +42,7 @@ def needs_raw_readings(encoder: nn.Module, raw: Tensor, normalized: Tensor, is_r
     min_signal = MIN_SIGNAL_FRACTION * min(_measure_signal(encoder, normalized, normalized_operand), 1)
     if _measure_signal(encoder, raw, operand) < min_signal:
         return False
-    if is_operand_well_scaled(operand, raw, len(raw)):
+    if is_operand_well_scaled(operand, raw, len(raw)) or _trace_inputs(encoder, raw).has_logarithm:
         return True
     return not is_normalized_scaled and _measure_scale_error(operand) <= _measure_scale_error(normalized_operand)
 
@@ -78,6 +79,7 @@ class _OperandFinder(TorchDispatchMode):  # type: ignore[no-untyped-call]
     def __init__(self, encoder: nn.Module, inputs: Tensor) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
         self.operand: Tensor | None = None
+        self.has_logarithm = False
         self._from_parameters = index_tensors(list(encoder.parameters()))
         self._from_inputs, self._from_values = index_tensors(inputs), index_tensors(inputs)
 
@@ -93,27 +95,39 @@ class _OperandFinder(TorchDispatchMode):  # type: ignore[no-untyped-call]
             for tensor in tensors
             if get_address(tensor) in (self._from_inputs if tensor.is_floating_point() else self._from_values)
         ]
-        if operands and not addresses.isdisjoint(self._from_parameters):
+        name = func.overloadpacket.__name__.rstrip("_")
+        self.has_logarithm |= bool(operands) and name in _LOGARITHM_NAMES
+        has_parameter = any(item in self._from_parameters and item not in self._from_inputs for item in addresses)
+        if operands and has_parameter and name not in _ARITHMETIC_NAMES:
             self.operand = max(operands, key=Tensor.numel)
             raise _OperandFoundError
         result = func(*args, **(kwargs or {}))
         for derived in (self._from_parameters, self._from_inputs):
             if not addresses.isdisjoint(derived):
-                derived |= index_tensors(result)
+                derived |= index_tensors(list_dense_tensors(result))
         if not addresses.isdisjoint(self._from_values):
-            self._from_values |= index_tensors([item for item in list_tensors(result) if item.dtype != torch.bool])
+            self._from_values |= index_tensors(
+                [item for item in list_dense_tensors(result) if item.dtype != torch.bool]
+            )
         return result
+
+
+def _trace_inputs(encoder: nn.Module, inputs: Tensor) -> _OperandFinder:
+    inputs = inputs.to(torch.float32, copy=True, memory_format=torch.contiguous_format)
+    finder = _OperandFinder(encoder, inputs)
+    try:
+        with torch.no_grad(), finder:
+            encoder(inputs)
+    except USER_ERRORS:
+        if finder.operand is None:
+            finder.operand = torch.full_like(inputs, torch.inf)
+    return finder
 
 
 def _find_first_operand(encoder: nn.Module, inputs: Tensor) -> Tensor | None:
     """Return the first operand: None if there is none, and infinity if the encoder raises before it."""
-    inputs = inputs.to(torch.float32, copy=True, memory_format=torch.contiguous_format)
-    finder = _OperandFinder(encoder, inputs)
-    with suppress(*USER_ERRORS), torch.no_grad(), finder:
-        encoder(inputs)
+    if (finder := _trace_inputs(encoder, inputs)).operand is None:
         return None
-    if finder.operand is None:
-        return torch.full_like(inputs, torch.inf)
     return torch.view_as_real(finder.operand.resolve_conj()) if finder.operand.is_complex() else finder.operand
 
 

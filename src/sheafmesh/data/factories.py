@@ -20,12 +20,15 @@ _generator_lock = threading.RLock()
 
 
 @contextmanager
-def seed_global_generators(seed_text: str) -> Iterator[None]:
+def seed_global_generators(seed_text: str, is_torch_only: bool = False) -> Iterator[None]:
     """Seed the generators of PyTorch, NumPy and Python for one thread at a time, and restore them afterwards."""
     seed = zlib.crc32(seed_text.encode())
     with _generator_lock, torch.random.fork_rng(devices=[]):
-        numpy_state, python_state = np.random.get_state(), random.getstate()
         torch.default_generator.manual_seed(seed)
+        if is_torch_only:
+            yield
+            return
+        numpy_state, python_state = np.random.get_state(), random.getstate()
         np.random.seed(seed)
         random.seed(seed)
         try:

@@ -11,13 +11,16 @@ from torch.fx.experimental.symbolic_shapes import free_unbacked_symbols
 from torch.overrides import TorchFunctionMode
 from torch.utils._pytree import tree_map
 
+from sheafmesh.data.tensors import list_tensors
+
 MAX_PATH_COUNT = 32
+_LOOKUP_NAMES = ("__getitem__", "__setitem__", "embedding", "gather", "index_select", "one_hot", "scatter", "scatter_")
 
 
 def trace_branches(function: Callable[..., Any], *arguments: Any) -> Any:
     """Return the tensors of `function(*arguments)`. A path that raises becomes an assertion in the graph."""
     pending_prefixes: list[list[bool]] = [[]]
-    results, errors = [], []
+    results, errors, has_lookup = [], [], False
     for prefix in pending_prefixes:
         path = _Path(prefix)
         try:
@@ -26,11 +29,14 @@ def trace_branches(function: Callable[..., Any], *arguments: Any) -> Any:
         except Exception as error:  # `function` runs the user's code.
             errors.append(error)
             torch._assert_async(~path.is_taken, f"{type(error).__name__}: {error}"[:200])
+        has_lookup |= path.has_lookup
         pending_prefixes += ([*path.choices[:index], True] for index in range(len(prefix), len(path.choices)))
         if len(pending_prefixes) > MAX_PATH_COUNT:
             raise ValueError(f"branches on values give more than {MAX_PATH_COUNT} paths")
     if not results:
         raise errors[0]
+    if has_lookup and len(results) > 1:
+        raise ValueError("a lookup follows a branch on values, and could fail on the path that is not taken")
     _, merged = results.pop()
     for is_taken, result in results:
         merged = tree_map(lambda new, old, mask=is_taken: None if new is None else new.where(mask, old), result, merged)
@@ -44,6 +50,7 @@ class _Path(TorchFunctionMode):
         super().__init__()
         self._prefix = iter(prefix)
         self.choices: list[bool] = []
+        self.has_lookup = False
         self.is_taken = torch.ones((), dtype=torch.bool)
 
     def call_function(self, function: Callable[..., Any], arguments: tuple[Any, ...]) -> Any:
@@ -65,6 +72,8 @@ class _Path(TorchFunctionMode):
             return function(*arguments)
 
     def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        if self.choices and getattr(func, "__name__", "") in _LOOKUP_NAMES:
+            self.has_lookup |= any(tensor.dtype in (torch.int32, torch.int64) for tensor in list_tensors(args))
         return self._choose_branch(args[0]) if func is Tensor.__bool__ else func(*args, **(kwargs or {}))
 
     def _choose_branch(self, condition: Tensor) -> bool:

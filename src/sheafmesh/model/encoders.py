@@ -194,12 +194,15 @@ def _build_prototype(cache_key: bytes) -> Prototype:
     )
 
     def build_seeded_prototype() -> Prototype:
-        with seed_global_generators(f"{seed}/{sensor}"), torch.inference_mode(False):
+        with (
+            seed_global_generators(f"{seed}/{sensor}", is_torch_only=version < FIRST_REPRODUCIBLE_VERSION),
+            torch.inference_mode(False),
+        ):
             return build_prototype(f"encoders.{sensor}", definition, embedding_size, version)
 
     if version < FIRST_REPRODUCIBLE_VERSION or not is_user_factory(definition.factory):
         return build_seeded_prototype()
-    with seed_global_generators("import"), suppress(*USER_ERRORS):
+    with suppress(*USER_ERRORS):
         pkgutil.resolve_name(definition.factory)  # An import may draw or seed, and runs only once in a process.
     prototype, other = build_seeded_prototype(), build_seeded_prototype()
     try:

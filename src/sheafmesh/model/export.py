@@ -53,8 +53,15 @@ def export_model(config: NodeConfig, model: ModelState, output_path: Path) -> No
         module(example)  # Applies the weight constraints of `forward`.
         expected = module(example)
         _wrap_user_calls(module)
-        with _keep_sizes_symbolic(module), _TraceableCalls():
-            program = torch.export.export(module, (example,), dynamic_shapes=(dynamic_axes,))
+
+        def trace_module(replaces_int: bool) -> torch.export.ExportedProgram:
+            with _keep_sizes_symbolic(module, replaces_int), _TraceableCalls():
+                return torch.export.export(module, (example,), dynamic_shapes=(dynamic_axes,))
+
+        try:
+            program = trace_module(replaces_int=False)
+        except USER_ERRORS:  # The replacement is not `int` in every use, so only code that needs it gets it.
+            program = trace_module(replaces_int=True)
         for _ in range(2):  # A path that is not taken may write to a buffer.
             torch.testing.assert_close(program.module()(example), expected, rtol=1e-3, atol=1e-3, equal_nan=True)
     except USER_ERRORS as error:  # An encoder is the user's code.
@@ -149,7 +156,7 @@ def _needs_symbolic_lengths(module: NodeModel) -> bool:
 
 
 @contextmanager
-def _keep_sizes_symbolic(module: NodeModel) -> Iterator[None]:
+def _keep_sizes_symbolic(module: NodeModel, replaces_int: bool) -> Iterator[None]:
     """Without this, `len`, `int`, a recurrent layer or a slice ties the program to sizes like the example's."""
 
     def get_length(value: Sized) -> int:
@@ -160,7 +167,7 @@ def _keep_sizes_symbolic(module: NodeModel) -> Iterator[None]:
         for name in {base.__module__ for item in (*map(type, module.modules()), *task_types) for base in item.__mro__}:
             if name in sys.modules and name.partition(".")[0] not in {"torch", *sys.stdlib_module_names}:
                 stack.enter_context(mock.patch.object(sys.modules[name], "len", get_length, create=True))
-                if not name.startswith("sheafmesh."):
+                if replaces_int and not name.startswith("sheafmesh."):
                     int_type = _IntType("int", (int,), {})
                     stack.enter_context(mock.patch.object(sys.modules[name], "int", int_type, create=True))
         if _needs_symbolic_lengths(module):

@@ -21,7 +21,7 @@ from torch import Tensor, nn
 from torch.utils._pytree import TreeSpec, tree_flatten, tree_unflatten
 
 from sheafmesh.data.module_copy import get_layer
-from sheafmesh.data.tensors import DependencyTracker
+from sheafmesh.data.tensors import DependencyTracker, PythonReadObserver
 
 Call = tuple[str, int]  # A submodule's name, and the number of its earlier calls in the pass.
 Recording = dict[Call, tuple[list[Any], TreeSpec]]
@@ -181,7 +181,7 @@ def _is_used(module: nn.Module, recording: Recording, call: Call, index: int) ->
     results = {key: tree_unflatten(copies[key], tree) for key, (_, tree) in recording.items()}
     tracker = DependencyTracker(copies[call][index])
     try:
-        with torch.no_grad(), tracker:
+        with torch.no_grad(), tracker, PythonReadObserver(tracker):
             outputs = _run_with_results(module, results)
     except Exception:  # The module is the user's code, and may need a side effect of a recorded call.
         return True

@@ -93,7 +93,8 @@ def run_training_pass(weights: FloatArray, parts: Sequence[SensorBatch]) -> Trai
     def run_backward_pass(gradient: FloatArray) -> FloatArray:
         product = (outputs * torch.from_numpy(gradient)).sum()  # `grad_outputs` would import SymPy, which takes 1 s.
         try:
-            product.backward()  # type: ignore[no-untyped-call]  # A reentrant checkpoint refuses `autograd.grad`.
+            # A reentrant checkpoint refuses `autograd.grad`, and a global constant may have a graph of its own.
+            product.backward(retain_graph=True)  # type: ignore[no-untyped-call]
             return encoder.flatten_gradients(
                 torch.zeros_like(item) if item.grad is None else item.grad for item in encoder.parameters
             )

@@ -4,6 +4,7 @@ import math
 import pkgutil
 from collections.abc import Mapping
 from contextlib import nullcontext
+from copy import deepcopy
 from dataclasses import dataclass, replace
 from functools import partial
 
@@ -70,8 +71,8 @@ def build_prototype(field_name: str, definition: EncoderDefinition, embedding_si
         factory = pkgutil.resolve_name(select_factory(definition, version))
         # A log of version 1 may start from the weights that PyTorch's own kernels give.
         with PortableSampling() if version > 1 else nullcontext():  # type: ignore[no-untyped-call]
-            module: nn.Module = factory(definition.input_shape, embedding_size, **definition.arguments)
-        _convert_sparse_constants(module)
+            module: nn.Module = factory(definition.input_shape, embedding_size, **deepcopy(definition.arguments))
+        _convert_sparse_buffers(module)
         frozen_layers = _list_frozen_layers(module)
         with torch.no_grad():
             inputs = _create_probe(definition, _PROBE_ROW_COUNT, PROBE_LENGTH)
@@ -96,6 +97,9 @@ def build_prototype(field_name: str, definition: EncoderDefinition, embedding_si
     pretrained_layers = find_pretrained_layers(module, factory_values) if version > 1 else set()
     # A stored log of an earlier version keeps its layout, and given weights are not a product of two factors.
     is_factorized = version > 2 and not pretrained_layers and definition.pretrained_weights is None
+    is_factorized &= all(
+        item.dtype != torch.float64 and not item.is_complex() for item in module.parameters() if item.requires_grad
+    )
     try:
         if version > 3:
             _initialize_zero_output_layer(module, inputs)
@@ -132,14 +136,14 @@ def _accepts_single_row(module: nn.Module, inputs: Tensor) -> bool:
 
 @torch.no_grad()
 def _initialize_zero_output_layer(module: nn.Module, inputs: Tensor) -> None:
-    """Draw a matrix of zeros anew if it makes all embeddings equal, since the heads then give no gradient."""
-    matrices = [item for item in module.parameters() if item.requires_grad and item.ndim > 1 and item.numel()]
-    for matrix in reversed([matrix for matrix in matrices if not matrix.any()]):
+    """Initialise a weight of zeros anew if it makes all embeddings equal, since the heads then give no gradient."""
+    weights = [item for name, item in module.named_parameters() if item.ndim > 1 or not name.endswith("bias")]
+    for matrix in reversed([item for item in weights if item.requires_grad and item.numel() and not item.any()]):
         old_outputs = copy_module(module)(inputs.clone())
         if not old_outputs[0].equal(old_outputs[1]):
             return
         with PortableSampling():  # type: ignore[no-untyped-call]
-            nn.init.kaiming_uniform_(matrix, math.sqrt(5))
+            nn.init.kaiming_uniform_(matrix, math.sqrt(5)) if matrix.ndim > 1 else matrix.fill_(1)
         outputs = copy_module(module)(inputs.clone())
         # The probe's rows are equal for an encoder that rounds them to tokens.
         if not outputs[0].equal(outputs[1]) or (outputs.any() and not old_outputs.any()):
@@ -147,11 +151,11 @@ def _initialize_zero_output_layer(module: nn.Module, inputs: Tensor) -> None:
         matrix.zero_()
 
 
-def _convert_sparse_constants(module: nn.Module) -> None:
+def _convert_sparse_buffers(module: nn.Module) -> None:
     """Make them dense. Comparisons, copies and recorded programs need a tensor's storage."""
     for layer in module.modules():
-        for name, value in [*vars(layer).items(), *layer.named_buffers(recurse=False)]:
-            if isinstance(value, Tensor) and value.layout != torch.strided:
+        for name, value in list(layer.named_buffers(recurse=False)):
+            if value.layout != torch.strided:
                 setattr(layer, name, value.to_dense())
 
 

@@ -242,6 +242,8 @@ class NodeClient:
                 if class_order := encode_class_order(self.config, {name: labels}):
                     self._request_json("GET", f"/v2/models/{name}?{urlencode(class_order)}")
                 indices, predictions = self._predict_rows(name, batch.inputs, np.flatnonzero(is_labelled))
+                if class_order and predictions.shape[1] != labels.shape[1]:
+                    raise NodeRequestError(f"{name}: the node runs with more classes than the client; connect again")
                 metrics[name] = tasks[name].compute_metrics(predictions, labels[indices])
         return metrics
 

@@ -20,7 +20,7 @@ tensors cannot be compared.
 ## Fix
 
 From `format_version = 4`, a buffer that is not finite keeps its initial value. Gradients come from `backward`. Sparse
-constants are made dense.
+buffers are made dense.
 
 ## Cost
 

@@ -3,7 +3,7 @@
 - State: given up: `export` fails with an error for an encoder that calls NumPy or `float` on its readings, loops on their values, or looks up indices after a branch on them.
 - Rank: 3
 - Promises: P148
-- Scripts: `export_fails_for_converted_conditions`
+- Scripts: `export_fails_for_converted_conditions`, `exported_untaken_branch_raises`
 - Found by: an independent model that tested the fixes for user code
 - Tests: `tests/model/test_exported_branches.py::test_encoder_with_a_loop_on_values_is_exported`
 

@@ -30,3 +30,5 @@ So must a corrected label from before a class that was added under an earlier re
 Converting those by index turned 87 vans into bicycles (`upgrade_shifts_corrected_labels`). Converting only labels with a
 recorded correction missed the late labels of 0.3.0 (`upgraded_late_labels_keep_old_size`). Both have tests in
 `tests/storage/test_earlier_label_sizes.py`.
+Converting an index for a row without a label made the beams of an earlier codebook train
+(`new_codebook_revives_old_beam_indices`).

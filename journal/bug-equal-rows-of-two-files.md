@@ -46,3 +46,6 @@ several rows restored all of its deleted rows. A state now needs several separat
 Skipping single rows of a slow sensor as deleted then left gaps in its recording, so each version of a growing log was
 stored again (`grown_file_is_stored_again_after_deletion`). Such a file is now skipped whole or not at all. A second day
 with 30 states lost half of its rows (`second_day_loses_recurring_rows`), until a subset had to agree in its counts too.
+Skipping a whole file by its counts alone dropped later days (`one_deletion_drops_later_days`), so the order must agree
+unless all equal samples are corrected. Rolling logs (`rolling_log_restores_deleted_rows`) and files with single rows of
+other files (`grown_file_with_skipped_rows_is_stored_again`) were at first not recognised as versions.

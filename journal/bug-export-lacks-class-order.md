@@ -20,6 +20,8 @@ An export has one column per class, and did not say which.
 Its ZIP comment holds a hash of each class name, and every reader of an `.npz` applies that order. A label of an
 unknown class is refused. A further array would have broken programs that index every array by row.
 
+That also makes an export from before an added class readable.
+
 ## Cost
 
 An export from before a renaming is refused, with the remedy. Exports of earlier releases, and arrays that a program

@@ -1,6 +1,6 @@
 # Without ids, deleted rows of a discrete sensor return in a file that is unlike their own
 
-- State: given up: Without an `id` column, deleted rows with few distinct values are stored again if they come in a much changed file, such as a random subset or a shuffled mix with new rows.
+- State: given up: Without an `id` column, deleted rows with few distinct values are stored again if they come in a much changed file, such as a random subset, a shuffled mix with new rows, or a rolling log whose overlap has few changes.
 - Rank: 3
 - Promises: P89
 - Scripts: none

@@ -1,5 +1,7 @@
 """Rows without ids repeat samples only if their file is a version of an earlier one, however often rows recur."""
 
+from contextlib import suppress
+
 import numpy as np
 import pytest
 
@@ -215,3 +217,55 @@ def test_random_subset_of_a_deleted_discrete_file_stays_deleted():
     count_added(store, file := create_states(rng, "independent"))
     delete_rows(store)
     assert count_added(store, file.select_rows(rng.permutation(400)[:100])) == 0
+
+
+SLOW_LOG = build_file(position=np.repeat([0, 1] * 6, [31, 22, 14, 16, 43, 81, 99, 77, 92, 68, 47, 110]))
+
+
+def test_rolling_log_of_a_slow_sensor_adds_only_its_new_rows():
+    store = MemoryStore()
+    count_added(store, SLOW_LOG.select_rows(slice(600)))
+    delete_rows(store, slice(300, 350))
+    assert [count_added(store, SLOW_LOG.select_rows(slice(100, 700))) for _ in range(2)] == [100, 0]
+
+
+def test_later_day_of_a_slow_sensor_is_stored_after_a_deletion():
+    store = MemoryStore()
+    count_added(store, build_file(position=np.repeat([0, 1] * 2, [300, 250, 200, 250])))
+    delete_rows(store, slice(1))
+    assert count_added(store, SLOW_LOG) == 700
+
+
+CHANCE_MATCH = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a short file's chance matches are not stored"
+)
+
+
+@seeds
+def test_grown_file_is_recognised_although_other_files_had_some_of_its_rows(seed):
+    store, days = MemoryStore(), np.random.default_rng(seed).integers(40, size=(3, 60))
+    counts = [count_added(store, build_file(position=states)) for states in (*days[:, :30], days[2])]
+    assert sum(counts[2:]) <= 60
+
+
+def count_added_by_repeats(seed):
+    """Ingest five short files with deletions in between, and return what a repeat of all adds."""
+    rng, store, files = np.random.default_rng(seed), MemoryStore(), []
+    state_count = rng.choice([2, 5, 40])
+    for _ in range(5):
+        run_count = rng.choice([1, 3, 10, 60])
+        states = rng.integers(state_count, size=run_count).repeat(rng.integers(1, 4, run_count))
+        file = build_file(
+            position=states, **({"radar": rng.integers(2, size=len(states))} if rng.random() < 0.25 else {})
+        )
+        with suppress(AmbiguousSampleError):
+            count_added(store, file)
+            files.append(file)
+            if rng.random() < 0.4:
+                delete_rows(store, slice(rng.integers(5), None, rng.integers(1, 6)))
+    return sum(count_added(store, file) for file in files)
+
+
+@pytest.mark.parametrize("seed", [12, 30, 149, 219, 285, 301, 325, pytest.param(233, marks=CHANCE_MATCH)])
+def test_repeat_of_short_files_that_matched_by_chance_adds_nothing(seed):
+    assert count_added_by_repeats(seed) == 0

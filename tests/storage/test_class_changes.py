@@ -87,12 +87,13 @@ def test_indices_of_a_client_are_accepted_only_if_its_classes_start_those_of_the
             check_classes(*class_lists)
 
 
-def test_export_keeps_its_classes_after_a_reordering(tmp_path):
+@pytest.mark.parametrize("classes", [REORDERED_CLASSES, ["truck", *CLASSES]])
+def test_export_keeps_its_classes_after_a_reordering(tmp_path, classes):
     config, path = build_class_config(tmp_path, CLASSES), tmp_path / "export.npz"
     path.write_bytes(encode_export(config, *validate_samples(config, ARRAYS)))
-    config = build_class_config(tmp_path, REORDERED_CLASSES)
+    config = build_class_config(tmp_path, classes)
     for batch in (read_sample_files(config, [path])[0].batch, decode_samples(config, path.read_bytes())[1]):
-        assert [REORDERED_CLASSES[index] for index in batch.labels["kind"].argmax(axis=1)] == CLASSES
+        assert [classes[index] for index in batch.labels["kind"].argmax(axis=1)] == CLASSES
     with pytest.raises(InputError, match="kind: row 2: class 2 of the export"):
         read_sample_files(build_class_config(tmp_path, ["car", "bus", "truck"]), [path])
 

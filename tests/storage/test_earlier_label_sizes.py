@@ -1,6 +1,7 @@
 """Samples of format version 3 keep their identity and their classes, whatever sizes their labels have."""
 
 import zlib
+from contextlib import suppress
 
 import msgspec
 import numpy as np
@@ -9,6 +10,7 @@ import pytest
 from sheafmesh.node.checkpoint import encode_configuration
 from sheafmesh.runtime.samples.batches import validate_samples
 from sheafmesh.storage.disk import DiskStore
+from sheafmesh.storage.errors import SampleConflictError
 from sheafmesh.storage.fingerprints import hash_bytes
 from sheafmesh.storage.sample_encoding import decode_sample, encode_samples, round_sample
 from sheafmesh.storage.sample_ids import compute_digest
@@ -17,6 +19,7 @@ from tests.storage.test_class_changes import CLASSES
 from tests.storage.test_repeated_ingest import build_class_config
 
 ARRAYS = {"position": np.arange(6).reshape(3, 2) / 7, "kind": np.array(CLASSES)}
+ORDER_IS_UNKNOWN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="version 3 records no earlier classes")
 
 
 def convert_to_version_3(store, config, tombstones=()):
@@ -32,16 +35,19 @@ def convert_to_version_3(store, config, tombstones=()):
 
 
 @pytest.mark.parametrize("ids", [{}, {"id": np.arange(3)}], ids=["derived ids", "given ids"])
-def test_file_from_before_an_appended_class_is_recognised_beside_a_later_one(tmp_path, ids):
+@pytest.mark.parametrize("classes", [[*CLASSES, "truck"], pytest.param(["truck", *CLASSES], marks=ORDER_IS_UNKNOWN)])
+def test_file_from_before_an_appended_class_is_recognised_beside_a_later_one(tmp_path, ids, classes):
     sample_ids, batch = validate_samples(config := build_class_config(tmp_path, CLASSES), ARRAYS | ids)
     with DiskStore(config) as store:
         store.add_samples(sample_ids[1:], batch.select_rows(slice(1, None)))
-    with DiskStore(config := build_class_config(tmp_path, [*CLASSES, "truck"])) as store:
+    with DiskStore(config := build_class_config(tmp_path, classes)) as store:
         store.add_samples(*validate_samples(config, ARRAYS | {"position": ARRAYS["position"] + 9}))
         convert_to_version_3(store, config, [(sample_ids[0], hash_bytes(next(encode_samples(batch))))])
-    with DiskStore(config) as store:
+    counts = None
+    with DiskStore(config) as store, suppress(SampleConflictError):
         receipt = store.add_samples(*validate_samples(config, ARRAYS | ids))
-    assert (receipt.sample_count, receipt.extended_count, receipt.previously_deleted_count) == (5, 2, 1)
+        counts = receipt.sample_count, receipt.extended_count, receipt.previously_deleted_count
+    assert counts == (5, 2, 1)
 
 
 @pytest.mark.parametrize("is_order_known", [True, False])

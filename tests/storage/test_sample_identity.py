@@ -79,3 +79,10 @@ def test_integer_id_is_the_same_with_a_decimal_point(stored_id, other_id):
     assert store.add_samples([other_id], batch).duplicate_count == 1
     assert store.relabel_samples([other_id], {"beam": np.full((1, 4), 0.5, np.float32)}) == 1
     assert store.add_samples([other_id], FULL_BATCH.select_rows([1])).sample_count == 2
+
+
+def test_row_without_a_label_does_not_convert_an_index_of_an_earlier_codebook():
+    store, batch = MemoryStore(), select_arrays("position", "beam")
+    store.add_samples(GIVEN_IDS, batch)
+    store.add_samples(GIVEN_IDS, SampleBatch(batch.inputs, {"beam": np.full((6, 8), np.nan, np.float32)}))
+    np.testing.assert_array_equal(store.load_samples().labels["beam"], batch.labels["beam"])

@@ -51,6 +51,26 @@ class FileKeys:
         ]
         return np.array(list(accumulate((-math.log2(value) for value in probabilities), initial=0.0)))
 
+    @cached_property
+    def _border_lengths(self) -> list[int]:
+        """The failure function of Knuth, Morris and Pratt, by the length of the prefix."""
+        lengths = [0, 0]
+        for key in self.keys[1:]:
+            lengths.append(self._extend_prefix(lengths[-1], key, lengths))
+        return lengths
+
+    def _extend_prefix(self, length: int, key: int, border_lengths: list[int]) -> int:
+        while length and (length == len(self.keys) or self.keys[length] != key):
+            length = border_lengths[length]
+        return length + (self.keys[length] == key)
+
+    def measure_prefix(self, keys: Iterable[int]) -> int:
+        """Return the length of the file's longest prefix with which `keys` ends."""
+        length = 0
+        for key in keys:
+            length = self._extend_prefix(length, key, self._border_lengths)
+        return length
+
     def find_windows(self, level: int, hashes: NDArray[np.uint64]) -> NDArray[np.intp]:
         """Return the first row of a window of 2**`level` rows with each of `hashes`, or -1 if there is none."""
         while len(self._window_hashes) <= level:
@@ -103,9 +123,10 @@ class Alignment:
         """Return whether the file may be that of a slow sensor, whose versions are recognised only by whole parts."""
         return len(self._file.rows_by_key) <= MAX_SLOW_STATE_COUNT
 
-    def contains_file(self) -> bool:
-        """Return whether the recording has a sample for every row, in any order."""
-        return self._shared_count == self._row_count
+    def contains_file(self, is_ordered: bool) -> bool:
+        """Return whether the recording has a sample for every row, with `is_ordered` in the same order."""
+        is_subset = self._shared_count == self._row_count
+        return is_subset and (not is_ordered or _is_subsequence(self._file.keys, self._keys.values()))
 
     def pair_unique_rows(self) -> Pairs:
         """Return the pairs whose keys occur once in each, unless so many other keys recur that chance explains them."""
@@ -116,11 +137,11 @@ class Alignment:
 
     def find_version(self) -> tuple[Pairs, int]:
         """Return pairs that prove the file a version of the recording, if any, and the first position that it spans."""
-        for find_pairs in (self._pair_runs, self._pair_edited_rows, self._pair_overlap):
+        for find_pairs in (self._pair_runs, self._pair_continuation, self._pair_edited_rows, self._pair_overlap):
             if pairs := find_pairs():
                 return pairs, min(pairs.values()) - 2 * min(pairs)  # Half of its first rows may have been removed.
         is_reordered = 2 * len(self.unique_pairs) > len(self._counts) and (
-            2 * self._shared_count > self._measure_overlap(self.unique_pairs)
+            self._shared_count >= (1 - MAX_EDITED_FRACTION) * min(self._row_count, self._size)
         )
         return self.unique_pairs if is_reordered else {}, 0
 
@@ -133,8 +154,20 @@ class Alignment:
         return {} if index < 0 else self._pair_diagonal(positions[index // 8])
 
     def pair_whole_recording(self, first_row: int) -> Pairs:
-        """Return a pair for every sample, if the recording is the part of the file that starts at `first_row`."""
-        pairs = self._pair_diagonal(-first_row)
+        """Return a pair for every sample, if the recording is the part of the file that starts at `first_row`.
+
+        That part may have rows whose keys the recording lacks, since they were other files' samples. The longer the
+        recording, the more of them are allowed.
+        """
+        if len(self._keys) < self._size:
+            return {}
+        rows = range(first_row, min(first_row + max(self._size, self._size**2 // 4), self._row_count))
+        own_rows = (row for row in rows if self._file.keys[row] in self._counts)
+        pairs = {
+            row: index
+            for row, index in zip(own_rows, self._keys, strict=False)
+            if self._file.keys[row] == self._keys[index]
+        }
         return pairs if len(pairs) == self._size else {}
 
     def is_similar(self) -> bool:
@@ -178,6 +211,14 @@ class Alignment:
                         pairs[row] = row + offset
                         del free_keys[row + offset]
         return pairs if pairs and 2 * len(pairs) > self._measure_overlap(pairs) else {}
+
+    def _pair_continuation(self) -> Pairs:
+        """Pair the rows if the file starts with the recording's end, as a rolling log does."""
+        if self._size - 1 not in self._keys:
+            return {}
+        length = self._file.measure_prefix(self._list_separated_keys()[1][:-1])
+        is_proved = self._file.cumulative_bits[length] >= MIN_EVIDENCE_BITS + math.log2(self._size)
+        return self._pair_diagonal(self._size - length) if is_proved else {}
 
     def _pair_edited_rows(self) -> Pairs:
         """Pair the rows by position, if the equal ones hold more information than a list of the others would."""

@@ -5,6 +5,7 @@ of which its file is a version (`alignment.py`), or one that equals it where cha
 A node sees one request at a time, so the client runs this, on the histories that share a reading with the file.
 """
 
+from bisect import bisect_left
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import NamedTuple
@@ -24,6 +25,7 @@ HISTORY_PAGE_SIZE = 4096  # Of the keys in one lookup, and of the histories in i
 # The matches of rows that repeat no sample. A unique one is still the sample that has its id; a recurring one is not.
 UNIQUE_ROW = 0
 RECURRING_ROW = -1
+SENT_ROW = -2  # A recurring row that an earlier ingest of the same file has sent. It is never new.
 
 
 class HistoryPage(msgspec.Struct):
@@ -106,13 +108,13 @@ def match_file(
         for sample in matcher.equal_samples
     ):
         return None
-    if not restores_deleted:
+    file_hash = hash_values(digests)
+    sent_count = matcher.count_sent_rows(file_hash)
+    if not restores_deleted and not sent_count:
         matcher.check_corrections()
     recurring_rows = matcher.list_equal_rows() | {row for row, item in enumerate(digests) if digest_counts[item] > 1}
-    matches = [
-        matcher.sequences.get(row, RECURRING_ROW if row in recurring_rows else UNIQUE_ROW) for row in range(len(batch))
-    ]
-    file_hash = hash_values(digests)
+    known = {row: SENT_ROW if row < sent_count else RECURRING_ROW for row in recurring_rows} | matcher.sequences
+    matches = [known.get(row, UNIQUE_ROW) for row in range(len(batch))]
     return FileMatch(matches, file_hash, recording or file_hash, state.last_sequence)
 
 
@@ -162,7 +164,10 @@ class _FileMatcher:
         ):
             if 2 * len(pairs.keys() - self.sequences.keys()) > len(pairs):
                 self._add_pairs(recording, pairs)
-                last_rows[max(pairs)] = recording.id
+                is_ordered = 2 * sum(pairs.get(row - 1) == position - 1 for row, position in pairs.items()) >= len(
+                    pairs
+                )
+                last_rows[max(pairs)] = recording.id if is_ordered or recording.size == 1 else None
                 accepted.append((recording, first_position))
         for recording, first_position in accepted:
             self._add_pairs(recording, self._pair_remaining_rows(recording, first_position))
@@ -203,6 +208,16 @@ class _FileMatcher:
                     f"{', '.join(absent_names)} can tell",
                 )
 
+    def count_sent_rows(self, file_hash: int) -> int:
+        """Return the length of the file's shortest prefix that holds the samples which it has added before."""
+        row_count = 0
+        for sample in self.equal_samples:
+            if sample.history.origin and sample.history.origin.file_hash == file_hash:
+                rows = self._find_equal_rows(sample)
+                if (index := bisect_left(rows, row_count)) < len(rows):
+                    row_count = rows[index] + 1
+        return row_count
+
     def list_equal_rows(self) -> set[int]:
         """Return the rows that equal a sample."""
         groups = {(item.comparison, (rows := self._find_equal_rows(item))[0]): rows for item in self.equal_samples}
@@ -213,7 +228,7 @@ class _FileMatcher:
         is_repeat = recording.comparison.is_nested and recording.size == self._row_count
         pairs = recording.alignment.pair_whole_file() or recording.alignment.pair_whole_recording(0)
         if pairs and (is_repeat or not self._adds_sensor(recording)):
-            return pairs, pairs[0]
+            return pairs, min(pairs.values())
         return recording.alignment.find_version()
 
     def _match_unique_rows(self) -> None:
@@ -231,8 +246,9 @@ class _FileMatcher:
                 continue
             alignment, samples = recording.alignment, recording.samples
             if alignment.has_few_file_keys():  # All rows or none, since a recording with gaps would match no version.
-                is_subset = alignment.contains_file() and not alignment.has_frequent_states() and not self.sequences
-                if not is_subset or not any(sample.history.is_corrected() for sample in samples.values()):
+                corrections = [sample.history.is_corrected() for sample in samples.values()]
+                is_subset = any(corrections) and alignment.contains_file(is_ordered=not all(corrections))
+                if not is_subset or alignment.has_frequent_states() or self.sequences:
                     continue
             elif not alignment.has_rare_keys():
                 positions = alignment.unique_pairs.values() if alignment.has_frequent_states() else samples.keys()

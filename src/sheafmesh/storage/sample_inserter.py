@@ -9,7 +9,7 @@ from sheafmesh.storage import schema
 from sheafmesh.storage.class_changes import compute_permutation, permute_labels, resize_label
 from sheafmesh.storage.content_matching import ContentMatcher
 from sheafmesh.storage.errors import SampleConflictError
-from sheafmesh.storage.file_matching import RECURRING_ROW, UNIQUE_ROW, FileMatch
+from sheafmesh.storage.file_matching import SENT_ROW, UNIQUE_ROW, FileMatch
 from sheafmesh.storage.fingerprints import Fingerprint, Layout
 from sheafmesh.storage.legacy_samples import TombstoneConverter
 from sheafmesh.storage.sample_encoding import StoredArray, StoredSample, decode_sample
@@ -70,6 +70,8 @@ class SampleInserter(SampleWriter):
         histories = self._histories.find_all(sample_id)
         if self._file_match and layout_hash == self._layout.hash:
             sample_id, histories = self._apply_match(self._file_match, row_index, sample_id, rows, histories)
+            if not histories and self._file_match.matches[row_index] == SENT_ROW:
+                return Outcome.DUPLICATE
         elif not histories and layout_hash == self._layout.hash:
             histories = list(filter(None, [self._matcher.find_history(sample_id, rows)]))
         elif layout_hash is None and not any(
@@ -146,7 +148,7 @@ class SampleInserter(SampleWriter):
     ) -> tuple[str, list[SampleHistory]]:
         """Return the id and the samples of a row. `owners` are those that have or had `sample_id`."""
         match = file.matches[row_index]
-        if match not in (UNIQUE_ROW, RECURRING_ROW) and self._histories.has_history(match):
+        if match > 0 and self._histories.has_history(match):
             return sample_id, [self._histories.load_history(match)]
         if owners and match == UNIQUE_ROW:
             return sample_id, owners
@@ -177,7 +179,7 @@ class SampleInserter(SampleWriter):
             task: label for task, label in other_labels.items() if not history.is_replaced(task, row.labels[task])
         }
         self._remember_row(history, row)
-        resized_labels = self._resize_stored_labels(stored)
+        resized_labels = self._resize_stored_labels(stored, sample)
         if not inputs and not labels and not resized_labels:
             return Outcome.DELETED_BEFORE if other_labels else Outcome.DUPLICATE
         for task in labels.keys() & history.corrections.keys():
@@ -191,12 +193,13 @@ class SampleInserter(SampleWriter):
         )
         return Outcome.EXTENDED
 
-    def _resize_stored_labels(self, stored: StoredSample) -> dict[str, StoredArray]:
+    def _resize_stored_labels(self, stored: StoredSample, sample: StoredSample) -> dict[str, StoredArray]:
         """Return those from before a change of the number of classes in the new size, which a file may not repeat."""
         labels = {}
         for task in stored.labels.keys() & self._layout.class_names.keys():
             label, size = stored.labels[task], self._layout.label_sizes.get(task)
-            if size and label.shape != (size,):
+            # Without names, only a row that repeats its label shows that the indices have kept their meaning.
+            if size and label.shape != (size,) and (task in self._manifest.class_lists or task in sample.labels):
                 labels[task] = resize_label(label, size, self._manifest.class_lists.get(task, []))
         return {task: label for task, label in labels.items() if label}
 

@@ -54,7 +54,7 @@ def apply_class_order(
     for task in class_names.keys() & arrays.keys():
         old_hashes, new_hashes = lines.get(_COMMENT_PREFIX + task, "").split(","), _hash_names(class_names[task])
         labels = arrays[task]
-        if len(old_hashes) != len(new_hashes) or labels.shape[1:] != (len(old_hashes),) or labels.dtype.kind != "f":
+        if old_hashes == [""] or not new_hashes or labels.shape[1:] != (len(old_hashes),) or labels.dtype.kind != "f":
             continue
         old_indices = {name_hash: index for index, name_hash in enumerate(old_hashes)}
         unknown_indices = sorted(set(range(len(old_hashes))).difference(map(old_indices.get, new_hashes)))
@@ -63,9 +63,8 @@ def apply_class_order(
                 f"{task}: row {cells[0, 0]}: class {unknown_indices[cells[0, 1]]} of the export is none of "
                 f"{list(class_names[task])!s:.200}; if it was only renamed, save the arrays again with numpy.savez"
             )
-        arrays[task] = labels[
-            :, [old_indices[item] if item in old_indices else unknown_indices[0] for item in new_hashes]
-        ]
+        padded = np.c_[labels, 0 * labels[:, :1]]  # An added class has the probability 0, unless the label is missing.
+        arrays[task] = padded[:, [old_indices.get(item, -1) for item in new_hashes]]
     return arrays
 
 

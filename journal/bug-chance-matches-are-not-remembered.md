@@ -1,0 +1,24 @@
+# A repeat of a short discrete file can store rows that its first ingest skipped
+
+- State: open: Without an `id` column, repeating a file of a discrete sensor can store rows that its first ingest took for those of another file, and a file that a release before 0.4.0 had partly merged is stored whole again.
+- Rank: 3
+- Promises: P91
+- Scripts: none
+- Found by: a random search on the fix for journal/bug-equal-rows-of-two-files.md
+- Tests: `tests/storage/test_ambiguous_rows.py::test_repeat_of_short_files_that_matched_by_chance_adds_nothing`
+
+## How it showed
+
+In 42 of 1,500 histories of five short files and deletions, a repeat added rows or was refused. A tester also reported
+the case of an earlier release, which has no test.
+
+## Cause
+
+A file's rows can match a very short recording by chance. Once that recording has grown, they no longer do. The store
+records only the rows that a file added.
+
+## Fix
+
+Partial. Rows before the last one that the same file added are never new, and such a file is not refused. That leaves 3
+of the 1,500 histories, with one or two rows each. Undoing the comparison of whole files would lose most rows of a
+discrete sensor again, which is worse.

@@ -12,6 +12,9 @@
 Long seed 154 is at 0.068 at its bound of 15 rounds (K10). Its copies agree 4 rounds after the join, and are equal at two probes
 of three from then on.
 
+`valley` with seed 8809 agrees after 24 rounds, and is at 0.051 at its bound of 67. It was just under 0.05 before a change to the
+messages' sizes. Seed 203 agrees after 54 rounds and meets its bound of 70, but not the scenario's 40.
+
 ## Cause
 
 A holder serves an entry as soon as it has committed it. After a join has restarted the rate schedule, one entry moves a small

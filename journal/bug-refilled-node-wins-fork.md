@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 1
 - Promises: P60, P63
-- Scripts: `refilled_node_wins_fork`, `other_branch_deletion_loses_fork`
+- Scripts: `refilled_node_wins_fork`, `other_branch_deletion_loses_fork`, `stale_bus_restores_deleted_labels`
 - Found by: an independent model that tested the fixes
 - Tests: `tests/sync/log/test_branch_evidence.py::test_deleted_labels_are_no_evidence_after_steps_on_fewer_labels`, `tests/sync/log/test_deletion_forks.py`
 
@@ -31,7 +31,8 @@ An announcement has five more fields and an entry nine. The order is no longer t
 branch of the same log and a third log can each outrank the next. No run has shown that.
 
 Deletions below a fifth of the fleet's weight restart no training, and still count. A log whose labels were all deleted
-loses to a small one even if they were right, since nothing tells them from a wrong file.
+loses to a small one even if they were right, since nothing tells them from a wrong file. All logs that earlier releases
+started count as one log.
 
 ## Attempts that failed
 

@@ -137,3 +137,22 @@ def test_deletion_after_the_fork_does_not_count_against_a_side_whose_main_holder
     simulation.blocked_links.clear()
     run_round(simulation, 66)
     assert {get_relay(simulation, host.index, "radar").state.position.head.term_id for host in (pole, bus)} == {term_id}
+
+
+def test_holder_that_missed_a_deletion_loses_although_the_holder_that_retrained_is_down():
+    simulation = create_star(3)
+    pole, roof, bus = simulation.hosts.values()
+    for host, row_count in ((pole, 20), (roof, 3000), (bus, 20)):
+        store_site_samples(host, row_count)
+    run_round(simulation, 22)
+    cut_link(simulation, pole.index, bus.index)
+    run_round(simulation, 30)
+    roof.edit_samples(lambda store: store.delete_samples(SampleSelection()))
+    roof.store_samples(range(3000, 3450), create_samples(450, 7, 2))
+    run_round(simulation, 50)
+    roof.kill_process()
+    run_round(simulation, 75)
+    term_id = get_relay(simulation, pole.index, "radar").state.position.head.term_id
+    simulation.blocked_links.clear()
+    run_round(simulation, 85)
+    assert {get_relay(simulation, host.index, "radar").state.position.head.term_id for host in (pole, bus)} == {term_id}

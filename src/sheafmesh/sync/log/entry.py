@@ -90,10 +90,11 @@ class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
             remainder = min(remainder, scaled_root**2 * progress.valid_percentage // 100)
         deleted_count = max(0, scaled_root**2 - remainder) // UNITS**2
         deletion_round = min(self.deletion_round, self.term_start_round) if deleted_count else 0
+        present_count = max(self.present_label_count, min(progress.scaled_root_deficit, 1))
         return BranchEvidence(
             scaled_root,
             self.log_nonce,
-            self.present_label_count,
+            present_count,
             deleted_count,
             min(self.unshared_count, deleted_count),
             deletion_round,

@@ -19,7 +19,7 @@ class BranchEvidence(NamedTuple):
     """`scaled_root` is the root of all labels that were learned from, and `present_count` of those recently surveyed.
 
     Every ancestor from an earlier term that has more remaining evidence is from `deletion_round` or before.
-    `unshared_count` is a part of `deleted_count`.
+    `unshared_count` is a part of `deleted_count`. `present_count` is at least 1 once steps have followed a deletion.
     """
 
     scaled_root: int
@@ -39,7 +39,7 @@ class BranchEvidence(NamedTuple):
         remainder = self.compute_remainder()
         deleted_count = self.unshared_count + other.deleted_count - other.unshared_count
         is_later = self.round > other.deletion_round
-        # A branch without labels has not retrained, so nothing is lost with it.
+        # Nothing is lost with a branch that has no labels and has not retrained.
         if other.log_nonce == self.log_nonce and (other.present_count or not is_later):
             remainder = max(
                 self.compute_remainder(deleted_count), min(remainder, is_later * self.present_count * UNITS**2)

@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 1
 - Promises: P100
-- Scripts: `informative_altitude_is_ignored`
+- Scripts: `informative_altitude_is_ignored`, `altitude_of_second_task_is_ignored`
 - Found by: a lead of an independent model
 - Tests: `tests/data/test_coordinate_scales.py::test_drifting_altitude_leaves_the_accuracy_on_later_drives`, `tests/data/test_coordinate_scales.py::test_drifting_third_value_that_decides_the_labels_is_learned`, `tests/data/test_coordinate_scales.py::test_altitude_that_decides_among_many_beams_is_kept`
 
@@ -29,4 +29,5 @@ noise is kept, and costs 7 points.
 ## Attempts that failed
 
 - A linear test of the effect ignored a drone's altitude that decided among 64 beams: 100 to 5.
+- One test on all tasks' targets ignored an altitude that decided only one task.
 - The horizontal scale in metres gave only 55 to 66: the encoder's weights for the altitude stay untrained.

@@ -2,8 +2,10 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from sheafmesh.config import EncoderDefinition
+from sheafmesh.config import EncoderDefinition, TaskDefinition
+from sheafmesh.data.stage import Frame, get_state_key
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.storage.types import SampleBatch
 from tests.data.test_normalization import normalize_readings
@@ -72,3 +74,20 @@ def test_altitude_that_decides_among_many_beams_is_kept():
     model = train_model(config, SampleBatch(inputs, {"beam": np.eye(64, dtype=np.float32)[beams]}), 2)
 
     assert np.mean(Predictor(config).predict(model, "beam", inputs).argmax(axis=1) == beams) > 0.3
+
+
+def test_altitude_that_decides_only_one_of_two_tasks_is_kept():
+    (positions, _), heights = create_drives(1280, 0), np.repeat(np.linspace(20, 100, 16), 80)
+    config = build_config(("position",), position=EncoderDefinition(input_shape=(3,)))
+    tasks = {
+        "wide": TaskDefinition(factory="regression", arguments={"output_size": 30}),
+        "height": TaskDefinition(factory="regression"),
+    }
+    config = replace(config, fleet=replace(config.fleet, tasks=tasks), tasks=tuple(tasks))
+    inputs = {"position": np.column_stack([positions, 520 + heights])}
+    labels = {"wide": np.float32(np.arange(1280) % 80)[:, None].repeat(30, 1), "height": np.float32(heights)[:, None]}
+
+    model = train_model(config, SampleBatch(inputs, labels), 1)
+
+    scales = Frame.decode_state(model.private[get_state_key("position")]).scale
+    assert scales[2] < np.ptp(heights)

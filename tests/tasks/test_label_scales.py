@@ -52,3 +52,12 @@ def test_no_data_values_of_float32_count_as_missing():
     assert task.calibrate_outputs(labels, marked) == task.calibrate_outputs(labels, missing)
     assert task.compute_metrics(labels, marked)["score"] == 100
     assert task.compute_metrics(labels[:8], marked[:8]) == {}
+
+
+def test_few_measured_events_of_similar_size_keep_their_values():
+    task, labels = RegressionTask(), np.random.default_rng(0).normal(0, 0.3, (150, 1)).astype(np.float32)
+    labels[::40] += 20
+
+    scale, offset = task.calibrate_outputs(targets := task.compute_targets(labels), labels)
+
+    np.testing.assert_allclose(scale * targets + offset, labels, atol=1e-3)

@@ -27,11 +27,15 @@ ADJACENT_FRACTION = 1 / 16  # Rows this close in time may be frames of one drive
 
 
 def ignore_drifting_altitude(
-    values: Float64Array, statistics: Statistics, get_targets: Callable[[], Float64Array], current: Frame | None = None
+    values: Float64Array,
+    statistics: Statistics,
+    get_targets: Callable[[], list[Float64Array]],
+    current: Frame | None = None,
 ) -> Statistics:
     """Return `statistics` with `IGNORED_SCALE` for a third feature that drifts and does not explain the labels.
 
-    `values` are in order of arrival, `get_targets` returns their centred targets, and `current` is the frame in use.
+    `values` are in order of arrival, `get_targets` returns each task's centred targets, and `current` is the frame
+    in use.
     """
     mean, deviation = statistics.mean.ravel(), np.sqrt(statistics.variance).ravel()
     if len(mean) <= ALTITUDE_INDEX or len(values) < MIN_ROW_COUNT or not statistics.find_world_coordinates().any():
@@ -46,12 +50,21 @@ def ignore_drifting_altitude(
     drift_variance = np.var([block.mean() for block in np.array_split(altitudes, BLOCK_COUNT)])
     if drift_variance <= MIN_DRIFT_FRACTIONS[is_ignored] * altitudes.var():
         return statistics
-    near, far = _compute_agreements(points[:, :2], altitudes, get_targets())
-    if far.sum() <= max(MIN_AGREEMENT_RATIOS[is_ignored] * near.sum(), MIN_AGREEMENT_Z * np.linalg.norm(far)):
+    is_redundant = False
+    for near, far in (_compute_agreements(points[:, :2], altitudes, targets) for targets in get_targets()):
+        if far.sum() > MIN_AGREEMENT_RATIOS[is_ignored] * near.sum():
+            is_redundant |= _is_significant(far)
+        elif _is_significant(near - far):
+            return statistics
+    if not is_redundant:
         return statistics
     variance = statistics.variance.copy()
     variance.flat[ALTITUDE_INDEX] = IGNORED_SCALE**2
     return statistics._replace(variance=variance)
+
+
+def _is_significant(products: Float64Array) -> bool:
+    return bool(products.sum() > MIN_AGREEMENT_Z * np.linalg.norm(products))
 
 
 def _compute_agreements(positions: Float64Array, altitudes: Float64Array, targets: Float64Array) -> list[Float64Array]:

@@ -95,24 +95,29 @@ def _fit_state(
 
 
 def _refine_statistics(
-    values: Float64Array, statistics: Statistics, get_targets: Callable[[], Float64Array], state: FloatArray | None
+    values: Float64Array,
+    statistics: Statistics,
+    get_targets: Callable[[], list[Float64Array]],
+    state: FloatArray | None,
 ) -> Statistics:
     """Apply the rules for world coordinates that depend on the labels."""
     current = Frame.decode_state(state) if state is not None and state.shape[1:] == statistics.mean.shape else None
     if dense_statistics := list_dense_statistics(values, statistics):
-        statistics = choose_site_statistics(values, get_targets(), [statistics, *dense_statistics], current)
+        statistics = choose_site_statistics(values, np.hstack(get_targets()), [statistics, *dense_statistics], current)
     return ignore_drifting_altitude(values, statistics, get_targets, current)
 
 
-def _compute_targets(config: NodeConfig, labels: Mapping[str, FloatArray], rows: NDArray[np.intp]) -> Float64Array:
-    """Return the centred targets of all tasks side by side, with 0 for those of `rows` that lack a label."""
+def _compute_targets(
+    config: NodeConfig, labels: Mapping[str, FloatArray], rows: NDArray[np.intp]
+) -> list[Float64Array]:
+    """Return an array without columns and each task's centred targets, with 0 for those of `rows` that lack a label."""
     parts = [np.zeros((len(rows), 0))]
     for name, task in get_tasks(config).items():
         if name in labels and (is_labelled := find_labelled_rows(labels[name][rows])).any():
             targets = np.ma.masked_invalid(task.compute_targets(labels[name][rows[is_labelled]]))
             parts.append(np.zeros((len(rows), targets.shape[1])))
             parts[-1][is_labelled] = targets.anom(axis=0).filled(0)
-    return np.hstack(parts)
+    return parts
 
 
 def _sample_inputs(

@@ -209,7 +209,7 @@ def _regress_readings(config: NodeConfig, sensor: str, readings: Readings, targe
             return []
         statistics = compute_statistics(values, range(values.ndim - 1))
         candidates = [
-            ignore_drifting_altitude(values, item, lambda: targets[rows] - targets[rows].mean(axis=0))
+            ignore_drifting_altitude(values, item, lambda: [targets[rows] - targets[rows].mean(axis=0)])
             for item in (statistics, *list_dense_statistics(values, statistics))
         ]
         regressions = []

@@ -57,7 +57,10 @@ def _clip_outliers(labels: FloatArray) -> FloatArray:
         count = min(len(ordered) // ROWS_PER_OUTLIER, MAX_OUTLIER_COUNT)
         if count and (high := ordered[-1 - count]) > (low := ordered[count]):
             margin = OUTLIER_RANGE_RATIO * (high - low)
-            column[column < low - margin], column[column > high + margin] = low, high
+            for limit, is_extreme in ((low, column < low - margin), (high, column > high + margin)):
+                distances = np.unique(np.abs(column[is_extreme] - limit))
+                if not (distances[1:] < 2 * distances[:-1]).any():  # Similar but unequal values are measurements.
+                    column[is_extreme] = limit
     return clipped
 
 

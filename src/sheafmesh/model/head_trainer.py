@@ -172,7 +172,8 @@ class HeadTrainer:
                     scores[name] = score
         unexplained_fraction = float(errors[0] / errors[1]) if errors[0] < errors[1] else 1.0
         explained_fraction = 1 - unexplained_fraction
-        if scores and explained_fraction < RELIABLE_EXPLAINED_VARIANCE:
+        # Encoders without label evidence have discarded no features.
+        if scores and context.encoder_label_count and explained_fraction < RELIABLE_EXPLAINED_VARIANCE:
             skills = [validation.estimate_skill(self._tasks[name], scored_rows[name], scores[name]) for name in scores]
             explained_fraction = max(explained_fraction, sum(skills) / len(fit_errors))
         progress = self.progress._replace(unexplained_fraction=unexplained_fraction).encode_array()

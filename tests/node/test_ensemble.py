@@ -158,3 +158,16 @@ def test_members_do_not_withhold_the_gain_from_a_late_neighbour():
     models = host.node.served.model, get_shared_model(simulation)
     served_points, shared_points = (score_model(host.config, model, samples).points for model in models)
     assert served_points > shared_points - 2 > alone_points + 5
+
+
+def test_new_sample_rewrites_only_the_members_heads(simulation):
+    host = simulation.hosts[0]
+    before = dict(host.store.load_checkpoint().records)
+
+    host.store_samples(range(ROW_COUNT, ROW_COUNT + 1), render_samples(simulation).select_rows(slice(1)))
+    run_round(simulation, FULL_ROUND + 1)
+
+    written = b"".join(value for key, value in host.store.load_checkpoint().records.items() if value != before.get(key))
+    member = get_members(simulation)[0]
+    arrays = member.private["beam"], member.encoders["radar"], member.private["stepped/radar"]
+    assert [array.tobytes() in written for array in arrays] == [True, False, False]

@@ -5,6 +5,8 @@ from msgspec.structs import replace
 
 from sheafmesh.testbed.scoring import score_model
 from sheafmesh.testbed.simulator.fault_search import run_seed
+from sheafmesh.testbed.simulator.long_schedule import LongSchedule, draw_schedule
+from sheafmesh.testbed.simulator.long_search import run_schedule
 from sheafmesh.testbed.simulator.simulation import create_simulation
 
 
@@ -32,3 +34,21 @@ def score_small_node(overrides):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a few held-out rows cannot show that SHARED is worse")
 def test_small_node_scores_as_well_in_the_mesh_as_alone():
     assert score_small_node([]) >= score_small_node(["encoder.sync=none", "sheaf.mode=off"]) - 2
+
+
+def run_eroding_fleet(*wipe_rounds):
+    """Return the failures of a fleet whose shared encoder gets 3 points worse for the node `near` from round 10 on."""
+    drawn = draw_schedule(10)
+    schedule = LongSchedule(drawn.seed, drawn.rng, drawn.sensors, drawn.groups, round_count=45)
+    for number in wipe_rounds:
+        schedule.add_event("wipe", number, number + 2, "near")
+    return run_schedule(schedule).failures
+
+
+def test_small_node_keeps_its_score_while_the_shared_encoder_gets_worse_for_it():
+    assert run_eroding_fleet() == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a wipe erases the node's earlier models")
+def test_small_node_keeps_its_score_through_a_wipe():
+    assert run_eroding_fleet(30) == []

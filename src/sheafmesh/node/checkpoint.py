@@ -3,7 +3,7 @@
 An engine's record and a LOCAL encoder are stored under the digest of their definition, so two versions never mix.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from enum import Enum
 from typing import NamedTuple
@@ -17,6 +17,7 @@ from sheafmesh.config import NodeConfig
 from sheafmesh.model.encoders import create_initial_weights
 from sheafmesh.model.ensemble import add_members
 from sheafmesh.model.fusion import FUSION_KEY
+from sheafmesh.model.kernel_head import STEPPED_KEY_PREFIX
 from sheafmesh.model.state import ModelState
 from sheafmesh.node.definition import (
     ModelDefinition,
@@ -61,7 +62,9 @@ RETAINED_PRIVATE_RECORD = "previous/private"
 SUBSTITUTE_PROGRESS_RECORD = "previous/progress"
 RETAINED_RECORDS = (RETAINED_MODEL_RECORD, RETAINED_SHEAF_RECORD, RETAINED_PRIVATE_RECORD, SUBSTITUTE_PROGRESS_RECORD)
 _BLEND_KEYS = {key: f"{key}/blend" for key in RETAINED_RECORDS}  # Those of the earlier half of a retained blend.
+# The members without their heads, which alone change with each new sample.
 MEMBERS_RECORD = "ensemble/members"
+MEMBER_HEADS_RECORD = "ensemble/heads"
 MEMBER_WEIGHTS_RECORD = "ensemble/weights"
 GAINS_RECORD = "rollout_gains"
 SERVING_RECORD = "serving"
@@ -207,7 +210,7 @@ def decode_serving_state(records: Mapping[str, bytes]) -> ServingState:
 def select_selection_records(records: Mapping[str, bytes], digests: Mapping[str, str]) -> dict[str, bytes]:
     """Return the choice and the records of the candidates other than SHARED."""
     keys = (SELECTION_RECORD, PINNED_RECORD, GAINS_RECORD, LOCAL_STATE_RECORD, *RETAINED_RECORDS, *_BLEND_KEYS.values())
-    keys += MEMBERS_RECORD, MEMBER_WEIGHTS_RECORD
+    keys += MEMBERS_RECORD, MEMBER_HEADS_RECORD, MEMBER_WEIGHTS_RECORD
     return {key: records[key] for key in (*keys, *map(get_local_key, digests.values())) if key in records}
 
 
@@ -333,9 +336,27 @@ def decode_whole_retained_model(records: Mapping[str, bytes]) -> SavedModel:
     return replace(latest, definition=definition, private=encode_arrays(private))
 
 
+def encode_members(members: Sequence[SavedMember]) -> dict[str, bytes]:
+    """Return the records that `decode_members` reads."""
+    frozen, heads = [], []
+    for member in members:
+        private = safetensors.numpy.load(member.model.private)
+        stepped = {key: private.pop(key) for key in list(private) if key.startswith(STEPPED_KEY_PREFIX)}
+        frozen.append(member._replace(model=replace(member.model, private=encode_arrays(stepped))))
+        heads.append(encode_arrays(private))
+    return {MEMBERS_RECORD: msgspec.msgpack.encode(frozen), MEMBER_HEADS_RECORD: msgspec.msgpack.encode(heads)}
+
+
 def decode_members(records: Mapping[str, bytes]) -> list[SavedMember]:
     """Return the earlier models that are averaged with the candidate that serves without a pin."""
-    return msgspec.msgpack.decode(records[MEMBERS_RECORD], type=list[SavedMember]) if MEMBERS_RECORD in records else []
+    if MEMBER_HEADS_RECORD not in records:
+        return []
+    members = msgspec.msgpack.decode(records[MEMBERS_RECORD], type=list[SavedMember])
+    for index, heads in enumerate(msgspec.msgpack.decode(records[MEMBER_HEADS_RECORD], type=list[bytes])):
+        model = members[index].model
+        private = encode_arrays(safetensors.numpy.load(model.private) | safetensors.numpy.load(heads))
+        members[index] = members[index]._replace(model=replace(model, private=private))
+    return members
 
 
 def restore_model(config: NodeConfig, checkpoint: Checkpoint) -> ModelState | None:

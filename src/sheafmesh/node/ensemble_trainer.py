@@ -174,7 +174,7 @@ class EnsembleTrainer:
                     scores[name] = score
             weights[name] = total / len(candidates)
         records = {
-            checkpoint.MEMBERS_RECORD: msgspec.msgpack.encode([member.saved for member in self._members]),
+            **checkpoint.encode_members([member.saved for member in self._members]),
             checkpoint.MEMBER_WEIGHTS_RECORD: msgspec.msgpack.encode(weights),
         }
         return Ensemble(current.definition.digests, [item.model for item in candidates], weights, scores, records)

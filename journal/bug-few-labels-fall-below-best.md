@@ -1,22 +1,30 @@
 # A node with few labels falls below its best score
 
-- State: open: a node with few labels can fall below its best score, by 15 and 31 points in two fault schedules.
+- State: fixed
 - Rank: 2
-- Promises: P63, P65, P174
+- Promises: P63, P65
 - Scripts: none
 - Found by: the fault search (K6)
-- Tests: `tests/simulator/test_few_labels.py::test_fault_schedule_with_few_labels_has_no_failure`
+- Tests: `tests/simulator/test_few_labels.py::test_fault_schedule_with_few_labels_has_no_failure`, `tests/simulator/test_few_labels.py::test_small_node_keeps_its_score_while_the_shared_encoder_gets_worse_for_it`, `tests/node/test_ensemble.py`
 
 ## How it showed
 
-At 941248b, a node loses 14.9 points in fault seed 6502, and one loses 31.4 in seed 700583. Seeds 995, 700165, 700348 and
-700534 failed at 03a54f2 and now pass; why was not traced. The long schedules were not run again.
+A node lost 19 points in fault seed 6502, and one lost 32 in seed 700583. Without a fault, a small node lost 2 to 4 points in 9 of
+120 fleets.
 
 ## Cause
 
-In seed 6502 [a blend ends](fault-seed-drops.md) on a branch that is worse at that site, and under 15 held-out rows cannot
-show it. Seed 700583 was not traced.
+The shared encoder moves away from the node's task, slowly or by a lost fork, and under 15 held-out rows cannot show it. In both
+seeds the winning branch had far more evidence, and explained almost none of the node's labels.
 
 ## Fix
 
-None was tried. A `validation_file` gives such a node rows on which to choose.
+The node [averages its outputs with two earlier models](ensemble.md), whose heads are refitted. That page has the counts, the cost and
+the attempts that failed. An average limits a loss and does not rule one out, and [a wipe erases it](bug-wipe-erases-earlier-models.md).
+
+## A related report
+
+In recorded fleets of real processes, a small node's F1 fell from 81 to 16, and one scored 34 on `local` after a purge beside a neighbour
+with 83. The records are gone. Their clients delete and invert labels at random. In nine simulations of such clients, the drops of over
+20 points that we read were on nodes with 3 to 18 samples left, and F1 fell to 0 with one blocked sample or none. On such a node `local` was
+mostly within 10 points of `shared`, and once 29 F1 points below it. So the node's own labels are the likely cause.

@@ -1,6 +1,6 @@
 # A node can score less in the mesh than alone
 
-- State: open: a node with few labels can score less than it would alone, by up to 9.4 points in the ray-traced city and 15 with a very narrow encoder.
+- State: open: a node with few labels can score less than it would alone, by up to 9.4 points in the ray-traced city and 16 with a very narrow encoder.
 - Rank: 2
 - Promises: P4, P30
 - Scripts: none
@@ -13,11 +13,20 @@ A node with 60 beam labels shares an encoder of two hidden units with one that h
 and 37.6 alone. That is the worst of 8 simulated cases with that encoder, of which 3 lost over 2 points. None of 5 with the
 default encoder did. The city was not run again.
 
+With [the earlier models](ensemble.md) it scores 23.2. Of 8 such cases with two or four hidden units, 5 lose 6 to 16 points. In a replay of
+120 fault-free fleets with the default encoder, 8 of 471 small nodes are over 2 points below a model trained alone, by at most 13.6.
+Without the earlier models, 9 are, by at most 10.3.
+
 ## Cause
 
-Not traced in this case. A node of that size holds out about 6 rows, on which [no choice between models](selection.md) can
-find such a loss.
+The shared encoder spends its units on the large node's task, and explains 1% of the small node's labels. A node of that size holds out
+about 6 rows, on which [no choice between models](selection.md) can find such a loss.
 
-## Fix
+## Attempts that failed
 
-None was tried beyond the blends that `selection.md` rejects.
+Both were replays of those fleets.
+
+- **Serving `local` where the shared head's leave-one-out error is high.** The narrow cases that lose have errors of 0.76 to 0.99. With the
+  default encoder, tasks with errors of 0.7 to 1.1 score 8 to 10 points less on `local`, so no threshold separates them.
+- **A lasting blend with `local`.** A weight of 0.3 cost 0.6 points on average, and left the worst node 15 points behind. A weight that rises with
+  that error cut the worst loss from 10.3 to 6.7, but beside the earlier models it left 8 of 9 losses and added a regression.

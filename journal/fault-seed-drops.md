@@ -112,6 +112,8 @@ no failure. A cap of 43 for F1 and 18 for beams added one, and a factor of 80 ad
 
 ## What remains
 
+[ensemble.md](ensemble.md) has the later fix for the first two kinds.
+
 With the code of 5a5e307, 6 of the seeds 0 to 999 fail under the tighter limit: 42, 131, 219, 492, 579 and 995.
 
 | kind | seeds | why it stays |

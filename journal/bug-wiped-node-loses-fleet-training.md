@@ -48,3 +48,6 @@ the request is repeated once a round on each link that it crosses. The copy cost
 
 The node with 12 labels scored 34.1 with the weights alone, and 35.3 with the sections too. It recovered only once its heads
 started anew and its steps were scaled to its rows, as under a log; those two changes were not measured apart.
+
+At first only a substitute took the node's own logs. A restored node with two sensors then served the fetched encoder beside its copy's
+unchanged one, and went from 85 to 29 (`restored_node_keeps_outdated_unchanged_encoder`).

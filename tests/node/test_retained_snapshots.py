@@ -82,6 +82,22 @@ def test_disk_from_the_first_rounds_takes_the_retained_weights_of_its_neighbours
     fleet.run_rounds(2)
 
 
+def test_disk_from_the_first_rounds_also_replaces_an_encoder_that_the_rollout_leaves_unchanged(monkeypatch):
+    monkeypatch.setattr("tests.node.test_rollout.TRAINED_ROUND", 3)
+    fleet = Fleet(sensor_sets=["position+radar"])
+    host = fleet.hosts[2]
+    image = host.store.copy_image()
+    fleet.run_rounds(27)
+    roll_out_narrow_encoder(fleet)
+
+    host.replace_disk(image)
+    host.start_process()
+    assert any(fleet.list_served_sources(host, 1)[0] for _ in range(20))
+
+    assert host.node.served.sources == (Source.RETAINED,)
+    assert compute_distance(*(item.node.served.model.encoders["position"] for item in fleet.hosts[1:3])) < 0.25
+
+
 def test_substitute_returns_to_its_own_weights_if_they_score_better(monkeypatch):
     fleet = roll_out_narrow_encoder(keep_first_definition(Fleet()))
     monkeypatch.setattr(substitute_model, "compare_candidates", lambda *_: Comparison(-20, 5, 300, -50, 5))

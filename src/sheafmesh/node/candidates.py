@@ -153,7 +153,7 @@ class CandidateTrainer:
         may_be_outdated = selection.is_substitute or served.is_disk_outdated or bool(self._required_logs)
         self._required_logs, frozen = {}, self._retained
         if self._retained:
-            if selection.is_rollout_open and may_be_outdated:
+            if selection.is_rollout_open and (may_be_outdated or self._retained.adopted_evidence):
                 self._adopt_snapshots(self._retained, served, shared, selection.evidence)
             result = self._retained.fit_heads(shared, selection.evidence)
             candidates[Source.RETAINED] = self._create_candidate(Source.RETAINED, result)
@@ -200,7 +200,7 @@ class CandidateTrainer:
         self, model: RetainedModel, served: ServedLogs, shared: SharedRound, evidence: Mapping[str, int]
     ) -> None:
         """Then require a snapshot of each encoder that has no evidence, or under half of the other holders'."""
-        model.adopt_snapshots(served.snapshots, shared, evidence)
+        model.adopt_snapshots(served.snapshots, self._definition.digests, shared, evidence)
         evidence, digests = {**evidence, **model.adopted_evidence}, model.definition.digests
         count_samples = shared.buffer.count_distinct_samples
         self._required_logs = {

@@ -18,6 +18,7 @@ import safetensors.numpy
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import SampleBuffer
 from sheafmesh.model.fusion import FUSION_KEY
+from sheafmesh.model.kernel_head import STEPPED_KEY_PREFIX
 from sheafmesh.model.state import LogEvidence, TrainingPlan, TrainingResult
 from sheafmesh.model.trainer import Trainer
 from sheafmesh.model.validation import ScoredRows, TaskScore, estimate_score
@@ -26,6 +27,7 @@ from sheafmesh.node.definition import describe_model, get_log_ids
 from sheafmesh.node.engines import STALKS
 from sheafmesh.node.local_model import SharedRound, compute_sufficient_evidence
 from sheafmesh.node.saved_model import encode_arrays
+from sheafmesh.node.selection import SELECTION
 from sheafmesh.node.snapshot_transfer import LogSnapshot
 from sheafmesh.node.stored_logs import decode_log_snapshot
 from sheafmesh.sheaf.coupling import Sheaf
@@ -63,9 +65,22 @@ class RetainedModel:
         self.excluded_tasks: tuple[str, ...] = ()
 
     def adopt_snapshots(
-        self, snapshots: Mapping[int, LogSnapshot], shared: SharedRound, evidence: Mapping[str, int]
+        self,
+        snapshots: Mapping[int, LogSnapshot],
+        own_digests: Mapping[str, str],
+        shared: SharedRound,
+        evidence: Mapping[str, int],
     ) -> None:
-        """Take the weights of each of `snapshots`, by log id, that has learned more than the encoder's `evidence`."""
+        """Take the weights of each of `snapshots`, by log id, that has learned more than the encoder's `evidence`.
+
+        An encoder that the rollout leaves unchanged follows the node's own log, once it has under half of its evidence.
+        """
+        for sensor, _ in self.definition.digests.items() & own_digests.items():
+            fraction = SELECTION.min_evidence_fraction if sensor in self.adopted_evidence else 0.5
+            learned = round(log.learned) if (log := shared.plan.evidence.get(sensor)) else 0
+            is_behind = {**evidence, **self.adopted_evidence}.get(sensor, 0) < fraction * learned
+            if is_behind and self._is_improved_by(sensor, learned, shared, evidence):
+                self._adopt_weights(sensor, shared.encoders[sensor], learned)
         for sensor, log_id in get_log_ids(self.definition.digests).items():
             snapshot = snapshots.get(log_id)
             if snapshot and self._is_improved_by(sensor, snapshot.evidence, shared, evidence):
@@ -119,8 +134,9 @@ class RetainedModel:
         return bool(self._sheaf_state) or was_log_weaker or bool(self.adopted_evidence)
 
     def _adopt_weights(self, sensor: str, weights: FloatArray, evidence: int) -> None:
-        """The earlier half of a blend belongs to the replaced weights."""
-        self._model = replace(self._model, encoders={**self._model.encoders, sensor: weights})
+        """The stepped weights and the earlier half of a blend belong to the replaced weights."""
+        private = {key: array for key, array in self._model.private.items() if not key.startswith(STEPPED_KEY_PREFIX)}
+        self._model = replace(self._model, encoders={**self._model.encoders, sensor: weights}, private=private)
         self.adopted_evidence[sensor], self.blend = evidence, None
         saved = checkpoint.decode_retained_model(self._records)
         encoders = encode_arrays(safetensors.numpy.load(saved.encoders) | {sensor: weights})

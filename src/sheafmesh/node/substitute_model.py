@@ -22,7 +22,6 @@ from sheafmesh.node import checkpoint
 from sheafmesh.node.definition import (
     ModelDefinition,
     apply_definition,
-    compute_encoder_digest,
     get_log_ids,
     list_earlier_definitions,
 )
@@ -36,7 +35,6 @@ from sheafmesh.node.local_model import (
 from sheafmesh.node.retained_model import RetainedModel
 from sheafmesh.node.saved_model import SavedModel
 from sheafmesh.node.selection import (
-    SELECTION,
     Candidate,
     LocalObservation,
     Selection,
@@ -103,20 +101,7 @@ class SubstituteModel(RetainedModel):
         self._copy: SubstituteModel | None = None
         self._round = checkpoint.decode_retained_model(records).round
         self._updates: Mapping[str, EncoderUpdate] = {}
-        self._current_digests = {
-            sensor: compute_encoder_digest(config.fleet, sensor) for sensor in self._config.sensors
-        }
         self.trained_sensors = list(self._config.sensors)
-
-    def adopt_snapshots(
-        self, snapshots: Mapping[int, LogSnapshot], shared: SharedRound, evidence: Mapping[str, int]
-    ) -> None:
-        """An encoder that the rollout leaves unchanged takes the weights of the node's own log."""
-        super().adopt_snapshots(snapshots, shared, evidence)
-        for sensor, _ in self.definition.digests.items() & self._current_digests.items():
-            log = shared.plan.evidence.get(sensor)
-            if log and self._is_improved_by(sensor, SELECTION.min_evidence_fraction * log.learned, shared, evidence):
-                self._adopt_weights(sensor, shared.encoders[sensor], round(log.learned))
 
     def fit_heads(self, shared: SharedRound, evidence: Mapping[str, int]) -> TrainingResult:
         """Apply the last round's update first."""

@@ -4,6 +4,7 @@ import pytest
 
 from sheafmesh.testbed.checkers import find_violations
 from sheafmesh.testbed.checkers.regression import Regression, find_regressions
+from sheafmesh.testbed.plan import ActionKind
 from sheafmesh.testbed.record.format import NodeScore
 from tests.report.support import SyntheticRun, create_event
 
@@ -72,4 +73,24 @@ def test_only_data_changes_and_isolated_wiped_nodes_are_exempt(tmp_path, events,
             is_worse = index < 10 and round_number >= 20
             if is_ready or not is_worse:
                 run.recorder.block.scores.append(NodeScore(round_number, index, {"points": 50.0 if is_worse else 80.0}))
+    assert [finding.round for finding in find_violations(run.load_run())["regression"]] == expected_rounds
+
+
+@pytest.mark.parametrize("peer_sensors", ["radar", "radar+position"])
+@pytest.mark.parametrize(("peer_wipe_round", "expected_rounds"), [(5, [20, 25, 30]), (15, [])])
+def test_wiped_peer_is_a_source_unless_it_had_no_time_to_fetch_the_encoder(
+    tmp_path, peer_sensors, peer_wipe_round, expected_rounds
+):
+    groups = [
+        {"name": name, "node_count": 1, "sensor_sets": [sensors]}
+        for name, sensors in (("a", "radar"), ("b", peer_sensors))
+    ]
+    events = [create_event("wipe", peer_wipe_round, peer_wipe_round, ["b"]), create_event("wipe", 16, 17)]
+    run = SyntheticRun(tmp_path, round_count=30, event=events, group=groups, bridges=[])
+    for action in run.deployment.plan.actions:
+        if action.time > 0:
+            event = "exit" if action.kind is ActionKind.WIPE else "start"
+            run.recorder.record_process_event(run.ids[action.node_index], action.time, event)
+    for round_number in run.schedule.scored_rounds:
+        run.recorder.block.scores.append(NodeScore(round_number, 0, {"points": 50.0 if round_number >= 20 else 80.0}))
     assert [finding.round for finding in find_violations(run.load_run())["regression"]] == expected_rounds

@@ -128,33 +128,37 @@ class _DiskLosses:
         """Return whether the node lost its disk and could not recover at some time in the last rounds."""
         loss_time = self._get_loss_time(node, round_number)
         times = np.linspace(round_number - LINK_DETECTION_ROUNDS, round_number, 2 * LINK_DETECTION_ROUNDS + 1).tolist()
+        sensors = self._run.deployment.city.nodes[node].sensors
         return loss_time > -math.inf and any(
-            time > loss_time and self._run.is_up(node, time) and not self._can_recover(node, loss_time, time)
+            time > loss_time and self._run.is_up(node, time) and not self._can_recover(node, sensors, loss_time, time)
             for time in times
         )
 
-    def _can_recover(self, node: int, loss_time: float, time: float) -> bool:
+    def _can_recover(self, node: int, sensors: Iterable[str], loss_time: float, time: float) -> bool:
         city, links = self._run.deployment.city, self._links
-        missing_sensors, reached, queue = set(city.nodes[node].sensors), {node}, [node]
+        missing_sensors, reached, queue = set(sensors), {node}, [node]
         for current in queue:
             for peer in set(city.get_neighbors(current, time)) - reached:
                 is_two_way = links.is_reachable(current, peer, time) and links.is_reachable(peer, current, time)
                 if is_two_way and self._run.is_up(peer, time):
                     reached.add(peer)
                     queue.append(peer)
-                    if self._may_have_encoders(peer, loss_time, time):
-                        missing_sensors -= set(city.nodes[peer].sensors)
+                    for sensor in missing_sensors.intersection(city.nodes[peer].sensors):
+                        if self._may_have_encoder(peer, sensor, loss_time, time):
+                            missing_sensors.remove(sensor)
             if not missing_sensors:
                 return True
         return False
 
-    def _may_have_encoders(self, peer: int, loss_time: float, time: float) -> bool:
-        """A peer with a new disk has them only if it could recover at some time after its silent first round."""
+    def _may_have_encoder(self, peer: int, sensor: str, loss_time: float, time: float) -> bool:
+        """A peer with a new disk has the encoder of `sensor` only if it could fetch it after `SILENT_ROUNDS`."""
         start_time, peer_loss_time = self._get_disk_start_time(peer, time), self._get_loss_time(peer, time)
         if start_time >= loss_time or peer_loss_time == -math.inf:
             return start_time < loss_time
         times = np.arange(start_time + SILENT_ROUNDS, time, 0.5).tolist()
-        return any(self._run.is_up(peer, item) and self._can_recover(peer, peer_loss_time, item) for item in times)
+        return any(
+            self._run.is_up(peer, item) and self._can_recover(peer, [sensor], peer_loss_time, item) for item in times
+        )
 
     def _get_loss_time(self, node: int, time: float) -> float:
         return max((loss for loss in self._loss_times.get(node, ()) if loss <= time), default=-math.inf)

@@ -14,8 +14,9 @@ Seed 0 passes.
 
 ## Cause
 
-It was not traced.
+It was not traced in the whole scenario. With 8 nodes of 10 to 60 labels and 40 rounds, the mesh closes 51% of the gap, and 99% with
+`encoder.privacy=off`, so there the privacy budgets limit the shared encoder.
 
 ## Fix
 
-None was tried. The test runs only with `--runxfail`, since it takes about 10 minutes on 4 cores.
+None was tried. The test of the whole scenario runs only with `--runxfail`, since it takes about 10 minutes on 4 cores.

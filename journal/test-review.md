@@ -29,7 +29,7 @@ These checks are new, so they replace nothing, but they are wider than the promi
 
 | check | limit |
 | --- | --- |
-| `answers` in the fault schedules | 2 + 100 / sqrt(labels) points in place of 2, as a mean over the node's tasks: 6.5 at 500 labels, at most 22 for beams and 52 for blockage. A promoted node is exempt to the end, and a corrected one for 10 rounds. |
+| `answers` in the fault schedules | 2 + 100 / sqrt(labels) points in place of 2, as a mean over the node's tasks: 6.5 at 500 labels, at most 22 for beams and 52 for blockage. A promoted node gets a new baseline, and a corrected one is exempt for 10 rounds. |
 | `python -m audit changes`, `rollout` and `shard` | A catch-up may take the fleet's bound of about 20 rounds. The limit was 13 until a run took 18.2. The contract allows the bound, and `run` keeps 13. `shard` does not check the budget, since its links have no proxy. |
 | The references | Checkpoints are ranked with heads fitted once, and the winner is tested after 5 head rounds. On four pooled fits 0, 5, 8 and 30 rounds gave 89.3, 89.0, 88.9 and 88.8, so 5 is no handicap, but `central` may be 0.3 below its best. They share the node's objective, whose change took `central` on `district` from 82.9 to 82.8. |
 
@@ -92,7 +92,8 @@ These checks are new, so they replace nothing, but they are wider than the promi
 ## Changes since 0.3.0
 
 A third model, which wrote none of the fixes, read every change since 03a54f2 to existing tests, checkers and documents.
-Nobody else has checked the tests that it strengthened.
+A fourth did the same for the changes since 3f129c4, and checked the tests that the third had strengthened. Nobody else has checked
+the fourth's.
 
 ### Checks that are more lenient
 
@@ -104,6 +105,12 @@ Nobody else has checked the tests that it strengthened.
 | `reconvergence` | Agreement no longer waits for a node that stays down to the end, once one target of the heal has been probed. | Such a heal was not judged, and can now pass. A heal with a later fault was not judged either, and can now fail. |
 | `Run.is_serving` | If every clock is up to 900 s slow at the start, requests count only from the first node's epoch. | That wait is documented. One correct clock ends the exemption, and a test shows it. |
 | The fault schedules | A wiped node keeps its external record, and a node in a rollout has the earlier definition. | Both match a real data directory's wipe. No schedule loses the whole machine. |
+| `regression`, and `answers` in the fault schedules | A wiped peer is a source of an encoder only if it could have fetched that itself. | This, and no fix, makes seed 7538 pass. All three nodes of its partition lose their disks, and one overlaps an intact neighbour for only 0.3 of its silent first round. `reports.md` of 0.3.0 already exempts a node that reaches no holder that kept its disk, so the checker was wrong. That node still loses 13 points. |
+| `reconvergence`, `max_disagreement` | A node is not probed while its disk is full. | It cannot commit a newer copy. No heal was judged then, and now the others' is. The simulated test of this ignores the invariant `convergence`, which still counts that node. |
+| Two tests of `test_substitute.py` | They run with no peer that has the replaced log. | Otherwise the originals fail: the node serves the fetched weights, as its neighbours do, and does not train them. `test_retained_snapshots.py` and `test_returning_samples.py` cover that case. |
+| Expected failures of `test_ambiguous_rows.py` and `test_earlier_corrections.py` | Two now expect a refusal, not a skip. A third, for a new recording with an added sensor, got varied labels. | A refusal restores no deleted row. The third's input equalled a file that gains a sensor, which must be skipped (P98); `bug-equal-files-are-one-recording.md` has what remains. |
+| The expected failure of `test_full_disk.py` | A node must serve without a reserve, in place of 200 growing commits on a full disk. | No fixed reserve covers unlimited growth. The new test's node has no peers; an outdated one that reaches a peer still answers 503 (P21). |
+| `test_linear_powers_that_release_0_3_0_took...` | It uses a fleet file of 0.3.0. | That is the bug's case. A new fleet still refuses those powers. An existing one again reads positive dB as linear, unless it sets `power_unit` or `strict_input`. |
 
 ### Promises that are narrower
 
@@ -113,24 +120,30 @@ Each is the recorded cost of a fix.
 | --- | --- | --- |
 | `data.md` | Repeats all train, unless their labels never differ. | 256 of a scene train, in proportion to its labels, and 1 or 3 of exact copies. |
 | `data.md`, `api.md` | A correction erases the old content before it succeeds. | A reader makes a relabelling fail unapplied. If the erasure is blocked only afterwards, for 30 s, it gets 200 with `erasure_error`. A deletion gets an error, but holds. |
-| `data.md` | The default adapter resamples any axis. | It refuses 7 or fewer columns, and 3 against 4 channels. |
-| `api.md` | A request may have any subset of the sensors. | It gets 503 if the head has trained on none of them (`bug-sensor-outage.md`). |
+| `data.md` | The default adapter resamples any axis. | Under `strict_input`, as in a new fleet, it refuses 7 or fewer columns, and 3 against 4 channels. |
+| `data.md` | Without ids, a row that equals a deleted one is skipped. | If its rows recur, a sorted or filtered file is refused, and a much changed one is stored (`bug-subset-of-discrete-file-returns.md`). |
+| `api.md` | A request may have any subset of the sensors. | It gets 503 if the head has trained on none of them, which takes 8 stored rows. |
 | `api.md` | A stored peer list lasts until `node.toml` changes. | A start also drops one that exceeds the budget. Keeping it would break the budget or starve the logs, and only a running node can replace it. |
-| `tasks.md` | `power_unit = "auto"` takes positive rows as linear. | It refuses those that may be dB, including some linear ones, which can stop an upgraded node (`bug-upgrade-refuses-validation-file.md`). |
-| `tasks.md` | A score needs 18 labels that are not consecutive frames. | There is none if every reading recurs. |
+| `tasks.md` | `power_unit = "auto"` takes positive rows as linear. | Under `strict_input`, it refuses those that may be dB, including some linear ones. |
+| `tasks.md` | `regression` trains on the labels as given. | It clips up to 4 extreme ones on each side, and takes magnitudes from 1e30 as missing. |
+| `tasks.md` | A score needs 18 labels that are not consecutive frames. | There is none if every reading recurs, or from samples that a direct upgrade from 0.1.0 found. |
 | `changes.md` | `promote` ends any rollout. | It gets 409 if the new encoders have not caught up within 14 rounds. Ending it then would stop the node's answers (P21), and a 200 with the rollout open would break P144. |
 | `changes.md` | A pin serves while any sensor fits. | One from before 0.4.0 answers 503 once one of its sensors is lost. It has no heads for the others, and scored 37 in place of 90. |
 | `models.md`, `guarantees.md` | `export` writes a running or stopped node's model. | It fails in a catch-up, and for a stopped or pinned model with sketches of deleted samples. In a catch-up no model is served, and a file without the sketches would not be the served model (P29). |
 | `guarantees.md` | For readiness, every candidate counts as a link. | Only while a slot is free. |
-| `drift.md` | 16 labels correct a change other than a turn. | The correction must also remove a tenth of their error. |
+| `guarantees.md` | `encoders_in_sync` is true only for `shared` alone. | It is also true while a small node's earlier models have up to two thirds of the weight (`ensemble.md`). |
+| `drift.md` | 16 labels correct a change other than a turn. | It can take about 150, and the correction must remove a tenth of their error. Equal labels correct nothing (`bug-constant-new-labels.md`). |
 
-### Strengthened in this review
+### Strengthened in these reviews
 
 | check | why |
 | --- | --- |
 | `test_local_encoder_is_as_good_after_a_relabelling...` | It passed with the retraining turned off: 71.9 against 72.6. It now compares the weights too. Their relative distance is 0.03 with the fix and 1.6 without. |
 | `test_few_rows_show_a_rotation_after_a_reload...` | It only asserted that no turn is reported. A case with 4 labels must report one again. |
 | `test_crash_at_any_statement...` | It skipped all per-sample writes of the migration. It is now killed among them too. |
+| The exemption for wiped peers in `regression` | It had no test, and ignored a peer for ever if nobody else held one of its sensors. It now applies to each encoder. |
+| `test_small_drift.py` | A reduced scenario had replaced the whole one, although nothing shows that both fail for one cause. It now has both. |
+| `test_returning_samples.py` | No test showed that a node with fetched weights learns from samples that return. It goes from 40 to 65 points. |
 
 ### Changed, and as strict
 
@@ -138,7 +151,7 @@ Each is the recorded cost of a fix.
 | --- | --- |
 | `test_deletion.py`: a resumed deletion erases, not the opening of the store | Erasing held up the start. `test_erasure.py` shows that a real node finishes it. Pending rows no longer count, which is stricter. |
 | `test_relabelling_survives_a_repeated_ingest` | The original required 409 for a file without a removed task, which was a bug. A label that the sample never had still gets it. |
-| `test_withdrawn_labels_stop_counting_as_learned...` | The original required that one step restores all validity, which was a bug. The replacement fails on 0.3.0. |
+| `test_withdrawn_labels_stop_counting_as_learned...` | The original required that one step restores all validity, and its successor that steps restore the evidence of deleted labels. Both were bugs. Relabelled ones must still regain all of it. |
 | `test_disk_that_is_restored_with_its_clock...` restores the external record too | The original fails only because the node now knows at once that its disk is outdated, and refuses. |
 | `test_rollback_after_a_wipe_and_a_wrong_clock_is_found` | Stricter: the exemption `lost_disk_and_wrong_clock` is gone, and the planted rollback is still found. |
 | `test_adapter_sees_bounded_chunks_and_each_row_once` | The probes run first, and no extra row is allowed, where 4 were. |
@@ -146,11 +159,16 @@ Each is the recorded cost of a fix.
 | `test_peers_change_at_run_time...`: a clean stop leaves an empty write-ahead log, not none | It still shows that the database is complete (`bug-stale-log-after-restore.md`). |
 | `LogInvariants` | Stricter: it also observes holders without samples. |
 | Reports | Stricter: an unfinished shard, uncounted datagrams and a group without a score fail the run. |
+| `test_node_whose_peers_are_removed...` | The original required the opposite of P32. The node must still continue its log. |
+| `test_promotion_without_readings...`, `test_documented_changes.py` | They require P143 and P146 of 0.3.0 again. An added task may cost 2 points, not 5. |
+| `availability` | Stricter: only status 503 is exempt, a disk is current for 4 rounds, and an intact node that starts cut off must answer after 2.5. `waiting_nodes` only keeps the earlier limit for revoked nodes and those with only guests. |
+| `test_store_equals_its_model` | Stricter: it no longer excludes equal readings. A corrected index must take a new label size (`bug-corrected-labels-keep-old-size.md`). |
+| `test_writes_past_the_limit_get_429`: the mock has a configuration | It still fails if the route takes no write slot. |
 
 ### New tests
 
-The expected failures were run with `--runxfail`, and each failed for its bug's reason. The exception is
-`test_small_drift.py`, which takes 10 minutes: neither this review nor the suite runs it (`run=False`).
+The expected failures were run with `--runxfail`, and each failed for its bug's reason. The exception is the whole scenario of
+`test_small_drift.py`, which takes 10 minutes: neither these reviews nor the suite run it (`run=False`).
 
 Of 97 tests of rank 1 bugs that were run on the source of 0.3.0, about 70 fail on the behaviour that they test, and seven more do once a
 missing method or attribute is bypassed. `test_outdated_labels.py` passes there, and fails on the commit before its fix, since an earlier fix caused
@@ -160,3 +178,5 @@ of scenes, a late site's weight, the reload in steps, the atomic export, and the
 These were not shown to fail without their fixes, other than on a missing interface: `test_module_copy.py`, `test_rollout_evidence.py`,
 `test_earlier_fleets.py`, most of `test_substitute.py` and `test_program_safety.py`, `test_load_decodes_a_bounded_part...` and
 `test_export_fits_a_node_that_lost_a_sensor...`.
+
+Of the later tests of rank 1 bugs, 17 cases for 10 bugs were run on the source of 3f129c4. All fail there on the behaviour that they test.

@@ -1,5 +1,3 @@
-"""`drift-small` with fewer nodes, labels and rounds. It meets its expectation with `encoder.privacy=off`."""
-
 import json
 import subprocess
 import sys
@@ -12,8 +10,15 @@ import tomli_w
 SCENARIO_PATH = Path(__file__).parents[2] / "scenarios" / "drift-small.toml"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="small nodes' privacy budgets limit the shared encoder")
+@pytest.mark.xfail(run=False, strict=True, reason="it closed 85% of the gap; --runxfail runs it, for about 10 minutes")
 def test_small_drift_meets_its_expectation(tmp_path):
+    arguments = ["simulate", SCENARIO_PATH, "--seed", "201", "--output", tmp_path]
+    assert subprocess.run([sys.executable, "-m", "sheafmesh", *arguments]).returncode == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="small nodes' privacy budgets limit the shared encoder")
+def test_reduced_small_drift_meets_its_expectation(tmp_path):
+    """With fewer nodes, labels and rounds. It passes with `encoder.privacy=off`."""
     scenario = tomllib.loads(SCENARIO_PATH.read_text()) | {"round_count": 40}
     for group in scenario["group"]:
         group |= {"node_count": 4, "sensor_sets": ["radar"], "task_sets": ["beam"], "sample_count_range": [10, 60]}

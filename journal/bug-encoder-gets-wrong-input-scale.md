@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 1
 - Promises: P100, P104
-- Scripts: `positional_encoder_gets_raw_degrees`, `token_encoder_with_own_parameter_fails`, `centring_encoder_gets_raw_degrees`, `self_scaling_encoder_gets_normalised_readings`
+- Scripts: `positional_encoder_gets_raw_degrees`, `token_encoder_with_own_parameter_fails`, `centring_encoder_gets_raw_degrees`, `self_scaling_encoder_gets_normalised_readings`, `log_feature_selects_raw_readings`
 - Found by: an independent model that tested the clients and connectors
 - Tests: `tests/data/test_encoder_inputs.py`, `tests/data/test_position_traces.py::test_long_drive_far_away_does_not_rescale_the_route`
 
@@ -39,3 +39,6 @@ Without the gain, the encoder that centres its trace fell from 60 on raw degrees
 
 An encoder that converts powers to dB at first got normalised readings, and fell from 72 to 35. A logarithm now selects
 the raw ones, and a parameter that is only an offset or a factor does not end the search.
+
+Both rules were too wide: one appended logarithm or a trainable factor took an encoder from 85 to 55. They now need a
+logarithm of all the values, and a frozen parameter. Raw readings also win if only they give finite outputs.

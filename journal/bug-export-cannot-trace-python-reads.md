@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 3
 - Promises: P148
-- Scripts: `export_refuses_common_idioms`, `export_breaks_int_as_dtype`, `export_changes_type_is_int`, `exported_untaken_branch_raises`
+- Scripts: `export_refuses_common_idioms`, `export_breaks_int_as_dtype`, `export_changes_type_is_int`, `exported_untaken_branch_raises`, `export_int_guards_lengths`
 - Found by: an independent model that tested the fixes for user code
 - Tests: `tests/model/test_exported_branches.py`
 
@@ -33,3 +33,6 @@ A plain function in place of `int` would break `isinstance(x, int)`.
 Replacing `int` in every export broke `mask.to(int)`, and silently changed `type(x) is int`. It is now replaced only if
 tracing fails without that. A lookup that a branch guards raised on the path that was not taken, so such an encoder is
 refused.
+
+With a variable length, that order left a guard on the length, so the replacement is tried first there. Each attempt is
+checked on random readings too.

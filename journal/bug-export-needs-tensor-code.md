@@ -1,9 +1,9 @@
 # `export` writes no file for an encoder that leaves PyTorch, or loops on a value
 
-- State: given up: `export` fails with an error for an encoder that calls NumPy or `float` on its readings, loops on their values, or looks up indices after a branch on them.
+- State: given up: `export` fails with an error for an encoder that calls NumPy or `float` on its readings, loops on their values, looks up indices after a branch on them, or has a sparse attribute.
 - Rank: 3
 - Promises: P148
-- Scripts: `export_fails_for_converted_conditions`, `exported_untaken_branch_raises`
+- Scripts: `export_fails_for_converted_conditions`, `exported_untaken_branch_raises`, `exported_scatter_add_raises`, `export_refuses_sparse_attribute`
 - Found by: an independent model that tested the fixes for user code
 - Tests: `tests/model/test_exported_branches.py::test_encoder_with_a_loop_on_values_is_exported`
 
@@ -28,3 +28,7 @@ None.
 Tracing every path, as for [branches](bug-export-cannot-trace-python-reads.md), does not end for such a loop.
 
 A branch on `float(tensor)` or `torch.equal` fails too, as does a lookup after a branch.
+
+`scatter_add_` counts as a lookup.
+
+A sparse tensor that is no buffer fails as well, as in 0.3.0.

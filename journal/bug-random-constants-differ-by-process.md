@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 1
 - Promises: P29, P37, P104
-- Scripts: `numpy_random_constants_differ_by_process`, `upgrade_reseeds_user_constants`, `second_build_gets_mutated_arguments`
+- Scripts: `numpy_random_constants_differ_by_process`, `upgrade_reseeds_user_constants`, `second_build_gets_mutated_arguments`, `import_time_constant_differs_by_process`
 - Found by: an independent model that tested the clients and connectors
 - Tests: `tests/model/test_random_constants.py`
 
@@ -29,3 +29,6 @@ A start builds a user's encoder twice.
 
 Seeding in every fleet changed the constants of a module that seeds NumPy at its import, and took a pinned model from 75
 to 12 after the upgrade. The second call at first got the arguments that the first had changed.
+
+The repair of the first of those left the import unseeded, so a constant at the top of a module differed. The import is
+now seeded, and keeps its own seeds.

@@ -20,6 +20,7 @@ class FunctionEncoder(nn.Module):
     def __init__(self, function, has_own_parameter=False):
         super().__init__()
         self.function, self.embedding, self.layer = function, nn.Embedding(256, 2), nn.PReLU()
+        self.frozen_scales = nn.ParameterList([nn.Parameter(torch.tensor(255.0), requires_grad=False)])
         self.offsets = nn.Parameter(torch.zeros(2)) if has_own_parameter else 0
 
     def forward(self, readings):
@@ -56,6 +57,8 @@ def compute_fourier_features(encoder, readings, scale=1):
         (compute_fourier_features, 500 * UNIT),
         (lambda encoder, readings: encoder.layer(functional.layer_norm(readings, (8, 2))), POSITIONS),
         (lambda encoder, readings: encoder.layer(10 * torch.fft.rfft(readings, dim=1).abs()), 8 * UNIT - 70),
+        (lambda encoder, readings: encoder.layer(torch.cat([readings, readings.abs().log1p()], 2)), 5e5 + 50 * UNIT),
+        (lambda encoder, readings: encoder.layer((encoder.layer.weight * readings).tanh()), 1000 * UNIT),
         (lambda encoder, readings: encoder.layer(readings.diff(dim=1) / 50), POSITIONS),
     ],
 )
@@ -71,7 +74,7 @@ def test_encoder_that_does_not_scale_its_input_gets_normalized_readings(function
         (lambda encoder, readings: encoder.embedding(readings.long().clamp(0, 255)), PIXELS),
         (lambda encoder, readings: encoder.embedding.weight[readings.long()], PIXELS),
         (lambda encoder, readings: encoder.layer(readings / 255), PIXELS),
-        (lambda encoder, readings: encoder.layer(readings / (1000 * encoder.layer.weight)), PIXELS),
+        (lambda encoder, readings: encoder.layer(readings / encoder.frozen_scales[0]), PIXELS),
         (lambda encoder, readings: encoder.layer(10 * (readings.abs() + 1e-9).log10()), 1e-6 * np.exp(UNIT)),
         (lambda encoder, readings: encoder.layer((readings * encoder.layer.weight).log()), 1e-6 * np.exp(UNIT)),
         (lambda encoder, readings: encoder.layer(readings.div_(255)), PIXELS),

@@ -41,10 +41,16 @@ def test_group_links_to_a_stationary_candidate_that_starts_later():
     assert_connected_and_stable(network)
 
 
-def test_group_with_a_wired_pair_of_moving_nodes_keeps_searching():
+LEAF_LOOKS_STATIONARY = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-bus-leaf-stops-search.md"
+)
+
+
+@pytest.mark.parametrize("candidate_ids", [["absent"], pytest.param([], marks=LEAF_LOOKS_STATIONARY)])
+def test_group_with_a_wired_pair_of_moving_nodes_keeps_searching(candidate_ids):
     network = Network()
     start_group(network, "bus", ["roof"])
-    network.start_node("trailer", ["bus-0"], candidates=list_peers(["absent"]))
+    network.start_node("trailer", ["bus-0"], candidates=list_peers(candidate_ids))
     network.run_rounds(5)
     network.nodes["bus-0"].set_peers(list_peers(["trailer"]), network.now)
     network.run_rounds(15)

@@ -87,6 +87,19 @@ def test_export_answers_like_the_node_on_every_path(encoder, tmp_path):
         np.testing.assert_allclose(run_exported(readings), expected, atol=TOLERANCE)
 
 
+class IntegerPadding(idioms.Plain):
+    def forward(self, readings):
+        return super().forward(torch.nn.functional.pad(readings.nan_to_num(), (0, 0, 0, int(-readings.shape[1] % 4))))
+
+
+def test_export_with_an_integer_of_the_length_takes_any_length(tmp_path):
+    config = build_config(IntegerPadding, shape=(-1, 4))
+    model = train_model(config, draw_samples(config, 40), 1)
+    readings = draw_samples(config, 2, 1, 300).inputs["sensor"][:, :7].copy()
+    expected = Predictor(config).predict(model, "beam", {"sensor": readings})
+    np.testing.assert_allclose(load_exported_model(config, model, tmp_path)(readings), expected, atol=TOLERANCE)
+
+
 def test_export_raises_on_the_path_on_which_the_encoder_does(tmp_path):
     config, model = train_encoder(NestedBranches)
     with pytest.raises(RuntimeError, match="out of range"):

@@ -1,6 +1,7 @@
 """Every process builds the same encoder and adapter, although their constants are not stored."""
 
 import random
+import sys
 
 import numpy as np
 import pytest
@@ -63,3 +64,16 @@ def test_factory_may_change_its_arguments():
     fleet = idioms.build_config(build_from_mutated_sizes, version=4).fleet
     fleet = replace(fleet, encoders={"sensor": replace(fleet.encoders["sensor"], arguments={"sizes": [8]})})
     assert encoders.get_encoder_layout(fleet, "sensor") == ((8, 25), (16, 9))
+
+
+def test_constant_that_is_drawn_at_import_is_the_same_in_each_process(tmp_path, monkeypatch):
+    source = "import torch\nfrom tests.model.idioms import Plain\nCONSTANT = torch.randn(4)\n"
+    (tmp_path / "random_import.py").write_text(source)
+    monkeypatch.syspath_prepend(tmp_path)
+    fleet, constants = idioms.build_config(version=4).fleet, []
+    fleet = replace(fleet, encoders={"sensor": replace(fleet.encoders["sensor"], factory="random_import:Plain")})
+    for _ in range(2):
+        encoders._build_prototype.cache_clear()
+        encoders.get_prototype(fleet, "sensor")
+        constants.append(sys.modules.pop("random_import").CONSTANT)
+    assert torch.equal(*constants)

@@ -11,7 +11,12 @@ import torch
 from torch import Tensor, nn
 
 from sheafmesh.config import VARIABLE_LENGTH, AdapterDefinition, NodeConfig
-from sheafmesh.data.factories import FIRST_REPRODUCIBLE_VERSION, seed_global_generators, verify_equal_builds
+from sheafmesh.data.factories import (
+    FIRST_REPRODUCIBLE_VERSION,
+    import_factory,
+    seed_global_generators,
+    verify_equal_builds,
+)
 from sheafmesh.data.independence import FIRST_CHECKED_VERSION, RowDependenceError, verify_independent_rows
 from sheafmesh.data.module_copy import copy_module
 from sheafmesh.data.readings import create_example_readings, matches_input_shape
@@ -84,7 +89,9 @@ def _build_adapter(cache_key: bytes) -> nn.Module:
     )
     prefix = f"adapters.{sensor}.factory {definition.factory!r}"
     try:
-        factory = pkgutil.resolve_name(definition.factory)
+        factory = (import_factory if version >= FIRST_REPRODUCIBLE_VERSION else pkgutil.resolve_name)(
+            definition.factory
+        )
 
         def call_factory() -> nn.Module:
             with seed_global_generators(sensor) if version >= FIRST_REPRODUCIBLE_VERSION else nullcontext():

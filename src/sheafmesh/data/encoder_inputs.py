@@ -1,7 +1,7 @@
 """Decides whether an encoder needs raw readings, as one does that scales them, takes a logarithm or looks up tokens.
 
 The decision rests on its *first operand*: the first values that derive from the readings and meet a parameter,
-other than as an offset or a factor.
+other than as a frozen offset or factor.
 """
 
 from typing import Any
@@ -12,10 +12,12 @@ from torch.utils._python_dispatch import TorchDispatchMode
 
 from sheafmesh.data import frames
 from sheafmesh.data.readings import find_usable_readings
+from sheafmesh.data.stage import copy_tensor
 from sheafmesh.data.tensors import get_address, index_tensors, list_dense_tensors, list_read_tensors
 from sheafmesh.tasks.isolation import USER_ERRORS
 
 FIRST_FORMAT_VERSION = 4
+_OUTPUT_ROW_COUNT = 8
 _ARITHMETIC_NAMES, _LOGARITHM_NAMES = ("add", "sub", "mul", "div"), ("log", "log1p", "log2", "log10")
 # A bounded function of any readings looks well scaled, even if it is nearly constant or varies like a hash. So raw
 # readings must also keep this fraction of the normalised ones' signal.
@@ -34,6 +36,8 @@ def needs_raw_readings(encoder: nn.Module, raw: Tensor, normalized: Tensor, is_r
         return False
     if not _is_valid(normalized_operand, normalized):
         return True
+    if not _has_finite_outputs(encoder, normalized) and _has_finite_outputs(encoder, raw):
+        return True
     is_normalized_scaled = is_operand_well_scaled(normalized_operand, normalized, len(raw))
     if operand is None:
         return not is_normalized_scaled
@@ -42,7 +46,7 @@ def needs_raw_readings(encoder: nn.Module, raw: Tensor, normalized: Tensor, is_r
     min_signal = MIN_SIGNAL_FRACTION * min(_measure_signal(encoder, normalized, normalized_operand), 1)
     if _measure_signal(encoder, raw, operand) < min_signal:
         return False
-    if is_operand_well_scaled(operand, raw, len(raw)) or _trace_inputs(encoder, raw).has_logarithm:
+    if is_operand_well_scaled(operand, raw, len(raw)) or _trace_inputs(encoder, raw).is_logarithm:
         return True
     return not is_normalized_scaled and _measure_scale_error(operand) <= _measure_scale_error(normalized_operand)
 
@@ -79,7 +83,9 @@ class _OperandFinder(TorchDispatchMode):  # type: ignore[no-untyped-call]
     def __init__(self, encoder: nn.Module, inputs: Tensor) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
         self.operand: Tensor | None = None
-        self.has_logarithm = False
+        self.is_logarithm = False
+        self._from_trainable = index_tensors([item for item in encoder.parameters() if item.requires_grad])
+        self._without_logarithm = index_tensors(inputs)
         self._from_parameters = index_tensors(list(encoder.parameters()))
         self._from_inputs, self._from_values = index_tensors(inputs), index_tensors(inputs)
 
@@ -96,13 +102,15 @@ class _OperandFinder(TorchDispatchMode):  # type: ignore[no-untyped-call]
             if get_address(tensor) in (self._from_inputs if tensor.is_floating_point() else self._from_values)
         ]
         name = func.overloadpacket.__name__.rstrip("_")
-        self.has_logarithm |= bool(operands) and name in _LOGARITHM_NAMES
         has_parameter = any(item in self._from_parameters and item not in self._from_inputs for item in addresses)
-        if operands and has_parameter and name not in _ARITHMETIC_NAMES:
+        is_scaling = name in _ARITHMETIC_NAMES and addresses.isdisjoint(self._from_trainable)
+        if operands and has_parameter and not is_scaling:
+            self.is_logarithm = addresses.isdisjoint(self._without_logarithm)
             self.operand = max(operands, key=Tensor.numel)
             raise _OperandFoundError
         result = func(*args, **(kwargs or {}))
-        for derived in (self._from_parameters, self._from_inputs):
+        tables = [self._from_parameters, self._from_trainable, self._from_inputs]
+        for derived in tables if name in _LOGARITHM_NAMES else [*tables, self._without_logarithm]:
             if not addresses.isdisjoint(derived):
                 derived |= index_tensors(list_dense_tensors(result))
         if not addresses.isdisjoint(self._from_values):
@@ -129,6 +137,16 @@ def _find_first_operand(encoder: nn.Module, inputs: Tensor) -> Tensor | None:
     if (finder := _trace_inputs(encoder, inputs)).operand is None:
         return None
     return torch.view_as_real(finder.operand.resolve_conj()) if finder.operand.is_complex() else finder.operand
+
+
+def _has_finite_outputs(encoder: nn.Module, inputs: Tensor) -> bool:
+    """Return whether most of the first rows have them. A logarithm may follow a trainable factor."""
+    try:
+        with torch.no_grad():
+            outputs = encoder(copy_tensor(inputs[:_OUTPUT_ROW_COUNT].float()))
+        return bool(outputs.isfinite().float().mean() > 0.5)
+    except USER_ERRORS:
+        return False
 
 
 def _is_valid(operand: Tensor, inputs: Tensor) -> bool:

@@ -1,10 +1,13 @@
 """Makes a user's factory build the same module in every process. Its constants are neither stored nor sent."""
 
+import pickle
+import pkgutil
 import random
 import threading
 import zlib
 from collections.abc import Iterator
 from contextlib import contextmanager
+from typing import Any
 
 import numpy as np
 import torch
@@ -36,6 +39,18 @@ def seed_global_generators(seed_text: str, is_torch_only: bool = False) -> Itera
         finally:
             np.random.set_state(numpy_state)
             random.setstate(python_state)
+
+
+def import_factory(name: str) -> Any:
+    """Return the factory `name`. Its module draws from seeded generators, and keeps the seeds that it sets itself."""
+    with seed_global_generators("import"):
+        old_states = pickle.dumps((np.random.get_state(), random.getstate()))
+        factory = pkgutil.resolve_name(name)
+        states = np.random.get_state(), random.getstate()
+    if pickle.dumps(states) != old_states:  # A retained encoder of an earlier `format_version` draws from them.
+        np.random.set_state(states[0])
+        random.setstate(states[1])
+    return factory
 
 
 def verify_equal_builds(first: nn.Module, second: nn.Module, example: Tensor) -> None:

@@ -1,5 +1,6 @@
 """Traces user code that branches on a tensor's values: the graph computes every path, and selects one result."""
 
+import re
 from collections.abc import Callable
 from typing import Any
 from unittest import mock
@@ -14,7 +15,7 @@ from torch.utils._pytree import tree_map
 from sheafmesh.data.tensors import list_tensors
 
 MAX_PATH_COUNT = 32
-_LOOKUP_NAMES = ("__getitem__", "__setitem__", "embedding", "gather", "index_select", "one_hot", "scatter", "scatter_")
+_LOOKUP_PATTERN = re.compile("[gs]etitem|embedding|gather|index|one_hot|put|scatter|take")
 
 
 def trace_branches(function: Callable[..., Any], *arguments: Any) -> Any:
@@ -72,7 +73,7 @@ class _Path(TorchFunctionMode):
             return function(*arguments)
 
     def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        if self.choices and getattr(func, "__name__", "") in _LOOKUP_NAMES:
+        if self.choices and _LOOKUP_PATTERN.search(getattr(func, "__name__", "")):
             self.has_lookup |= any(tensor.dtype in (torch.int32, torch.int64) for tensor in list_tensors(args))
         return self._choose_branch(args[0]) if func is Tensor.__bool__ else func(*args, **(kwargs or {}))
 

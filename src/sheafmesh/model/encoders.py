@@ -5,7 +5,6 @@ per definition and thread.
 """
 
 import functools
-import pkgutil
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import suppress
@@ -18,7 +17,12 @@ from torch import Tensor, nn
 from torch.utils.checkpoint import checkpoint
 
 from sheafmesh.config import EncoderDefinition, FleetDefinition
-from sheafmesh.data.factories import FIRST_REPRODUCIBLE_VERSION, seed_global_generators, verify_equal_builds
+from sheafmesh.data.factories import (
+    FIRST_REPRODUCIBLE_VERSION,
+    import_factory,
+    seed_global_generators,
+    verify_equal_builds,
+)
 from sheafmesh.data.module_copy import copy_module, get_layer
 from sheafmesh.data.readings import create_example_readings
 from sheafmesh.data.stage import copy_tensor
@@ -203,7 +207,7 @@ def _build_prototype(cache_key: bytes) -> Prototype:
     if version < FIRST_REPRODUCIBLE_VERSION or not is_user_factory(definition.factory):
         return build_seeded_prototype()
     with suppress(*USER_ERRORS):
-        pkgutil.resolve_name(definition.factory)  # An import may draw or seed, and runs only once in a process.
+        import_factory(definition.factory)  # An import runs only once, so it must not draw within a build.
     prototype, other = build_seeded_prototype(), build_seeded_prototype()
     try:
         example = torch.from_numpy(create_example_readings(definition.input_shape, 2))

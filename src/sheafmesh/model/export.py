@@ -5,7 +5,7 @@ import io
 import math
 import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence, Sized
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -51,19 +51,28 @@ def export_model(config: NodeConfig, model: ModelState, output_path: Path) -> No
     }
     try:
         module(example)  # Applies the weight constraints of `forward`.
-        expected = module(example)
+        probes = [(example, module(example))]
+        with suppress(*USER_ERRORS):  # A module may refuse random values as implausible.
+            inputs = example | {
+                name: _draw_readings(example[name], stage)
+                for name, stage in zip(module.sensors, module.stages, strict=True)
+            }
+            probes.append((inputs, module(inputs)))
         _wrap_user_calls(module)
 
         def trace_module(replaces_int: bool) -> torch.export.ExportedProgram:
             with _keep_sizes_symbolic(module, replaces_int), _TraceableCalls():
-                return torch.export.export(module, (example,), dynamic_shapes=(dynamic_axes,))
+                traced = torch.export.export(module, (example,), dynamic_shapes=(dynamic_axes,))
+            for probe, expected in (*probes, probes[0]):  # A path that is not taken may write to a buffer.
+                torch.testing.assert_close(traced.module()(probe), expected, rtol=1e-3, atol=1e-3, equal_nan=True)
+            return traced
 
+        # The replacement is not `int` in every use. But without it, a variable length may silently get a guard.
+        is_variable = any(module.variable_length_flags)
         try:
-            program = trace_module(replaces_int=False)
-        except USER_ERRORS:  # The replacement is not `int` in every use, so only code that needs it gets it.
-            program = trace_module(replaces_int=True)
-        for _ in range(2):  # A path that is not taken may write to a buffer.
-            torch.testing.assert_close(program.module()(example), expected, rtol=1e-3, atol=1e-3, equal_nan=True)
+            program = trace_module(replaces_int=is_variable)
+        except USER_ERRORS:
+            program = trace_module(replaces_int=not is_variable)
     except USER_ERRORS as error:  # An encoder is the user's code.
         raise ValueError(f"torch.export cannot trace the encoders of {', '.join(config.sensors)}: {error}") from error
     _remove_dtype_assertions(program)
@@ -72,6 +81,14 @@ def export_model(config: NodeConfig, model: ModelState, output_path: Path) -> No
     content = io.BytesIO()
     torch.export.save(program, content)
     write_output_file(output_path, content.getvalue())
+
+
+def _draw_readings(example: Tensor, stage: Any) -> Tensor:
+    """Return random readings like `example`, within the frame of `stage` if that applies to them directly."""
+    values = torch.randn(example.shape, dtype=example.dtype, generator=torch.Generator().manual_seed(0))
+    return (
+        values if stage.state is None or stage.adapter is not None else values.mul(stage.state[2]).add(stage.state[0])
+    )
 
 
 class _ExportedModel(NodeModel):

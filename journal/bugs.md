@@ -1,42 +1,37 @@
 # Bugs since 0.3.0
 
-Of 188 bugs, 158 are fixed and 30 are not. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
+Of 252 bugs, 228 are fixed and 24 are not. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
 hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any other broken promise.
 
 | rank | bug | state |
 | --- | --- | --- |
-| 1 | [Deleted labels count again in a fork once a node has trained on others](bug-refilled-node-wins-fork.md) | open: a cut-off node that deletes many samples and then trains on a few keeps the evidence of the deleted ones, and its encoder can replace a better one at the heal; wipe its data directory before linking it. |
-| 2 | [A long drive far from the site rescales its route](bug-distant-drive.md) | open: If over 15% of a node's positions come from a long drive far from its site, they set the scale, and accuracy at the site falls. |
-| 2 | [A node can score less in the mesh than alone](bug-worse-than-alone.md) | open: a node with few labels can score less than it would alone, by up to 9.4 points in the ray-traced city and 15 with a very narrow encoder. |
-| 2 | [A node that is wiped during a rollout does not regain the fleet's training of the retained encoder](bug-wiped-node-loses-fleet-training.md) | open: a node that is wiped during a rollout trains the earlier encoder on its own samples alone, or with few labels takes the new one, and scores 3 to 26 points lower until the rollout ends or is undone. |
+| 2 | [A change that leaves one best beam for all users is not corrected](bug-constant-new-labels.md) | given up: If an obstacle leaves one best beam for all users, the old labels are not corrected, and the node follows only once the new ones outweigh them or they are deleted. |
+| 2 | [A file from before a class was inserted under an earlier release is not recognised](bug-class-inserted-before-upgrade.md) | open: If a class was inserted before others under a release before 0.4.0, ingesting an older file again conflicts or, without ids, stores its rows twice and restores deleted ones. |
+| 2 | [A node can score less in the mesh than alone](bug-worse-than-alone.md) | open: a node with few labels can score less than it would alone, by up to 9.4 points in the ray-traced city and 16 with a very narrow encoder. |
+| 2 | [A node that left with a wrong file wins a fork while the fleet's main holder is down](bug-briefly-shared-deletion-wins-fork.md) | open: a node that ingests a wrong file shortly before a partition, and replaces it while cut off, can replace the fleet's encoder if the main holder is down at the heal; wipe its data directory before linking it. |
 | 2 | [A node that was down accepts a revoked key until it hears of the revocation (K17)](bug-uninformed-node-accepts-revoked-key.md) | given up: A node that was down during a revocation, or whose whole machine was restored, accepts the key until it hears an informed neighbour, unless its `fleet.toml` is current. |
-| 2 | [A node with few labels falls below its best score](bug-few-labels-fall-below-best.md) | open: a node with few labels can fall below its best score, by 15 and 31 points in two fault schedules. |
-| 2 | [A wiped holder never contributes again, even with new samples](bug-wiped-holder-keeps-spent-budget.md) | open: a wiped node that has spent its privacy budget trains no shared encoder until it has more samples than before, even if all are new. |
-| 2 | [After a neighbour's true turn, one outlier turns an unchanged node's labels](bug-outlier-after-true-report.md) | given up: After a neighbour's antenna has really turned, one outlier can turn an unchanged node's labels until its next label arrives. |
-| 2 | [After an outage of one sensor, its requests get 503](bug-sensor-outage.md) | open: Once a sensor is missing from a head's newest 1,024 to 4,096 samples, requests with only that sensor get 503 until it has 8 new ones. |
-| 2 | [An upgraded node refuses a validation file of linear powers that may be dB](bug-upgrade-refuses-validation-file.md) | given up: Linear beam powers whose maximum is 6 to 150 may need `power_unit = "linear"`; without it, `ingest` refuses them, and a node with them in its `validation_file` does not start. |
-| 2 | [Buses that fill their slots with each other never link to the fleet again](bug-bus-group-never-rejoins.md) | open: A group of buses that have filled all their `max_candidate_links` with each other (at least seven, by default) stops searching, and stays apart from the fleet until one of those links fails. |
-| 2 | [Copies can disagree at the bound behind failing links, or after a lost entry](bug-copies-disagree-at-bound.md) | open: a holder behind failing links, or one whose entry was lost, can be over the disagreement threshold at the bound. |
-| 2 | [Holders that spent their privacy budgets on a lost branch count as evidence of the winner](bug-spent-holders-inflate-evidence.md) | open: labels whose privacy budget was spent on a discarded branch count for the log that their holder follows, so a weaker log can win a later fork. |
+| 2 | [A node without earlier models can fall below its best score](bug-wipe-erases-earlier-models.md) | open: a small node that is wiped loses the earlier models that it averages, and can then score 3.7 points below its best; nodes with over 256 samples take none, and one fell by 2.5. |
+| 2 | [After a neighbour's true turn, one outlier turns an unchanged node's labels](bug-outlier-after-true-report.md) | given up: After a neighbour's antenna has really turned, one outlier can turn an unchanged node's labels, usually until its next label arrives. |
+| 2 | [An upgraded fleet gets some fixes only when its operator turns them on](bug-existing-fleet-keeps-old-rules.md) | given up: An upgraded fleet still reads positive dB as linear powers, and mishandles some encoders, until it sets `strict_input` and `format_version = 4` as the changelog says. |
+| 2 | [Copies can disagree at the bound behind failing links, or while an entry is in flight](bug-copies-disagree-at-bound.md) | open: a holder behind failing links, or one that is a single entry behind in a small fleet that learns fast, can be over the disagreement threshold at the bound. |
 | 2 | [Noisy repeats of many static scenes earn a privacy budget (K14)](bug-unrecognised-static-scenes.md) | open: a neighbour may rebuild static scenes if there are 15 or more with noise as large as their differences, or if a few are repeated beside 350 distinct rows. |
-| 2 | [Random new labels that an encoder memorises change the older labels](bug-memorised-random-labels.md) | open: A few hundred random labels that an encoder memorises can be taken for a change of the site, which alters the older labels until they are deleted. |
-| 2 | [Rows without ids that an earlier release deleted return after a task is removed](bug-old-tombstones-hash-whole-rows.md) | given up: A row that was deleted or relabelled before 0.4.0 can return if its first ingest after the upgrade has fewer arrays or reordered classes, so ingest such files once before changing the node. |
-| 2 | [Sections give away the head of a node that has all of an area's labels (K16)](bug-sections-reveal-only-head.md) | open: if one node has all of an area's labels, a neighbour with a few labels gets as good a head from its sections; `sheaf.mode=off` prevents that. |
-| 2 | [Without ids, rows of files with different arrays can be paired wrongly](bug-rows-without-ids-are-ambiguous.md) | open: Without an `id` column, a row with other sensors or tasks than an earlier file is matched on their common arrays, so recurring readings can be skipped, merged or stored twice. |
-| 3 | [A budget under about 5,800 bytes silently turns beam sections off](bug-small-budget-disables-sheaf.md) | open: a `budget_bytes` under about 5,800 is accepted, but no beam section is sent. |
-| 3 | [A flood of replays from ever new addresses keeps new guests out (K17)](bug-replay-flood-delays-new-links.md) | open: While someone replays introductions from ever new addresses or ports, a node may admit no new guest and find no peer that has moved; links that are up keep working. |
-| 3 | [A node whose peer list was emptied reports being in sync](bug-empty-peer-list-in-sync.md) | open: after `PUT /v1/peers` with an empty list, a node without links answers with `encoders_in_sync` true. |
-| 3 | [A report judges no heal while one node's disk is full](bug-full-disk-disables-heal-check.md) | open: a report does not judge a heal while a `full_disk` event lasts, so a fleet that never agrees can pass. |
-| 3 | [A restart into a rollout stalls commits for about 3 rounds](bug-restart-into-rollout-stalls.md) | open: after a restart into a rollout, the first trained round can take about 3 rounds, while the stored model answers. |
-| 3 | [A task whose number of targets depends on the rows trains on only some of them](bug-task-with-varying-target-count.md) | open: if `compute_targets` returns a number of columns that depends on the labels, as `one_hot` without `num_classes` does, the node logs it once and trains on the rows of the most common number. |
-| 3 | [Equal rows without ids in different files are stored once (K21)](bug-equal-rows-of-two-files.md) | given up: Without an `id` column, equal rows of two files are one sample, which changes label frequencies if readings are discrete. |
-| 3 | [Repeated starts on a disk that stays full use up the reserve (K19)](bug-reserve-runs-out.md) | open: On a disk that stays full, each start uses a little of `node.reserve`, and after many starts the node answers 503 until space is freed. |
+| 2 | [Rows without ids that an earlier release deleted return after a task is removed](bug-old-tombstones-hash-whole-rows.md) | given up: A file without ids whose rows were all deleted before 0.4.0 returns if its first ingest after the upgrade has fewer arrays, and any row deleted then can return if it lacks a late label, so ingest such files once before changing the node. |
+| 2 | [Sections give away the head of a node that has all of an area's labels (K16)](bug-sections-reveal-only-head.md) | given up: if one node has all of an area's labels, a neighbour with a few labels gets as good a head from its sections; `sheaf.mode=off` prevents that. |
+| 2 | [The leaves of a hub catch up after the bound](bug-hub-heal-exceeds-bound.md) | open: a hub must send each leaf its own snapshot, so five or more leaves that lose a fork together can take several times the bound to agree. |
+| 3 | [A bus's second node without candidates counts as stationary](bug-bus-leaf-stops-search.md) | open: Buses that have filled their slots with each other stop searching if one has a wired peer without `candidates`; give that node candidates too. |
+| 3 | [A flood of replays from ever new addresses keeps new guests out (K17)](bug-replay-flood-delays-new-links.md) | given up: While someone replays introductions from ever new addresses or ports, a node may admit no new guest and find no peer that has moved; links that are up keep working. |
+| 3 | [A node exits at its start if the disk refuses every write](bug-start-needs-a-writable-disk.md) | open: If its disk refuses every write, as a read-only one does, a starting node exits with the error instead of serving its stored model. |
+| 3 | [A node that restarts at once with a corrected wall clock catches up first](bug-corrected-clock-delays-readiness.md) | given up: A node that restarts at once, but with a wall clock that was set forward by over 4 rounds, answers 503 for 3 to 6 rounds. |
+| 3 | [A repeat of a short discrete file can store rows that its first ingest skipped](bug-chance-matches-are-not-remembered.md) | open: Without an `id` column, repeating a file of a discrete sensor can store rows that its first ingest took for those of another file, and a file that a release before 0.4.0 had partly merged is stored whole again. |
+| 3 | [A rollout can end a few points below the retained model](bug-rollout-ends-on-few-rows.md) | open: a rollout can end on a gain that its few held-out rows measured by chance, and a node then scores up to 3 points lower until the new encoder has trained further. |
 | 3 | [Two neighbours that boot with the same fast clock move the fleet's round for good (K19)](bug-fast-clocks-move-round.md) | given up: Two neighbours that boot with the same fast clock, while they hear no running node, move the fleet's round forward when they rejoin. |
+| 3 | [Without ids, a new file that could be a version of an earlier one loses its equal rows](bug-equal-files-are-one-recording.md) | given up: Without an `id` column, a new file loses the rows that it shares with an earlier one if it could be a copy, part, continuation or edit of it, as a short file of a discrete sensor can. |
+| 3 | [Without ids, deleted rows of a discrete sensor return in a file that is unlike their own](bug-subset-of-discrete-file-returns.md) | given up: Without an `id` column, deleted rows with few distinct values are stored again if they come in a much changed file, such as a random subset, a shuffled mix with new rows, or a rolling log whose overlap has few changes. |
 | 3 | [`drift-small` misses its own expectation on some seeds](bug-small-drift-misses-expectation.md) | open: After a small turn with few new labels, the mesh may close only 85% of its gap to central training, where `drift-small` expects 90%. |
-| 3 | [`export` writes no file for an encoder that reads a size or a value in Python](bug-export-cannot-trace-python-reads.md) | open: `export` fails with an error for an encoder that `torch.export` cannot trace, such as one with `int(x.shape[0])` or a branch on a tensor's values. |
-| 3 | [`held_out_score` is too high for samples that trained under release 0.1.0](bug-score-after-first-release.md) | open: After an upgrade from 0.1.0, `held_out_score` is too high while the encoders remember the samples of that time. |
+| 3 | [`export` writes no file for an encoder that leaves PyTorch, or loops on a value](bug-export-needs-tensor-code.md) | given up: `export` fails with an error for an encoder that calls NumPy or `float` on its readings, loops on their values, looks up indices after a branch on them, or has a sparse attribute. |
 | 1 | [A branch that loses to a log with four times its evidence is discarded uncompared](bug-lost-fork-skips-blend.md) | fixed |
 | 1 | [A change of the fleet discards the better half of a served blend](bug-change-discards-blend.md) | fixed |
+| 1 | [A class that is added after another was removed inherits its samples](bug-added-class-inherits-labels.md) | fixed |
 | 1 | [A client changes whichever node answers at the address](bug-request-reaches-another-node.md) | fixed |
 | 1 | [A deletion in progress removes samples that were restored and acknowledged meanwhile](bug-deletion-loses-restored-samples.md) | fixed |
 | 1 | [A deletion or a pin that was refused for a failed sync takes effect after a restart](bug-refused-write-applied-after-restart.md) | fixed |
@@ -48,6 +43,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 1 | [A node that keeps a window of samples erases what absent holders taught](bug-sample-window.md) | fixed |
 | 1 | [A node's own export erases labels or is refused](bug-export-unreadable-after-change.md) | fixed |
 | 1 | [A null, a repeated parameter or a truncated body widens a deletion](bug-request-widens-deletion.md) | fixed |
+| 1 | [A parameter of size 0 crashes the node at every start](bug-empty-parameter-crashes-node.md) | fixed |
 | 1 | [A reboot ends a rollout without a comparison](bug-restart-adopts-trial-encoder.md) | fixed |
 | 1 | [A repeated ingest brings back deleted samples and removed labels after a late label or a change of tasks](bug-repeated-ingest-undoes-corrections.md) | fixed |
 | 1 | [A request was answered from other clients' rows (K11)](bug-requests-share-rows.md) | fixed |
@@ -56,6 +52,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 1 | [A revoked node's token and certificate stay valid after a reissue](bug-reissue-keeps-credentials.md) | fixed |
 | 1 | [A row got another answer alone than in a batch](bug-single-row-changes-hidden-layer.md) | fixed |
 | 1 | [A sequencer with three leaves sends 7% of its sections](bug-entries-starve-sections.md) | fixed |
+| 1 | [A slowly drifting altitude ruins the model for later drives](bug-drifting-altitude.md) | fixed |
 | 1 | [A start loads unusable rows in place of usable ones, or decodes the whole store](bug-loaded-rows.md) | fixed |
 | 1 | [A substitute stops training when it begins to serve](bug-substitute-frozen-on-first-labels.md) | fixed |
 | 1 | [A successful ingest leaves a node that can neither commit nor delete](bug-ingest-fills-disk-with-log.md) | fixed |
@@ -67,14 +64,22 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 1 | [A wiped node with few labels serves its substitute in place of a trained log](bug-substitute-displaces-trained-log.md) | fixed |
 | 1 | [A wiped or restored node reports an earlier round, or reuses a number](bug-round-goes-back.md) | fixed |
 | 1 | [After `round_seconds` is raised, nodes misjudge the age of their disks](bug-disk-age-after-longer-round.md) | fixed |
+| 1 | [After a class is inserted, a client's indices name other classes](bug-inserted-class-shifts-indices.md) | fixed |
 | 1 | [An adapter or encoder that works in place changed the node's own readings](bug-user-code-writes-to-readings.md) | fixed |
+| 1 | [An adapter that pads with NaN fails every request](bug-padding-adapter-fails-requests.md) | fixed |
 | 1 | [An empty node with slow jobs never becomes ready](bug-slow-empty-node-never-ready.md) | fixed |
+| 1 | [An encoder gets raw readings that it cannot learn from, or normalised tokens](bug-encoder-gets-wrong-input-scale.md) | fixed |
+| 1 | [An encoder with frozen layers trains without its mask, and serves with it](bug-frozen-cache-drops-used-readings.md) | fixed |
+| 1 | [An encoder's random constants differ in each process](bug-random-constants-differ-by-process.md) | fixed |
+| 1 | [An export from before a reordering of classes is read with swapped labels](bug-export-lacks-class-order.md) | fixed |
 | 1 | [An export or a listing silently leaves samples out](bug-partial-sample-pages.md) | fixed |
 | 1 | [Boolean labels are stored inverted](bug-booleans-become-class-indices.md) | fixed |
 | 1 | [CSV rows are shifted, dropped, or made from summaries](bug-csv-rows-misread.md) | fixed |
 | 1 | [Class and horizon columns are stored in another order](bug-columns-in-wrong-order.md) | fixed |
 | 1 | [Commands send a token in clear text, or to another host](bug-token-in-clear-text.md) | fixed |
 | 1 | [Copies of an encoder ran the original's layers, or could not be made](bug-module-copies-share-closures.md) | fixed |
+| 1 | [Deleted labels count again in a fork once a node has trained on others](bug-refilled-node-wins-fork.md) | fixed |
+| 1 | [Deleted labels that never trained a log are subtracted from the other holders' labels](bug-withdrawals-exceed-contributions.md) | fixed |
 | 1 | [Encoders that trained on wrong labels keep them after a relabelling](bug-private-copy-keeps-wrong-labels.md) | fixed |
 | 1 | [Entries are too large for the worst relay or uplink](bug-hub-leaves-never-catch-up.md) | fixed |
 | 1 | [Failed commits, a crash loop, a wipe or a restore renewed the privacy budget (K15, part of K14)](bug-privacy-budget-renewed.md) | fixed |
@@ -85,6 +90,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 1 | [One task's samples destroy another task's head](bug-busy-task.md) | fixed |
 | 1 | [Outliers, or rows that have just begun to train, change all labels of an unchanged site](bug-false-drift-correction.md) | fixed |
 | 1 | [Positions from a depot, or lost fixes, rescale the route](bug-distant-positions.md) | fixed |
+| 1 | [Random new labels change the older labels](bug-memorised-random-labels.md) | fixed |
 | 1 | [Reordering a task's classes swaps the meaning of the stored labels](bug-reordered-classes-swap-labels.md) | fixed |
 | 1 | [Repeated readings lose their label frequencies](bug-label-frequencies.md) | fixed |
 | 1 | [Replayed link requests take a node's whole budget](bug-replays-exhaust-budget.md) | fixed |
@@ -92,12 +98,14 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 1 | [Restored samples count as the newest, which reverses a drift correction](bug-restored-samples-count-as-newest.md) | fixed |
 | 1 | [Rows that are kept for a missing output or sensor decide answers with outdated labels](bug-outdated-labels.md) | fixed |
 | 1 | [Rows with one power on all beams corrupt the beam head](bug-outage-rows.md) | fixed |
+| 1 | [Setting `power_unit` to `db` makes a repeated ingest restore deleted rows and duplicate the others](bug-power-unit-restores-deleted-rows.md) | fixed |
 | 1 | [Some changes of classes restore deleted samples or swap labels](bug-class-changes-misread-labels.md) | fixed |
 | 1 | [Squared errors are compared in different units](bug-regression-rollout-never-ends.md) | fixed |
 | 1 | [The API without a token serves web pages' requests](bug-api-accepts-web-pages.md) | fixed |
 | 1 | [The changelog's step for misread CSV files leaves a node without samples](bug-upgrade-step-loses-samples.md) | fixed |
 | 1 | [The client stores masked values as data](bug-client-ignores-masks.md) | fixed |
 | 1 | [The recorded program gave other answers than the module, and passed its check](bug-recorded-program-gives-wrong-answers.md) | fixed |
+| 1 | [The shared encoder does not learn the largest site if its holder starts a few rounds late](bug-largest-site-loses-weight.md) | fixed |
 | 1 | [The shared encoder never learns a site whose labels arrive late](bug-late-site.md) | fixed |
 | 1 | [Two equal branches across a slow path stay forked](bug-equal-branches-never-converge.md) | fixed |
 | 1 | [Undoing a rollout replaces a `local` model with the worse `shared` one](bug-reversal-drops-local-model.md) | fixed |
@@ -105,56 +113,80 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [A bus asks a candidate only at the address to which it last followed it](bug-candidate-keeps-obsolete-address.md) | fixed |
 | 2 | [A change soon after a reboot opens no rollout](bug-change-after-reboot-skips-rollout.md) | fixed |
 | 2 | [A cleared inventory cell keeps its value](bug-enroll-keeps-cleared-cells.md) | fixed |
+| 2 | [A copy from an earlier release gets every label wrong after classes were reordered](bug-migration-ignores-class-order.md) | fixed |
 | 2 | [A database that lost acknowledged writes is used without an error (K2)](bug-unsynced-watermark.md) | fixed |
 | 2 | [A deleted row is skipped although its missing reading has been filled in](bug-corrected-reading-is-skipped.md) | fixed |
 | 2 | [A deletion moves the held-out blocks onto trained rows](bug-deletion-inflates-score.md) | fixed |
 | 2 | [A failed erasure makes an answer false, is not retried, or holds up a start](bug-erasure-failures.md) | fixed |
+| 2 | [A false turn after a report outlasts the next labels](bug-outlier-outlasts-next-label.md) | fixed |
 | 2 | [A fleet table in `node.toml` gets `format_version` 3 by default](bug-inline-fleet-changes-format-version.md) | fixed |
 | 2 | [A flipped bit in a time of arrival lets a deletion by age remove a new sample](bug-damaged-arrival-time.md) | fixed |
 | 2 | [A holder that deleted samples and left hides another holder's deletion](bug-departed-holder.md) | fixed |
 | 2 | [A link counts as up although one direction is lost, or all its datagrams are stale](bug-link-up-without-delivery.md) | fixed |
+| 2 | [A long drive far from the site rescales its route](bug-distant-drive.md) | fixed |
 | 2 | [A model that is exported after a deletion holds the deleted positions (K18)](bug-export-holds-deleted-readings.md) | fixed |
 | 2 | [A new district that wins a fork answers 503 at the heal](bug-fork-winner-stops-answering.md) | fixed |
 | 2 | [A node that is down turns a report's checks off](bug-absent-nodes-disable-checks.md) | fixed |
+| 2 | [A node that is wiped during a rollout does not regain the fleet's training of the retained encoder](bug-wiped-node-loses-fleet-training.md) | fixed |
+| 2 | [A node that was promoted on trial keeps the rejected encoder after the change is undone](bug-undone-trial-keeps-rejected-encoder.md) | fixed |
+| 2 | [A node with few labels falls below its best score](bug-few-labels-fall-below-best.md) | fixed |
+| 2 | [A node writes an earlier definition that stops its later starts](bug-node-writes-invalid-earlier-fleet.md) | fixed |
 | 2 | [A party without a key moves a working link to its own address](bug-replay-moves-link.md) | fixed |
 | 2 | [A paused node, or a host whose guests have left, answers with encoders_in_sync true](bug-sync-flag-outlives-links.md) | fixed |
 | 2 | [A refused relabelling or ingest has applied its first requests](bug-refused-command-applies-a-part.md) | fixed |
 | 2 | [A repeated enroll returns a node to earlier pretrained weights](bug-weights-filename-reused.md) | fixed |
 | 2 | [A report passes although part of the run was not observed](bug-incomplete-record-passes.md) | fixed |
+| 2 | [A restart leaves an output with only its few recent labels](bug-restart-drops-sparse-output.md) | fixed |
 | 2 | [A restarted host answers from an outdated disk before its guest has linked](bug-outdated-host-answers-before-guest.md) | fixed |
 | 2 | [A resumed shard blames a node for the testbed's wipe](bug-resume-forgets-wipe.md) | fixed |
+| 2 | [A retained model never regains a sensor that the node had lost meanwhile](bug-undone-change-loses-sensor.md) | fixed |
 | 2 | [A reversed `round_seconds` leaves marks that block a link](bug-marks-of-another-round-length.md) | fixed |
+| 2 | [A row of 0.1.0 that 0.3.0 extended and then corrected returns after the upgrade](bug-rounded-part-is-not-recognised.md) | fixed |
 | 2 | [A sensor that only buses with over three candidates hold is never in sync](bug-bus-sensor-never-in-sync.md) | fixed |
 | 2 | [A stored peer list returns after it has ended, or prevents the start](bug-stored-peer-lists.md) | fixed |
 | 2 | [A substitute keeps its own rollout open after the fleet's has ended](bug-finished-rollout-reopens.md) | fixed |
 | 2 | [A suspended machine's clock stands still, and sets a neighbour's round back](bug-suspended-clock.md) | fixed |
+| 2 | [A trace with an axis of size 1 is normalised to a constant](bug-singleton-axis-trace.md) | fixed |
 | 2 | [A turned antenna is not corrected on drives in recorded order](bug-turn-on-recorded-drives.md) | fixed |
 | 2 | [A validation file with sparse labels, or one failing row, is ignored](bug-validation-rows.md) | fixed |
+| 2 | [A wiped holder never contributes again, even with new samples](bug-wiped-holder-keeps-spent-budget.md) | fixed |
 | 2 | [A wiped node answers 503 throughout a rollout that `enroll` has not recorded](bug-upgraded-rollout-blocks-wiped-node.md) | fixed |
 | 2 | [Adding a missing label counts as a withdrawal](bug-added-labels-count-as-withdrawn.md) | fixed |
+| 2 | [After a class is added, relabelled samples stop training](bug-corrected-labels-keep-old-size.md) | fixed |
 | 2 | [After a swap of all sensors and a new `embedding_size`, every prediction gets 500](bug-sensor-swap-keeps-old-fusion-size.md) | fixed |
 | 2 | [After a task is removed, a node refuses its own files](bug-archive-with-removed-task.md) | fixed |
+| 2 | [After an outage of one sensor, its requests get 503](bug-sensor-outage.md) | fixed |
+| 2 | [After an upgrade, a file from before an appended class is stored again](bug-migration-assumes-one-label-size.md) | fixed |
 | 2 | [After the upgrade, a file whose ids are now read differently is stored twice](bug-upgrade-changes-file-ids.md) | fixed |
 | 2 | [An acknowledged promotion leaves the rollout open](bug-promotion-leaves-rollout-open.md) | fixed |
 | 2 | [An empty bus with many candidates answers from its own log](bug-candidate-search-outlasts-timeout.md) | fixed |
 | 2 | [An encoder that derives tensors from its weights in evaluation mode served outdated ones](bug-evaluation-cache-is-outdated.md) | fixed |
+| 2 | [An encoder whose last layer starts at zero answers at chance](bug-zero-output-layer-never-learns.md) | fixed |
 | 2 | [An ingest across a slow link always times out](bug-slow-link-ingest.md) | fixed |
 | 2 | [An output without recent labels is answered as 0](bug-output-without-recent-labels.md) | fixed |
 | 2 | [An unusable pin of release 0.2.0 prevents the start after the upgrade](bug-legacy-pin-prevents-start.md) | fixed |
+| 2 | [An upgraded node exits at every start if its encoder has a buffer that training reshapes](bug-upgrade-changes-encoder-layout.md) | fixed |
+| 2 | [An upgraded node refuses linear powers or an adapter that release 0.3.0 took](bug-upgrade-refuses-validation-file.md) | fixed |
 | 2 | [Beam powers in positive dB are read as linear](bug-positive-decibels.md) | fixed |
+| 2 | [Blockage horizons that are 10 ms apart are smoothed into a line](bug-close-horizons.md) | fixed |
+| 2 | [Buses that fill their slots with each other never link to the fleet again](bug-bus-group-never-rejoins.md) | fixed |
 | 2 | [Buses that list each other leave a later one without a link](bug-mutual-candidates-isolate-node.md) | fixed |
 | 2 | [Columns x0, y0, z0, ... are stored transposed](bug-point-columns-transposed.md) | fixed |
+| 2 | [Copies of fewer than 16 samples train as independent rows](bug-few-copied-samples.md) | fixed |
 | 2 | [Empty buses that fill each other's slots report being in sync](bug-depot-buses-verify-each-other.md) | fixed |
+| 2 | [Holders that spent their privacy budgets on a lost branch count as evidence of the winner](bug-spent-holders-inflate-evidence.md) | fixed |
 | 2 | [Ids from Parquet, MATLAB and savetxt are lost or changed](bug-file-ids-changed.md) | fixed |
 | 2 | [MATLAB files of one sample, or with complex readings, are misread or refused](bug-matlab-misread.md) | fixed |
 | 2 | [Malformed requests flood the log, and can put the token there](bug-malformed-http-in-log.md) | fixed |
 | 2 | [On a nearly full disk, a large deletion takes effect but never removes its rows](bug-deletion-cannot-free-full-disk.md) | fixed |
 | 2 | [One deletion stops the commits of a node with a costly encoder](bug-deletion-recomputes-embeddings.md) | fixed |
+| 2 | [One extreme label ruins a regression head](bug-extreme-regression-label.md) | fixed |
 | 2 | [One failing row made `evaluate` score nothing](bug-failed-row-aborts-evaluation.md) | fixed |
 | 2 | [One fast oscillator makes current disks look outdated](bug-clock-drift-delays-restart.md) | fixed |
 | 2 | [One huge label of a user's task stopped the encoder's training for all tasks](bug-large-target-stops-training.md) | fixed |
 | 2 | [One long point cloud took over a gigabyte in a prediction](bug-long-reading-memory.md) | fixed |
 | 2 | [Rows that get the bias in a rollout are not counted](bug-prior-row-count-ignores-rollout.md) | fixed |
+| 2 | [Setting `power_unit` makes pinned and saved models unusable](bug-power-unit-disables-pin.md) | fixed |
 | 2 | [Shuffled copies of samples degrade the model, while the status says 100](bug-shuffled-duplicates.md) | fixed |
 | 2 | [Stored models depend on the path and the presence of a weights file](bug-stored-models-need-weights-files.md) | fixed |
 | 2 | [The client pads a short reading, and refuses valid ones](bug-client-guesses-shapes.md) | fixed |
@@ -164,32 +196,64 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [The status scores only one half of a served blend](bug-status-scores-half-of-blend.md) | fixed |
 | 2 | [Two recordings with different sensors are merged if their common reading is constant](bug-constant-reading-merges-recordings.md) | fixed |
 | 2 | [Under a steady stream of corrections no model is saved](bug-steady-corrections-stop-model-saving.md) | fixed |
+| 2 | [Without ids, rows of files with different arrays can be paired wrongly](bug-rows-without-ids-are-ambiguous.md) | fixed |
+| 2 | [`evaluate` and `export` use a head in its earlier class order](bug-stored-head-ignores-class-order.md) | fixed |
 | 2 | [`export` and `evaluate` use a model that the node does not serve](bug-export-writes-untrained-model.md) | fixed |
 | 2 | [`sheafmesh_ready` is 1 while a task answers 503](bug-ready-metric-ignores-tasks.md) | fixed |
+| 2 | [`status --fleet` calls healthy nodes late after `round_seconds` was raised](bug-round-lead-reports-nodes-late.md) | fixed |
 | 2 | [enroll undoes a revocation](bug-enroll-forgets-revocation.md) | fixed |
 | 2 | [status --fleet calls healthy nodes late while others time out](bug-slow-poll-reports-late.md) | fixed |
 | 3 | [--external-partitions puts two areas on one machine](bug-external-partition-shares-host.md) | fixed |
 | 3 | [A backup that is copied over a killed node's directory is refused as corrupt](bug-stale-log-after-restore.md) | fixed |
+| 3 | [A budget under about 5,800 bytes silently turns beam sections off](bug-small-budget-disables-sheaf.md) | fixed |
+| 3 | [A fast clock that restarts during a conflict moves its neighbours](bug-restarted-fast-clock-moves-fleet.md) | fixed |
+| 3 | [A model that is exported in the rollout of an added sensor refuses that sensor](bug-export-refuses-added-sensor.md) | fixed |
+| 3 | [A node whose address changes keeps its default HTTP port](bug-moved-node-keeps-http-port.md) | fixed |
+| 3 | [A node whose peer list was emptied reports being in sync](bug-empty-peer-list-in-sync.md) | fixed |
+| 3 | [A peer's host name with several addresses is tried only at the first](bug-host-name-uses-first-address.md) | fixed |
 | 3 | [A relabelling exceeds the sample limit, and a stopped node refuses where a running one evicts](bug-sample-limit-not-applied.md) | fixed |
+| 3 | [A reordering of classes stops a start on a full disk](bug-reordering-needs-free-space.md) | fixed |
 | 3 | [A report counts the documented wait for the epoch as a stall](bug-epoch-wait-counts-as-stall.md) | fixed |
+| 3 | [A report judges no heal while one node's disk is full](bug-full-disk-disables-heal-check.md) | fixed |
+| 3 | [A restart into a rollout stalls commits for about 3 rounds](bug-restart-into-rollout-stalls.md) | fixed |
 | 3 | [A reused id with another sensor and an equal label is merged in place of a conflict](bug-reused-id-merges-samples.md) | fixed |
+| 3 | [A sensor or task named `file` cannot be exported or sent](bug-array-named-file.md) | fixed |
 | 3 | [A task whose `compute_targets` fails for a single row never served](bug-task-fails-on-single-rows.md) | fixed |
+| 3 | [A task whose number of targets depends on the rows trains on only some of them](bug-task-with-varying-target-count.md) | fixed |
+| 3 | [An added task lowers the earlier task's score on a node that serves `local` encoders](bug-added-task-lowers-earlier-task.md) | fixed |
 | 3 | [An encoder whose time is not in matrix products made the node skip commits](bug-uncounted-cost-skips-commits.md) | fixed |
+| 3 | [An encoder with a trainable complex or float64 layer never serves](bug-complex-layers-never-serve.md) | fixed |
+| 3 | [An encoder with an attribute dictionary is refused, and a weak reference points at the original](bug-module-copy-fails-on-options.md) | fixed |
+| 3 | [An infinite buffer or a reentrant checkpoint stops training, and a sparse buffer is refused](bug-encoder-state-stops-training.md) | fixed |
 | 3 | [An interrupted enroll leaves an empty secret](bug-empty-secret.md) | fixed |
+| 3 | [During an erasure, an export takes a running node for a stopped one](bug-export-takes-node-for-stopped.md) | fixed |
 | 3 | [Each ingest on a node without labels sends the sections again](bug-unlabelled-ingest-floods-sections.md) | fixed |
+| 3 | [Equal rows without ids in different files are stored once (K21)](bug-equal-rows-of-two-files.md) | fixed |
 | 3 | [No alert fires for an isolated node that has only guests](bug-guest-host-isolation-alert.md) | fixed |
+| 3 | [Numbered columns of lists are stored transposed if the reading is square](bug-list-columns-transposed.md) | fixed |
+| 3 | [One NaN discards a whole reading or power vector without a note](bug-nan-discards-values-silently.md) | fixed |
+| 3 | [One failing row makes the client's `evaluate` score nothing](bug-client-evaluation-fails-for-one-row.md) | fixed |
 | 3 | [One large response delays all small ones](bug-large-response-blocks-loop.md) | fixed |
+| 3 | [One node's fast clock moves the fleet's round after it is corrected](bug-unconfirmed-round-moves-fleet.md) | fixed |
 | 3 | [One unreadable token or certificate aborts status --fleet](bug-one-file-aborts-fleet-status.md) | fixed |
+| 3 | [Repeated starts on a disk that stays full use up the reserve (K19)](bug-reserve-runs-out.md) | fixed |
 | 3 | [Revocation messages take more than 15% of the budget](bug-revocations-exceed-share.md) | fixed |
 | 3 | [SIGTERM waits for a name server that does not answer](bug-dns-outage-delays-sigterm.md) | fixed |
 | 3 | [SIGTERM waits for all queued writes, and refuses a pin that it then commits](bug-stop-during-requests.md) | fixed |
+| 3 | [The CSV id 12.0 is read as 12 or 12.0, depending on the other rows](bug-csv-id-depends-on-other-rows.md) | fixed |
+| 3 | [The checkers excuse failures that the promises do not](bug-lenient-availability-checks.md) | fixed |
 | 3 | [The default adapter averages coordinates with intensity](bug-adapter-mixes-columns.md) | fixed |
 | 3 | [The migration to format 4 needs more free space than the changelog stated](bug-migration-needs-more-space.md) | fixed |
 | 3 | [The only holder of a sensor is ready after 6 rounds, not 3 to 4](bug-sole-holder-slow-readiness.md) | fixed |
 | 3 | [The outer of two nested restore_disk events restores the inner one's copy](bug-nested-restores.md) | fixed |
 | 3 | [The report page shows figures that were not measured](bug-report-page-misleads.md) | fixed |
+| 3 | [The rollout of a node with few labels and a rare set of sensors never ends](bug-small-node-rollout-never-ends.md) | fixed |
+| 3 | [The status reports encoders in sync while commits fail](bug-status-in-sync-without-commits.md) | fixed |
 | 3 | [Threads overwrote each other's activations in a hook's global table](bug-global-hook-table-races.md) | fixed |
 | 3 | [Three valid CSV files are refused](bug-valid-csv-refused.md) | fixed |
 | 3 | [`export` refuses a running node after a deletion, and a pin that predates the deleted sample](bug-export-refused-after-deletion.md) | fixed |
+| 3 | [`export` writes no file for an encoder that reads a size or a value in Python](bug-export-cannot-trace-python-reads.md) | fixed |
+| 3 | [`held_out_score` is too high for samples that trained under release 0.1.0](bug-score-after-first-release.md) | fixed |
+| 3 | [`status --watch` calls a node down after its certificate is renewed](bug-watch-keeps-old-certificate.md) | fixed |
 | 3 | [`sys.exit` in an encoder stopped the node for one request](bug-encoder-exit-stops-node.md) | fixed |
 | 3 | [status --fleet calls a node cut off in an intact mesh](bug-false-cut-off.md) | fixed |

@@ -1,6 +1,7 @@
 """A fleet file of release 0.3.0, which has no `strict_input`, accepts the input that it did."""
 
 import numpy as np
+import pytest
 import torch
 
 from sheafmesh.config import AdapterDefinition, NodeConfig
@@ -41,3 +42,12 @@ def test_adapter_that_release_0_3_0_took_still_resamples(tmp_path):
 
 def test_rewritten_fleet_file_has_no_key_that_release_0_3_0_refuses(tmp_path):
     assert "strict_input" not in format_toml(load_config(tmp_path).fleet)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-existing-fleet-keeps-old-rules.md")
+def test_positive_decibels_are_not_read_as_linear_powers(tmp_path):
+    linear = 0.01 + POWERS
+
+    labels = get_tasks(load_config(tmp_path))["beam"].convert_labels(60 + 10 * np.log10(linear))
+
+    np.testing.assert_allclose(labels, linear / linear.max(axis=1, keepdims=True), atol=1e-4)

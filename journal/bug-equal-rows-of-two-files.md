@@ -49,3 +49,4 @@ with 30 states lost half of its rows (`second_day_loses_recurring_rows`), until 
 Skipping a whole file by its counts alone dropped later days (`one_deletion_drops_later_days`), so the order must agree
 unless all equal samples are corrected. Rolling logs (`rolling_log_restores_deleted_rows`) and files with single rows of
 other files (`grown_file_with_skipped_rows_is_stored_again`) were at first not recognised as versions.
+Allowing any further rows in the latter made every file a version of a constant one (`idle_file_breaks_growing_log`).

@@ -269,3 +269,9 @@ def count_added_by_repeats(seed):
 @pytest.mark.parametrize("seed", [12, 30, 149, 219, 285, 301, 325, pytest.param(233, marks=CHANCE_MATCH)])
 def test_repeat_of_short_files_that_matched_by_chance_adds_nothing(seed):
     assert count_added_by_repeats(seed) == 0
+
+
+def test_file_is_no_version_of_a_constant_one_whose_state_it_often_has():
+    store = MemoryStore()
+    count_added(store, build_file(position=np.zeros(100)))
+    assert count_added(store, SLOW_LOG) == 700

@@ -156,7 +156,7 @@ class Alignment:
     def pair_whole_recording(self, first_row: int) -> Pairs:
         """Return a pair for every sample, if the recording is the part of the file that starts at `first_row`.
 
-        That part may have rows whose keys the recording lacks, since they were other files' samples. The longer the
+        That part may have unique rows that the recording lacks, since they were other files' samples. The longer the
         recording, the more of them are allowed.
         """
         if len(self._keys) < self._size:
@@ -168,7 +168,8 @@ class Alignment:
             for row, index in zip(own_rows, self._keys, strict=False)
             if self._file.keys[row] == self._keys[index]
         }
-        return pairs if len(pairs) == self._size else {}
+        other_keys = [self._file.keys[row] for row in range(first_row, max(pairs, default=0)) if row not in pairs]
+        return pairs if len(pairs) == self._size and len(set(other_keys)) == len(other_keys) else {}
 
     def is_similar(self) -> bool:
         """Return whether the file may be a sorted, filtered or edited version, without proof."""

@@ -20,7 +20,8 @@ An export has one column per class, and did not say which.
 Its ZIP comment holds a hash of each class name, and every reader of an `.npz` applies that order. A label of an
 unknown class is refused. A further array would have broken programs that index every array by row.
 
-That also makes an export from before an added class readable.
+That also makes an export from before an added class readable. Labels of an earlier size are recorded with the classes
+of that size (`export_after_added_class_has_wrong_record`).
 
 ## Cost
 

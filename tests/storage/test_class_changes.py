@@ -156,3 +156,12 @@ def test_ingest_after_an_added_class_converts_corrected_labels_too(tmp_path, cla
     with DiskStore(config := build_class_config(tmp_path, classes)) as store:
         assert [store.add_samples(*validate_samples(config, arrays)).extended_count for _ in range(2)] == [3, 0]
         assert [classes[index] for index in store.load_samples().labels["kind"].argmax(axis=1)] == CLASSES
+
+
+def test_export_records_the_classes_of_labels_from_before_an_added_one(tmp_path):
+    ingest_rows(build_class_config(tmp_path / "data", CLASSES))
+    classes = ["truck", *CLASSES]
+    config = build_config(tmp_path, fleet=build_class_config(tmp_path, classes).fleet, tasks=("kind",))
+    with NodeProcess(config) as node:
+        batch = decode_samples(config, node.send_request("GET", "/v1/samples/export")[1])[1]
+    assert [classes[index] for index in batch.labels["kind"].argmax(axis=1)] == CLASSES

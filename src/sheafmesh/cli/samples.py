@@ -80,9 +80,10 @@ def export_samples(
     with report_errors(), open_reader(config.data_directory, config) as reader:
         names = (*config.sensors, *config.tasks)
         sample_ids, batch = reader.export_samples(_build_selection(ids, since, until), array_names=names)
+        class_lists = reader.load_manifest().class_lists
     if not sample_ids:
         raise InputError("no stored sample is selected")
-    write_output_file(output_path, encode_export(config, sample_ids, batch))
+    write_output_file(output_path, encode_export(config, sample_ids, batch, class_lists))
     print(f"Wrote {len(sample_ids)} samples of node {config.id} to {output_path}.")
 
 

@@ -183,7 +183,7 @@ class SampleRoutes:
             sample_ids, batch = store.export_samples(*page, array_names=(*self._config.sensors, *self._config.tasks))
             last_samples = store.list_samples(SampleSelection(ids=sample_ids[-1:]))
             headers = {LAST_SEQUENCE_HEADER: str(last_samples[0].sequence)} if last_samples else {}
-            return batches.encode_export(self._config, sample_ids, batch), headers
+            return batches.encode_export(self._config, sample_ids, batch, store.manifest.class_lists), headers
 
         body, headers = await self._read_store(export_page)
         return web.Response(body=body, content_type="application/octet-stream", headers=headers)

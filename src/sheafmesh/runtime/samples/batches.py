@@ -22,7 +22,7 @@ from sheafmesh.storage.fingerprints import get_class_names
 from sheafmesh.storage.ragged import get_lengths, is_ragged
 from sheafmesh.storage.sample_ids import derive_sample_ids
 from sheafmesh.storage.store import SampleReceipt
-from sheafmesh.storage.types import FloatArray, SampleBatch, SampleSelection, SampleSummary
+from sheafmesh.storage.types import ClassList, FloatArray, SampleBatch, SampleSelection, SampleSummary
 from sheafmesh.tasks import Task, get_tasks
 from sheafmesh.tasks.beam.task import BeamTask
 from sheafmesh.tasks.classification import ClassificationTask
@@ -51,13 +51,23 @@ def encode_samples(sample_ids: Sequence[str], batch: SampleBatch) -> bytes:
     return buffer.getvalue()
 
 
-def encode_export(config: NodeConfig, sample_ids: Sequence[str], batch: SampleBatch) -> bytes:
+def encode_export(
+    config: NodeConfig,
+    sample_ids: Sequence[str],
+    batch: SampleBatch,
+    class_lists: Mapping[str, Sequence[ClassList]] | None = None,
+) -> bytes:
     """Return an export that the node reads again. It needs a sensor and a task, even if no sample has one."""
     row_count, (name, task) = len(sample_ids), next(iter(get_tasks(config).items()))
     inputs = batch.inputs or {config.sensors[0]: np.full(row_count, np.nan, np.float32)}
     labels = batch.labels or {name: np.full((row_count, task.label_size), np.nan, np.float32)}
     buffer = io.BytesIO(encode_samples(sample_ids, SampleBatch(inputs, labels)))
-    write_class_order(buffer, get_class_names(config))
+    class_names = dict(get_class_names(config))
+    for name, rows in labels.items():
+        if len(class_names.get(name, ())) not in (0, size := rows.shape[1]):  # Unknown classes get an empty name.
+            stored_names = (item.names for item in (class_lists or {}).get(name, ()) if len(item.names) == size)
+            class_names[name] = next(stored_names, ("",) * size)
+    write_class_order(buffer, class_names)
     return buffer.getvalue()
 
 

@@ -61,7 +61,6 @@ def test_answers_are_a_weighted_mean_also_on_disk_in_a_pin_and_in_an_export(simu
     weights = [member.private[f"{WEIGHT_KEY_PREFIX}beam"].item() for member in members]
     outputs = [predict_beams(simulation, model) for model in (get_shared_model(simulation), *members)]
     expected = np.average(outputs, axis=0, weights=[1 - sum(weights), *weights])
-    assert served.is_in_sync
     assert 0 < max(weights) <= 1 - sum(weights) + 1e-6
     assert not np.allclose(outputs[0], expected, atol=1e-3)
 
@@ -171,3 +170,8 @@ def test_new_sample_rewrites_only_the_members_heads(simulation):
     member = get_members(simulation)[0]
     arrays = member.private["beam"], member.encoders["radar"], member.private["stepped/radar"]
     assert [array.tobytes() in written for array in arrays] == [True, False, False]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the flag describes only the current model's encoders")
+def test_model_with_members_is_not_marked_as_in_sync(simulation):
+    assert not simulation.hosts[0].node.served.is_in_sync

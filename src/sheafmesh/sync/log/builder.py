@@ -136,7 +136,12 @@ class EntryBuilder:
         is_granted = statistics.needs_snapshot and interval >= ENTRIES.min_snapshot_interval * (
             1 if is_worthwhile else 3
         )
-        return is_granted or interval >= CATCH_UP.max_snapshot_interval
+        # Its rounding moves the outputs about as far as the disagreement threshold, so no holder should miss it.
+        is_complete = (
+            statistics.labels.stored_weight >= ENTRIES.complete_survey_fraction * parent.progress.known_stored_weight
+        )
+        is_early = is_complete and parent.mean_lag > 0 and interval >= ENTRIES.early_snapshot_interval
+        return is_granted or is_early or interval >= CATCH_UP.max_snapshot_interval
 
     def _choose_factor_bytes(
         self, parent: EntryFields, progress: Progress, statistics: SubtreeStatistics, max_rate: float

@@ -177,6 +177,9 @@ class EntryParameters:
     # A survey can miss holders, so the present labels are a peak that keeps this fraction with each round.
     present_label_decay: float = 0.6
     min_snapshot_interval: int = 4
+    # A fleet with lagging holders takes its periodic snapshot from this interval on, once a survey has this fraction.
+    early_snapshot_interval: int = 40
+    complete_survey_fraction: float = 0.95
     snapshot_term_count: int = 12
 
     # A holder that is this many entries behind still agrees at the scheduled rate.

@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 1
 - Promises: P60, P63
-- Scripts: `refilled_node_wins_fork`, `other_branch_deletion_loses_fork`, `stale_bus_restores_deleted_labels`
+- Scripts: `refilled_node_wins_fork`, `other_branch_deletion_loses_fork`, `stale_bus_restores_deleted_labels`, `last_upgraded_node_restores_deleted_labels`
 - Found by: an independent model that tested the fixes
 - Tests: `tests/sync/log/test_branch_evidence.py::test_deleted_labels_are_no_evidence_after_steps_on_fewer_labels`, `tests/sync/log/test_deletion_forks.py`
 

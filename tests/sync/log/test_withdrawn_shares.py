@@ -1,9 +1,12 @@
 """Withdrawals while other holders are absent."""
 
+import msgspec
 import numpy as np
 import pytest
 
 from sheafmesh.model.state import EncoderUpdate
+from sheafmesh.sync.log.chain import Chain
+from sheafmesh.sync.log.entry import Entry, EntryFields
 from sheafmesh.sync.log.labels import LabelSummary
 from sheafmesh.sync.log.withdrawals import WithdrawalCounter
 from sheafmesh.sync.progress import Progress
@@ -79,3 +82,11 @@ def test_holder_withdraws_at_most_its_weight_until_the_log_has_subtracted_it():
     updates = (EncoderUpdate(np.zeros(1, np.float32), 36, withdrawn_count=36 * index) for index in range(6))
     weights = [counter.record_update(next(updates), known_weight=known) for known in (0, 0, 0, 0, 30, 30)]
     assert weights == [0, 6, 6, 6, 6, 12]
+
+
+def test_labels_that_an_earlier_release_contributed_may_be_on_any_branch_of_the_log():
+    counter = WithdrawalCounter("radar", {"radar/withdrawals": msgspec.msgpack.encode((0.0, 400, 0))})
+    for index in (50, 51):
+        counter.follow_chain(Chain((Entry.create(EntryFields(index=index)),)))
+        assert counter.record_update(EncoderUpdate(np.zeros(1, np.float32), 0, withdrawn_count=400)) == 20
+    assert counter.compute_unshared_weight(departure_index=0) == 0

@@ -49,7 +49,9 @@ class Chain:
     def has_ancestor(self, entry_id: EntryId) -> bool:
         """Return whether the tip is that entry or descends from it. One of this log that precedes `terms` counts."""
         log_nonce, term_id, index = entry_id
-        own_id = next((own_id for start_index, own_id in reversed(self.terms) if start_index <= index), term_id)
+        own_id = next(
+            (own_id for start_index, own_id in reversed(self.terms) if index and start_index <= index), term_id
+        )
         return (log_nonce, term_id) == (self.tip.fields.log_nonce, own_id) and index <= self.tip.index
 
     def append_entries(self, entries: Sequence[Entry]) -> "Chain":

@@ -107,7 +107,8 @@ class WithdrawalCounter:
                 pending_weight=0.0,
             )
         elif total > known_total:
-            totals.append((total, chain.tip.id))
+            is_legacy = old.contributed_weight == math.inf  # Any entry of this log may have learned those labels.
+            totals.append((total, (chain.tip.fields.log_nonce, 0, 0) if is_legacy else chain.tip.id))
         if len(totals) > MAX_TOTAL_COUNT:
             del totals[min(range(1, MAX_TOTAL_COUNT), key=lambda index: totals[index + 1][0] - totals[index - 1][0])]
         self._record = self._record._replace(totals=tuple(totals))

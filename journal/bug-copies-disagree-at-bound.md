@@ -12,8 +12,8 @@
 Long seed 154 is at 0.068 at its bound of 15 rounds (K10). Its copies agree 4 rounds after the join, and are equal at two probes
 of three from then on.
 
-`valley` with seed 8809 agrees after 24 rounds, and is at 0.051 at its bound of 67. It was just under 0.05 before a change to the
-messages' sizes. Seed 203 agrees after 54 rounds and meets its bound of 70, but not the scenario's 40.
+`valley` with seed 8809 agrees after 24 rounds, and was at 0.046 and 0.051 at its bound of 67 in two runs.
+Seed 203 agrees after 54 rounds and meets its bound of 70, but not the scenario's 40.
 
 ## Cause
 
@@ -21,9 +21,14 @@ A holder serves an entry as soon as it has committed it. After a join has restar
 fleet's outputs by up to 0.18. In seed 154, mesh time has gained on the testbed's clock over 2,037 rounds, so some probes fall
 between two holders' commits of one entry. The test shows that mechanism with a delayed entry, not the threshold.
 
+In `valley`, the disagreement rose from 0.004 within three rounds, probably by a snapshot's rounding while the far side was cut off.
+
 ## Fix
 
-None. No protocol lets two nodes switch at the same moment over a link that can lose the last message, so only small steps can
+In part. A fleet with lagging holders takes its periodic snapshot from the 40th entry on, as soon as a survey is complete. In one run
+of seed 8809, it was then at 0.013 at the bound, and no probe after the agreement was over 0.035.
+
+Seed 154 still fails. No protocol lets two nodes switch at the same moment over a link that can lose the last message, so only small steps can
 keep the promise at every moment.
 
 ## Cost

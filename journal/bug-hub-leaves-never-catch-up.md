@@ -16,4 +16,5 @@ backlog reserves 14% of the budget.
 backlog, and the limit ended with the overload. Backlog now passes such a head, the limit is 30% of the relay's bytes lower for each
 leaf that lags, and it lasts 256 rounds. After that, entries grow, and leaves can lag again for about 10 rounds.
 
-**Cost.** One hub shrinks the whole fleet's entries. The effect on rounds to the target was not measured against the earlier code.
+**Cost.** One hub shrinks the whole fleet's entries. With random updates and one seed, factors averaged 1,010 bytes with the limit
+and 1,043 without it over `district`'s first 25 rounds, and 1,102 and 1,100 over `city-1000`'s first 15. Rounds to the target were not compared.

@@ -3,9 +3,9 @@
 - State: fixed
 - Rank: 3
 - Promises: P37, P45
-- Scripts: `restarted_fast_clock_moves_fleet`
+- Scripts: `restarted_fast_clock_moves_fleet`, `outage_lets_fast_clock_move_fleet`
 - Found by: an independent model that tested the fixes of the mesh
-- Tests: `tests/mesh/test_fast_clocks.py::test_fast_clock_that_restarts_during_the_conflict_does_not_move_its_neighbour`
+- Tests: `tests/mesh/test_fast_clocks.py::test_fast_clock_that_restarts_during_the_conflict_does_not_move_its_neighbour`, `tests/mesh/test_fast_clocks.py::test_outage_during_the_conflict_does_not_let_a_fast_clock_win`
 
 ## How it showed
 
@@ -17,7 +17,7 @@ The time in which the later clock should give way passed during its restart.
 
 ## Fix
 
-That time starts again with each new process of a neighbour.
+That time starts again with each new process of a neighbour, and after an outage.
 
 ## Cost
 
@@ -25,4 +25,4 @@ None.
 
 ## Attempts that failed
 
-None.
+The first fix missed the outage.

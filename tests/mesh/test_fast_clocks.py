@@ -47,3 +47,16 @@ def test_fast_clock_that_restarts_during_the_conflict_does_not_move_its_neighbou
         network.run_rounds(round_count)
     assert network.nodes["leaf"].get_status(network.now).is_clock_confirmed
     assert network.nodes["leaf"]._clock.get_time(network.now) - network.now < 1
+
+
+def test_outage_during_the_conflict_does_not_let_a_fast_clock_win():
+    network = Network()
+    network.start_node("leaf", ["hub"])
+    network.run_rounds(5)
+    network.clock_error_seconds = CLOCK_ERROR_SECONDS + 0.2
+    network.start_node("hub", ["leaf"])
+    for blocked_pairs, round_count in ((set(), 2), ({frozenset(("hub", "leaf"))}, 5), (set(), 8)):
+        network.blocked_pairs = blocked_pairs
+        network.run_rounds(round_count)
+    assert network.nodes["leaf"].get_status(network.now).is_clock_confirmed
+    assert network.nodes["leaf"]._clock.get_time(network.now) - network.now < 1

@@ -24,6 +24,8 @@ _AGREEMENT_ROUNDS = 1.0
 _CONFLICT_TIMEOUT_ROUNDS = 3.0
 # How long the earlier of them waits for the later to give way.
 _YIELD_TIMEOUT_ROUNDS = 4.0
+# That wait starts again after a longer silence, in which the later clock may not have heard the earlier.
+_MAX_SILENCE_ROUNDS = 2.2
 # A fleet may boot this long before its epoch, and then waits. An earlier wall clock is wrong, and is read as the epoch.
 _MAX_EPOCH_WAIT_SECONDS = 900.0
 
@@ -60,6 +62,7 @@ class MeshClock:
         self._wall_time = wall_time
         self.confirmed_round = self._earliest_time if confirmed_round is None else confirmed_round
         self._yield_at = inf
+        self._later_clock_seconds = -inf
         self._is_contradicted = False
 
     @property
@@ -111,6 +114,9 @@ class MeshClock:
         if peer_time < 0 <= self.get_time(now):
             return
         if lead > 0:
+            if now - self._later_clock_seconds > _MAX_SILENCE_ROUNDS * self._round_seconds:
+                self._yield_at = inf
+            self._later_clock_seconds = now
             self._yield_at = min(self._yield_at, now + _YIELD_TIMEOUT_ROUNDS * self._round_seconds)
             is_yielding = now > self._yield_at or (is_conflict_expired and self.state is ClockState.LOWER_BOUND)
         else:

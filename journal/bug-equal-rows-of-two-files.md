@@ -50,3 +50,6 @@ Skipping a whole file by its counts alone dropped later days (`one_deletion_drop
 unless all equal samples are corrected. Rolling logs (`rolling_log_restores_deleted_rows`) and files with single rows of
 other files (`grown_file_with_skipped_rows_is_stored_again`) were at first not recognised as versions.
 Allowing any further rows in the latter made every file a version of a constant one (`idle_file_breaks_growing_log`).
+Three more cases needed repairs: `thinned_file_with_added_sensor_is_stored_again`, `rolling_log_drops_idle_rows` and
+`idle_file_absorbs_next_days_idle_rows`. The decision is statistical, and each round of testing found another case, so
+only ids are exact.

@@ -275,3 +275,23 @@ def test_file_is_no_version_of_a_constant_one_whose_state_it_often_has():
     store = MemoryStore()
     count_added(store, build_file(position=np.zeros(100)))
     assert count_added(store, SLOW_LOG) == 700
+
+
+def test_thinned_and_grown_file_with_an_added_sensor_adds_only_its_new_rows():
+    store, values = MemoryStore(), np.random.default_rng(0).random(300)
+    count_added(store, build_file(position=values[:120]))
+    delete_rows(store, slice(20))
+    assert count_added(store, build_file(position=values[::2], radar=values[::2])) == 90
+
+
+@pytest.mark.parametrize("has_idle_file", [False, True])
+def test_rolling_log_of_a_mostly_idle_sensor_keeps_its_idle_rows(has_idle_file):
+    store, rng = MemoryStore(), np.random.default_rng(0)
+    if has_idle_file:
+        count_added(store, build_file(position=np.zeros(200)))
+    log = build_file(position=rng.random(600) * (rng.random(600) < 0.3))
+    assert [count_added(store, log.select_rows(slice(start, start + 400))) for start in (0, 100, 200)] == [
+        400,
+        100,
+        100,
+    ]

@@ -142,6 +142,10 @@ class Alignment:
                 return pairs, min(pairs.values()) - 2 * min(pairs)  # Half of its first rows may have been removed.
         is_reordered = 2 * len(self.unique_pairs) > len(self._counts) and (
             self._shared_count >= (1 - MAX_EDITED_FRACTION) * min(self._row_count, self._size)
+            or (
+                len(self.unique_pairs) == len(self._counts)
+                and 2 * self._shared_count > self._measure_overlap(self.unique_pairs)
+            )
         )
         return self.unique_pairs if is_reordered else {}, 0
 
@@ -156,12 +160,12 @@ class Alignment:
     def pair_whole_recording(self, first_row: int) -> Pairs:
         """Return a pair for every sample, if the recording is the part of the file that starts at `first_row`.
 
-        That part may have unique rows that the recording lacks, since they were other files' samples. The longer the
-        recording, the more of them are allowed.
+        That part may have unique rows that the recording lacks, since they were other files' samples. The more keys
+        the recording has, the more of them are allowed.
         """
         if len(self._keys) < self._size:
             return {}
-        rows = range(first_row, min(first_row + max(self._size, self._size**2 // 4), self._row_count))
+        rows = range(first_row, min(first_row + self._size + 2 * (len(self._counts) - 1), self._row_count))
         own_rows = (row for row in rows if self._file.keys[row] in self._counts)
         pairs = {
             row: index

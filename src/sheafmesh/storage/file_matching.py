@@ -179,7 +179,7 @@ class _FileMatcher:
             if self._add_pairs(recording, pairs):
                 last_rows[max(pairs)] = recording.id
         self._match_unique_rows()
-        self._match_rare_rows()
+        self._match_rare_rows({recording.id for recording, _ in accepted if recording.id})
         return last_rows[max(last_rows)]
 
     def check_corrections(self) -> None:
@@ -239,10 +239,10 @@ class _FileMatcher:
             if is_known or recording.comparison.array_count == self._array_count:
                 self._add_pairs(recording, pairs)
 
-    def _match_rare_rows(self) -> None:
+    def _match_rare_rows(self, aligned_ids: set[int]) -> None:
         """Pair rows that recur, but not as states do. For a corrected sample, doubt counts as a match."""
         for recording in self._recordings:
-            if recording.comparison.array_count < self._array_count:
+            if recording.comparison.array_count < self._array_count or recording.id in aligned_ids:
                 continue
             alignment, samples = recording.alignment, recording.samples
             if alignment.has_few_file_keys():  # All rows or none, since a recording with gaps would match no version.

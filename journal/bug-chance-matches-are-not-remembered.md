@@ -1,6 +1,6 @@
 # A repeat of a short discrete file can store rows that its first ingest skipped
 
-- State: open: Without an `id` column, repeating a file of a discrete sensor can store rows that its first ingest took for those of another file, and a file that a release before 0.4.0 had partly merged is stored whole again.
+- State: open: Without an `id` column, a file of a discrete sensor that was partly taken for another can store further or duplicate rows when it is repeated or has grown, and a file that a release before 0.4.0 had partly merged is stored whole again.
 - Rank: 3
 - Promises: P91
 - Scripts: none
@@ -10,7 +10,9 @@
 ## How it showed
 
 In 42 of 1,500 histories of five short files and deletions, a repeat added rows or was refused. A tester also reported
-the case of an earlier release, which has no test.
+the case of an earlier release, which has no test. Growing logs of a fixed route gave 921 samples for 900 rows, and
+`--restore-deleted` restored only 7 of 20, probably since no file matches the copies
+(`route_logs_leave_unrestorable_samples`).
 
 ## Cause
 

@@ -295,3 +295,11 @@ def test_rolling_log_of_a_mostly_idle_sensor_keeps_its_idle_rows(has_idle_file):
         100,
         100,
     ]
+
+
+@CHANCE_MATCH
+def test_growing_logs_of_a_fixed_route_store_no_row_twice():
+    store, rng = MemoryStore(), np.random.default_rng(28)
+    for _ in range(8):
+        stops = np.repeat(np.arange(300) % 40, rng.integers(1, 6, 300))
+        assert sum(count_added(store, build_file(position=stops[:size])) for size in (100, 200, 300)) <= 300

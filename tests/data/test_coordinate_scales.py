@@ -77,7 +77,7 @@ def test_altitude_that_decides_among_many_beams_is_kept():
 
 
 def test_altitude_that_decides_only_one_of_two_tasks_is_kept():
-    (positions, _), heights = create_drives(1280, 0), np.repeat(np.linspace(20, 100, 16), 80)
+    positions, heights = create_drives(1280, 0)[0], np.linspace(20, 100, 1280)
     config = build_config(("position",), position=EncoderDefinition(input_shape=(3,)))
     tasks = {
         "wide": TaskDefinition(factory="regression", arguments={"output_size": 30}),

@@ -8,13 +8,21 @@ They are those of scenes, normalisation, drift and sensor subsets (bugs.md). All
 | --- | --- | --- | --- |
 | 03a54f2 | 80.5, 82.3, 83.8 | 94.1, 95.9, 96.7 | 49.9, 48.1, 49.2 |
 | ab1e57a | 80.5, 82.3, 83.8 | 96.8, 95.8, 97.1 | 49.9, 48.1, 49.2 |
+| 5a38654 | 80.6, 82.6, 84.1 | 96.8, 96.8, 97.1 | 49.9, 48.1, 49.2 |
 | with the reliability from the kernel on the readings (removed) | 80.7, 82.2, 84.0 | 96.0, 95.8, 96.1 | 48.8, 47.6, 47.0 |
 
 A round's training on `district` took 37 to 47 ms before and 47 to 55 ms after. The runs did not alternate, so that is only
 an indication of the cost of the subsets' heads.
 
 `drift-small` on seed 0 closes 92.3% of its gap at 03a54f2, and 91.8% at a43e5f9. It expects 90%.
-On seed 201 it still misses that, at 85.2%; targets.md has 87% and 85% for earlier commits. The cause was not traced.
+On seed 201 it still misses that, at 85.2%; targets.md has 87% and 85% for earlier commits. bug-small-drift-misses-expectation.md has the cause.
+
+`benchmarks/drift_heads.py --seeds 1 2`, beam points with a report, before and after the guards against random labels and outliers:
+
+| | no drift | fraction 0.2 | fraction 0.5 | fraction 1, 3 codebooks | 2 labels a round | gradual |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3f129c4 | 87.1 | 78.9 | 73.4 | 61.3 | 83.9 | 75.5 |
+| 5a38654 | 87.2 | 78.8 | 73.0 | 60.6 | 83.9 | 75.5 |
 
 `python -m benchmarks.task_study.drift` on the positions of four unchanged sites, seeds 101 to 103, finds no difference
 with and without drift correction, so counting passes adds no false turn there. On the blockage recording, the optional correction

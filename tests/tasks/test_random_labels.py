@@ -12,16 +12,19 @@ from sheafmesh.tasks.drift.reports import PARAMETERS, RotationPrior
 from tests.tasks.test_beam_powers import TASK, create_powers
 
 
+def align_random_arrivals(random_count, seed):
+    rng = np.random.default_rng(seed)
+    centres = rng.uniform(4, 28, 200 + random_count)
+    features = create_powers(rng.normal(centres, 0.3))
+    features /= np.linalg.norm(features, axis=1, keepdims=True)
+    powers = create_powers(np.append(centres[:200], rng.uniform(4, 28, random_count)))
+    return powers, align_beam_powers(features, powers, list_change_points(features, powers), RotationPrior())
+
+
 @pytest.mark.parametrize("random_count", [12, 32])
 def test_random_arrivals_are_neither_applied_nor_reported_as_a_turn(random_count):
     for seed in range(20):
-        rng = np.random.default_rng(seed)
-        centres = rng.uniform(4, 28, 200 + random_count)
-        features = create_powers(rng.normal(centres, 0.3))
-        features /= np.linalg.norm(features, axis=1, keepdims=True)
-        powers = create_powers(np.append(centres[:200], rng.uniform(4, 28, random_count)))
-
-        alignment = align_beam_powers(features, powers, list_change_points(features, powers), RotationPrior())
+        powers, alignment = align_random_arrivals(random_count, seed)
 
         assert alignment.powers is powers
         assert alignment.rotation_probability < PARAMETERS.min_probability
@@ -56,3 +59,11 @@ def test_one_best_beam_for_all_new_rows_corrects_the_older_ones():
     corrected = TASK.correct_labels(LabelHistory(features, powers, np.zeros(1200, bool), features), RotationPrior())
 
     assert np.mean(corrected.labels[:1000].argmax(axis=1) == 29) > 0.6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="four random labels can be displaced alike")
+def test_four_random_arrivals_are_never_a_turn():
+    for seed in range(120):
+        powers, alignment = align_random_arrivals(4, seed)
+
+        assert alignment.powers is powers

@@ -1,0 +1,20 @@
+# A few random labels can agree on a turn
+
+- State: given up: In about 2% of cases, 4 to 8 random new labels agree on a turn by chance, which turns the older labels until later ones refute it.
+- Rank: 2
+- Promises: P114
+- Scripts: none
+- Found by: the work on bug-memorised-random-labels.md
+- Tests: `tests/tasks/test_random_labels.py::test_four_random_arrivals_are_never_a_turn`
+
+## How it showed
+
+Without a report, 4, 8 and 16 random arrivals changed the older labels in 8, 5 and 1 of 300 histories.
+
+## Cause
+
+Four labels must suffice for a turn and its report. Random ones that are displaced alike are the same input.
+
+## Attempts that failed
+
+A prior of random labels 100 times as high left 1 of 60 such turns, and lowered a true turn's report from 0.95 to 0.81.

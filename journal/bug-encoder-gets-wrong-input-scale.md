@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 1
 - Promises: P100, P104
-- Scripts: `positional_encoder_gets_raw_degrees`, `token_encoder_with_own_parameter_fails`, `centring_encoder_gets_raw_degrees`, `self_scaling_encoder_gets_normalised_readings`, `log_feature_selects_raw_readings`
+- Scripts: `positional_encoder_gets_raw_degrees`, `token_encoder_with_own_parameter_fails`, `centring_encoder_gets_raw_degrees`, `self_scaling_encoder_gets_normalised_readings`, `log_feature_selects_raw_readings`, `rms_norm_selects_raw_readings`
 - Found by: an independent model that tested the clients and connectors
 - Tests: `tests/data/test_encoder_inputs.py`, `tests/data/test_position_traces.py::test_long_drive_far_away_does_not_rescale_the_route`
 
@@ -42,3 +42,6 @@ the raw ones, and a parameter that is only an offset or a factor does not end th
 
 Both rules were too wide: one appended logarithm or a trainable factor took an encoder from 85 to 55. They now need a
 logarithm of all the values, and a frozen parameter. Raw readings also win if only they give finite outputs.
+
+The mean signal alone gave raw readings to an encoder that starts with `RMSNorm`, although a few features dominated it.
+The median counts too.

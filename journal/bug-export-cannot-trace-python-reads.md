@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 3
 - Promises: P148
-- Scripts: `export_refuses_common_idioms`, `export_breaks_int_as_dtype`, `export_changes_type_is_int`, `exported_untaken_branch_raises`, `export_int_guards_lengths`
+- Scripts: `export_refuses_common_idioms`, `export_breaks_int_as_dtype`, `export_changes_type_is_int`, `exported_untaken_branch_raises`, `export_int_guards_lengths`, `export_refuses_random_point_sampling`
 - Found by: an independent model that tested the fixes for user code
 - Tests: `tests/model/test_exported_branches.py`
 
@@ -36,3 +36,5 @@ refused.
 
 With a variable length, that order left a guard on the length, so the replacement is tried first there. Each attempt is
 checked on random readings too.
+
+That check refused an encoder that samples at random, and now applies only to repeatable outputs.

@@ -59,6 +59,10 @@ def compute_fourier_features(encoder, readings, scale=1):
         (lambda encoder, readings: encoder.layer(10 * torch.fft.rfft(readings, dim=1).abs()), 8 * UNIT - 70),
         (lambda encoder, readings: encoder.layer(torch.cat([readings, readings.abs().log1p()], 2)), 5e5 + 50 * UNIT),
         (lambda encoder, readings: encoder.layer((encoder.layer.weight * readings).tanh()), 1000 * UNIT),
+        (
+            lambda encoder, readings: encoder.layer(functional.rms_norm(readings, (16,))),
+            UNIT.reshape(-1, 16) * np.geomspace(1, 1e4, 16),
+        ),
         (lambda encoder, readings: encoder.layer(readings.diff(dim=1) / 50), POSITIONS),
     ],
 )

@@ -100,6 +100,17 @@ def test_export_with_an_integer_of_the_length_takes_any_length(tmp_path):
     np.testing.assert_allclose(load_exported_model(config, model, tmp_path)(readings), expected, atol=TOLERANCE)
 
 
+class RandomSampling(idioms.Plain):
+    def forward(self, readings):
+        return super().forward(readings[:, torch.randperm(6)[:3]])
+
+
+def test_encoder_that_samples_at_random_is_exported(tmp_path):
+    config = build_config(RandomSampling, version=2)
+    run_exported = load_exported_model(config, train_model(config, draw_samples(config, 40), 1), tmp_path)
+    assert np.isfinite(run_exported(draw_samples(config, 3).inputs["sensor"])).all()
+
+
 def test_export_raises_on_the_path_on_which_the_encoder_does(tmp_path):
     config, model = train_encoder(NestedBranches)
     with pytest.raises(RuntimeError, match="out of range"):

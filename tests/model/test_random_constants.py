@@ -8,8 +8,10 @@ import pytest
 import torch
 from msgspec.structs import replace
 
+from sheafmesh.config import TaskDefinition
 from sheafmesh.data import adapters
 from sheafmesh.model import encoders
+from sheafmesh.tasks.registry import create_task
 from tests.model import idioms
 
 
@@ -66,14 +68,22 @@ def test_factory_may_change_its_arguments():
     assert encoders.get_encoder_layout(fleet, "sensor") == ((8, 25), (16, 9))
 
 
-def test_constant_that_is_drawn_at_import_is_the_same_in_each_process(tmp_path, monkeypatch):
-    source = "import torch\nfrom tests.model.idioms import Plain\nCONSTANT = torch.randn(4)\n"
+UNSEEDED_TASK_IMPORT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-task-import-is-unseeded.md"
+)
+
+
+@pytest.mark.parametrize("has_task", [False, pytest.param(True, marks=UNSEEDED_TASK_IMPORT)])
+def test_constant_that_is_drawn_at_import_is_the_same_in_each_process(tmp_path, monkeypatch, has_task):
+    source = "import torch\nfrom tests.model.idioms import Plain, TensorTask\nCONSTANT = torch.randn(4)\n"
     (tmp_path / "random_import.py").write_text(source)
     monkeypatch.syspath_prepend(tmp_path)
     fleet, constants = idioms.build_config(version=4).fleet, []
     fleet = replace(fleet, encoders={"sensor": replace(fleet.encoders["sensor"], factory="random_import:Plain")})
     for _ in range(2):
         encoders._build_prototype.cache_clear()
+        if has_task:
+            create_task("beam", TaskDefinition(factory="random_import:TensorTask"))
         encoders.get_prototype(fleet, "sensor")
         constants.append(sys.modules.pop("random_import").CONSTANT)
     assert torch.equal(*constants)

@@ -18,6 +18,7 @@ from sheafmesh.tasks.isolation import USER_ERRORS
 
 FIRST_FORMAT_VERSION = 4
 _OUTPUT_ROW_COUNT = 8
+_MIN_SIGNAL = 1e-20  # Above the rounding errors of a constant column.
 _ARITHMETIC_NAMES, _LOGARITHM_NAMES = ("add", "sub", "mul", "div"), ("log", "log1p", "log2", "log10")
 # A bounded function of any readings looks well scaled, even if it is nearly constant or varies like a hash. So raw
 # readings must also keep this fraction of the normalised ones' signal.
@@ -43,8 +44,8 @@ def needs_raw_readings(encoder: nn.Module, raw: Tensor, normalized: Tensor, is_r
         return not is_normalized_scaled
     if not _is_valid(operand, raw):
         return False
-    min_signal = MIN_SIGNAL_FRACTION * min(_measure_signal(encoder, normalized, normalized_operand), 1)
-    if _measure_signal(encoder, raw, operand) < min_signal:
+    min_signals = MIN_SIGNAL_FRACTION * _measure_signals(encoder, normalized, normalized_operand).clamp(max=1)
+    if (_measure_signals(encoder, raw, operand) < min_signals).any():
         return False
     if is_operand_well_scaled(operand, raw, len(raw)) or _trace_inputs(encoder, raw).is_logarithm:
         return True
@@ -164,11 +165,12 @@ def _split_rows(operand: Tensor, row_count: int) -> Tensor:
     return operand.reshape(1 if operand.numel() % row_count else row_count, -1).double()
 
 
-def _measure_signal(encoder: nn.Module, inputs: Tensor, operand: Tensor) -> float:
-    """Return the mean covariance over the rows of `operand` with that of slightly changed `inputs`."""
+def _measure_signals(encoder: nn.Module, inputs: Tensor, operand: Tensor) -> Tensor:
+    """Return the mean and the median covariance of a column of `operand` with that of slightly changed `inputs`."""
     changes = PERTURBATION_FRACTION * (inputs.roll(1, 0) - inputs).nan_to_num()
     perturbed = _find_first_operand(encoder, inputs + changes)
     if perturbed is None or perturbed.shape != operand.shape:
         perturbed = operand
     first, second = (_split_rows(values, len(inputs)) for values in (operand, perturbed))
-    return float(((first - first.nanmean(0)) * (second - second.nanmean(0))).nanmean())
+    covariances = ((first - first.nanmean(0)) * (second - second.nanmean(0))).nanmean(0)
+    return torch.stack([covariances.nanmean(), covariances.nanmedian()]).clamp(min=_MIN_SIGNAL)

@@ -58,6 +58,12 @@ def export_model(config: NodeConfig, model: ModelState, output_path: Path) -> No
                 for name, stage in zip(module.sensors, module.stages, strict=True)
             }
             probes.append((inputs, module(inputs)))
+        # An encoder that samples at random has no outputs to compare with.
+        probes = [
+            (probe, outputs)
+            for probe, outputs in probes
+            if all(map(Tensor.equal, module(probe).values(), outputs.values()))
+        ]
         _wrap_user_calls(module)
 
         def trace_module(replaces_int: bool) -> torch.export.ExportedProgram:

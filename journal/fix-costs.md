@@ -13,3 +13,5 @@ python -m benchmarks.targets runs/targets scenarios/district.toml --round-count 
 | 44a7006 | 85.6, 85.3, 86.8 | 12, 9, 10 | 1,553 (1,537 to 1,622) |
 
 The CPU time includes the simulator and the scoring. Requests per second have not been measured again.
+
+If many samples lack one sensor, PyTorch answers in place of the recorded program, in 5.0 ms against 3.2 (`sensor_gaps_slow_predictions`).

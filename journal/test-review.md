@@ -105,7 +105,7 @@ the fourth's.
 | `reconvergence` | Agreement no longer waits for a node that stays down to the end, once one target of the heal has been probed. | Such a heal was not judged, and can now pass. A heal with a later fault was not judged either, and can now fail. |
 | `Run.is_serving` | If every clock is up to 900 s slow at the start, requests count only from the first node's epoch. | That wait is documented. One correct clock ends the exemption, and a test shows it. |
 | The fault schedules | A wiped node keeps its external record, and a node in a rollout has the earlier definition. | Both match a real data directory's wipe. No schedule loses the whole machine. |
-| `regression`, and `answers` in the fault schedules | A wiped peer is a source of an encoder only if it could have fetched that itself. | This, and no fix, makes seed 7538 pass. All three nodes of its partition lose their disks, and one overlaps an intact neighbour for only 0.3 of its silent first round. `reports.md` of 0.3.0 already exempts a node that reaches no holder that kept its disk, so the checker was wrong. That node still loses 13 points. |
+| `regression`, and `answers` in the fault schedules | A wiped peer is a source of an encoder only if it could have fetched that itself. | This, and no fix, makes seed 7538 pass. All three nodes of its partition lose their disks, and one overlaps an intact neighbour for only 0.3 of its silent first round. `reports.md` of 0.3.0 already exempts a node that reaches no holder that kept its disk, so the checker was wrong. One of the three still loses 13 points. |
 | `reconvergence`, `max_disagreement` | A node is not probed while its disk is full. | It cannot commit a newer copy. No heal was judged then, and now the others' is. The simulated test of this ignores the invariant `convergence`, which still counts that node. |
 | Two tests of `test_substitute.py` | They run with no peer that has the replaced log. | Otherwise the originals fail: the node serves the fetched weights, as its neighbours do, and does not train them. `test_retained_snapshots.py` and `test_returning_samples.py` cover that case. |
 | Expected failures of `test_ambiguous_rows.py` and `test_earlier_corrections.py` | Two now expect a refusal, not a skip. A third, for a new recording with an added sensor, got varied labels. | A refusal restores no deleted row. The third's input equalled a file that gains a sensor, which must be skipped (P98); `bug-equal-files-are-one-recording.md` has what remains. |
@@ -143,6 +143,7 @@ Each is the recorded cost of a fix.
 | `test_crash_at_any_statement...` | It skipped all per-sample writes of the migration. It is now killed among them too. |
 | The exemption for wiped peers in `regression` | It had no test, and ignored a peer for ever if nobody else held one of its sensors. It now applies to each encoder. |
 | `test_small_drift.py` | A reduced scenario had replaced the whole one, although nothing shows that both fail for one cause. It now has both. |
+| `test_encoder_inputs.py` | A case with a trainable scale was replaced by a frozen one when it began to fail. It is back as an expected failure (`bug-trainable-scale-gets-normalised-readings.md`). |
 | `test_returning_samples.py` | No test showed that a node with fetched weights learns from samples that return. It goes from 40 to 65 points. |
 
 ### Changed, and as strict

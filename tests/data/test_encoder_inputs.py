@@ -107,3 +107,12 @@ def test_encoder_that_centres_a_short_trace_gets_it_at_unit_range():
     inputs = InputStage(build_config((8, 2)), "sensor", fit_state(traces, encoder=encoder))(torch.from_numpy(traces))
 
     assert 0.5 < (inputs - inputs[:, -1:]).std() < 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a trainable factor counts as the first layer")
+def test_trainable_scale_leaves_the_readings_at_unit_range():
+    encoder = FunctionEncoder(lambda encoder, readings: encoder.layer(readings / (1000 * encoder.layer.weight)))
+
+    inputs = InputStage(build_config((8, 2)), "sensor", fit_state(PIXELS, encoder=encoder))(torch.from_numpy(PIXELS))
+
+    assert 0.25 < (inputs / (1000 * encoder.layer.weight)).std() < 2

@@ -1,9 +1,9 @@
 # Copies of fewer than 16 samples train as independent rows
 
-- State: fixed
+- State: open: many copies of fewer than 16 samples with class or blockage labels train as independent rows, and one such node has an F1 of 18; copies with measured beam powers train once.
 - Rank: 2
 - Promises: P63, P64
-- Scripts: none
+- Scripts: `few_wide_states_train_once`
 - Found by: `benchmarks/long_faults.py --no-faults`, seeds 22, 45, 52, 58 and two more of the first 120
 - Tests: `tests/data/test_few_copied_samples.py::test_copies_of_few_measured_samples_train_once`
 
@@ -18,12 +18,14 @@ Each row's twin then gave a leave-one-out error of 0, which sets the kernels' we
 
 ## Fix
 
-A label or a reading with 24 distinct values is no such code, so its copies train once on any node.
+A label with 24 distinct values is a measurement, so its copies train once on any node. Other copies cannot be told from recurring
+states, and still train as repeats: in fleet 32, such a node has an F1 of 18, and 64 alone.
 
 ## Cost
 
-Copies of under 16 short readings with class labels still train as repeats, since they cannot be told from states.
+Noiseless states with such labels train once too. Of 8 similar states, all got their beam where it followed the reading, and 4 where the beams were random.
 
 ## Attempts that failed
 
 Without the exception, 12 states with codes of 16 values got a probability of 0.17 for their own class, in place of 1.0.
+Counting a reading of 24 distinct values as a measurement made a node misclassify its 8 states (`few_wide_states_train_once`), and was undone.

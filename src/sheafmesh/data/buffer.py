@@ -203,14 +203,15 @@ class SampleBuffer:
             {sensor: self._columns[sensor].values for sensor in self._config.sensors},
             {task: self._columns[task].values for task in self._config.tasks},
         )
-        arrays = (*samples.labels.values(), *(index.sketches.values for index in self._indexes.values()))
-        is_copy = find_copied_rows(self._reading_digests.values, self._label_digests.values, arrays)
+        sketches = [index.sketches.values for index in self._indexes.values()]
+        is_copy = find_copied_rows(
+            self._reading_digests.values, self._label_digests.values, samples.labels.values(), sketches
+        )
         ranks = retention.rank_proportionally(2 * groups + is_copy, self._label_digests.values, keys)
         kept = np.flatnonzero((ranks < MAX_SCENE_ROWS) & ~is_copy)
         samples = samples if len(kept) == len(ranks) else samples.select_rows(kept)
         scenes = find_first_rows(self._scenes[kept])
         counts = self.added_row_count, self._replaced_row_count
-        sketches = [index.sketches.values for index in self._indexes.values()]
         sketches = sketches if len(kept) == len(ranks) else [values[kept] for values in sketches]
         return TrainingRows(
             samples, keys[kept], scenes, ranks[kept], sketches, *counts, counts[0] - counts[1] - len(keys)

@@ -16,9 +16,9 @@ Digests = NDArray[np.uint64]
 
 # A label or a reading with this many distinct values is a measurement, which does not recur by chance,
 _MEASURED_VALUE_COUNT = 8
-# unless the node has fewer distinct readings than this, which may be the codes of some states,
+# unless the node has fewer distinct readings than this, which may be the codes of some states.
 _MIN_COPIED_READING_COUNT = 16
-# and it has fewer distinct values than this, as such a code has.
+# Then only a label with this many distinct values counts as a measurement.
 _MAX_CODE_VALUE_COUNT = 24
 # Other samples that all recur may be copies, or the stops of a route. This many of each serve both.
 _MAX_AMBIGUOUS_REPEATS = 3
@@ -56,18 +56,17 @@ def rank_rows(groups: NDArray[np.integer], priorities: NDArray[np.number] | None
 
 
 def find_copied_rows(
-    reading_digests: Digests, label_digests: Digests, arrays: Iterable[NDArray[np.floating]]
+    reading_digests: Digests, label_digests: Digests, labels: Iterable[NDArray[np.floating]], sketches: Iterable[Matrix]
 ) -> NDArray[np.bool_]:
     """Return which rows are an earlier one that was stored again. They would outweigh the heads' regularisation.
 
-    `arrays` are the labels and the sketches. If any reading occurs with different labels, readings recur by nature, as
-    on a fixed route, and no row is a copy.
+    If any reading occurs with different labels, readings recur by nature, as on a fixed route, and no row is a copy.
     """
     _, first_rows, inverse = np.unique(reading_digests, return_index=True, return_inverse=True)
     is_copy = np.zeros(len(inverse), np.bool_)
     may_be_codes = len(first_rows) < _MIN_COPIED_READING_COUNT
     if len(first_rows) < len(inverse) and np.array_equal(label_digests, label_digests[first_rows[inverse]]):
-        for values in arrays:
+        for values in labels if may_be_codes else (*labels, *sketches):
             value_counts = 1 + np.count_nonzero(
                 np.diff(np.sort(np.abs(values[first_rows]).astype(np.float32))) > 0, axis=1
             )

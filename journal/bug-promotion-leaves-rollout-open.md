@@ -23,3 +23,8 @@ The route waits up to 14 rounds until the rollout can end, and otherwise answers
 ## Cost
 
 A promotion can take that much longer. It needs no readings of an added sensor, since the heads ignore one on which they have not trained.
+
+## Attempts that failed
+
+With a wait of 14 rounds alone, a loaded node with rounds of 0.25 s got 409, since a catch-up ends only in a commit. The route now
+also waits for two commits after that time (`tests/runtime/test_slow_promotion.py`).

@@ -319,7 +319,7 @@ class NodeClient:
         self, method: str, path: str, body: bytes | None, headers: Mapping[str, str]
     ) -> tuple[bytes, dict[str, str]]:
         # A pin or a promotion is answered after the next commit, which is less than two rounds away.
-        wait_rounds = 2 * path.startswith("/v1/models/") + PROMOTION_WAIT_ROUNDS * (path == "/v1/models/promote")
+        wait_rounds = 2 * path.startswith("/v1/models/") + (PROMOTION_WAIT_ROUNDS + 2) * (path == "/v1/models/promote")
         wait_seconds = wait_rounds * self.config.fleet.round_seconds if self.config else 0
         timeout_seconds = REQUEST_TIMEOUT_SECONDS + wait_seconds
         connection = (

@@ -255,9 +255,19 @@ class NodeDriver:
         await self._wait_for_request_commit()
 
     async def wait_until_promotable(self) -> str | None:
-        """Wait for at most `PROMOTION_WAIT_ROUNDS`, and return what still prevents a promotion."""
+        """Return what still prevents a promotion after `PROMOTION_WAIT_ROUNDS` and two further commits.
+
+        A catch-up ends only in a commit, and the job that runs at the deadline may have begun long before it.
+        """
+
+        def count_commits() -> int:
+            counters = self.node.get_status(read_node_seconds()).counters
+            return counters.get("commits", 0) + counters.get("failed_commits", 0)
+
         deadline = read_node_seconds() + PROMOTION_WAIT_ROUNDS * self.config.fleet.round_seconds
         await self._poll_until(lambda: not self.node.find_promotion_obstacle() or read_node_seconds() >= deadline)
+        commit_count = count_commits() + 2
+        await self._poll_until(lambda: not self.node.find_promotion_obstacle() or count_commits() >= commit_count)
         return self.node.find_promotion_obstacle()
 
     async def finish_rollout(self) -> bool:

@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 3
 - Promises: P6, P119
-- Scripts: `small_budget_disables_sheaf`
+- Scripts: `small_budget_disables_sheaf`, `fragments_starve_neighbours`
 - Found by: an independent model that tested the core
 - Tests: `tests/node/test_section_traffic.py::test_accepted_budget_carries_beam_sections`, `tests/sheaf/test_fragments.py`
 
@@ -25,4 +25,4 @@ None at larger budgets. At small ones, a section takes several rounds for each n
 
 ## Attempts that failed
 
-None.
+At first, the links after a short last fragment lost their turns to empty messages. Of 8 neighbours, 2 or 3 never got a section.

@@ -165,7 +165,9 @@ class Sheaf:
                     encodings[id(item)] = (item, encode_projection(item) if is_encodable(item) else b"")
                 if 0 < len(part := encodings[id(item)][1]) <= free_bytes:
                     parts[item.key], free_bytes = part, free_bytes - len(part)
-                elif len(part) > max_bytes > FRAGMENT_OVERHEAD_BYTES and not (parts or messages):
+                elif len(part) > max_bytes > FRAGMENT_OVERHEAD_BYTES and not parts:
+                    if messages:
+                        return messages  # A fragment needs the whole budget, so this link keeps its turn.
                     fragment = self._fragment_links[peer_id].take_fragment(part, max_bytes)
                     if not self._fragment_links[peer_id].is_sending:
                         sent_rounds[item.key] = self._round

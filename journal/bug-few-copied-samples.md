@@ -1,6 +1,6 @@
 # Copies of fewer than 16 samples train as independent rows
 
-- State: open: many copies of fewer than 16 samples with class or blockage labels train as independent rows, and one such node has an F1 of 18; copies with measured beam powers train once.
+- State: open: many copies of fewer than 16 samples with class or blockage labels train as independent rows, and one such node fell 23 F1 points below its best; copies with measured beam powers train once.
 - Rank: 2
 - Promises: P63, P64
 - Scripts: `few_wide_states_train_once`

@@ -50,6 +50,9 @@ The later column also has the other fixes up to fcd39c9. No limit changed.
 | Fault seeds 995, 6502, 700165, 700348, 700534 and 700583 | 2 fail | 0 fail |
 | Other fault seeds | 0 of 107 fail | 0 of 555 unused seeds between 30000 and 30999 fail |
 
+A part of [the fix for copies](bug-few-copied-samples.md) was undone after those runs. It applied to two of the 120 fleets, of which
+2111 now fails by 23 points.
+
 ## Cost
 
 | | without members | with them |

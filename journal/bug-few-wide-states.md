@@ -1,6 +1,6 @@
 # Repeats of a few exact states of 24 or more values train once
 
-- State: open: If a sensor has under 16 exact states of 24 or more values, each trains once, and the node can answer wrongly on those states.
+- State: fixed
 - Rank: 2
 - Promises: P103
 - Scripts: `few_wide_states_train_once`
@@ -13,8 +13,12 @@ With 1,000 samples of 8 noiseless range profiles, the one positive state got a p
 
 ## Cause
 
-The fix for copies of fewer than 16 measured samples takes these repeats for copies, and 8 rows get a strongly regularised
-head. That fix stays, since real sensors have noise, and its bug took an F1 from 39 to 4.
+The fix for copies of fewer than 16 measured samples took these repeats for copies, and 8 rows got a strongly regularised
+head.
+
+## Fix
+
+That part of the fix was undone, so [its bug](bug-few-copied-samples.md) is open again for class and blockage labels.
 
 ## Attempts that failed
 

@@ -1,7 +1,6 @@
 """A sensor with a few exact states of many values."""
 
 import numpy as np
-import pytest
 
 from sheafmesh.config import EncoderDefinition
 from sheafmesh.model.predictor import Predictor
@@ -10,7 +9,6 @@ from sheafmesh.storage.types import SampleBatch
 from tests.model.support import build_config, create_encoders, create_trainer
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="repeats of wide states count as copies, and train once")
 def test_each_stored_state_gets_its_label():
     config = build_config(("radar",), ("blockage",), radar=EncoderDefinition(input_shape=(64,)))
     readings = np.exp(-np.square(np.linspace(0, 1, 64) - 0.3 - 0.05 * np.arange(8)[:, None]) / 0.1)

@@ -1,6 +1,6 @@
 # `drift-small` misses its own expectation on some seeds
 
-- State: open: After a small turn with few new labels, the mesh may close only 85% of its gap to central training, where `drift-small` expects 90%.
+- State: open: In a fleet of small nodes, the privacy budgets limit the shared encoders: the mesh may close only 85% of its gap to central training, where `drift-small` expects 90%.
 - Rank: 3
 - Promises: P113
 - Scripts: none
@@ -14,9 +14,11 @@ Seed 0 passes.
 
 ## Cause
 
-It was not traced in the whole scenario. With 8 nodes of 10 to 60 labels and 40 rounds, the mesh closes 51% of the gap, and 99% with
-`encoder.privacy=off`, so there the privacy budgets limit the shared encoder.
+The privacy budgets, and not the drift correction. The unchanged group misses too, at 87 to 89%. With
+`encoder.privacy=off`, the same seed closes 99% in both groups at 3f129c4. A reduced scenario of 8 nodes shows the same.
 
-## Fix
+## Attempts that failed
 
-None was tried. The test of the whole scenario runs only with `--runxfail`, since it takes about 10 minutes on 4 cores.
+Spending 3% of the remaining budget a round, in place of 8%, closes 87.6% in place of 85.5%. A larger budget would weaken P53.
+
+The test of the reduced scenario always runs. That of the whole one needs `--runxfail`, since it takes about 10 minutes on 4 cores.

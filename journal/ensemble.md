@@ -48,7 +48,7 @@ The later column also has the other fixes up to fcd39c9. No limit changed.
 | --- | --- | --- |
 | `long_faults.py --no-faults`, failing fleets | 15 of seeds 0 to 119 | 0 of the unused seeds 2000 to 2119; 34, 90 and 175 pass |
 | Fault seeds 995, 6502, 700165, 700348, 700534 and 700583 | 2 fail | 0 fail |
-| Other fault seeds | 0 of 107 fail | 0 of 555 unused seeds between 30000 and 30999 fail |
+| Other fault seeds | 0 of 107 fail | 0 of the unused seeds 30000 to 30999 fail |
 
 A part of [the fix for copies](bug-few-copied-samples.md) was undone after those runs. It applied to two of the 120 fleets, of which
 2111 now fails by 23 points.

@@ -1,19 +1,23 @@
 # Bugs since 0.3.0
 
-Of 252 bugs, 228 are fixed and 24 are not. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
+Of 258 bugs, 228 are fixed and 30 are not. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
 hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any other broken promise.
 
 | rank | bug | state |
 | --- | --- | --- |
 | 2 | [A change that leaves one best beam for all users is not corrected](bug-constant-new-labels.md) | given up: If an obstacle leaves one best beam for all users, the old labels are not corrected, and the node follows only once the new ones outweigh them or they are deleted. |
+| 2 | [A few random labels can agree on a turn](bug-few-random-labels-agree.md) | given up: In about 2% of cases, 4 to 8 random new labels agree on a turn by chance, which turns the older labels until later ones refute it. |
 | 2 | [A file from before a class was inserted under an earlier release is not recognised](bug-class-inserted-before-upgrade.md) | open: If a class was inserted before others under a release before 0.4.0, ingesting an older file again conflicts or, without ids, stores its rows twice and restores deleted ones. |
+| 2 | [A module with both a task and an encoder is imported without a seed](bug-task-import-is-unseeded.md) | open: If one file defines both a task and an encoder, random constants at its top level differ in each process, which breaks exports and pins; seed them in that file. |
 | 2 | [A node can score less in the mesh than alone](bug-worse-than-alone.md) | open: a node with few labels can score less than it would alone, by up to 9.4 points in the ray-traced city and 16 with a very narrow encoder. |
 | 2 | [A node that left with a wrong file wins a fork while the fleet's main holder is down](bug-briefly-shared-deletion-wins-fork.md) | open: a node that ingests a wrong file shortly before a partition, and replaces it while cut off, can replace the fleet's encoder if the main holder is down at the heal; wipe its data directory before linking it. |
 | 2 | [A node that was down accepts a revoked key until it hears of the revocation (K17)](bug-uninformed-node-accepts-revoked-key.md) | given up: A node that was down during a revocation, or whose whole machine was restored, accepts the key until it hears an informed neighbour, unless its `fleet.toml` is current. |
 | 2 | [A node without earlier models can fall below its best score](bug-wipe-erases-earlier-models.md) | open: a small node that is wiped loses the earlier models that it averages, and can then score 3.7 points below its best; nodes with over 256 samples take none, and one fell by 2.5. |
 | 2 | [After a neighbour's true turn, one outlier turns an unchanged node's labels](bug-outlier-after-true-report.md) | given up: After a neighbour's antenna has really turned, one outlier can turn an unchanged node's labels, usually until its next label arrives. |
+| 2 | [An encoder that divides by a trainable scale gets normalised readings](bug-trainable-scale-gets-normalised-readings.md) | open: An encoder that divides its readings by a large trainable parameter gets them normalised and barely learns; freeze that parameter. |
 | 2 | [An upgraded fleet gets some fixes only when its operator turns them on](bug-existing-fleet-keeps-old-rules.md) | given up: An upgraded fleet still reads positive dB as linear powers, and mishandles some encoders, until it sets `strict_input` and `format_version = 4` as the changelog says. |
 | 2 | [Copies can disagree at the bound behind failing links, or while an entry is in flight](bug-copies-disagree-at-bound.md) | open: a holder behind failing links, or one that is a single entry behind in a small fleet that learns fast, can be over the disagreement threshold at the bound. |
+| 2 | [Copies of fewer than 16 samples train as independent rows](bug-few-copied-samples.md) | open: many copies of fewer than 16 samples with class or blockage labels train as independent rows, and one such node fell 23 F1 points below its best; copies with measured beam powers train once. |
 | 2 | [Noisy repeats of many static scenes earn a privacy budget (K14)](bug-unrecognised-static-scenes.md) | open: a neighbour may rebuild static scenes if there are 15 or more with noise as large as their differences, or if a few are repeated beside 350 distinct rows. |
 | 2 | [Rows without ids that an earlier release deleted return after a task is removed](bug-old-tombstones-hash-whole-rows.md) | given up: A file without ids whose rows were all deleted before 0.4.0 returns if its first ingest after the upgrade has fewer arrays, and any row deleted then can return if it lacks a late label, so ingest such files once before changing the node. |
 | 2 | [Sections give away the head of a node that has all of an area's labels (K16)](bug-sections-reveal-only-head.md) | given up: if one node has all of an area's labels, a neighbour with a few labels gets as good a head from its sections; `sheaf.mode=off` prevents that. |
@@ -22,13 +26,15 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 3 | [A flood of replays from ever new addresses keeps new guests out (K17)](bug-replay-flood-delays-new-links.md) | given up: While someone replays introductions from ever new addresses or ports, a node may admit no new guest and find no peer that has moved; links that are up keep working. |
 | 3 | [A node exits at its start if the disk refuses every write](bug-start-needs-a-writable-disk.md) | open: If its disk refuses every write, as a read-only one does, a starting node exits with the error instead of serving its stored model. |
 | 3 | [A node that restarts at once with a corrected wall clock catches up first](bug-corrected-clock-delays-readiness.md) | given up: A node that restarts at once, but with a wall clock that was set forward by over 4 rounds, answers 503 for 3 to 6 rounds. |
-| 3 | [A repeat of a short discrete file can store rows that its first ingest skipped](bug-chance-matches-are-not-remembered.md) | open: Without an `id` column, repeating a file of a discrete sensor can store rows that its first ingest took for those of another file, and a file that a release before 0.4.0 had partly merged is stored whole again. |
+| 3 | [A repeat of a short discrete file can store rows that its first ingest skipped](bug-chance-matches-are-not-remembered.md) | open: Without an `id` column, a file of a discrete sensor that was partly taken for another can store further or duplicate rows when it is repeated or has grown, and a file that a release before 0.4.0 had partly merged is stored whole again. |
 | 3 | [A rollout can end a few points below the retained model](bug-rollout-ends-on-few-rows.md) | open: a rollout can end on a gain that its few held-out rows measured by chance, and a node then scores up to 3 points lower until the new encoder has trained further. |
 | 3 | [Two neighbours that boot with the same fast clock move the fleet's round for good (K19)](bug-fast-clocks-move-round.md) | given up: Two neighbours that boot with the same fast clock, while they hear no running node, move the fleet's round forward when they rejoin. |
 | 3 | [Without ids, a new file that could be a version of an earlier one loses its equal rows](bug-equal-files-are-one-recording.md) | given up: Without an `id` column, a new file loses the rows that it shares with an earlier one if it could be a copy, part, continuation or edit of it, as a short file of a discrete sensor can. |
 | 3 | [Without ids, deleted rows of a discrete sensor return in a file that is unlike their own](bug-subset-of-discrete-file-returns.md) | given up: Without an `id` column, deleted rows with few distinct values are stored again if they come in a much changed file, such as a random subset, a shuffled mix with new rows, or a rolling log whose overlap has few changes. |
-| 3 | [`drift-small` misses its own expectation on some seeds](bug-small-drift-misses-expectation.md) | open: After a small turn with few new labels, the mesh may close only 85% of its gap to central training, where `drift-small` expects 90%. |
+| 3 | [`drift-small` misses its own expectation on some seeds](bug-small-drift-misses-expectation.md) | open: In a fleet of small nodes, the privacy budgets limit the shared encoders: the mesh may close only 85% of its gap to central training, where `drift-small` expects 90%. |
+| 3 | [`encoders_in_sync` is true while earlier models give part of the answer](bug-sync-flag-ignores-earlier-models.md) | open: a small node answers with `encoders_in_sync` true although its earlier models, which may come from a lost branch or from `local`, have up to two thirds of the weight. |
 | 3 | [`export` writes no file for an encoder that leaves PyTorch, or loops on a value](bug-export-needs-tensor-code.md) | given up: `export` fails with an error for an encoder that calls NumPy or `float` on its readings, loops on their values, looks up indices after a branch on them, or has a sparse attribute. |
+| 3 | [`held_out_score` stays too high after an upgrade from 0.1.0 through a later release](bug-score-after-indirect-upgrade.md) | given up: On a node that was upgraded from 0.1.0 to 0.2.0 or 0.3.0, `held_out_score` is too high while the encoders remember the samples of 0.1.0. |
 | 1 | [A branch that loses to a log with four times its evidence is discarded uncompared](bug-lost-fork-skips-blend.md) | fixed |
 | 1 | [A change of the fleet discards the better half of a served blend](bug-change-discards-blend.md) | fixed |
 | 1 | [A class that is added after another was removed inherits its samples](bug-added-class-inherits-labels.md) | fixed |
@@ -172,7 +178,6 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [Buses that fill their slots with each other never link to the fleet again](bug-bus-group-never-rejoins.md) | fixed |
 | 2 | [Buses that list each other leave a later one without a link](bug-mutual-candidates-isolate-node.md) | fixed |
 | 2 | [Columns x0, y0, z0, ... are stored transposed](bug-point-columns-transposed.md) | fixed |
-| 2 | [Copies of fewer than 16 samples train as independent rows](bug-few-copied-samples.md) | fixed |
 | 2 | [Empty buses that fill each other's slots report being in sync](bug-depot-buses-verify-each-other.md) | fixed |
 | 2 | [Holders that spent their privacy budgets on a lost branch count as evidence of the winner](bug-spent-holders-inflate-evidence.md) | fixed |
 | 2 | [Ids from Parquet, MATLAB and savetxt are lost or changed](bug-file-ids-changed.md) | fixed |
@@ -185,6 +190,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [One fast oscillator makes current disks look outdated](bug-clock-drift-delays-restart.md) | fixed |
 | 2 | [One huge label of a user's task stopped the encoder's training for all tasks](bug-large-target-stops-training.md) | fixed |
 | 2 | [One long point cloud took over a gigabyte in a prediction](bug-long-reading-memory.md) | fixed |
+| 2 | [Repeats of a few exact states of 24 or more values train once](bug-few-wide-states.md) | fixed |
 | 2 | [Rows that get the bias in a rollout are not counted](bug-prior-row-count-ignores-rollout.md) | fixed |
 | 2 | [Setting `power_unit` makes pinned and saved models unusable](bug-power-unit-disables-pin.md) | fixed |
 | 2 | [Shuffled copies of samples degrade the model, while the status says 100](bug-shuffled-duplicates.md) | fixed |

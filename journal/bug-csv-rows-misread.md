@@ -3,9 +3,9 @@
 - State: fixed
 - Rank: 1
 - Promises: P93, P96
-- Scripts: `csv_short_row_shifts_cells`, `csv_summary_rows_become_samples`, `csv_rows_dropped_without_note`, `ignored_text_column_refuses_file`, `subtotals_above_groups_become_samples`
+- Scripts: `csv_short_row_shifts_cells`, `csv_summary_rows_become_samples`, `csv_rows_dropped_without_note`, `ignored_text_column_refuses_file`, `subtotals_above_groups_become_samples`, `extra_cell_before_empty_column_shifts_row`
 - Found by: an independent model that tested files
-- Tests: `tests/runtime/test_file_content.py::test_ambiguous_table_is_refused`, `tests/runtime/test_file_content.py::test_only_the_measurements_are_read`
+- Tests: `tests/runtime/test_file_content.py::test_ambiguous_table_is_refused`, `tests/runtime/test_file_content.py::test_only_the_measurements_are_read`, `tests/runtime/test_file_content.py::test_row_with_an_extra_cell_before_an_empty_column_is_refused`
 
 ## How it showed
 
@@ -31,3 +31,5 @@ A row that omits a note which most rows have is refused. A summary row without a
 
 - Refusing every row with fewer cells than headings also refused files whose last column is a rare note.
 - Recognising summaries by their label alone refused a column of `iPhone 15 Pro Max`, as a second tester showed.
+
+A row with an extra cell before an empty last column was still stored shifted. That is now refused.

@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 1
 - Promises: P84, P138
-- Scripts: none
+- Scripts: `sample_export_swaps_classes`, none
 - Found by: an independent model that tested ingest and the file readers
 - Tests: `tests/storage/test_class_changes.py::test_export_keeps_its_classes_after_a_reordering`
 

@@ -3,9 +3,9 @@
 - State: fixed
 - Rank: 2
 - Promises: P94
-- Scripts: `point_columns_are_transposed`, `wildcard_blocks_are_interleaved`, `intensity_wildcard_scrambles_points`
+- Scripts: `point_columns_are_transposed`, `wildcard_blocks_are_interleaved`, `intensity_wildcard_scrambles_points`, `uneven_wildcards_scramble_points`
 - Found by: an independent model that tested the other testers' leads
-- Tests: `tests/runtime/test_file_content.py::test_coordinates_before_point_indices`
+- Tests: `tests/runtime/test_file_content.py::test_coordinates_before_point_indices`, `tests/runtime/test_file_content.py::test_wildcards_of_coordinates_with_an_unnumbered_match_are_refused`
 
 ## How it showed
 
@@ -28,3 +28,5 @@ None.
 
 Interleaving wildcards whenever their count matched the last axis scrambled `p0_*,p1_*,p2_*`. They must name coordinates,
 and those that may be either, such as `range*,azimuth*`, are refused.
+
+With one unnumbered match, `x*,y*` was still stored as blocks. That is now refused.

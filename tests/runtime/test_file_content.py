@@ -151,6 +151,18 @@ def test_wildcards_that_may_be_blocks_or_coordinates_are_refused(tmp_path):
         read_file(tmp_path / "a.csv", build_config((-1, 2)), ["sensor=range*,angle*"])
 
 
+@pytest.mark.parametrize("header", ["x,y,x_1,y_1,x_2,y_2", "x0,y0,x1,y1,x_speed,y_speed"])
+def test_wildcards_of_coordinates_with_an_unnumbered_match_are_refused(tmp_path, header):
+    (tmp_path / "a.csv").write_text(f"{header},beam\n1,2,3,4,5,6,0\n")
+    with pytest.raises(InputError, match="may be a block or one coordinate"):
+        read_file(tmp_path / "a.csv", build_config((-1, 2)), ["sensor=x*,y*"])
+
+
+def test_row_with_an_extra_cell_before_an_empty_column_is_refused(read_csv):
+    with pytest.raises(InputError, match="line 3: more cells"):
+        read_csv("sensor_0,sensor_1,beam,notes", "900,4,1,", "1,200,3,2,", "902,4,3,", config=build_config((2,)))
+
+
 def test_numbered_lists_that_may_be_points_or_coordinates_are_refused(read_csv):
     with pytest.raises(InputError, match="may be a row or a column"):
         read_csv("sensor_0,sensor_1,beam", '"[1,2]","[3,4]",1', config=build_config((-1, 2)))

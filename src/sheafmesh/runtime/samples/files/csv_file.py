@@ -95,8 +95,10 @@ def _select_sample_rows(table: CsvTable, types: Mapping[int, ColumnType]) -> lis
             f"line {line_number} has no line end, so its last cell {cells[-1]!r:.80} may be incomplete; add a "
             "line end if the file is complete, or pass ingest --growing to skip that line"
         )
+    # Where last cells are empty, an empty surplus cell may have been shifted there.
+    has_empty_end = any(len(cells) == usual_count and not cells[-1] for _, cells in rows)
     for line_number, cells in rows:
-        if len(cells) > len(headings) and any(cells[len(headings) :]):
+        if len(cells) > len(headings) and (any(cells[len(headings) :]) or (has_empty_end and len(cells) > usual_count)):
             raise InputError(f"line {line_number}: more cells than headings, at {cells[len(headings) :]!s:.80}")
         # Where rows end in a delimiter, one that has lost a cell still has as many as there are headings.
         if len(cells) < used_count or (len(cells) < usual_count and not cells[used_count - 1]):

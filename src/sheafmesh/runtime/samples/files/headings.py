@@ -118,9 +118,10 @@ def are_coordinate_groups(groups: Sequence[Sequence[str]]) -> bool | None:
     names = [words - set.intersection(*common_words) for words in common_words]
     indices = [[row - common for row in words] for words, common in zip(group_words, common_words, strict=True)]
     is_numbered = all(row and all(map(str.isdecimal, row)) for row in indices[0])
+    are_axes = all(len(name) == 1 and name <= {*_PART_RANKS, "i", "q"} for name in names)
     if not is_numbered or indices.count(indices[0]) < len(groups) or any(map(str.isdecimal, set.union(*names))):
-        return False
-    return all(len(name) == 1 and name <= {*_PART_RANKS, "i", "q"} for name in names) or None
+        return None if are_axes and max(map(len, groups)) > 1 else False
+    return are_axes or None
 
 
 def order_matches(headings: Sequence[str], classes: Sequence[str]) -> list[str] | None:

@@ -109,6 +109,12 @@ class ForwardHook(Plain):
         return self.last(self.features["hidden"].relu().mean(1))
 
 
+class InnerForwardHook(ForwardHook):
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.first = nn.Sequential(self.first, nn.ReLU())
+
+
 class KeptTensor(Plain):
     def forward(self, readings):
         self.hidden = self.first(readings).relu()

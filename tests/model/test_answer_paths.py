@@ -37,6 +37,7 @@ ENCODERS = [
     idioms.Lambda,
     idioms.CachedEncoding,
     idioms.ForwardHook,
+    idioms.InnerForwardHook,
     idioms.KeptTensor,
     idioms.WeightNorm,
     idioms.Lock,

@@ -146,6 +146,7 @@ def verify_split(split: FrozenSplit, module: nn.Module, inputs: Tensor) -> bool:
     try:
         with torch.no_grad():
             features, expected = split.compute_features(module, inputs), module(inputs[1:].flip(0))
+            module(inputs.clone())  # A resumed pass must not rely on what a hook has kept from the last one.
     except Exception:  # The module is the user's code.
         return False
     return _is_result_equal(split, module, [features[1:].flip(0)], expected)

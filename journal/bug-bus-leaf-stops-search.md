@@ -1,6 +1,6 @@
 # A bus's second node without candidates counts as stationary
 
-- State: open: Buses that have filled their slots with each other stop searching if one has a wired peer without `candidates`; give that node candidates too.
+- State: fixed
 - Rank: 3
 - Promises: P18, P126
 - Scripts: `bus_leaf_stops_search`
@@ -13,15 +13,16 @@ A [group of buses with full slots](bug-bus-group-never-rejoins.md) did not link 
 
 ## Cause
 
-Every node without candidates has the root 0, also one that travels with a bus.
+Every peer without candidates counted as the root 0, also one that travels with a bus.
 
 ## Fix
 
-None has been tried. A node could count as stationary only if it hosts a guest, or has a peer without candidates.
+Only an announced root counts. A node without candidates announces it to its guests alone.
 
 ## Cost
 
-None.
+A stationary node with candidates keeps searching, with up to 4% of its budget, until a candidate leads to a node
+without any.
 
 ## Attempts that failed
 

@@ -41,12 +41,7 @@ def test_group_links_to_a_stationary_candidate_that_starts_later():
     assert_connected_and_stable(network)
 
 
-LEAF_LOOKS_STATIONARY = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-bus-leaf-stops-search.md"
-)
-
-
-@pytest.mark.parametrize("candidate_ids", [["absent"], pytest.param([], marks=LEAF_LOOKS_STATIONARY)])
+@pytest.mark.parametrize("candidate_ids", [["absent"], []])
 def test_group_with_a_wired_pair_of_moving_nodes_keeps_searching(candidate_ids):
     network = Network()
     start_group(network, "bus", ["roof"])

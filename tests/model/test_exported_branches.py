@@ -92,6 +92,20 @@ class IntegerPadding(idioms.Plain):
         return super().forward(torch.nn.functional.pad(readings.nan_to_num(), (0, 0, 0, int(-readings.shape[1] % 4))))
 
 
+class IntegerScaleAndType(idioms.Plain):
+    def forward(self, readings):
+        mask = (readings > 0).to(int) + torch.ones(4, dtype=int)
+        return super().forward(readings.nan_to_num() * mask / (1 + int(readings.shape[1] // 64)))
+
+
+def test_export_with_int_as_a_conversion_and_as_a_dtype_takes_long_readings(tmp_path):
+    config = build_config(IntegerScaleAndType, shape=(-1, 4))
+    model = train_model(config, draw_samples(config, 40), 1)
+    readings = np.random.default_rng(0).normal(size=(2, 200, 4))
+    expected = Predictor(config).predict(model, "beam", {"sensor": readings})
+    np.testing.assert_allclose(load_exported_model(config, model, tmp_path)(readings), expected, atol=TOLERANCE)
+
+
 def test_export_with_an_integer_of_the_length_takes_any_length(tmp_path):
     config = build_config(IntegerPadding, shape=(-1, 4))
     model = train_model(config, draw_samples(config, 40), 1)

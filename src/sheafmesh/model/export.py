@@ -16,6 +16,7 @@ from torch import Tensor, nn
 from torch.fx.experimental import _config as symbolic_shape_config
 from torch.fx.experimental.symbolic_shapes import statically_known_true
 from torch.overrides import TorchFunctionMode
+from torch.utils._pytree import tree_map
 
 from sheafmesh.config import VARIABLE_LENGTH, NodeConfig
 from sheafmesh.data.readings import create_example_readings
@@ -162,6 +163,12 @@ class _IntType(type):
 
     def __call__(cls, *arguments: Any, **keywords: Any) -> Any:
         return arguments[0] if arguments and isinstance(arguments[0], torch.SymInt) else int(*arguments, **keywords)
+
+    @classmethod
+    def __torch_function__(cls, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        """PyTorch takes only `int` itself as a dtype."""
+        args, kwargs = tree_map(lambda item: int if isinstance(item, _IntType) else item, (args, kwargs or {}))
+        return func(*args, **kwargs)
 
     def __instancecheck__(cls, value: object) -> bool:
         return isinstance(value, int | torch.SymInt)

@@ -9,11 +9,9 @@ None has a test. [The list of bugs](bugs.md) has those that were confirmed.
 - The privacy budget's hashes missed up to half of very noisy repeated scenes, which would renew their budget.
 - With a sensor that has only 12 rows, requests with that sensor alone get status 200 at a score of 17 to 25.
 - A slow sensor's rolling log that spans two earlier files can be stored again.
-- An encoder with both `int(length // 64)` and `.to(int)` exports a file that refuses long readings.
 - With an encoder that takes a logarithm, `held_out_score` once became null and stayed so.
 - At 50% loss, a wrong clock takes 23 to 36 rounds to be confirmed.
 - `holder_count` can be too high, and a leaf lags while `budget_bytes` is being lowered.
-- A half-closed HTTP connection gets no answer, and `/v1/revocations` accepts more than 1 MiB of JSON.
 
 These tests pass close to their limits, so a change to early training can fail them:
 `test_loser_blends_with_its_branch_only_if_the_winner_trained_apart`, `test_node_that_answers_before_it_has_caught_up_is_found` and

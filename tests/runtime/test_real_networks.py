@@ -132,6 +132,7 @@ def test_bad_revocations_are_refused_and_a_failed_write_is_repeated(tmp_path):
         for bad_body, message in ((json.dumps(document), b"did not sign"), (b"\xff", b"expected"), (b"{}", b"missing")):
             status, answer = node.send_request("POST", "/v1/revocations", bad_body)
             assert (status, message in answer) == (400, True)
+        assert node.send_request("POST", "/v1/revocations", body.ljust(2**20 + 1))[0] == 413
         assert json.loads(node.send_request("GET", "/v1/revocations")[1]) == {"revocations": []}
         path.with_suffix(".new").mkdir()
         assert node.send_request("POST", "/v1/revocations", body)[0] == 503

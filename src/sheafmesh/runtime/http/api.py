@@ -231,7 +231,9 @@ class ManagementRoutes:
         return web.Response(body=body, content_type="application/json")
 
     async def add_revocations(self, request: web.Request) -> web.Response:
-        revocations = decode_revocations(await read_body(request))
+        body = await read_body(request)
+        tensors.check_json_size(body, "send the revocations in parts")
+        revocations = decode_revocations(body)
         async with self.get_write_slot():
             added_count, total_count = await self._driver.run_on_node_loop(self._driver.add_revocations(revocations))
         return build_json_response({"added_count": added_count, "revoked_count": total_count})

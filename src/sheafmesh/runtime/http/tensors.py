@@ -96,10 +96,15 @@ def format_node_header(config: NodeConfig) -> str:
     return f"{config.id} {config.fleet.authority_key}"
 
 
+def check_json_size(data: bytes, advice: str) -> None:
+    """Raise `SizeLimitError`, with `advice`, if `data` exceeds `MAX_JSON_BYTES`."""
+    if len(data) > MAX_JSON_BYTES:
+        raise SizeLimitError(f"{len(data)} bytes of JSON exceed the limit of {MAX_JSON_BYTES}; {advice}")
+
+
 def parse_json(data: bytes) -> Any:
     """Parse JSON of at most `MAX_JSON_BYTES`. `NaN` is accepted, because tritonclient writes it."""
-    if len(data) > MAX_JSON_BYTES:
-        raise SizeLimitError(f"{len(data)} bytes of JSON exceed the limit of {MAX_JSON_BYTES}; use binary tensors")
+    check_json_size(data, "use binary tensors")
     try:
         return json.loads(data)
     except (ValueError, RecursionError) as error:

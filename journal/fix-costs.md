@@ -14,5 +14,4 @@ python -m benchmarks.targets runs/targets scenarios/district.toml --round-count 
 
 The CPU time includes the simulator and the scoring. Requests per second have not been measured again.
 
-If many samples lack one sensor, PyTorch answers in place of the recorded program, in 5.0 ms against 3.2 (`sensor_gaps_slow_predictions`).
 After an added class, ingesting one row into 60,000 without ids and with a constant sensor takes 7 s against 1 (`one_row_ingest_loads_all_histories`).

@@ -61,6 +61,15 @@ def test_program_for_incomplete_readings_masks_any_row_whichever_was_missing_at_
     assert not repeat_prediction(predictor, executor, model, "beam", inputs)
 
 
+def test_kernel_head_with_a_subset_of_the_sensors_gets_a_program(executor):
+    config = build_config(("radar", "position"))
+    samples, inputs = render_samples(config, 100), render_samples(config, 2, seed=1).inputs
+    samples.inputs["radar"][30:] = np.nan
+    model = train_model(config, samples, 2)
+
+    assert not repeat_prediction(Predictor(config, executor), executor, model, "beam", inputs)
+
+
 def scale_model(model, factor):
     encoders, private = (
         {name: array * factor for name, array in part.items()} for part in (model.encoders, model.private)

@@ -142,7 +142,7 @@ class KernelHead(nn.Module):
         prefix, first_layer = get_kernel_prefix(name, source), PRIORS[source].first_layer
         self.layer_indices = slice(first_layer, first_layer + len(private[f"{prefix}amplitudes"]))
         own_sensors = sorted(list_kernel_sensors(prefix, private), key=sensors.index)
-        self.sensor_indices = slice(None) if len(own_sensors) == len(sensors) else list(map(sensors.index, own_sensors))
+        self.sensor_indices = None if len(own_sensors) == len(sensors) else list(map(sensors.index, own_sensors))
         head = torch.tensor(private[f"{prefix}head"])
         head = functional.pad(head, (private[name].shape[1] - head.shape[1], 0))
         self.register_buffer("head", scale_task_features(task, head))
@@ -154,10 +154,15 @@ class KernelHead(nn.Module):
 
     def forward(self, features: Tensor, layers: Tensor, is_present: Tensor | None) -> Tensor:
         """Take the fused features, and the layers and the presence of the model's `sensors`."""
-        layers = layers[:, self.sensor_indices, self.layer_indices]
+        layers = self._select_sensors(layers[:, :, self.layer_indices])
         values = Kernel(self.frames, self.centres, self.amplitudes).evaluate_rows(layers)
         outputs = features @ self.head.T + values @ self.coefficients.T
-        return outputs if is_present is None else outputs.where(is_present[:, self.sensor_indices].all(1, True), 0)
+        return outputs if is_present is None else outputs.where(self._select_sensors(is_present).all(1, True), 0)
+
+    def _select_sensors(self, values: Tensor) -> Tensor:
+        """A recorded program cannot index with a list."""
+        indices = self.sensor_indices
+        return values if indices is None else torch.cat([values[:, index : index + 1] for index in indices], 1)
 
 
 def load_kernel_heads(task: Task, name: str, sensors: Sequence[str], private: Mapping[str, FloatArray]) -> nn.Module:

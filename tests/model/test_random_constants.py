@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from sheafmesh.config import TaskDefinition
 from sheafmesh.data import adapters
+from sheafmesh.data.factories import import_user_modules
 from sheafmesh.model import encoders
 from sheafmesh.tasks.registry import create_task
 from tests.model import idioms
@@ -68,12 +69,7 @@ def test_factory_may_change_its_arguments():
     assert encoders.get_encoder_layout(fleet, "sensor") == ((8, 25), (16, 9))
 
 
-UNSEEDED_TASK_IMPORT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-task-import-is-unseeded.md"
-)
-
-
-@pytest.mark.parametrize("has_task", [False, pytest.param(True, marks=UNSEEDED_TASK_IMPORT)])
+@pytest.mark.parametrize("has_task", [False, True])
 def test_constant_that_is_drawn_at_import_is_the_same_in_each_process(tmp_path, monkeypatch, has_task):
     source = "import torch\nfrom tests.model.idioms import Plain, TensorTask\nCONSTANT = torch.randn(4)\n"
     (tmp_path / "random_import.py").write_text(source)
@@ -83,6 +79,7 @@ def test_constant_that_is_drawn_at_import_is_the_same_in_each_process(tmp_path, 
     for _ in range(2):
         encoders._build_prototype.cache_clear()
         if has_task:
+            import_user_modules(replace(idioms.build_config(), fleet=fleet))
             create_task("beam", TaskDefinition(factory="random_import:TensorTask"))
         encoders.get_prototype(fleet, "sensor")
         constants.append(sys.modules.pop("random_import").CONSTANT)

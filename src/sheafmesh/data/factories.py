@@ -6,13 +6,14 @@ import random
 import threading
 import zlib
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Any
 
 import numpy as np
 import torch
 from torch import Tensor, nn
 
+from sheafmesh.config import NodeConfig
 from sheafmesh.data.module_copy import copy_module
 from sheafmesh.tasks.isolation import USER_ERRORS
 
@@ -51,6 +52,23 @@ def import_factory(name: str) -> Any:
         np.random.set_state(states[0])
         random.setstate(states[1])
     return factory
+
+
+def import_user_modules(config: NodeConfig) -> None:
+    """Import the modules of the node's factories before `get_tasks` does, which has no PyTorch to seed.
+
+    The encoders come first, so that their constants do not depend on the node's adapters and tasks. Building a factory
+    reports its errors.
+    """
+    fleet = config.fleet
+    if fleet.format_version >= FIRST_REPRODUCIBLE_VERSION:
+        names = [fleet.encoders[sensor].factory for sensor in sorted(config.sensors)]
+        names += [adapter.factory for adapter in config.adapters.values()]
+        names += [fleet.tasks[task].factory or task for task in config.tasks]
+        for name in names:
+            if ":" in name:
+                with suppress(*USER_ERRORS):
+                    import_factory(name)
 
 
 def verify_equal_builds(first: nn.Module, second: nn.Module, example: Tensor) -> None:

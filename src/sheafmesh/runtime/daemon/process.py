@@ -14,6 +14,7 @@ import uvloop
 
 from sheafmesh.allocator import configure_allocator
 from sheafmesh.config import InputError, NodeConfig, validate_node_config
+from sheafmesh.data.factories import import_user_modules
 from sheafmesh.mesh.identity import Identity
 from sheafmesh.mesh.paths import LINK_TIMEOUT_ROUNDS
 from sheafmesh.runtime.daemon.descriptors import reserve_descriptors
@@ -47,6 +48,7 @@ def run_node(config: NodeConfig, identity: Identity | None = None) -> None:
     configure_allocator()
     torch.set_num_threads(1)
     sys.setswitchinterval(GIL_SWITCH_INTERVAL_SECONDS)
+    import_user_modules(config)
     try:
         uvloop.run(_serve_node(config, identity or load_identity(config.identity_file), load_node_token(config)))
     except StorageError as error:

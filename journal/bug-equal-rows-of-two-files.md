@@ -33,8 +33,7 @@ a discrete file, counts as a new recording, deleted rows included. In 0.3.0 all 
 
 CPU seconds for 100,000 rows, from one run each on a busy machine: adding distinct rows went from 3.9 to 5.4, and repeating
 them from 3.1 to 4.2. Repeating discrete rows went from 3.8 to 8.7. A file whose rows recur loads every equal sample, so
-1,000 more took 4.1 in place of 0.05. Beside 60,000 samples with the same position and other arrays or
-classes, one row took 7 s in place of 1. Rows with ids are unaffected.
+1,000 more took 4.1 in place of 0.05. Rows with ids are unaffected.
 
 ## Attempts and alternatives
 

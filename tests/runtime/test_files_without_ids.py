@@ -7,7 +7,7 @@ from sheafmesh.runtime import client as client_module
 from sheafmesh.runtime.client import NodeClient, NodeRequestError, SampleSelection
 from sheafmesh.runtime.ingestion import open_node
 from sheafmesh.runtime.samples.batches import encode_samples, validate_samples
-from sheafmesh.storage.file_matching import HISTORY_PAGE_SIZE
+from sheafmesh.storage.sample_history import HISTORY_PAGE_SIZE
 from tests.runtime.support import NodeProcess, build_config
 
 ROW_COUNT = HISTORY_PAGE_SIZE // 2 + 1

@@ -54,6 +54,7 @@ from sheafmesh.storage.errors import AmbiguousSampleError
 from sheafmesh.storage.file_matching import HistoryPage, match_file
 from sheafmesh.storage.ragged import get_lengths, is_ragged, iterate_dense_groups
 from sheafmesh.storage.reader import ALL_SAMPLES
+from sheafmesh.storage.sample_history import HistoryQuery
 from sheafmesh.storage.types import FloatArray, Readings, SampleBatch, SampleSelection
 from sheafmesh.tasks import get_tasks
 from sheafmesh.tasks.base import Metrics, find_labelled_rows
@@ -282,8 +283,8 @@ class NodeClient:
         request = encode_inference_request({name: split_complex_values(rows) for name, rows in inputs.items()})
         return decode_inference_response(*self._send_request("POST", f"/v2/models/{task}/infer", *request))
 
-    def _find_histories(self, keys: Sequence[int], excluded_layout: int | None, after_sequence: int) -> HistoryPage:
-        body = msgspec.json.encode({"keys": keys, "excluded_layout": excluded_layout, "after": after_sequence})
+    def _find_histories(self, query: HistoryQuery) -> HistoryPage:
+        body = msgspec.json.encode(query._asdict())
         return msgspec.convert(self._request_json("GET", "/v1/samples/hashes", body), HistoryPage, str_keys=True)
 
     def _post_samples(self, arrays: Mapping[str, NDArray[Any]], **parameters: object) -> dict[str, int]:

@@ -12,11 +12,13 @@ The row then matches only through a reading that no other sample has.
 """
 
 from bisect import bisect_left, insort
-from collections import Counter
+from functools import cache
+from itertools import islice
 from typing import NamedTuple
 
 from sheafmesh.storage.fingerprints import Fingerprint, Layout
-from sheafmesh.storage.sample_history import HistoryTable, SampleHistory, list_index_keys
+from sheafmesh.storage.history_lookups import plan_lookups
+from sheafmesh.storage.sample_history import HistoryQuery, HistoryTable, SampleHistory
 
 
 class Comparison(NamedTuple):
@@ -67,20 +69,15 @@ def compare_history(history: SampleHistory, layout: Layout) -> tuple[Comparison,
     return comparison, Fingerprint(history.inputs, labels)
 
 
-def list_lookup_keys(row: Fingerprint) -> list[int]:
-    """Return the index keys of the samples that may equal `row`."""
-    keys = list_index_keys(row.inputs, has_reading=False)
-    return keys if any(row.inputs.values()) else keys + list_index_keys(row.inputs, has_reading=True)
-
-
 class ContentMatcher:
-    """Matches the rows of one batch of `recording`. It loads each sample that shares a reading with them once."""
+    """Matches the rows of one batch of `recording`. It loads each sample that may equal one of them once."""
 
     def __init__(self, table: HistoryTable, layout: Layout, recording: int | None) -> None:
         self._recording = recording
         self._table = table
         self._layout = layout
-        self._sample_counts: Counter[int] = Counter()  # By index key.
+        self._count_samples = cache(table.count_samples)
+        self._finished_lookups: set[tuple[int, tuple[str, ...]]] = set()
         self._groups: dict[Comparison, dict[tuple[int, ...], list[int]]] = {}
         self._group_by_sequence: dict[int, list[int]] = {}
         # By digest: the last occurrence that was looked up, and the number of unknown ids up to it.
@@ -93,9 +90,7 @@ class ContentMatcher:
         groups = []
         for comparison in sorted(self._groups, key=lambda item: (-len(item.sensors + item.tasks), item)):
             row = rows[comparison.is_rounded]
-            if not comparison.is_nested and all(
-                self._sample_counts[row.inputs[name]] != 1 for name in comparison.sensors
-            ):
+            if not comparison.is_nested and not any(self._is_unique(row.inputs[name]) for name in comparison.sensors):
                 continue
             if comparison.can_match(row):
                 groups.append(self._groups[comparison].get(comparison.build_key(row), []))
@@ -120,12 +115,18 @@ class ContentMatcher:
         group = self._group_by_sequence[history.sequence] = self._groups.setdefault(comparison, {}).setdefault(key, [])
         insort(group, history.sequence)
 
+    def _is_unique(self, index_key: int) -> bool:
+        """Return whether exactly one sample of another layout has `index_key`."""
+        return len(list(islice(self._table.find_sequences(HistoryQuery([index_key], self._layout.hash)), 2))) == 1
+
     def _load_candidates(self, row: Fingerprint) -> None:
-        for key in [key for key in list_lookup_keys(row) if key not in self._sample_counts]:
-            for sequence in self._table.find_sequences(key, self._layout.hash):
-                self._sample_counts[key] += 1
-                if sequence not in self._group_by_sequence:
-                    self.update_history(self._table.load_history(sequence))
+        for sensors, keys in plan_lookups([row], lambda keys: list(map(self._count_samples, keys))).items():
+            for key in keys:
+                if self._count_samples(key) and (key, sensors) not in self._finished_lookups:
+                    self._finished_lookups.add((key, sensors))
+                    for sequence in self._table.find_sequences(HistoryQuery([key], self._layout.hash, sensors)):
+                        if sequence not in self._group_by_sequence:
+                            self.update_history(self._table.load_history(sequence))
 
     def _count_unknown_predecessors(self, sample_id: str, max_count: int) -> int:
         """Count the equal rows before `sample_id` whose ids are unknown. The others' samples are taken."""

@@ -7,21 +7,21 @@ A node sees one request at a time, so the client runs this, on the histories tha
 
 from bisect import bisect_left
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
 import msgspec
 
 from sheafmesh.storage.alignment import Alignment, FileKeys, Pairs
-from sheafmesh.storage.content_matching import Comparison, compare_history, list_lookup_keys
+from sheafmesh.storage.content_matching import Comparison, compare_history
 from sheafmesh.storage.errors import AmbiguousSampleError
 from sheafmesh.storage.fingerprints import Fingerprint, Layout, hash_values
+from sheafmesh.storage.history_lookups import Lookups, plan_lookups
 from sheafmesh.storage.sample_encoding import decode_sample, encode_samples
-from sheafmesh.storage.sample_history import SampleHistory
+from sheafmesh.storage.sample_history import HISTORY_PAGE_SIZE, HistoryQuery, SampleHistory
 from sheafmesh.storage.sample_ids import DerivedIds
 from sheafmesh.storage.types import SampleBatch
 
-HISTORY_PAGE_SIZE = 4096  # Of the keys in one lookup, and of the histories in its answer.
 # The matches of rows that repeat no sample. A unique one is still the sample that has its id; a recurring one is not.
 UNIQUE_ROW = 0
 RECURRING_ROW = -1
@@ -32,6 +32,7 @@ class HistoryPage(msgspec.Struct):
     """The answer to a lookup, with what is needed to hash rows as the store does."""
 
     histories: list[SampleHistory]
+    sample_counts: list[int]  # For each of the query's `counted_keys`.
     recording_sizes: dict[int, int]
     last_sequence: int
     class_keys: dict[str, tuple[str, ...]]
@@ -41,7 +42,7 @@ class HistoryPage(msgspec.Struct):
 
 
 # `Store.find_histories`, or a request to it.
-FindHistories = Callable[[Sequence[int], int | None, int], HistoryPage]
+FindHistories = Callable[[HistoryQuery], HistoryPage]
 
 
 class FileMatch(NamedTuple):
@@ -81,23 +82,20 @@ def match_file(
     """
     if not isinstance(sample_ids, DerivedIds):
         return None
-    state = find_histories([], None, 0)
+    state = find_histories(HistoryQuery())
     layout = Layout(batch.inputs, {task: rows.shape[1] for task, rows in batch.labels.items()}, state.class_keys)
     rows = {
         flag: [layout.compute_fingerprint(decode_sample(value), flag) for value in encode_samples(batch)]
         for flag in {False, state.has_rounded_ids}
     }
     all_rows = [row for fingerprints in rows.values() for row in fingerprints]
-    pages = list(_load_pages(find_histories, (list_lookup_keys(row) for row in all_rows), layout.hash))
+    lookups = plan_lookups(all_rows, lambda keys: find_histories(HistoryQuery(counted_keys=keys)).sample_counts)
+    pages = list(_load_pages(find_histories, lookups, layout.hash))
     digests = [sample_id.partition("-")[0] for sample_id in sample_ids]
     digest_counts = Counter(digests)
     # Otherwise the ids find all equal samples.
     if len(digest_counts) < len(digests) or any(page.histories for page in pages):
-        sensors = sorted(layout.sensors, key=lambda name: -len({row.inputs[name] for row in all_rows}))
-        rarest_keys = (
-            list(filter(None, map(row.inputs.get, sensors)))[:1] or list_lookup_keys(row) for row in all_rows
-        )
-        pages += _load_pages(find_histories, rarest_keys, None)
+        pages += _load_pages(find_histories, {(): lookups[()]}, None)
     matcher = _FileMatcher(layout, rows, pages)
     recording = matcher.match_rows()
     absent_names = {name for page in pages for name in page.tombstone_array_names}.difference(batch.array_names)
@@ -118,19 +116,15 @@ def match_file(
     return FileMatch(matches, file_hash, recording or file_hash, state.last_sequence)
 
 
-def _load_pages(
-    find_histories: FindHistories, row_keys: Iterable[list[int]], excluded_layout_hash: int | None
-) -> Iterator[HistoryPage]:
-    """Yield the histories that have one of the index keys in `row_keys`."""
-    keys = list({key for items in row_keys for key in items})
-    for start in range(0, len(keys), HISTORY_PAGE_SIZE):
-        after_sequence = 0
-        while True:
-            page = find_histories(keys[start : start + HISTORY_PAGE_SIZE], excluded_layout_hash, after_sequence)
-            yield page
-            if len(page.histories) < HISTORY_PAGE_SIZE:
-                break
-            after_sequence = page.histories[-1].sequence
+def _load_pages(find_histories: FindHistories, lookups: Lookups, excluded_layout: int | None) -> Iterator[HistoryPage]:
+    """Yield the histories that `lookups` find."""
+    for excluded_sensors, key_set in lookups.items():
+        keys = list(key_set)
+        for start in range(0, len(keys), HISTORY_PAGE_SIZE):
+            query = HistoryQuery(keys[start : start + HISTORY_PAGE_SIZE], excluded_layout, excluded_sensors)
+            yield (page := find_histories(query))
+            while len(page.histories) == HISTORY_PAGE_SIZE:
+                yield (page := find_histories(query._replace(after=page.histories[-1].sequence)))
 
 
 class _FileMatcher:

@@ -1,7 +1,8 @@
 """What the store remembers of each sample, also after its removal: its position in time, and hashes of its arrays."""
 
+import math
 import sqlite3
-from collections.abc import Iterable
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -22,6 +23,7 @@ from sheafmesh.storage.sample_ids import is_derived_from, is_derived_id, list_de
 
 # The `layout_hash` of a sample whose id was derived from other content than it arrived with.
 UNKNOWN_LAYOUT = 0
+HISTORY_PAGE_SIZE = 4096  # Of the keys in one lookup, and of the histories in its answer.
 
 
 class Origin(NamedTuple):
@@ -30,6 +32,16 @@ class Origin(NamedTuple):
     recording: int
     position: int
     file_hash: int
+
+
+class HistoryQuery(NamedTuple):
+    """Selects the samples with a derived id and one of the index keys `keys`, whose sequence is above `after`."""
+
+    keys: Sequence[int] = ()
+    excluded_layout: int | None = None
+    excluded_sensors: Sequence[str] = ()  # Samples that have one of them may be left out.
+    after: int = 0
+    counted_keys: Sequence[int] = ()
 
 
 class SampleHistory(msgspec.Struct, array_like=True):
@@ -136,9 +148,14 @@ def select_layout_hash(sample_id: str, value: bytes, layout: Layout) -> int | No
     return layout.hash if is_derived_from(sample_id, value) else UNKNOWN_LAYOUT
 
 
-def list_index_keys(inputs: dict[str, int], has_reading: bool) -> list[int]:
-    """Return the key of each reading in the table `reading_hashes`. That of a missing one depends on `has_reading`."""
-    return [value or hash_values(name, has_reading) for name, value in inputs.items()]
+def compute_missing_key(sensor: str, has_reading: bool) -> int:
+    """Return the index key of a missing reading, in a sample that has another reading or none."""
+    return hash_values(sensor, has_reading)
+
+
+def _compute_group(history: SampleHistory) -> int:
+    """Return the column `layout_hash` of a sample's index rows. Samples of one group have the same sensors."""
+    return hash_values(history.layout_hash, sorted(history.inputs))
 
 
 class HistoryTable:
@@ -146,6 +163,7 @@ class HistoryTable:
 
     def __init__(self, connection: sqlite3.Connection) -> None:
         self._execute = connection.execute
+        self._group_members: dict[int, SampleHistory] = {}
 
     def has_history(self, sequence: int) -> bool:
         """Return whether the store remembers the sample. It forgets one long after its eviction."""
@@ -178,30 +196,44 @@ class HistoryTable:
         spellings = [sample_id, *list_decimal_spellings(sample_id, max_zero_count=9)]
         return next(filter(self.find_all, spellings), sample_id)
 
-    def find_sequences(self, index_key: int, excluded_layout_hash: int | None, after_sequence: int = 0) -> list[int]:
-        """Return the samples with a derived id and the reading of `index_key`, except those of one layout."""
-        query = "SELECT sequence FROM reading_hashes WHERE reading_hash = ?1 AND sequence > ?3 AND layout_hash"
-        query += " IS NOT ?2" if excluded_layout_hash is None else f" < ?2 UNION ALL {query} > ?2"
-        rows = self._execute(query, (index_key, excluded_layout_hash, after_sequence))
-        return [row[0] for row in rows]
+    def count_samples(self, index_key: int) -> int:
+        """Return the number of samples with `index_key`, up to `HISTORY_PAGE_SIZE`."""
+        query = "SELECT count(*) FROM (SELECT 1 FROM reading_hashes WHERE reading_hash = ? LIMIT ?)"
+        return int(self._execute(query, (index_key, HISTORY_PAGE_SIZE)).fetchone()[0])
 
-    def find_page(
-        self, index_keys: Iterable[int], excluded_layout_hash: int | None, after_sequence: int, limit: int
-    ) -> list[SampleHistory]:
-        """Return the first `limit` histories of `find_sequences`, with those of pending deletions marked as removed."""
-        sequences = {
-            item for key in set(index_keys) for item in self.find_sequences(key, excluded_layout_hash, after_sequence)
-        }
-        histories = list(map(self.load_history, sorted(sequences)[:limit]))
+    def find_sequences(self, query: HistoryQuery) -> Iterator[int]:
+        """Yield the selected samples, once for each of their keys. Of an excluded group, only one index row is read."""
+        select = "SELECT layout_hash, sequence FROM reading_hashes WHERE reading_hash = ? AND layout_hash"
+        for key in set(query.keys):
+            group = -math.inf
+            while row := self._execute(f"{select} > ? ORDER BY layout_hash LIMIT 1", (key, group)).fetchone():
+                group = row[0]
+                if not self._is_excluded(query, *row):
+                    rows = self._execute(f"{select} = ? AND sequence > ?", (key, group, query.after))
+                    yield from (sequence for _, sequence in rows)
+
+    def _is_excluded(self, query: HistoryQuery, group: int, sequence: int) -> bool:
+        if group not in self._group_members:
+            if _compute_group(history := self.load_history(sequence)) != group:  # The row says nothing of its sensors.
+                return history.layout_hash == group == query.excluded_layout
+            self._group_members[group] = history
+        member = self._group_members[group]
+        has_excluded_sensor = not member.inputs.keys().isdisjoint(query.excluded_sensors)
+        return has_excluded_sensor or member.layout_hash == query.excluded_layout
+
+    def find_page(self, query: HistoryQuery) -> list[SampleHistory]:
+        """Return the first histories of `find_sequences`, with those of pending deletions marked as removed."""
+        histories = list(map(self.load_history, sorted(set(self.find_sequences(query)))[:HISTORY_PAGE_SIZE]))
         for history in histories:
-            query = f"SELECT id FROM samples WHERE rowid = ? AND NOT {schema.IS_STORED}"
-            for (sample_id,) in self._execute(query, (history.sequence,)):
+            statement = f"SELECT id FROM samples WHERE rowid = ? AND NOT {schema.IS_STORED}"
+            for (sample_id,) in self._execute(statement, (history.sequence,)):
                 history.mark_removed(sample_id, None)
         return histories
 
     def get_recording_size(self, recording: int) -> int:
         """Return the number of samples that `recording` has had."""
-        origins = [self.load_history(sequence).origin for sequence in self.find_sequences(hash_values(recording), None)]
+        rows = self._execute("SELECT sequence FROM reading_hashes WHERE reading_hash = ?", (hash_values(recording),))
+        origins = [self.load_history(sequence).origin for (sequence,) in rows]
         return max((origin.position + 1 for origin in origins if origin), default=0)
 
     def save_recording_end(self, recording: int, sequence: int) -> None:
@@ -218,9 +250,13 @@ class HistoryTable:
             (sequence, history.id_hash, history.eviction_index, schema.compute_checksum(str(sequence), value), value),
         )
         if history.layout_hash is not None:
-            query = "INSERT OR IGNORE INTO reading_hashes VALUES (?, ?, ?)"
-            for key in list_index_keys(history.inputs, any(history.inputs.values())):
-                self._execute(query, (sequence, key, history.layout_hash))
+            query = (
+                "INSERT INTO reading_hashes VALUES (?1, ?2, ?3) "
+                "ON CONFLICT (sequence, reading_hash) DO UPDATE SET layout_hash = ?3 WHERE layout_hash != ?3"
+            )
+            group, has_reading = _compute_group(history), any(history.inputs.values())
+            for name, reading_hash in history.inputs.items():
+                self._execute(query, (sequence, reading_hash or compute_missing_key(name, has_reading), group))
 
     def delete_evicted(self, last_eviction_index: int) -> None:
         """Delete all that remains of the samples that were evicted up to `last_eviction_index`."""

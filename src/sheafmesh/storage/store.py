@@ -18,13 +18,13 @@ from sheafmesh.config import Peer, StorageSettings
 from sheafmesh.storage import schema
 from sheafmesh.storage.class_changes import update_class_lists
 from sheafmesh.storage.errors import StorageError
-from sheafmesh.storage.file_matching import HISTORY_PAGE_SIZE, FileMatch, HistoryPage, match_file
+from sheafmesh.storage.file_matching import FileMatch, HistoryPage, match_file
 from sheafmesh.storage.fingerprints import ClassNames, Layout
 from sheafmesh.storage.legacy_samples import has_unconverted_deletions, migrate_samples
 from sheafmesh.storage.reader import StoreReader
 from sheafmesh.storage.reserve import ResultT
 from sheafmesh.storage.sample_encoding import encode_labels, encode_samples
-from sheafmesh.storage.sample_history import HistoryTable
+from sheafmesh.storage.sample_history import HistoryQuery, HistoryTable
 from sheafmesh.storage.sample_inserter import Outcome, SampleInserter
 from sheafmesh.storage.sample_writer import SampleWriter
 from sheafmesh.storage.types import Commit, FloatArray, SampleBatch, SampleLayout, SampleSelection
@@ -138,17 +138,16 @@ class Store(StoreReader):
             needs_reload=Outcome.EXTENDED in outcomes or Outcome.RESTORED in outcomes,
         )
 
-    def find_histories(
-        self, index_keys: Sequence[int], excluded_layout_hash: int | None, after_sequence: int
-    ) -> HistoryPage:
-        """Return a page of the samples with derived ids and one of the readings `index_keys`, for `match_file`."""
+    def find_histories(self, query: HistoryQuery) -> HistoryPage:
+        """Return a page of the samples that `query` selects, for `match_file`."""
         with self._begin_transaction() as manifest:
             table = HistoryTable(self._connection)
-            histories = table.find_page(index_keys, excluded_layout_hash, after_sequence, HISTORY_PAGE_SIZE)
+            histories = table.find_page(query)
             recordings = {history.origin.recording for history in histories if history.origin}
             has_legacy = any(history.is_legacy for history in histories)
             return HistoryPage(
                 histories,
+                list(map(table.count_samples, query.counted_keys)),
                 {recording: table.get_recording_size(recording) for recording in recordings},
                 manifest.last_sequence,
                 dict(self._class_names),

@@ -2,13 +2,14 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import Callable, Coroutine
 from contextlib import nullcontext
 from dataclasses import replace
 from typing import Annotated, Any, TypeVar
 
 from aiohttp import HttpVersion11, web
 from msgspec import Meta
+from msgspec.structs import asdict
 
 from sheafmesh.config import InputError, Section, convert_table
 from sheafmesh.runtime.daemon.driver import NodeDriver
@@ -19,8 +20,9 @@ from sheafmesh.runtime.samples import batches
 from sheafmesh.runtime.samples.class_order import check_class_order
 from sheafmesh.runtime.samples.match_encoding import decode_file_match
 from sheafmesh.storage.errors import StorageError
-from sheafmesh.storage.file_matching import HISTORY_PAGE_SIZE, HistoryPage, match_file
+from sheafmesh.storage.file_matching import HistoryPage, match_file
 from sheafmesh.storage.reader import NO_LIMIT
+from sheafmesh.storage.sample_history import HISTORY_PAGE_SIZE, HistoryQuery
 from sheafmesh.storage.store import Store
 from sheafmesh.storage.types import SampleBatch, SampleSelection
 
@@ -29,6 +31,7 @@ ResultT = TypeVar("ResultT")
 KEEP_ALIVE_SECONDS = 15.0
 LAST_SEQUENCE_HEADER = "Sheafmesh-Last-Sequence"
 _Hash = Annotated[int, Meta(ge=-(2**63), le=2**63 - 1)]
+_IndexKeys = Annotated[tuple[_Hash, ...], Meta(max_length=HISTORY_PAGE_SIZE)]
 
 
 class _AdditionQuery(Section, frozen=True, kw_only=True):
@@ -39,8 +42,10 @@ class _AdditionQuery(Section, frozen=True, kw_only=True):
 
 
 class _HashQuery(Section, frozen=True, kw_only=True):
-    keys: Annotated[tuple[_Hash, ...], Meta(max_length=HISTORY_PAGE_SIZE)] = ()
+    keys: _IndexKeys = ()
+    counted_keys: _IndexKeys = ()
     excluded_layout: _Hash | None = None
+    excluded_sensors: Annotated[tuple[str, ...], Meta(max_length=HISTORY_PAGE_SIZE)] = ()
     after: Annotated[int, Meta(ge=0, lt=2**63 - 1)] = 0
 
 
@@ -97,8 +102,8 @@ class SampleRoutes:
         check_class_order(self._config, query.class_order)
         loop = asyncio.get_running_loop()
 
-        def find_histories(keys: Sequence[int], excluded_layout: int | None, after_sequence: int) -> HistoryPage:
-            read = self._driver.read_store(lambda store: store.find_histories(keys, excluded_layout, after_sequence))
+        def find_histories(history_query: HistoryQuery) -> HistoryPage:
+            read = self._driver.read_store(lambda store: store.find_histories(history_query))
             return asyncio.run_coroutine_threadsafe(self._driver.run_on_node_loop(read), loop).result()
 
         def decode_body(_: Store) -> tuple[list[str], SampleBatch]:
@@ -169,11 +174,8 @@ class SampleRoutes:
         return build_json_response({"samples": summaries})
 
     async def find_hashes(self, request: web.Request) -> web.Response:
-        query = await _read_query(request, _HashQuery)
-        page = await self._read_store(
-            lambda store: store.find_histories(query.keys, query.excluded_layout, query.after)
-        )
-        return build_json_response(page)
+        query = HistoryQuery(**asdict(await _read_query(request, _HashQuery)))
+        return build_json_response(await self._read_store(lambda store: store.find_histories(query)))
 
     async def export_samples(self, request: web.Request) -> web.Response:
         query = await _read_query(request, _PageQuery)

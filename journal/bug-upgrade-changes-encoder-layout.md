@@ -14,5 +14,5 @@ Another moved a probe pass to a copy of the module, after which a buffer that ho
 
 **Fix.** They have their slots again, as in 0.3.0, and no update changes those.
 
-**Cost.** An encoder of this kind that was stored by a development version between those two fixes has the other digest. That node
-starts only with `encoder.rollout=immediate`, and keeps its samples.
+**Cost.** An encoder of this kind that was stored by a development version between those two fixes has the other digest, and
+[is rolled out anew](bug-earlier-layout-prevents-start.md).

@@ -16,7 +16,7 @@ import torch
 from torch import Tensor, nn
 from torch.utils.checkpoint import checkpoint
 
-from sheafmesh.config import EncoderDefinition, FleetDefinition
+from sheafmesh.config import FleetDefinition
 from sheafmesh.data.factories import (
     FIRST_REPRODUCIBLE_VERSION,
     import_factory,
@@ -28,6 +28,7 @@ from sheafmesh.data.readings import create_example_readings
 from sheafmesh.data.stage import copy_tensor
 from sheafmesh.model.cnn import build_image_encoder
 from sheafmesh.model.dense import is_plain_mlp
+from sheafmesh.model.earlier_layouts import DEFINITION_TYPES
 from sheafmesh.model.layout import split_complex_tensor
 from sheafmesh.model.mlp import build_mlp_encoder
 from sheafmesh.model.prototype import Prototype, build_prototype, set_training_mode
@@ -182,7 +183,8 @@ def create_initial_weights(fleet: FleetDefinition, sensor: str) -> FloatArray:
 def _encode_cache_key(fleet: FleetDefinition, sensor: str) -> bytes:
     if sensor not in fleet.encoders:
         raise ValueError(f"sensor {sensor!r} is not in the fleet's encoders: {', '.join(fleet.encoders)}")
-    fields = (sensor, fleet.encoders[sensor], fleet.embedding_size, fleet.seed, fleet.format_version)
+    type_index = DEFINITION_TYPES.index(type(fleet.encoders[sensor]))
+    fields = (sensor, fleet.encoders[sensor], type_index, fleet.embedding_size, fleet.seed, fleet.format_version)
     return msgspec.msgpack.encode(fields)
 
 
@@ -193,9 +195,10 @@ def _create_encoder(cache_key: bytes, thread_id: int) -> Encoder:
 
 @functools.lru_cache(MAX_CACHED_ENCODERS)
 def _build_prototype(cache_key: bytes) -> Prototype:
-    sensor, definition, embedding_size, seed, version = msgspec.msgpack.decode(
-        cache_key, type=tuple[str, EncoderDefinition, int, int, int]
+    sensor, encoded_definition, type_index, embedding_size, seed, version = msgspec.msgpack.decode(
+        cache_key, type=tuple[str, msgspec.Raw, int, int, int, int]
     )
+    definition = msgspec.msgpack.decode(encoded_definition, type=DEFINITION_TYPES[type_index])
 
     def build_seeded_prototype() -> Prototype:
         with (

@@ -131,7 +131,10 @@ def split_complex_tensor(tensor: Tensor) -> Tensor:
 
 
 def assign_slots(
-    module: nn.Module, buffer_names: Collection[str], factorization: Factorization | None = None
+    module: nn.Module,
+    buffer_names: Collection[str],
+    factorization: Factorization | None = None,
+    has_empty_slots: bool = False,
 ) -> WeightMap:
     """Return the map, with no scales or anchors, of the trainable parameters and of the named buffers."""
     slots: dict[int, Slot] = {}  # By tensor identity.
@@ -145,7 +148,7 @@ def assign_slots(
             name: tensor for name, tensor in layer.named_buffers(recurse=False) if prefix + name in buffer_names
         }
         for name, tensor in tensors.items():
-            if id(tensor) in slots or not tensor.numel():
+            if id(tensor) in slots or not (tensor.numel() or has_empty_slots):
                 continue
             is_parameter = isinstance(tensor, nn.Parameter)
             is_variance = not is_parameter and "var" in name and bool((tensor >= 0).all())

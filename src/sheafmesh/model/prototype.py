@@ -17,6 +17,7 @@ from sheafmesh.data.independence import FIRST_CHECKED_VERSION, verify_independen
 from sheafmesh.data.module_copy import copy_module, get_layer
 from sheafmesh.model.cnn import select_factory
 from sheafmesh.model.cost import Cost, measure_cost
+from sheafmesh.model.earlier_layouts import CachelessDefinition, EmptySlotDefinition
 from sheafmesh.model.factorization import find_factorization
 from sheafmesh.model.frozen import FrozenSplit, find_split, has_fixed_shapes, record_calls, verify_split
 from sheafmesh.model.layers import find_last_layer
@@ -103,7 +104,7 @@ def build_prototype(field_name: str, definition: EncoderDefinition, embedding_si
     try:
         if version > 3:
             _initialize_zero_output_layer(module, inputs)
-        prototype = _probe_module(module, frozen_layers, pretrained_layers, inputs, version, is_factorized)
+        prototype = _probe_module(module, frozen_layers, pretrained_layers, inputs, version, is_factorized, definition)
         prototype = _add_split(prototype, inputs, _create_probe(definition, _PROBE_ROW_COUNT + 2, PROBE_LENGTH + 1))
         with torch.no_grad():
             last_layer = find_last_layer(copy_module(module), inputs)
@@ -188,22 +189,26 @@ def _probe_module(
     inputs: Tensor,
     version: int,
     is_factorized: bool,
+    definition: EncoderDefinition,
 ) -> Prototype:
     # Each layer's statistics presume those of the layers before it, so a deep network fails while they are on their way
     # to new values: ResNet-18 fell from 65 to 26 points (journal/learning-core.md).
     frozen_layers += tuple(name for name in pretrained_layers if has_trained_statistics(get_layer(module, name)))
     buffers = dict(module.named_buffers())
     changed_names, cache_names = _list_changing_buffers(module, frozen_layers, inputs) if buffers else (set(), set())
+    has_empty_slots = isinstance(definition, EmptySlotDefinition)
     if version == 1:
         shared_names = {name for name in buffers if name.rpartition(".")[2] in _VERSION_1_BUFFER_SUFFIXES}
-        weight_map = assign_slots(module, shared_names)
+        weight_map = assign_slots(module, shared_names, None, has_empty_slots)
     else:
         shared_names = {name for name in changed_names if buffers[name].is_floating_point()}
         if version > 3:  # No mean includes infinity, with which a running minimum starts.
             shared_names = {name for name in shared_names if buffers[name].isfinite().all()}
+        if isinstance(definition, CachelessDefinition):
+            shared_names -= cache_names
         factorization = find_factorization(module, inputs) if is_factorized else None
         weight_map = assign_scales(
-            module, assign_slots(module, shared_names, factorization), pretrained_layers, version
+            module, assign_slots(module, shared_names, factorization, has_empty_slots), pretrained_layers, version
         )
     counters = {name: buffers[name] for name in changed_names - shared_names}
     cost = measure_cost(module, inputs.clone())

@@ -8,10 +8,11 @@ from pathlib import Path
 from typing import Literal
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from sheafmesh.config import AdapterDefinition, EncoderDefinition, FleetDefinition, NodeConfig, TaskDefinition
 from sheafmesh.data.adapters import get_adapter
+from sheafmesh.model.earlier_layouts import DEFINITION_TYPES
 from sheafmesh.model.encoders import get_encoder_layout
 from sheafmesh.model.state import EncoderLayout
 
@@ -159,14 +160,13 @@ def apply_definition(config: NodeConfig, definition: ModelDefinition) -> NodeCon
     for sensor in sensors:
         try:
             get_adapter(applied, sensor)
-            if compute_encoder_digest(fleet, sensor) != definition.digests[sensor]:
-                raise ValueError("its factory or its pretrained weights have changed")
+            encoders[sensor] = _find_stored_encoder(fleet, sensor, definition.digests[sensor])
         except (OSError, ValueError) as error:
             raise ValueError(
                 f"cannot build the earlier {sensor} encoder: {error}; "
                 "restore its factory and its weights file, or end a rollout with the setting encoder.rollout=immediate"
             ) from error
-    return applied
+    return replace(applied, fleet=replace(fleet, encoders=encoders))
 
 
 def list_earlier_definitions(config: NodeConfig) -> list[ModelDefinition]:
@@ -181,6 +181,15 @@ def list_earlier_definitions(config: NodeConfig) -> list[ModelDefinition]:
         except (OSError, ValueError) as error:
             _logger.warning("node %s cannot use an earlier fleet definition: %s", config.id, error)
     return definitions
+
+
+def _find_stored_encoder(fleet: FleetDefinition, sensor: str, digest: str) -> EncoderDefinition:
+    """Return the sensor's definition with the layout that gives `digest`."""
+    for definition_type in DEFINITION_TYPES:
+        encoder = definition_type(**asdict(fleet.encoders[sensor]))
+        if compute_encoder_digest(replace(fleet, encoders={sensor: encoder}), sensor) == digest:
+            return encoder
+    raise ValueError("its factory or its pretrained weights have changed")
 
 
 def _locate_weights(config: NodeConfig, definition: ModelDefinition, sensor: str) -> EncoderDefinition:

@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 3
 - Promises: P37, P45
-- Scripts: `restarted_fast_clock_moves_fleet`, `outage_lets_fast_clock_move_fleet`
+- Scripts: `restarted_fast_clock_moves_fleet`, `outage_lets_fast_clock_move_fleet`, `one_way_outage_lets_fast_clock_win`
 - Found by: an independent model that tested the fixes of the mesh
 - Tests: `tests/mesh/test_fast_clocks.py::test_fast_clock_that_restarts_during_the_conflict_does_not_move_its_neighbour`, `tests/mesh/test_fast_clocks.py::test_outage_during_the_conflict_does_not_let_a_fast_clock_win`
 
@@ -26,3 +26,6 @@ None.
 ## Attempts that failed
 
 The first fix missed the outage.
+
+Restarting the wait after a silence missed an outage in one direction. A later wall clock now wins only once it
+announces that it has refused an earlier time.

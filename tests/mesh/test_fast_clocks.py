@@ -49,6 +49,19 @@ def test_fast_clock_that_restarts_during_the_conflict_does_not_move_its_neighbou
     assert network.nodes["leaf"]._clock.get_time(network.now) - network.now < 1
 
 
+def test_fast_clock_that_hears_nothing_during_the_conflict_does_not_win():
+    network = Network()
+    network.start_node("leaf", ["hub"])
+    network.run_rounds(5)
+    network.clock_error_seconds = CLOCK_ERROR_SECONDS + 0.2
+    network.start_node("hub", ["leaf"])
+    for path_delays, round_count in (({}, 2), ({("leaf", network.addresses["hub"]): []}, 8), ({}, 8)):
+        network.path_delays = path_delays
+        network.run_rounds(round_count)
+    assert network.nodes["leaf"].get_status(network.now).is_clock_confirmed
+    assert network.nodes["leaf"]._clock.get_time(network.now) - network.now < 1
+
+
 def test_outage_during_the_conflict_does_not_let_a_fast_clock_win():
     network = Network()
     network.start_node("leaf", ["hub"])

@@ -39,6 +39,8 @@ class ClockState(IntEnum):
     """The wall clock was before the durable round or long before the epoch, and the time was raised to that."""
     CONTRADICTED = 3
     """Announced in place of UNCONFIRMED while a confirmed clock nearby differs, or has not told its time yet."""
+    REFUSING = 4
+    """Announced in place of UNCONFIRMED once the clock has received an earlier time that it cannot take."""
 
 
 class MeshClock:
@@ -63,7 +65,7 @@ class MeshClock:
         self.confirmed_round = self._earliest_time if confirmed_round is None else confirmed_round
         self._yield_at = inf
         self._later_clock_seconds = -inf
-        self._is_contradicted = False
+        self._is_contradicted = self._has_refused_time = False
 
     @property
     def is_confirmed(self) -> bool:
@@ -72,8 +74,11 @@ class MeshClock:
 
     def get_announced_state(self, now: float) -> ClockState:
         """Return the state for a datagram's header."""
-        is_waiting = self._is_contradicted and not self._is_conflict_expired(now)
-        return ClockState.CONTRADICTED if is_waiting and self.state is ClockState.UNCONFIRMED else self.state
+        if self.state is not ClockState.UNCONFIRMED:
+            return self.state
+        if self._is_contradicted and not self._is_conflict_expired(now):
+            return ClockState.CONTRADICTED
+        return ClockState.REFUSING if self._has_refused_time else self.state
 
     def get_boot_time(self) -> float | None:
         """Return the mesh time of the boot, or None while the only estimate is a wall clock that must be wrong."""
@@ -112,17 +117,21 @@ class MeshClock:
             self._confirm_time(max(lead, 0.0))
             return
         if peer_time < 0 <= self.get_time(now):
+            self._has_refused_time = True
             return
         if lead > 0:
             if now - self._later_clock_seconds > _MAX_SILENCE_ROUNDS * self._round_seconds:
                 self._yield_at = inf
             self._later_clock_seconds = now
             self._yield_at = min(self._yield_at, now + _YIELD_TIMEOUT_ROUNDS * self._round_seconds)
-            is_yielding = now > self._yield_at or (is_conflict_expired and self.state is ClockState.LOWER_BOUND)
+            # A later clock that has refused nothing may not have heard this one, however long the wait was.
+            is_refused = now > self._yield_at and peer_state in (ClockState.REFUSING, ClockState.LOWER_BOUND)
+            is_yielding = is_refused or (is_conflict_expired and self.state is ClockState.LOWER_BOUND)
         else:
             agrees_with_wall_clock = abs(lead + self._boot_time - self._wall_time) < _AGREEMENT_ROUNDS
             earliest_time = self.confirmed_round if agrees_with_wall_clock else self._earliest_time
             is_possible = peer_time >= earliest_time and peer_state is not ClockState.LOWER_BOUND
+            self._has_refused_time |= not is_possible
             is_yielding = is_conflict_expired and is_possible
         if is_peer_confirmed or is_yielding:
             self._confirm_time(lead)

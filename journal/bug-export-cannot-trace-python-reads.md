@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 3
 - Promises: P148
-- Scripts: `export_refuses_common_idioms`, `export_breaks_int_as_dtype`, `export_changes_type_is_int`, `exported_untaken_branch_raises`, `export_int_guards_lengths`, `export_refuses_random_point_sampling`
+- Scripts: `export_refuses_common_idioms`, `export_breaks_int_as_dtype`, `export_changes_type_is_int`, `exported_untaken_branch_raises`, `export_int_guards_lengths`, `export_refuses_random_point_sampling`, `export_without_probes_raises`
 - Found by: an independent model that tested the fixes for user code
 - Tests: `tests/model/test_exported_branches.py`
 
@@ -38,3 +38,5 @@ With a variable length, that order left a guard on the length, so the replacemen
 checked on random readings too.
 
 That check refused an encoder that samples at random, and now applies only to repeatable outputs.
+
+Skipping the comparison for random outputs at first raised `IndexError` if every probe was random.

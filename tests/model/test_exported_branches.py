@@ -119,8 +119,14 @@ class RandomSampling(idioms.Plain):
         return super().forward(readings[:, torch.randperm(6)[:3]])
 
 
-def test_encoder_that_samples_at_random_is_exported(tmp_path):
-    config = build_config(RandomSampling, version=2)
+class RandomNoise(idioms.Plain):
+    def forward(self, readings):
+        return super().forward(readings + 0.1 * torch.randn_like(readings))
+
+
+@pytest.mark.parametrize("encoder", [RandomSampling, RandomNoise])
+def test_encoder_that_samples_at_random_is_exported(encoder, tmp_path):
+    config = build_config(encoder, version=2)
     run_exported = load_exported_model(config, train_model(config, draw_samples(config, 40), 1), tmp_path)
     assert np.isfinite(run_exported(draw_samples(config, 3).inputs["sensor"])).all()
 

@@ -70,7 +70,7 @@ def export_model(config: NodeConfig, model: ModelState, output_path: Path) -> No
         def trace_module(replaces_int: bool) -> torch.export.ExportedProgram:
             with _keep_sizes_symbolic(module, replaces_int), _TraceableCalls():
                 traced = torch.export.export(module, (example,), dynamic_shapes=(dynamic_axes,))
-            for probe, expected in (*probes, probes[0]):  # A path that is not taken may write to a buffer.
+            for probe, expected in (*probes, *probes[:1]):  # A path that is not taken may write to a buffer.
                 torch.testing.assert_close(traced.module()(probe), expected, rtol=1e-3, atol=1e-3, equal_nan=True)
             return traced
 

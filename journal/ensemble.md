@@ -30,7 +30,7 @@ On 107 of them, one member from round 10 left 2 failures, and members from round
 | Drift | Members take the current model's correction. Three estimates could disagree on a turn. |
 | Storage | Their heads are refitted and rewritten when the rows or the correction change. Their frozen weights are a record of their own. |
 | Pins, the archive and `export` | The served model holds its members in `private`, so these copy them like any head. |
-| `encoders_in_sync` | It describes the current model's encoders, as it does beside the stepped weights. No member outweighs that model, but the two together can. |
+| `encoders_in_sync` | It is [false beside a member](bug-sync-flag-ignores-earlier-models.md) from `local` or a lost branch. |
 
 ## Wrong guesses
 

@@ -131,7 +131,7 @@ Each is the recorded cost of a fix.
 | `changes.md` | A pin serves while any sensor fits. | One from before 0.4.0 answers 503 once one of its sensors is lost. It has no heads for the others, and scored 37 in place of 90. |
 | `models.md`, `guarantees.md` | `export` writes a running or stopped node's model. | It fails in a catch-up, and for a stopped or pinned model with sketches of deleted samples. In a catch-up no model is served, and a file without the sketches would not be the served model (P29). |
 | `guarantees.md` | For readiness, every candidate counts as a link. | Only while a slot is free. |
-| `guarantees.md` | `encoders_in_sync` is true only for `shared` alone. | It is also true while a small node's earlier models have up to two thirds of the weight (`ensemble.md`). |
+| `guarantees.md` | `encoders_in_sync` is true only for `shared` alone. | `shared` includes earlier models from the same branch, with up to two thirds of the weight; the status lists them. Any other makes the flag false (`bug-sync-flag-ignores-earlier-models.md`). |
 | `drift.md` | 16 labels correct a change other than a turn. | It can take about 150, and the correction must remove a tenth of their error. Equal labels correct nothing (`bug-constant-new-labels.md`). |
 
 ### Strengthened in these reviews

@@ -23,10 +23,10 @@ ROW_COUNT = 60
 FULL_ROUND = 26  # The small node has all its members by then.
 
 
-def create_pair(**keys):
+def create_pair(row_count=ROW_COUNT, **keys):
     """Return a small node beside a large one."""
     common = {"node_count": 1, "sensor_sets": ["radar+position"], "task_sets": ["beam"], "packet_loss": 0}
-    counts = {"small": ROW_COUNT, "large": 600}
+    counts = {"small": row_count, "large": 600}
     groups = [common | {"name": name, "sample_count_range": [count] * 2} for name, count in counts.items()]
     return create_simulation(round_count=200, group=groups, topologies={"main-area": "line"}, **keys)
 
@@ -170,8 +170,3 @@ def test_new_sample_rewrites_only_the_members_heads(simulation):
     member = get_members(simulation)[0]
     arrays = member.private["beam"], member.encoders["radar"], member.private["stepped/radar"]
     assert [array.tobytes() in written for array in arrays] == [True, False, False]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the flag describes only the current model's encoders")
-def test_model_with_members_is_not_marked_as_in_sync(simulation):
-    assert not simulation.hosts[0].node.served.is_in_sync

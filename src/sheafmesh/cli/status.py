@@ -126,6 +126,7 @@ def _render_status(status: dict[str, Any]) -> "RenderableType":
         ("durable round", _format_value(status["round"])),
         ("serving", serving if status["is_ready"] else f"no: {reason}"),
         ("model", _describe_model(status)),
+        *(("  averaged with", _describe_earlier_model(model)) for model in status.get("earlier_models", ())),
         ("clock", "confirmed" if status["is_clock_confirmed"] else "not confirmed by a neighbour"),
         ("samples", f"{status['sample_count']:,}"),
         ("held-out score", _format_value(status["held_out_score"])),
@@ -160,6 +161,11 @@ def _describe_model(status: dict[str, Any]) -> str:
     if "local" in sources:
         return "trained alone, since the shared encoders are worse on this node"
     return "latest, blended with the one from before a switch" if "retained" in sources else "latest"
+
+
+def _describe_earlier_model(model: dict[str, Any]) -> str:
+    weights = ", ".join(f"{weight:.0%} of {task}" for task, weight in model["weights"].items())
+    return f"{model['source']} encoders of round {model['round']}: {weights}"
 
 
 def _format_task_score(score: dict[str, Any]) -> str:

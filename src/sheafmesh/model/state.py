@@ -1,6 +1,6 @@
 """Encoder layouts and immutable model values. Arrays are never written after they are put in one of these."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -88,6 +88,13 @@ class LogEvidence(NamedTuple):
     has_lost_fork: bool = False
 
 
+class LogPosition(NamedTuple):
+    """The entry whose weights a round serves, and a test of whether it is another entry or descends from that."""
+
+    entry_id: tuple[int, int, int]
+    has_ancestor: Callable[[tuple[int, int, int]], bool]
+
+
 class RetiredLog(NamedTuple):
     """A log that trained without peers and ends with this round: its evidence, and the weights of its successor."""
 
@@ -99,7 +106,7 @@ class RetiredLog(NamedTuple):
 class TrainingPlan:
     """The weights to train from, where they differ from the served ones, and the number of local steps.
 
-    A round that `is_frozen` takes no step. `evidence` and `retired_logs` are for the node's private model.
+    A round that `is_frozen` takes no step. `evidence`, `positions` and `retired_logs` are for the private models.
     With `has_outer_optimizer`, `step_count` is scaled by the node's rows. Without, as in LOCAL, the local steps are all
     the training that a small node gets. `drift` is another trainer's for the same rows, and replaces an own estimate.
     """
@@ -109,6 +116,7 @@ class TrainingPlan:
     has_outer_optimizer: bool = False
     is_frozen: bool = False
     evidence: Mapping[str, LogEvidence] = field(default_factory=dict)
+    positions: Mapping[str, LogPosition] = field(default_factory=dict)
     retired_logs: Mapping[str, RetiredLog] = field(default_factory=dict)
     drift: DriftState | None = None
 

@@ -183,6 +183,7 @@ class CandidateTrainer:
         if selection.is_rollout_open and self._retained:
             candidate = candidates[Source.RETAINED]
             current = CurrentModel(candidate, candidate.scored_rows, self._retained.definition, selection.evidence, b"")
+            current = current._replace(has_logs=current.definition.digests == self._definition.digests)
         may_add_member = bool(evidence) and shared.is_serving and not selection.is_rollout_open
         return RoundCandidates(
             candidates,

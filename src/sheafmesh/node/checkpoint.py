@@ -41,6 +41,7 @@ from sheafmesh.node.saved_model import (
     split_legacy_copies,
 )
 from sheafmesh.node.selection import Selection, Source, blend_models
+from sheafmesh.node.status import EarlierModel
 from sheafmesh.storage.types import Checkpoint, FloatArray
 
 OWNER_RECORD = "owner"
@@ -357,6 +358,19 @@ def decode_members(records: Mapping[str, bytes]) -> list[SavedMember]:
         private = encode_arrays(safetensors.numpy.load(model.private) | safetensors.numpy.load(heads))
         members[index] = members[index]._replace(model=replace(model, private=private))
     return members
+
+
+def list_earlier_models(records: Mapping[str, bytes]) -> tuple[EarlierModel, ...]:
+    """Describe the results of `decode_members`, if they have a weight for any task."""
+    weights = msgspec.msgpack.decode(records[MEMBER_WEIGHTS_RECORD]) if MEMBER_HEADS_RECORD in records else {}
+    if not any(weights.values()):
+        return ()
+    return tuple(
+        EarlierModel(
+            round=item.model.round, source=Source.SHARED if item.entry_ids else Source.RETAINED, weights=weights
+        )
+        for item in msgspec.msgpack.decode(records[MEMBERS_RECORD], type=list[SavedMember])
+    )
 
 
 def restore_model(config: NodeConfig, checkpoint: Checkpoint) -> ModelState | None:

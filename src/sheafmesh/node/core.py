@@ -465,6 +465,7 @@ class Node:
             },
             encoder_digests=self._digests,
             served_sources=self.served.sources if self.served else (),
+            earlier_models=self.served.earlier_models if self.served else (),
             rollout=self._selector.get_rollout_status(),
             pinned_round=self._selector.selection.pinned_round,
             late_round_fraction=self._lateness.late_fraction,

@@ -22,7 +22,7 @@ from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import SampleBuffer
 from sheafmesh.model.kernel_head import STEPPED_KEY_PREFIX
 from sheafmesh.model.mixing import READINGS_ROW_COUNT, fit_weight
-from sheafmesh.model.state import ModelState, TrainingPlan, TrainingResult
+from sheafmesh.model.state import LogPosition, ModelState, TrainingPlan, TrainingResult
 from sheafmesh.model.trainer import has_new_withdrawals
 from sheafmesh.model.validation import PARAMETERS as VALIDATION
 from sheafmesh.model.validation import ScoredRows, TaskScore, estimate_score
@@ -60,13 +60,17 @@ ENSEMBLE = EnsembleParameters()
 
 
 class CurrentModel(NamedTuple):
-    """The candidate that serves without a pin. `scored_rows` are those of its blend, if it has one."""
+    """The candidate that serves without a pin. `scored_rows` are those of its blend, if it has one.
+
+    `has_logs` is false if a rollout has replaced the logs of `definition`.
+    """
 
     candidate: Candidate
     scored_rows: Mapping[str, ScoredRows]
     definition: ModelDefinition
     evidence: Mapping[str, int]
     sheaf_state: bytes
+    has_logs: bool = True
 
 
 class Ensemble(NamedTuple):
@@ -95,6 +99,13 @@ class _Member(RetainedModel):
             self.candidate = create_candidate(Source.RETAINED, self.fit_heads(shared, self.saved.evidence))
             model = SavedModel.create(self.saved.model.round, self.definition, self.candidate.model)
             self.saved = self.saved._replace(model=model)
+
+    def verify_origin(self, positions: Mapping[str, LogPosition]) -> None:
+        """Clear `saved.entry_ids` once a log has left one of them. A log names only its recent terms."""
+        if not all(
+            name in positions and positions[name].has_ancestor(item) for name, item in self.saved.entry_ids.items()
+        ):
+            self.saved = self.saved._replace(entry_ids={})
 
     def _plan_round(self, buffer: SampleBuffer, evidence: Mapping[str, int]) -> TrainingPlan:
         is_frozen = not has_new_withdrawals(self._model.private, buffer)
@@ -126,6 +137,8 @@ class EnsembleTrainer:
         is_eligible = may_add_member and len(members) == member_count and _is_eligible(candidate, shared.buffer)
         self._wait_round_count = self._wait_round_count - 1 if is_eligible else ENSEMBLE.interval_round_count
         for member in members:
+            if current.has_logs:
+                member.verify_origin(shared.plan.positions)
             member.refit_heads(shared, candidate.drift, create_candidate)
         self._members = [
             member for member in members if not self._is_outdated(member, current, len(shared.buffer.samples))
@@ -192,8 +205,10 @@ def _count_labels(buffer: SampleBuffer) -> dict[str, int]:
 
 def _save_member(current: CurrentModel, shared: SharedRound) -> SavedMember:
     buffer, model = shared.buffer, SavedModel.create(shared.round, current.definition, current.candidate.model)
+    positions = shared.plan.positions if current.candidate.source is Source.SHARED else {}
+    entry_ids = {} if shared.plan.retired_logs else {sensor: item.entry_id for sensor, item in positions.items()}
     return SavedMember(
-        model, current.sheaf_state, dict(current.evidence), _count_labels(buffer), buffer.withdrawn_row_count
+        model, current.sheaf_state, dict(current.evidence), _count_labels(buffer), buffer.withdrawn_row_count, entry_ids
     )
 
 

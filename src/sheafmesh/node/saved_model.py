@@ -89,13 +89,17 @@ class SavedModel(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class SavedMember(NamedTuple):
-    """A member of an ensemble with its latest heads. The other fields are from the round in which it was frozen."""
+    """A member of an ensemble with its latest heads. The other fields are from the round in which it was frozen.
+
+    `entry_ids` names the log entry behind each encoder. It is empty unless the node's logs descend from all of them.
+    """
 
     model: SavedModel
     sheaf_state: bytes
     evidence: dict[str, int]
     label_counts: dict[str, int]
     withdrawn_count: int
+    entry_ids: Mapping[str, tuple[int, int, int]] = {}
 
 
 class PinnedModel(NamedTuple):

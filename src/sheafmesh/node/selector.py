@@ -200,9 +200,14 @@ class Selector:
         """Describe `model`, which the commit of `round_number` names."""
         sources, pinned_round = self.selection.sources, self.selection.pinned_round
         score = compute_mean_score(self.get_task_scores().values()) if pinned_round is None else None
+        earlier_models = checkpoint.list_earlier_models(self._durable.records) if pinned_round is None else ()
+        if sources == (Source.SHARED,) and any(item.source is Source.RETAINED for item in earlier_models):
+            sources += (Source.RETAINED,)
         is_in_sync = is_log_in_sync and sources == (Source.SHARED,)
         private_sensors = checkpoint.list_private_sensors(self._durable.records, self._own_digests)
-        return ServedModel(round_number, model, is_in_sync, score, pinned_round, sources, private_sensors)
+        return ServedModel(
+            round_number, model, is_in_sync, score, pinned_round, sources, private_sensors, earlier_models
+        )
 
     def get_task_scores(self) -> Mapping[str, TaskScore]:
         """Return the scores of the candidate that serves, or that would serve without the pin."""

@@ -11,11 +11,22 @@ from sheafmesh.node.selection import Source
 from sheafmesh.sync.engine import EncoderStatus
 
 
+class EarlierModel(Struct, frozen=True, kw_only=True):
+    """A member of the served ensemble: the `round` of its encoders, and its share of the outputs of each task.
+
+    Its `source` is SHARED if the node's logs descend from those encoders, and otherwise RETAINED.
+    """
+
+    round: int
+    source: Source
+    weights: dict[str, float]
+
+
 @dataclass(frozen=True)
 class ServedModel:
     """The model of the latest durable round. It is immutable, so any thread may read it.
 
-    `is_in_sync` only if it is the SHARED candidate alone, and every encoder is in sync with its log.
+    `is_in_sync` only if it and its `earlier_models` are SHARED alone, and every encoder is in sync with its log.
     For `private_sensors`, it does not have the log's weights.
     """
 
@@ -26,6 +37,7 @@ class ServedModel:
     pinned_round: int | None = None
     sources: tuple[Source, ...] = (Source.SHARED,)
     private_sensors: tuple[str, ...] = ()
+    earlier_models: tuple[EarlierModel, ...] = ()
     in_sync_deadline: float = inf
 
     def has_task(self, task: str) -> bool:
@@ -93,6 +105,7 @@ class NodeStatus(Struct, frozen=True, kw_only=True):
     task_scores: dict[str, TaskScore] = {}
     encoder_digests: dict[str, str] = {}
     served_sources: tuple[Source, ...] = ()
+    earlier_models: tuple[EarlierModel, ...] = ()
     rollout: RolloutStatus | None = None
     pinned_round: int | None = None
     round_lead: int = 0

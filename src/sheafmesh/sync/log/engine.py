@@ -4,7 +4,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import replace
 from math import inf
 
-from sheafmesh.model.state import EncoderLayout, EncoderUpdate, LogEvidence, RetiredLog, TrainingPlan
+from sheafmesh.model.state import EncoderLayout, EncoderUpdate, LogEvidence, LogPosition, RetiredLog, TrainingPlan
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.engine import EncoderStatus, SyncContext
 from sheafmesh.sync.log.chain import Replay, replay_chain
@@ -121,7 +121,7 @@ class LogEngine:
         step_count = max(compute_step_plan(tip.fields.progress).local_step_count for tip in tips)
         weights = {sensor: item.replica.weights for sensor, item in self._weights.items()}
         is_limited = self._had_peers and self._empty_context.config.settings.encoder.privacy != "off"
-        evidence = {}
+        evidence, positions = {}, {}
         for sensor, item in self._weights.items():
             tip = item.chain.tip
             progress = tip.fields.progress
@@ -131,8 +131,14 @@ class LogEngine:
             else:
                 learned, expected = progress.valid_evidence, _predict_evidence(tip) if is_limited else inf
                 evidence[sensor] = LogEvidence(learned, expected, self._holders[sensor].has_lost_fork(item))
+                positions[sensor] = LogPosition(tip.id, item.chain.has_ancestor)
         return TrainingPlan(
-            weights, step_count, has_outer_optimizer=True, evidence=evidence, retired_logs=dict(self._retired_logs)
+            weights,
+            step_count,
+            has_outer_optimizer=True,
+            evidence=evidence,
+            positions=positions,
+            retired_logs=dict(self._retired_logs),
         )
 
     def finish_training(self, updates: Mapping[str, EncoderUpdate], time: float) -> None:

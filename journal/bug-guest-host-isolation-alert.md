@@ -3,9 +3,9 @@
 - State: fixed
 - Rank: 3
 - Promises: P162
-- Scripts: `guest_host_isolation_has_no_alert`
+- Scripts: `guest_host_isolation_has_no_alert`, `revoked_neighbour_disables_guest_wait`
 - Found by: an independent model that tested the operator's tools
-- Tests: `tests/runtime/test_real_networks.py::test_host_without_its_guests_reports_a_link_that_is_down`
+- Tests: `tests/runtime/test_real_networks.py::test_host_without_its_guests_reports_a_link_that_is_down`, `tests/cli/test_operator_commands.py::test_host_whose_only_neighbour_is_revoked_is_told_to_expect_guests`
 
 ## How it showed
 
@@ -25,4 +25,5 @@ None.
 
 ## Attempts that failed
 
-None.
+`enroll` at first counted revoked neighbours as links. A host whose only neighbour was revoked did not wait for its
+guests after a wipe, and fell from 61 to 23.

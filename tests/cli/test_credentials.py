@@ -83,6 +83,17 @@ def test_node_that_joins_a_tls_fleet_gets_a_certificate(run_command):
     assert load_config("a").tls and Path(load_config("a").tls.certificate_file).exists()
 
 
+@pytest.mark.parametrize("is_revoked", [False, True])
+def test_node_that_was_retired_when_tls_began_gets_a_certificate_on_its_return(run_command, is_revoked):
+    write_inventory(*ROWS)
+    run_command(ENROLL)
+    write_inventory(ROWS[1])
+    run_command(f"{ENROLL} --tls" + " --revoke a" * is_revoked)
+    write_inventory(*ROWS)
+    run_command(ENROLL + " --reissue a" * is_revoked)
+    assert load_config("a").tls and Path(load_config("a").tls.certificate_file).exists()
+
+
 def test_cleared_cell_restores_the_default_and_keeps_the_operators_value(run_command):
     write_inventory(f"{ROWS[0]},64", ROWS[1])
     run_command(ENROLL)

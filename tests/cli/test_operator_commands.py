@@ -159,6 +159,14 @@ def test_candidates_go_only_to_the_node_that_names_them(run_command):
     assert "line 6: candidates: 'mast' is not the id of another row" in run_command("enroll fleet inventory.csv", 2)
 
 
+def test_host_whose_only_neighbour_is_revoked_is_told_to_expect_guests(run_command):
+    rows = ["mast,127.0.0.1:7410,position,beam,pole,,,", "tram,0.0.0.0,position,beam,,,,mast"]
+    Path("inventory.csv").write_text(INVENTORY.replace("uplink_kbps", "uplink_kbps,candidates") + "\n".join(rows))
+    run_command("enroll fleet inventory.csv")
+    run_command("enroll fleet inventory.csv --revoke pole")
+    assert load_config("mast").max_guest_links == 4
+
+
 def test_node_whose_only_links_are_guests_is_told_to_expect_them(run_command):
     rows = ["mast,127.0.0.1:7410,position,beam,,,,", "tram,0.0.0.0,position,beam,,,,mast"]
     text = INVENTORY.replace("uplink_kbps", "uplink_kbps,candidates") + "\n".join(rows)

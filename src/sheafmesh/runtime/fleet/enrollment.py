@@ -107,7 +107,7 @@ def enroll_nodes(
     """Write `directory/nodes/ID/` for each node of `inventory` whose key is not revoked, or is in `reissued_ids`.
 
     With `is_tls_enabled`, each node that has no `tls` table gets one, and a certificate from the fleet's authority.
-    Once the fleet has such nodes, so does each new one. With `is_dry_run`, nothing is written.
+    Once the fleet has such nodes, so does each new or returning one. With `is_dry_run`, nothing is written.
     """
     if (descriptor := lock_directory(directory)) is None:
         raise InputError(f"{directory} is in use by another enroll")
@@ -139,8 +139,10 @@ def _enroll_nodes(
     issued_ids = [node_id for node_id in node_ids if node_id not in registry.issued_keys or node_id in reissued_ids]
     tls_table = msgspec.to_builtins(ISSUED_TLS_FILES)
     has_tls = (directory / ROOT_CERTIFICATE_FILENAME).exists() or any(table.get("tls") == tls_table for table in tables)
+    retired_ids = read_registry(directory).list_retired_ids()  # Without the revocations of this run.
     for table in tables:
-        if is_tls_enabled or (has_tls and not (directory / "nodes" / table["id"] / NODE_FILENAME).exists()):
+        is_joining = table["id"] in retired_ids or not (directory / "nodes" / table["id"] / NODE_FILENAME).exists()
+        if is_tls_enabled or (has_tls and is_joining):
             table.setdefault("tls", tls_table)
     configs = [_validate_node_table(table, fleet, inventory) for table in tables]
     changes = describe_changes(directory / "nodes", configs)
@@ -287,7 +289,7 @@ def _build_node_table(
         "candidates": candidates and [peer for peer in candidates if peer.id not in excluded_ids],
     }
     table |= {key: value for key, value in inventory_values.items() if value is not None}
-    if not node.neighbours and not candidates and node_id in inventory.candidate_ids:
+    if not inventory_values["peers"] and not inventory_values["candidates"] and node_id in inventory.candidate_ids:
         table.setdefault("max_guest_links", DEFAULT_GUEST_LINK_COUNT)  # Nothing else tells the node that it has links.
     http_host, _ = configuration.parse_address(str(table["http_address"]), f"line {node.line_number}: http_address")
     if not configuration.is_loopback_host(http_host):

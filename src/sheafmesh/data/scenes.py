@@ -37,12 +37,15 @@ class SceneParameters:
     max_label_correlation: float = 0.15
     max_small_reading_size: int = 16
     max_variance_ratio: float = 0.6
+    min_explained_fraction: float = 0.05  # Beyond chance, by a linear fit to labels that vary more than that.
     correlation_row_count: int = 256
     correlation_block_count: int = 8
     # A coordinate rests while each `min_row_count` rows are within this fraction of its range, in RMS, of their mean.
     resting_range_fraction: float = 1 / 8
     # Of any coordinate, as a deviation over its range. Normal noise has about 0.15, and a straight road 0.29.
     max_noise_spread: float = 0.2
+    # Most rows of some block lie beyond this quantile of a run's deviations. Heavy tails widen only the range.
+    noise_quantile: float = 0.85
     min_resting_row_count: int = 256
     min_stationary_row_count: int = 1_024
 
@@ -178,7 +181,9 @@ def _list_resting_runs(values: Matrix) -> Iterator[slice]:
         if stop == len(blocks) or variances[stop] + (means[stop] - means[start : stop + 1].mean()) ** 2 >= limit**2:
             run = slice(start * size, stop * size)
             if PARAMETERS.min_resting_row_count <= run.stop - run.start <= len(values) - 2 * size:
-                yield run
+                deviations = np.abs(blocks - np.median(values[run]))
+                if np.median(deviations, axis=1).max() > np.quantile(deviations[start:stop], PARAMETERS.noise_quantile):
+                    yield run
             start = stop + 1
 
 
@@ -186,10 +191,24 @@ def _has_static_labels(points: Matrix, labels: Matrix, is_member: NDArray[np.boo
     variance, other_variance = (labels[mask].var(axis=0).sum() for mask in (is_member, ~is_member))
     if variance < PARAMETERS.constant_variance_ratio * other_variance:
         return True
-    is_small = points.shape[1] <= PARAMETERS.max_small_reading_size
-    if not is_small and variance >= PARAMETERS.max_variance_ratio * other_variance:
+    # Other rows that are only ever scattered among the members are the tail of the same distribution.
+    if np.convolve(~is_member, np.ones(2 * PARAMETERS.min_other_row_count)).max() < PARAMETERS.min_other_row_count:
         return False
-    return _are_labels_independent(points[is_member], labels[is_member])
+    points, labels = points[is_member], labels[is_member]
+    if variance >= PARAMETERS.max_variance_ratio * other_variance and (
+        points.shape[1] > PARAMETERS.max_small_reading_size or _has_monotonic_labels(points, labels)
+    ):
+        return False
+    return _are_labels_independent(points, labels)
+
+
+def _has_monotonic_labels(points: Matrix, labels: Matrix) -> bool:
+    """Return whether the ranks of `points` explain `labels` linearly. Differences of rows remove any common drift."""
+    changes, label_changes = np.diff(points.argsort(axis=0).argsort(axis=0), axis=0), np.diff(labels, axis=0)
+    fitted = changes @ np.linalg.lstsq(changes, label_changes)[0]
+    chance_fraction = changes.shape[1] / len(changes)
+    min_fraction = PARAMETERS.min_explained_fraction + 2 * chance_fraction
+    return bool(np.vdot(fitted, fitted) > min_fraction * np.vdot(label_changes, label_changes))
 
 
 def _are_labels_independent(points: Matrix, labels: Matrix) -> bool:

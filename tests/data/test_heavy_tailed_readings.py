@@ -1,0 +1,37 @@
+"""The bulk of a heavy-tailed distribution is a peak of its density, but no static scene."""
+
+import numpy as np
+import pytest
+
+from sheafmesh.data.buffer import SampleBuffer
+from tests.data.support import build_config
+from tests.data.test_retention import build_samples
+from tests.support import BEAM_COUNT
+
+
+def count_training_rows(readings, beams):
+    buffer = SampleBuffer(build_config(readings.shape[1:]))
+    buffer.add_samples(build_samples(readings, beams))
+    return len(buffer.samples)
+
+
+@pytest.mark.parametrize("has_rare_label", [False, True])
+@pytest.mark.parametrize("value_count", [8, 16, 64])
+@pytest.mark.parametrize("convert_values", [np.exp, lambda values: np.exp(2 * values), lambda values: values**3])
+def test_independent_heavy_tailed_readings_all_train(convert_values, value_count, has_rare_label):
+    for seed in range(4):
+        values = np.random.default_rng(seed).normal(size=(1500, value_count))
+        fractions = np.arctan2(values[:, ::2].sum(axis=1), values[:, 1::2].sum(axis=1)) / (2 * np.pi) % 1
+        beams = fractions < 0.05 if has_rare_label else fractions * BEAM_COUNT
+
+        assert count_training_rows(convert_values(values), beams.astype(int)) == 1500
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_burst_of_large_readings_makes_no_scene_of_rows_with_noisy_labels(seed):
+    rng = np.random.default_rng(seed)
+    values = rng.normal(size=(1500, 16))
+    beams = (values.sum(axis=1) + rng.normal(0, 5, 1500) > 0).astype(int)
+    values[700:740] += 5
+
+    assert count_training_rows(np.exp(values), beams) == 1500

@@ -105,11 +105,12 @@ def align_beam_powers(
         return Alignment(powers, probability * is_ordered)
     spectra = shift_spectra(np.fft.rfft(ordered_powers).astype(np.complex64), shifts)
     aligned = np.fft.irfft(spectra, len(order)).astype(np.float32)
-    first_new_row = int(np.flatnonzero(np.abs(shifts) >= max_shift / 2)[-1]) + 1
+    shifted_rows = np.flatnonzero(np.abs(shifts) >= max_shift / 2)
+    first_new_row = int(shifted_rows[-1]) + 1
     point_index = indices.searchsorted(first_new_row)
     if not is_ordered or first_new_row < max(prior.initial_row_count, len(powers) - MAX_UNCONFIRMED_ROWS):
         independence = min(_compute_share(change_points[point_index].new) / MIN_INDEPENDENCE, 1)
-        statistic = compute_gain_statistic(features, ordered_powers, aligned, first_new_row) * math.sqrt(independence)
+        statistic = compute_gain_statistic(features, ordered_powers, aligned, shifted_rows) * math.sqrt(independence)
         if statistic < (MIN_GAIN_STATISTIC if is_ordered else MIN_UNORDERED_GAIN_STATISTIC):
             return Alignment(powers, 0.0)
     if len(powers) - first_new_row < MIN_UNREPORTED_ROWS and hazards[point_index] < UNREPORTED_ODDS:

@@ -77,7 +77,20 @@ def remove_residual_change(
     corrected = history.labels.copy()
     for probability, change, (old, _) in zip(probabilities, changes, change_points, strict=True):
         corrected[old.rows] -= history.features[old.rows] @ (probability * change).astype(np.float32)
-    return history.labels if is_refuted(history, corrected) else corrected
+    if is_refuted(history, corrected) or _is_undone(history, corrected, new_rows):
+        return history.labels
+    return corrected
+
+
+def _is_undone(history: LabelHistory, corrected: FloatArray, new_rows: slice) -> bool:
+    """Return whether some newest part of `new_rows` fits the old rows' head significantly better uncorrected."""
+    projection = compute_ridge_projection(history.features[: new_rows.start])
+    before, after = (
+        np.square(history.labels - history.features @ (projection @ labels[: new_rows.start])).sum(axis=1)
+        for labels in (history.labels, corrected)
+    )
+    losses = (after - before)[new_rows][::-1]
+    return bool((losses.cumsum() > MIN_CORRELATION_Z * np.sqrt(np.square(losses).cumsum())).any())
 
 
 def is_refuted(history: LabelHistory, corrected: FloatArray) -> bool:

@@ -1,0 +1,26 @@
+# After a turned antenna is turned back, the correction rewrites the right labels
+
+- State: fixed
+- Rank: 1
+- Promises: P63, P113
+- Scripts: `repaired_antenna_ruins_model`
+- Found by: an independent model that tested the core
+- Tests: `tests/tasks/test_repaired_antenna.py`
+
+## How it showed
+
+After 400 labels, 100 of a turned antenna and 40 of the repaired one, the score fell from 100 to 15 or less.
+
+## Cause
+
+A turn had to gain over a head on all older rows, most of which were right again, so it was refused. The residual head has one
+change point, and took the first. It moved the oldest labels to the turned orientation.
+
+## Fix
+
+A turn is confirmed against the rows that it shifts. A residual correction is dropped if the newest rows fit the uncorrected
+labels significantly better. Six histories of turns and repairs now score 96 or more in every phase, on two seeds.
+
+## Cost
+
+After a change other than a turn has been undone, the labels from its time may stay uncorrected.

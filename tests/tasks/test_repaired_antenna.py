@@ -1,0 +1,66 @@
+"""A site that changes and later changes back."""
+
+import numpy as np
+import pytest
+
+from sheafmesh.config import EncoderDefinition
+from sheafmesh.model.predictor import Predictor
+from sheafmesh.model.trainer import Trainer
+from sheafmesh.storage.types import SampleBatch
+from sheafmesh.tasks.base import LabelHistory
+from sheafmesh.tasks.beam.task import CHANGE_MODEL
+from sheafmesh.tasks.drift.changepoints import list_change_points
+from sheafmesh.tasks.drift.residual import remove_residual_change
+from tests.model.support import build_config, create_encoders
+
+CONFIG = build_config(("position",), ("beam",), position=EncoderDefinition(input_shape=(2,)))
+
+
+def create_samples(row_count, turn_rad, rng):
+    """Return the relative powers of a linear array with 16 elements."""
+    points = rng.uniform((-1, 0.5), (1, 1), (row_count, 2))
+    offsets = np.sin(np.arctan2(points[:, :1], points[:, 1:] + 0.5) + turn_rad) - (np.arange(32) + 0.5) / 16 + 1
+    powers = np.abs(np.exp(1j * np.pi * offsets[..., None] * np.arange(16)).mean(axis=-1)) ** 2 + 0.003
+    powers *= rng.lognormal(0, 0.07, powers.shape)
+    return SampleBatch({"position": points}, {"beam": (powers / powers.max(axis=1, keepdims=True)).astype(np.float32)})
+
+
+def list_phase_scores(phases, seed, config=CONFIG):
+    """Return the percentage of picks within 1 dB after each (row count, turn) of `phases` has trained for 9 rounds."""
+    rng, trainer, encoders, private, scores = (
+        np.random.default_rng(seed),
+        Trainer(config, 0),
+        create_encoders(config),
+        {},
+        [],
+    )
+    for row_count, turn_rad in phases:
+        trainer.add_samples(create_samples(row_count, turn_rad, rng))
+        for _ in range(9):
+            result = trainer.train_round(encoders, private, None)
+            encoders, private = (
+                {"position": encoders["position"] + result.updates["position"].delta},
+                result.model.private,
+            )
+        samples = create_samples(400, turn_rad, rng)
+        picks = Predictor(config).predict(result.model, "beam", samples.inputs).argmax(axis=1)
+        scores.append(round(100 * np.mean(samples.labels["beam"][np.arange(400), picks] > 0.79)))
+    return scores
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_antenna_that_is_turned_back_keeps_its_score(seed):
+    assert min(list_phase_scores([(400, 0), (100, 0.25), (40, 0), (20, 0), (20, 0)], seed)) > 85
+
+
+@pytest.mark.parametrize("newest_count", [0, 10, 40])
+def test_change_of_another_kind_is_not_corrected_once_it_has_been_undone(newest_count):
+    rng = np.random.default_rng(0)
+    features = rng.normal(0, 0.3, (500 + newest_count, 8)).astype(np.float32)
+    labels = (features @ rng.normal(size=(8, 4)) + rng.normal(0, 0.1, (len(features), 4))).astype(np.float32)
+    labels[400:500] += features[400:500] @ rng.normal(size=(8, 4))
+    history = LabelHistory(features, labels, np.zeros(len(labels), np.bool_))
+
+    corrected = remove_residual_change(CHANGE_MODEL, history, list_change_points(features, labels))
+
+    assert (corrected is labels) == bool(newest_count)

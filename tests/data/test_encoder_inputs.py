@@ -13,6 +13,7 @@ from tests.data.test_normalization import DEGREES, build_versioned_config, fit_s
 
 UNIT = np.random.default_rng(0).normal(size=(200, 8, 2))
 POSITIONS, PIXELS = DEGREES + 1e-3 * UNIT, np.random.default_rng(0).integers(0, 256, (200, 8, 2))
+POWERS = 1e-6 * np.exp(UNIT)
 FREQUENCIES = 0.3 * torch.randn(16, 32, generator=torch.Generator().manual_seed(0))
 
 
@@ -79,8 +80,10 @@ def test_encoder_that_does_not_scale_its_input_gets_normalized_readings(function
         (lambda encoder, readings: encoder.embedding.weight[readings.long()], PIXELS),
         (lambda encoder, readings: encoder.layer(readings / 255), PIXELS),
         (lambda encoder, readings: encoder.layer(readings / encoder.frozen_scales[0]), PIXELS),
-        (lambda encoder, readings: encoder.layer(10 * (readings.abs() + 1e-9).log10()), 1e-6 * np.exp(UNIT)),
-        (lambda encoder, readings: encoder.layer((readings * encoder.layer.weight).log()), 1e-6 * np.exp(UNIT)),
+        (lambda encoder, readings: encoder.layer(10 * (readings.abs() + 1e-9).log10() + 60), POWERS),
+        (lambda encoder, readings: encoder.layer((readings * encoder.layer.weight).log() + 15), POWERS),
+        (lambda encoder, readings: encoder.layer(readings.log()) + encoder.layer(1e6 * readings), POWERS),
+        (lambda encoder, readings: encoder.layer(readings.log().clamp(max=-1)), POWERS),
         (lambda encoder, readings: encoder.layer(readings.div_(255)), PIXELS),
         (lambda encoder, readings: add_position_embedding(encoder, readings / 255), PIXELS),
         (lambda encoder, readings: compute_fourier_features(encoder, readings, 1 / 500), 500 * UNIT),
@@ -88,6 +91,34 @@ def test_encoder_that_does_not_scale_its_input_gets_normalized_readings(function
 )
 def test_encoder_that_converts_its_input_gets_raw_readings(function, readings, has_own_parameter):
     assert fit_state(readings, encoder=FunctionEncoder(function, has_own_parameter)) is None
+
+
+@pytest.mark.parametrize("has_own_parameter", [False, True])
+@pytest.mark.parametrize(
+    "function",
+    [
+        lambda encoder, readings: encoder.layer(10 * (readings.abs() + 1e-9).log10()),
+        lambda encoder, readings: encoder.layer((readings * encoder.layer.weight).log()),
+    ],
+)
+def test_logarithm_far_from_zero_gets_the_exact_readings_in_another_unit(function, has_own_parameter):
+    state = fit_state(POWERS, encoder=FunctionEncoder(function, has_own_parameter))
+    readings = torch.from_numpy(POWERS * np.geomspace(1e-7, 1e7, 8)[:, None])
+
+    assert InputStage(build_config((8, 2)), "sensor", state)(readings).equal(2**20 * readings.float())
+
+
+@pytest.mark.parametrize(
+    ("function", "active_count"),
+    [
+        (lambda encoder, readings: encoder.layer(readings.clamp(min=1e-6).log()), 0),
+        (lambda encoder, readings: encoder.layer(readings.clamp(min=1e-6).log()), 2),
+        (lambda encoder, readings: encoder.layer((readings.abs() + 1e-6).log()), 2),
+    ],
+)
+def test_logarithm_of_mostly_quiet_powers_gets_raw_readings(function, active_count):
+    powers = 30 * np.exp(UNIT * np.where(np.arange(8) < active_count, 2, 0.1)[:, None])
+    assert fit_state(powers, encoder=FunctionEncoder(function)) is None
 
 
 def test_built_in_encoder_gets_small_readings_of_variable_length_normalized():
@@ -109,7 +140,6 @@ def test_encoder_that_centres_a_short_trace_gets_it_at_unit_range():
     assert 0.5 < (inputs - inputs[:, -1:]).std() < 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a trainable factor counts as the first layer")
 def test_trainable_scale_leaves_the_readings_at_unit_range():
     encoder = FunctionEncoder(lambda encoder, readings: encoder.layer(readings / (1000 * encoder.layer.weight)))
 

@@ -1,9 +1,10 @@
 """Decides whether an encoder needs raw readings, as one does that scales them, takes a logarithm or looks up tokens.
 
 The decision rests on its *first operand*: the first values that derive from the readings and meet a parameter,
-other than as a frozen offset or factor.
+other than as an offset or a factor that is frozen or large.
 """
 
+from collections.abc import Iterable
 from typing import Any
 
 import torch
@@ -25,6 +26,10 @@ _ARITHMETIC_NAMES, _LOGARITHM_NAMES = ("add", "sub", "mul", "div"), ("log", "log
 MIN_SIGNAL_FRACTION = 0.1
 # The signal is the variance that remains when each row moves this far toward another.
 PERTURBATION_FRACTION = 0.02
+# Steps have a fixed norm, so a trainable offset or factor of this mean magnitude is as good as frozen.
+MIN_CONSTANT_MAGNITUDE = 8.0
+# A change of an operand is an offset if it varies by less than this fraction of the operand's deviation.
+MAX_OFFSET_DEVIATION = 0.1
 
 
 def needs_raw_readings(encoder: nn.Module, raw: Tensor, normalized: Tensor, is_raw_well_scaled: bool) -> bool:
@@ -45,24 +50,53 @@ def needs_raw_readings(encoder: nn.Module, raw: Tensor, normalized: Tensor, is_r
     if not _is_valid(operand, raw):
         return False
     min_signals = MIN_SIGNAL_FRACTION * _measure_signals(encoder, normalized, normalized_operand).clamp(max=1)
-    if (_measure_signals(encoder, raw, operand) < min_signals).any():
+    is_mean_low, is_median_low = (_measure_signals(encoder, raw, operand) < min_signals).tolist()
+    if _trace_inputs(encoder, raw).is_logarithm:
+        return not (is_mean_low and is_normalized_scaled)
+    if is_mean_low or is_median_low:
         return False
-    if is_operand_well_scaled(operand, raw, len(raw)) or _trace_inputs(encoder, raw).is_logarithm:
+    if is_operand_well_scaled(operand, raw, len(raw)):
         return True
     return not is_normalized_scaled and _measure_scale_error(operand) <= _measure_scale_error(normalized_operand)
 
 
 def compute_input_gain(encoder: nn.Module, normalized: Tensor) -> float:
-    """Return the power of 2 that gives the first operand unit range, as after a difference or an FFT, or else 1."""
+    """Return the power of 2 that gives the first operand unit range, as after a difference or an FFT, or else 1.
+
+    If the operand has unit range, and a large trainable value then divides it, the gain undoes that division.
+    """
 
     def is_scaled(operand: Tensor | None) -> bool:
         return operand is not None and is_operand_well_scaled(operand, normalized, len(normalized))
 
     operand = _find_first_operand(encoder, normalized)
-    if operand is None or is_scaled(operand) or not is_scaled(normalized):
+    if operand is None or not is_scaled(normalized):
         return 1.0
+    if is_scaled(operand):
+        divisor = _trace_inputs(encoder, normalized).divisor
+        return float(divisor.abs().mean().log2().round().exp2()) if divisor is not None else 1.0
     gain = float(operand.double().square().nanmean().rsqrt().log2().round().exp2())
     return gain if is_scaled(_find_first_operand(encoder, gain * normalized)) else 1.0
+
+
+def choose_logarithm_unit(encoder: nn.Module, raw: Tensor, current_unit: float) -> float:
+    """Return the power of 2 by which to divide raw readings. It is 1 unless that only centres their logarithm.
+
+    On a logarithm that is far from 0, a few steps turn off all units of the first layer.
+    """
+    finder = _trace_inputs(encoder, raw, is_complete=True)
+    if finder.operand is None or not finder.is_logarithm:
+        return 1.0
+    is_finite = finder.operand.isfinite()
+    errors, raw_values = {}, finder.operand[is_finite]
+    median_unit = float(raw.abs().nanmedian().log2().round().exp2())
+    for unit in (current_unit, 1.0, median_unit):
+        operand = _trace_inputs(encoder, raw / unit, is_complete=True).operand
+        if operand is not None and operand.is_floating_point() and operand.shape == is_finite.shape:
+            values = operand[is_finite]
+            if len(values) > 1 and (values - raw_values).std() <= MAX_OFFSET_DEVIATION * raw_values.std():
+                errors[unit] = float(values.mean().abs() / values.std().clamp(min=1))
+    return next((unit for unit, error in errors.items() if error <= frames.PARAMETERS.max_magnitude), 1.0)
 
 
 def is_operand_well_scaled(operand: Tensor, inputs: Tensor, row_count: int) -> bool:
@@ -79,13 +113,20 @@ class _OperandFoundError(Exception):
 
 
 class _OperandFinder(TorchDispatchMode):  # type: ignore[no-untyped-call]
-    """Tracks by address what each tensor derives from. Integers from a mask, such as lengths, are no tokens."""
+    """Tracks by address what each tensor derives from. Integers from a mask, such as lengths, are no tokens.
 
-    def __init__(self, encoder: nn.Module, inputs: Tensor) -> None:
+    If it `is_complete`, no offset or factor counts as a layer, and the pass continues after the first operand.
+    """
+
+    def __init__(self, encoder: nn.Module, inputs: Tensor, is_complete: bool) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
         self.operand: Tensor | None = None
+        self.divisor: Tensor | None = None  # Of the operand, if it is large.
         self.is_logarithm = False
-        self._from_trainable = index_tensors([item for item in encoder.parameters() if item.requires_grad])
+        self._is_complete = is_complete
+        self._from_trainable = index_tensors(
+            [item for item in encoder.parameters() if item.requires_grad and not (is_complete or _is_large(item))]
+        )
         self._without_logarithm = index_tensors(inputs)
         self._from_parameters = index_tensors(list(encoder.parameters()))
         self._from_inputs, self._from_values = index_tensors(inputs), index_tensors(inputs)
@@ -105,10 +146,13 @@ class _OperandFinder(TorchDispatchMode):  # type: ignore[no-untyped-call]
         name = func.overloadpacket.__name__.rstrip("_")
         has_parameter = any(item in self._from_parameters and item not in self._from_inputs for item in addresses)
         is_scaling = name in _ARITHMETIC_NAMES and addresses.isdisjoint(self._from_trainable)
-        if operands and has_parameter and not is_scaling:
-            self.is_logarithm = addresses.isdisjoint(self._without_logarithm)
-            self.operand = max(operands, key=Tensor.numel)
-            raise _OperandFoundError
+        if operands and has_parameter and not is_scaling and self.operand is None:
+            self.operand = max(operands, key=Tensor.numel).clone()
+            if not self._is_complete:
+                self.record_logarithm(tensors)
+                if name == "div" and get_address(tensors[-1]) not in self._from_inputs:
+                    self.divisor = tensors[-1] if _is_large(tensors[-1].abs().min()) else None
+                raise _OperandFoundError
         result = func(*args, **(kwargs or {}))
         tables = [self._from_parameters, self._from_trainable, self._from_inputs]
         for derived in tables if name in _LOGARITHM_NAMES else [*tables, self._without_logarithm]:
@@ -120,13 +164,21 @@ class _OperandFinder(TorchDispatchMode):  # type: ignore[no-untyped-call]
             )
         return result
 
+    def record_logarithm(self, tensors: Iterable[Tensor]) -> None:
+        """Set `is_logarithm` to whether the inputs reach `tensors` only through a logarithm."""
+        self.is_logarithm = self._without_logarithm.keys().isdisjoint(map(get_address, tensors))
 
-def _trace_inputs(encoder: nn.Module, inputs: Tensor) -> _OperandFinder:
+
+def _is_large(parameter: Tensor) -> bool:
+    return bool(parameter.detach().abs().sum() >= MIN_CONSTANT_MAGNITUDE * parameter.numel())
+
+
+def _trace_inputs(encoder: nn.Module, inputs: Tensor, is_complete: bool = False) -> _OperandFinder:
     inputs = inputs.to(torch.float32, copy=True, memory_format=torch.contiguous_format)
-    finder = _OperandFinder(encoder, inputs)
+    finder = _OperandFinder(encoder, inputs, is_complete)
     try:
         with torch.no_grad(), finder:
-            encoder(inputs)
+            finder.record_logarithm([encoder(inputs)])
     except USER_ERRORS:
         if finder.operand is None:
             finder.operand = torch.full_like(inputs, torch.inf)

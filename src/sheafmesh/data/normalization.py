@@ -15,7 +15,15 @@ from sheafmesh.data.altitude import ignore_drifting_altitude
 from sheafmesh.data.frames import Float64Array, Statistics
 from sheafmesh.data.readings import find_usable_readings, has_variable_length
 from sheafmesh.data.sites import choose_site_statistics, list_dense_statistics
-from sheafmesh.data.stage import LINEAR_LIMIT, Frame, InputStage, get_state_key, normalize_values
+from sheafmesh.data.stage import (
+    LINEAR_LIMIT,
+    Frame,
+    InputStage,
+    decode_unit,
+    encode_unit,
+    get_state_key,
+    normalize_values,
+)
 from sheafmesh.storage.ragged import (
     MAX_PADDING_RATIO,
     build_ragged,
@@ -84,12 +92,14 @@ def _fit_state(
     frame = frames.choose_frame(statistics, version, is_rescaled)
     if (frame.scale == 1).all() and not frame.offset.any() and np.nanmax(np.abs(values)) <= LINEAR_LIMIT:
         return None
-    state = frame.encode_state()
+    current_state, state = state, frame.encode_state()
     probe = inputs[:: max(len(inputs) // MIN_STATISTICS_ROWS, 1)]
     normalized = normalize_values(probe, torch.tensor(state))
     rule = encoder_inputs if version >= encoder_inputs.FIRST_FORMAT_VERSION else legacy_encoder_inputs
     if rule.needs_raw_readings(encoder, probe, normalized.clone(), frames.is_well_scaled(statistics)):
-        return None
+        current_unit = decode_unit(current_state)
+        unit = encoder_inputs.choose_logarithm_unit(encoder, probe, current_unit) if rule is encoder_inputs else 1.0
+        return None if unit == 1 else current_state if unit == current_unit else encode_unit(unit)
     gain = encoder_inputs.compute_input_gain(encoder, normalized) if rule is encoder_inputs else 1.0
     return state if gain == 1 else np.concatenate([state, np.full_like(state[:1], gain)])
 

@@ -17,6 +17,7 @@ from sheafmesh.tasks.isolation import isolate_failures
 
 # Normalised values are exact up to this magnitude and grow logarithmically beyond it, which bounds an outlier's effect.
 LINEAR_LIMIT = 8.0
+_UNIT_GAIN = 2.0**28
 _WIDE_DTYPES = (torch.float64, torch.int32, torch.int64, torch.uint32, torch.uint64)
 
 
@@ -35,6 +36,16 @@ class Frame(NamedTuple):
     def decode_state(cls, state: FloatArray) -> "Frame":
         """Invert `encode_state`."""
         return cls(state[0].astype(np.float64) + state[1], state[2].astype(np.float64))
+
+
+def encode_unit(unit: float) -> FloatArray:
+    """Return a state that only divides by `unit`. Its gain keeps all values within the linear range."""
+    return np.array([0, 0, unit * _UNIT_GAIN, _UNIT_GAIN], np.float32)
+
+
+def decode_unit(state: FloatArray | None) -> float:
+    """Invert `encode_unit`, or return 1 for any other state."""
+    return float(state[2] / state[3]) if state is not None and state.ndim == 1 else 1.0
 
 
 def get_state_key(sensor: str) -> str:

@@ -27,8 +27,7 @@ def fit_input_stages(
     """Return `private` with the state of each input stage fitted to `samples`, or to their `rows`."""
     encoders = {sensor: get_encoder(config.fleet, sensor) for sensor in config.sensors}
     for encoder in encoders.values():
-        if encoder.module.training:  # Any weights do, but the pass must be in evaluation mode.
-            encoder.bind(encoder.prototype.initial_weights)
+        encoder.bind(encoder.prototype.initial_weights)  # Training must not change which inputs an encoder gets.
     modules = {sensor: encoder.module for sensor, encoder in encoders.items()}
     new_cnn_sensors = [sensor for sensor, encoder in encoders.items() if encoder.prototype.is_convolutional]
     return fit_input_states(config, samples, private, modules, new_cnn_sensors, rows)

@@ -164,7 +164,7 @@ class HeadTrainer:
             errors, heads = errors + head.fit.compute_errors(), heads | head.encode_arrays(name)
             heads |= self._fit_subset_heads(name, head, rows, labels[name][rows], subset_features[name], fusion)
             fit_errors[name] = head.compute_fit_errors()
-            inputs = _ScoringInputs(head, rows + self._drift.rows.start, last_repeats[rows] - rows)
+            inputs = _ScoringInputs(head, rows + self._drift.rows.start, last_repeats[rows] - rows, features)
             scorer.predict_arrivals(inputs, int(rows.searchsorted(self._first_arrival)), self._drift.round_count)
             if scored := scorer.select_rows(inputs, self._is_held_out[rows], labels[name], self._drift.rows.start):
                 scored_rows[name] = scored
@@ -217,6 +217,7 @@ class _ScoringInputs(NamedTuple):
     head: ServedHead
     row_numbers: NDArray[np.intp]
     scene_spans: NDArray[np.intp]
+    features: TaskFeatures
 
 
 class _Arrival(NamedTuple):
@@ -269,6 +270,8 @@ class _Scorer:
         held_out = [self._predict_block(inputs, block) for block in validation.list_blocks(is_held_out)]
         arrivals = [arrival.rows for arrival in self._arrivals]
         features, is_first = inputs.head.fit.features, inputs.scene_spans >= 0
+        if np.allclose(features, features[0]):  # Only the readings then show which rows are correlated.
+            features = inputs.features.layers[:, :, -1].flatten(1).numpy()
         # Beside long scenes, a few other rows may be the start of the next one.
         features = features[is_first] if is_first.sum() >= 2 * validation.PARAMETERS.reference_lag else features
         if not (held_out or arrivals) or (lag := validation.estimate_independent_lag(features)) is None:

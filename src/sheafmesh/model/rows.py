@@ -15,7 +15,7 @@ from sheafmesh.config import VARIABLE_LENGTH, NodeConfig
 from sheafmesh.data.adapters import MAX_CACHED_ADAPTERS, get_adapter
 from sheafmesh.data.duplicates import Digests
 from sheafmesh.data.readings import EXAMPLE_LENGTH, create_example_readings, find_usable_rows
-from sheafmesh.data.stage import InputStage, get_state_key
+from sheafmesh.data.stage import InputStage, decode_unit, get_state_key
 from sheafmesh.model.augmentation import is_color_image
 from sheafmesh.model.cost import BACKWARD_COST_RATIO, Cost, add_costs, measure_cost
 from sheafmesh.model.encoders import Encoder, get_encoder, get_prototype
@@ -74,9 +74,8 @@ class SensorRows:
         self.is_fine_tuned = any(slot.anchor is not None for slot in self._prototype.weight_map.slots)
         # Pretrained layers know clean images, and an encoder that takes raw readings may need their exact values.
         is_new = self._prototype.split is None and not self.is_fine_tuned
-        self.has_pixel_noise = (
-            is_new and is_color_image(config.fleet.encoders[sensor].input_shape) and self.state is not None
-        )
+        is_normalized = self.state is not None and decode_unit(self.state) == 1
+        self.has_pixel_noise = is_new and is_normalized and is_color_image(config.fleet.encoders[sensor].input_shape)
         self._features: dict[int, Tensor] = {}
         if previous and previous.state is self.state:
             features = previous._features.copy()

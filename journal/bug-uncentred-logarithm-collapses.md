@@ -1,0 +1,30 @@
+# An encoder that takes the logarithm of powers far from 1 stops learning, and the score disappears
+
+- State: fixed
+- Rank: 1
+- Promises: P100, P104, P112
+- Scripts: none
+- Found by: the journal
+- Tests: `tests/model/test_logarithm_encoders.py`, `tests/data/test_encoder_inputs.py::test_logarithm_far_from_zero_gets_the_exact_readings_in_another_unit`
+
+## How it showed
+
+With powers of about 1e-6 or 1,000, a lone node's newest model scored 37 to 70 after 100 rounds, in 12 simulated runs of three such encoders.
+`held_out_score` was null at the end of five.
+
+## Cause
+
+The logarithm of the raw readings had a mean of 7 to 60, so a few steps made the encoder's outputs constant. Constant features
+also looked like one long scene, which has no score.
+
+## Fix
+
+If the readings reach the outputs only through a logarithm, whose mean is over 4 and over 4 deviations, they are divided by
+the power of 2 nearest to their median. That must change the logarithm only by an offset, and centre it, so an encoder that
+clamps or centres it keeps its raw readings. The same runs give 81 to 86.
+
+With constant features, the readings show which rows are independent.
+
+## Cost
+
+It needs `format_version = 4`. A node whose powers move by about four deviations changes its unit, as it would its offset.

@@ -1,0 +1,82 @@
+"""An encoder that takes the logarithm of its readings learns in any of their units."""
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+
+from sheafmesh.config import EncoderDefinition
+from sheafmesh.model.encoders import get_encoder
+from sheafmesh.model.fitting import fit_input_stages
+from sheafmesh.model.predictor import Predictor
+from sheafmesh.storage.types import SampleBatch
+from tests.model.support import build_config, create_encoders, create_trainer, train_model
+
+
+class LogarithmEncoder(nn.Sequential):
+    def __init__(self, input_shape, embedding_size):
+        super().__init__(nn.Linear(*input_shape, 32), nn.ReLU(), nn.Linear(32, embedding_size))
+
+    def forward(self, readings):
+        return super().forward(readings.log())
+
+
+class SaturatedEncoder(LogarithmEncoder):
+    def forward(self, readings):
+        return super().forward(readings.clamp(min=1e6))
+
+
+class DividingEncoder(nn.Linear):
+    def __init__(self, input_shape, embedding_size):
+        super().__init__(*input_shape, embedding_size)
+        self.scale = nn.Parameter(torch.tensor(250.0))
+
+    def forward(self, readings):
+        return super().forward(readings / self.scale)
+
+
+def build_radar_config(factory):
+    definition = EncoderDefinition(input_shape=(16,), factory=f"{__name__}:{factory.__name__}")
+    return build_config(("radar",), ("beam",), beam_count=8, radar=definition)
+
+
+CONFIG = build_radar_config(LogarithmEncoder)
+
+
+def create_samples(log_unit, seed=0):
+    values = np.random.default_rng(seed).normal(size=(600, 16))
+    fractions = np.arctan2(values[:, ::2].sum(axis=1), values[:, 1::2].sum(axis=1)) / (2 * np.pi) % 1
+    labels = np.eye(8, dtype=np.float32)[(8 * fractions).astype(int)]
+    return SampleBatch({"radar": np.exp(log_unit + values)}, {"beam": labels})
+
+
+@pytest.mark.parametrize("log_unit", [-14, 14])
+def test_encoder_learns_from_powers_far_from_one(log_unit):
+    model, samples = train_model(CONFIG, create_samples(log_unit), 30), create_samples(log_unit, 1)
+
+    picks = Predictor(CONFIG).predict(model, "beam", samples.inputs).argmax(axis=1)
+
+    assert np.mean(picks == samples.labels["beam"].argmax(axis=1)) > 0.75
+
+
+def test_unit_changes_only_if_the_readings_move_far():
+    private = fit_input_stages(CONFIG, create_samples(-14), {})
+
+    assert fit_input_stages(CONFIG, create_samples(-13), private)["input/radar"] is private["input/radar"]
+    assert fit_input_stages(CONFIG, create_samples(-24), private)["input/radar"] is not private["input/radar"]
+    assert not fit_input_stages(CONFIG, create_samples(3), private)
+
+
+def test_encoder_with_constant_outputs_keeps_its_score():
+    config = build_radar_config(SaturatedEncoder)
+
+    result = create_trainer(config, create_samples(0)).train_round(create_encoders(config), {}, None)
+
+    assert result.held_out_score is not None
+
+
+def test_choice_of_raw_readings_does_not_depend_on_the_trained_weights():
+    config = build_radar_config(DividingEncoder)
+    get_encoder(config.fleet, "radar").bind(np.ones_like(create_encoders(config)["radar"]))
+
+    assert not fit_input_stages(config, create_samples(5), {})

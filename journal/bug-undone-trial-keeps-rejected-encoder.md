@@ -18,5 +18,5 @@ rollout does, unless they are significantly worse on the node's own rows.
 **Cost.** Such a return is not otherwise compared, however long ago the promotion was.
 
 **Attempts that failed.** The first fix also applied after a third definition had deleted the earlier log, and took a node from 76 to 22
-(`return_to_discarded_log_skips_rollout`; `test_return_after_a_promotion_is_compared_if_the_earlier_log_is_gone`). Any other change now
-clears the record, and the earlier logs must have half the evidence of the served ones.
+(`return_to_discarded_log_skips_rollout`; `test_return_after_a_promotion_is_compared_if_the_earlier_log_is_gone`). A return after another change now
+requires [a log with evidence](bug-second-trial-keeps-rejected-encoder.md), and the earlier logs must have half the evidence of the served ones.

@@ -40,7 +40,7 @@ from sheafmesh.node.saved_model import (
     select_private,
     split_legacy_copies,
 )
-from sheafmesh.node.selection import Selection, Source, blend_models
+from sheafmesh.node.selection import Selection, Source, blend_models, change_encoders
 from sheafmesh.node.status import EarlierModel
 from sheafmesh.storage.types import Checkpoint, FloatArray
 
@@ -141,6 +141,7 @@ def convert_records(config: NodeConfig, digests: Mapping[str, str], checkpoint: 
             is_rollout_open=bool(served),
             evidence=selection.evidence,
             pre_trial_digests=selection.pre_trial_digests,
+            older_pre_trial_digests=selection.older_pre_trial_digests,
             unblended_tasks=selection.unblended_tasks,
         )
     if any(sensor in stored.digests for sensor in new_sensors) or len(new_sensors) == len(config.sensors):
@@ -149,9 +150,7 @@ def convert_records(config: NodeConfig, digests: Mapping[str, str], checkpoint: 
         records = {key: value for key, value in records.items() if key not in replaced_keys}
         records[SENSORS_RECORD] = msgspec.json.encode([name for name in stored.digests if name not in new_sensors])
     if new_sensors:
-        is_trial_undone = selection.pre_trial_digests == {sensor: digests[sensor] for sensor in config.sensors}
-        selection = replace(selection, is_promoted=False, passed_round_count=0, is_trial_undone=is_trial_undone)
-        selection = selection if is_trial_undone else replace(selection, pre_trial_digests={})
+        selection = change_encoders(selection, {sensor: digests[sensor] for sensor in config.sensors})
         # The encoders of the last configuration and of the retained model remain, so that the change can be undone.
         kept = {*digests.values(), *stored.digests.values(), *(retained or stored).digests.values()}
         records = {

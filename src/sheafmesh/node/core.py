@@ -322,6 +322,11 @@ class Node:
         if self._is_job_early and now < self._rounds.next_round_seconds:
             self._phase = _Phase.EARLY
             return
+        # An early job lacks the samples that arrived before its round. Only a correction may delay that round.
+        if self._is_job_early and any(self._phase is _Phase.EARLY or item.is_replacement for item in self._new_samples):
+            self._engine.finish_training({}, self._advance_time(now))
+            self._phase, self._is_job_early = _Phase.REPEATING, False
+            return
         self._engine.finish_training(result.training.updates, self._advance_time(now))
         self._exchange.count_event("trained_rounds")
         self._exchange.counters["failed_readings"] += result.training.failed_reading_count

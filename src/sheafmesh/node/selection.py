@@ -55,6 +55,7 @@ class SelectionParameters:
     """A smaller loss neither rejects a new log nor keeps an undone rollout open, even if it is significant."""
     min_evidence_fraction: float = 0.9
     """A RETAINED candidate with less than this fraction of another encoder's evidence is outdated."""
+    max_older_trial_count: int = 8
     max_group_count: int = 24
     """Of the jackknife, whose groups are runs of consecutive rows."""
 
@@ -111,8 +112,8 @@ class Selection(Struct, frozen=True, kw_only=True):
     `evidence` is that of each sensor's log, and during a rollout that of the log behind RETAINED.
     `has_served_retained` and `is_substitute` describe the open rollout.
     `has_finished_rollout` lasts until the encoders change again. `pre_trial_digests` are the encoders that the
-    node has left without proof, by a promotion or by declining a substitute, and
-    `is_trial_undone` is set in a rollout back to them. A blend's RETAINED
+    node has left without proof, by a promotion or by declining a substitute. A further change moves them to
+    `older_pre_trial_digests`. `is_trial_undone` is set in a rollout back to any of these. A blend's RETAINED
     has no heads for `unblended_tasks`.
     """
 
@@ -127,6 +128,7 @@ class Selection(Struct, frozen=True, kw_only=True):
     is_substitute: bool = False
     has_finished_rollout: bool = False
     pre_trial_digests: dict[str, str] = {}
+    older_pre_trial_digests: tuple[dict[str, str], ...] = ()
     is_trial_undone: bool = False
     unblended_tasks: tuple[str, ...] = ()
 
@@ -263,6 +265,7 @@ def select_candidate(previous: Selection, observation: Observation, mesh: MeshSt
     is_extended = previous.blend_round_count > 0 and is_worse
     # A substitute may be needed again if the holders reject the log later.
     is_final = previous.is_rollout_open and (previous.is_promoted or not previous.is_substitute)
+    is_compared = previous.passed_round_count + 1 >= SELECTION.passed_round_count
     is_blended = retained and gain.points <= gain.margin
     return Selection(
         trained_source=trained_source,
@@ -272,6 +275,22 @@ def select_candidate(previous: Selection, observation: Observation, mesh: MeshSt
         evidence=dict(observation.evidence),
         has_finished_rollout=previous.has_finished_rollout or is_final,
         pre_trial_digests=previous.pre_trial_digests if previous.is_promoted or not is_final else {},
+        older_pre_trial_digests=() if is_final and is_compared else previous.older_pre_trial_digests,
+    )
+
+
+def change_encoders(previous: Selection, digests: dict[str, str]) -> Selection:
+    """Return `previous` for a node that starts with the new encoders `digests`."""
+    latest, older = previous.pre_trial_digests, previous.older_pre_trial_digests
+    if latest and latest != digests:
+        latest, older = {}, (*older, latest)[-SELECTION.max_older_trial_count :]
+    return replace(
+        previous,
+        is_promoted=False,
+        passed_round_count=0,
+        pre_trial_digests=latest,
+        older_pre_trial_digests=older,
+        is_trial_undone=digests in (latest, *older),
     )
 
 
@@ -358,8 +377,9 @@ def _is_rollout_finished(
     has_proved = mesh.is_in_sync and rollout.passed_round_count >= SELECTION.passed_round_count
     is_worse = gain.is_negative and gain.points < SELECTION.min_loss_points
     is_resumed = retained.is_undone and (retained.is_blend or observation.has_jumped or not is_worse)
-    # The earlier logs may be lost, or on holders that the node cannot reach.
+    # The earlier logs may be lost, or on holders that the node cannot reach. It has deleted those of older trials.
     is_trained = all(2 * count >= rollout.evidence.get(sensor, 0) for sensor, count in observation.evidence.items())
+    is_trained &= bool(rollout.pre_trial_digests) or min(observation.evidence.values(), default=0) > 0
     is_resumed |= rollout.is_trial_undone and is_trained and not is_worse
     is_outdated = mesh.has_missed_rollout and not rollout.has_served_retained
     is_superseded = is_outdated and _is_superseded(rollout, observation, mesh, gain)

@@ -22,3 +22,5 @@ repeat of the first (P91). The same holds for a grown, trimmed or edited file (P
 
 Samples from before 0.4.0 or from an export do not say which file they came from. If a file has a row that equals such a
 sample, and that sample was corrected or an earlier release removed any sample, all equal rows count as one, as in 0.3.0.
+Otherwise a discrete file that an earlier release had partly merged with another is stored whole at its next ingest. The
+store then also holds the few rows that it had added, which a new file would equal as well.

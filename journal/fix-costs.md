@@ -13,5 +13,3 @@ python -m benchmarks.targets runs/targets scenarios/district.toml --round-count 
 | 44a7006 | 85.6, 85.3, 86.8 | 12, 9, 10 | 1,553 (1,537 to 1,622) |
 
 The CPU time includes the simulator and the scoring. Requests per second have not been measured again.
-
-After an added class, ingesting one row into 60,000 without ids and with a constant sensor takes 7 s against 1 (`one_row_ingest_loads_all_histories`).

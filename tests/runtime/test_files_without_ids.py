@@ -35,5 +35,5 @@ def test_daily_files_of_a_discrete_sensor_are_each_stored_once(tmp_path, monkeyp
                 sender.ingest({name: np.sort(array, axis=0) for name, array in days[2].items()})
             assert caught.value.status == 409
         body = encode_samples(*validate_samples(config, days[0]))
-        for text in ("1:2", f"1:2:{2**63}", "1:2:3"):
+        for text in ("1:2", f"1:2:3:4:{2**63}", "1:2:3:4:5"):
             assert node.send_request("POST", f"/v1/samples?file_match={text}", body)[0] == 400

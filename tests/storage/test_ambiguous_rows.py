@@ -102,14 +102,23 @@ def test_corrected_labels_of_a_discrete_file_restore_no_other_row(seed):
     assert count_added(store, build_file((np.arange(300) % 10 == 0).astype(int), position=states)) == 30
 
 
-@pytest.mark.parametrize("select_rows", [np.argsort, lambda _: np.flatnonzero(np.arange(300) % 5)])
-def test_sorted_or_filtered_discrete_file_with_deleted_rows_is_refused(select_rows):
-    store, states = MemoryStore(), np.random.default_rng(0).integers(4, size=300)
+@pytest.mark.parametrize(
+    ("state_count", "select_rows"), [(4, np.argsort), (2, lambda _: np.flatnonzero(np.arange(300) % 3))]
+)
+def test_sorted_or_filtered_discrete_file_with_deleted_rows_is_refused(state_count, select_rows):
+    store, states = MemoryStore(), np.random.default_rng(0).integers(state_count, size=300)
     count_added(store, build_file(position=states))
     store.begin_deletion(SampleSelection())
     with pytest.raises(AmbiguousSampleError, match="give them ids"):
         count_added(store, build_file(position=states[select_rows(states)]))
     assert store.manifest.sample_count == 0
+
+
+def test_filtered_discrete_file_that_chance_does_not_explain_is_skipped():
+    store, states = MemoryStore(), np.random.default_rng(0).integers(4, size=300)
+    count_added(store, build_file(position=states))
+    store.begin_deletion(SampleSelection())
+    assert count_added(store, build_file(position=states[np.arange(300) % 5 > 0])) == 0
 
 
 @seeds
@@ -236,11 +245,6 @@ def test_later_day_of_a_slow_sensor_is_stored_after_a_deletion():
     assert count_added(store, SLOW_LOG) == 700
 
 
-CHANCE_MATCH = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a short file's chance matches are not stored"
-)
-
-
 @seeds
 def test_grown_file_is_recognised_although_other_files_had_some_of_its_rows(seed):
     store, days = MemoryStore(), np.random.default_rng(seed).integers(40, size=(3, 60))
@@ -266,7 +270,7 @@ def count_added_by_repeats(seed):
     return sum(count_added(store, file) for file in files)
 
 
-@pytest.mark.parametrize("seed", [12, 30, 149, 219, 285, 301, 325, pytest.param(233, marks=CHANCE_MATCH)])
+@pytest.mark.parametrize("seed", [12, 30, 149, 219, 285, 301, 325, 233])
 def test_repeat_of_short_files_that_matched_by_chance_adds_nothing(seed):
     assert count_added_by_repeats(seed) == 0
 
@@ -297,7 +301,6 @@ def test_rolling_log_of_a_mostly_idle_sensor_keeps_its_idle_rows(has_idle_file):
     ]
 
 
-@CHANCE_MATCH
 def test_growing_logs_of_a_fixed_route_store_no_row_twice():
     store, rng = MemoryStore(), np.random.default_rng(28)
     for _ in range(8):

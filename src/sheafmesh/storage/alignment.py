@@ -5,16 +5,19 @@ discrete sensor do. So a version, which may be grown, trimmed or edited, needs a
 """
 
 import math
+from bisect import bisect_right
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from functools import cached_property
-from itertools import accumulate, pairwise
+from itertools import accumulate, groupby, pairwise
 
 import numpy as np
 from numpy.typing import NDArray
 
 # Independent sequences agree to this extent once in 65,536 comparisons.
 MIN_EVIDENCE_BITS = 16
+# The file's own rows understate how often a run recurs on another lap of a route, so one out of order needs more.
+MOVED_EVIDENCE_FACTOR = 3
 # Among independent rows of which a tenth or more recur, each shared key that recurs comes with a few that do not.
 MAX_CHANCE_RATIO = 4
 # Without proof, a file may still be an edited version if at most this fraction of its rows differs.
@@ -24,6 +27,7 @@ MIN_STATE_RUN_COUNT = 3
 MIN_STATE_SHARE = 1 / 64
 # A sensor that changes rarely may have this many states with few runs.
 MAX_SLOW_STATE_COUNT = 16
+MAX_STRIDE = 32  # Of a thinned file that is recognised as such.
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
 # For each paired row of a file, the position of its sample in the recording.
@@ -64,9 +68,8 @@ class FileKeys:
             length = border_lengths[length]
         return length + (self.keys[length] == key)
 
-    def measure_prefix(self, keys: Iterable[int]) -> int:
-        """Return the length of the file's longest prefix with which `keys` ends."""
-        length = 0
+    def measure_prefix(self, keys: Iterable[int], length: int = 0) -> int:
+        """Return the length of the file's longest prefix with which `keys` ends, if they follow one of `length`."""
         for key in keys:
             length = self._extend_prefix(length, key, self._border_lengths)
         return length
@@ -83,9 +86,13 @@ class FileKeys:
 
 
 class Alignment:
-    """Compares a file with a recording of `size` samples. `keys` has, by position, at least those that it shares."""
+    """Compares a file with a recording of `size` samples. `keys` has, by position, at least those that it shares.
 
-    def __init__(self, file: FileKeys, keys: dict[int, int], size: int) -> None:
+    `segment_starts` are the sorted positions that follow no other, so the order of the segments says nothing.
+    """
+
+    def __init__(self, file: FileKeys, keys: dict[int, int], size: int, segment_starts: Sequence[int] = ()) -> None:
+        self.segment_starts = segment_starts
         self._file = file
         self._row_count = len(file.keys)
         self._keys = {position: key for position, key in sorted(keys.items()) if key in file.rows_by_key}
@@ -103,6 +110,11 @@ class Alignment:
     def _run_counts(self) -> Counter[int]:
         return Counter(key for position, key in self._keys.items() if self._keys.get(position - 1) != key)
 
+    def is_before(self, position: int, other_position: int) -> bool:
+        """Return whether `position` is known to precede `other_position` in the recording's files."""
+        starts = self.segment_starts
+        return position < other_position and bisect_right(starts, position) == bisect_right(starts, other_position)
+
     def has_frequent_states(self) -> bool:
         """Return whether most shared samples have keys to which the recording often returns, as others will too."""
         state_counts = (
@@ -118,6 +130,23 @@ class Alignment:
         equal_row_count = sum(len(self._file.rows_by_key[key]) for key in self._counts)
         is_rare = key_count > MAX_SLOW_STATE_COUNT and self._run_counts.total() < MIN_STATE_RUN_COUNT * key_count
         return is_rare and self._shared_count >= (1 - MAX_EDITED_FRACTION) * equal_row_count
+
+    def is_covered(self, rows: set[int]) -> bool:
+        """Return whether `rows`, which repeat other recordings, have most of the shared keys. Those keys then recur."""
+        return 2 * sum(not rows.isdisjoint(self._file.rows_by_key[key]) for key in self._counts) > len(self._counts)
+
+    def is_new_pass(self) -> bool:
+        """Return whether the file passes the recording's keys in the same order, but is no selection of its rows."""
+        keys = [key for key in self._file.keys if key in self._counts]
+        file_runs, runs = _list_runs(keys), _list_runs(self._keys.values())
+        transitions = set(pairwise(key for key, _ in runs))
+        known_count = sum(pair in transitions for pair in pairwise(key for key, _ in file_runs))
+        max_lengths = dict(sorted(runs))
+        return (
+            known_count >= (1 - MAX_EDITED_FRACTION) * len(file_runs)
+            and sum(length > max_lengths[key] for key, length in file_runs) >= MIN_STATE_RUN_COUNT
+            and 2 * len(set(keys[: len(_embed_keys(keys, self._keys.values()))])) < len(self._counts)
+        )
 
     def has_few_file_keys(self) -> bool:
         """Return whether the file may be that of a slow sensor, whose versions are recognised only by whole parts."""
@@ -147,7 +176,7 @@ class Alignment:
                 and 2 * self._shared_count > self._measure_overlap(self.unique_pairs)
             )
         )
-        return self.unique_pairs if is_reordered else {}, 0
+        return self.unique_pairs if is_reordered else self._pair_selected_rows(), 0
 
     def pair_whole_file(self) -> Pairs:
         """Return a pair for every row, if the file is a contiguous part of the recording."""
@@ -156,6 +185,12 @@ class Alignment:
         positions, keys = self._list_separated_keys()
         index = _convert_keys(keys).tobytes().find(_convert_keys(self._file.keys).tobytes())
         return {} if index < 0 else self._pair_diagonal(positions[index // 8])
+
+    def pair_part(self, rows: range, positions: Iterable[int]) -> Pairs:
+        """Return a pair for each of `rows`, if they equal a contiguous part of the samples at `positions`."""
+        keys = {position: self._keys[position] for position in positions if position in self._keys}
+        part = Alignment(FileKeys(self._file.keys[rows.start : rows.stop]), keys, self._size)
+        return {rows[index]: position for index, position in part.pair_whole_file().items()}
 
     def pair_whole_recording(self, first_row: int) -> Pairs:
         """Return a pair for every sample, if the recording is the part of the file that starts at `first_row`.
@@ -174,6 +209,28 @@ class Alignment:
         }
         other_keys = [self._file.keys[row] for row in range(first_row, max(pairs, default=0)) if row not in pairs]
         return pairs if len(pairs) == self._size and len(set(other_keys)) == len(other_keys) else {}
+
+    @staticmethod
+    def pair_consecutive_recordings(alignments: Sequence["Alignment"]) -> dict[int, Pairs]:
+        """Return pairs by index in `alignments`, if the file is a part or a continuation of several in succession."""
+        file, starts = alignments[0]._file, list(accumulate((item._size for item in alignments), initial=0))
+        min_bits, bits = MIN_EVIDENCE_BITS + math.log2(starts[-1]), file.cumulative_bits
+        sizes = {start: item._size for start, item in zip(starts, alignments, strict=False)}
+        length = stop = 0
+        matches = []
+        for start, item in zip(starts, alignments, strict=False):
+            for position, key in item._keys.items():
+                length, stop = file.measure_prefix([key], length * (start + position == stop)), start + position + 1
+                is_spanning = length > position + 1 and (length == len(file.keys) or position + 1 == item._size)
+                # A whole recording at the start proves nothing about the rows after it, which may be its growth.
+                if is_spanning and bits[length] - bits[sizes.get(stop - length, 0)] >= min_bits:
+                    matches.append((length, stop - length))
+        length, first_position = max(matches, default=(0, 0))
+        return {
+            index: item._pair_diagonal(first_position - starts[index])
+            for index, item in enumerate(alignments)
+            if first_position < starts[index + 1] and starts[index] < first_position + length
+        }
 
     def is_similar(self) -> bool:
         """Return whether the file may be a sorted, filtered or edited version, without proof."""
@@ -194,12 +251,13 @@ class Alignment:
         """Pair the runs of equal rows that are too long for chance, if they make up most of the overlap."""
         positions, keys = self._list_separated_keys()
         hashes, bits, seeds = _convert_keys(keys), self._file.cumulative_bits, []
+        min_bits = MIN_EVIDENCE_BITS + math.log2(self._row_count * self._size)
         for level in range(min(self._row_count, len(keys)).bit_length()):
             rows = self._file.find_windows(level, hashes)
             if not len(indices := np.flatnonzero(rows >= 0)):
                 break
             window_bits = bits[rows[indices] + 2**level] - bits[rows[indices]]
-            indices = indices[window_bits >= MIN_EVIDENCE_BITS + math.log2(self._row_count * self._size)]
+            indices = indices[window_bits >= min_bits]
             seeds.append((rows[indices], indices))
             hashes = _join_windows(hashes, level)
         pairs: Pairs = {}
@@ -215,7 +273,25 @@ class Alignment:
                             break
                         pairs[row] = row + offset
                         del free_keys[row + offset]
+        pairs = pairs and self._drop_stray_runs(pairs, MOVED_EVIDENCE_FACTOR * min_bits)
         return pairs if pairs and 2 * len(pairs) > self._measure_overlap(pairs) else {}
+
+    def _drop_stray_runs(self, pairs: Pairs, min_bits: float) -> Pairs:
+        """Drop the pairs that cross the first one, if they hold under `min_bits` and lie among more unpaired rows."""
+        (first_row, first_position), bits = next(iter(pairs.items())), self._file.cumulative_bits
+        rows = {
+            row
+            for row, position in pairs.items()
+            if (
+                self.is_before(first_position, position)
+                if row < first_row
+                else self.is_before(position, first_position)
+            )
+        }
+        is_moved = len(rows) > self._row_count - len(pairs) or not rows.isdisjoint((0, self._row_count - 1))
+        if is_moved or sum(bits[row + 1] - bits[row] for row in rows) >= min_bits:
+            return pairs
+        return {row: position for row, position in pairs.items() if row not in rows}
 
     def _pair_continuation(self) -> Pairs:
         """Pair the rows if the file starts with the recording's end, as a rolling log does."""
@@ -231,8 +307,7 @@ class Alignment:
         if 2 * len(pairs) <= overlap:
             return {}
         equal_bits = sum(bits[row + 1] - bits[row] for row in pairs if row == 0 or row - 1 in pairs)
-        list_bits = sum(count * math.log2(overlap / count) for count in (len(pairs), overlap - len(pairs)) if count)
-        return pairs if equal_bits - list_bits >= MIN_EVIDENCE_BITS else {}
+        return pairs if equal_bits - _compute_choice_bits(len(pairs), overlap) >= MIN_EVIDENCE_BITS else {}
 
     def _pair_overlap(self) -> Pairs:
         """Pair the rows if one sequence starts with a unique row of the other, and they are equal from there."""
@@ -241,6 +316,31 @@ class Alignment:
                 pairs = self._pair_diagonal(position - row)
                 if len(pairs) == self._measure_overlap(pairs):
                     return pairs
+        return {}
+
+    def _pair_selected_rows(self) -> Pairs:
+        """Pair all rows if they are samples in order, and hold more information than the choice of those samples."""
+        bits = self._file.cumulative_bits[-1] - MIN_EVIDENCE_BITS
+        if self._shared_count < self._row_count or bits < 0:
+            return {}
+        if len(indices := _embed_keys(self._file.keys, self._keys.values())) < self._row_count:
+            return {}
+        if bits >= math.log2(self._size * MAX_STRIDE) and (pairs := self._pair_thinned_rows()):
+            return pairs
+        positions = list(self._keys)
+        is_proved = bits >= _compute_choice_bits(self._row_count, len(positions)) + math.log2(self._size)
+        return {row: positions[index] for row, index in enumerate(indices)} if is_proved else {}
+
+    def _pair_thinned_rows(self) -> Pairs:
+        """Pair all rows if they are every n-th sample of a part of the recording."""
+        keys, file_bytes = np.zeros(self._size + 2 * MAX_STRIDE, np.int64), _convert_keys(self._file.keys).tobytes()
+        keys[list(self._keys)] = list(self._keys.values())
+        for stride in range(2, MAX_STRIDE + 1):
+            length = self._size // stride + 2  # Each phase ends with the key 0.
+            index = keys[: length * stride].reshape(length, stride).T.tobytes().find(file_bytes)
+            if index >= 0:
+                phase, start = divmod(index // 8, length)
+                return {row: phase + (start + row) * stride for row in range(self._row_count)}
         return {}
 
     def _pair_diagonal(self, offset: int) -> Pairs:
@@ -274,6 +374,25 @@ def _join_windows(hashes: NDArray[np.uint64], level: int) -> NDArray[np.uint64]:
     return joined
 
 
-def _is_subsequence(keys: Iterable[int], other_keys: Iterable[int]) -> bool:
-    remaining_keys = iter(other_keys)
-    return all(key in remaining_keys for key in keys)
+def _compute_choice_bits(chosen_count: int, total_count: int) -> float:
+    """Return an upper bound on the information in a choice of `chosen_count` of `total_count` items."""
+    return sum(count * math.log2(total_count / count) for count in (chosen_count, total_count - chosen_count) if count)
+
+
+def _list_runs(keys: Iterable[int]) -> list[tuple[int, int]]:
+    """Return the key and the length of each run of equal `keys`."""
+    return [(key, len(list(run))) for key, run in groupby(keys)]
+
+
+def _embed_keys(keys: Iterable[int], other_keys: Iterable[int]) -> list[int]:
+    """Return the earliest ascending indices in `other_keys` of the longest prefix of `keys` that has any."""
+    remaining_keys, indices = enumerate(other_keys), []
+    for key in keys:
+        if (index := next((index for index, other in remaining_keys if other == key), None)) is None:
+            break
+        indices.append(index)
+    return indices
+
+
+def _is_subsequence(keys: Collection[int], other_keys: Iterable[int]) -> bool:
+    return len(_embed_keys(keys, other_keys)) == len(keys)

@@ -7,7 +7,10 @@ A node sees one request at a time, so the client runs this, on the histories tha
 
 from bisect import bisect_left
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterator, Sequence
+from functools import cached_property
+from heapq import nlargest
+from operator import itemgetter
 from typing import NamedTuple
 
 import msgspec
@@ -15,7 +18,9 @@ import msgspec
 from sheafmesh.storage.alignment import Alignment, FileKeys, Pairs
 from sheafmesh.storage.content_matching import Comparison, compare_history
 from sheafmesh.storage.errors import AmbiguousSampleError
+from sheafmesh.storage.file_prefixes import FilePrefixes
 from sheafmesh.storage.fingerprints import Fingerprint, Layout, hash_values
+from sheafmesh.storage.gaps import has_long_runs, is_ascending, list_gaps
 from sheafmesh.storage.history_lookups import Lookups, plan_lookups
 from sheafmesh.storage.sample_encoding import decode_sample, encode_samples
 from sheafmesh.storage.sample_history import HISTORY_PAGE_SIZE, HistoryQuery, SampleHistory
@@ -52,10 +57,13 @@ class FileMatch(NamedTuple):
     file_hash: int
     recording: int
     last_sequence: int  # Of the samples that the file was compared with.
+    content_hash: int
+    row_count: int  # Of the whole file.
+    rows: Sequence[int]  # In the whole file.
 
     def select_rows(self, rows: slice) -> "FileMatch":
         """Return the match of a part of the file."""
-        return self._replace(matches=self.matches[rows])
+        return self._replace(matches=self.matches[rows], rows=self.rows[rows])
 
 
 class _Sample(NamedTuple):
@@ -72,6 +80,10 @@ class _Recording(NamedTuple):
     alignment: Alignment
 
 
+# Pairs with a recording, and its first position that the file spans.
+_Version = tuple[Pairs, int, _Recording]
+
+
 def match_file(
     sample_ids: Sequence[str], batch: SampleBatch, find_histories: FindHistories, restores_deleted: bool
 ) -> FileMatch | None:
@@ -80,7 +92,7 @@ def match_file(
     Return None, which leaves each row to its id and to `content_matching.py`, if the ids are not `DerivedIds`, or if
     rows equal samples whose files are unknown and which may have been corrected.
     """
-    if not isinstance(sample_ids, DerivedIds):
+    if not isinstance(sample_ids, DerivedIds) or not sample_ids:
         return None
     state = find_histories(HistoryQuery())
     layout = Layout(batch.inputs, {task: rows.shape[1] for task, rows in batch.labels.items()}, state.class_keys)
@@ -96,7 +108,8 @@ def match_file(
     # Otherwise the ids find all equal samples.
     if len(digest_counts) < len(digests) or any(page.histories for page in pages):
         pages += _load_pages(find_histories, {(): lookups[()]}, None)
-    matcher = _FileMatcher(layout, rows, pages)
+    prefixes = FilePrefixes(rows[False])
+    matcher = _FileMatcher(layout, rows, pages, prefixes)
     recording = matcher.match_rows()
     absent_names = {name for page in pages for name in page.tombstone_array_names}.difference(batch.array_names)
     if absent_names and not restores_deleted:
@@ -106,14 +119,19 @@ def match_file(
         for sample in matcher.equal_samples
     ):
         return None
-    file_hash = hash_values(digests)
-    sent_count = matcher.count_sent_rows(file_hash)
+    file_hash, content_hash = hash_values(digests), prefixes.content_hash
+    origins = filter(None, (sample.history.origin for sample in matcher.equal_samples))
+    sent_count = max((origin.row + 1 for origin in origins if origin.content_hash == content_hash), default=0)
+    if matcher.equal_samples and any(find_histories(HistoryQuery(counted_keys=[content_hash])).sample_counts):
+        sent_count = len(batch)
     if not restores_deleted and not sent_count:
         matcher.check_corrections()
-    recurring_rows = matcher.list_equal_rows() | {row for row, item in enumerate(digests) if digest_counts[item] > 1}
+    recurring_rows = matcher.equal_rows | {row for row, item in enumerate(digests) if digest_counts[item] > 1}
     known = {row: SENT_ROW if row < sent_count else RECURRING_ROW for row in recurring_rows} | matcher.sequences
     matches = [known.get(row, UNIQUE_ROW) for row in range(len(batch))]
-    return FileMatch(matches, file_hash, recording or file_hash, state.last_sequence)
+    return FileMatch(
+        matches, file_hash, recording or file_hash, state.last_sequence, content_hash, len(batch), range(len(batch))
+    )
 
 
 def _load_pages(find_histories: FindHistories, lookups: Lookups, excluded_layout: int | None) -> Iterator[HistoryPage]:
@@ -130,14 +148,17 @@ def _load_pages(find_histories: FindHistories, lookups: Lookups, excluded_layout
 class _FileMatcher:
     """`sequences` pairs rows and samples one to one. `rows` has the file's fingerprints by `is_rounded`."""
 
-    def __init__(self, layout: Layout, rows: dict[bool, list[Fingerprint]], pages: Sequence[HistoryPage]) -> None:
+    def __init__(
+        self, layout: Layout, rows: dict[bool, list[Fingerprint]], pages: Sequence[HistoryPage], prefixes: FilePrefixes
+    ) -> None:
+        self._prefixes = prefixes
         self._layout = layout
         self._array_count = len(layout.sensors) + len(layout.label_sizes)
         self._rows = rows
         self._row_count = len(rows[False])
         self._file_keys: dict[Comparison, FileKeys] = {}
         self.sequences: dict[int, int] = {}
-        self._taken_sequences: set[int] = set()
+        self._row_by_sequence: dict[int, int] = {}
         self.equal_samples: list[_Sample] = []
         groups: dict[int | Comparison, list[_Sample]] = {}
         for _, history in sorted({item.sequence: item for page in pages for item in page.histories}.items()):
@@ -152,19 +173,19 @@ class _FileMatcher:
         """Fill `sequences`, and return the recording that the file's new rows continue."""
         versions = [(*self._find_version(recording), recording) for recording in self._recordings]
         last_rows: dict[int, int | None] = {-1: None}
-        accepted = []
-        for pairs, first_position, recording in sorted(
+        accepted, aligned_rows = [], set[int]()
+        own_last_rows = self._match_own_samples(versions)
+        spanned = self._find_spanned_recordings(max((len(pairs) for pairs, _, _ in versions), default=0))
+        for pairs, first_position, recording in spanned or sorted(
             versions, key=lambda version: (-len(version[0]), -version[2].comparison.array_count)
         ):
-            if 2 * len(pairs.keys() - self.sequences.keys()) > len(pairs):
+            if 2 * len(pairs.keys() - aligned_rows) > len(pairs):
                 self._add_pairs(recording, pairs)
-                is_ordered = 2 * sum(pairs.get(row - 1) == position - 1 for row, position in pairs.items()) >= len(
-                    pairs
-                )
-                last_rows[max(pairs)] = recording.id if is_ordered or recording.size == 1 else None
+                aligned_rows |= pairs.keys() & self.sequences.keys()
+                last_rows[max(pairs)] = recording.id if has_long_runs(pairs) or recording.size == 1 else None
                 accepted.append((recording, first_position))
         for recording, first_position in accepted:
-            self._add_pairs(recording, self._pair_remaining_rows(recording, first_position))
+            self._match_gaps(recording, first_position)
         first_row = 0
         for recording in self._recordings:  # A file may join several short ones.
             while first_row in self.sequences:
@@ -172,15 +193,16 @@ class _FileMatcher:
             pairs = {} if self._adds_sensor(recording) else recording.alignment.pair_whole_recording(first_row)
             if self._add_pairs(recording, pairs):
                 last_rows[max(pairs)] = recording.id
+        last_rows |= own_last_rows
         self._match_unique_rows()
-        self._match_rare_rows({recording.id for recording, _ in accepted if recording.id})
+        self._match_rare_rows({recording.id for recording, _ in accepted if recording.id}, aligned_rows)
         return last_rows[max(last_rows)]
 
     def check_corrections(self) -> None:
         """Raise if a new row equals a deleted or relabelled sample of a recording that the file may be a version of."""
         for recording in self._recordings:
             if any(sample.history.is_corrected() for sample in recording.samples.values()):
-                pairs = self._pair_remaining_rows(recording, 0)
+                pairs = self._pair_remaining_rows(recording.samples)
                 rows = [row for row, position in pairs.items() if recording.samples[position].history.is_corrected()]
                 if rows and 2 * len(pairs) > recording.size and recording.alignment.is_similar():
                     raise AmbiguousSampleError(
@@ -192,7 +214,7 @@ class _FileMatcher:
     def check_legacy_gaps(self, absent_names: list[str]) -> None:
         """Raise if a row that equals no sample follows one that an earlier release stored, or precedes the first."""
         legacy_sequences = {sample.history.sequence for sample in self.equal_samples if sample.history.is_legacy}
-        equal_rows, sequence = self.list_equal_rows(), self.sequences.get(min(self.sequences, default=0))
+        equal_rows, sequence = self.equal_rows, self.sequences.get(min(self.sequences, default=0))
         for row in range(self._row_count):
             sequence = self.sequences.get(row, sequence)
             if row not in equal_rows and sequence in legacy_sequences:
@@ -202,20 +224,50 @@ class _FileMatcher:
                     f"{', '.join(absent_names)} can tell",
                 )
 
-    def count_sent_rows(self, file_hash: int) -> int:
-        """Return the length of the file's shortest prefix that holds the samples which it has added before."""
-        row_count = 0
-        for sample in self.equal_samples:
-            if sample.history.origin and sample.history.origin.file_hash == file_hash:
-                rows = self._find_equal_rows(sample)
-                if (index := bisect_left(rows, row_count)) < len(rows):
-                    row_count = rows[index] + 1
-        return row_count
-
-    def list_equal_rows(self) -> set[int]:
-        """Return the rows that equal a sample."""
+    @cached_property
+    def equal_rows(self) -> set[int]:
+        """The rows that equal a sample."""
         groups = {(item.comparison, (rows := self._find_equal_rows(item))[0]): rows for item in self.equal_samples}
         return {row for rows in groups.values() for row in rows}
+
+    def _match_own_samples(self, versions: Sequence[_Version]) -> dict[int, int | None]:
+        """Pair the samples that the file, or one from which it has grown, added. Return their recording by last row."""
+        candidates = [(*self._pair_own_samples(recording), recording) for recording in self._recordings]
+        for row_count, pairs, recording in nlargest(1, candidates, key=itemgetter(0)):
+            if pairs and all(len(others) <= row_count or other is recording for others, _, other in versions):
+                self._add_pairs(recording, pairs)
+                return {row_count - 1: recording.id}
+        return {}
+
+    def _pair_own_samples(self, recording: _Recording) -> tuple[int, Pairs]:
+        """Return the length of the longest prefix of the file that added samples to `recording`, and their pairs."""
+        pairs: Pairs = {}
+        row_count, has_added_arrays = 0, False
+        for position, sample in recording.samples.items():
+            if (origin := sample.history.origin) and (source_count := self._prefixes.measure_source(sample.history)):
+                if not self._is_equal(origin.row, sample):
+                    return 0, {}
+                pairs[origin.row], row_count = position, max(row_count, source_count)
+                has_added_arrays |= sum(sample.history.first_array_counts) < self._array_count
+        # A new file may start as an outdated version did, or as one with fewer arrays.
+        is_grown = recording.size - 1 in pairs.values() and not has_added_arrays
+        return (row_count, pairs) if is_grown or row_count == self._row_count else (0, {})
+
+    def _find_spanned_recordings(self, version_row_count: int) -> list[_Version]:
+        """Return the pairs of consecutive recordings, if together they explain more rows than `version_row_count`."""
+        chains: list[list[_Recording]] = []
+        last_sequence = 0
+        for recording in self._recordings:
+            sequences = [sample.history.sequence for sample in recording.samples.values()]
+            if not chains or sequences[0] < last_sequence or recording.comparison != chains[-1][-1].comparison:
+                chains.append([])
+            chains[-1].append(recording)
+            last_sequence = sequences[-1]
+        for chain in chains:
+            parts = Alignment.pair_consecutive_recordings([recording.alignment for recording in chain])
+            if sum(map(len, parts.values())) > version_row_count:
+                return [(pairs, chain[index].size, chain[index]) for index, pairs in parts.items()]
+        return []
 
     def _find_version(self, recording: _Recording) -> tuple[Pairs, int]:
         """As `Alignment.find_version`. A mere repeat needs no proof, unless a further sensor could tell it apart."""
@@ -225,6 +277,47 @@ class _FileMatcher:
             return pairs, min(pairs.values())
         return recording.alignment.find_version()
 
+    def _match_gaps(self, recording: _Recording, first_position: int) -> None:
+        """Pair a version's other rows with the samples next to their neighbours', or else as moved rows, unless new."""
+        samples = {
+            position: sample
+            for position, sample in recording.samples.items()
+            if not recording.alignment.is_before(position, first_position)
+        }
+        unique_pairs = recording.alignment.pair_unique_rows()
+        self._add_pairs(recording, {row: position for row, position in unique_pairs.items() if position in samples})
+        anchors = {
+            self._row_by_sequence[sample.history.sequence]: position
+            for position, sample in recording.samples.items()
+            if sample.history.sequence in self._row_by_sequence
+        }
+        if len(anchors) in (len(recording.samples), self._row_count):
+            return
+        is_permutation = len(self._pair_remaining_rows(samples)) + len(anchors) == self._row_count == len(samples)
+        gaps, is_contiguous = (
+            list_gaps(anchors, self._row_count, samples, recording.alignment.segment_starts),
+            has_long_runs(anchors),
+        )
+        keeps_order = is_contiguous
+        for rows, adjacent_positions in gaps:
+            if is_contiguous and self._is_at_edge(rows):
+                # The file's first rows may be all that precedes a removed part.
+                positions = (samples if rows.start else recording.samples).keys() - anchors.values()
+                self._add_pairs(recording, recording.alignment.pair_part(rows, positions))
+            pairs = self._pair_remaining_rows({position: samples[position] for position in adjacent_positions}, rows)
+            keeps_order |= self._add_pairs(recording, pairs) and not self._is_at_edge(rows)
+        keeps_order &= is_contiguous or is_ascending(anchors)
+        new_rows = {
+            row
+            for rows, _ in (gaps if keeps_order and not is_permutation else ())
+            if (is_contiguous and self._is_at_edge(rows)) or not self.equal_rows.issuperset(rows)
+            for row in rows
+        }
+        self._add_pairs(recording, self._pair_remaining_rows(samples, excluded_rows=new_rows))
+
+    def _is_at_edge(self, rows: range) -> bool:
+        return rows.start == 0 or rows.stop == self._row_count
+
     def _match_unique_rows(self) -> None:
         """Pair single rows of other files. Rows with further arrays are paired only if most of the file is known."""
         candidates = [(recording, recording.alignment.pair_unique_rows()) for recording in self._recordings]
@@ -233,7 +326,7 @@ class _FileMatcher:
             if is_known or recording.comparison.array_count == self._array_count:
                 self._add_pairs(recording, pairs)
 
-    def _match_rare_rows(self, aligned_ids: set[int]) -> None:
+    def _match_rare_rows(self, aligned_ids: set[int], aligned_rows: set[int]) -> None:
         """Pair rows that recur, but not as states do. For a corrected sample, doubt counts as a match."""
         for recording in self._recordings:
             if recording.comparison.array_count < self._array_count or recording.id in aligned_ids:
@@ -244,20 +337,30 @@ class _FileMatcher:
                 is_subset = any(corrections) and alignment.contains_file(is_ordered=not all(corrections))
                 if not is_subset or alignment.has_frequent_states() or self.sequences:
                     continue
-            elif not alignment.has_rare_keys():
+            elif alignment.is_covered(aligned_rows) or alignment.is_new_pass():
+                continue
+            elif alignment.has_rare_keys():
+                self._match_gaps(recording, 0)
+                continue
+            else:
                 positions = alignment.unique_pairs.values() if alignment.has_frequent_states() else samples.keys()
                 samples = {index: samples[index] for index in positions if samples[index].history.is_corrected()}
-            self._add_pairs(recording, self._pair_remaining_rows(recording._replace(samples=samples), 0))
+            self._add_pairs(recording, self._pair_remaining_rows(samples))
 
-    def _pair_remaining_rows(self, recording: _Recording, first_position: int) -> Pairs:
-        """Pair the n-th of some equal rows that have no sample with the n-th such sample from `first_position` on."""
+    def _pair_remaining_rows(
+        self, samples: dict[int, _Sample], row_range: range | None = None, excluded_rows: Container[int] = ()
+    ) -> Pairs:
+        """Pair the n-th of some equal rows that have no sample with the n-th such one of `samples` that has no row."""
         pairs: Pairs = {}
         free_rows: dict[tuple[Comparison, int], Iterator[int]] = {}
-        for position, sample in recording.samples.items():
-            if position >= first_position and sample.history.sequence not in self._taken_sequences:
+        bounds = (row_range.start, row_range.stop) if row_range else (0, self._row_count)
+        for position, sample in samples.items():
+            if sample.history.sequence not in self._row_by_sequence:
                 rows = self._find_equal_rows(sample)
-                for row in free_rows.setdefault((sample.comparison, rows[0]), iter(rows)):
-                    if row not in self.sequences and row not in pairs:
+                if (key := (sample.comparison, rows[0])) not in free_rows:
+                    free_rows[key] = map(rows.__getitem__, range(*(bisect_left(rows, bound) for bound in bounds)))
+                for row in free_rows[key]:
+                    if row not in self.sequences and row not in pairs and row not in excluded_rows:
                         pairs[row] = position
                         break
         return pairs
@@ -266,12 +369,15 @@ class _FileMatcher:
         """Add the free pairs that are equal in all arrays of their own sample, and return whether there were any."""
         initial_count = len(self.sequences)
         for row, position in pairs.items():
-            history, comparison, fingerprint = recording.samples[position]
-            is_free = row not in self.sequences and history.sequence not in self._taken_sequences
-            if is_free and self._get_file_keys(comparison).keys[row] == _compute_key(comparison, fingerprint):
+            history = (sample := recording.samples[position]).history
+            is_free = row not in self.sequences and history.sequence not in self._row_by_sequence
+            if is_free and self._is_equal(row, sample):
                 self.sequences[row] = history.sequence
-                self._taken_sequences.add(history.sequence)
+                self._row_by_sequence[history.sequence] = row
         return len(self.sequences) > initial_count
+
+    def _is_equal(self, row: int, sample: _Sample) -> bool:
+        return self._get_file_keys(sample.comparison).keys[row] == _compute_key(sample.comparison, sample.fingerprint)
 
     def _adds_sensor(self, recording: _Recording) -> bool:
         return len(recording.comparison.sensors) < len(self._layout.sensors)
@@ -285,7 +391,8 @@ class _FileMatcher:
         size = sizes[first.origin.recording] if first.origin else max(by_position) + 1
         comparison = _intersect_comparisons({sample.comparison for sample in samples})
         keys = {position: _compute_key(comparison, sample.fingerprint) for position, sample in by_position.items()}
-        alignment = Alignment(self._get_file_keys(comparison), keys, size)
+        starts = {item.history.origin.segment_start for item in samples if item.history.origin}
+        alignment = Alignment(self._get_file_keys(comparison), keys, size, sorted(starts))
         return _Recording(first.origin.recording if first.origin else None, by_position, size, comparison, alignment)
 
     def _find_equal_rows(self, sample: _Sample) -> list[int]:

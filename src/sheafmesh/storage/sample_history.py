@@ -3,6 +3,7 @@
 import math
 import sqlite3
 from collections.abc import Iterator, Sequence
+from itertools import chain
 from typing import NamedTuple
 
 import msgspec
@@ -32,6 +33,9 @@ class Origin(NamedTuple):
     recording: int
     position: int
     file_hash: int
+    content_hash: int = 0  # As in `file_prefixes.py`.
+    row: int = 0
+    segment_start: int = 0  # The latest position of a file's first row, which follows no other sample.
 
 
 class HistoryQuery(NamedTuple):
@@ -83,10 +87,14 @@ class SampleHistory(msgspec.Struct, array_like=True):
         has_readings = any(row.inputs.values()) and any(self.inputs.values())
         return not has_readings or (has_common_label and self.id_hash is not None)
 
+    def list_first_arrays(self) -> tuple[tuple[str, ...], tuple[str, ...]]:
+        """Return the sensors and the tasks of the sample's first batch."""
+        sensor_count, task_count = self.first_array_counts
+        return tuple(self.inputs)[:sensor_count], tuple(self.labels)[:task_count]
+
     def is_nested(self, layout: Layout) -> bool:
         """Return whether `layout` has all arrays of the sample's first batch, or only arrays that it has had."""
-        names, (sensor_count, task_count) = {*layout.sensors, *layout.label_sizes}, self.first_array_counts
-        first_names = {*list(self.inputs)[:sensor_count], *list(self.labels)[:task_count]}
+        names, first_names = {*layout.sensors, *layout.label_sizes}, set(chain(*self.list_first_arrays()))
         return first_names <= names or names <= {*self.inputs, *self.labels}
 
     def list_labels(self, task: str) -> list[LabelHash]:
@@ -230,17 +238,22 @@ class HistoryTable:
                 history.mark_removed(sample_id, None)
         return histories
 
-    def get_recording_size(self, recording: int) -> int:
-        """Return the number of samples that `recording` has had."""
+    def load_recording_end(self, recording: int) -> Origin:
+        """Return the origin of the last sample of `recording`, with the position -1 if it has none."""
         rows = self._execute("SELECT sequence FROM reading_hashes WHERE reading_hash = ?", (hash_values(recording),))
         origins = [self.load_history(sequence).origin for (sequence,) in rows]
-        return max((origin.position + 1 for origin in origins if origin), default=0)
+        return max(filter(None, origins), default=Origin(recording, -1, 0))
 
     def save_recording_end(self, recording: int, sequence: int) -> None:
         """Index the last sample of `recording` under its hash, in place of the previous one."""
         key = hash_values(recording)
         self._execute("DELETE FROM reading_hashes WHERE reading_hash = ?", (key,))
         self._execute("INSERT INTO reading_hashes VALUES (?, ?, ?)", (sequence, key, UNKNOWN_LAYOUT))
+
+    def mark_file_sent(self, content_hash: int, sequence: int) -> None:
+        """Make `count_samples` of `content_hash` positive, for as long as the store remembers the sample `sequence`."""
+        if not self.count_samples(content_hash):
+            self._execute("INSERT INTO reading_hashes VALUES (?, ?, ?)", (sequence, content_hash, UNKNOWN_LAYOUT))
 
     def save_history(self, history: SampleHistory) -> None:
         """Insert or replace `history`."""

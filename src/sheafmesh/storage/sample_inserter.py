@@ -45,7 +45,7 @@ class SampleInserter(SampleWriter):
         self._arrival_time = arrival_time
         self._matcher = ContentMatcher(self._histories, layout, file_match.recording if file_match else None)
         self._file_match = file_match
-        self._recording_size = self._histories.get_recording_size(file_match.recording) if file_match else 0
+        self._last_origin: Origin | None = None
         self._first_orders = {
             task: permutation
             for task, (*_, classes) in manifest.class_lists.items()
@@ -107,11 +107,18 @@ class SampleInserter(SampleWriter):
         history = SampleHistory(self._manifest.last_sequence, self._arrival_time, layout_hash)
         history.add_row(rows[False])
         if self._file_match and layout_hash == self._layout.hash:
-            history.origin = Origin(self._file_match.recording, self._recording_size, self._file_match.file_hash)
-            self._recording_size += 1
-            self._histories.save_recording_end(self._file_match.recording, history.sequence)
+            self._append_to_recording(history, self._file_match, self._file_match.rows[row_index])
         self._insert_row(history, sample_id, value)
         return Outcome.ADDED
+
+    def _append_to_recording(self, history: SampleHistory, file: FileMatch, row: int) -> None:
+        """Set the origin of a new sample. An unused position precedes a file's first row, which continues no run."""
+        last = self._last_origin or self._histories.load_recording_end(file.recording)
+        position = last.position + 1 + (row == 0 and last.position >= 0)
+        segment_start = last.segment_start if row else position
+        history.origin = Origin(file.recording, position, file.file_hash, file.content_hash, row, segment_start)
+        self._last_origin = history.origin
+        self._histories.save_recording_end(file.recording, history.sequence)
 
     def _convert_tombstones(self, sample_id: str, value: bytes, layout_hash: int | None) -> tuple[str, bytes]:
         """Convert those of a row. Return its id and its value, both for the first order of each task's classes."""

@@ -127,6 +127,9 @@ class Store(StoreReader):
                     added_rows.append(row_index)
                 if outcomes[-1] in (Outcome.ADDED, Outcome.RESTORED, Outcome.EXTENDED):
                     evicted_count += inserter.enforce_limit(settings, 1 if evicts_added else len(added_rows))
+            # The origin of an added last row records the same.
+            if file_match and file_match.row_count - 1 in file_match.rows and outcomes[-1] != Outcome.ADDED:
+                HistoryTable(self._connection).mark_file_sent(file_match.content_hash, manifest.last_sequence)
         return SampleReceipt(
             added=batch if len(added_rows) == len(batch) else batch.select_rows(added_rows),
             extended_count=outcomes.count(Outcome.EXTENDED),
@@ -148,7 +151,7 @@ class Store(StoreReader):
             return HistoryPage(
                 histories,
                 list(map(table.count_samples, query.counted_keys)),
-                {recording: table.get_recording_size(recording) for recording in recordings},
+                {recording: table.load_recording_end(recording).position + 1 for recording in recordings},
                 manifest.last_sequence,
                 dict(self._class_names),
                 manifest.has_rounded_ids,

@@ -10,21 +10,25 @@ from sheafmesh.storage.sample_ids import is_derived_id
 
 def encode_file_match(sample_ids: Sequence[str], match: FileMatch) -> tuple[list[str], str]:
     """Return the array `id` and the parameter `file_match`."""
-    row_texts = [f"{sample_id}:{number}" for sample_id, number in zip(sample_ids, match.matches, strict=True)]
-    return row_texts, f"{match.file_hash}:{match.recording}:{match.last_sequence}"
+    row_texts = [":".join(map(str, items)) for items in zip(sample_ids, match.matches, match.rows, strict=True)]
+    return (
+        row_texts,
+        f"{match.file_hash}:{match.recording}:{match.last_sequence}:{match.content_hash}:{match.row_count}",
+    )
 
 
 def decode_file_match(row_texts: Sequence[str], file_text: str) -> tuple[list[str], FileMatch]:
     """Return the arguments of `encode_file_match` for some of the rows, or raise `InputError`."""
-    if file_text.count(":") != 2:
-        raise InputError(f"file_match = {file_text!a:.80}: expected 3 integers")
-    file_hash, recording, last_sequence = map(_parse_integer, file_text.split(":"))
+    if file_text.count(":") != 4:
+        raise InputError(f"file_match = {file_text!a:.80}: expected 5 integers")
+    file_hash, recording, last_sequence, content_hash, row_count = map(_parse_integer, file_text.split(":"))
     parts = [text.partition(":") for text in row_texts]
     for row_index, (sample_id, _, _) in enumerate(parts):
         if not is_derived_id(sample_id):
             raise InputError(f"id: row {row_index}: got {sample_id!a}, but file_match needs derived ids")
-    matches = [_parse_integer(part[2]) for part in parts]
-    return [part[0] for part in parts], FileMatch(matches, file_hash, recording, last_sequence)
+    matches, rows = ([_parse_integer(part[2].partition(":")[index]) for part in parts] for index in (0, 2))
+    match = FileMatch(matches, file_hash, recording, last_sequence, content_hash, row_count, rows)
+    return [part[0] for part in parts], match
 
 
 def _parse_integer(text: str) -> int:

@@ -1,0 +1,26 @@
+# A slow sensor's log that spans two earlier files is stored again
+
+- State: fixed
+- Rank: 3
+- Promises: P89, P91
+- Scripts: none
+- Found by: an independent model that tested storage
+- Tests: `tests/storage/test_file_versions.py::test_rolling_log_that_spans_earlier_files_adds_only_its_new_rows`
+
+## How it showed
+
+Without ids, a log with 100 new rows and 540 of earlier files stored all 640, deleted ones included. Others were refused.
+
+## Cause
+
+The file was compared with each recording alone, and no single overlap had enough changes to rule out chance.
+
+## Fix
+
+It is also compared with the recordings that followed each other, as one sequence. That always needs proof, since an idle
+day equals the idle end and start of two others.
+
+## Cost
+
+None was measured. A log whose whole overlap has few changes is still stored again
+(journal/bug-subset-of-discrete-file-returns.md).

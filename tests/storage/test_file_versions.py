@@ -1,0 +1,114 @@
+"""A file without ids is recognised by its own samples, as a selection of a recording, or across several recordings."""
+
+import numpy as np
+import pytest
+
+from sheafmesh.storage.memory import MemoryStore
+from sheafmesh.storage.types import SampleBatch
+from tests.storage.test_ambiguous_rows import SLOW_LOG, build_file, count_added, delete_rows, seeds
+
+
+def create_route(rng):
+    return build_file(position=np.repeat(np.arange(300) % 40, rng.integers(1, 6, 300))[:300])
+
+
+@seeds
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_rolling_logs_of_a_fixed_route_are_stored_whole(seed, is_deleted):
+    store, rng = MemoryStore(), np.random.default_rng(seed)
+    for log in (create_route(rng) for _ in range(3)):
+        assert sum(count_added(store, log.select_rows(slice(row, row + 150))) for row in (0, 50, 100, 150)) == 300
+        delete_rows(store, slice(None if is_deleted else 0))
+
+
+@pytest.mark.parametrize("class_count", [8, 9])
+def test_grown_file_finds_its_samples_among_rows_that_were_skipped(class_count):
+    store, rng = MemoryStore(), np.random.default_rng(0)
+    count_added(store, build_file(position=np.arange(30).repeat(3)))
+    delete_rows(store)
+    log = build_file(position=rng.integers(30, size=200))
+    first_count = count_added(store, log.select_rows(slice(100)))
+    assert 0 < first_count < 50
+    grown_log = SampleBatch(log.inputs, {"beam": np.eye(class_count, dtype="f4")[[0] * 200]})
+    skipped_count = np.minimum(np.bincount(log.inputs["position"][:, 0]), 3).sum()
+    assert first_count + count_added(store, grown_log) == 200 - skipped_count
+
+
+def test_file_that_added_nothing_adds_nothing_after_the_other_has_grown():
+    store, rng = MemoryStore(), np.random.default_rng(0)
+    log = np.r_[np.arange(8), rng.integers(8, size=300)]
+    counts = [count_added(store, build_file(position=states)) for states in (log[:8], log[7::-1], log, log[7::-1])]
+    assert counts == [8, 0, 300, 0]
+
+
+@seeds
+@pytest.mark.parametrize(
+    "select_rows",
+    [
+        lambda _: slice(1, None, 3),
+        lambda beams: np.flatnonzero(beams < 3),
+        lambda beams: np.flatnonzero(beams[::-1] < 3),
+    ],
+    ids=["every third", "some labels", "random rows in order"],
+)
+def test_selection_of_a_deleted_discrete_file_stays_deleted(seed, select_rows):
+    store, rng = MemoryStore(), np.random.default_rng(seed)
+    beams = rng.integers(8, size=(2, 400))
+    files = [build_file(labels, position=rng.integers(4, size=400)) for labels in beams]
+    count_added(store, files[0])
+    delete_rows(store)
+    deleted, new = (file.select_rows(select_rows(labels)) for file, labels in zip(files, beams, strict=True))
+    assert [count_added(store, deleted), count_added(store, new)] == [0, len(new)]
+
+
+@pytest.mark.parametrize("bounds", [(0, 300, 600), (0, 100, 350, 600)])
+@pytest.mark.parametrize(("start", "stop"), [(20, 400), (60, 550), (110, 600), (60, 700)])
+def test_rolling_log_that_spans_earlier_files_adds_only_its_new_rows(bounds, start, stop):
+    store = MemoryStore()
+    for rows in map(slice, bounds, bounds[1:]):
+        count_added(store, SLOW_LOG.select_rows(rows))
+    delete_rows(store, slice(280, 320))
+    assert count_added(store, SLOW_LOG.select_rows(slice(start, stop))) == max(stop - 600, 0)
+    assert count_added(store, SLOW_LOG) == 700 - max(stop, 600)
+
+
+def test_idle_day_is_not_the_idle_end_and_start_of_two_others():
+    store = MemoryStore()
+    days = [np.repeat([0, 1, 0], lengths) for lengths in ([20, 30, 250], [240, 40, 20], [300, 0, 0])]
+    assert [count_added(store, build_file(position=states)) for states in days] == [300] * 3
+
+
+WINDOWS = [np.r_[start : start + 300] for start in (0, 100, 200)]
+
+
+def create_idle_log(seed, is_discrete=False):
+    rng = np.random.default_rng(seed)
+    return build_file(position=(1 if is_discrete else rng.random(500)) * (rng.random(500) < 0.3))
+
+
+@seeds
+@pytest.mark.parametrize(
+    ("versions", "is_discrete"),
+    [
+        ([np.r_[280:300], *WINDOWS], False),
+        ([np.r_[:300], np.r_[:290:2, 290:300, 300:500:2]], False),
+        *(([np.r_[:400], np.r_[:150, 250:500]], flag) for flag in (False, True)),
+        *(([rows[::-1] for rows in WINDOWS], flag) for flag in (False, True)),
+    ],
+    ids=["excerpt first", "thinned", "cut", "cut, discrete", "newest first", "newest first, discrete"],
+)
+def test_new_idle_rows_are_not_taken_for_samples_that_the_file_has_lost(seed, versions, is_discrete):
+    store, log = MemoryStore(), create_idle_log(seed, is_discrete)
+    assert sum(count_added(store, log.select_rows(rows)) for rows in versions) == len(set().union(*versions))
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+@pytest.mark.parametrize("has_one_stop", [False, True])
+def test_deleted_log_whose_idle_rows_are_sorted_to_one_end_stays_deleted(sign, has_one_stop):
+    store = MemoryStore()
+    log = build_file(position=np.r_[1:100, np.zeros(50), 100:200]) if has_one_stop else create_idle_log(0)
+    count_added(store, log)
+    delete_rows(store)
+    assert (
+        count_added(store, log.select_rows(np.argsort(sign * (log.inputs["position"][:, 0] > 0), kind="stable"))) == 0
+    )

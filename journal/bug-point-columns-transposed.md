@@ -3,9 +3,9 @@
 - State: fixed
 - Rank: 2
 - Promises: P94
-- Scripts: `point_columns_are_transposed`, `wildcard_blocks_are_interleaved`, `intensity_wildcard_scrambles_points`, `uneven_wildcards_scramble_points`
+- Scripts: `point_columns_are_transposed`, `wildcard_blocks_are_interleaved`, `intensity_wildcard_scrambles_points`, `uneven_wildcards_scramble_points`, `wildcards_scramble_three_axes`
 - Found by: an independent model that tested the other testers' leads
-- Tests: `tests/runtime/test_file_content.py::test_coordinates_before_point_indices`, `tests/runtime/test_file_content.py::test_wildcards_of_coordinates_with_an_unnumbered_match_are_refused`
+- Tests: `tests/runtime/test_file_content.py::test_coordinates_before_point_indices`, `tests/runtime/test_file_content.py::test_wildcards_of_coordinates_with_an_unnumbered_match_are_refused`, `tests/runtime/test_column_wildcards.py`
 
 ## How it showed
 
@@ -22,7 +22,7 @@ A coordinate's name is the last axis where the shape allows it. A fixed square s
 
 ## Cost
 
-None.
+Wildcards that may be either must be replaced by a list of the columns, as must `re*,im*` for a shape that starts and ends with 2.
 
 ## Attempts that failed
 
@@ -30,3 +30,6 @@ Interleaving wildcards whenever their count matched the last axis scrambled `p0_
 and those that may be either, such as `range*,azimuth*`, are refused.
 
 With one unnumbered match, `x*,y*` was still stored as blocks. That is now refused.
+
+Both fixes applied only to shapes of two axes, and took any unknown headings for blocks. Now, if the number of wildcards is
+the extent of a later axis, the headings must show that they are blocks or coordinates. Otherwise the file is refused.

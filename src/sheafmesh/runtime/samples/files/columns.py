@@ -135,7 +135,7 @@ class ArraySpecification:
         """Return the headings that `--columns` gives. One wildcard for each coordinate, as x*,y*,z*, makes points."""
         _, shape, classes, _ = self.types[name]
         matches = [_select_headings(name, pattern, headings, classes) for pattern in self.columns[name]]
-        are_coordinates = shape[1:] == (len(matches),) and are_coordinate_groups(matches)
+        are_coordinates = are_coordinate_groups(matches, shape)
         if are_coordinates is None:
             raise InputError(
                 f"--columns {name}: each of {self.columns[name]} may be a block or one coordinate of shape "

@@ -111,17 +111,27 @@ def _number_words(words: Sequence[str]) -> list[int]:
     return [-1] * len(words)
 
 
-def are_coordinate_groups(groups: Sequence[Sequence[str]]) -> bool | None:
+def are_coordinate_groups(groups: Sequence[Sequence[str]], shape: tuple[int, ...]) -> bool | None:
     """Return whether each of `groups` is one coordinate of all points, as x0, x1 and y0, y1, or None if it may be."""
+    shape, sizes = tuple(extent for extent in shape if extent != 1), set(map(len, groups))
+    if len(shape) < 2 or len(groups) < 2 or sizes == {1}:
+        return False
     group_words = [[set(_WORD.findall(heading.casefold())) for heading in group] for group in groups]
     common_words = [set.intersection(*words) for words in group_words]
     names = [words - set.intersection(*common_words) for words in common_words]
     indices = [[row - common for row in words] for words, common in zip(group_words, common_words, strict=True)]
     is_numbered = all(row and all(map(str.isdecimal, row)) for row in indices[0])
     are_axes = all(len(name) == 1 and name <= {*_PART_RANKS, "i", "q"} for name in names)
-    if not is_numbered or indices.count(indices[0]) < len(groups) or any(map(str.isdecimal, set.union(*names))):
-        return None if are_axes and max(map(len, groups)) > 1 else False
-    return are_axes or None
+    if len(groups) != shape[-1] and (len(groups) == shape[0] or not (are_axes or len(groups) in shape)):
+        return False
+    if are_axes:
+        is_last_axis = len(groups) == shape[-1] and (len(shape) == 2 or len(groups) != shape[0])
+        return (is_last_axis and is_numbered and indices.count(indices[0]) == len(groups)) or None
+    # Each block is one numbered item of the first axis, or has the same several quantities as the others.
+    quantities = {frozenset(word for row in rows for word in row if not word.isdecimal()) for rows in indices}
+    has_quantities = len(quantities) == 1 < len(min(quantities)) and not any(size % shape[-1] for size in sizes)
+    are_items = any(map(str.isdecimal, set.union(*names))) and sizes == {math.prod(shape[1:])}
+    return False if has_quantities or are_items else None
 
 
 def order_matches(headings: Sequence[str], classes: Sequence[str]) -> list[str] | None:

@@ -18,7 +18,7 @@ head.
 
 ## Fix
 
-That part of the fix was undone, so [its bug](bug-few-copied-samples.md) is open again for class and blockage labels.
+That part of the fix was first undone. The states now train once again, and [a recall head](bug-few-copied-samples.md) answers each with its label.
 
 ## Attempts that failed
 

@@ -24,6 +24,7 @@ once, in any order. The script gives 36.8 and 36.9. No repeat of a trained readi
 
 Copies of a short reading with an index label cannot be told from a fixed route, so 3 of each train. 60 such samples lose
 1 point by 100 copies, also in the original order, where they lost none. 30 fixed stops are all answered rightly.
+Up to 192 such samples [now train once](bug-few-copied-samples.md), unless their readings are integers.
 
 ## Attempts that failed
 

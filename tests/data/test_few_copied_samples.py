@@ -8,8 +8,6 @@ from sheafmesh.data.buffer import SampleBuffer
 from sheafmesh.storage.types import SampleBatch
 from tests.model.support import build_config
 
-AMBIGUOUS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="these copies look like recurring states")
-
 
 def count_training_rows(reading_size, labels):
     """Return the rows that train after 50 copies of one random reading for each row of `labels`."""
@@ -20,13 +18,8 @@ def count_training_rows(reading_size, labels):
     return len(buffer.samples)
 
 
-@pytest.mark.parametrize(("reading_size", "has_powers"), [(2, True), pytest.param(200, False, marks=AMBIGUOUS)])
+@pytest.mark.parametrize(("reading_size", "has_powers"), [(2, True), (200, False), (2, False)])
 def test_copies_of_few_measured_samples_train_once(reading_size, has_powers):
     labels = np.random.default_rng(1).random((12, 32), np.float32) if has_powers else np.eye(12, 32, dtype=np.float32)
 
     assert count_training_rows(reading_size, labels) == 12
-
-
-@pytest.mark.parametrize("reading_size", [16, 64])
-def test_codes_of_few_states_keep_their_repeats(reading_size):
-    assert count_training_rows(reading_size, np.eye(12, 32, dtype=np.float32)) == 600

@@ -82,10 +82,11 @@ def test_heavy_tailed_noise_of_a_parked_vehicle_is_part_of_its_scene(fill_buffer
     assert len(fill_buffer(create_drives(800), parked).samples) <= 800 + 1.2 * MAX_SCENE_ROWS
 
 
-def test_many_copies_of_short_readings_train_only_a_few_times(fill_buffer):
-    samples = create_drives(60)
+@pytest.mark.parametrize(("row_count", "expected_count"), [(60, 60), (200, 600)])
+def test_many_copies_of_short_readings_train_only_a_few_times(fill_buffer, row_count, expected_count):
+    copies = create_drives(row_count).select_rows(np.tile(np.arange(row_count), 6000 // row_count))
 
-    assert len(fill_buffer(samples.select_rows(np.tile(np.arange(60), 100))).samples) == 3 * len(samples)
+    assert len(fill_buffer(copies).samples) == expected_count
 
 
 def test_road_beside_a_fixed_terminal_is_no_outlier():

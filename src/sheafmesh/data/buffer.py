@@ -33,7 +33,7 @@ class TrainingRows(NamedTuple):
     `keys` identify the rows. They are pseudo-random and follow from the readings, so a restart or an edit keeps them.
     `scenes` is the index of the first row of each row's scene, and `repeat_ranks` are for `select_newest_rows`.
     `added_row_count` rows have been added so far, `replaced_row_count` of them before the latest replacement.
-    `evicted_row_count` have been evicted since.
+    `evicted_row_count` have been evicted since. `copy_counts` has the number of each row's copies that do not train.
     """
 
     samples: SampleBatch
@@ -44,6 +44,7 @@ class TrainingRows(NamedTuple):
     added_row_count: int
     replaced_row_count: int
     evicted_row_count: int
+    copy_counts: Indices
 
 
 class _SensorIndex:
@@ -204,15 +205,14 @@ class SampleBuffer:
             {task: self._columns[task].values for task in self._config.tasks},
         )
         sketches = [index.sketches.values for index in self._indexes.values()]
-        is_copy = find_copied_rows(
-            self._reading_digests.values, self._label_digests.values, samples.labels.values(), sketches
-        )
+        is_copy = find_copied_rows(self._reading_digests.values, self._label_digests.values, samples, sketches)
         ranks = retention.rank_proportionally(2 * groups + is_copy, self._label_digests.values, keys)
         kept = np.flatnonzero((ranks < MAX_SCENE_ROWS) & ~is_copy)
         samples = samples if len(kept) == len(ranks) else samples.select_rows(kept)
         scenes = find_first_rows(self._scenes[kept])
         counts = self.added_row_count, self._replaced_row_count
         sketches = sketches if len(kept) == len(ranks) else [values[kept] for values in sketches]
+        copy_counts = np.bincount(find_first_rows(self._reading_digests.values)[is_copy], minlength=len(keys))[kept]
         return TrainingRows(
-            samples, keys[kept], scenes, ranks[kept], sketches, *counts, counts[0] - counts[1] - len(keys)
+            samples, keys[kept], scenes, ranks[kept], sketches, *counts, counts[0] - counts[1] - len(keys), copy_counts
         )

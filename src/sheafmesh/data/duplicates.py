@@ -10,18 +10,19 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sheafmesh.data.sketches import DIGEST_SKETCH_SIZE
+from sheafmesh.storage.types import SampleBatch
 
 Matrix = NDArray[np.float64]
 Digests = NDArray[np.uint64]
 
-# A label or a reading with this many distinct values is a measurement, which does not recur by chance,
+# A label or a reading with this many distinct values is a measurement, which does not recur by chance.
 _MEASURED_VALUE_COUNT = 8
-# unless the node has fewer distinct readings than this, which may be the codes of some states.
-_MIN_COPIED_READING_COUNT = 16
-# Then only a label with this many distinct values counts as a measurement.
-_MAX_CODE_VALUE_COUNT = 24
-# Other samples that all recur may be copies, or the stops of a route. This many of each serve both.
+# So is any reading with a fraction among up to this many, where `recall_head.py` also answers the stops of a route.
+MAX_RECALLED_ROW_COUNT = 192
+# Other samples that all recur may be copies, or such stops. This many of each serve both,
 _MAX_AMBIGUOUS_REPEATS = 3
+# unless the node has fewer distinct readings than this, which are then the codes of some states.
+_MIN_COPIED_READING_COUNT = 16
 
 
 @dataclass(frozen=True)
@@ -56,7 +57,7 @@ def rank_rows(groups: NDArray[np.integer], priorities: NDArray[np.number] | None
 
 
 def find_copied_rows(
-    reading_digests: Digests, label_digests: Digests, labels: Iterable[NDArray[np.floating]], sketches: Iterable[Matrix]
+    reading_digests: Digests, label_digests: Digests, samples: SampleBatch, sketches: Iterable[Matrix]
 ) -> NDArray[np.bool_]:
     """Return which rows are an earlier one that was stored again. They would outweigh the heads' regularisation.
 
@@ -64,14 +65,16 @@ def find_copied_rows(
     """
     _, first_rows, inverse = np.unique(reading_digests, return_index=True, return_inverse=True)
     is_copy = np.zeros(len(inverse), np.bool_)
-    may_be_codes = len(first_rows) < _MIN_COPIED_READING_COUNT
     if len(first_rows) < len(inverse) and np.array_equal(label_digests, label_digests[first_rows[inverse]]):
-        for values in labels if may_be_codes else (*labels, *sketches):
+        arrays: list[NDArray[np.floating]] = [*samples.labels.values(), *sketches]
+        for values in arrays:
             value_counts = 1 + np.count_nonzero(
                 np.diff(np.sort(np.abs(values[first_rows]).astype(np.float32))) > 0, axis=1
             )
-            is_copy |= value_counts[inverse] >= (_MAX_CODE_VALUE_COUNT if may_be_codes else _MEASURED_VALUE_COUNT)
-        if not may_be_codes and np.median(np.bincount(inverse)) > _MAX_AMBIGUOUS_REPEATS:
+            is_copy |= value_counts[inverse] >= _MEASURED_VALUE_COUNT
+        for readings in samples.inputs.values() if len(first_rows) <= MAX_RECALLED_ROW_COUNT else ():
+            is_copy |= np.array([(readings[row] > np.floor(readings[row])).any() for row in first_rows])[inverse]
+        if len(first_rows) >= _MIN_COPIED_READING_COUNT and np.median(np.bincount(inverse)) > _MAX_AMBIGUOUS_REPEATS:
             is_copy |= rank_rows(inverse, np.arange(len(inverse))) >= _MAX_AMBIGUOUS_REPEATS
         is_copy[first_rows] = False
     return is_copy

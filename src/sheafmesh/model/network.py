@@ -21,6 +21,7 @@ from sheafmesh.model.ensemble import WEIGHT_KEY_PREFIX, list_members
 from sheafmesh.model.fusion import FUSION_KEY, fuse_embeddings, stack_embeddings
 from sheafmesh.model.kernel_head import STEPPED, STEPPED_KEY_PREFIX, load_kernel_heads
 from sheafmesh.model.layers import run_encoder, sketch_readings
+from sheafmesh.model.recall_head import RecallHead
 from sheafmesh.model.state import ModelState
 from sheafmesh.model.subset_heads import SubsetHeads, list_sensor_priorities, select_used_sensors
 from sheafmesh.storage.types import FloatArray
@@ -73,6 +74,7 @@ class NodeModel(nn.Module):
         self.kernel_heads = nn.ModuleList(
             load_kernel_heads(task, name, self.sensors, private) for name, task in self.tasks.items()
         )
+        self.recall_heads = nn.ModuleList(RecallHead(name, self.sensors, private) for name in self.tasks)
         self.stepped_encoders = nn.ModuleList(
             copy_encoder(config, sensor, private[STEPPED_KEY_PREFIX + sensor].astype(np.float32))
             for sensor in (encoders if any(STEPPED in heads for heads in self.kernel_heads) else ())
@@ -103,7 +105,7 @@ class NodeModel(nn.Module):
         """Return each task's outputs before `Task.convert_outputs`."""
         adapted, values, is_present = self._run_stages(inputs, is_complete)
         sketches = None
-        if any(map(len, self.kernel_heads)):
+        if any(map(len, self.kernel_heads)) or any(head.is_fitted for head in self.recall_heads):
             unpadded = (
                 rows.nan_to_num() if stage.may_pad else rows for rows, stage in zip(values, self.stages, strict=True)
             )
@@ -122,7 +124,8 @@ class NodeModel(nn.Module):
             for source, kernel_head in self.kernel_heads[index].items():
                 position = -1 if source == STEPPED else 0
                 result = result + kernel_head(features[position], layers[position], is_used)
-            outputs[name] = self.code_heads[index](result, adapted, weight_change)
+            result = self.code_heads[index](result, adapted, weight_change)
+            outputs[name] = self.recall_heads[index](result, layers[0], is_used)
         if intermediates is not None:
             intermediates += [*all_features, *outputs.values()]
         return outputs

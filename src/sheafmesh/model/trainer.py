@@ -15,12 +15,14 @@ from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.head_trainer import HeadTrainer
 from sheafmesh.model.heads import HeadCoupler
 from sheafmesh.model.kernel_head import STEPPED, KernelContext, get_kernel_prefix, list_kernel_sensors
+from sheafmesh.model.recall_head import fit_recall_head
 from sheafmesh.model.rows import SensorRows, TrainingSet
 from sheafmesh.model.scheduling import NominalScheduler, Scheduler
 from sheafmesh.model.state import EncoderUpdate, ModelState, RowIndices, TrainingPlan, TrainingResult
 from sheafmesh.model.stepped import SteppedEmbeddings, average_steps, measure_movement
 from sheafmesh.model.steps import LocalOptimizer, scale_step_count
 from sheafmesh.storage.types import FloatArray, SampleBatch
+from sheafmesh.tasks import get_tasks
 
 # In `ModelState.private`. The stepped weights start anew if labels were withdrawn, also while the node was stopped.
 WITHDRAWALS_KEY = "rows/withdrawals"
@@ -125,6 +127,9 @@ class Trainer:
         )
         if any(list_kernel_sensors(get_kernel_prefix(name, STEPPED), fitted.heads) for name in config.tasks):
             fitted_private |= stepped_weights
+        for name, features in task_features.items():
+            labels, counts = corrected.labels[name][features.rows], current_rows.copy_counts[features.rows]
+            fitted_private |= fit_recall_head(get_tasks(config)[name], name, config.sensors, features, labels, counts)
         updates = {
             sensor: EncoderUpdate(
                 delta,

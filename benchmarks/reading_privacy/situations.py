@@ -24,12 +24,14 @@ from sheafmesh.mesh.identity import Authority
 from sheafmesh.model.encoders import create_initial_weights
 from sheafmesh.model.state import split_matrices
 from sheafmesh.storage.types import SampleBatch
+from sheafmesh.testbed.samples import concatenate_batches
 
 WIPE_INTERVAL_ROUNDS = 30
 SOLO_ROUND_COUNT = 40
 JOINT_ROUND_COUNT = 20
 IMAGE_SHAPE = (32, 32)
 LARGE_SAMPLE_COUNT = 500
+DISTINCT_COUNT = 450
 SMALL_READING_SIZE = 12
 # A fifth of the synthetic camera's and radar's own noise.
 FRAME_NOISE = 0.05
@@ -93,13 +95,26 @@ def capture_wipes(case: Case) -> Transcript:
     return record_leaf(case, empty, empty.stored, WIPE_INTERVAL_ROUNDS)
 
 
-def capture_static_scenes(case: Case, prepare: Callable[[Case], Transcript] = prepare_transcript) -> Transcript:
-    """The leaf stores `LARGE_SAMPLE_COUNT` frames of `case.sample_count` scenes, which differ by sensor noise."""
-    empty = prepare(case)
+def create_frames(case: Case, empty: Transcript) -> SampleBatch:
+    """Return `LARGE_SAMPLE_COUNT` frames of `case.sample_count` scenes, which differ by sensor noise."""
     frames = empty.stored.select_rows(np.arange(LARGE_SAMPLE_COUNT) % case.sample_count)
     readings = frames.inputs[case.sensor]
     noise = FRAME_NOISE * np.random.default_rng(case.seed).standard_normal(readings.shape, np.float32)
-    return record_leaf(case, empty, SampleBatch({case.sensor: readings + noise}, frames.labels))
+    return SampleBatch({case.sensor: readings + noise}, frames.labels)
+
+
+def capture_static_scenes(case: Case, prepare: Callable[[Case], Transcript] = prepare_transcript) -> Transcript:
+    empty = prepare(case)
+    return record_leaf(case, empty, create_frames(case, empty))
+
+
+def capture_mixed_scenes(case: Case) -> Transcript:
+    """The frames are shuffled among enough distinct samples for an unlimited budget. Only their scenes are scored."""
+    empty = prepare_transcript(case)
+    distinct, public = map(empty.public.select_rows, (slice(-DISTINCT_COUNT, None), slice(-DISTINCT_COUNT)))
+    samples = concatenate_batches([create_frames(case, empty), distinct])
+    order = np.random.default_rng(case.seed).permutation(len(samples))
+    return record_leaf(case, replace(empty, public=public), samples.select_rows(order))
 
 
 def capture_rare_events(case: Case) -> Transcript:
@@ -168,6 +183,7 @@ SITUATIONS: dict[str, Callable[[Case], Transcript]] = {
     "plain": capture_transcript,
     "wipes": capture_wipes,
     "static-scenes": capture_static_scenes,
+    "mixed-scenes": capture_mixed_scenes,
     "small-readings": capture_small_readings,
     "small-static-scenes": partial(capture_static_scenes, prepare=prepare_small_readings),
     "rare-events": capture_rare_events,

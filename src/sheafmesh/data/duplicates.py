@@ -87,19 +87,29 @@ def estimate_cluster_count(sketches: Matrix, labels: Matrix) -> int:
     """
     if not len(sketches):
         return 0
-    deviations = sketches - np.median(sketches, axis=0)
-    probes = np.random.default_rng(0).permutation(len(sketches))[: PARAMETERS.max_probe_rows]
+    deviations, probes = sketches - np.median(sketches, axis=0), _draw_probes(len(sketches))
+    sizes = np.maximum(_count_near_duplicates(deviations, probes), estimate_cluster_sizes(deviations, labels)[probes])
+    return max(round(len(sketches) * float(np.mean(1 / sizes))), 1)
+
+
+def estimate_cluster_sizes(deviations: Matrix, labels: Matrix) -> NDArray[np.intp]:
+    """Return the row count of each row's isolated scene, or 1 if that has no probe. `deviations` are about centred."""
+    probes = _draw_probes(len(deviations))
     labels = labels - labels[0]  # Equal labels then have a variance of exactly 0.
-    sizes = np.maximum(_count_near_duplicates(deviations, probes), _count_repeats(deviations, labels, probes, 0))
+    sizes = _count_repeats(deviations, labels, probes, 0)
     signal, noise_variance = _remove_white_noise(deviations)
     if signal.size:
         # A small vehicle is below the noise too, so the frames of any fixed sensor have one large cluster: its
         # background. The clusters are static scenes only if most of the other rows are in clusters as well.
         noisy_sizes = _count_repeats(signal, labels, probes, noise_variance)
-        other_fraction, single_fraction = 1 - noisy_sizes.max() / len(sketches), np.mean(noisy_sizes == 1)
+        other_fraction, single_fraction = 1 - noisy_sizes.max() / len(deviations), np.mean(noisy_sizes[probes] == 1)
         if other_fraction - single_fraction > max(single_fraction, PARAMETERS.min_other_fraction):
             sizes = np.maximum(sizes, noisy_sizes)
-    return max(round(len(sketches) * float(np.mean(1 / sizes))), 1)
+    return sizes
+
+
+def _draw_probes(row_count: int) -> NDArray[np.intp]:
+    return np.random.default_rng(0).permutation(row_count)[: PARAMETERS.max_probe_rows]
 
 
 def compute_squared_distances(points: Matrix, probes: NDArray[np.intp]) -> Matrix:
@@ -136,7 +146,7 @@ def _remove_white_noise(deviations: Matrix) -> tuple[Matrix, float]:
 
 
 def _count_repeats(points: Matrix, labels: Matrix, probes: NDArray[np.intp], noise_variance: float) -> NDArray[np.intp]:
-    """Return the row count of the largest scene that contains each probe row, or 1 if there is none."""
+    """Return the row count of the largest probed scene that contains each row, or 1 if there is none."""
     sizes, max_label_variance = (
         np.ones(len(points), np.intp),
         PARAMETERS.max_label_variance_fraction * labels.var(axis=0).sum(),
@@ -150,7 +160,7 @@ def _count_repeats(points: Matrix, labels: Matrix, probes: NDArray[np.intp], noi
                 sizes[members] = np.maximum(sizes[members], len(members))
             else:
                 refused_clusters.add(key)
-    return sizes[probes]
+    return sizes
 
 
 def _find_isolated_clusters(distances: Matrix, min_distance: float) -> Iterator[tuple[int, NDArray[np.intp]]]:

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from functools import cached_property, lru_cache, partial
 from typing import NamedTuple, cast
 
@@ -31,6 +31,9 @@ from sheafmesh.tasks.isolation import has_user_code
 
 # The participation ratio of the rows' squared errors is a third of the rows for one Gaussian target.
 _MIN_PARTICIPATION_FRACTION = 1 / 3
+# Surplus readings are removed only if this many rows remain behind the gradient, and this part of the trained fraction.
+MIN_THINNED_ROW_COUNT = 128
+_MIN_THINNED_FRACTION = 0.8
 
 
 class SensorRows:
@@ -165,12 +168,33 @@ class Batch(NamedTuple):
 
 @dataclass(frozen=True)
 class TrainingSet:
-    """The samples at `indices` on which a node's encoders may train. `labels` cover all samples."""
+    """The samples at `indices` on which a node's encoders may train. `labels` cover all samples.
+
+    `surplus` marks, by sensor, the readings that count as missing.
+    """
 
     config: NodeConfig
     sensors: Mapping[str, SensorRows]
     labels: Mapping[str, FloatArray]
     indices: RowIndices
+    surplus: Mapping[str, NDArray[np.bool_]] = field(default_factory=dict)
+
+    def find_trainable_rows(self, sensor: str) -> NDArray[np.bool_]:
+        """Return whether each sample has a reading of `sensor` that may train."""
+        return self.sensors[sensor].find_trainable_rows() & ~self.surplus.get(sensor, np.False_)
+
+    def remove_readings(self, sensor: str, is_surplus: NDArray[np.bool_]) -> "TrainingSet":
+        """Return the set without those readings, unless the encoder needs them, like an idle scene beside events."""
+        thinned = replace(self, surplus={**self.surplus, sensor: is_surplus})
+        has_reading = np.any(list(map(thinned.find_trainable_rows, self.sensors)), axis=0)
+        fraction = thinned.compute_trained_fraction(sensor)
+        if (
+            not is_surplus.any()
+            or fraction * thinned.find_trainable_rows(sensor).sum() < MIN_THINNED_ROW_COUNT
+            or fraction < _MIN_THINNED_FRACTION * self.compute_trained_fraction(sensor)
+        ):
+            return self
+        return replace(thinned, indices=self.indices[has_reading[self.indices]])
 
     def get_cost(self) -> Cost:
         """Return the cost of a row with every sensor, given its frozen features."""
@@ -182,7 +206,7 @@ class TrainingSet:
         Where a few rows hold nearly all the targets' variance, as rare events do, only those and some more count.
         """
         rows = self.sensors[sensor]
-        indices = self.indices[rows.find_trainable_rows()[self.indices]]
+        indices = self.indices[self.find_trainable_rows(sensor)[self.indices]]
         is_labelled, errors = np.zeros(len(indices), np.bool_), np.zeros(len(indices))
         for name, task in get_tasks(self.config).items():
             labels = self.labels[name][indices]
@@ -192,7 +216,7 @@ class TrainingSet:
                 is_labelled |= has_label
         participation_ratio = float(errors.sum() ** 2 / max(errors @ errors, 1e-30))
         trained_count = min(int(is_labelled.sum()), participation_ratio / _MIN_PARTICIPATION_FRACTION)
-        return trained_count / max(int(np.count_nonzero(rows.is_usable)), 1)
+        return trained_count / max(int(np.count_nonzero(rows.is_usable & ~self.surplus.get(sensor, np.False_))), 1)
 
     def count_timely_rows(self, cost: Cost) -> float:
         """Return how many rows of `cost` all the steps of a series can take before their deadline."""
@@ -231,7 +255,7 @@ class TrainingSet:
 
     def load_batch(self, indices: RowIndices) -> Batch | None:
         """Return the rows at `indices` that have a trainable reading, or None if there are too few."""
-        is_present = np.stack([rows.find_trainable_rows()[indices] for rows in self.sensors.values()], axis=1)
+        is_present = np.stack([self.find_trainable_rows(sensor)[indices] for sensor in self.sensors], axis=1)
         is_present &= is_present.sum(axis=0) >= 2  # Leave-one-out and batch normalisation both need a second row.
         sensor_indices, has_reading = np.flatnonzero(is_present.any(axis=0)).tolist(), is_present.any(axis=1)
         indices, is_present = indices[has_reading], is_present[has_reading]

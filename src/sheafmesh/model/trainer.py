@@ -4,10 +4,12 @@ from collections.abc import Mapping, Sequence
 
 import numpy as np
 import torch
+from numpy.typing import NDArray
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import SampleBuffer
 from sheafmesh.data.scene_counts import SceneCounter
+from sheafmesh.data.scene_weights import find_surplus_readings
 from sheafmesh.data.stage import get_state_key
 from sheafmesh.model.embeddings import EmbeddingCache, add_sensor_rows, remove_outdated_labels, select_head_rows
 from sheafmesh.model.fitting import create_initial_fusion, fit_input_stages
@@ -16,7 +18,7 @@ from sheafmesh.model.head_trainer import HeadTrainer
 from sheafmesh.model.heads import HeadCoupler
 from sheafmesh.model.kernel_head import STEPPED, KernelContext, get_kernel_prefix, list_kernel_sensors
 from sheafmesh.model.recall_head import fit_recall_head
-from sheafmesh.model.rows import SensorRows, TrainingSet
+from sheafmesh.model.rows import MIN_THINNED_ROW_COUNT, SensorRows, TrainingSet
 from sheafmesh.model.scheduling import NominalScheduler, Scheduler
 from sheafmesh.model.state import EncoderUpdate, ModelState, RowIndices, TrainingPlan, TrainingResult
 from sheafmesh.model.stepped import SteppedEmbeddings, average_steps, measure_movement
@@ -56,6 +58,7 @@ class Trainer:
         self._stepped = SteppedEmbeddings(config)
         self._sensors: dict[str, SensorRows] = {}
         self._scene_counter = SceneCounter()
+        self._surplus: dict[str, NDArray[np.bool_]] = {}
         self._head_rows: dict[str, RowIndices] = {}
         self._loaded_samples: SampleBatch | None = None
         self._input_states: dict[str, FloatArray] = {}
@@ -94,7 +97,7 @@ class Trainer:
         current_rows = remove_outdated_labels(self._sensors, buffer.get_rows())
         corrected, indices = self._head_trainer.start_round(current_rows, neighbor_reports, private, movement)
         progress = self._head_trainer.progress
-        training_set = TrainingSet(config, self._sensors, corrected.labels, indices)
+        training_set = self._create_training_set(corrected, indices, plan)
         start_weights = {**encoders, **plan.encoders}
         fusion = private.get(FUSION_KEY, create_initial_fusion(config))
         if not plan.is_frozen:
@@ -154,6 +157,17 @@ class Trainer:
             fitted.drift,
         )
 
+    def _create_training_set(self, samples: SampleBatch, indices: RowIndices, plan: TrainingPlan) -> TrainingSet:
+        """Leave the surplus repeats of a scene out of steps whose result may reach a peer."""
+        training_set = TrainingSet(self._config, self._sensors, samples.labels, indices)
+        if plan.has_outer_optimizer and self._config.settings.encoder.privacy != "off":
+            for sensor, rows in self._sensors.items():
+                if MIN_THINNED_ROW_COUNT <= self.buffer.count_distinct_samples(sensor) < rows.is_usable.sum():
+                    if sensor not in self._surplus:
+                        self._surplus[sensor] = find_surplus_readings(self.buffer.get_rows(), sensor)
+                    training_set = training_set.remove_readings(sensor, self._surplus[sensor])
+        return training_set
+
     def _create_empty_updates(self, encoders: Mapping[str, FloatArray]) -> dict[str, EncoderUpdate]:
         """Return updates without labels, which report that all samples were deleted."""
         count = self.buffer.withdrawn_row_count
@@ -164,6 +178,7 @@ class Trainer:
         config, (samples, keys, scenes, *_) = self._config, self.buffer.get_rows()
         state_keys = {get_state_key(sensor) for sensor in config.sensors}
         if samples is not self._loaded_samples:
+            self._surplus = {}
             states = {key: private[key] for key in state_keys if key in private} | self._input_states
             self._loaded_samples, self._input_states = (
                 samples,

@@ -1,0 +1,57 @@
+"""The weight of a repeated scene in the updates that a node shares."""
+
+from unittest import mock
+
+import numpy as np
+import pytest
+
+from sheafmesh.model.rows import TrainingSet
+from sheafmesh.model.state import TrainingPlan
+from sheafmesh.sync.privacy import compute_update_budget
+from tests.model.support import build_config, create_encoders, create_trainer, render_samples
+
+SCENE_COUNT = 3
+
+
+def train_on_repeats(task, edit_labels=None, sensors=("radar",), has_outer_optimizer=True):
+    """Return the repeated scenes' share of each sensor's readings in the steps, and the radar's update."""
+    config, rng = build_config(sensors, (task,)), np.random.default_rng(0)
+    sources = rng.permutation(np.append(np.arange(500) % SCENE_COUNT, np.arange(SCENE_COUNT, 600)))
+    samples = render_samples(config, 600).select_rows(sources)
+    for sensor, readings in samples.inputs.items():
+        readings[:] = rng.normal(readings, 0.05) if sensor == "radar" else rng.normal(size=readings.shape)
+    if edit_labels:
+        samples.labels[task][:] = edit_labels(sources)[:, None]
+    with mock.patch.object(TrainingSet, "load_batch", autospec=True, side_effect=TrainingSet.load_batch) as load_batch:
+        plan = TrainingPlan(has_outer_optimizer=has_outer_optimizer)
+        result = create_trainer(config, samples).train_round(create_encoders(config), {}, None, plan)
+    indices = np.concatenate([call.args[1] for call in load_batch.call_args_list])
+    is_present = load_batch.call_args.args[0].load_batch(indices).is_present.numpy()
+    return [np.mean(sources[indices[column]] < SCENE_COUNT) for column in is_present.T], result.updates["radar"]
+
+
+def test_repeated_scene_weighs_like_a_few_rows_and_the_budget_stays():
+    (share,), update = train_on_repeats("beam")
+
+    assert share < 0.03
+    assert compute_update_budget(update) == np.inf
+
+
+def test_other_sensor_of_a_repeated_scene_still_trains():
+    (radar_share, lidar_share), _ = train_on_repeats("beam", sensors=("radar", "lidar"))
+
+    assert radar_share < 0.03
+    assert lidar_share > 0.4
+
+
+def test_private_encoder_trains_on_all_repeats():
+    assert train_on_repeats("beam", has_outer_optimizer=False)[0][0] > 0.4
+
+
+def test_idle_scenes_beside_events_keep_the_budget():
+    assert compute_update_budget(train_on_repeats("blockage", lambda sources: sources >= SCENE_COUNT)[1]) == np.inf
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the encoder needs the only rows without an event")
+def test_idle_scenes_beside_events_weigh_like_a_few_rows():
+    assert train_on_repeats("blockage", lambda sources: sources >= SCENE_COUNT)[0][0] < 0.03

@@ -2,15 +2,15 @@
 
 - State: fixed
 - Rank: 1
-- Promises: P5, P100, P112
-- Scripts: none
-- Found by: the model that followed a lead about a missing `held_out_score`
+- Promises: P5, P100, P102, P112
+- Scripts: `outliers_merge_all_rows_into_one_scene`
+- Found by: the model that followed a lead about a missing `held_out_score`, and an independent model that tested the fixes
 - Tests: `tests/data/test_heavy_tailed_readings.py`
 
 ## How it showed
 
 Of 3,000 independent rows of 16 linear powers, 257 trained, on three seeds of four. They counted as 2 samples at most, which is
-too few for an update or a score.
+too few for an update or a score. 1% of glitches did the same, and took the accuracy from 86 to 13.
 
 ## Cause
 
@@ -20,7 +20,8 @@ In 16 dimensions, the nearest readings did not show that the labels follow from 
 ## Fix
 
 A stop is an interval of time. A peak whose labels vary is a scene only if the other rows fill half of some 32 consecutive ones.
-If its labels vary as much as theirs, the ranks of its readings must not explain them either. A resting run needs a block of rows
+The ranks of its readings must not explain its labels. If those vary as much as the others', the nearest readings must predict
+the others' labels, as on a drive. A resting run needs a block of rows
 most of which lie beyond its noise.
 
 ## Cost

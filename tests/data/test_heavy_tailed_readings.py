@@ -2,16 +2,17 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from sheafmesh.data.buffer import SampleBuffer
+from sheafmesh.storage.types import SampleBatch
 from tests.data.support import build_config
-from tests.data.test_retention import build_samples
 from tests.support import BEAM_COUNT
 
 
-def count_training_rows(readings, beams):
-    buffer = SampleBuffer(build_config(readings.shape[1:]))
-    buffer.add_samples(build_samples(readings, beams))
+def count_training_rows(readings, beams, beam_count=BEAM_COUNT):
+    buffer = SampleBuffer(replace(build_config(readings.shape[1:]), beam_count=beam_count))
+    buffer.add_samples(SampleBatch({"sensor": readings}, {"beam": np.eye(beam_count, dtype=np.float32)[beams]}))
     return len(buffer.samples)
 
 
@@ -35,3 +36,13 @@ def test_burst_of_large_readings_makes_no_scene_of_rows_with_noisy_labels(seed):
     values[700:740] += 5
 
     assert count_training_rows(np.exp(values), beams) == 1500
+
+
+@pytest.mark.parametrize("glitches", [slice(50, None, 100), slice(900, 930), slice(2800, None)])
+@pytest.mark.parametrize(("value_count", "beam_count"), [(16, 32), (8, 64)])
+def test_glitches_make_no_scene_of_rows_with_many_beams(glitches, value_count, beam_count):
+    readings = np.random.default_rng(0).normal(size=(3000, value_count))
+    beams = (np.arctan2(readings[:, 0], readings[:, 1]) / (2 * np.pi) % 1 * beam_count).astype(int)
+    readings[glitches] *= 20
+
+    assert count_training_rows(readings, beams, beam_count) == 3000

@@ -37,7 +37,7 @@ class SceneParameters:
     max_label_correlation: float = 0.15
     max_small_reading_size: int = 16
     max_variance_ratio: float = 0.6
-    min_explained_fraction: float = 0.05  # Beyond chance, by a linear fit to labels that vary more than that.
+    min_explained_fraction: float = 0.05  # Beyond chance, by a linear fit on the ranks of the readings.
     correlation_row_count: int = 256
     correlation_block_count: int = 8
     # A coordinate rests while each `min_row_count` rows are within this fraction of its range, in RMS, of their mean.
@@ -194,12 +194,14 @@ def _has_static_labels(points: Matrix, labels: Matrix, is_member: NDArray[np.boo
     # Other rows that are only ever scattered among the members are the tail of the same distribution.
     if np.convolve(~is_member, np.ones(2 * PARAMETERS.min_other_row_count)).max() < PARAMETERS.min_other_row_count:
         return False
-    points, labels = points[is_member], labels[is_member]
+    # The test of independence must have the power to refute it for the other rows, which it lacks for glitches.
     if variance >= PARAMETERS.max_variance_ratio * other_variance and (
-        points.shape[1] > PARAMETERS.max_small_reading_size or _has_monotonic_labels(points, labels)
+        points.shape[1] > PARAMETERS.max_small_reading_size
+        or _are_labels_independent(points[~is_member], labels[~is_member])
     ):
         return False
-    return _are_labels_independent(points, labels)
+    points, labels = points[is_member], labels[is_member]
+    return _are_labels_independent(points, labels) and not _has_monotonic_labels(points, labels)
 
 
 def _has_monotonic_labels(points: Matrix, labels: Matrix) -> bool:

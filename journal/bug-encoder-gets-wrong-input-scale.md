@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 1
 - Promises: P100, P104
-- Scripts: `positional_encoder_gets_raw_degrees`, `token_encoder_with_own_parameter_fails`, `centring_encoder_gets_raw_degrees`, `self_scaling_encoder_gets_normalised_readings`, `log_feature_selects_raw_readings`, `rms_norm_selects_raw_readings`, `median_signal_normalises_log_input`
+- Scripts: `positional_encoder_gets_raw_degrees`, `token_encoder_with_own_parameter_fails`, `centring_encoder_gets_raw_degrees`, `self_scaling_encoder_gets_normalised_readings`, `log_feature_selects_raw_readings`, `rms_norm_selects_raw_readings`, `median_signal_normalises_log_input`, `clamped_decibel_encoder_gets_normalised`
 - Found by: an independent model that tested the clients and connectors
 - Tests: `tests/data/test_encoder_inputs.py`, `tests/data/test_position_traces.py::test_long_drive_far_away_does_not_rescale_the_route`
 
@@ -45,5 +45,6 @@ logarithm of all the values, and a frozen parameter. Raw readings also win if on
 
 The mean signal alone gave raw readings to an encoder that starts with `RMSNorm`, although a few features dominated it.
 The median counts too.
-That took the logarithm of mostly quiet power bins from 91 to 48. A logarithm now gets normalised readings only if the raw ones'
-mean signal is low and the normalised ones give it unit range.
+That took the logarithm of mostly quiet power bins from 91 to 48. The mean signal took scaled, clamped decibels from 79 to 44.
+A logarithm now gets raw readings whatever their signal. So does an encoder that makes normalised ones constant,
+or in which only raw ones reach unit range, even with a gain.

@@ -65,6 +65,7 @@ def compute_fourier_features(encoder, readings, scale=1):
             UNIT.reshape(-1, 16) * np.geomspace(1, 1e4, 16),
         ),
         (lambda encoder, readings: encoder.layer(readings.diff(dim=1) / 50), POSITIONS),
+        (lambda encoder, readings: encoder.layer(readings + 10 * readings**3), POSITIONS),
     ],
 )
 def test_encoder_that_does_not_scale_its_input_gets_normalized_readings(function, readings):
@@ -84,6 +85,10 @@ def test_encoder_that_does_not_scale_its_input_gets_normalized_readings(function
         (lambda encoder, readings: encoder.layer((readings * encoder.layer.weight).log() + 15), POWERS),
         (lambda encoder, readings: encoder.layer(readings.log()) + encoder.layer(1e6 * readings), POWERS),
         (lambda encoder, readings: encoder.layer(readings.log().clamp(max=-1)), POWERS),
+        (lambda encoder, readings: encoder.layer((readings.clamp(min=1e-12).log10() + 6) / 4), POWERS),
+        (lambda encoder, readings: encoder.layer(100 * readings.abs().sqrt()), POWERS),
+        (lambda encoder, readings: encoder.layer(readings.clamp(-120, -30)), 4 * UNIT - 80),
+        (lambda encoder, readings: encoder.layer(100 * (readings - torch.tensor(DEGREES).float())), POSITIONS),
         (lambda encoder, readings: encoder.layer(readings.div_(255)), PIXELS),
         (lambda encoder, readings: add_position_embedding(encoder, readings / 255), PIXELS),
         (lambda encoder, readings: compute_fourier_features(encoder, readings, 1 / 500), 500 * UNIT),

@@ -49,15 +49,19 @@ def needs_raw_readings(encoder: nn.Module, raw: Tensor, normalized: Tensor, is_r
         return not is_normalized_scaled
     if not _is_valid(operand, raw):
         return False
-    min_signals = MIN_SIGNAL_FRACTION * _measure_signals(encoder, normalized, normalized_operand).clamp(max=1)
-    is_mean_low, is_median_low = (_measure_signals(encoder, raw, operand) < min_signals).tolist()
     if _trace_inputs(encoder, raw).is_logarithm:
-        return not (is_mean_low and is_normalized_scaled)
-    if is_mean_low or is_median_low:
-        return False
-    if is_operand_well_scaled(operand, raw, len(raw)):
         return True
-    return not is_normalized_scaled and _measure_scale_error(operand) <= _measure_scale_error(normalized_operand)
+    signals = _measure_signals(encoder, raw, operand)
+    normalized_signals = _measure_signals(encoder, normalized, normalized_operand)
+    has_signal = bool((signals >= MIN_SIGNAL_FRACTION * normalized_signals.clamp(max=1)).all())
+    if normalized_signals[0] <= _MIN_SIGNAL < signals[0]:  # A clamp to the raw range leaves a constant.
+        return True
+    if is_operand_well_scaled(operand, raw, len(raw)):
+        # An encoder that takes readings of unit range out of it, other than by a factor, was written for other units.
+        is_misscaled = not is_normalized_scaled and is_operand_well_scaled(normalized, normalized, len(raw))
+        return has_signal or (is_misscaled and compute_input_gain(encoder, normalized) == 1)
+    is_nearer = _measure_scale_error(operand) <= _measure_scale_error(normalized_operand)
+    return has_signal and not is_normalized_scaled and is_nearer
 
 
 def compute_input_gain(encoder: nn.Module, normalized: Tensor) -> float:

@@ -1,21 +1,35 @@
 # A file from before a class was inserted under an earlier release is not recognised
 
-- State: open: If a class was inserted before others under a release before 0.4.0, ingesting an older file again conflicts or, without ids, stores its rows twice and restores deleted ones.
+- State: fixed
 - Rank: 2
 - Promises: P89, P91
-- Scripts: none
+- Scripts: `upgrade_inserted_class_restores_deleted`
 - Found by: an independent model that tested upgrades
-- Tests: `tests/storage/test_earlier_label_sizes.py::test_file_from_before_an_appended_class_is_recognised_beside_a_later_one`
+- Tests: `tests/storage/test_earlier_label_sizes.py::test_file_from_before_an_appended_class_is_recognised_beside_a_later_one`, `tests/storage/test_earlier_classes.py`
 
 ## How it showed
 
-31 of 50 rows were stored again, 7 deleted ones included (`upgrade_inserted_class_restores_deleted`).
+31 of 50 rows were stored again, 7 deleted ones included. With ids, the file was refused. If the node had not run since the
+insertion, a file from after it was refused instead.
 
 ## Cause
 
-Those releases stored labels by index and kept only the latest class list, so the earlier labels' classes are unknown.
+Those releases stored labels by index and kept only the class list of the last commit, so the other labels' classes are unknown.
 
 ## Fix
 
-None yet. Taking the earlier list for a prefix works only for an appended class, and gave corrected labels the wrong
-class (journal/bug-corrected-labels-keep-old-size.md). Inferring the list from the file's remaining samples is untried.
+A row is looked up with each index that its class can have had, among the samples and the tombstones. The index that finds
+most is that of the class (`storage/legacy_classes.py`), so this also works for a file that was deleted whole. Labels from
+after the last commit are hashed with the configured classes.
+
+## Cost
+
+Every ingest into such a store tries two or more labels for each row. In a file's first ingest after the upgrade, a label that
+was corrected to a neighbouring class can look like a shifted index. The row then updates its sample's label, or is skipped
+with a note if that was deleted; `--restore-deleted` stores it. Classes that were also reordered under the earlier release
+are not traced.
+
+## Attempts that failed
+
+Taking the earlier list for a prefix works only for an appended class, and gave corrected labels the wrong class
+(journal/bug-corrected-labels-keep-old-size.md).

@@ -30,7 +30,7 @@ def exit_during_migration(config, statement_count):
     migrate_tables, statements, history_write_indices = Store._migrate_tables, [], itertools.count()
 
     def record_statement(statement):
-        is_history_write = statement.startswith(("REPLACE INTO histories", "INSERT OR IGNORE INTO reading_hashes"))
+        is_history_write = statement.startswith(("REPLACE INTO histories", "INSERT INTO reading_hashes"))
         if not is_history_write or next(history_write_indices) == COUNTED_HISTORY_WRITE_INDEX:
             statements.append(statement)
         if len(statements) > statement_count:

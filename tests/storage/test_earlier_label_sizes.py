@@ -19,7 +19,6 @@ from tests.storage.test_class_changes import CLASSES
 from tests.storage.test_repeated_ingest import build_class_config
 
 ARRAYS = {"position": np.arange(6).reshape(3, 2) / 7, "kind": np.array(CLASSES)}
-ORDER_IS_UNKNOWN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="version 3 records no earlier classes")
 
 
 def convert_to_version_3(store, config, tombstones=()):
@@ -35,7 +34,7 @@ def convert_to_version_3(store, config, tombstones=()):
 
 
 @pytest.mark.parametrize("ids", [{}, {"id": np.arange(3)}], ids=["derived ids", "given ids"])
-@pytest.mark.parametrize("classes", [[*CLASSES, "truck"], pytest.param(["truck", *CLASSES], marks=ORDER_IS_UNKNOWN)])
+@pytest.mark.parametrize("classes", [[*CLASSES, "truck"], ["truck", *CLASSES]])
 def test_file_from_before_an_appended_class_is_recognised_beside_a_later_one(tmp_path, ids, classes):
     sample_ids, batch = validate_samples(config := build_class_config(tmp_path, CLASSES), ARRAYS | ids)
     with DiskStore(config) as store:

@@ -67,7 +67,9 @@ class DiskStore(Store):
                 self._write_with_reserve(partial(self._update_manifest, owner=describe_owner(config)))
             if self._stored_version < schema.FORMAT_VERSION:
                 names = (*config.sensors, *config.tasks)
-                self._write_with_reserve(partial(self._migrate_tables, self._stored_version, names))
+                self._write_with_reserve(
+                    partial(self._migrate_tables, self._stored_version, names, get_class_names(config))
+                )
             with self._begin_transaction():
                 self._check_totals()
             self._write_with_reserve(partial(self._apply_class_names, get_class_names(config)))

@@ -6,7 +6,7 @@ its id and of its whole value, so its history is written when its row is sent ag
 
 import sqlite3
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import count
 
 import msgspec
@@ -24,9 +24,12 @@ _PART_PREFIX = b"part"
 
 
 def migrate_samples(
-    connection: sqlite3.Connection, manifest: schema.Manifest, format_version: int, class_names: ClassNames
+    connection: sqlite3.Connection, manifest: schema.Manifest, format_version: int, class_keys: ClassNames
 ) -> None:
-    """Write the history of each stored sample, and complete the layouts and the label sizes in `manifest`."""
+    """Write the history of each stored sample, and complete the layouts and the label sizes in `manifest`.
+
+    `class_keys` apply to the labels of their own size.
+    """
     sensors: set[str] = set()
     has_deletions = connection.execute("SELECT 1 FROM tombstones WHERE eviction_index IS NULL LIMIT 1").fetchone()
     id_formats: set[str | None] = set(legacy_ids.COMMON_FORMATS if has_deletions else ())
@@ -55,7 +58,7 @@ def migrate_samples(
         if (key := (present_names, *all_sizes.values())) not in layouts:
             names = set(min(filter(present_names.issubset, sorted(name_sets)), key=len, default=present_names))
             sizes = {task: size for task, size in all_sizes.items() if task in names}
-            layouts[key] = Layout(names & sensors, sizes, class_names)
+            layouts[key] = _build_layout(names & sensors, sizes, class_keys)
             if all_sizes not in (manifest.legacy_label_sizes, *manifest.other_legacy_label_sizes):
                 manifest.other_legacy_label_sizes.append(all_sizes)
         layout = layouts[key]
@@ -113,6 +116,20 @@ class TombstoneConverter:
             list(self._convert_equal_rows(value))
         return list(filter(None, [self._aliases.assign_alias(sample_id, self._compute_digests(value))]))
 
+    def find_legacy_samples(self, sample_id: str, value: bytes) -> list[SampleHistory]:
+        """Return the samples of an earlier release that have the id which a row would have had with `value`."""
+        if is_derived_id(sample_id):
+            parts = {
+                f"{digest}-{sample_id.partition('-')[2]}": part for digest, part in self._compute_digests(value).items()
+            }
+        else:
+            parts = dict.fromkeys(
+                [sample_id, *legacy_ids.list_spellings(sample_id, self._manifest.legacy_id_formats)], value
+            )
+        for item in parts.items() if self._has_tombstones else ():
+            list(self._convert_id(*item))
+        return [history for key in parts for history in self._table.find_all(key) if history.is_legacy]
+
     def _compute_digests(self, value: bytes) -> dict[str, bytes]:
         """Return each digest that the row's derived id may have had, with the part of `value` behind it."""
         return {
@@ -152,15 +169,13 @@ class TombstoneConverter:
         self, sample_id: str, sample: StoredSample, eviction_index: int | None
     ) -> Iterator[SampleHistory]:
         sizes = {task: label.shape[0] for task, label in sample.labels.items()}
-        class_keys = {
-            task: keys if len(keys) == sizes.get(task) else () for task, keys in self._layout.class_names.items()
-        }
-        layout = Layout(sample.inputs, sizes, class_keys)
+        layout = _build_layout(sample.inputs, sizes, self._layout.class_names)
         for history in self._table.find_all(sample_id):
             row = layout.compute_fingerprint(sample, history.is_rounded)
             if history.matches_readings(row):
                 for task, label in row.labels.items():
-                    if not history.has_label(task, label):
+                    is_known = any(item[:2] == label[:2] for item in history.list_labels(task))  # Its class may differ.
+                    if not is_known and not history.has_label(task, label):
                         later_labels = history.labels.get(task, [MISSING_LABEL]) + history.corrections.get(task, [])
                         history.labels[task], history.corrections[task] = [label], later_labels
                 break
@@ -195,6 +210,13 @@ class TombstoneConverter:
             msgspec.msgpack.encode(decode_sample(schema.verify_row("samples", *row)).merge_arrays(decode_sample(value)))
             for row in self._execute("SELECT id, checksum, value FROM samples WHERE id = ?", (sample_id,))
         ]
+
+
+def _build_layout(sensors: Iterable[str], sizes: dict[str, int], class_keys: ClassNames) -> Layout:
+    """Return a layout that hashes a label by its indices, unless it has the size of its task's `class_keys`."""
+    return Layout(
+        sensors, sizes, {task: keys if len(keys) == sizes.get(task) else () for task, keys in class_keys.items()}
+    )
 
 
 def _resize_label(label: StoredArray, size: int | None, class_keys: tuple[str, ...] | None) -> StoredArray:

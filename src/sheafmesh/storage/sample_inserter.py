@@ -1,6 +1,7 @@
 """Decides whether each row of a batch is a new sample, or one that is or was stored, and stores what is new in it."""
 
 import sqlite3
+from collections.abc import Sequence
 from enum import Enum, auto
 
 import msgspec
@@ -11,11 +12,13 @@ from sheafmesh.storage.content_matching import ContentMatcher
 from sheafmesh.storage.errors import SampleConflictError
 from sheafmesh.storage.file_matching import SENT_ROW, UNIQUE_ROW, FileMatch
 from sheafmesh.storage.fingerprints import Fingerprint, Layout
+from sheafmesh.storage.legacy_classes import ClassMatcher
 from sheafmesh.storage.legacy_samples import TombstoneConverter
-from sheafmesh.storage.sample_encoding import StoredArray, StoredSample, decode_sample
+from sheafmesh.storage.sample_encoding import StoredArray, StoredSample, decode_sample, encode_samples
 from sheafmesh.storage.sample_history import Origin, SampleHistory, select_layout_hash
 from sheafmesh.storage.sample_ids import compute_digest, derive_alternative_id, list_decimal_spellings
 from sheafmesh.storage.sample_writer import SampleWriter
+from sheafmesh.storage.types import SampleBatch
 
 
 class Outcome(Enum):
@@ -54,6 +57,13 @@ class SampleInserter(SampleWriter):
         first_keys = {task: manifest.class_lists[task][-1].first_keys for task in self._first_orders}
         first_layout = Layout(layout.sensors, layout.label_sizes, {**layout.class_names, **first_keys})
         self._converter = TombstoneConverter(connection, manifest, first_layout, arrival_time)
+        self._legacy_sequences: dict[int, int] = {}  # By row index.
+
+    def match_legacy_classes(self, sample_ids: Sequence[str], batch: SampleBatch) -> None:
+        """Find the samples that an earlier release stored with unknown classes. It must precede `insert_sample`."""
+        matcher = ClassMatcher(self._histories, self._manifest, self._layout, self._converter)
+        for task in matcher.unknown_sizes:
+            self._legacy_sequences |= matcher.match_rows(task, zip(sample_ids, encode_samples(batch), strict=True))
 
     def insert_sample(
         self, row_index: int, sample_id: str, value: bytes, restores_deleted: bool, earlier_value: bytes | None
@@ -68,7 +78,9 @@ class SampleInserter(SampleWriter):
         }
         sample_id, first_value = self._convert_tombstones(sample_id, value, layout_hash)
         histories = self._histories.find_all(sample_id)
-        if self._file_match and layout_hash == self._layout.hash:
+        if row_index in self._legacy_sequences and not histories:
+            histories = [self._histories.load_history(self._legacy_sequences[row_index])]
+        elif self._file_match and layout_hash == self._layout.hash:
             sample_id, histories = self._apply_match(self._file_match, row_index, sample_id, rows, histories)
             if not histories and self._file_match.matches[row_index] == SENT_ROW:
                 return Outcome.DUPLICATE
@@ -156,7 +168,10 @@ class SampleInserter(SampleWriter):
         """Return the id and the samples of a row. `owners` are those that have or had `sample_id`."""
         match = file.matches[row_index]
         if match > 0 and self._histories.has_history(match):
-            return sample_id, [self._histories.load_history(match)]
+            history = self._histories.load_history(match)
+            # `match_legacy_classes` may have found since that its class is another.
+            if not history.is_legacy or not history.list_changed_tasks(rows[history.is_rounded]):
+                return sample_id, [history]
         if owners and match == UNIQUE_ROW:
             return sample_id, owners
 

@@ -116,6 +116,7 @@ class Store(StoreReader):
         layout = Layout(batch.inputs, {task: rows.shape[1] for task, rows in batch.labels.items()}, self._class_names)
         with self._begin_write() as manifest:
             inserter = SampleInserter(self._connection, manifest, layout, arrival_time, file_match)
+            inserter.match_legacy_classes(sample_ids, batch)
             outcomes, added_rows, evicted_count = [], [], 0
             earlier_values = encode_samples(SampleBatch(batch.inputs, {**batch.labels, **batch.earlier_labels}))
             for row_index, (sample_id, value) in enumerate(zip(sample_ids, encode_samples(batch), strict=True)):
@@ -255,9 +256,9 @@ class Store(StoreReader):
     def _create_tables(self) -> None:
         self._connection.executescript(schema.CREATE_TABLES)
         self._write_manifest(schema.Manifest(owner=""))
-        self._migrate_tables(1)
+        self._migrate_tables(1, (), self._class_names)
 
-    def _migrate_tables(self, format_version: int, configured_names: Sequence[str] = ()) -> None:
+    def _migrate_tables(self, format_version: int, configured_names: Sequence[str], class_names: ClassNames) -> None:
         """Bring a database to `FORMAT_VERSION`, in one transaction. `configured_names` are the sensors and tasks."""
         with self._begin_write() as manifest:
             for version in range(format_version, schema.FORMAT_VERSION):
@@ -270,7 +271,12 @@ class Store(StoreReader):
                 # Removed samples no longer show their layout, which is most likely the configured one.
                 manifest.sample_layouts = [SampleLayout(tuple(sorted(configured_names)))] if has_tombstones else []
             manifest.class_lists = self._load_model_classes()
-            migrate_samples(self._connection, manifest, format_version, self._class_names)
+            class_keys: dict[str, tuple[str, ...]] = dict.fromkeys(class_names, ())
+            for task, (model_classes,) in manifest.class_lists.items():
+                if len(class_names.get(task, ())) not in (0, len(model_classes.keys)):  # Changed after the last commit.
+                    update_class_lists(class_lists := [model_classes], class_names[task])
+                    class_keys[task] = class_lists[-1].keys
+            migrate_samples(self._connection, manifest, format_version, class_keys)
             totals = self._connection.execute(f"{schema.SELECT_TOTALS} WHERE {schema.IS_STORED}").fetchone()
             # Version 3 counted the samples in `pending_deletions` as stored.
             (pending_count,) = self._connection.execute("SELECT count(*) FROM pending_deletions").fetchone()

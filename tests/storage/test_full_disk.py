@@ -124,7 +124,6 @@ def test_store_commits_on_a_small_file_system(tmp_path, scenario):
     assert result.returncode == 0, result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SQLite must write the index of its log to open the file")
 def test_store_opens_while_every_write_fails(tmp_path):
     open_store(tmp_path).close()
     code = (

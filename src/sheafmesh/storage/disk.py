@@ -6,6 +6,8 @@ emptied. A commit that fails after its frames were written is removed from the l
 Only opening the database, the commits of a node that does not serve yet, and deletions may use the reserved space
 (`reserve.py`). They return the log's space to the reserve, so a start costs only the growth of the database.
 
+If the disk refuses the writes that opening needs, the store is read-only, and each write first tries to open it again.
+
 SQLite overwrites deleted rows with zeros, but keeps copies in the write-ahead log until that is emptied, and now and
 then in the unused middle of a page that a row has left (`scrubbing.py`). A deletion ends only once both are erased.
 """
@@ -31,7 +33,13 @@ from sheafmesh.storage.errors import (
 from sheafmesh.storage.files import PRIVATE_MODE, lock_directory, sync_path
 from sheafmesh.storage.fingerprints import get_class_names
 from sheafmesh.storage.memory import MemoryStore
-from sheafmesh.storage.reader import BUSY_TIMEOUT_SECONDS, connect_database, describe_owner, read_format_version
+from sheafmesh.storage.reader import (
+    BUSY_TIMEOUT_SECONDS,
+    connect_database,
+    connect_without_writes,
+    describe_owner,
+    read_format_version,
+)
 from sheafmesh.storage.reserve import STEP_BYTES, Reserve, ResultT
 from sheafmesh.storage.scrubbing import scrub_table
 from sheafmesh.storage.store import Store
@@ -53,14 +61,28 @@ class DiskStore(Store):
 
     def __init__(self, config: NodeConfig) -> None:
         self._path = Path(config.data_directory).resolve() / schema.DATABASE_FILENAME
-        self._has_committed = self._has_failed_commit = self._uses_reserve = False
+        self._has_committed = self._has_failed_commit = self._uses_reserve = self._is_writable = False
         with ExitStack() as cleanup:
             with schema.translate_errors(str(self._path)):
                 cleanup.callback(os.close, _lock_data_directory(self._path.parent))
                 watermark = read_watermark(self._path.parent)
                 self._prepare_file(watermark)
                 self._reserve = Reserve(self._path.parent)
-            self._open_database(config, cleanup)
+            cleanup.callback(self._reserve.allocate_space)  # Closing deletes the log and its index.
+            cleanup.callback(self._create_empty_log)
+            self._open_files = cleanup.enter_context(ExitStack())
+            try:
+                self._open_database()
+            except CorruptStorageError:
+                raise
+            except StorageError as error:
+                self._open_read_only()
+                logger.warning("the database is read-only until the disk accepts a write: %s", error)
+            super().__init__(self._connection, str(self._path), dict.fromkeys(get_class_names(config), ()))
+            with schema.translate_errors(self._location):
+                problem = self._connection.execute("PRAGMA integrity_check(1)").fetchone()[0]
+                if problem != "ok":
+                    raise CorruptStorageError(" ".join(problem.split()))
             self.check_manifest(watermark, config)
             self.manifest = self.load_manifest()
             if not self.manifest.owner:
@@ -95,6 +117,7 @@ class DiskStore(Store):
             for _ in range(RESERVED_RETRY_COUNT):
                 with suppress(StorageFullError):
                     return write()
+                self._ensure_writable()
                 with suppress(StorageFullError):
                     step_bytes = self._reserve.size_bytes // RESERVED_RETRY_COUNT
                     self._extend_file(self._log.descriptor, self._log.get_size() + step_bytes)
@@ -162,24 +185,40 @@ class DiskStore(Store):
             self._path.with_name(WATERMARK_FILENAME).touch(PRIVATE_MODE)
             sync_path(self._path.parent)
 
-    def _open_database(self, config: NodeConfig, cleanup: ExitStack) -> None:
-        """Open and check the database, and add its files to `cleanup`."""
-        cleanup.callback(self._reserve.allocate_space)  # Closing deletes the log and its index.
-        cleanup.callback(self._create_empty_log)
-        # Closing any descriptor of a file releases the process's locks on it, so these outlive SQLite's.
-        descriptors = cleanup.enter_context(ExitStack())
+    def _open_database(self) -> None:
+        """Open the database for writing, and add its files to `_open_files`."""
+        try:
+            with ExitStack() as cleanup:
+                # Closing any descriptor of a file releases the process's locks on it, so these outlive SQLite's.
+                descriptors = cleanup.enter_context(ExitStack())
+                with schema.translate_errors(str(self._path)):
+                    self._descriptor = os.open(self._path, os.O_RDWR)
+                descriptors.callback(os.close, self._descriptor)
+                connection = cleanup.enter_context(
+                    closing(self._reserve.retry_write(self._open_connection, INDEX_BYTES))
+                )
+                with schema.translate_errors(str(self._path)):
+                    self._log = descriptors.enter_context(closing(WriteAheadLog(self._path)))
+                self._open_files.enter_context(cleanup.pop_all())
+        finally:
+            self._reserve.allocate_space()
+        self._connection, self._is_writable = connection, True
+
+    def _open_read_only(self) -> None:
+        """The lock on the directory excludes other writers, so this connection needs no locks of its own."""
         with schema.translate_errors(str(self._path)):
-            self._descriptor = os.open(self._path, os.O_RDWR)
-        descriptors.callback(os.close, self._descriptor)
-        connection = self._reserve.retry_write(self._open_connection, INDEX_BYTES)
-        super().__init__(connection, str(self._path), dict.fromkeys(get_class_names(config), ()))
-        cleanup.callback(self._connection.close)
-        self._reserve.allocate_space()
-        with schema.translate_errors(self._location):
-            self._log = descriptors.enter_context(closing(WriteAheadLog(self._path)))
-            problem = self._connection.execute("PRAGMA integrity_check(1)").fetchone()[0]
-            if problem != "ok":
-                raise CorruptStorageError(" ".join(problem.split()))
+            self._connection = self._open_files.enter_context(closing(connect_without_writes(self._path)))
+            self._stored_version = read_format_version(self._connection, str(self._path))
+
+    def _ensure_writable(self) -> None:
+        """Replace a read-only connection, or raise `StorageError`."""
+        if not self._is_writable:
+            self._open_files.close()  # Closing it later would release the new connection's locks.
+            try:
+                self._open_database()
+            except StorageError:
+                self._open_read_only()
+                raise
 
     def _create_empty_log(self) -> None:
         """A backup that is copied over a data directory then replaces its log, which SQLite would otherwise apply."""
@@ -227,6 +266,7 @@ class DiskStore(Store):
 
     def _empty_log(self) -> None:
         """Move the log's pages to the database, and truncate it. Waiting for a reader would delay the commits."""
+        self._ensure_writable()
         self._connection.execute("PRAGMA busy_timeout = 0")
         try:
             if self._connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()[0]:
@@ -298,6 +338,8 @@ class DiskStore(Store):
     @contextmanager
     def _begin_transaction(self, mode: str = "DEFERRED") -> Iterator[schema.Manifest]:
         self._discard_failed_commit()  # No read may return a state that a restart would contradict.
+        if mode == "IMMEDIATE":
+            self._ensure_writable()
         try:
             with super()._begin_transaction(mode) as manifest:
                 yield manifest

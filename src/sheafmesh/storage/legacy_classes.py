@@ -19,10 +19,10 @@ from sheafmesh.storage.schema import Manifest
 
 
 class _Shift(NamedTuple):
-    """The class `index` had `earlier_index` in the labels of `earlier_size` values."""
+    """The class of `class_index` had `earlier_index` in the labels of `earlier_size` values."""
 
     earlier_size: int
-    index: int
+    class_index: int
     earlier_index: int
 
 
@@ -96,8 +96,8 @@ def _list_earlier_labels(label: StoredArray, sizes: Iterable[int]) -> Iterator[t
 def _select_shifts(counts: Counter[_Shift]) -> set[_Shift]:
     """Return the most frequent shifts, and among equals the shortest, that pair classes and indices one to one."""
     shifts, taken_indices, taken_earlier_indices = set(), set(), set()
-    for shift in sorted(counts, key=lambda item: (-counts[item], abs(item.index - item.earlier_index))):
-        index, earlier_index = (shift.earlier_size, shift.index), (shift.earlier_size, shift.earlier_index)
+    for shift in sorted(counts, key=lambda item: (-counts[item], abs(item.class_index - item.earlier_index))):
+        index, earlier_index = (shift.earlier_size, shift.class_index), (shift.earlier_size, shift.earlier_index)
         if index not in taken_indices and earlier_index not in taken_earlier_indices:
             shifts.add(shift)
             taken_indices.add(index)

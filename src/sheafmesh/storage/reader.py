@@ -35,6 +35,13 @@ def connect_database(uri: str, first_statement: str = "") -> sqlite3.Connection:
     return connection
 
 
+def connect_without_writes(path: Path) -> sqlite3.Connection:
+    """Open a database that no process writes, with the index of its log in memory instead of in a file."""
+    if Path(f"{path}-wal").exists():
+        return connect_database(f"{path.as_uri()}?mode=ro&vfs=unix-none", "PRAGMA locking_mode = EXCLUSIVE")
+    return connect_database(f"{path.as_uri()}?immutable=1")
+
+
 class _StoredDefinition(msgspec.Struct):
     tasks: dict[str, TaskDefinition]
 
@@ -268,11 +275,8 @@ def open_reader(data_directory: Path | str, config: NodeConfig | None = None) ->
         watermark = read_watermark(path.parent)
         if os.access(path.parent, os.W_OK) or Path(f"{path}-shm").exists():
             connection = connect_database(f"{path.as_uri()}?mode=ro")
-        elif Path(f"{path}-wal").exists():
-            # A copy, in which SQLite cannot create the log's index file: with these options it keeps it in memory.
-            connection = connect_database(f"{path.as_uri()}?mode=ro&vfs=unix-none", "PRAGMA locking_mode = EXCLUSIVE")
         else:
-            connection = connect_database(f"{path.as_uri()}?immutable=1")
+            connection = connect_without_writes(path)
         format_version = read_format_version(connection, str(path))
         for version, statement in schema.READ_ONLY_VIEWS.items():
             if format_version <= version:

@@ -7,6 +7,7 @@ record. A slot holds a CRC-32 of the rest, a sequence number, the record's lengt
 import os
 import struct
 import zlib
+from contextlib import suppress
 from pathlib import Path
 
 from sheafmesh.config import NodeConfig
@@ -25,17 +26,22 @@ class RecordFile:
         # `load_node_config` makes `identity_file` absolute. A relative one is taken as a sibling of the data directory.
         self.path = Path(config.data_directory).parent / f"{config.identity_file}.state"
         try:
-            self.path.touch(mode=0o600)
-            with self.path.open("r+b") as file:
-                content = file.read(2 * SLOT_BYTES)
-                padding = bytes(2 * SLOT_BYTES - len(content))
-                file.write(padding)
-            sync_path(self.path)
-            sync_path(self.path.parent)
+            if not self.path.exists() or self.path.stat().st_size < 2 * SLOT_BYTES:
+                self._allocate_slots()
+            content = self.path.read_bytes()
         except OSError as error:
             raise StorageError(f"cannot open {self.path} for writing: {error.strerror}") from error
-        slots = [_decode_slot((content + padding)[offset : offset + SLOT_BYTES]) for offset in (0, SLOT_BYTES)]
+        with suppress(OSError):  # The node may still serve its stored model, and `write_record` reports the fault.
+            sync_path(self.path)
+            sync_path(self.path.parent)
+        slots = [_decode_slot(content[offset : offset + SLOT_BYTES]) for offset in (0, SLOT_BYTES)]
         self._sequence, self.record = max(slots, key=lambda slot: slot[0])
+
+    def _allocate_slots(self) -> None:
+        self.path.touch(mode=0o600)
+        with self.path.open("ab") as file:
+            file.write(bytes(2 * SLOT_BYTES - file.tell()))
+        sync_path(self.path.parent)
 
     def write_record(self, record: bytes) -> None:
         """Replace the record durably, or raise `StorageError`."""

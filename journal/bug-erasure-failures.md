@@ -25,6 +25,6 @@ deletion accepts ids that are already deleted. A saved model with an unreadable 
 ## Cost
 
 A relabelling waits for the database's readers before it changes anything, and is refused after 30 s
-(`test_running_node_refuses_a_relabelling_that_a_reader_would_keep_from_erasing`). If a fault or a reader begins later and
-lasts 30 s, no answer satisfies both P74 and P87, and giving none would hang the client. A relabelling then gets 200 with
-`erasure_error`, and a deletion an error that says that it holds.
+(`test_running_node_refuses_a_relabelling_that_a_reader_would_keep_from_erasing`). It waits for a reader that begins later
+without a limit (`test_relabelling_waits_for_a_reader_that_began_after_its_check`). A deletion whose erasure is blocked for
+30 s gets an error that says that it holds, as P80 allows. For a failing disk, see journal/bug-relabelling-outlasts-disk.md.

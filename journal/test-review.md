@@ -119,9 +119,9 @@ Each is the recorded cost of a fix.
 | page | 0.3.0 | now |
 | --- | --- | --- |
 | `data.md` | Repeats all train, unless their labels never differ. | 256 of a scene train, in proportion to its labels, and 1 or 3 of exact copies. |
-| `data.md`, `api.md` | A correction erases the old content before it succeeds. | A reader makes a relabelling fail unapplied. If the erasure is blocked only afterwards, for 30 s, it gets 200 with `erasure_error`. A deletion gets an error, but holds. |
+| `data.md`, `api.md` | A correction erases the old content before it succeeds. | A reader makes a relabelling fail unapplied. It waits for a later reader. If the disk fails afterwards, for 30 s, it gets 200 with `erasure_error` (`bug-relabelling-outlasts-disk.md`). A deletion gets an error, but holds. |
 | `data.md` | The default adapter resamples any axis. | Under `strict_input`, as in a new fleet, it refuses 7 or fewer columns, and 3 against 4 channels. |
-| `data.md` | Without ids, a row that equals a deleted one is skipped. | If its rows recur, a sorted or filtered file is refused, and a much changed one is stored (`bug-subset-of-discrete-file-returns.md`). |
+| `data.md` | Without ids, a row that equals a deleted one is skipped. | If its rows recur, a sorted file is refused, and a random subset can be stored (`bug-subset-of-discrete-file-returns.md`). |
 | `api.md` | A request may have any subset of the sensors. | It gets 503 if the head has trained on none of them, which takes 8 stored rows. |
 | `api.md` | A stored peer list lasts until `node.toml` changes. | A start also drops one that exceeds the budget. Keeping it would break the budget or starve the logs, and only a running node can replace it. |
 | `tasks.md` | `power_unit = "auto"` takes positive rows as linear. | Under `strict_input`, it refuses those that may be dB, including some linear ones. |

@@ -4,8 +4,9 @@ import asyncio
 import errno
 import shutil
 import threading
-from contextlib import asynccontextmanager, closing
+from contextlib import ExitStack, asynccontextmanager, closing, suppress
 from pathlib import Path
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -44,6 +45,12 @@ def has_first_reading(config):
 def delete_first_sample(config):
     with DiskStore(config) as store:
         return StoppedNode(config, store).delete_samples(FIRST_SAMPLE)
+
+
+def relabel_stopped_node(config):
+    with DiskStore(config) as store:
+        StoppedNode(config, store).relabel_samples(SAMPLE_IDS[:1], {"beam": np.ones((1, 4), np.float32)})
+        return store.manifest
 
 
 @pytest.fixture(scope="module")
@@ -132,6 +139,52 @@ def test_running_node_refuses_a_relabelling_that_a_reader_would_keep_from_erasin
             assert await asyncio.to_thread(*arguments) == 1
 
     asyncio.run(relabel_twice())
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_relabelling_waits_for_a_reader_that_began_after_its_check(config, monkeypatch, is_running):
+    readers, attempts = ExitStack(), []
+
+    def relabel_samples(store, *arguments, relabel_original=DiskStore.relabel_samples):
+        readers.enter_context(readers.enter_context(open_reader(config.data_directory))._begin_transaction())
+        return relabel_original(store, *arguments)
+
+    def continue_deletion(store, continue_original=DiskStore.continue_deletion):
+        attempts.append(store)
+        if len(attempts) == 10:
+            readers.close()
+        return continue_original(store)
+
+    async def relabel_running_node():
+        async with run_driver(config) as driver, serve_http(driver, None):
+            await asyncio.to_thread(create_client(config).relabel_samples, SAMPLE_IDS[:1], {"beam": np.ones((1, 4))})
+            return driver.manifest
+
+    monkeypatch.setattr(erasure, "ERASURE_TIMEOUT_SECONDS", 0)
+    monkeypatch.setattr(DiskStore, "relabel_samples", relabel_samples)
+    monkeypatch.setattr(DiskStore, "continue_deletion", continue_deletion)
+    with readers:
+        manifest = asyncio.run(relabel_running_node()) if is_running else relabel_stopped_node(config)
+    assert manifest.erased_sample_count == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failed disk allows neither the erasure nor a rollback")
+def test_relabelling_whose_erasure_fails_has_changed_nothing(config, monkeypatch):
+    monkeypatch.setattr(erasure, "ERASURE_TIMEOUT_SECONDS", 0)
+    monkeypatch.setattr(DiskStore, "continue_deletion", Mock(side_effect=StorageError("disk I/O error")))
+    with suppress(StorageError):
+        relabel_stopped_node(config)
+    with DiskStore(config) as store:
+        assert store.manifest.erased_sample_count == store.manifest.withdrawn_sample_count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a running node refits its heads")
+def test_stopped_node_is_exported_after_a_deletion(config):
+    delete_first_sample(config)
+    model = None
+    with suppress(ValueError):
+        model = load_exportable_model(config)
+    assert model is not None
 
 
 @pytest.mark.parametrize("is_pinned", [False, True])

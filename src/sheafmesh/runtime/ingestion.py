@@ -6,6 +6,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
 
@@ -118,13 +119,13 @@ class StoppedNode:
         _run_steps(self._create_erasure().poll_readers)
         changed_count = self._store.relabel_samples(sample_ids, labels, self._config.settings.storage)
         try:
-            self._erase_old_copies()
+            self._erase_old_copies(waits_for_readers=True)
         except StorageError as error:  # A failure would claim that no label has changed.
             logger.warning("%s", error)
         return changed_count
 
-    def _erase_old_copies(self) -> None:
-        _run_steps(self._create_erasure().run_step)
+    def _erase_old_copies(self, waits_for_readers: bool = False) -> None:
+        _run_steps(partial(self._create_erasure().run_step, waits_for_readers))
 
     def _create_erasure(self) -> "Erasure":
         # These import PyTorch, unlike `add_samples`.

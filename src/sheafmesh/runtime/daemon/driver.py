@@ -190,12 +190,12 @@ class NodeDriver:
         except _StoppingError:
             return SampleBatch({}, {})
 
-    async def erase_old_copies(self, timeout_seconds: float | None = None) -> None:
+    async def erase_old_copies(self, timeout_seconds: float | None = None, waits_for_readers: bool = False) -> None:
         """Return once the data directory holds no copy of a withdrawn sample, or raise `StorageError`."""
         erasure = Erasure(self._store, self._archive, timeout_seconds)
         while not self.stopped.done():
             async with self._request_lock:
-                delay_seconds = await self.run_on_storage_thread(erasure.run_step)
+                delay_seconds = await self.run_on_storage_thread(erasure.run_step, waits_for_readers)
             if delay_seconds is None:
                 return
             await asyncio.sleep(delay_seconds)

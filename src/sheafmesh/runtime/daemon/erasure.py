@@ -30,8 +30,11 @@ class Erasure:
             raise StorageError(f"{error}, which prevents an erasure; no label has changed") from error
         return None
 
-    def run_step(self) -> float | None:
-        """Return the seconds until the next step is due, or None once no copy remains."""
+    def run_step(self, waits_for_readers: bool = False) -> float | None:
+        """Return the seconds until the next step is due, or None once no copy remains.
+
+        With `waits_for_readers`, the timeout applies only to faults of the disk.
+        """
         try:
             try:
                 has_rows = self._store.continue_deletion()
@@ -40,7 +43,8 @@ class Erasure:
         except CorruptStorageError:
             raise
         except StorageError as error:
-            if time.monotonic() - self._progress_time < self._timeout_seconds:
+            is_waiting = waits_for_readers and isinstance(error, ActiveReaderError)
+            if is_waiting or time.monotonic() - self._progress_time < self._timeout_seconds:
                 return RETRY_INTERVAL_SECONDS
             raise build_erasure_error(error) from error
         self._progress_time = time.monotonic()

@@ -160,7 +160,7 @@ class SampleRoutes:
                 lambda store: store.relabel_samples(*batches.decode_labels(self._config, body), settings)
             )
             try:
-                await self._driver.erase_old_copies()
+                await self._driver.erase_old_copies(waits_for_readers=True)
             except StorageError as error:  # An error status would claim that no label has changed.
                 return {"changed_count": changed_count, "erasure_error": str(error)}
             return {"changed_count": changed_count}

@@ -84,6 +84,25 @@ def test_one_wrong_clock_does_not_spread_to_its_only_neighbour(wrong_clock, dura
     assert [(clock.is_confirmed, clock.get_time(80.0)) for clock in clocks] == [(True, pytest.approx(508.0))] * 2
 
 
+def exchange_times(pairs, seconds):
+    for now in seconds:
+        for receiver, sender in pairs:
+            receiver.observe_peer_time(sender.get_time(now), sender.get_announced_state(now), 0.1, now)
+
+
+def test_slow_clock_gives_way_over_a_link_that_is_up_for_four_of_every_six_rounds():
+    clocks = [create_clock(500.0, 499), create_clock(100.0, None)]
+    exchange_times((clocks, clocks[::-1]), [10 * index for index in range(1, 12) if index % 6 < 4])
+    assert [(clock.is_confirmed, clock.get_time(120.0)) for clock in clocks] == [(True, pytest.approx(512.0))] * 2
+
+
+def test_unconfirmed_lower_bound_does_not_win_before_it_has_heard_the_earlier_clock():
+    clocks = [create_clock(500.0, 499), MeshClock(10.0, 500.0, 900, now=0.0, confirmed_round=400)]
+    exchange_times([clocks], range(10, 90, 10))
+    exchange_times((clocks, clocks[::-1]), range(90, 120, 10))
+    assert [(clock.is_confirmed, clock.get_time(120.0)) for clock in clocks] == [(True, pytest.approx(512.0))] * 2
+
+
 @pytest.mark.parametrize("error_rounds", [0, -6], ids=["correct clock", "clock that is behind by the delay"])
 def test_constant_delay_neither_confirms_a_clock_nor_sets_it_back(error_rounds):
     clock = create_clock(500.0 + error_rounds)

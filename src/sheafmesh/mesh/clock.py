@@ -24,8 +24,6 @@ _AGREEMENT_ROUNDS = 1.0
 _CONFLICT_TIMEOUT_ROUNDS = 3.0
 # How long the earlier of them waits for the later to give way.
 _YIELD_TIMEOUT_ROUNDS = 4.0
-# That wait starts again after a longer silence, in which the later clock may not have heard the earlier.
-_MAX_SILENCE_ROUNDS = 2.2
 # A fleet may boot this long before its epoch, and then waits. An earlier wall clock is wrong, and is read as the epoch.
 _MAX_EPOCH_WAIT_SECONDS = 900.0
 
@@ -41,6 +39,8 @@ class ClockState(IntEnum):
     """Announced in place of UNCONFIRMED while a confirmed clock nearby differs, or has not told its time yet."""
     REFUSING = 4
     """Announced in place of UNCONFIRMED once the clock has received an earlier time that it cannot take."""
+    REFUSING_LOWER_BOUND = 5
+    """The same, in place of LOWER_BOUND."""
 
 
 class MeshClock:
@@ -64,7 +64,6 @@ class MeshClock:
         self._wall_time = wall_time
         self.confirmed_round = self._earliest_time if confirmed_round is None else confirmed_round
         self._yield_at = inf
-        self._later_clock_seconds = -inf
         self._is_contradicted = self._has_refused_time = False
 
     @property
@@ -74,6 +73,8 @@ class MeshClock:
 
     def get_announced_state(self, now: float) -> ClockState:
         """Return the state for a datagram's header."""
+        if self.state is ClockState.LOWER_BOUND and self._has_refused_time:
+            return ClockState.REFUSING_LOWER_BOUND
         if self.state is not ClockState.UNCONFIRMED:
             return self.state
         if self._is_contradicted and not self._is_conflict_expired(now):
@@ -96,10 +97,6 @@ class MeshClock:
         """Take a neighbour's state from a bare introduction, which has no time."""
         self._is_contradicted |= peer_state in (ClockState.CONFIRMED, ClockState.CONTRADICTED)
 
-    def observe_restart(self) -> None:
-        """Note a neighbour's new process, which needs the whole timeout to give way."""
-        self._yield_at = inf
-
     def observe_peer_time(self, peer_time: float, peer_state: ClockState, max_age_rounds: float, now: float) -> None:
         """Take a neighbour's time from a datagram that was sent at most `max_age_rounds` ago."""
         lead = peer_time - self.get_time(now)
@@ -120,17 +117,15 @@ class MeshClock:
             self._has_refused_time = True
             return
         if lead > 0:
-            if now - self._later_clock_seconds > _MAX_SILENCE_ROUNDS * self._round_seconds:
-                self._yield_at = inf
-            self._later_clock_seconds = now
             self._yield_at = min(self._yield_at, now + _YIELD_TIMEOUT_ROUNDS * self._round_seconds)
             # A later clock that has refused nothing may not have heard this one, however long the wait was.
-            is_refused = now > self._yield_at and peer_state in (ClockState.REFUSING, ClockState.LOWER_BOUND)
+            is_refused = now > self._yield_at and peer_state in (ClockState.REFUSING, ClockState.REFUSING_LOWER_BOUND)
             is_yielding = is_refused or (is_conflict_expired and self.state is ClockState.LOWER_BOUND)
         else:
             agrees_with_wall_clock = abs(lead + self._boot_time - self._wall_time) < _AGREEMENT_ROUNDS
             earliest_time = self.confirmed_round if agrees_with_wall_clock else self._earliest_time
-            is_possible = peer_time >= earliest_time and peer_state is not ClockState.LOWER_BOUND
+            is_lower_bound = peer_state in (ClockState.LOWER_BOUND, ClockState.REFUSING_LOWER_BOUND)
+            is_possible = peer_time >= earliest_time and not is_lower_bound
             self._has_refused_time |= not is_possible
             is_yielding = is_conflict_expired and is_possible
         if is_peer_confirmed or is_yielding:

@@ -97,7 +97,6 @@ class Delivery(NamedTuple):
     has_introduction: bool = True
     is_stale: bool = False
     request_boot_id: bytes | None = None
-    is_new_incarnation: bool = False
 
 
 def index_peers_by_tag(node_id: str, peers: Sequence[Peer], candidates: Sequence[Peer]) -> dict[bytes, Peer]:
@@ -317,7 +316,6 @@ class LinkTable:
             max_age_rounds,
             has_introduction,
             is_stale,
-            is_new_incarnation=is_new_incarnation,
         )
 
     def _get_liveness(self, link: Link, now: float) -> tuple[bool, bool, bool]:

@@ -100,8 +100,6 @@ class Transport:
         if packet is None:
             self._clock.observe_introduction(peer_state)
             return peer_id, ()
-        if delivery.is_new_incarnation:
-            self._clock.observe_restart()
         was_confirmed = self._clock.is_confirmed
         self._clock.observe_peer_time(packet.time, peer_state, max_age_rounds, now)
         if self._clock.is_confirmed and not was_confirmed:

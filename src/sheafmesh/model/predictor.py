@@ -3,14 +3,16 @@
 import threading
 from collections.abc import Callable, Mapping
 from concurrent.futures import Executor
+from contextlib import suppress
 from functools import cached_property, lru_cache, partial
+from itertools import compress
 
 import numpy as np
 import torch
 from torch import Tensor
 
 from sheafmesh.config import FleetDefinition, NodeConfig
-from sheafmesh.data.readings import matches_readings
+from sheafmesh.data.readings import find_usable_readings, has_variable_length, matches_readings
 from sheafmesh.model.acceleration import ProgramCache, are_readings_complete
 from sheafmesh.model.cost import Cost, add_costs
 from sheafmesh.model.encoders import Encoder, get_encoder
@@ -75,7 +77,7 @@ class Predictor:
             return predictor.predict(model, task, inputs, is_complete)
 
         def run_module() -> FloatArray:
-            return self._run_chunks(self._get_module(model, inputs, (task,)), inputs)[task]
+            return self._run_model(model, inputs, (task,))[task]
 
         if self._programs is None:
             return run_module()
@@ -86,7 +88,7 @@ class Predictor:
         if not any(task in model.private for task in self._config.tasks):
             return {}
         predictor, inputs = self.select_predictor(model, inputs)
-        return predictor._run_chunks(predictor._get_module(model, inputs, self._config.tasks), inputs)
+        return predictor._run_model(model, inputs, self._config.tasks)
 
     def predict_rows(self, model: ModelState, inputs: Mapping[str, Readings]) -> dict[str, FloatArray]:
         """Return `predict_tasks`, with NaN for each row and task that would fail as a request of its own."""
@@ -99,10 +101,11 @@ class Predictor:
         if not outputs:
             return {}
         predictor, inputs = self.select_predictor(model, inputs)
-        module = predictor._get_module(model, inputs, self._config.tasks)
+        predictor._get_module(model, inputs, self._config.tasks)  # Its errors are not those of a row.
 
         def predict_part(indices: RowIndices) -> dict[str, FloatArray]:
-            return predictor._run_chunks(module, {name: rows[indices] for name, rows in inputs.items()}, False)
+            part = {name: rows[indices] for name, rows in inputs.items()}
+            return predictor._run_model(model, part, self._config.tasks, False)
 
         for indices, part in isolate_failures(predict_part, np.arange(row_count), lambda *_: None):
             for name, values in part.items():
@@ -142,6 +145,30 @@ class Predictor:
             thread.modules[sensors, tasks] = NodeModel(self._config, encoders, model.private, tasks, model.blend)
         return thread.modules[sensors, tasks]
 
+    def _run_model(
+        self, model: ModelState, inputs: Mapping[str, Readings], tasks: tuple[str, ...], requires_finite: bool = True
+    ) -> dict[str, FloatArray]:
+        """User code may refuse the zeros that replace a missing reading. Each row then runs without that sensor."""
+
+        def run_sensors(readings: Mapping[str, Readings]) -> dict[str, FloatArray]:
+            return self._run_chunks(self._get_module(model, readings, tasks), readings, requires_finite)
+
+        try:
+            return run_sensors(inputs)
+        except EncoderError:
+            masks = [find_usable_readings(x, has_variable_length(self._config, name)) for name, x in inputs.items()]
+            patterns, pattern_indices = np.unique(np.stack(masks, axis=1), axis=0, return_inverse=True)
+            if not patterns.all() and patterns.any(axis=1).all():
+                with suppress(EncoderError):  # The first error has the request's row numbers.
+                    groups = []
+                    for index, pattern in enumerate(patterns):
+                        rows = np.flatnonzero(pattern_indices == index)
+                        groups.append(
+                            (rows, run_sensors({name: inputs[name][rows] for name in compress(inputs, pattern)}))
+                        )
+                    return _merge_groups(groups)
+            raise
+
     def _run_chunks(
         self,
         function: Callable[[dict[str, Tensor], bool], dict[str, Tensor]],
@@ -153,8 +180,7 @@ class Predictor:
                 (indices, self._run_chunks(function, group, requires_finite))
                 for indices, group in iterate_dense_groups(inputs)
             ]
-            order = np.argsort(np.concatenate([indices for indices, _ in groups]))
-            return {name: np.concatenate([outputs[name] for _, outputs in groups])[order] for name in groups[0][1]}
+            return _merge_groups(groups)
         row_count, chunk_rows = len(next(iter(inputs.values()))), self.get_row_cost(inputs).get_chunk_rows()
         is_complete = are_readings_complete(inputs)
         try:
@@ -192,6 +218,12 @@ def encode_readings(fleet: FleetDefinition, sensor: str, weights: FloatArray, in
     with torch.no_grad():
         chunks = torch.split(torch.tensor(inputs, dtype=torch.float32), encoder.prototype.cost.get_chunk_rows())
         return torch.cat([encoder.module(chunk) for chunk in chunks]).numpy()
+
+
+def _merge_groups(groups: list[tuple[RowIndices, dict[str, FloatArray]]]) -> dict[str, FloatArray]:
+    """Return the outputs of all groups in the order of their row indices."""
+    order = np.argsort(np.concatenate([indices for indices, _ in groups]))
+    return {name: np.concatenate([outputs[name] for _, outputs in groups])[order] for name in groups[0][1]}
 
 
 def _select_tensors(inputs: Mapping[str, Readings], rows: slice) -> dict[str, Tensor]:

@@ -5,7 +5,7 @@
 - Promises: P63, P114
 - Scripts: `false_rotation_report_turns_labels`
 - Found by: the journal, and reproduced by an independent model
-- Tests: `tests/tasks/test_drift.py::test_few_labels_are_not_reported`, `tests/tasks/test_drift.py::test_few_outliers_in_one_direction_move_no_label_without_a_report`, `tests/tasks/test_drift_durability.py::test_rows_that_begin_to_train_are_no_change_of_the_site`
+- Tests: `tests/tasks/test_drift.py::test_three_outliers_of_a_neighbor_and_one_own_turn_no_label`, `tests/tasks/test_drift.py::test_few_labels_are_not_reported`, `tests/tasks/test_drift.py::test_few_outliers_in_one_direction_move_no_label_without_a_report`, `tests/tasks/test_drift_durability.py::test_rows_that_begin_to_train_are_no_change_of_the_site`
 
 ## How it showed
 
@@ -30,5 +30,7 @@ A turn is followed one label later, and reported two labels later. training-set-
 
 ## Attempts that failed
 
+A report from 3 labels, which two tests of 0.3.0 required, breaks P63. Their input is also that of three outliers at a neighbour and one
+at an unchanged node, which then scores 1 to 22 on nine seeds, in place of 79 to 83.
 Reporting only the turns that a node has applied itself took `drift-small` to 89.3% of its gap, below its expectation.
 A gain statistic above the root of 3 for every unreported turn missed true turns with 15 old and 15 new rows.

@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 1
 - Promises: P5, P100, P102, P112
-- Scripts: `outliers_merge_all_rows_into_one_scene`
+- Scripts: `outliers_merge_all_rows_into_one_scene`, `markers_and_gps_jumps_merge_all_rows`
 - Found by: the model that followed a lead about a missing `held_out_score`, and an independent model that tested the fixes
 - Tests: `tests/data/test_heavy_tailed_readings.py`
 

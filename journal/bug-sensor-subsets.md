@@ -27,3 +27,6 @@ gives 88. A task ignores a sensor with under 8 rows: a request with only such se
 Each round fits up to 14 more linear heads for a task, and stores about 3 kB for each at 32 beams. A subset has no
 kernel head, so it stays below the 94 of a node with only that sensor. With over 4 sensors, only single sensors and all
 but one have a head.
+
+A sensor with few rows answers about as well as a node with only those rows. With 12 of 500, four kinds of reading scored
+16, 61, 26 and 29, against 25, 55, 25 and 31 (means of six seeds). A tenth of the ridge and no prior head gave 24, 61, 24 and 29, so that was not adopted.

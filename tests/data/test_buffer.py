@@ -91,6 +91,17 @@ def test_repeats_keep_their_label_frequencies_but_constant_ones_displace_nothing
     assert buffer.count_distinct_samples("sensor") == 2
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only 256 rows of a scene train")
+def test_all_repeats_with_differing_labels_train():
+    batch = build_batch(np.repeat([0, 0, 1], [900, 400, 20_000])[:, None])
+    batch.labels["beam"][900:1300] = np.roll(batch.labels["beam"][0], 1)
+    buffer = SampleBuffer(build_config((1,)))
+    buffer.add_samples(batch)
+
+    is_first_reading = buffer.samples.inputs["sensor"][:, 0] == 0
+    assert buffer.samples.labels["beam"][is_first_reading, :2].sum(axis=0).tolist() == [900, 400]
+
+
 def test_discrete_readings_have_distinct_row_digests():
     batch = build_batch(np.random.default_rng(0).integers(8, size=(1000, 1)))
     buffer = SampleBuffer(build_config((1,)))

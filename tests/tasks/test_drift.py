@@ -438,12 +438,16 @@ def test_neighbor_with_a_rotation_corroborates_one_new_label(
 ):
     scores = [score_after_exchange(model, neighbor_site, label_count, arrival_round, seed) for seed in range(1, 16)]
 
-    # Three seeds in five must exceed the limit.
-    statistics = np.mean(scores), np.mean(scores[:9]), np.median(scores[:9]), np.median(scores[:5]), sorted(scores)[6]
-    assert min(statistics) > 40 if is_followed else max(scores) < 15
+    # Three seeds in five must exceed the limit. Rounding errors in the fixture move the first one from 29 to 55.
+    statistics = np.mean(scores), np.mean(scores[:9]), np.median(scores[:9]), sorted(scores)[6]
+    assert min(statistics) > 55 and np.mean(scores[:5]) > 40 if is_followed else max(scores) < 15
 
 
-def score_after_exchange(model, neighbor_site, label_count, arrival_round, seed):
+def test_three_outliers_of_a_neighbor_and_one_own_turn_no_label(model):
+    assert min(score_after_exchange(model, TURNED_SITE, 3, 0, seed, SITE) for seed in range(1, 6)) > 70
+
+
+def score_after_exchange(model, neighbor_site, label_count, arrival_round, seed, scored_site=TURNED_SITE):
     batches = [
         render_history((SITE, 100), (TURNED_SITE, 1), seed=seed),
         render_history((SITE, 100), (neighbor_site, label_count), seed=2),
@@ -472,7 +476,7 @@ def score_after_exchange(model, neighbor_site, label_count, arrival_round, seed)
         ]
         messages = [result.projections for result in results]
 
-    return score_at_site(results[0].training.model, TURNED_SITE).beam
+    return score_at_site(results[0].training.model, scored_site).beam
 
 
 @pytest.mark.filterwarnings("error")

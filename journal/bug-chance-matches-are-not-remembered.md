@@ -36,6 +36,9 @@ A sample without an id has three more integers, and a file that does not end in 
 files with an added sensor still added rows in 58 of the 672 histories (59 before), mostly for short files and subsets,
 whose first match was in doubt (journal/bug-equal-files-are-one-recording.md).
 
+Comparing a file whose rows recur takes up to twice the CPU time: 8.3 s in place of 4.4 for 30,000 mostly idle rows, in one
+run on a busy machine. Distinct rows take as long as before.
+
 ## Alternatives
 
 Recording every match would make the chance matches of a log's short first version permanent, and lose those rows.

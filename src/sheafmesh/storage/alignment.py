@@ -137,7 +137,10 @@ class Alignment:
 
     def is_new_pass(self) -> bool:
         """Return whether the file passes the recording's keys in the same order, but is no selection of its rows."""
-        keys = [key for key in self._file.keys if key in self._counts]
+        if len(self._counts) < MIN_STATE_RUN_COUNT:
+            return False
+        rows = sorted(row for key in self._counts for row in self._file.rows_by_key[key])
+        keys = [self._file.keys[row] for row in rows]
         file_runs, runs = _list_runs(keys), _list_runs(self._keys.values())
         transitions = set(pairwise(key for key, _ in runs))
         known_count = sum(pair in transitions for pair in pairwise(key for key, _ in file_runs))
@@ -186,8 +189,10 @@ class Alignment:
         index = _convert_keys(keys).tobytes().find(_convert_keys(self._file.keys).tobytes())
         return {} if index < 0 else self._pair_diagonal(positions[index // 8])
 
-    def pair_part(self, rows: range, positions: Iterable[int]) -> Pairs:
+    def pair_part(self, rows: range, positions: Collection[int]) -> Pairs:
         """Return a pair for each of `rows`, if they equal a contiguous part of the samples at `positions`."""
+        if len(rows) > len(positions):
+            return {}
         keys = {position: self._keys[position] for position in positions if position in self._keys}
         part = Alignment(FileKeys(self._file.keys[rows.start : rows.stop]), keys, self._size)
         return {rows[index]: position for index, position in part.pair_whole_file().items()}

@@ -141,7 +141,7 @@ class HeadTrainer:
         )
         labels = tracking.correct_samples(self._drift, self._samples).labels
         samples = SampleBatch(self._samples.inputs, labels)
-        context = context._replace(untrained_rows=np.flatnonzero(self._is_untrained))
+        context = context._replace(untrained_rows=np.flatnonzero(self._is_untrained), row_keys=self._keys)
         heads: dict[str, FloatArray] = {}
         errors, scores, scored_rows, fit_errors = np.zeros(2), {}, {}, {}
         last_repeats = np.full(len(samples), -1)

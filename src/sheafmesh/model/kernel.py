@@ -11,9 +11,11 @@ part then becomes features by Nystrom's method, which is exact while every row i
 from dataclasses import dataclass
 from typing import NamedTuple
 
+import numpy as np
 import torch
 from torch import Tensor
 
+from sheafmesh.data.duplicates import Digests
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks.features import RIDGE
 
@@ -83,8 +85,12 @@ def compute_kernel_features(
     targets: Tensor,
     tuning: FloatArray | None,
     step_count: int,
+    row_keys: Digests,
 ) -> KernelFeatures:
-    """Take `step_count` steps from the state `tuning`, and return the kernel's features of all rows."""
+    """Take `step_count` steps from the state `tuning`, and return the kernel's features of all rows.
+
+    The centres are the rows with the least `row_keys`, so a new or removed row replaces at most one of them.
+    """
     scales = torch.ones(layers.shape[2:]).index_put((torch.tensor(0),), torch.from_numpy(embedding_scales))
     used = slice(prior.first_layer, prior.first_layer + len(prior.widths))
     layers, scales = layers[:, :, used].expand(-1, -1, len(prior.widths), -1), scales[used]
@@ -94,7 +100,7 @@ def compute_kernel_features(
     scales = torch.where(is_varying, scales * (2 * variances).rsqrt(), 0)
     shape = (3, layers.shape[1] + 1, len(prior.widths) + 1)
     state = torch.tensor(tuning) if tuning is not None and tuning.shape == shape else torch.zeros(shape)
-    indices = torch.linspace(0, len(layers) - 1, min(len(layers), PARAMETERS.max_centre_count)).round().long()
+    indices = torch.from_numpy(np.sort(row_keys.argsort()[: PARAMETERS.max_centre_count]))
     if step_count:
         rows = ((layers[indices] - offsets) * scales).permute(2, 1, 0, 3)
         problem = features[indices] @ features[indices].T, torch.cdist(rows, rows).square(), targets[indices]

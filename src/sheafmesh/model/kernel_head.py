@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 from torch import Tensor, nn
 from torch.nn import functional
 
+from sheafmesh.data.duplicates import Digests
 from sheafmesh.model import heads
 from sheafmesh.model.fusion import BIAS_FEATURE
 from sheafmesh.model.heads import HeadFit
@@ -42,7 +43,7 @@ class KernelContext(NamedTuple):
     """`private` is the previous round's, and so is `readings_fit` if its rows have not changed.
 
     The encoders have learned from `encoder_label_count` labels of all nodes, but not from `untrained_rows`.
-    Without a `tuning_step_count`, the tuning starts anew.
+    Without a `tuning_step_count`, the tuning starts anew. `row_keys` are `TrainingRows.keys`, by default the indices.
     """
 
     private: Mapping[str, FloatArray] = {}
@@ -50,6 +51,7 @@ class KernelContext(NamedTuple):
     encoder_label_count: float = 0.0
     untrained_rows: NDArray[np.intp] = np.zeros(0, np.intp)
     readings_fit: "KernelFit | None" = None
+    row_keys: Digests | None = None
 
 
 class KernelFit(NamedTuple):
@@ -99,6 +101,7 @@ def fit_kernel_head(
     prior_head: FloatArray,
     tuning: FloatArray | None,
     step_count: int,
+    row_keys: Digests,
 ) -> KernelFit:
     """Fit on the rows that have the most frequent set of `sensors`. The other arguments are the linear head's."""
     layers, is_present = features.layers, features.find_readings().numpy()
@@ -111,7 +114,7 @@ def fit_kernel_head(
     residuals = torch.from_numpy(targets[is_complete]) - values @ torch.from_numpy(prior_head).T
     layers = layers if is_present.all() else layers[rows][:, torch.from_numpy(is_used)]
     scales = task.get_feature_scales(layers.shape[3])
-    kernel = compute_kernel_features(PRIORS[source], values, layers, scales, residuals, tuning, step_count)
+    kernel = compute_kernel_features(PRIORS[source], values, layers, scales, residuals, tuning, step_count, row_keys)
     fit = heads.fit_ridge(torch.cat([values, kernel.values], dim=1).double(), residuals, kernel.ridge)
     return KernelFit(list(itertools.compress(sensors, is_used)), is_complete, kernel, prior_head, fit)
 

@@ -90,7 +90,7 @@ def fit_served_head(
     context: KernelContext | None = None,
 ) -> ServedHead:
     """Fit the task `name` on the rows of `samples` that each of `sources` lists."""
-    private, due_step_count, encoder_label_count, untrained_rows, readings_fit = context or KernelContext()
+    private, due_step_count, encoder_label_count, untrained_rows, readings_fit, keys = context or KernelContext()
     task, rows = get_tasks(config)[name], sources[SHARED].rows
     labels, label_stalk = samples.labels[name][rows], task.create_label_stalk()
     fit = heads.fit_task_head(task, sources[SHARED].values, labels)
@@ -101,10 +101,11 @@ def fit_served_head(
     # Kernels are tried at the start, and stay while they have a weight. After that, only `min_weight` brings them back.
     if min_weight or PROGRESS_KEY not in private or f"{TUNING_KEY_PREFIX}{name}/{SHARED}" in private:
         prior_head = compute_prior_head(fit, coupled_head)
+        row_keys = rows.astype(np.uint64) if keys is None else keys[rows]
         for source, features in {**sources, READINGS: sources[SHARED]}.items():
             tuning = None if due_step_count is None else private.get(f"{TUNING_KEY_PREFIX}{name}/{source}")
             step_count = PARAMETERS.first_step_count if tuning is None else due_step_count or 0
-            arguments = task, source, config.sensors, features, fit.targets, prior_head, tuning, step_count
+            arguments = task, source, config.sensors, features, fit.targets, prior_head, tuning, step_count, row_keys
             kernels[source] = readings_fit if readings_fit and source == READINGS else fit_kernel_head(*arguments)
         weights = compute_source_weights(fit, kernels, np.isin(rows, untrained_rows), min_weight)
     for source, weight in weights.items():

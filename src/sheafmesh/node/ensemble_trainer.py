@@ -44,7 +44,7 @@ class EnsembleParameters:
 
     member_count: int = 2
     interval_round_count: int = 6
-    """A free slot takes the candidate after this many rounds, in which its heads settle,"""
+    """A free slot takes the candidate after this many rounds with finished local steps, in which its heads settle,"""
     max_row_count: int = 256
     """if the node has at most this many rows."""
     error_ratio: float = 0.7
@@ -84,12 +84,16 @@ class Ensemble(NamedTuple):
 
 
 class _Member(RetainedModel):
-    """`candidate` and `saved` are those of the latest `refit_heads`."""
+    """`candidate` and `saved` are those of the latest `refit_heads`.
+
+    A member that was taken before its slot was due has a `provisional_source`, for as long as that one continues it.
+    """
 
     def __init__(self, config: NodeConfig, saved: SavedMember) -> None:
         super().__init__(config, checkpoint.encode_retained_model(saved.model, saved.sheaf_state))
         self.saved = saved
         self.candidate: Candidate
+        self.provisional_source: Source | None = None
         self._drift: DriftState | None = None
 
     def refit_heads(self, shared: SharedRound, drift: DriftState, create_candidate: CandidateFactory) -> None:
@@ -106,6 +110,13 @@ class _Member(RetainedModel):
             name in positions and positions[name].has_ancestor(item) for name, item in self.saved.entry_ids.items()
         ):
             self.saved = self.saved._replace(entry_ids={})
+
+    def limit_evidence(self, evidence: Mapping[str, int]) -> None:
+        """Labels that have been withdrawn from a log no longer count for its earlier entries."""
+        limited = {
+            name: min(self.saved.evidence[name], evidence[name]) for name in self.saved.entry_ids if name in evidence
+        }
+        self.saved = self.saved._replace(evidence=self.saved.evidence | limited)
 
     def _plan_round(self, buffer: SampleBuffer, evidence: Mapping[str, int]) -> TrainingPlan:
         is_frozen = not has_new_withdrawals(self._model.private, buffer)
@@ -135,18 +146,25 @@ class EnsembleTrainer:
         member_count = len(members)
         members = [member for member in members if not _has_other_samples(member.saved, shared.buffer)]
         is_eligible = may_add_member and len(members) == member_count and _is_eligible(candidate, shared.buffer)
-        self._wait_round_count = self._wait_round_count - 1 if is_eligible else ENSEMBLE.interval_round_count
+        remaining_count = self._wait_round_count - bool(shared.result.updates)
+        self._wait_round_count = remaining_count if is_eligible else ENSEMBLE.interval_round_count
+        has_lost_fork = any(log.has_lost_fork for log in shared.plan.evidence.values())
         for member in members:
             if current.has_logs:
                 member.verify_origin(shared.plan.positions)
+                member.limit_evidence(current.evidence)
+            if has_lost_fork or member.provisional_source is not candidate.source:
+                member.provisional_source = None
             member.refit_heads(shared, candidate.drift, create_candidate)
         self._members = [
             member for member in members if not self._is_outdated(member, current, len(shared.buffer.samples))
         ]
         # The candidate replaces the last member at once, since the next round may lose a fork.
-        is_due = self._wait_round_count <= 0 or (members and not self._members)
-        if is_eligible and is_due and self._has_slot(candidate):
-            self._members.append(member := _Member(self._config, _save_member(current, shared)))
+        is_provisional = bool(members) and not self._members
+        if is_eligible and (is_provisional or self._wait_round_count <= 0) and self._has_slot(candidate):
+            member = _Member(self._config, _save_member(current, shared))
+            member.provisional_source = candidate.source if is_provisional else None
+            self._members = [*(item for item in self._members if not item.provisional_source), member]
             member.refit_heads(shared, candidate.drift, create_candidate)
             self._wait_round_count = ENSEMBLE.interval_round_count
         return self._create_ensemble(current) if self._members else Ensemble()

@@ -1,0 +1,40 @@
+# A small node keeps earlier models that had barely trained, or had trained on deleted labels
+
+- State: fixed
+- Rank: 2
+- Promises: P109
+- Scripts: `deletion_freezes_shared_encoder`
+- Found by: a model that ran that script again on a busy machine
+- Tests: `tests/node/test_member_timing.py`
+
+## How it showed
+
+The script failed in 3 of 5 runs. After 150 rounds, a node with 60 samples still averaged a model that scored 84 to 97 with members
+that scored as little as 35, which cost it up to 13 points.
+
+## Cause
+
+Six held-out rows cannot show such a difference, and the leave-one-out error favours a member that has memorised its rows.
+So what matters is when a member is taken and dropped, and three rules were wrong:
+
+- A slot was due after 6 rounds, even if an overloaded node had finished its local steps in few of them.
+- When the last member left, the current model replaced it at once and stayed. That happens just as the log starts to learn from new labels.
+- A member kept the evidence of labels that a peer had since deleted, so no later log could outgrow it.
+
+## Fix
+
+Only rounds that finish their steps count. An immediate replacement is itself replaced when its slot is due, unless a fork was lost or
+the source changed. A member's evidence falls with that of its log.
+
+These are single simulations of the script's pair with two local steps a round, 100 rounds after the correct labels:
+
+| the peer's correct labels | points below the current model, before | after |
+| --- | --- | --- |
+| are there from the start | 4 | 1 |
+| arrive in round 30 | 4 | 1 |
+| replace wrong ones in round 30 | 5 | 5 |
+
+## Cost
+
+An overloaded node goes longer without a member. Members still withhold a part of a slow gain, as in the last row, whose log
+kept learning for 40 rounds after them.

@@ -247,9 +247,10 @@ def _add_split(prototype: Prototype, inputs: Tensor, other_inputs: Tensor) -> Pr
         tensor = getattr(get_layer(perturbed, slot.layer), slot.name)
         tensor.data = tensor.data + 0.01 * torch.rand_like(tensor)
     split = find_split(module, inputs, record_calls(module, names, inputs), record_calls(perturbed, names, inputs))
+    perturbed.eval()  # Its other weights show a branch that starts at zero.
     if (
         split is None
-        or not verify_split(split, module, other_inputs)
+        or not all(verify_split(split, item, other_inputs) for item in (module, perturbed))
         or not has_fixed_shapes(split, module, other_inputs)
     ):
         return prototype

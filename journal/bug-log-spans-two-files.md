@@ -18,7 +18,8 @@ The file was compared with each recording alone, and no single overlap had enoug
 ## Fix
 
 It is also compared with the recordings that followed each other, as one sequence. That always needs proof, since an idle
-day equals the idle end and start of two others.
+day equals the idle end and start of two others. A thinned merge of mostly idle logs had the same fault. Its unique rows now
+count together, and its idle rows are paired between them.
 
 ## Cost
 

@@ -112,3 +112,15 @@ def test_deleted_log_whose_idle_rows_are_sorted_to_one_end_stays_deleted(sign, h
     assert (
         count_added(store, log.select_rows(np.argsort(sign * (log.inputs["position"][:, 0] > 0), kind="stable"))) == 0
     )
+
+
+@seeds
+def test_thinned_merge_of_deleted_idle_logs_stays_deleted(seed):
+    store, log = MemoryStore(), create_idle_log(seed)
+    for start in range(0, 500, 100):
+        count_added(store, log.select_rows(slice(start, start + 100)))
+    delete_rows(store)
+    assert [count_added(store, file.select_rows(slice(None, None, 3))) for file in (log, create_idle_log(9))] == [
+        0,
+        167,
+    ]

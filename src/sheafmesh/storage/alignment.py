@@ -131,6 +131,10 @@ class Alignment:
         is_rare = key_count > MAX_SLOW_STATE_COUNT and self._run_counts.total() < MIN_STATE_RUN_COUNT * key_count
         return is_rare and self._shared_count >= (1 - MAX_EDITED_FRACTION) * equal_row_count
 
+    def is_merged(self, unique_row_count: int) -> bool:
+        """Return whether the recording has some of the `unique_row_count` known rows, and those are most keys."""
+        return 2 * unique_row_count > len(self._file.rows_by_key) and bool(self.pair_unique_rows())
+
     def is_covered(self, rows: set[int]) -> bool:
         """Return whether `rows`, which repeat other recordings, have most of the shared keys. Those keys then recur."""
         return 2 * sum(not rows.isdisjoint(self._file.rows_by_key[key]) for key in self._counts) > len(self._counts)

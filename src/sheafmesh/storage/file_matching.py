@@ -328,6 +328,7 @@ class _FileMatcher:
 
     def _match_rare_rows(self, aligned_ids: set[int], aligned_rows: set[int]) -> None:
         """Pair rows that recur, but not as states do. For a corrected sample, doubt counts as a match."""
+        unique_rows = {row for recording in self._recordings for row in recording.alignment.pair_unique_rows()}
         for recording in self._recordings:
             if recording.comparison.array_count < self._array_count or recording.id in aligned_ids:
                 continue
@@ -339,7 +340,7 @@ class _FileMatcher:
                     continue
             elif alignment.is_covered(aligned_rows) or alignment.is_new_pass():
                 continue
-            elif alignment.has_rare_keys():
+            elif alignment.has_rare_keys() or alignment.is_merged(len(unique_rows)):
                 self._match_gaps(recording, 0)
                 continue
             else:

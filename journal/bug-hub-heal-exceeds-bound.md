@@ -1,6 +1,6 @@
 # The leaves of a hub catch up after the bound
 
-- State: open: a hub must send each leaf its own snapshot, so five or more leaves that lose a fork together can take several times the bound to agree.
+- State: open: a hub must send each leaf its own snapshot, so more than five or six leaves that lose a fork together agree after the bound.
 - Rank: 2
 - Promises: P18, P59
 - Scripts: `hub_heal_exceeds_bound`
@@ -14,27 +14,36 @@ took 22 and 28.
 
 ## Cause
 
-New entries kept half of the hub's budget, however many leaves lagged. Besides, the bound allows for 2 copies of a snapshot at
-40% of the budget, so for 5 at the whole budget.
+New entries and the reserved share of projections kept a third to two thirds of the hub's budget, however large its backlog was.
+The first three rounds went to full-size entries, one of them the snapshot's own.
 
 ## Fix
 
-In part. Each lagging neighbour now lowers the entries' size limit by 30%. The script then took 33 rounds.
+In part. A relay whose backlog exceeds the two copies of the bound reports congestion. Until it has sent that backlog, three
+entries in four are empty, and it sends a quarter of its projections. A snapshot entry that is granted during an overload is empty.
 
-| simulated, rounds to agree | 0.3.0 | now |
-| --- | --- | --- |
-| four sensors, 5 leaves | 26 | 31 |
-| four sensors, 7 leaves | 45 | 61 |
-| four sensors, 8 leaves | not run | 99 |
+Simulated rounds until all holders serve one entry, after 20 rounds apart. Each is one run with synthetic updates.
+
+| leaves | 3 | 5 | 7 | 8 | bound |
+| --- | --- | --- | --- | --- | --- |
+| one sensor, 0.3.0 | 13 | 19 | 25 | 29 | 24 |
+| one sensor, now | 11 | 17 | 24 | 28 | 24 |
+| four sensors, 0.3.0 | 14 | 24 | 43 | FOUR8 | 23 |
+| four sensors, now | 13 | 22 | 35 | 45 | 23 |
 
 No complete fix exists within this bound and the budget. Eight snapshots of 500,000 parameters, at the measured 0.6 bytes each,
 take 75 rounds of the whole budget, where the bound is 67. A bound that counts the copies would be true, but larger.
+In the table's cases the snapshots alone would fit. Hellos, empty entries, their announcements and acknowledgements take the
+rest, and without them the leaves would elect sequencers of their own.
 
 ## Cost
 
-The fleet has its smallest entries during such a catch-up.
+The whole fleet takes a quarter of its steps, at the smallest size, while one relay is congested.
 
 ## Attempts that failed
 
-With four sensors, leaves take their turn at the hub for a stall and start again on a newer snapshot. Counting another
-sensor's chunks as progress gave 31, 62 and 105 rounds.
+Lowering the entries' size limit by 30% for each lagging neighbour left seven leaves at 32 rounds with one sensor and 59 with four.
+It also shrank entries for leaves that lag behind failing links, whose backlog is small.
+
+Leaves took their turn at the hub for a stall, and started again on a newer snapshot. Counting another sensor's chunks as progress
+gained nothing. The turns were uneven, since a head counted as one.

@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Mapping
-from math import floor
+from math import ceil, floor
 
 from sheafmesh.mesh.budget import Priority
 from sheafmesh.mesh.clock import MeshClock
@@ -28,6 +28,8 @@ class Exchange:
         self._refusals = refusals
         self._projections: dict[str, tuple[int, bytes]] = {}
         self._projection_round: int | None = None
+        self._projection_fraction = 1.0
+        self._sent_rounds: dict[str, int] = {}
         self.counters: Counter[str] = Counter()
         self.now = now
 
@@ -49,6 +51,9 @@ class Exchange:
 
     def get_free_bytes(self, priority: Priority) -> int:
         return self._transport.outbox.get_free_bytes(priority, self.now)
+
+    def set_projection_fraction(self, fraction: float) -> None:
+        self._projection_fraction = fraction
 
     def admit_update(self, peer_id: str, stream: str, update_round: int) -> bool:
         try:
@@ -84,11 +89,14 @@ class Exchange:
             return  # A node without a model commits after each ingest, and a peer applies one projection per round.
         self._projection_round = round_number
         expiry_time = self._clock.get_time(self.now) + _PROJECTION_LIFETIME_ROUNDS
-        live_peers = self.get_live_peers()
-        for peer_id, payload in projections.items():
-            if peer_id in live_peers:
-                frame = (FrameType.SHEAF, round_number.to_bytes(SHEAF_ROUND_BYTES) + payload)
-                self._transport.send_frame(peer_id, frame, Priority.SHEAF, expiry_time, self.now)
+        self._sent_rounds = {peer_id: self._sent_rounds.get(peer_id, -1) for peer_id in self.get_live_peers()}
+        peer_ids = [peer_id for peer_id in projections if peer_id in self._sent_rounds]
+        if self._projection_fraction < 1:
+            peer_ids.sort(key=self._sent_rounds.__getitem__)
+        for peer_id in peer_ids[: ceil(self._projection_fraction * len(peer_ids))]:
+            frame = (FrameType.SHEAF, round_number.to_bytes(SHEAF_ROUND_BYTES) + projections[peer_id])
+            self._transport.send_frame(peer_id, frame, Priority.SHEAF, expiry_time, self.now)
+            self._sent_rounds[peer_id] = round_number
 
     def get_link_secrets(self) -> dict[str, bytes]:
         """Return the secret of each link whose peer has been introduced."""

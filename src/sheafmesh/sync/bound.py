@@ -16,7 +16,7 @@ _SNAPSHOT_REQUEST_ROUNDS = 4.0
 # The smallest models take the most.
 _MAX_SNAPSHOT_BYTES_PER_PARAMETER = 0.7
 # What live entries at their catch-up size, sums, hellos and projections leave of the budget.
-_SPARE_BUDGET_SHARE = 0.4
+SPARE_BUDGET_SHARE = 0.4
 # A relay on the catch-up path sends each snapshot to this many neighbours.
 _SNAPSHOT_COPY_COUNT = 2
 _HOP_SECONDS = 0.15
@@ -37,8 +37,12 @@ def compute_reconvergence_bound_rounds(
 
 def list_transfer_rounds(fleet: FleetDefinition, layouts: Mapping[str, EncoderLayout]) -> tuple[float, ...]:
     """Return the link time of what crosses the mesh in turn: the new head, a snapshot's request, and the snapshot."""
-    snapshot_bytes = _MAX_SNAPSHOT_BYTES_PER_PARAMETER * sum(map(count_parameters, layouts.values()))
-    return 0.0, 0.0, _SNAPSHOT_COPY_COUNT * snapshot_bytes / (_SPARE_BUDGET_SHARE * fleet.budget_bytes)
+    return 0.0, 0.0, compute_backlog_bytes(layouts) / (SPARE_BUDGET_SHARE * fleet.budget_bytes)
+
+
+def compute_backlog_bytes(layouts: Mapping[str, EncoderLayout]) -> float:
+    """Return how much backlog a relay can send within the bound, beside its usual traffic."""
+    return _SNAPSHOT_COPY_COUNT * _MAX_SNAPSHOT_BYTES_PER_PARAMETER * sum(map(count_parameters, layouts.values()))
 
 
 def compute_least_transfer_rounds(fleet: FleetDefinition, layouts: Mapping[str, EncoderLayout]) -> float:

@@ -30,6 +30,9 @@ class SyncPort(Protocol):
     def get_free_bytes(self, priority: Priority) -> int:
         """Return how much of the budget `priority` can use now, after what is already queued ahead of it."""
 
+    def set_projection_fraction(self, fraction: float) -> None:
+        """Send only `fraction` of each round's projections, rounded up, and leave the others' bytes to the engine."""
+
     def admit_update(self, peer_id: str, stream: str, update_round: int) -> bool:
         """Return whether an update is fresh and above the stream's high-water mark, and if so record it as applied."""
 

@@ -3,6 +3,7 @@
 import pytest
 
 from sheafmesh.node.definition import get_layouts
+from sheafmesh.node.exchange import Exchange
 from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
 from tests.sync.log.radar_fleet import create_star, store_site_samples
 from tests.sync.log.support import cut_link, get_encoder_statuses, get_relay, run_round
@@ -10,17 +11,28 @@ from tests.sync.log.support import cut_link, get_encoder_statuses, get_relay, ru
 LEAF_COUNT, HEAL_ROUND = 8, 45
 
 
-def create_healed_star():
-    simulation = create_star(LEAF_COUNT + 1, {"hidden_sizes": [280, 280]})
+def create_healed_star(leaf_count=LEAF_COUNT):
+    simulation = create_star(leaf_count + 1, {"hidden_sizes": [280, 280]})
     store_site_samples(simulation.hosts[0], 800)
-    for index in range(LEAF_COUNT):
+    for index in range(leaf_count):
         store_site_samples(simulation.hosts[index + 1], 450)
     run_round(simulation, 14)
-    for index in range(LEAF_COUNT):
+    for index in range(leaf_count):
         cut_link(simulation, 0, index + 1)
     run_round(simulation, HEAL_ROUND - 1)
     simulation.blocked_links.clear()
     return simulation
+
+
+def test_congested_hub_still_takes_steps_and_sends_each_leaf_projections(monkeypatch):
+    simulation = create_healed_star(5)
+    run_round(simulation, HEAL_ROUND + 3)
+    receivers, relay = [], get_relay(simulation, 0, "radar")
+    step_count = relay.state.position.head.fields.progress.step_count
+    monkeypatch.setattr(Exchange, "receive_projection", lambda exchange, *_: receivers.append(exchange))
+    run_round(simulation, HEAL_ROUND + 11)
+    assert relay.state.position.head.fields.progress.step_count == step_count + 2
+    assert all(2 <= receivers.count(simulation.hosts[index].node._exchange) <= 4 for index in range(1, 6))
 
 
 def test_new_entries_leave_most_of_the_budget_to_the_backlog_of_many_leaves():
@@ -30,9 +42,12 @@ def test_new_entries_leave_most_of_the_budget_to_the_backlog_of_many_leaves():
     assert LEAF_COUNT * factor_bytes < 0.1 * simulation.deployment.fleet.budget_bytes
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the bound allows for two copies of a snapshot")
-def test_leaves_of_a_hub_catch_up_within_the_bound():
-    simulation = create_healed_star()
+EXCESS_COPIES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the snapshots exceed the spare budget")
+
+
+@pytest.mark.parametrize("leaf_count", [6, pytest.param(LEAF_COUNT, marks=EXCESS_COPIES)])
+def test_leaves_of_a_hub_catch_up_within_the_bound(leaf_count):
+    simulation = create_healed_star(leaf_count)
     fleet = simulation.deployment.fleet
     run_round(simulation, HEAL_ROUND + compute_reconvergence_bound_rounds(fleet, get_layouts(fleet), 2) - 1)
     assert len({status.entry_hash for status in get_encoder_statuses(simulation, "radar").values()}) == 1

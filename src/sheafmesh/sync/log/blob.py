@@ -30,6 +30,10 @@ class Blob:
     def is_complete(self) -> bool:
         return len(self.chunks) == self.chunk_count
 
+    def count_bytes(self, mask: int) -> int:
+        """Return the size of the chunks of `mask` that are here, as if the last were as long as the others."""
+        return (mask & self.mask).bit_count() * len(next(iter(self.chunks.values()), b""))
+
     def has_encoding_of(self, chunk: Chunk) -> bool:
         """Return whether `chunk` belongs to this encoding. Two compressors can encode one snapshot differently."""
         return (self.checksum, self.chunk_count) == (chunk.checksum, chunk.chunk_count)

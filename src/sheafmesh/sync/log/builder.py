@@ -121,6 +121,16 @@ class EntryBuilder:
         )
         return Entry.create(_record_deletions(fields, head, statistics.labels))
 
+    def is_step_deferred(self, parent: EntryFields, statistics: SubtreeStatistics) -> bool:
+        """Return whether the entry after `parent` must be empty, to leave a relay's budget to its backlog.
+
+        Every holder that downloads a snapshot also needs its entry, whose size `parent` set before the request.
+        """
+        if not statistics.is_congested:
+            return statistics.overloaded_count > 0 and self._is_snapshot_granted(parent, statistics)
+        is_large = parent.next_factor_bytes > self._store.codec.minimum_bytes
+        return is_large or parent.index % CATCH_UP.congested_interval > 0
+
     def _choose_origin(self, head: Entry, time: float) -> int:
         """The random part orders logs that start in the same thousandth of a round."""
         if head is GENESIS:
@@ -132,21 +142,24 @@ class EntryBuilder:
         interval = parent.index + 1 - parent.snapshot_index
         if is_new_term:
             return interval >= FORCED_SNAPSHOT_INTERVAL
-        is_worthwhile = parent.logged_bytes >= CATCH_UP.snapshot_request_fraction * self._store.snapshot_bytes
-        is_granted = statistics.needs_snapshot and interval >= ENTRIES.min_snapshot_interval * (
-            1 if is_worthwhile else 3
-        )
         # Its rounding moves the outputs about as far as the disagreement threshold, so no holder should miss it.
         is_complete = (
             statistics.labels.stored_weight >= ENTRIES.complete_survey_fraction * parent.progress.known_stored_weight
         )
         is_early = is_complete and parent.mean_lag > 0 and interval >= ENTRIES.early_snapshot_interval
-        return is_granted or is_early or interval >= CATCH_UP.max_snapshot_interval
+        return self._is_snapshot_granted(parent, statistics) or is_early or interval >= CATCH_UP.max_snapshot_interval
+
+    def _is_snapshot_granted(self, parent: EntryFields, statistics: SubtreeStatistics) -> bool:
+        is_worthwhile = parent.logged_bytes >= CATCH_UP.snapshot_request_fraction * self._store.snapshot_bytes
+        min_interval = ENTRIES.min_snapshot_interval * (1 if is_worthwhile else 3)
+        return statistics.needs_snapshot and parent.index + 1 - parent.snapshot_index >= min_interval
 
     def _choose_factor_bytes(
         self, parent: EntryFields, progress: Progress, statistics: SubtreeStatistics, max_rate: float
     ) -> int:
         """Increase the size gradually, and decrease it in proportion to the late sums and the overloaded links."""
+        if statistics.is_congested:
+            return self._store.codec.minimum_bytes
         max_bytes, holder_count = self._max_factor_bytes, max(1, statistics.holder_count, parent.mean_holder_count)
         is_lagging = statistics.lagging_count > ENTRIES.max_lagging_fraction * holder_count
         is_early = progress.step_count < ENTRIES.full_size_step_count

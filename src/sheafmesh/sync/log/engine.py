@@ -6,6 +6,7 @@ from math import inf
 
 from sheafmesh.model.state import EncoderLayout, EncoderUpdate, LogEvidence, LogPosition, RetiredLog, TrainingPlan
 from sheafmesh.storage.types import FloatArray
+from sheafmesh.sync.bound import compute_backlog_bytes
 from sheafmesh.sync.engine import EncoderStatus, SyncContext
 from sheafmesh.sync.log.chain import Replay, replay_chain
 from sheafmesh.sync.log.channel import Channel
@@ -13,7 +14,7 @@ from sheafmesh.sync.log.entry import Entry
 from sheafmesh.sync.log.holder import Holder
 from sheafmesh.sync.log.messages import decode_messages, encode_messages
 from sheafmesh.sync.log.migration import load_chain
-from sheafmesh.sync.log.parameters import FLOOD, SUMS
+from sheafmesh.sync.log.parameters import CATCH_UP, FLOOD, SUMS
 from sheafmesh.sync.log.relay import Relay
 from sheafmesh.sync.log.store import create_codec, put_item
 from sheafmesh.sync.log.upload import Uploader
@@ -30,7 +31,7 @@ class LogEngine:
         fleet = context.config.fleet
         uplink_bytes_per_round = context.config.uplink_kbps * 1000 / 8 * fleet.round_seconds
         self._channel = Channel(context.port, fleet.budget_bytes, uplink_bytes_per_round)
-        self._uploader = Uploader(self._channel)
+        self._uploader = Uploader(self._channel, compute_backlog_bytes(context.layouts))
         sensors = sorted(context.layouts)
         self._relays = [
             Relay(context.log_ids[sensor], sensor, context, self._channel, self._uploader, time) for sensor in sensors
@@ -144,6 +145,8 @@ class LogEngine:
     def finish_training(self, updates: Mapping[str, EncoderUpdate], time: float) -> None:
         self._advance_time(time)
         self._training_rounds += 0.25 * (min(abs(time - self._training_start_time), 0.5) - self._training_rounds)
+        is_congested = self._uploader.update_congestion(time)
+        self._channel.port.set_projection_fraction(1 / CATCH_UP.congested_interval if is_congested else 1.0)
         for sensor, holder in self._holders.items():
             if self._retired_logs.pop(sensor, None):
                 self._restart_private_log(sensor, time)

@@ -115,6 +115,7 @@ class SubtreeStatistics(msgspec.Struct, array_like=True, frozen=True):
     best_holder: tuple[int, str] | None = None  # Its score as a sequencer, and its id.
     labels: LabelSummary = LabelSummary()  # Of the holders that train from the head.
     max_factor_bytes: Count | None = None  # What the worst relay can carry, if it is overloaded or has a slow uplink.
+    is_congested: bool = False  # See `Uploader.update_congestion`.
 
     def merge(self, other: "SubtreeStatistics") -> "SubtreeStatistics":
         """Return the statistics of both subtrees."""
@@ -129,6 +130,7 @@ class SubtreeStatistics(msgspec.Struct, array_like=True, frozen=True):
             max(filter(None, (self.best_holder, other.best_holder)), default=None),
             self.labels.merge(other.labels),
             min(filter(None, (self.max_factor_bytes, other.max_factor_bytes)), default=None),
+            self.is_congested or other.is_congested,
         )
 
 

@@ -169,8 +169,6 @@ class EntryParameters:
     # The entries and sums of a relay with a lasting overload must fit in this fraction of the budget, and those of
     # any node in this fraction of what its uplink carries in a round.
     relay_budget_fraction: float = 0.75
-    # Each neighbour behind which a holder lags needs its own copy of the backlog, and leaves them this part of that.
-    lagging_relay_fraction: float = 0.7
     new_log_entry_count: int = 6
     # A branch whose `Progress.valid_percentage` is below this is ordered by the evidence that remains.
     min_valid_percentage: int = 50
@@ -199,6 +197,8 @@ class CatchUpParameters:
     renewal_fraction: float = 0.12
     # Further copies of a chunk leave at this fraction of the budget's rate.
     copy_fraction: float = 0.75
+    # While a relay is congested, only one round in this many has a step, and projections of that relay.
+    congested_interval: int = 4
     max_object_count: int = 48
     # A source that has sent nothing for this long is replaced, and after that long its encoding of a snapshot too.
     source_timeout_rounds: float = 0.25

@@ -68,7 +68,8 @@ class Sequencer:
         # After a partition many holders can time out together. Their entries are empty, so forks cost little.
         is_usable = relay.accumulator.discard_unusable(position.head, time) and position.is_flooded
         is_recent = role is not Role.FOLLOWER or time - position.arrival_time < ELECTION.min_partition_timeout_rounds
-        total = relay.accumulator.take_total(position.head) if is_usable and is_recent else None
+        is_deferred = self._builder.is_step_deferred(position.head.fields, statistics)
+        total = relay.accumulator.take_total(position.head) if is_usable and is_recent and not is_deferred else None
         digest = replay.replica.digest if replay is not None and replay.chain.tip.hash == position.head.hash else None
         self._builder.lead_entry_count = relay.rivals.take_missing_lead()
         entry = self._builder.build_entry(position.head, digest, role is not Role.SEQUENCER, total, statistics, time)

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from math import inf
 
 from sheafmesh.mesh.budget import Priority
+from sheafmesh.sync.bound import SPARE_BUDGET_SHARE
 from sheafmesh.sync.log.blob import Blob, get_first_index
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import Kind, ObjectKey
@@ -30,6 +31,7 @@ class Upload:
     credit_bytes: float = 0
     admitted_key: ObjectKey | None = None
     admission_time: float = -inf  # Of the last whole entry.
+    backlog_time: float = -inf  # Of the last chunk of backlog.
     overload_end_time: float = -inf
     announcement: Announcement | None = None
     in_flight: deque[tuple[float, ObjectKey, int]] = field(default_factory=lambda: deque(maxlen=MASK_BITS))
@@ -52,7 +54,13 @@ class Upload:
 
     def get_waiting_time(self, chunk_class: int) -> float:
         """Return since when a chunk waits. Heads leave in the order of their requests, and backlog in turns."""
-        return self.in_flight[-1][0] if chunk_class and self.in_flight else self.request_time
+        return self.backlog_time if chunk_class else self.request_time
+
+    def count_backlog_bytes(self) -> int:
+        """Return the size of the requested backlog that is here, or of the snapshot for which the neighbour waits."""
+        blobs = ((self.store.get_blob(key), mask) for key, mask in self.pending.items() if key != self.admitted_key)
+        byte_count = sum(blob.count_bytes(mask) for blob, mask in blobs if blob)
+        return max(byte_count, self.request.needs_snapshot * self.store.snapshot_bytes)
 
     def find_chunk(self) -> tuple[int, ObjectKey, Blob, int] | None:
         """Return the next chunk's class (0 admitted, 1 first copy, 2 further copy), key, object and index."""
@@ -74,10 +82,12 @@ class Upload:
 class Uploader:
     """Sends the chunks of all modalities. `uploads` is by modality and peer id. Set `timer` to -inf after a change."""
 
-    def __init__(self, channel: Channel) -> None:
+    def __init__(self, channel: Channel, max_backlog_bytes: float) -> None:
         self.uploads: dict[int, dict[str, Upload]] = {}
         self.timer = inf
         self._channel = channel
+        self._max_backlog_bytes = max_backlog_bytes
+        self._congestion_end_time = -inf
         self._copy_time = self._overload_start_time = self._overload_time = self._limit_end_time = -inf
 
     def count_admitted_heads(self) -> int:
@@ -90,6 +100,15 @@ class Uploader:
         items = (item for uploads in self.uploads.values() for item in uploads.items())
         return len({peer_id for peer_id, upload in items if time <= upload.overload_end_time})
 
+    def update_congestion(self, time: float) -> bool:
+        """Return whether the node is *congested*: it is sending a backlog that has exceeded `max_backlog_bytes`."""
+        budget_bytes, recent_time = self._channel.budget_bytes, time - FLOOD.lasting_overload_rounds
+        uploads = (upload for uploads in self.uploads.values() for upload in uploads.values())
+        backlog_bytes = sum(upload.count_backlog_bytes() for upload in uploads if upload.request_time > recent_time)
+        if backlog_bytes > self._max_backlog_bytes:
+            self._congestion_end_time = time + backlog_bytes / (SPARE_BUDGET_SHARE * budget_bytes)
+        return time < self._congestion_end_time and backlog_bytes > budget_bytes
+
     def compute_max_factor_bytes(self, time: float) -> int | None:
         """Return the factor size at which this node's entries and sums fit, or None if it needs no such limit."""
         channel, recent_time = self._channel, time - FLOOD.lasting_overload_rounds
@@ -97,13 +116,6 @@ class Uploader:
         if round_bytes == channel.budget_bytes and time > self._limit_end_time:
             return None
         uploads = [upload for uploads in self.uploads.values() for upload in uploads.values()]
-        lagging_peers = {
-            peer_id
-            for items in self.uploads.values()
-            for peer_id, upload in items.items()
-            if upload.request.lagging_count and upload.request_time > recent_time
-        }
-        round_bytes *= ENTRIES.lagging_relay_fraction ** len(lagging_peers)
         message_count = len(self.uploads) + sum(upload.admission_time > recent_time for upload in uploads)
         message_count = max(message_count, SUMS.messages_per_modality * len(self.uploads))
         return max(1, int(ENTRIES.relay_budget_fraction * round_bytes / message_count) - SUMS.message_overhead_bytes)
@@ -151,4 +163,5 @@ class Uploader:
                 upload.in_flight.append((time, key, index))
                 blob.sent_mask |= 1 << index
                 if chunk_class:
+                    upload.backlog_time = time
                     self._copy_time = time + len(data) / (CATCH_UP.copy_fraction * self._channel.budget_bytes)

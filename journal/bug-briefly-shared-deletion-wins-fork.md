@@ -1,6 +1,6 @@
 # A node that left with a wrong file wins a fork while the fleet's main holder is down
 
-- State: open: a node that ingests a wrong file shortly before a partition, and replaces it while cut off, can replace the fleet's encoder if the main holder is down at the heal; wipe its data directory before linking it.
+- State: fixed
 - Rank: 2
 - Promises: P60, P63, P64
 - Scripts: `briefly_shared_deletion_loses_fork`
@@ -14,16 +14,22 @@ down. A bystander fell from 88 to 42.
 
 ## Cause
 
-Both branches have learned from the wrong rows, so [the deletion counts for both](bug-refilled-node-wins-fork.md), although the
-fleet's took only 4 steps on them. The bus's branch also keeps the absent holder's evidence, which its own steps have eroded.
+Both branches had learned from the wrong rows, so [the deletion counted for both](bug-refilled-node-wins-fork.md), although the
+fleet's took only 4 steps on them. The bus's branch also kept the absent holder's evidence, which its own steps had eroded.
 
 ## Fix
 
-None yet. Evidence would have to fall for absent labels as a branch trains without its anchor.
+A branch learns at most a weight of 4 with each entry. A holder reports the part of a withdrawal that was contributed before the
+branch last lost a holder, but cannot have been learned by then. That part is taken from the absent holders' evidence, as for labels
+that were never shared. The other branch keeps the absent holders' labels, whatever the deletion's size.
+
+In simulation, the fleet now wins after 4 and 10 shared rounds. After 40 the bus wins, but its branch was anchored, and the bystander
+loses nothing.
 
 ## Cost
 
-None.
+Entries, announcements and surveys have one more field. The winner must still unlearn the deleted rows without its main holder,
+which took the simulated bystander from 81 to 75.
 
 ## Attempts that failed
 

@@ -28,7 +28,7 @@ Simulated rounds until all holders serve one entry, after 20 rounds apart. Each 
 | --- | --- | --- | --- | --- | --- |
 | one sensor, 0.3.0 | 13 | 19 | 25 | 29 | 24 |
 | one sensor, now | 11 | 17 | 24 | 28 | 24 |
-| four sensors, 0.3.0 | 14 | 24 | 43 | FOUR8 | 23 |
+| four sensors, 0.3.0 | 14 | 24 | 43 | 52 | 23 |
 | four sensors, now | 13 | 22 | 35 | 45 | 23 |
 
 No complete fix exists within this bound and the budget. Eight snapshots of 500,000 parameters, at the measured 0.6 bytes each,

@@ -62,6 +62,11 @@ def _advance_root(scaled_root: int, label_count: int) -> int:
     return scaled_root + int(UNITS * growth)
 
 
+def _compute_max_root(label_count: int, absent_weight: int) -> int:
+    """Weights are rounded down, and no set of holders has more labels than the square of its weight."""
+    return math.isqrt((label_count + (absent_weight + 1) ** 2) * UNITS**2)
+
+
 class Progress(msgspec.Struct, array_like=True, frozen=True):
     """The state after an entry. A *step* is an entry with a factor."""
 
@@ -85,6 +90,7 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
     reliable_percentage: _Count = (
         0  # The holders' weight over their stored weight, as the schedule has trained with it.
     )
+    displaced_weight: _Count = 0  # Of the absent holders, if `record_displacement` has lowered their evidence.
 
     @property
     def evidence(self) -> float:
@@ -108,6 +114,10 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
         return compute_evidence_level(self.scaled_remaining_root)
 
     @property
+    def absent_weight(self) -> int:
+        return max(0, self.known_stored_weight - self.last_stored_weight)
+
+    @property
     def mean_weight(self) -> float:
         return self.scaled_mean_weight / UNITS
 
@@ -126,9 +136,7 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
         scaled_root = _advance_root(self.scaled_evidence_root, min(label_count, mean_label_count))
         remaining_root = _advance_root(self.scaled_remaining_root, min(label_count, mean_label_count))
         if is_step and self.valid_percentage < 100:
-            # Weights are rounded down, and no set of holders has more labels than the square of its weight.
-            absent_weight = max(0, self.known_stored_weight - self.last_stored_weight) + 1
-            remaining_root = min(remaining_root, math.isqrt((label_count + absent_weight**2) * UNITS**2))
+            remaining_root = min(remaining_root, _compute_max_root(label_count, self.absent_weight))
         return replace(
             self,
             scaled_evidence_root=scaled_root,
@@ -141,6 +149,17 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
         valid_weight = self._subtract_withdrawn_weight(withdrawn_weight, recent_weight).known_stored_weight
         percentage = 100 * valid_weight // self.known_stored_weight if self.known_stored_weight else 100
         return replace(self, valid_percentage=min(self.valid_percentage, percentage))
+
+    def record_displacement(self, brief_weight: int, label_count: int) -> "Progress":
+        """Return the state after a step that withdraws `brief_weight` (`LabelSummary`), which may be 0.
+
+        The branch learned those labels without the absent holders, so they have displaced as much of those holders'.
+        """
+        if not brief_weight:
+            return replace(self, displaced_weight=min(self.displaced_weight, self.absent_weight))
+        max_root = _compute_max_root(label_count, max(0, self.absent_weight - brief_weight))
+        deficit = max(self.scaled_root_deficit, self.scaled_evidence_root - max_root)
+        return replace(self, scaled_root_deficit=deficit, displaced_weight=self.absent_weight)
 
     def record_freshness(self, fresh_weight: int, holder_weight: int) -> "Progress":
         """Return the state after a step whose survey has these weights."""

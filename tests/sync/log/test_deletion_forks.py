@@ -107,12 +107,8 @@ def test_budget_that_was_spent_before_a_fork_remains_evidence_after_a_snapshot()
     [
         pytest.param(0, 0, id="emptied"),
         pytest.param(450, 0, id="refilled"),
-        pytest.param(
-            450,
-            4,
-            id="briefly_shared",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="all deleted labels count as shared"),
-        ),
+        pytest.param(450, 4, id="briefly_shared"),
+        pytest.param(450, 9, id="half_learned"),
     ],
 )
 def test_deletion_after_the_fork_does_not_count_against_a_side_whose_main_holder_is_down(
@@ -139,12 +135,13 @@ def test_deletion_after_the_fork_does_not_count_against_a_side_whose_main_holder
     assert {get_relay(simulation, host.index, "radar").state.position.head.term_id for host in (pole, bus)} == {term_id}
 
 
-def test_holder_that_missed_a_deletion_loses_although_the_holder_that_retrained_is_down():
+@pytest.mark.parametrize("cut_round", [8, 22])
+def test_holder_that_missed_a_deletion_loses_although_the_holder_that_retrained_is_down(cut_round):
     simulation = create_star(3)
     pole, roof, bus = simulation.hosts.values()
     for host, row_count in ((pole, 20), (roof, 3000), (bus, 20)):
         store_site_samples(host, row_count)
-    run_round(simulation, 22)
+    run_round(simulation, cut_round)
     cut_link(simulation, pole.index, bus.index)
     run_round(simulation, 30)
     roof.edit_samples(lambda store: store.delete_samples(SampleSelection()))

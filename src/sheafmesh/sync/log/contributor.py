@@ -90,6 +90,7 @@ class Contributor:
             summary,
             spent_weight=0 if snr else int(sqrt(fraction) * withdrawals.contributed_weight),
             unshared_weight=withdrawals.compute_unshared_weight(chain.tip.fields.departure_index),
+            brief_weight=withdrawals.compute_brief_weight(chain.tip.fields.departure_index),
         )
 
     def take_records(self) -> dict[str, bytes | None]:

@@ -99,6 +99,7 @@ class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
             min(self.unshared_count, deleted_count),
             deletion_round,
             self.round,
+            progress.displaced_weight,
         )
 
 

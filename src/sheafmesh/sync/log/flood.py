@@ -133,6 +133,7 @@ class Flood:
             evidence.deleted_count,
             evidence.unshared_count,
             evidence.deletion_round,
+            evidence.displaced_weight,
         )
 
     def is_known_to(self, peer_id: str) -> bool:

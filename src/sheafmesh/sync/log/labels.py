@@ -30,6 +30,7 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
     of `holder_weight` whose labels are fresh (`freshness.py`), and `recent_weight` the new part of `withdrawn_weight`.
     `spent_weight` is of the labels that have trained this branch, at holders whose privacy budgets are spent.
     `unshared_weight` is the part of `recent_weight` that was contributed after the branch's `departure_index`.
+    `brief_weight` is the part that was contributed so shortly before it that the branch learned it only afterwards.
     """
 
     label_count: Count = 0
@@ -41,6 +42,7 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
     recent_weight: Count = 0
     spent_weight: Count = 0
     unshared_weight: Count = 0
+    brief_weight: Count = 0
 
     @classmethod
     def from_update(
@@ -69,6 +71,7 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
     def advance_progress(self, progress: Progress, weight: int) -> Progress:
         """Return the progress after an entry with this survey, whose contributions have `weight` in all."""
         if weight:
+            known_withdrawn_weight = progress.known_withdrawn_weight
             progress = progress.record_step(
                 weight,
                 self.holder_weight,
@@ -77,6 +80,8 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
                 self.recent_weight,
                 self.spent_weight,
             )
+            is_withdrawal = progress.known_withdrawn_weight > known_withdrawn_weight
+            progress = progress.record_displacement(self.brief_weight if is_withdrawal else 0, self.label_count)
             progress = progress.record_reliability(self.holder_weight, self.stored_weight)
             progress = progress.record_freshness(self.fresh_weight, self.holder_weight)
         else:
@@ -85,7 +90,7 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
 
     def remove_withdrawals(self) -> "LabelSummary":
         """Return the summary for another branch than its own, which may not have learned from the withdrawn labels."""
-        return msgspec.structs.replace(self, withdrawn_weight=0, recent_weight=0, unshared_weight=0)
+        return msgspec.structs.replace(self, withdrawn_weight=0, recent_weight=0, unshared_weight=0, brief_weight=0)
 
     def merge(self, other: "LabelSummary") -> "LabelSummary":
         """Return the summary of both subtrees."""
@@ -112,4 +117,5 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
             self.recent_weight + other.recent_weight,
             self.spent_weight + other.spent_weight,
             self.unshared_weight + other.unshared_weight,
+            self.brief_weight + other.brief_weight,
         )

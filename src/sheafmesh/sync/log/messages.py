@@ -43,16 +43,19 @@ class Announcement(Message, tag=0, frozen=True, dict=True):
     is_at_head: bool = False  # The sender is a holder that needs no backlog.
     is_pushed: bool = False
     one_way_rounds: Count = 0
-    log_nonce: Count = 0  # `BranchEvidence` defines this field and the next four.
+    log_nonce: Count = 0  # `BranchEvidence` defines this field and the next five.
     present_count: Count = 0
     deleted_count: Count = 0
     unshared_count: Count = 0
     deletion_round: Count = 0
+    displaced_weight: Count = 0
 
     @cached_property
     def order(self) -> BranchOrder:
         counts = self.present_count, self.deleted_count, self.unshared_count
-        evidence = BranchEvidence(self.scaled_evidence_root, self.log_nonce, *counts, self.deletion_round, self.round)
+        evidence = BranchEvidence(
+            self.scaled_evidence_root, self.log_nonce, *counts, self.deletion_round, self.round, self.displaced_weight
+        )
         return BranchOrder.create(self.origin, evidence, self.support, self.term, self.term_id)
 
     @cached_property

@@ -6,7 +6,8 @@ size would each lead near their own sequencer, which is a round ahead there.
 
 Two branches of one log may have learned from the same labels, and only one may know of their deletion. So the larger
 deletion counts for both, except for the labels that a branch has surveyed since, and for *unshared* ones: those
-that the deleting branch learned after it had last lost a holder, which no other branch can have.
+that the deleting branch learned after it had last lost a holder, which no other branch can have. Nor does it count
+for the absent holders' labels that the deleted ones have *displaced* on that branch alone.
 """
 
 from math import isqrt
@@ -29,6 +30,7 @@ class BranchEvidence(NamedTuple):
     unshared_count: int
     deletion_round: int
     round: int
+    displaced_weight: int = 0
 
     def compute_remainder(self, deleted_count: int = 0) -> int:
         """Return the evidence times `UNITS`^2, less the larger of `deleted_count` and this branch's."""
@@ -41,9 +43,8 @@ class BranchEvidence(NamedTuple):
         is_later = self.round > other.deletion_round
         # Nothing is lost with a branch that has no labels and has not retrained.
         if other.log_nonce == self.log_nonce and (other.present_count or not is_later):
-            remainder = max(
-                self.compute_remainder(deleted_count), min(remainder, is_later * self.present_count * UNITS**2)
-            )
+            intact_count = max(is_later * self.present_count, other.displaced_weight**2)
+            remainder = max(self.compute_remainder(deleted_count), min(remainder, intact_count * UNITS**2))
         return compute_evidence_level(isqrt(remainder))
 
 

@@ -14,6 +14,7 @@ import msgspec
 from sheafmesh.model.state import EncoderUpdate
 from sheafmesh.sync.log.chain import Chain
 from sheafmesh.sync.log.entry import GENESIS, EntryId
+from sheafmesh.sync.progress import PARAMETERS as PROGRESS
 
 # Withdrawals are recent until this many updates have had no further one.
 RECENT_UPDATE_COUNT = 32
@@ -63,6 +64,16 @@ class WithdrawalCounter:
         """Return the part of `recent_weight` that exceeds what the entries up to `departure_index` had learned."""
         totals = (total for total, (_, _, index) in self._record.totals if index <= departure_index)
         return int(min(self._record.recent_weight, max(0.0, self._record.weight - max(totals, default=0.0))))
+
+    def compute_brief_weight(self, departure_index: int) -> int:
+        """Return the part of `recent_weight` that the entries up to `departure_index` had too few steps to learn."""
+        total = learned_total = 0.0
+        for next_total, (_, _, index) in self._record.totals:
+            if index <= departure_index:
+                max_growth = PROGRESS.max_evidence_growth * (departure_index - index) if index else math.inf
+                total, learned_total = next_total, learned_total + min(next_total - total, max_growth)
+        weight = min(self._record.recent_weight, max(0.0, self._record.weight - learned_total))
+        return max(0, int(weight) - self.compute_unshared_weight(departure_index))
 
     def record_update(self, update: EncoderUpdate, is_contributed: bool = True, known_weight: int | None = None) -> int:
         """Return the withdrawn weight, including the withdrawals since the previous update.

@@ -47,8 +47,9 @@ def test_only_new_readings_get_a_new_budget(change, value_count):
     assert select_readings(ExposureLedger(record), new) == 0
 
 
-def test_new_frames_of_the_same_scenes_get_no_new_budget():
-    old, new = (np.repeat(draw_readings(1, 40), 5, axis=0) + 0.1 * draw_readings(seed) for seed in (2, 3))
+@pytest.mark.parametrize("noise", [0.1, 0.5, 0.8])
+def test_new_frames_of_the_same_scenes_get_no_new_budget(noise):
+    old, new = (np.repeat(draw_readings(1, 40), 5, axis=0) + noise * draw_readings(seed) for seed in (2, 3))
     assert select_readings(ExposureLedger(expose_readings(None, old, 40)), new, 40) == 5
 
 

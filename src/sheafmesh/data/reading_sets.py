@@ -1,8 +1,8 @@
 """Recognises a set of readings from hashes, after the readings themselves are gone.
 
 Digests find any reading that is stored again unchanged. *Probes* find a set of which a considerable part returns with
-another precision, in other units or as new frames of the same scenes. A probe is a locality-sensitive hash of one
-reading: each bit is the parity of a quantised random projection, so only readings much closer than the step share most.
+another precision, in other units or as new frames of the same scenes. A probe is a locality-sensitive hash of a scene's
+mean: each bit is the parity of a quantised random projection, so only readings much closer than the step share most.
 """
 
 import math
@@ -104,8 +104,12 @@ def _select_probes(points: Matrix, distinct_count: int) -> Probes:
     dimension = 1 / math.log2(max(gaps[(len(rows) - 1) // 2] / gap, 1.01))
     chance_count = _PROBE_COUNT * 2 * (1 - _SEPARATED_FRACTION) * _RADIUS_FRACTION ** max(dimension, 1)
     probed_rows = np.take(rows, np.unique(np.linspace(0, last_index, _PROBE_COUNT).astype(np.intp)))
-    step = gap * _RADIUS_FRACTION / _MATCHING_STEP_FRACTION
-    hashes = _compute_hashes(points[probed_rows], step)
+    scene_rows = np.take(rows, distances[rows].argmin(axis=0))
+    scenes = [points[scene_rows == scene_rows[row]] for row in probed_rows]
+    # The expected distance of a further frame from the mean of a scene's frames.
+    noise = np.median([scene.var(axis=0).sum() * (len(scene) + 1) / max(1, len(scene) - 1) for scene in scenes]) ** 0.5
+    step = max(gap * _RADIUS_FRACTION, float(noise)) / _MATCHING_STEP_FRACTION
+    hashes = _compute_hashes(np.array([scene.mean(axis=0) for scene in scenes]), step)
     return Probes(step, min(_MIN_MATCH_COUNT + round(_CHANCE_FACTOR * chance_count), len(hashes)), hashes.tobytes())
 
 

@@ -21,8 +21,11 @@ The first three rounds went to full-size entries, one of them the snapshot's own
 
 In part. A relay whose backlog exceeds the two copies of the bound reports congestion. Until it has sent that backlog, three
 entries in four are empty, and it sends a quarter of its projections. A snapshot entry that is granted during an overload is empty.
+If its branch has a training fraction under 2%, it also drops the deviation from the anchor, which is 40% of the snapshot.
+That did not change the hub's score of 77.3. The script now took 18 rounds, and 27 and 30 without that last step.
 
-Simulated rounds until all holders serve one entry, after 20 rounds apart. Each is one run with synthetic updates.
+Simulated rounds until all holders serve one entry, after 20 rounds apart. Each is one run with synthetic updates,
+and without the last step.
 
 | leaves | 3 | 5 | 7 | 8 | bound |
 | --- | --- | --- | --- | --- | --- |

@@ -88,6 +88,7 @@ class EntryBuilder:
         best_holder, origin = statistics.best_holder, self._choose_origin(head, time)
         term_nonce = self._generator.getrandbits(32) if is_new_term else parent.term_nonce
         present_count = parent.present_label_count * ENTRIES.present_label_decay ** max(1, floor(time) - parent.round)
+        is_stationary = progress.training_fraction < ENTRIES.max_stationary_fraction
         fields = EntryFields(
             index=index,
             origin=origin,
@@ -118,6 +119,7 @@ class EntryBuilder:
             recent_terms=self._get_terms()[-ENTRIES.snapshot_term_count :] if is_snapshot else (),
             holder_count=statistics.holder_count,
             departure_index=head.index if statistics.holder_count < parent.holder_count else parent.departure_index,
+            restores_anchor=is_snapshot and is_stationary and self.is_step_deferred(parent, statistics),
         )
         return Entry.create(_record_deletions(fields, head, statistics.labels))
 
@@ -200,7 +202,11 @@ def _update_statistics_means(parent: EntryFields, statistics: SubtreeStatistics)
         return parent.mean_path_delay, parent.mean_holder_count
     path_delay = max(1, statistics.path_delay_sum // statistics.holder_count)
     mean_path_delay = (parent.mean_path_delay + path_delay) // 2 if parent.mean_path_delay else path_delay
-    return min(mean_path_delay, MAX_FRACTION), _update_mean(parent.mean_holder_count, statistics.holder_count)
+    holder_count = _update_mean(parent.mean_holder_count, statistics.holder_count)
+    # The mean is rounded up, so that one incomplete survey does not lower it. It would never reach a lower count.
+    if holder_count == parent.mean_holder_count > max(statistics.holder_count, parent.holder_count):
+        holder_count -= 1
+    return min(mean_path_delay, MAX_FRACTION), holder_count
 
 
 def _update_mean(mean: int, count: int) -> int:

@@ -115,6 +115,8 @@ def replay_chain(chain: Chain, previous: Replay | None, codec: FactorCodec, init
         except ValueError:
             return Replay(Chain(chain.entries[: chain.offsets[entry.hash]], chain.snapshot), replica, entry)
         if entry.is_snapshot:
+            if entry.fields.restores_anchor and replica.anchor is not None:
+                replica = Replica.create(replica.anchor, replica.anchor)
             chain = chain.replace_base(entry, encode_snapshot(replica, codec.layout, chain.snapshot))
             replica = decode_snapshot(chain.snapshot, codec.layout)
     return Replay(chain, replica)

@@ -178,6 +178,8 @@ class EntryParameters:
     # A fleet with lagging holders takes its periodic snapshot from this interval on, once a survey has this fraction.
     early_snapshot_interval: int = 40
     complete_survey_fraction: float = 0.95
+    # Below this training fraction, the deviation from the anchor is not worth a third of an overloaded relay's backlog.
+    max_stationary_fraction: float = 0.02
     snapshot_term_count: int = 12
 
     # A holder that is this many entries behind still agrees at the scheduled rate.

@@ -201,6 +201,8 @@ class CatchUpParameters:
     copy_fraction: float = 0.75
     # While a relay is congested, only one round in this many has a step, and projections of that relay.
     congested_interval: int = 4
+    # A backlog below this many budgets has left before smaller entries would help, and they regrow slowly.
+    min_congested_rounds: float = 4.0
     max_object_count: int = 48
     # A source that has sent nothing for this long is replaced, and after that long its encoding of a snapshot too.
     source_timeout_rounds: float = 0.25

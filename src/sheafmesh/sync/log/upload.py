@@ -86,7 +86,7 @@ class Uploader:
         self.uploads: dict[int, dict[str, Upload]] = {}
         self.timer = inf
         self._channel = channel
-        self._max_backlog_bytes = max_backlog_bytes
+        self._max_backlog_bytes = max(max_backlog_bytes, CATCH_UP.min_congested_rounds * channel.budget_bytes)
         self._congestion_end_time = -inf
         self._copy_time = self._overload_start_time = self._overload_time = self._limit_end_time = -inf
 

@@ -93,7 +93,7 @@ class Learner:
         fitted = job.train_candidates(shared) if job.train_candidates else None
         if fitted and (reliability := fitted.local_reliability):
             updates = {
-                sensor: replace(update, reliability=max(update.reliability, reliability))
+                sensor: replace(update, reliability=max(update.reliability, reliability), is_unlearned=True)
                 for sensor, update in training.updates.items()
             }
             training = replace(training, updates=updates)

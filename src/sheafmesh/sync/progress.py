@@ -178,6 +178,24 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
         step_count = min(self.step_count, self._compute_restart_step(known_percentage / percentage))
         return replace(self, step_count=step_count, reliable_percentage=percentage)
 
+    def is_restart_weight(self, weight: int) -> bool:
+        """Return whether new labels of `weight` suffice to restart the rate schedule."""
+        return weight > PARAMETERS.restart_weight_fraction * self.known_stored_weight
+
+    def record_masked_weight(self, masked_weight: int) -> "Progress":
+        """Return the state after a step whose survey has `masked_weight` (`LabelSummary`).
+
+        Surveys repeat `masked_weight` until its holders have seen the restart, so none closely follows another.
+        """
+        if not self.is_restart_weight(masked_weight):
+            return self
+        changed_fraction = masked_weight / (self.known_stored_weight + masked_weight)
+        step_count = self._compute_restart_step(1 - changed_fraction)
+        if self.step_count <= step_count + PARAMETERS.settling_step_count:
+            return self
+        anchoring = self.anchoring.relax(changed_fraction)
+        return replace(self, step_count=step_count, anchoring=anchoring, reliable_percentage=0)
+
     def record_step(
         self,
         weight: int,

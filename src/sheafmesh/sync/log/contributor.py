@@ -21,6 +21,7 @@ from sheafmesh.sync.log.chain import Chain
 from sheafmesh.sync.log.contributions import ContributionHistory
 from sheafmesh.sync.log.entry import GENESIS, Entry
 from sheafmesh.sync.log.labels import LabelSummary
+from sheafmesh.sync.log.masking import MaskedWeightCounter
 from sheafmesh.sync.log.parameters import SUMS
 from sheafmesh.sync.log.route import is_beyond_horizon
 from sheafmesh.sync.log.state import FloodPosition
@@ -59,6 +60,7 @@ class Contributor:
         self._contributions = ContributionHistory(sensor, context.records, stored_tip, self._ledger.account.exposure)
         self._withdrawals = WithdrawalCounter(sensor, context.records)
         self._freshness = FreshnessTracker(sensor, context.records)
+        self._masking = MaskedWeightCounter(sensor, context.records, stored_tip)
         self.private_log_key = get_private_log_key(sensor)
         self.is_log_private = self._is_private_record_stored = self.private_log_key in context.records
 
@@ -71,7 +73,9 @@ class Contributor:
             return inf
         return self._ledger.account.compute_snr(update, self._store.get_basis(base))
 
-    def summarize_labels(self, update: EncoderUpdate, chain: Chain, has_lost_fork: bool) -> LabelSummary:
+    def summarize_labels(
+        self, update: EncoderUpdate, chain: Chain, has_lost_fork: bool, is_at_head: bool
+    ) -> LabelSummary:
         """Return the holder's part of the survey. Call it once for each update, with the chain that it trained from."""
         if update.readings and self._ledger.select_readings(update.readings):
             self.feedback = ErrorFeedback(self._store.codec)  # Its residual is of the earlier readings.
@@ -80,7 +84,10 @@ class Contributor:
         snr, withdrawals = self.compute_snr(update, chain.tip), self._withdrawals
         withdrawals.follow_chain(chain)
         withdrawn_weight = withdrawals.record_update(update, snr > 0, chain.tip.fields.progress.known_withdrawn_weight)
-        is_fresh = self._freshness.record_update(update, has_lost_fork)
+        # A wiped holder's labels may be those that the log has lost, so only unlearned ones count.
+        masked_weight = self._masking.record_update(update.label_count, chain.tip, is_at_head) * update.is_unlearned
+        is_masked = chain.tip.fields.progress.is_restart_weight(masked_weight)
+        is_fresh = self._freshness.record_update(update, has_lost_fork or is_masked)
         remaining_budget = compute_update_budget(update) - self._ledger.account.exposure if 0 < snr < inf else snr
         fraction = self._contributions.compute_label_fraction(chain, remaining_budget)
         summary = LabelSummary.from_update(
@@ -88,6 +95,7 @@ class Contributor:
         )
         return replace(
             summary,
+            masked_weight=min(masked_weight, summary.holder_weight),
             spent_weight=0 if snr else int(sqrt(fraction) * withdrawals.contributed_weight),
             unshared_weight=withdrawals.compute_unshared_weight(chain.tip.fields.departure_index),
             brief_weight=withdrawals.compute_brief_weight(chain.tip.fields.departure_index),
@@ -96,6 +104,7 @@ class Contributor:
     def take_records(self) -> dict[str, bytes | None]:
         """Return the changed records. The account's exists only if the node has ever had a peer."""
         records = self._withdrawals.take_records() | self._freshness.take_records() | self._contributions.take_records()
+        records |= self._masking.take_records()
         if self.is_log_private and not self._is_private_record_stored:
             self._is_private_record_stored, records[self.private_log_key] = True, b"1"
         if self._has_had_peers and (record := self._ledger.take_record()):

@@ -120,7 +120,9 @@ class Holder(Participant):
         base = weights.chain.tip
         if update is not None:
             self._sequencer.election.label_count = update.label_count
-            self._labels = self._contributor.summarize_labels(update, weights.chain, has_lost_fork)
+            is_at_head = self._state.is_at_head and self._state.position.is_flooded
+            is_at_head &= self._state.position.head.index - base.index <= SUMS.max_sync_lag
+            self._labels = self._contributor.summarize_labels(update, weights.chain, has_lost_fork, is_at_head)
             self._labels_entry_id, self._labels_expiry_time = base.id, time + SUMS.label_lifetime_rounds
         self._follower.take_replay(weights)
         if weights.rejected is not None:

@@ -31,6 +31,7 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
     `spent_weight` is of the labels that have trained this branch, at holders whose privacy budgets are spent.
     `unshared_weight` is the part of `recent_weight` that was contributed after the branch's `departure_index`.
     `brief_weight` is the part that was contributed so shortly before it that the branch learned it only afterwards.
+    `masked_weight` is the part of `holder_weight` that is new, but has not raised the known weight (`masking.py`).
     """
 
     label_count: Count = 0
@@ -43,6 +44,7 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
     spent_weight: Count = 0
     unshared_weight: Count = 0
     brief_weight: Count = 0
+    masked_weight: Count = 0
 
     @classmethod
     def from_update(
@@ -82,6 +84,7 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
             )
             is_withdrawal = progress.known_withdrawn_weight > known_withdrawn_weight
             progress = progress.record_displacement(self.brief_weight if is_withdrawal else 0, self.label_count)
+            progress = progress.record_masked_weight(self.masked_weight)
             progress = progress.record_reliability(self.holder_weight, self.stored_weight)
             progress = progress.record_freshness(self.fresh_weight, self.holder_weight)
         else:
@@ -118,4 +121,5 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
             self.spent_weight + other.spent_weight,
             self.unshared_weight + other.unshared_weight,
             self.brief_weight + other.brief_weight,
+            self.masked_weight + other.masked_weight,
         )

@@ -1,0 +1,39 @@
+"""New labels restart the rate schedule although labels that the log has lost leave its stored weight unchanged."""
+
+from itertools import pairwise
+
+import pytest
+
+from tests.sync.log.radar_fleet import create_star, measure_accuracy, store_site_samples
+from tests.sync.log.support import get_relay, run_round
+
+
+def create_trained_star():
+    simulation = create_star(3)
+    store_site_samples(simulation.hosts[0], 60)
+    store_site_samples(simulation.hosts[1], 1200, latent_index=2)
+    run_round(simulation, 50)
+    return simulation
+
+
+@pytest.mark.parametrize("new_index", [2, 1], ids=["retired_holder", "wiped_holder"])
+def test_neighbour_gains_from_labels_that_replace_lost_ones(new_index):
+    simulation = create_trained_star()
+    simulation.hosts[1].replace_disk()
+    simulation.hosts[new_index].start_process()
+    store_site_samples(simulation.hosts[new_index], 1200)
+    run_round(simulation, 135)
+    assert measure_accuracy(simulation.hosts[0]) > 50
+
+
+def test_wiped_holder_with_the_same_labels_restarts_the_schedule_at_most_once():
+    simulation = create_trained_star()
+    simulation.hosts[1].replace_disk()
+    simulation.hosts[1].start_process()
+    store_site_samples(simulation.hosts[1], 1200, latent_index=2)
+    states = []
+    for round_number in range(55, 160):
+        run_round(simulation, round_number)
+        states.append(get_relay(simulation, 0, "radar").state.position.head.fields.progress)
+    assert sum(new.step_count < old.step_count for old, new in pairwise(states)) <= 1
+    assert states[-1].training_fraction == 1

@@ -25,14 +25,14 @@ def create_healed_star(leaf_count=LEAF_COUNT, cut_round=14):
 
 
 def test_congested_hub_still_takes_steps_and_sends_each_leaf_projections(monkeypatch):
-    simulation = create_healed_star(5)
+    simulation = create_healed_star(6)
     run_round(simulation, HEAL_ROUND + 3)
     receivers, relay = [], get_relay(simulation, 0, "radar")
     step_count = relay.state.position.head.fields.progress.step_count
     monkeypatch.setattr(Exchange, "receive_projection", lambda exchange, *_: receivers.append(exchange))
     run_round(simulation, HEAL_ROUND + 11)
     assert relay.state.position.head.fields.progress.step_count == step_count + 2
-    assert all(2 <= receivers.count(simulation.hosts[index].node._exchange) <= 4 for index in range(1, 6))
+    assert all(2 <= receivers.count(simulation.hosts[index].node._exchange) <= 4 for index in range(1, 7))
 
 
 def test_new_entries_leave_most_of_the_budget_to_the_backlog_of_many_leaves():

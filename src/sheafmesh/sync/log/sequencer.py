@@ -17,7 +17,7 @@ class Sequencer:
 
     def __init__(self, config: NodeConfig, relay: Relay, follower: CatchUp, pretrained_fraction: float) -> None:
         self._relay = relay
-        self._remaining_poll_count = 0
+        self._remaining_poll_count = self._deferred_count = 0
         self.election = Election(config.id, len(config.peers), relay.channel, relay.flood.timeout, relay.generator)
         modality_budget_bytes = config.fleet.budget_bytes / len(config.fleet.encoders)
         self._builder = EntryBuilder(
@@ -70,6 +70,11 @@ class Sequencer:
         is_recent = role is not Role.FOLLOWER or time - position.arrival_time < ELECTION.min_partition_timeout_rounds
         is_deferred = self._builder.is_step_deferred(position.head.fields, statistics)
         total = relay.accumulator.take_total(position.head) if is_usable and is_recent and not is_deferred else None
+        if total is not None and self._deferred_count:
+            # The sums of several rounds are one step. Their whole weight would multiply its size.
+            age_rounds = max(0, position.head.fields.round - total.oldest_round)
+            total = total.average_rounds(1 + min(self._deferred_count, age_rounds))
+        self._deferred_count = self._deferred_count + 1 if is_deferred else 0
         digest = replay.replica.digest if replay is not None and replay.chain.tip.hash == position.head.hash else None
         self._builder.lead_entry_count = relay.rivals.take_missing_lead()
         entry = self._builder.build_entry(position.head, digest, role is not Role.SEQUENCER, total, statistics, time)

@@ -4,7 +4,7 @@ Invariant: a contribution is in one accumulator or one sum at a time. Taking the
 """
 
 from dataclasses import dataclass
-from math import floor, inf
+from math import ceil, floor, inf
 
 import numpy as np
 
@@ -31,6 +31,12 @@ class Part:
     contributor_count: int
     oldest_round: int
     snr: float = inf
+
+    def average_rounds(self, round_count: int) -> "Part":
+        """Return a factor with the same mean, and the weight and contributors of one of `round_count` rounds."""
+        weight, contributor_count = ceil(self.weight / round_count), ceil(self.contributor_count / round_count)
+        values = self.values * np.float32(weight / self.weight)
+        return Part(self.entry, values, b"", weight, contributor_count, self.oldest_round)
 
 
 def is_on_branch(entry: Entry, head: Entry) -> bool:

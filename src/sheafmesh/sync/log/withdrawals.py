@@ -26,6 +26,7 @@ class _Record(NamedTuple):
 
     `contributed_weight` can still be withdrawn. `pending_weight` was added since the log's sum became `known_weight`.
     `totals` has earlier values of `weight + contributed_weight`, each with the first entry that followed it.
+    `forked_total` is that value after the last lost fork.
     """
 
     weight: float = 0.0
@@ -37,6 +38,7 @@ class _Record(NamedTuple):
     pending_weight: float = 0.0
     known_weight: int | None = None
     totals: tuple[tuple[float, EntryId], ...] = ()
+    forked_total: float = 0.0
 
 
 class WithdrawalCounter:
@@ -72,6 +74,8 @@ class WithdrawalCounter:
             if index <= departure_index:
                 max_growth = PROGRESS.max_evidence_growth * (departure_index - index) if index else math.inf
                 total, learned_total = next_total, learned_total + min(next_total - total, max_growth)
+        # The branch that won a fork has not continued to learn from this holder's labels.
+        learned_total = max(learned_total, self._record.forked_total)
         weight = min(self._record.recent_weight, max(0.0, self._record.weight - learned_total))
         return max(0, int(weight) - self.compute_unshared_weight(departure_index))
 
@@ -116,6 +120,7 @@ class WithdrawalCounter:
                 recent_weight=max(0.0, old.recent_weight - old.weight + weight),
                 contributed_weight=min(old.contributed_weight, known_total - weight),
                 pending_weight=0.0,
+                forked_total=known_total,
             )
         elif total > known_total:
             is_legacy = old.contributed_weight == math.inf  # Any entry of this log may have learned those labels.

@@ -22,6 +22,7 @@ fleet's took only 4 steps on them. The bus's branch also kept the absent holder'
 A branch learns at most a weight of 4 with each entry. A holder reports the part of a withdrawal that was contributed before the
 branch last lost a holder, but cannot have been learned by then. That part is taken from the absent holders' evidence, as for labels
 that were never shared. The other branch keeps the absent holders' labels, whatever the deletion's size.
+A branch that takes no steps now also notes that holders have left. Otherwise the deletion took their evidence after it had won.
 
 In simulation, the fleet now wins after 4 and 10 shared rounds. After 40 the bus wins, but its branch was anchored, and the bystander
 loses nothing.

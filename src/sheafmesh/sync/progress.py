@@ -150,6 +150,15 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
         percentage = 100 * valid_weight // self.known_stored_weight if self.known_stored_weight else 100
         return replace(self, valid_percentage=min(self.valid_percentage, percentage))
 
+    def record_departures(self, stored_weight: int, withdrawn_weight: int, recent_weight: int) -> "Progress":
+        """Return the state after an entry that is no step, as when the last contributor has left."""
+        valid_weight = self._subtract_withdrawn_weight(withdrawn_weight, recent_weight).known_stored_weight
+        present_weight = stored_weight + self.known_stored_weight - valid_weight
+        present_weight = min(present_weight, max(self.last_stored_weight, self.known_stored_weight))
+        # It falls slowly, since one survey may miss a holder.
+        decayed_weight = math.ceil(PARAMETERS.recent_weight_decay * self.last_stored_weight)
+        return replace(self, last_stored_weight=max(present_weight, decayed_weight))
+
     def record_displacement(self, brief_weight: int, label_count: int) -> "Progress":
         """Return the state after a step that withdraws `brief_weight` (`LabelSummary`), which may be 0.
 

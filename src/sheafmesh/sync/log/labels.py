@@ -89,6 +89,7 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
             progress = progress.record_freshness(self.fresh_weight, self.holder_weight)
         else:
             progress = progress.record_withdrawals(self.withdrawn_weight, self.recent_weight)
+            progress = progress.record_departures(self.stored_weight, self.withdrawn_weight, self.recent_weight)
         return progress.record_labels(self.label_count, is_step=weight > 0)
 
     def remove_withdrawals(self) -> "LabelSummary":

@@ -169,6 +169,8 @@ class EntryParameters:
     # The entries and sums of a relay with a lasting overload must fit in this fraction of the budget, and those of
     # any node in this fraction of what its uplink carries in a round.
     relay_budget_fraction: float = 0.75
+    # Each neighbour behind which a holder lags needs its own copy of the backlog, and leaves them this part of that.
+    lagging_relay_fraction: float = 0.7
     new_log_entry_count: int = 6
     # A branch whose `Progress.valid_percentage` is below this is ordered by the evidence that remains.
     min_valid_percentage: int = 50

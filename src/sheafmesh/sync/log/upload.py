@@ -116,6 +116,13 @@ class Uploader:
         if round_bytes == channel.budget_bytes and time > self._limit_end_time:
             return None
         uploads = [upload for uploads in self.uploads.values() for upload in uploads.values()]
+        lagging_peers = {
+            peer_id
+            for items in self.uploads.values()
+            for peer_id, upload in items.items()
+            if upload.request.lagging_count and upload.request_time > recent_time
+        }
+        round_bytes *= ENTRIES.lagging_relay_fraction ** len(lagging_peers)
         message_count = len(self.uploads) + sum(upload.admission_time > recent_time for upload in uploads)
         message_count = max(message_count, SUMS.messages_per_modality * len(self.uploads))
         return max(1, int(ENTRIES.relay_budget_fraction * round_bytes / message_count) - SUMS.message_overhead_bytes)

@@ -102,6 +102,7 @@ class WithdrawalCounter:
             pending_weight,
             known_weight,
             old.totals,
+            old.forked_total,
         )
         return int(self._record.weight)
 

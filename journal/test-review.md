@@ -105,12 +105,38 @@ the fourth's.
 | `reconvergence` | Agreement no longer waits for a node that stays down to the end, once one target of the heal has been probed. | Such a heal was not judged, and can now pass. A heal with a later fault was not judged either, and can now fail. |
 | `Run.is_serving` | If every clock is up to 900 s slow at the start, requests count only from the first node's epoch. | That wait is documented. One correct clock ends the exemption, and a test shows it. |
 | The fault schedules | A wiped node keeps its external record, and a node in a rollout has the earlier definition. | Both match a real data directory's wipe. No schedule loses the whole machine. |
-| `regression`, and `answers` in the fault schedules | A wiped peer is a source of an encoder only if it could have fetched that itself. | This, and no fix, makes seed 7538 pass. All three nodes of its partition lose their disks, and one overlaps an intact neighbour for only 0.3 of its silent first round. `reports.md` of 0.3.0 already exempts a node that reaches no holder that kept its disk, so the checker was wrong. One of the three still loses 13 points. |
+| `regression`, and `answers` in the fault schedules | A wiped peer is a source of an encoder only if it could have fetched that itself. | This, and no fix, makes seed 7538 pass, and the checker is still stricter than the promise. `reports.md` of 0.3.0 exempts a wiped node "while it reaches no holder that kept its disk". A revocation cuts off nodes 3 to 5 for good at round 17, and all three lose their disks by 18.3. Node 4 falls from 81 to 68: it has 94 labels, and no other node that it reaches has its task. |
 | `reconvergence`, `max_disagreement` | A node is not probed while its disk is full. | It cannot commit a newer copy. No heal was judged then, and now the others' is. The simulated test of this ignores the invariant `convergence`, which still counts that node. |
 | Two tests of `test_substitute.py` | They run with no peer that has the replaced log. | Otherwise the originals fail: the node serves the fetched weights, as its neighbours do, and does not train them. `test_retained_snapshots.py` and `test_returning_samples.py` cover that case. |
 | Expected failures of `test_ambiguous_rows.py` and `test_earlier_corrections.py` | Two now expect a refusal, not a skip. A third, for a new recording with an added sensor, got varied labels. | A refusal restores no deleted row. The third's input equalled a file that gains a sensor, which must be skipped (P98); `bug-equal-files-are-one-recording.md` has what remains. |
 | The expected failure of `test_full_disk.py` | A node must serve without a reserve, in place of 200 growing commits on a full disk. | No fixed reserve covers unlimited growth. The new test's node has no peers; an outdated one that reaches a peer still answers 503 (P21). |
 | `test_linear_powers_that_release_0_3_0_took...` | It uses a fleet file of 0.3.0. | That is the bug's case. A new fleet still refuses those powers. An existing one again reads positive dB as linear, unless it sets `power_unit` or `strict_input`. |
+
+### Exemptions of 0.3.0
+
+The author of these changes also fixed rollouts, and nobody else has checked them.
+
+| exemption | now |
+| --- | --- |
+| `sync_flag` allowed 3.5 rounds. | It allows the promised 2. A planted lifetime of 3 is found. |
+| Any start on a full disk could refuse. | A node that answered until its exit must answer again, unless its disk is outdated or it has been given new encoders. A planted refusal is found. |
+| The audit took a disk as outdated 3 rounds after its stop or last answer. | It is current for the promised 4 rounds and 5 s from the round of that answer. |
+| The audit allowed any catch-up in `changes` and `rollout` about 20 rounds. | It allows 13, unless some node reports a rollout meanwhile. |
+| The suite's fault seeds had no operations, and none that had failed. | It has three random ones with operations, and 42, 118, 131, 219, 492, 579, 995, 6502, 7538, 7673, 7819, 20309, 25321, 25587, 27120, 33946, 700165, 700348, 700534 and 700583. |
+| `lost_disk_and_wrong_clock`; a promoted node; errors other than 503 in a catch-up; a disk of 3 rounds in `catch_up.py`; overflowed datagrams. | They are gone. |
+
+These stay:
+
+| exemption | why |
+| --- | --- |
+| A first commit 8 rounds after an outdated start that hears a peer | The node waits up to 6 rounds for a neighbour's time, since a commit under a wrong clock would move its round for good. A cut-off start gets 3.5. |
+| Refusals on a full disk that is outdated, or whose node has new encoders | Every write fails in this fault, and a node serves only what it has committed. |
+| The fleet's bound for a catch-up in a rollout, and always in `shard` | That is the promise. A shard may not see the nodes that are in the rollout. |
+| `fault_within_bound` after any fault anywhere | P59 restarts the bound at each fault, and `convergence` checks the new one. |
+| `entry_in_flight` | [Its bug](bug-copies-disagree-at-bound.md) is not fixed. `simulate` and `cluster` do not have it. |
+| The wider limit of `answers` | A node with few labels varies by over 2 points without a fault ([open](bug-worse-than-alone.md)). |
+| The long seeds that failed are not in the suite. | Each has up to thousands of rounds. `test_few_labels.py` has a shortened one. |
+| The first table of this file | Each row has its reason, and none excuses a bug that has since been fixed. Their originals were not run again. |
 
 ### Promises that are narrower
 

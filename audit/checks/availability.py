@@ -11,7 +11,7 @@ from audit.history import History, Record
 Interval = tuple[float, float]
 EXEMPT_ROUNDS = 1.0  # After a start or a pause, by docs/guarantees.md.
 STALL_ROUNDS = 2.5  # By docs/guarantees.md.
-CURRENT_DISK_ROUNDS = 3.0  # A disk that was unused for longer may be outdated, by docs/guarantees.md.
+CURRENT_DISK_ROUNDS, CURRENT_DISK_SECONDS = 4.0, 5.0  # A disk is outdated after their sum, by docs/guarantees.md.
 CATCH_UP_ROUNDS = 13.0  # The smallest reconvergence bound, by docs/protocol.md.
 START_TIMEOUT_SECONDS = 60.0
 
@@ -44,32 +44,40 @@ def _get_first_reply_time(history: History, kind: str, start: Record) -> float:
     return min([start["time"] + START_TIMEOUT_SECONDS, *(end for end in end_times if end > start["time"])])
 
 
-def _get_last_ready_time(history: History, stop: Record) -> float:
-    """Return the time of `stop`, or of the last answer if the node was paused or catching up in the rounds before."""
-    answers = history.get_replies("predict", stop["node"])
-    answer_time = max((item["end_time"] for item in answers if item["end_time"] < stop["time"]), default=-math.inf)
-    return stop["time"] if stop["time"] - answer_time <= STALL_ROUNDS * history.fleet["round_seconds"] else answer_time
+def _is_disk_current(history: History, start: Record, start_time: float) -> bool:
+    """Return whether the node starts on the disk of its last answer, soon enough after that answer's round began."""
+    answers = [item for item in history.get_replies("predict", start["node"]) if item["end_time"] < start["time"]]
+    if not answers:
+        return False
+    answer, round_seconds = max(answers, key=lambda item: item["time"]), history.fleet["round_seconds"]
+    replacements = history.get_events(start["node"], "wipe", "restore")
+    is_replaced = any(answer["time"] < event["time"] <= start["time"] for event in replacements)
+    round_time = min(history.fleet["epoch_unix_seconds"] + answer["reply"]["round"] * round_seconds, answer["time"])
+    return not is_replaced and start_time - round_time <= CURRENT_DISK_ROUNDS * round_seconds + CURRENT_DISK_SECONDS
 
 
-def _get_catch_up_seconds(history: History) -> float:
-    """During a rollout a node may wait for its fleet's whole bound. The other schedules get the smallest bound."""
+def _get_catch_up_seconds(history: History, start_time: float) -> float:
+    """During a rollout a node may wait for its fleet's whole bound, and otherwise for the smallest bound of any fleet.
+
+    A shard's history may lack the nodes that are in the rollout.
+    """
+    least_seconds = CATCH_UP_ROUNDS * history.fleet["round_seconds"]
     if history.fleet["mode"] in ("run", "attach"):
-        return CATCH_UP_ROUNDS * history.fleet["round_seconds"]
+        return least_seconds
+    statuses = select_operations(history.get_replies("status"), (start_time, start_time + least_seconds))
+    if history.fleet["mode"] != "shard" and not any(status["reply"].get("rollout") for status in statuses):
+        return least_seconds
     return min(heal["deadline"] - heal["time"] for heal in history.get_records("heal"))
 
 
 def _list_catch_up_intervals(history: History, node_id: str) -> list[Interval]:
     """Return the intervals from each start with an empty or outdated disk to its first answer, or to the bound."""
-    round_seconds, intervals = history.fleet["round_seconds"], []
-    events = history.get_events(node_id, "start", "stop", "wipe", "restore")
-    for previous, event in itertools.pairwise([None, *events]):
-        if event is None or event["action"] != "start":
-            continue
+    intervals = []
+    for event in history.get_events(node_id, "start"):
         start_time = _get_first_reply_time(history, "status", event)
-        stop_time = _get_last_ready_time(history, previous) if previous and previous["action"] == "stop" else -math.inf
-        if start_time - stop_time > CURRENT_DISK_ROUNDS * round_seconds:
+        if not _is_disk_current(history, event, start_time):
             answer_time = _get_first_reply_time(history, "predict", event)
-            intervals.append((event["time"], min(answer_time, start_time + _get_catch_up_seconds(history))))
+            intervals.append((event["time"], min(answer_time, start_time + _get_catch_up_seconds(history, start_time))))
     return intervals
 
 

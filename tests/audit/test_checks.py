@@ -287,13 +287,13 @@ def test_slow_decline_is_measured_from_the_best_baseline(records):
     assert [violation.partition(":")[0] for violation in violations][-4:] == [f"b at round {n}" for n in range(26, 30)]
 
 
-@pytest.mark.parametrize(("is_paused", "violation_count"), [(False, 2), (True, 0)])
-def test_restart_may_catch_up_only_if_the_disk_is_outdated(records, is_paused, violation_count):
+@pytest.mark.parametrize(("pause_time", "violation_count"), [(None, 2), (6, 2), (3, 0)])
+def test_restart_may_catch_up_only_if_the_disk_is_outdated(records, pause_time, violation_count):
     for record in select_records(records, "predict", "a", 12, 14):
         record["status"] = 503
-    if is_paused:
-        records = [item for item in records if not (item.get("node") == "a" and 6 <= item["time"] < 10)]
-        records.append(create_record("event", 6, node="a", action="pause"))
+    if pause_time:
+        records = [item for item in records if not (item.get("node") == "a" and pause_time <= item["time"] < 10)]
+        records.append(create_record("event", pause_time, node="a", action="pause"))
     assert len(CLIENT_CHECKS["availability"](History(records)).violations) == violation_count
 
 
@@ -389,8 +389,14 @@ def test_exemption_covers_only_its_node_and_interval(records, node_id, end_time,
     assert bool(FLEET_CHECKS["node_regression"](History(records)).violations) == is_found
 
 
-@pytest.mark.parametrize(("bound_rounds", "is_found"), [(3, False), (2, True)])
-def test_catch_up_during_changes_may_last_for_the_fleets_bound(records, bound_rounds, is_found):
+@pytest.mark.parametrize(
+    ("bound_rounds", "has_rollout", "is_found"), [(3, True, False), (2, True, True), (3, False, True)]
+)
+def test_catch_up_during_changes_may_last_for_the_fleets_bound(
+    records, monkeypatch, bound_rounds, has_rollout, is_found
+):
+    monkeypatch.setattr("audit.checks.availability.CATCH_UP_ROUNDS", 2)
+    select_records(records, "status", "a", 23, 24)[0]["reply"]["rollout"] = {"gain": 0} if has_rollout else None
     records[0]["mode"] = "changes"
     select_records(records, "heal", None, 24, 24)[0]["deadline"] = 24 + bound_rounds
     select_records(records, "predict", "b", 24, 24.35)[0]["status"] = 503

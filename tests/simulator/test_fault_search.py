@@ -10,6 +10,7 @@ import pytest
 from sheafmesh.config import FleetDefinition
 from sheafmesh.node import core
 from sheafmesh.node.core import Node
+from sheafmesh.node.readiness import Readiness
 from sheafmesh.node.rounds import RoundCounter
 from sheafmesh.sync.log import chain
 from sheafmesh.sync.log.holder import Holder
@@ -84,6 +85,20 @@ def test_fault_schedule_with_a_lost_disk_and_a_wrong_clock_breaks_no_promise(see
     assert not result.failures, result.format_failures()
 
 
+@pytest.mark.parametrize("seed", [0, 1, 3, 42, 219, 492, 579, 995, 700165, 700348, 700534])
+def test_fault_schedule_with_operations_breaks_no_promise(seed):
+    """The seeds from 42 on once failed `answers`."""
+    result = run_seed(seed, "log")
+    assert not result.failures, result.format_failures()
+
+
+def test_refusal_after_a_restart_on_a_full_disk_is_found(run_events, monkeypatch):
+    events = create_event("full_disk", 7, 16), create_event("power_cut", 8, 8)
+    assert run_events(*events) == set()
+    monkeypatch.setattr(Readiness, "may_serve_stored_model", lambda *_: False)
+    assert run_events(*events) == {"availability"}
+
+
 def test_node_with_a_full_disk_does_not_fail_the_heal_of_the_others(run_events):
     """The invariant `convergence` presumes that all faults end by round 24."""
     events = create_event("partition", 4, 8), create_event("full_disk", 6, 44, targets=["b"])
@@ -136,8 +151,9 @@ def test_second_model_under_one_round_number_is_found(run_events, monkeypatch):
     assert run_events(*events) == {"version"}
 
 
-def test_old_model_that_is_marked_as_in_sync_is_found(run_events, monkeypatch):
-    monkeypatch.setattr(core, "_IN_SYNC_LIFETIME_ROUNDS", math.inf)
+@pytest.mark.parametrize("lifetime_rounds", [3.0, math.inf])
+def test_old_model_that_is_marked_as_in_sync_is_found(run_events, monkeypatch, lifetime_rounds):
+    monkeypatch.setattr(core, "_IN_SYNC_LIFETIME_ROUNDS", lifetime_rounds)
     assert run_events(create_event("full_disk", 8, 14)) == {"sync_flag"}
 
 

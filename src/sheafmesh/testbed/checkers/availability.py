@@ -32,13 +32,17 @@ def check_availability(run: Run) -> Iterable[Finding]:
 def _is_first_commit_blocked(run: Run, node: int, time: float) -> bool:
     """A process that starts on a full disk reports 2 rounds after space is freed: one to ingest, one to train.
 
-    It cannot serve its stored model meanwhile, since the disk may be an old copy.
+    Meanwhile it must serve its stored model, if that served until the exit and the disk is current and unchanged.
     """
     full_intervals = run.deployment.plan.full_disk_intervals.get(node)
     if not full_intervals:
         return False
     boot_time = max((start for start in run.start_times[node] if start <= time), default=-math.inf)
     up_time = max([0.0, *(start for start, _ in run.up_intervals[node] if start <= time)])
+    exit_time = max((end for _, end in run.up_intervals[node] if end <= boot_time), default=-math.inf)
+    is_current = boot_time not in run.outdated_boots.get(node, ()) and boot_time < run.change_times.get(node, math.inf)
+    if is_current and run.has_answered(node, exit_time - STARTUP_ROUNDS, exit_time):
+        return False
     is_outdated = any(boot_time >= outdated for outdated in run.outdated_boots.get(node, ()))
     ready_time = up_time + (run.schedule.catch_up_bound_rounds if is_outdated else STARTUP_ROUNDS)
     return not run.has_answered(node, boot_time, time) and any(

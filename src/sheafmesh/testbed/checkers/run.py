@@ -33,12 +33,16 @@ IN_FLIGHT_ROUNDS = 0.05
 class Run:
     """The input of every checker."""
 
-    def __init__(self, directories: Sequence[Path], waiting_nodes: Collection[int] = ()) -> None:
+    def __init__(
+        self, directories: Sequence[Path], waiting_nodes: Collection[int] = (), change_times: Sequence[float] = ()
+    ) -> None:
         """Merge the shards in `directories`. Raise `InputError` unless they belong to one run.
 
         `waiting_nodes` never count as cut off at a start: they have only guests, or hear peers that refuse them.
+        `change_times` has when each node gets new encoders.
         """
         self._waiting_nodes = waiting_nodes
+        self.change_times = dict(enumerate(change_times))
         self.record = load_record(directories)
         self.manifest = self.record.manifest
         self.observations = self.record.observations

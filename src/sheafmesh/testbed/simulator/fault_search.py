@@ -92,7 +92,8 @@ def run_seed(seed: int, engine: str, overrides: Sequence[str] = (), has_operatio
             index for index in range(scenario.node_count) if not deployment.build_peers(index, 0, format_address)
         }
         revoked_nodes = {operations.revocation.node} if operations.revocation else set()
-        run = Run([output_directory], waiting_nodes=peerless_nodes - operations.discovering_nodes | revoked_nodes)
+        waiting_nodes = peerless_nodes - operations.discovering_nodes | revoked_nodes
+        run = Run([output_directory], waiting_nodes, operations.rollout.install_times if operations.rollout else ())
         _check_run(
             run, link_faults + list_faults(run) + operations.list_faults(operator.acknowledgement_times), log, result
         )

@@ -2,7 +2,7 @@
 
 1. The disk restores, bit for bit, the round and the model that the node serves.
 2. On one disk, a round number names one model.
-3. A model is marked as in sync only for a few rounds after its commit.
+3. A model is marked as in sync only for two rounds after its commit.
 """
 
 import hashlib
@@ -12,11 +12,11 @@ from collections.abc import Sequence
 from sheafmesh.model.state import ModelState
 from sheafmesh.node.checkpoint import restore_model
 from sheafmesh.testbed.record.format import ProcessEventKind
-from sheafmesh.testbed.simulator.host import Host
+from sheafmesh.testbed.simulator.host import MAX_CLOCK_RATE_ERROR, Host
 from sheafmesh.testbed.simulator.observer import Observer
 
 RESTORE_CHECK_INTERVAL_COMMITS = 11
-MAX_IN_SYNC_AGE_ROUNDS = 3.5
+MAX_IN_SYNC_AGE_ROUNDS = 2.0  # By docs/guarantees.md.
 
 
 class ServingInvariants(Observer):
@@ -42,9 +42,10 @@ class ServingInvariants(Observer):
         self._check_served_model(host, time, self.served_round_count % RESTORE_CHECK_INTERVAL_COMMITS == 0)
 
     def observe_round(self, round_number: int, hosts: Sequence[Host]) -> None:
+        max_age_rounds = MAX_IN_SYNC_AGE_ROUNDS / (1 - MAX_CLOCK_RATE_ERROR)
         for host in hosts:
             is_in_sync = host.node and not host.is_paused and host.node.served and host.node.served.is_in_sync
-            if is_in_sync and round_number - self._commit_times[host.index] > MAX_IN_SYNC_AGE_ROUNDS:
+            if is_in_sync and round_number - self._commit_times[host.index] > max_age_rounds:
                 self.failures.append(f"sync_flag: at time {round_number}, {host.id} marks an old model as in sync")
 
     def _check_served_model(self, host: Host, time: float, is_disk_checked: bool) -> None:

@@ -1,9 +1,14 @@
 """A node that was promoted on trial returns to the original encoder, also after further definitions."""
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
-from sheafmesh.node.selection import Source
+from sheafmesh.node import candidates
+from sheafmesh.node.checkpoint import SELECTION_RECORD
+from sheafmesh.node.selection import Comparison, Source
+from sheafmesh.storage.types import Commit
+from tests.node.lone_node import change_encoder
 from tests.node.test_rollout import Fleet
 
 
@@ -24,3 +29,21 @@ def test_trial_node_returns_to_the_log_that_its_neighbours_have_kept(promotion_c
         fleet.change_encoders(host)
 
     assert fleet.list_served_sources(trial, 20)[-1] == (Source.SHARED,)
+
+
+def test_node_that_an_earlier_release_promoted_returns_to_the_earlier_encoders(start_node, monkeypatch):
+    lone = start_node("shared")
+    monkeypatch.setattr(candidates, "compare_candidates", lambda *_: Comparison())
+    config = lone.config
+    lone.restart_node(change_encoder(config, "radar", arguments={"hidden_sizes": [1]}))
+    lone.node.finish_rollout()
+    promoted = lone.run_rounds(4)[-1]
+    assert promoted.sources == (Source.SHARED,)
+    record = msgspec.msgpack.encode({"trained_source": "shared", "is_rollout_open": False})
+    lone.store.write_commit(Commit(promoted.round + 1, {SELECTION_RECORD: record}, ()))
+    lone.restart_node(lone.config)
+    lone.run_rounds(3)
+
+    lone.restart_node(config)
+
+    assert lone.run_rounds(3)[-1].sources == (Source.SHARED,)

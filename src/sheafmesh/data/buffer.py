@@ -45,6 +45,7 @@ class TrainingRows(NamedTuple):
     replaced_row_count: int
     evicted_row_count: int
     copy_counts: Indices
+    withdrawn_row_count: int
 
 
 class _SensorIndex:
@@ -214,5 +215,13 @@ class SampleBuffer:
         sketches = sketches if len(kept) == len(ranks) else [values[kept] for values in sketches]
         copy_counts = np.bincount(find_first_rows(self._reading_digests.values)[is_copy], minlength=len(keys))[kept]
         return TrainingRows(
-            samples, keys[kept], scenes, ranks[kept], sketches, *counts, counts[0] - counts[1] - len(keys), copy_counts
+            samples,
+            keys[kept],
+            scenes,
+            ranks[kept],
+            sketches,
+            *counts,
+            counts[0] - counts[1] - len(keys),
+            copy_counts,
+            self.withdrawn_row_count,
         )

@@ -119,6 +119,8 @@ class HeadTrainer:
             self._first_arrival = earlier.first_new_row
         if not previous_rows and private and ARRIVALS_KEY not in private:  # Release 0.1.0 trained on every row.
             earlier = EarlierRows(np.arange(len(rows)), np.zeros(len(rows), np.bool_))
+        elif not previous_rows and private and ROW_KEYS_KEY not in private:
+            earlier = row_history.infer_earlier_rows(training_rows)
         self._is_held_out = row_history.update_held_out_rows(earlier, training_rows)
         self._samples, self._keys, self._scenes, *_ = training_rows
 

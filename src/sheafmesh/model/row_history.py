@@ -63,6 +63,14 @@ def decode_markers(markers: FloatArray, keys: Digests) -> EarlierRows:
     return EarlierRows(indices, is_exact & (markers[2, before] > 0) & (markers[2, after] > 0))
 
 
+def infer_earlier_rows(rows: TrainingRows) -> EarlierRows:
+    """Return the rows of a model without markers, whose blocks each withdrawal may have moved one row further."""
+    is_held_out = validation.find_held_out_rows(rows.keys, rows.evicted_row_count)
+    for block in validation.list_blocks(is_held_out):
+        is_held_out[max(block.start, block.stop - rows.withdrawn_row_count) : block.stop] = False
+    return EarlierRows(np.arange(len(rows.keys)), is_held_out)
+
+
 def update_held_out_rows(earlier: EarlierRows, rows: TrainingRows) -> NDArray[np.bool_]:
     """Return whether each of `rows` is held out: as it was before, or as `validation.py` decides if it is new."""
     is_in_block = validation.find_held_out_rows(rows.keys, rows.evicted_row_count)

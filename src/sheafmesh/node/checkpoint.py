@@ -71,6 +71,7 @@ GAINS_RECORD = "rollout_gains"
 SERVING_RECORD = "serving"
 _ENGINE_RECORD_PREFIX = "encoder/"
 _LOCAL_RECORD_PREFIX = "local/"
+_EMPTY_MAP = msgspec.msgpack.encode({})
 
 
 class ServingState(Enum):
@@ -127,6 +128,8 @@ def convert_records(config: NodeConfig, digests: Mapping[str, str], checkpoint: 
         records |= _convert_legacy_selection(stored, records)
     new_sensors = [sensor for sensor in config.sensors if stored.digests.get(sensor) != digests[sensor]]
     selection, is_compared = decode_selection(records), config.settings.encoder.rollout == "compared"
+    if "pre_trial_digests" not in msgspec.msgpack.decode(checkpoint.records.get(SELECTION_RECORD, _EMPTY_MAP)):
+        selection = replace(selection, pre_trial_digests=_infer_pre_trial_digests(stored, records))
     retained = decode_whole_retained_model(records).definition if selection.is_rollout_open else None
     if retained and not (is_compared and list_usable_sensors(config, retained)):
         retained = None
@@ -500,6 +503,13 @@ def _convert_legacy_selection(definition: ModelDefinition, records: Mapping[str,
         changes[RETAINED_MODEL_RECORD] = msgspec.msgpack.encode(saved)
         changes[RETAINED_PRIVATE_RECORD] = msgspec.msgpack.encode((saved.definition, saved.private))
     return changes
+
+
+def _infer_pre_trial_digests(definition: ModelDefinition, records: Mapping[str, bytes]) -> dict[str, str]:
+    """Earlier releases did not record promotions, so any rollout that they ended counts as one."""
+    logs = (key.split("/")[1:3] for key in records if key.startswith(_ENGINE_RECORD_PREFIX))
+    replaced = {sensor: digest for digest, sensor in logs if definition.digests.get(sensor, digest) != digest}
+    return definition.digests | replaced if replaced and not decode_selection(records).is_rollout_open else {}
 
 
 def _describe_owner(config: NodeConfig) -> dict[str, str]:

@@ -270,6 +270,8 @@ class Store(StoreReader):
                 manifest.needs_vacuum = has_tombstones or manifest.evicted_sample_count > 0
                 # Removed samples no longer show their layout, which is most likely the configured one.
                 manifest.sample_layouts = [SampleLayout(tuple(sorted(configured_names)))] if has_tombstones else []
+            query = "SELECT count(*) FROM tombstones WHERE eviction_index IS NULL"
+            (tombstone_count,) = self._connection.execute(query).fetchone()
             manifest.class_lists = self._load_model_classes()
             class_keys: dict[str, tuple[str, ...]] = dict.fromkeys(class_names, ())
             for task, (model_classes,) in manifest.class_lists.items():
@@ -284,9 +286,11 @@ class Store(StoreReader):
             self._check_sample_count(manifest)
             _, manifest.sample_bytes, manifest.arrival_checksum_sum = totals
             manifest.has_stale_sketches = None if manifest.withdrawn_sample_count else False
-            manifest.fitted_withdrawn_count = manifest.withdrawn_sample_count
             if manifest.withdrawn_sample_count:  # Any pinned model may be from before a withdrawal.
                 manifest.first_refitted_round = manifest.pin_refitted_round = None
+            else:  # Version 2 did not count them, and its models have no sketches.
+                manifest.withdrawn_sample_count = manifest.erased_sample_count = tombstone_count
+            manifest.fitted_withdrawn_count = manifest.withdrawn_sample_count
             manifest.count_withdrawals(pending_count, min_sequence=0)
 
     def _write_manifest(self, manifest: schema.Manifest) -> None:

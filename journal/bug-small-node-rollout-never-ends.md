@@ -18,7 +18,7 @@ Radar was added to 7 of 20 nodes. The two that had only a position still served 
 
 ## Fix
 
-A pool with under 100 rows is supplemented, for each changed sensor, by gains in which nothing hides a loss of that sensor.
+A pool with under 100 rows, or [too wide a margin](bug-rollout-ends-on-few-rows.md), is supplemented, for each changed sensor, by gains in which nothing hides a loss of that sensor.
 For a replaced encoder these come from nodes that have no other sensor. For an added sensor they come from nodes that change nothing
 else, and count only if the node's own pool is favourable. The worst sensor decides. The benchmark promotes no node again.
 From 0.3.0 with rounds of 2 s, it passed in one run: that rollout ended after 22 more rounds, and the camera's after 78. The failing

@@ -3,7 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from sheafmesh.node.reports import Gain, Report
+from sheafmesh.node.gains import Gain
+from sheafmesh.node.reports import Report
 from sheafmesh.node.rollout import GainPool
 from sheafmesh.node.selection import Comparison, MeshState, RetainedObservation, list_passed_gains
 from tests.support import CONFIG
@@ -18,9 +19,13 @@ def create_report(config, retained_digests, points=20):
     return Report(0, {}, pool.pool_gains([]))
 
 
+def remove_margins(gain):
+    return Gain(gain.points, gain.row_count, gain.error_gain)
+
+
 def pool_held_out_gain(report):
     pool = GainPool(RADAR_CONFIG, NEW_DIGESTS, None)
-    return pool.add_own_gains(OLD_RADAR, (Comparison(), Comparison()), [report], is_reported=True)[0]
+    return remove_margins(pool.add_own_gains(OLD_RADAR, (Comparison(), Comparison()), [report], is_reported=True)[0])
 
 
 def test_equal_comparison_is_pooled_across_a_relay():
@@ -60,7 +65,7 @@ def test_report_has_a_bounded_number_of_gains():
 
 def pool_gain_of_two_sensors(retained_digests, own_gain, reports):
     pool = GainPool(CONFIG, NEW_DIGESTS, None)
-    return pool.add_own_gains(retained_digests, (own_gain, Comparison()), reports, is_reported=True)[0]
+    return remove_margins(pool.add_own_gains(retained_digests, (own_gain, Comparison()), reports, is_reported=True)[0])
 
 
 @pytest.mark.parametrize(("position_points", "expected"), [(5, Gain(5, 400)), (-5, Gain(-5, 400)), (None, Gain())])
@@ -92,7 +97,6 @@ def test_addition_to_other_sensors_only_confirms_a_gain(own_gain, expected_row_c
     assert gain.row_count == expected_row_count
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rows that return from a neighbour count 2.8 times")
 def test_rollout_does_not_end_on_41_rows_that_cannot_exclude_a_loss():
     pool, relay = (GainPool(RADAR_CONFIG, NEW_DIGESTS, None) for _ in range(2))
     gains, reports = (Comparison(3.9, 10, 41), Comparison()), []

@@ -5,7 +5,7 @@ import pytest
 
 from sheafmesh.model.state import ModelState
 from sheafmesh.model.validation import ScoredRows
-from sheafmesh.node.reports import Gain
+from sheafmesh.node.gains import Gain
 from sheafmesh.node.selection import (
     Candidate,
     Comparison,

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from sheafmesh.model.state import ModelState
 from sheafmesh.model.validation import ScoredRows
-from sheafmesh.node.reports import Gain
+from sheafmesh.node.gains import Gain
 from sheafmesh.node.selection import (
     SELECTION,
     Candidate,

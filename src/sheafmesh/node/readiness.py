@@ -41,7 +41,8 @@ from sheafmesh.mesh.transport import Transport
 from sheafmesh.node import checkpoint
 from sheafmesh.node.definition import get_layouts
 from sheafmesh.node.external_record import CommitHistory
-from sheafmesh.node.reports import MAX_RADIUS_HOPS, Claim, Gain, ReportTable, Subject
+from sheafmesh.node.gains import Gain
+from sheafmesh.node.reports import MAX_RADIUS_HOPS, Claim, ReportTable, Subject
 from sheafmesh.node.selection import SELECTION, MeshState, has_final_weight
 from sheafmesh.node.substitute_model import ServedLogs
 from sheafmesh.sync.bound import compute_reconvergence_bound_rounds

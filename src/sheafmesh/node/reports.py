@@ -26,6 +26,7 @@ import msgspec
 from msgspec.structs import replace
 
 from sheafmesh.mesh.paths import LINK_TIMEOUT_ROUNDS
+from sheafmesh.node.gains import Gain, decode_gain, encode_gain
 
 MAX_RADIUS_HOPS = 12
 _DOWN_RADIUS_HOPS = -1
@@ -40,14 +41,6 @@ _Count = Annotated[int, msgspec.Meta(ge=0)]
 _EncodedAttestation = tuple[_Count, _Count] | None
 
 
-class Gain(NamedTuple):
-    """The fields of a new model's `Comparison` with the previous one that are pooled."""
-
-    points: Annotated[float, msgspec.Meta(ge=-1e6, le=1e6)] = 0.0
-    row_count: Annotated[float, msgspec.Meta(ge=0, le=1e9)] = 0.0
-    error_gain: Annotated[float, msgspec.Meta(ge=-200, le=200)] = 0.0
-
-
 class Report(msgspec.Struct, array_like=True, frozen=True, omit_defaults=True):
     """`attestations` has a round and a value of each `Claim`, for each log that the sender knows."""
 
@@ -55,6 +48,10 @@ class Report(msgspec.Struct, array_like=True, frozen=True, omit_defaults=True):
     attestations: dict[int, tuple[_EncodedAttestation, _EncodedAttestation, _EncodedAttestation, _EncodedAttestation]]
     gains: dict[int, Gain] = {}
     search_hops: Annotated[int, msgspec.Meta(ge=0, le=MAX_RADIUS_HOPS)] = 0
+
+
+class _EncodedReport(Report, frozen=True):
+    gains: dict[int, bytes] = {}  # type: ignore[assignment]
 
 
 class Claim(IntEnum):
@@ -80,7 +77,13 @@ class Attestation(NamedTuple):
     value: int
 
 
-_decode_report = msgspec.msgpack.Decoder(Report).decode
+_REPORT_DECODER = msgspec.msgpack.Decoder(_EncodedReport)
+
+
+def _decode_report(payload: bytes) -> Report:
+    report = _REPORT_DECODER.decode(payload)
+    gains = {key: decode_gain(gain) for key, gain in report.gains.items()}
+    return Report(report.radius_hops, report.attestations, gains, report.search_hops)
 
 
 class ReportTable:
@@ -180,4 +183,5 @@ class ReportTable:
         log_ids = [self._log_ids[subject.sensor] for subject in self._subjects[::4]]
         claims = zip(items[::4], items[1::4], items[2::4], items[3::4], strict=True)
         attestations = dict(zip(log_ids, claims, strict=True))
-        return msgspec.msgpack.encode(Report(radius_hops, attestations, dict(gains), search_hops))
+        encoded_gains = {key: encode_gain(gain) for key, gain in gains.items()}
+        return msgspec.msgpack.encode(_EncodedReport(radius_hops, attestations, encoded_gains, search_hops))

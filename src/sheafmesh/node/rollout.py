@@ -9,14 +9,15 @@ a node without a RETAINED candidate from serving that log.
 
 import math
 import zlib
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 import msgspec
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.node.definition import get_log_ids
-from sheafmesh.node.reports import Gain, Report
-from sheafmesh.node.selection import SELECTION, Comparison
+from sheafmesh.node.gains import Gain, combine_gains, create_direction
+from sheafmesh.node.reports import Report
+from sheafmesh.node.selection import SELECTION, Comparison, excludes_loss, is_favorable
 
 _GAIN_COUNT = 2  # The length of `RetainedObservation.gains`.
 # A report has at most this many gains: the node's own, and those of its neighbours with the most rows.
@@ -33,6 +34,7 @@ class GainPool:
         self._tasks, self._log_ids = sorted(config.tasks), get_log_ids(digests)
         self._digests = {sensor: digests[sensor] for sensor in config.sensors}
         self._own_gains = msgspec.msgpack.decode(record, type=dict[int, Gain]) if record else {}
+        self._direction = create_direction(config.id)
         self._compared_keys: list[int] = []
         self.record = record
 
@@ -63,7 +65,7 @@ class GainPool:
         sensor_keys = [self._compute_keys(retained_digests, [sensor]) for sensor in changed]
         has_added_sensor = any(sensor not in retained_digests for sensor in changed)
         own_gains = {
-            key: Gain(gain.points, gain.row_count, gain.error_gain)
+            key: Gain(gain.points, gain.row_count, gain.error_gain, gain.margin, gain.error_margin, self._direction)
             for key, gain in zip(self._compared_keys, gains, strict=True)
         }
         losses = {
@@ -104,8 +106,8 @@ class GainPool:
         gains = [report.gains[key] for report in reports if key in report.gains]
         # The neighbours' rows overlap, so only the largest count is taken.
         row_count = SELECTION.hop_discount * max((item.row_count for item in gains), default=0.0)
-        neighbor_gain = _combine_gains(gains)._replace(row_count=row_count)
-        gain = _combine_gains([neighbor_gain, own_gain or self._own_gains.get(key, Gain())])
+        neighbor_gain = combine_gains(gains)._replace(row_count=row_count)
+        gain = combine_gains([neighbor_gain, own_gain or self._own_gains.get(key, Gain())])
         return gain._replace(row_count=math.floor(gain.row_count)) if gain.row_count >= 1 else Gain()
 
 
@@ -114,18 +116,12 @@ def _supplement_gain(gain: Gain, sensor_gains: Sequence[Gain], has_added_sensor:
 
     What an added sensor is worth depends on the node's other sensors, so `sensor_gains` can only confirm its gain.
     """
-    is_favorable = gain.row_count > 0 and gain.points >= 0 and gain.error_gain >= SELECTION.min_error_gain
-    if gain.row_count >= SELECTION.min_rollout_row_count or (has_added_sensor and not is_favorable):
+    has_weight = gain.row_count >= SELECTION.min_rollout_row_count
+    is_decided = has_weight and excludes_loss(gain) if is_favorable(gain) else has_weight or has_added_sensor
+    if is_decided or not sensor_gains:
         return gain
-    worst = Gain(*map(min, zip(*sensor_gains, strict=True)))
-    combined = _combine_gains([gain, worst])._replace(row_count=worst.row_count)
+    points, row_counts, error_gains, margins, error_margins, directions = zip(*sensor_gains, strict=True)
+    margin, direction = max(zip(margins, directions, strict=True))
+    worst = Gain(min(points), min(row_counts), min(error_gains), margin, max(error_margins), direction)
+    combined = combine_gains([gain, worst])._replace(row_count=worst.row_count)
     return combined if worst.row_count > gain.row_count else gain
-
-
-def _combine_gains(gains: Iterable[Gain]) -> Gain:
-    """Return the mean of `gains`, weighted by their rows, and the sum of the rows."""
-    items = list(gains)
-    if not (row_count := sum(item.row_count for item in items)):
-        return Gain()
-    points = sum(item.points * item.row_count for item in items) / row_count
-    return Gain(points, row_count, round(sum(item.error_gain * item.row_count for item in items) / row_count))

@@ -33,7 +33,7 @@ from msgspec.structs import replace
 from sheafmesh.model.state import ModelState
 from sheafmesh.model.validation import PARAMETERS as VALIDATION
 from sheafmesh.model.validation import FitErrors, ScoredRows, TaskScore
-from sheafmesh.node.reports import Gain
+from sheafmesh.node.gains import Gain
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks import SCORE_METRIC, Task
 from sheafmesh.tasks.drift.tracking import DriftState
@@ -47,6 +47,8 @@ class SelectionParameters:
     min_rollout_row_count: int = 100
     passed_round_count: int = 10
     """A rollout ends after this many consecutive rounds with a pooled gain of at least 0 on `min_rollout_row_count`."""
+    one_sided_fraction: float = 0.82
+    """This fraction of a margin gives a lower bound with a confidence of 95%."""
     hop_discount: float = 0.8
     """The factor on the neighbours' pooled rows. A node's own rows return to it, so they count up to 2.8 times."""
     min_error_gain: float = -10.0
@@ -245,7 +247,8 @@ def select_candidate(previous: Selection, observation: Observation, mesh: MeshSt
     if retained and previous.is_rollout_open:
         # A substitute serves only for as long as the node would open a rollout for it.
         is_sufficient = previous.is_substitute and not _is_substitute_preferred(retained.gains[0], observation, mesh)
-        has_passed = retained.has_readings and (is_sufficient or any(list_passed_gains(retained, mesh)))
+        is_log_trained = _has_evidence(previous, observation, SELECTION.min_evidence_fraction)
+        has_passed = retained.has_readings and (is_sufficient or any(list_passed_gains(retained, mesh, is_log_trained)))
         rollout = replace(
             previous,
             trained_source=trained_source,
@@ -299,14 +302,32 @@ def blend_models(trained: ModelState, retained: ModelState) -> ModelState:
     return ModelState(trained.encoders, trained.private, blend=retained.blend or retained)
 
 
-def list_passed_gains(retained: RetainedObservation, mesh: MeshState) -> list[bool]:
+def list_passed_gains(retained: RetainedObservation, mesh: MeshState, is_log_trained: bool = True) -> list[bool]:
     """Return for each gain whether it speaks for the new encoders. A validation file overrides the neighbours."""
     if retained.is_validated:
         return [own.points >= 0 for own in retained.gains]
     return [
-        _is_acceptable(pooled) and pooled.row_count >= SELECTION.min_rollout_row_count and not own.is_negative
+        is_favorable(pooled)
+        and pooled.row_count >= SELECTION.min_rollout_row_count
+        and excludes_loss(pooled, is_log_trained)
+        and not own.is_negative
         for own, pooled in zip(retained.gains, mesh.pooled_gains, strict=True)
     ]
+
+
+def is_favorable(gain: Gain) -> bool:
+    """Return whether the new encoders are as good as the retained ones on the pooled rows."""
+    return gain.row_count > 0 and gain.points >= 0 and gain.error_gain >= SELECTION.min_error_gain
+
+
+def excludes_loss(gain: Gain, is_log_trained: bool = True) -> bool:
+    """Return whether the lower bound of `gain` is no relevant loss.
+
+    The squared error needs far fewer rows, but a log that is still training can match it at a lower score.
+    """
+    points = gain.points - SELECTION.one_sided_fraction * gain.margin
+    error_gain = gain.error_gain - SELECTION.one_sided_fraction * gain.error_margin
+    return points >= SELECTION.min_loss_points or (is_log_trained and error_gain >= SELECTION.min_error_gain)
 
 
 def has_final_weight(pooled: Gain) -> bool:
@@ -378,7 +399,7 @@ def _is_rollout_finished(
     is_worse = gain.is_negative and gain.points < SELECTION.min_loss_points
     is_resumed = retained.is_undone and (retained.is_blend or observation.has_jumped or not is_worse)
     # The earlier logs may be lost, or on holders that the node cannot reach. It has deleted those of older trials.
-    is_trained = all(2 * count >= rollout.evidence.get(sensor, 0) for sensor, count in observation.evidence.items())
+    is_trained = _has_evidence(rollout, observation, 0.5)
     is_trained &= bool(rollout.pre_trial_digests) or min(observation.evidence.values(), default=0) > 0
     is_resumed |= rollout.is_trial_undone and is_trained and not is_worse
     is_outdated = mesh.has_missed_rollout and not rollout.has_served_retained
@@ -401,11 +422,12 @@ def _is_superseded(previous: Selection, observation: Observation, mesh: MeshStat
     has_pooled_error = has_weight and pooled.error_gain >= SELECTION.min_error_gain
     has_lower_error = gain.row_count > 0 and (has_pooled_error or gain.error_gain > gain.error_margin / 2)
     is_own_better = has_less_evidence and gain.points >= 0 and has_lower_error
-    return is_own_better or (has_weight and _is_acceptable(pooled) and not gain.is_negative)
+    return is_own_better or (has_weight and is_favorable(pooled) and not gain.is_negative)
 
 
-def _is_acceptable(gain: Gain) -> bool:
-    return gain.points >= 0 and gain.error_gain >= SELECTION.min_error_gain
+def _has_evidence(rollout: Selection, observation: Observation, fraction: float) -> bool:
+    """Return whether each log has at least `fraction` of the evidence behind RETAINED."""
+    return all(count >= fraction * rollout.evidence.get(sensor, 0) for sensor, count in observation.evidence.items())
 
 
 def compute_residuals(task: Task, labels: FloatArray, predictions: FloatArray) -> FloatArray:

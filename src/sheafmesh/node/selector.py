@@ -20,8 +20,9 @@ from sheafmesh.node import checkpoint
 from sheafmesh.node.candidates import CandidateTrainer, RoundCandidates
 from sheafmesh.node.definition import get_log_ids, list_usable_sensors
 from sheafmesh.node.ensemble_trainer import Ensemble
+from sheafmesh.node.gains import Gain
 from sheafmesh.node.local_model import SharedRound
-from sheafmesh.node.reports import Gain, Report
+from sheafmesh.node.reports import Report
 from sheafmesh.node.rollout import GainPool
 from sheafmesh.node.saved_model import PinnedModel
 from sheafmesh.node.selection import (
@@ -30,6 +31,7 @@ from sheafmesh.node.selection import (
     Selection,
     Source,
     blend_models,
+    is_favorable,
     list_passed_gains,
     select_candidate,
 )
@@ -37,8 +39,8 @@ from sheafmesh.node.status import MeshGain, RolloutStatus, ServedModel
 from sheafmesh.node.substitute_model import ServedLogs
 
 _UNDECIDABLE_ROLLOUT_ACTION = (
-    f"the rollout cannot end on a weight below {SELECTION.min_rollout_row_count} independent labelled rows, and "
-    "consecutive frames have none: set validation_file in node.toml, or run `sheafmesh models promote`"
+    "the rollout has too few independent labelled rows to exclude a loss so far, and consecutive frames have none: "
+    "set validation_file in node.toml, or run `sheafmesh models promote`"
 )
 
 _logger = logging.getLogger(__name__)
@@ -228,7 +230,12 @@ class Selector:
             return None
         held_out, arrivals = self._durable.pooled_gains
         compared, row_count = self._durable.fitted.observation.retained, max(held_out.row_count, arrivals.row_count)
-        is_undecidable = compared and not compared.is_validated and row_count < SELECTION.min_rollout_row_count
+        is_inconclusive = not self.selection.passed_round_count and any(
+            is_favorable(pooled) and pooled.row_count >= SELECTION.min_rollout_row_count and not own.is_negative
+            for own, pooled in zip(compared.gains if compared else (), (held_out, arrivals), strict=False)
+        )
+        is_inconclusive |= row_count < SELECTION.min_rollout_row_count
+        is_undecidable = compared and not compared.is_validated and is_inconclusive
         return RolloutStatus(
             sensors=self._new_sensors,
             previous_round=self._retained_round,

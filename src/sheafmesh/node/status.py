@@ -62,8 +62,8 @@ class RolloutStatus(Struct, frozen=True, kw_only=True):
     """The node trains new encoders for `sensors`, and serves the encoders of `previous_round`.
 
     `gain` is the new model's score minus the served one's, pooled over the nodes nearby with the weight `row_count`.
-    It is measured on held-out rows, and `arrival_gain` on new samples. `required_action` is set while both weights are
-    too small to end the rollout.
+    It is measured on held-out rows, and `arrival_gain` on new samples. `required_action` is set while the rows are
+    too few to end the rollout.
     """
 
     sensors: tuple[str, ...]

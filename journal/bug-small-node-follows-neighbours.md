@@ -1,0 +1,16 @@
+# A node with few labels follows its neighbours to an encoder that is worse for it
+
+- State: given up: A node with too few labels to compare encoders ends a rollout on its neighbours' gain, and lost up to 7 points with 12 labels; a `validation_file` prevents that.
+- Rank: 3
+- Promises: P174
+- Scripts: none
+- Found by: the replays in bug-rollout-ends-on-few-rows.md
+- Tests: `tests/node/test_gain_margins.py::test_small_node_does_not_follow_its_neighbours_to_an_encoder_that_is_worse_on_its_rows`
+
+**How it showed.** Of 41 nodes with 12 labels, 4 lost 3.4 to 6.9 points at the switch. One with 300 lost 2.6. The test shows the rule's decision, not that loss.
+
+**Cause.** The pool excludes a loss of its mean, not of each node. Such a node holds out one or two rows, and its
+[earlier models](ensemble.md) end with their encoder.
+
+**Why it stays.** If two models differ on a tenth of the rows, excluding 2 points takes about 700 of the node's own. To require that would
+keep [nearly every node's rollout](bug-small-node-rollout-never-ends.md) open, also where its neighbours gain 20 points.

@@ -237,7 +237,7 @@ class CandidateTrainer:
         lost_evidence = {
             sensor: previous.evidence.get(sensor, 0.0)
             for sensor, log in logs.items()
-            if (is_switched or log.has_lost_fork) and _is_distant(old.encoders[sensor], trained.model.encoders[sensor])
+            if (is_switched or log.has_lost_fork) and is_distant(old.encoders[sensor], trained.model.encoders[sensor])
         }
         if not old.private or not lost_evidence:
             return False
@@ -290,7 +290,7 @@ class CandidateTrainer:
         return Candidate(source, result.model, scores, scored_rows, result.fit_errors, result.drift)
 
 
-def _is_distant(old: FloatArray, new: FloatArray) -> bool:
+def is_distant(old: FloatArray, new: FloatArray) -> bool:
     return bool(np.linalg.norm(new - old) > JUMP.min_distance * np.linalg.norm(old))
 
 

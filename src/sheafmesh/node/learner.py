@@ -8,7 +8,8 @@ from sheafmesh.model.scheduling import Scheduler
 from sheafmesh.model.state import TrainingPlan, TrainingResult
 from sheafmesh.model.trainer import Trainer
 from sheafmesh.node import checkpoint
-from sheafmesh.node.candidates import RoundCandidates
+from sheafmesh.node.candidates import RoundCandidates, is_distant
+from sheafmesh.node.definition import compute_encoder_digests, get_log_ids
 from sheafmesh.node.engines import STALKS
 from sheafmesh.node.local_model import LabelCoupler, SharedRound
 from sheafmesh.node.saved_model import encode_arrays
@@ -68,16 +69,18 @@ class Learner:
             config, STALKS[config.settings.sheaf.mode], sheaf_state, seed, private, self._trainer.count_scenes
         )
         self._private: Mapping[str, FloatArray] = private
+        self._log_ids = get_log_ids(compute_encoder_digests(config.fleet))
+        self._encoders: Mapping[str, FloatArray] = {}
         self._sheaf_budget_bytes = int(SHEAF_BUDGET_SHARE * config.fleet.budget_bytes)
 
     def run_round(self, job: JobInput) -> JobResult:
         """Train for one round."""
         for batch in job.new_samples:
             self._trainer.add_samples(batch)
-        self._sheaf.start_round(job.round, job.link_secrets, job.projections, job.is_serving)
-        neighbor_reports = self._sheaf.get_rotation_reports()
         encoders = job.get_encoders()
         plan = job.get_training_plan()
+        self._start_sheaf_round(job, encoders, plan)
+        neighbor_reports = self._sheaf.get_rotation_reports()
         initial_weights = {sensor: retired.initial_weights for sensor, retired in plan.retired_logs.items()}
         training = self._trainer.train_round(
             {**encoders, **initial_weights}, self._private, self._sheaf, plan, neighbor_reports, job.is_serving
@@ -99,3 +102,11 @@ class Learner:
             training = replace(training, updates=updates)
         link_weights = self._sheaf.get_link_weights()
         return JobResult(job.round, training, records, projections, link_weights, fitted, job.create_snapshots())
+
+    def _start_sheaf_round(self, job: JobInput, encoders: Mapping[str, FloatArray], plan: TrainingPlan) -> None:
+        """Head sections are in the space of their encoders, so those of another branch would misdirect the heads."""
+        previous, self._encoders = self._encoders or encoders, encoders
+        if any(log.has_lost_fork and is_distant(previous[name], encoders[name]) for name, log in plan.evidence.items()):
+            self._sheaf.remove_head_sections()
+        log_nonces = {self._log_ids[sensor]: position.entry_id[0] for sensor, position in plan.positions.items()}
+        self._sheaf.start_round(job.round, job.link_secrets, job.projections, job.is_serving, log_nonces)

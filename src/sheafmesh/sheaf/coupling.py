@@ -5,7 +5,7 @@ the worker thread.
 """
 
 import hashlib
-from collections.abc import Callable, Hashable, Mapping
+from collections.abc import Callable, Hashable, Iterable, Mapping
 from contextlib import suppress
 from functools import partial
 from typing import Any
@@ -21,6 +21,7 @@ from sheafmesh.sheaf.fragments import FRAGMENT_OVERHEAD_BYTES, FragmentLink
 from sheafmesh.sheaf.messages import (
     Projection,
     decode_fragment,
+    decode_log_nonces,
     decode_message,
     decode_stored_projections,
     encode_message,
@@ -35,7 +36,7 @@ from sheafmesh.tasks import get_tasks
 from sheafmesh.tasks.stalk import Matrix
 
 MESSAGE_OVERHEAD_BYTES = PAYLOAD_OVERHEAD_BYTES + SHEAF_ROUND_BYTES
-_FRAMING_BYTES = 5  # Of `encode_message`, at most.
+_COUNT_BYTES = 2  # What the number of its projections can add to an empty message.
 
 StalkFactory = Callable[[StalkContext], Stalk]
 
@@ -82,6 +83,7 @@ class Sheaf:
         restored = msgspec.msgpack.decode(state, type=_State) if state and create_stalk else _State()
         stored, rng = decode_stored_projections(restored.sections), np.random.default_rng(seed)
         self._stalks: dict[str, Stalk] = {}
+        self._create_stalk, self._contexts = create_stalk, list[StalkContext]()
         if create_stalk:
             tasks = get_tasks(config)
             for name in config.fleet.tasks:
@@ -92,6 +94,7 @@ class Sheaf:
                 if count_scenes:
                     context = context._replace(count_scenes=partial(count_scenes, name))
                 self._stalks[name] = create_stalk(context)
+                self._contexts.append(context)
         self._max_stale_rounds = config.fleet.max_stale_rounds
         self._reports = restored.reports
         self._stored_beam_head = private.get("beam")
@@ -99,9 +102,17 @@ class Sheaf:
         if any(link.get("payload") for link in restored.links.values()):
             self._migration_round_count = PARAMETERS.migration_round_count
         self._round = 0
+        self._log_nonces: Mapping[int, int] = {}
         self._fragment_links: dict[str, FragmentLink] = {}
         self.label_sections: dict[str, Matrix | None] = {}  # The latest results of `couple_labels`.
         self._sent_rounds: dict[str, dict[Hashable, int]] = {}  # By peer and `Projection.key`. None is any message.
+
+    def remove_head_sections(self) -> None:
+        """Call it before `start_round` if the encoders have moved to a distant branch."""
+        if self._create_stalk:
+            for context in self._contexts:
+                state = _select_labels(self._stalks[context.task].get_state())
+                self._stalks[context.task] = self._create_stalk(context._replace(state=state))
 
     def start_round(
         self,
@@ -109,16 +120,18 @@ class Sheaf:
         link_secrets: Mapping[str, bytes],
         received: Mapping[str, bytes],
         is_serving: bool = True,
+        log_nonces: Mapping[int, int] | None = None,
     ) -> None:
         """Take the current links and their new, validated payloads.
 
         A node that is not serving only relays, because its heads may rest on encoders that are still catching up.
+        A peer's head sections are ignored if it serves another log than one of `log_nonces`, by log id.
         """
         if not self._stalks:
             return
         links = self._fragment_links if round_number - self._round <= self._max_stale_rounds else {}
         self._fragment_links = {peer_id: links.get(peer_id) or FragmentLink() for peer_id in link_secrets}
-        self._round = round_number
+        self._round, self._log_nonces = round_number, log_nonces or {}
         self._sent_rounds = {peer_id: self._sent_rounds.get(peer_id, {}) for peer_id in link_secrets}
         messages = {peer_id: decode_message(received[peer_id]) for peer_id in link_secrets if peer_id in received}
         for peer_id, message in messages.items():
@@ -126,6 +139,9 @@ class Sheaf:
                 with suppress(ValueError):  # `validate_message` cannot check a part of a projection.
                     payload = self._fragment_links[peer_id].add_fragment(fragment)
                     message.projections.extend(decode_message(payload).projections)
+            peer_nonces = decode_log_nonces(received[peer_id])
+            if any(self._log_nonces.get(log_id, nonce) != nonce for log_id, nonce in peer_nonces.items()):
+                message.projections[:] = _select_labels(message.projections)
         self._migration_round_count = max(self._migration_round_count - bool(messages), 0)
         reports = self._reports | {peer_id: (item.rotation_report, round_number) for peer_id, item in messages.items()}
         self._reports = {key: item for key, item in reports.items() if round_number - item[1] < self._max_stale_rounds}
@@ -155,7 +171,8 @@ class Sheaf:
         """
         messages: dict[str, bytes] = {}
         encodings = {}  # By identity, since links share projections. Each value keeps its projection alive.
-        max_bytes = min(budget_bytes - MESSAGE_OVERHEAD_BYTES, MAX_PAYLOAD_BYTES) - _FRAMING_BYTES
+        framing_bytes = len(encode_message([], log_nonces=self._log_nonces)) + _COUNT_BYTES
+        max_bytes = min(budget_bytes - MESSAGE_OVERHEAD_BYTES, MAX_PAYLOAD_BYTES) - framing_bytes
         for peer_id, sent_rounds in sorted(self._sent_rounds.items(), key=lambda item: item[1].get(None, -1)):
             projections = [item for stalk in self._stalks.values() for item in stalk.get_projections(peer_id)]
             parts: dict[Hashable, bytes] = {}
@@ -172,7 +189,7 @@ class Sheaf:
                     if not self._fragment_links[peer_id].is_sending:
                         sent_rounds[item.key] = self._round
                     break
-            payload = encode_message(parts.values(), rotation_report, fragment)
+            payload = encode_message(parts.values(), rotation_report, fragment, self._log_nonces)
             if (budget_bytes := budget_bytes - len(payload) - MESSAGE_OVERHEAD_BYTES) < 0:
                 break
             messages[peer_id] = payload
@@ -197,6 +214,11 @@ class Sheaf:
             migration_round_count=self._migration_round_count,
         )
         return msgspec.msgpack.encode(state)
+
+
+def _select_labels(projections: Iterable[Projection]) -> list[Projection]:
+    """Return the sections that do not depend on the encoders."""
+    return [item for item in projections if item.space == "labels"]
 
 
 def _select_task(projections: list[Projection], task: str) -> list[Projection]:

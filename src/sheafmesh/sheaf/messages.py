@@ -1,6 +1,6 @@
 """The sheaf's wire format: matrices with 8-bit values, and one byte for the drift correction."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import Annotated, Literal, NamedTuple, get_args
 
 import msgspec
@@ -60,6 +60,7 @@ class _EncodedMessage(NamedTuple):
     report_code: Annotated[int, Meta(ge=0, le=QUANTIZATION_LEVELS)]
     projections: list[_EncodedProjection]
     fragment: Fragment | None = None
+    log_nonces: Mapping[int, int] = {}
 
 
 _DECODER = msgspec.msgpack.Decoder(_EncodedMessage)
@@ -80,18 +81,22 @@ def encode_projection(projection: Projection) -> bytes:
 
 
 def encode_message(
-    encoded_projections: Iterable[bytes], rotation_report: float = 0.0, fragment: Fragment | None = None
+    encoded_projections: Iterable[bytes],
+    rotation_report: float = 0.0,
+    fragment: Fragment | None = None,
+    log_nonces: Mapping[int, int] | None = None,
 ) -> bytes:
     """Join results of `encode_projection`."""
     report_code = int(rotation_report * QUANTIZATION_LEVELS)
     fields = report_code, [msgspec.Raw(item) for item in encoded_projections]
-    return msgspec.msgpack.encode((*fields, fragment) if fragment else fields)
+    optional_fields = (fragment, log_nonces) if log_nonces else (fragment,) if fragment else ()
+    return msgspec.msgpack.encode((*fields, *optional_fields))
 
 
 def decode_message(payload: bytes) -> Message:
     """Return the message in `payload`. Raise `ValueError` if it is malformed or a value is out of range."""
     try:
-        report_code, encoded, _ = _DECODER.decode(payload)
+        report_code, encoded, *_ = _DECODER.decode(payload)
         if len({(item.task, item.space) for item in encoded}) < len(encoded):
             raise ValueError("a task's space occurs twice")
         return Message([_decode_projection(item) for item in encoded], report_code / QUANTIZATION_LEVELS)
@@ -102,6 +107,11 @@ def decode_message(payload: bytes) -> Message:
 def decode_fragment(payload: bytes) -> Fragment | None:
     """Return the fragment of a `payload` that `decode_message` accepts, if it has one."""
     return _DECODER.decode(payload).fragment
+
+
+def decode_log_nonces(payload: bytes) -> Mapping[int, int]:
+    """Return, by log id, the nonce of the log behind each encoder of the sender of such a `payload`."""
+    return _DECODER.decode(payload).log_nonces
 
 
 def decode_stored_projections(payload: bytes) -> list[Projection]:

@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 1
 - Promises: P100, P104, P112
-- Scripts: none
+- Scripts: `logarithm_unit_breaks_frozen_backbone`
 - Found by: the journal
 - Tests: `tests/model/test_logarithm_encoders.py`, `tests/data/test_encoder_inputs.py::test_logarithm_far_from_zero_gets_the_exact_readings_in_another_unit`
 
@@ -28,3 +28,8 @@ With constant features, the readings show which rows are independent.
 ## Cost
 
 It needs `format_version = 4`. A node whose powers move by about four deviations changes its unit, as it would its offset.
+
+## Attempts that failed
+
+Centring for every encoder took a backbone that was pretrained on -80 dB from 93 to 45. An encoder with frozen or pretrained layers
+keeps its unit, and so does one whose first layer's results would grow.

@@ -80,3 +80,26 @@ def test_choice_of_raw_readings_does_not_depend_on_the_trained_weights():
     get_encoder(config.fleet, "radar").bind(np.ones_like(create_encoders(config)["radar"]))
 
     assert not fit_input_stages(config, create_samples(5), {})
+
+
+def build_frozen_encoder(input_shape, embedding_size):
+    encoder = LogarithmEncoder(input_shape, embedding_size)
+    encoder[0].requires_grad_(False)
+    return encoder
+
+
+def build_encoder_with_statistics(input_shape, embedding_size):
+    encoder = LogarithmEncoder(input_shape, embedding_size).insert(0, nn.BatchNorm1d(*input_shape))
+    encoder[0].running_mean.fill_(-14)
+    return encoder
+
+
+def build_pretrained_encoder(input_shape, embedding_size):
+    encoder = LogarithmEncoder(input_shape, embedding_size)
+    encoder[0].weight.data = 0.2 * torch.randn(32, 1) * torch.randn(*input_shape)
+    return encoder
+
+
+@pytest.mark.parametrize("factory", [build_frozen_encoder, build_encoder_with_statistics, build_pretrained_encoder])
+def test_layers_that_were_trained_on_a_logarithm_keep_its_unit(factory):
+    assert not fit_input_stages(build_radar_config(factory), create_samples(-14), {})

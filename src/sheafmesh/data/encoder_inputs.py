@@ -86,16 +86,19 @@ def compute_input_gain(encoder: nn.Module, normalized: Tensor) -> float:
 def choose_logarithm_unit(encoder: nn.Module, raw: Tensor, current_unit: float) -> float:
     """Return the power of 2 by which to divide raw readings. It is 1 unless that only centres their logarithm.
 
-    On a logarithm that is far from 0, a few steps turn off all units of the first layer.
+    On a logarithm that is far from 0, a few steps turn off all units of the first layer. A layer that is frozen,
+    or whose results the unit would not shrink, expects that logarithm.
     """
     finder = _trace_inputs(encoder, raw, is_complete=True)
-    if finder.operand is None or not finder.is_logarithm:
+    has_frozen_layer = any(item.ndim > 1 and not item.requires_grad for item in encoder.parameters())
+    if finder.operand is None or not finder.is_logarithm or has_frozen_layer:
         return 1.0
     is_finite = finder.operand.isfinite()
     errors, raw_values = {}, finder.operand[is_finite]
     median_unit = float(raw.abs().nanmedian().log2().round().exp2())
     for unit in (current_unit, 1.0, median_unit):
-        operand = _trace_inputs(encoder, raw / unit, is_complete=True).operand
+        shifted = _trace_inputs(encoder, raw / unit, is_complete=True)
+        operand = shifted.operand if unit == 1 or shifted.result_magnitude <= finder.result_magnitude else None
         if operand is not None and operand.is_floating_point() and operand.shape == is_finite.shape:
             values = operand[is_finite]
             if len(values) > 1 and (values - raw_values).std() <= MAX_OFFSET_DEVIATION * raw_values.std():
@@ -126,6 +129,7 @@ class _OperandFinder(TorchDispatchMode):  # type: ignore[no-untyped-call]
         super().__init__()  # type: ignore[no-untyped-call]
         self.operand: Tensor | None = None
         self.divisor: Tensor | None = None  # Of the operand, if it is large.
+        self.result_magnitude = 0.0  # The mean of the operator that takes the operand.
         self.is_logarithm = False
         self._is_complete = is_complete
         self._from_trainable = index_tensors(
@@ -150,7 +154,7 @@ class _OperandFinder(TorchDispatchMode):  # type: ignore[no-untyped-call]
         name = func.overloadpacket.__name__.rstrip("_")
         has_parameter = any(item in self._from_parameters and item not in self._from_inputs for item in addresses)
         is_scaling = name in _ARITHMETIC_NAMES and addresses.isdisjoint(self._from_trainable)
-        if operands and has_parameter and not is_scaling and self.operand is None:
+        if is_first_layer := bool(operands) and has_parameter and not is_scaling and self.operand is None:
             self.operand = max(operands, key=Tensor.numel).clone()
             if not self._is_complete:
                 self.record_logarithm(tensors)
@@ -158,6 +162,8 @@ class _OperandFinder(TorchDispatchMode):  # type: ignore[no-untyped-call]
                     self.divisor = tensors[-1] if _is_large(tensors[-1].abs().min()) else None
                 raise _OperandFoundError
         result = func(*args, **(kwargs or {}))
+        if is_first_layer:
+            self.result_magnitude = float(list_dense_tensors(result)[0].abs().double().nanmean())
         tables = [self._from_parameters, self._from_trainable, self._from_inputs]
         for derived in tables if name in _LOGARITHM_NAMES else [*tables, self._without_logarithm]:
             if not addresses.isdisjoint(derived):

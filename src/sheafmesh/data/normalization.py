@@ -49,18 +49,19 @@ def fit_input_states(
     encoders: Mapping[str, nn.Module],
     rescaled_sensors: Collection[str] = (),
     rows: NDArray[np.intp] | None = None,
+    pretrained_sensors: Collection[str] = (),
 ) -> dict[str, FloatArray]:
     """Return `private` with each sensor's state fitted to `samples`. A state that needs no change is the same array.
 
     A sensor has no state if its readings reach the encoder unchanged. `rescaled_sensors` get unit RMS anyway.
-    Only `rows` count, or all by default.
+    Only `rows` count, or all by default. Raw readings of `pretrained_sensors` keep their unit.
     """
     fitted, rows = dict(private), np.arange(len(samples)) if rows is None else rows
     for sensor in config.sensors:
         state = fitted.pop(get_state_key(sensor), None)
         if config.fleet.is_normalized(sensor):
             state = _fit_state(config, sensor, samples, rows, state, encoders[sensor], sensor in rescaled_sensors)
-            if state is not None:
+            if state is not None and not (sensor in pretrained_sensors and decode_unit(state) != 1):
                 fitted[get_state_key(sensor)] = state
     return fitted
 

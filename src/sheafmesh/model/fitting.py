@@ -30,7 +30,8 @@ def fit_input_stages(
         encoder.bind(encoder.prototype.initial_weights)  # Training must not change which inputs an encoder gets.
     modules = {sensor: encoder.module for sensor, encoder in encoders.items()}
     new_cnn_sensors = [sensor for sensor, encoder in encoders.items() if encoder.prototype.is_convolutional]
-    return fit_input_states(config, samples, private, modules, new_cnn_sensors, rows)
+    pretrained_sensors = [sensor for sensor, encoder in encoders.items() if encoder.prototype.is_fine_tuned]
+    return fit_input_states(config, samples, private, modules, new_cnn_sensors, rows, pretrained_sensors)
 
 
 def load_sensor_rows(config: NodeConfig, samples: SampleBatch) -> dict[str, SensorRows]:

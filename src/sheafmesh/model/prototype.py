@@ -57,10 +57,15 @@ class Prototype:
     cache_names: frozenset[str] = frozenset()
 
     @property
+    def is_fine_tuned(self) -> bool:
+        """Whether some shared weights are pretrained."""
+        return any(slot.anchor is not None for slot in self.weight_map.slots)
+
+    @property
     def is_convolutional(self) -> bool:
         """Whether the encoder is a CNN that trains from random weights, with no frozen layers before them."""
         slots = self.weight_map.slots
-        is_new = self.split is None and all(slot.anchor is None for slot in slots)
+        is_new = self.split is None and not self.is_fine_tuned
         return is_new and any(len(slot.shape) > 2 for slot in slots)
 
 

@@ -74,7 +74,7 @@ class SensorRows:
         self._is_cached = self._prototype.split is not None or (
             sensor in config.adapters and 0 < adapted_size <= reading_size
         )
-        self.is_fine_tuned = any(slot.anchor is not None for slot in self._prototype.weight_map.slots)
+        self.is_fine_tuned = self._prototype.is_fine_tuned
         # Pretrained layers know clean images, and an encoder that takes raw readings may need their exact values.
         is_new = self._prototype.split is None and not self.is_fine_tuned
         is_normalized = self.state is not None and decode_unit(self.state) == 1

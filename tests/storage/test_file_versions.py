@@ -124,3 +124,10 @@ def test_thinned_merge_of_deleted_idle_logs_stays_deleted(seed):
         0,
         167,
     ]
+
+
+def test_grown_file_whose_samples_are_known_takes_no_run_of_an_earlier_lap():
+    store, rng = MemoryStore(), np.random.default_rng(620)
+    for sizes in ([300], [300], [29, 34, 53, 77, 183, 218, 300]):
+        log, _ = create_route(rng), rng.random(300)
+        assert sum(count_added(store, log.select_rows(slice(size))) for size in sizes) == 300

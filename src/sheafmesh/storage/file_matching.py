@@ -271,6 +271,9 @@ class _FileMatcher:
 
     def _find_version(self, recording: _Recording) -> tuple[Pairs, int]:
         """As `Alignment.find_version`. A mere repeat needs no proof, unless a further sensor could tell it apart."""
+        row_count, pairs = self._pair_own_samples(recording)
+        if 0 < row_count == len(pairs):
+            return pairs, min(pairs.values())
         is_repeat = recording.comparison.is_nested and recording.size == self._row_count
         pairs = recording.alignment.pair_whole_file() or recording.alignment.pair_whole_recording(0)
         if pairs and (is_repeat or not self._adds_sensor(recording)):

@@ -163,6 +163,25 @@ def test_row_with_an_extra_cell_before_an_empty_column_is_refused(read_csv):
         read_csv("sensor_0,sensor_1,beam,notes", "900,4,1,", "1,200,3,2,", "902,4,3,", config=build_config((2,)))
 
 
+@pytest.mark.parametrize(
+    "lines",
+    [
+        ["sensor_0,sensor_1,beam,notes", "900,4,1,dry", "1,200,3,2,", "902,4,3,wet"],
+        ["sensor_0,sensor_1,beam,weather,notes", "900,4,1,dry", "1,200,3,2,dry", "902,4,3,wet"],
+    ],
+    ids=["only empty cell", "omitted column"],
+)
+def test_long_row_whose_last_cell_fits_the_column_before_is_refused(read_csv, lines):
+    with pytest.raises(InputError, match="line 3: more cells"):
+        read_csv(*lines, config=build_config((2,)))
+
+
+def test_stray_delimiters_and_rare_notes_shift_no_cell(read_csv):
+    for heading, end in (("", ","), (",notes", ",rain")):
+        lines = f"sensor_0,sensor_1,beam{heading}", "900,4,1", f"901,3,2{end}", "902,2,3"
+        assert len(read_csv(*lines, config=build_config((2,))).sample_ids) == 3
+
+
 def test_numbered_lists_that_may_be_points_or_coordinates_are_refused(read_csv):
     with pytest.raises(InputError, match="may be a row or a column"):
         read_csv("sensor_0,sensor_1,beam", '"[1,2]","[3,4]",1', config=build_config((-1, 2)))

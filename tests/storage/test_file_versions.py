@@ -131,3 +131,14 @@ def test_grown_file_whose_samples_are_known_takes_no_run_of_an_earlier_lap():
     for sizes in ([300], [300], [29, 34, 53, 77, 183, 218, 300]):
         log, _ = create_route(rng), rng.random(300)
         assert sum(count_added(store, log.select_rows(slice(size))) for size in sizes) == 300
+
+
+@seeds
+def test_rolling_log_with_an_edited_label_adds_its_later_rows(seed):
+    store, states = MemoryStore(), np.random.default_rng(seed).integers(4, size=700)
+    count_added(store, build_file(position=states[:300]))
+    log = build_file((np.arange(700) == 250).astype(int), position=states)
+    assert [count_added(store, log.select_rows(slice(row, row + 300))) for row in (100, 200, 300, 400)] == [
+        101,
+        *[100] * 3,
+    ]

@@ -4,6 +4,7 @@ import logging
 import re
 import statistics
 from collections.abc import Mapping, Sequence
+from functools import cache
 from pathlib import Path
 from typing import Any
 
@@ -103,7 +104,28 @@ def _select_sample_rows(table: CsvTable, types: Mapping[int, ColumnType]) -> lis
         # Where rows end in a delimiter, one that has lost a cell still has as many as there are headings.
         if len(cells) < used_count or (len(cells) < usual_count and not cells[used_count - 1]):
             raise InputError(f"line {line_number}: {len(cells)} cells for {len(headings)} headings: {cells!s:.80}")
+    _check_long_rows(rows, usual_count, len(headings))
     return rows
+
+
+def _check_long_rows(rows: Sequence[Row], usual_count: int, heading_count: int) -> None:
+    """Raise if a row has more than `usual_count` cells, and its last one fits only the column before its own."""
+
+    def classify_cell(cell: str) -> str:
+        return "0" if _NUMBER_START.match(cell) and _NUMBER.fullmatch(cell) else cell
+
+    @cache
+    def list_usual_values(index: int) -> set[str]:
+        return {classify_cell(cells[index]) for _, cells in rows if index < len(cells) == usual_count}
+
+    for line_number, cells in rows:
+        if len(cells) > usual_count and (index := min(len(cells), heading_count) - 1):
+            value = classify_cell(cells[index])
+            if value and value in list_usual_values(index - 1) and value not in list_usual_values(index):
+                raise InputError(
+                    f"line {line_number}: more cells than most rows, and {cells[index]!r:.80} fits the column before "
+                    "its own; remove the extra delimiter"
+                )
 
 
 def _list_commented_rows(table: CsvTable, types: Mapping[int, ColumnType]) -> list[Row]:

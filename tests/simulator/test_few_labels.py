@@ -49,6 +49,5 @@ def test_small_node_keeps_its_score_while_the_shared_encoder_gets_worse_for_it()
     assert run_eroding_fleet() == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a wipe erases the node's earlier models")
 def test_small_node_keeps_its_score_through_a_wipe():
     assert run_eroding_fleet(30) == []

@@ -101,7 +101,7 @@ class CandidateTrainer:
         if earlier_half := self._retained.blend if self._retained and selection.is_rollout_open else self._retained:
             earlier_half.excluded_tasks = tuple(task for task in selection.unblended_tasks if task in config.tasks)
         self._substitutes = SubstituteFinder(config, digests)
-        self._ensemble = EnsembleTrainer(config, records)
+        self.ensemble = EnsembleTrainer(config, records)
         self._retained_evidence: Mapping[str, float] = {}
         self._required_logs: Mapping[int, float] = {}
         self._outgrown_candidate: Candidate | None = None
@@ -194,7 +194,7 @@ class CandidateTrainer:
             self._local_reliability,
             blend_scores,
             self._required_logs,
-            self._ensemble.train_round(current, shared, may_add_member, self._create_candidate),
+            self.ensemble.train_round(current, shared, may_add_member, self._create_candidate),
         )
 
     def _adopt_snapshots(

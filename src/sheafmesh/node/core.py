@@ -59,7 +59,7 @@ from sheafmesh.node.limits import compute_max_link_count, verify_budget
 from sheafmesh.node.readiness import READINESS, Readiness
 from sheafmesh.node.reports import ReportTable
 from sheafmesh.node.rounds import RoundCounter, decode_confirmed_round, encode_confirmed_round
-from sheafmesh.node.saved_model import PinnedModel
+from sheafmesh.node.saved_model import PinnedModel, SavedMember
 from sheafmesh.node.selector import Selector
 from sheafmesh.node.snapshot_transfer import SnapshotTransfer
 from sheafmesh.node.status import LinkStatus, NodeStatus, ServedModel
@@ -209,6 +209,10 @@ class Node:
     def set_validation_samples(self, batch: SampleBatch) -> None:
         """Score and select the candidates on `batch`, which is never trained on. Call it before the first job."""
         self._selector.trainer.set_validation_samples(batch)
+
+    def restore_members(self, members: Sequence[SavedMember]) -> None:
+        """Take the members of `member_backup.py`, for a checkpoint that has none. Call it before the first job."""
+        self._selector.trainer.ensemble.backup = members
 
     def finish_rollout(self) -> bool:
         """Request that the new encoders serve once ready, whatever they score. Return whether there are any."""

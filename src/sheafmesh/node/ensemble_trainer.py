@@ -106,9 +106,7 @@ class _Member(RetainedModel):
 
     def verify_origin(self, positions: Mapping[str, LogPosition]) -> None:
         """Clear `saved.entry_ids` once a log has left one of them. A log names only its recent terms."""
-        if not all(
-            name in positions and positions[name].has_ancestor(item) for name, item in self.saved.entry_ids.items()
-        ):
+        if not _is_ancestor(self.saved, positions):
             self.saved = self.saved._replace(entry_ids={})
 
     def limit_evidence(self, evidence: Mapping[str, int]) -> None:
@@ -119,17 +117,21 @@ class _Member(RetainedModel):
         self.saved = self.saved._replace(evidence=self.saved.evidence | limited)
 
     def _plan_round(self, buffer: SampleBuffer, evidence: Mapping[str, int]) -> TrainingPlan:
-        is_frozen = not has_new_withdrawals(self._model.private, buffer)
+        is_frozen = bool(self._model.private) and not has_new_withdrawals(self._model.private, buffer)
         return replace(super()._plan_round(buffer, evidence), is_frozen=is_frozen, drift=self._drift)
 
 
 class EnsembleTrainer:
-    """Starts from a checkpoint's converted `records`. Only the worker thread calls it."""
+    """Starts from a checkpoint's converted `records`. Only the worker thread calls it.
+
+    The members of `backup` return once the node can take members and the logs descend from them, unless it has others.
+    """
 
     def __init__(self, config: NodeConfig, records: Mapping[str, bytes]) -> None:
         self._config, self._tasks = config, get_tasks(config)
         self._stored = checkpoint.decode_members(records)
         self._members: list[_Member] = []
+        self.backup: Sequence[SavedMember] = ()
         self._wait_round_count = ENSEMBLE.interval_round_count
 
     def train_round(
@@ -143,7 +145,8 @@ class EnsembleTrainer:
         if candidate.drift is None or not any(errors.kernel_weight for errors in candidate.fit_errors.values()):
             self._members, self._wait_round_count = [], ENSEMBLE.interval_round_count
             return Ensemble()
-        member_count = len(members)
+        members = members or self._restore_backup(current, shared)
+        self.backup, member_count = () if members else self.backup, len(members)
         members = [member for member in members if not _has_other_samples(member.saved, shared.buffer)]
         is_eligible = may_add_member and len(members) == member_count and _is_eligible(candidate, shared.buffer)
         remaining_count = self._wait_round_count - bool(shared.result.updates)
@@ -168,6 +171,20 @@ class EnsembleTrainer:
             member.refit_heads(shared, candidate.drift, create_candidate)
             self._wait_round_count = ENSEMBLE.interval_round_count
         return self._create_ensemble(current) if self._members else Ensemble()
+
+    def _restore_backup(self, current: CurrentModel, shared: SharedRound) -> list[_Member]:
+        """Their stepped weights and heads are fitted anew, so they count as frozen on the present samples."""
+        if not _is_eligible(current.candidate, buffer := shared.buffer):
+            return []
+        return [
+            _Member(
+                self._config,
+                item._replace(label_counts=_count_labels(buffer), withdrawn_count=buffer.withdrawn_row_count),
+            )
+            for item in self.backup
+            if current.has_logs and item.model.definition.digests == current.definition.digests
+            if _is_ancestor(item, shared.plan.positions)
+        ]
 
     def _has_slot(self, candidate: Candidate) -> bool:
         is_superseded = any(_is_superseded(candidate, member.candidate) for member in self._members)
@@ -215,6 +232,10 @@ def _is_eligible(candidate: Candidate, buffer: SampleBuffer) -> bool:
     """A model has no stepped weights if its encoders are costly, or if the shared ones explain its labels."""
     has_stepped_weights = any(key.startswith(STEPPED_KEY_PREFIX) for key in candidate.model.private)
     return has_stepped_weights and len(buffer.samples) <= ENSEMBLE.max_row_count
+
+
+def _is_ancestor(member: SavedMember, positions: Mapping[str, LogPosition]) -> bool:
+    return all(name in positions and positions[name].has_ancestor(item) for name, item in member.entry_ids.items())
 
 
 def _count_labels(buffer: SampleBuffer) -> dict[str, int]:

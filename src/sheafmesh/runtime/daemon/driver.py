@@ -31,6 +31,7 @@ from sheafmesh.node.limits import verify_peers
 from sheafmesh.node.status import ServedModel
 from sheafmesh.runtime.daemon.core_lease import lease_core
 from sheafmesh.runtime.daemon.erasure import Erasure, build_erasure_error
+from sheafmesh.runtime.daemon.member_file import read_member_backup, write_member_backup
 from sheafmesh.runtime.daemon.model_archive import ModelArchive
 from sheafmesh.runtime.daemon.node_clock import read_node_seconds
 from sheafmesh.runtime.daemon.record_file import RecordFile
@@ -109,6 +110,7 @@ class NodeDriver:
                 self._scheduler,
                 self._record_file.record,
             )
+            self.node.restore_members(read_member_backup(config))
             keep_replaced_definition(config, checkpoint.records if checkpoint else {})
             if config.validation_file is not None:
                 self.node.set_validation_samples(load_validation_samples(config, config.validation_file))
@@ -443,6 +445,7 @@ class NodeDriver:
                 with suppress(StorageError):
                     self._record_file.write_record(failure_record)
                 raise
+            write_member_backup(self.config, commit)
 
         try:
             await self.run_on_storage_thread(store_commit)

@@ -19,12 +19,17 @@ _CHECKSUM_BYTES = 4
 _HEADER = struct.Struct("<QI")
 
 
+def get_external_path(config: NodeConfig, extension: str) -> Path:
+    """Return the path of `identity_file` with a further `extension`."""
+    # `load_node_config` makes `identity_file` absolute. A relative one is taken as a sibling of the data directory.
+    return Path(config.data_directory).parent / f"{config.identity_file}.{extension}"
+
+
 class RecordFile:
     """Creates the file if it is missing, or raises `StorageError`. `record` is the latest record, or None."""
 
     def __init__(self, config: NodeConfig) -> None:
-        # `load_node_config` makes `identity_file` absolute. A relative one is taken as a sibling of the data directory.
-        self.path = Path(config.data_directory).parent / f"{config.identity_file}.state"
+        self.path = get_external_path(config, "state")
         try:
             if not self.path.exists() or self.path.stat().st_size < 2 * SLOT_BYTES:
                 self._allocate_slots()

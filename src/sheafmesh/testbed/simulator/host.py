@@ -15,6 +15,7 @@ from typing import Protocol
 from sheafmesh.data.loading import load_training_samples
 from sheafmesh.mesh.revocation import Revocation
 from sheafmesh.node.core import JobResult, Node
+from sheafmesh.node.member_backup import decode_member_backup, encode_member_backup
 from sheafmesh.node.status import NodeStatus
 from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.storage.store import Store
@@ -93,6 +94,8 @@ class Host:
         """An error of the wall clock beyond the plan's, for tests."""
         self.external_record: bytes | None = None
         """Outlives `replace_disk`, as the file beside a node's identity does."""
+        self.member_backup: bytes | None = None
+        """Outlives `replace_disk` too."""
         self._pending_record = b""
         self._revocations: list[Revocation] = []
         self._is_disk_kept = True
@@ -121,6 +124,7 @@ class Host:
         identity, checkpoint = deployment.get_identity(self.index), self.store.load_checkpoint()
         boot_id, now = self._rng.randbytes(8), self._read_clock()
         self.node = Node(config, identity, checkpoint, boot_id, now, unix_time, None, self.external_record)
+        self.node.restore_members(decode_member_backup(self.member_backup) if self.member_backup else ())
         self.node.revocations.add_revocations(self._revocations, self._now)
         self._environment.observer.observe_process_event(self, time, "start")
         self.node.add_samples(load_training_samples(config, self.store), self.store.load_manifest().sample_count)
@@ -317,6 +321,7 @@ class Host:
     def _store_commit(self, commit: Commit) -> None:
         self.external_record = self._pending_record
         self.store.write_commit(commit)
+        self.member_backup = encode_member_backup(commit) or self.member_backup
         self._environment.observer.observe_commit(self, self._environment.time, commit)
 
     def _ingest_samples(self, node: Node) -> None:

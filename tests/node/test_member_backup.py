@@ -1,0 +1,49 @@
+"""The shared encoders of a small node's earlier models outlive its data directory."""
+
+import numpy as np
+import pytest
+import safetensors.numpy
+from msgspec.structs import replace
+
+from sheafmesh.node.checkpoint import MEMBERS_RECORD
+from sheafmesh.runtime.daemon.member_file import read_member_backup, write_member_backup
+from sheafmesh.storage.types import Commit
+from tests.node.test_ensemble import FULL_ROUND, create_pair, get_members
+from tests.node.test_readiness import wait_until_ready, wipe_hosts
+from tests.sync.log.support import run_round
+
+
+@pytest.fixture
+def simulation():
+    simulation = create_pair()
+    run_round(simulation, FULL_ROUND)
+    return simulation
+
+
+@pytest.mark.parametrize("is_log_kept", [True, False])
+def test_first_model_after_a_wipe_has_the_members_of_the_log_that_it_follows(simulation, is_log_kept):
+    encoders = [dict(member.encoders) for member in get_members(simulation)]
+    assert len(encoders) == 2
+
+    wait_until_ready(simulation, wipe_hosts(simulation, [0] if is_log_kept else [0, 1]), 12)
+
+    np.testing.assert_equal([dict(item.encoders) for item in get_members(simulation)], encoders if is_log_kept else [])
+
+
+def test_file_has_no_private_arrays_and_its_faults_are_only_logged(simulation, tmp_path, caplog):
+    host, path = simulation.hosts[0], tmp_path / "identity.key.models"
+    config = replace(host.config, identity_file=str(tmp_path / "identity.key"))
+    commit = Commit(FULL_ROUND, host.store.load_checkpoint().records, ())
+
+    write_member_backup(config, commit)
+    write_member_backup(config, Commit(FULL_ROUND + 1, {}, ()))
+    assert [safetensors.numpy.load(member.model.private) for member in read_member_backup(config)] == [{}, {}]
+    content = path.read_bytes()
+    write_member_backup(config, Commit(FULL_ROUND + 2, {MEMBERS_RECORD: None}, ()))
+    assert read_member_backup(config) == [] and not caplog.messages
+
+    for damaged in (b"", content[:-1], content[:1000] + bytes(8) + content[1008:]):
+        path.write_bytes(damaged)
+        assert read_member_backup(config) == []
+    write_member_backup(replace(config, identity_file=str(tmp_path / "missing/identity.key")), commit)
+    assert len(caplog.messages) == 4

@@ -31,4 +31,9 @@ nodes on fixed encoders, from 600 to 930 rows:
 
 ## Cost
 
-The centres are a random sample of a trajectory, not an even one.
+The centres are a random sample of a trajectory, not an even one. `benchmarks/lone_node.py --seeds 201` scores 61.1 with either.
+
+## A fault of the first fix
+
+It chose among all rows, and crashed a node of which some rows lacked a sensor. Fault seeds 51019, 51027 and 51081 found that, and
+`test_rows_that_lack_a_sensor_are_no_centres` shows it.

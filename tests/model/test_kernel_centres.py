@@ -22,3 +22,13 @@ def test_few_changed_rows_replace_few_centres(rows):
 
     distances = np.sort(np.linalg.norm(after[:, None] - before, axis=2))
     assert np.mean(distances[:, 0] < distances[:, 1] / 2) > 0.9
+
+
+def test_rows_that_lack_a_sensor_are_no_centres():
+    config = build_config(("camera", "position"), ("beam",))
+    samples = render_samples(config, 60)
+    samples.inputs["position"][:10] = np.nan
+
+    private = create_trainer(config, samples).train_round(create_encoders(config), {}, None).model.private
+
+    assert len(private["kernel/beam/shared/centres/position"]) == 50

@@ -114,7 +114,9 @@ def fit_kernel_head(
     residuals = torch.from_numpy(targets[is_complete]) - values @ torch.from_numpy(prior_head).T
     layers = layers if is_present.all() else layers[rows][:, torch.from_numpy(is_used)]
     scales = task.get_feature_scales(layers.shape[3])
-    kernel = compute_kernel_features(PRIORS[source], values, layers, scales, residuals, tuning, step_count, row_keys)
+    kernel = compute_kernel_features(
+        PRIORS[source], values, layers, scales, residuals, tuning, step_count, row_keys[is_complete]
+    )
     fit = heads.fit_ridge(torch.cat([values, kernel.values], dim=1).double(), residuals, kernel.ridge)
     return KernelFit(list(itertools.compress(sensors, is_used)), is_complete, kernel, prior_head, fit)
 

@@ -192,3 +192,12 @@ def test_distant_coordinates_are_outliers_of_a_quantised_route(distant_count):
     statistics = compute_statistics(np.concatenate([route, distant]), (0,))
 
     np.testing.assert_allclose(statistics.variance, route.var(axis=0), rtol=0.01)
+
+
+@pytest.mark.parametrize("noise_m", [0, 0.1])
+def test_repeats_that_train_have_uniform_keys(fill_buffer, noise_m):
+    parked = build_samples(np.random.default_rng(0).normal((25, 2.5), noise_m, (7000, 2)), [2] * 7000)
+
+    keys = fill_buffer(create_drives(240), parked).get_rows().keys[240:]
+
+    np.testing.assert_allclose(np.quantile(keys / 2.0**64, [0.25, 0.5, 0.75]), [0.25, 0.5, 0.75], atol=0.1)

@@ -68,7 +68,8 @@ def rank_proportionally(scenes: Indices, label_digests: Digests, row_keys: Diges
     """Return ranks within `scenes` of which every prefix has the scene's label frequencies. New rows change few."""
     strata = label_digests + scenes.astype(np.uint64)
     _, inverse, counts = np.unique(strata, return_inverse=True, return_counts=True)
-    return rank_rows(scenes, (rank_rows(strata, row_keys) + strata * GOLDEN_INCREMENT / 2.0**64) / counts[inverse])
+    ranks = rank_rows(strata, row_keys * GOLDEN_INCREMENT)  # The keys of a prefix must stay uniform for later choices.
+    return rank_rows(scenes, (ranks + strata * GOLDEN_INCREMENT / 2.0**64) / counts[inverse])
 
 
 def select_trainable_samples(config: NodeConfig, batch: SampleBatch) -> tuple[Indices, SampleBatch]:

@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 1
 - Promises: P63, P113
-- Scripts: `repaired_antenna_ruins_model`
+- Scripts: `repaired_antenna_ruins_model`, `unaffected_rows_cancel_drift_correction`
 - Found by: an independent model that tested the core
 - Tests: `tests/tasks/test_repaired_antenna.py`
 
@@ -24,3 +24,8 @@ labels significantly better. Six histories of turns and repairs now score 96 or 
 ## Cost
 
 After a change other than a turn has been undone, the labels from its time may stay uncorrected.
+
+## Attempts that failed
+
+With significance alone, 60 labels from the unchanged half of a site cancelled the correction of the other half, whose score fell from 98 to 0.
+The newest rows must also lose half of the mean squared change.

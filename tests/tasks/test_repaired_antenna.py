@@ -64,3 +64,16 @@ def test_change_of_another_kind_is_not_corrected_once_it_has_been_undone(newest_
     corrected = remove_residual_change(CHANGE_MODEL, history, list_change_points(features, labels))
 
     assert (corrected is labels) == bool(newest_count)
+
+
+def test_rows_from_the_unchanged_part_of_a_site_cancel_no_correction():
+    rng = np.random.default_rng(0)
+    positions = np.append(rng.uniform(-1, 1, 750), rng.uniform(-1, 0, 60))[:, None]
+    features = np.exp(-np.square(positions - np.linspace(-1, 1, 8)) / 0.1).astype(np.float32)
+    labels = (features @ rng.normal(size=(8, 4)) + rng.normal(0, 0.01, (810, 4))).astype(np.float32)
+    labels[600:] += positions[600:] > 0
+    history = LabelHistory(features, labels, np.zeros(810, np.bool_))
+
+    corrected = remove_residual_change(CHANGE_MODEL, history, list_change_points(features, labels))
+
+    assert (corrected - labels)[:500][positions[:500, 0] > 0].mean() > 0.7

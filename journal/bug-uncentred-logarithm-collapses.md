@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 1
 - Promises: P100, P104, P112
-- Scripts: `logarithm_unit_breaks_frozen_backbone`
+- Scripts: `logarithm_unit_breaks_frozen_backbone`, `logarithm_unit_flaps_on_rare_zeros`
 - Found by: the journal
 - Tests: `tests/model/test_logarithm_encoders.py`, `tests/data/test_encoder_inputs.py::test_logarithm_far_from_zero_gets_the_exact_readings_in_another_unit`
 
@@ -33,3 +33,6 @@ It needs `format_version = 4`. A node whose powers move by about four deviations
 
 Centring for every encoder took a backbone that was pretrained on -80 dB from 93 to 45. An encoder with frozen or pretrained layers
 keeps its unit, and so does one whose first layer's results would grow.
+
+One zero among the probed readings refuted the offset, so the unit changed with each ingest, at a cost of up to 13 points. A tenth of
+the values may now differ, and a unit stays while it centres the logarithm.

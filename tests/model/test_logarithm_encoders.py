@@ -103,3 +103,19 @@ def build_pretrained_encoder(input_shape, embedding_size):
 @pytest.mark.parametrize("factory", [build_frozen_encoder, build_encoder_with_statistics, build_pretrained_encoder])
 def test_layers_that_were_trained_on_a_logarithm_keep_its_unit(factory):
     assert not fit_input_stages(build_radar_config(factory), create_samples(-14), {})
+
+
+class FlooredEncoder(LogarithmEncoder):
+    def forward(self, readings):
+        return super().forward(readings + 1e-12)
+
+
+@pytest.mark.parametrize(("zero_fraction", "has_unit"), [(0.02, False), (0.3, True)])
+def test_zeros_do_not_change_the_unit(zero_fraction, has_unit):
+    config, samples = build_radar_config(FlooredEncoder), create_samples(-14)
+    private = fit_input_stages(config, samples, {})
+    samples.inputs["radar"][np.random.default_rng(0).random((600, 16)) < zero_fraction] = 0
+
+    state = fit_input_stages(config, samples, private if has_unit else {}).get("input/radar")
+
+    np.testing.assert_array_equal(state, private["input/radar"])

@@ -28,8 +28,8 @@ MIN_SIGNAL_FRACTION = 0.1
 PERTURBATION_FRACTION = 0.02
 # Steps have a fixed norm, so a trainable offset or factor of this mean magnitude is as good as frozen.
 MIN_CONSTANT_MAGNITUDE = 8.0
-# A change of an operand is an offset if it varies by less than this fraction of the operand's deviation.
-MAX_OFFSET_DEVIATION = 0.1
+# A change is an offset if it is within this many deviations of its median, in that fraction of the values.
+MAX_OFFSET_DEVIATION, MIN_OFFSET_FRACTION = 0.1, 0.9
 
 
 def needs_raw_readings(encoder: nn.Module, raw: Tensor, normalized: Tensor, is_raw_well_scaled: bool) -> bool:
@@ -94,16 +94,22 @@ def choose_logarithm_unit(encoder: nn.Module, raw: Tensor, current_unit: float) 
     if finder.operand is None or not finder.is_logarithm or has_frozen_layer:
         return 1.0
     is_finite = finder.operand.isfinite()
-    errors, raw_values = {}, finder.operand[is_finite]
     median_unit = float(raw.abs().nanmedian().log2().round().exp2())
     for unit in (current_unit, 1.0, median_unit):
         shifted = _trace_inputs(encoder, raw / unit, is_complete=True)
-        operand = shifted.operand if unit == 1 or shifted.result_magnitude <= finder.result_magnitude else None
-        if operand is not None and operand.is_floating_point() and operand.shape == is_finite.shape:
-            values = operand[is_finite]
-            if len(values) > 1 and (values - raw_values).std() <= MAX_OFFSET_DEVIATION * raw_values.std():
-                errors[unit] = float(values.mean().abs() / values.std().clamp(min=1))
-    return next((unit for unit, error in errors.items() if error <= frames.PARAMETERS.max_magnitude), 1.0)
+        if (
+            shifted.operand is None
+            or not shifted.operand.is_floating_point()
+            or shifted.operand.shape != is_finite.shape
+        ):
+            continue
+        values, raw_values = shifted.operand[is_finite], finder.operand[is_finite]
+        if len(values) > 1 and values.mean().abs() <= frames.PARAMETERS.max_magnitude * values.std().clamp(min=1):
+            errors = (values - raw_values - (values - raw_values).median()).abs()
+            is_offset = (errors <= MAX_OFFSET_DEVIATION * raw_values.std()).float().mean() >= MIN_OFFSET_FRACTION
+            if unit == current_unit or (is_offset and shifted.result_magnitude <= finder.result_magnitude):
+                return unit
+    return 1.0
 
 
 def is_operand_well_scaled(operand: Tensor, inputs: Tensor, row_count: int) -> bool:

@@ -30,6 +30,7 @@ now rises from 64 to 71. The same mistake had two more cases:
 ## Cost
 
 A node with copies stores three embeddings' worth of values for each repeated reading, and compares each request with them.
+A repeated short reading gives no score, since it may be a route's stop.
 Repeats of readings that are under 8 distinct integers still count as a discrete sensor's. Above 192 distinct readings nothing has changed.
 
 ## Attempts that failed

@@ -66,18 +66,30 @@ def find_copied_rows(
     _, first_rows, inverse = np.unique(reading_digests, return_index=True, return_inverse=True)
     is_copy = np.zeros(len(inverse), np.bool_)
     if len(first_rows) < len(inverse) and np.array_equal(label_digests, label_digests[first_rows[inverse]]):
-        arrays: list[NDArray[np.floating]] = [*samples.labels.values(), *sketches]
-        for values in arrays:
-            value_counts = 1 + np.count_nonzero(
-                np.diff(np.sort(np.abs(values[first_rows]).astype(np.float32))) > 0, axis=1
-            )
-            is_copy |= value_counts[inverse] >= _MEASURED_VALUE_COUNT
+        is_copy = _find_measured_rows(samples, sketches, first_rows)[inverse]
         for readings in samples.inputs.values() if len(first_rows) <= MAX_RECALLED_ROW_COUNT else ():
             is_copy |= np.array([(readings[row] > np.floor(readings[row])).any() for row in first_rows])[inverse]
         if len(first_rows) >= _MIN_COPIED_READING_COUNT and np.median(np.bincount(inverse)) > _MAX_AMBIGUOUS_REPEATS:
             is_copy |= rank_rows(inverse, np.arange(len(inverse))) >= _MAX_AMBIGUOUS_REPEATS
         is_copy[first_rows] = False
     return is_copy
+
+
+def find_possible_stops(
+    samples: SampleBatch, sketches: Iterable[Matrix], copy_counts: NDArray[np.intp]
+) -> NDArray[np.intp]:
+    """Return the recalled rows that may be the stops of a route. Their held-out predictions are never served."""
+    rows = np.flatnonzero(copy_counts * (len(samples) <= MAX_RECALLED_ROW_COUNT))
+    return rows[~_find_measured_rows(samples, sketches, rows)]
+
+
+def _find_measured_rows(samples: SampleBatch, sketches: Iterable[Matrix], rows: NDArray[np.intp]) -> NDArray[np.bool_]:
+    is_measured = np.zeros(len(rows), np.bool_)
+    arrays: list[NDArray[np.floating]] = [*samples.labels.values(), *sketches]
+    for values in arrays:
+        value_counts = 1 + np.count_nonzero(np.diff(np.sort(np.abs(values[rows]).astype(np.float32))) > 0, axis=1)
+        is_measured |= value_counts >= _MEASURED_VALUE_COUNT
+    return is_measured
 
 
 def estimate_cluster_count(sketches: Matrix, labels: Matrix) -> int:

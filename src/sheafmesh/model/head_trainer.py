@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import TrainingRows
+from sheafmesh.data.duplicates import find_possible_stops
 from sheafmesh.model import row_history, validation
 from sheafmesh.model.heads import HeadCoupler
 from sheafmesh.model.kernel_head import READINGS, SHARED, STEPPED, KernelContext, KernelFit
@@ -60,7 +61,7 @@ class HeadTrainer:
         self._drift = tracking.DriftState()
         self._samples = SampleBatch({}, {})
         self._keys = np.zeros(0, np.uint64)
-        self._scenes = np.zeros(0, np.intp)
+        self._scenes = self._stops = np.zeros(0, np.intp)
         self._is_held_out = self._is_untrained = np.zeros(0, np.bool_)
         self._first_arrival = 0
         self._readings_fits: dict[str, tuple[list[FloatArray], KernelFit | None]] = {}  # With the arrays behind each.
@@ -123,6 +124,7 @@ class HeadTrainer:
             earlier = row_history.infer_earlier_rows(training_rows)
         self._is_held_out = row_history.update_held_out_rows(earlier, training_rows)
         self._samples, self._keys, self._scenes, *_ = training_rows
+        self._stops = find_possible_stops(self._samples, training_rows.sketches, training_rows.copy_counts)
 
     def fit_heads(
         self,
@@ -148,6 +150,7 @@ class HeadTrainer:
         errors, scores, scored_rows, fit_errors = np.zeros(2), {}, {}, {}
         last_repeats = np.full(len(samples), -1)
         np.maximum.at(last_repeats, self._scenes, np.arange(len(samples)))
+        last_repeats[self._stops] = len(samples)  # Their omitted repeats lie outside every block.
         for name, features in task_features.items():
             rows, scorer = features.rows, self._scorers[name]
             sources, stepped = {SHARED: features}, stepped_features.get(name)

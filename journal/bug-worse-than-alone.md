@@ -1,6 +1,6 @@
 # A node can score less in the mesh than alone
 
-- State: open: a node with few labels can score less than it would alone, by up to 9.4 points in the ray-traced city and 16 with a very narrow encoder.
+- State: given up: a node with few labels can score less than it would alone: the ray-traced city's worst tenth by 5.3 points in the latest run and 9.4 in an earlier one, and one node with 12 labels by 23 F1 points.
 - Rank: 2
 - Promises: P4, P30
 - Scripts: none
@@ -11,7 +11,16 @@
 
 A node with 60 beam labels shares an encoder of two hidden units with one that has 1,000 blockage labels. It scores 22.9,
 and 37.6 alone. That is the worst of 8 simulated cases with that encoder, of which 3 lost over 2 points. None of 5 with the
-default encoder did. The city was not run again.
+default encoder did.
+
+The holdout city was simulated again at 22344a2, with `benchmarks.targets` on seed 203 for 30 rounds. Seeds 201 and 202 were not.
+
+| | mesh, `local`, `central` | worst tenth below `local` | that of `central` | rounds to target |
+| --- | --- | --- | --- | --- |
+| 0.3.0 | 72.3, 64.5, 73.3 | 6.2 | 4.4 | never |
+| with the earlier models | 72.4, 64.4, 72.9 | 5.3 | 3.5 | 13 |
+
+The target follows `central`, so it was lower in the second run.
 
 With [the earlier models](ensemble.md) it scores 23.2. Of 8 such cases with two or four hidden units, 5 lose 6 to 16 points. In a replay of
 120 fault-free fleets with the default encoder, 8 of 471 small nodes are over 2 points below a model trained alone, by at most 13.6.
@@ -24,9 +33,14 @@ about 6 rows, on which [no choice between models](selection.md) can find such a 
 
 ## Attempts that failed
 
-Both were replays of those fleets.
+All were replays of such fleets.
 
 - **Serving `local` where the shared head's leave-one-out error is high.** The narrow cases that lose have errors of 0.76 to 0.99. With the
   default encoder, tasks with errors of 0.7 to 1.1 score 8 to 10 points less on `local`, so no threshold separates them.
 - **A lasting blend with `local`.** A weight of 0.3 cost 0.6 points on average, and left the worst node 15 points behind. A weight that rises with
   that error cut the worst loss from 10.3 to 6.7, but beside the earlier models it left 8 of 9 losses and added a regression.
+- **Three-fold cross-validation of `local` against `shared`,** so that every row is scored. The sign of the difference in squared error
+  chose `local` in all 4 narrow cases, of which 2 had lost. With the default encoder, 3 of 49 nodes were 8 to 23 points below `local`, and it chose
+  `shared` on all three, by 10 to 70%. The shared encoder has already trained on every fold, and a node cannot undo that. It would also cost each small node 78
+  further rounds of training.
+- **`local` as an even member.** It gained those three nodes 7 to 21 points, and lost the 49 nodes 3.9 on average.

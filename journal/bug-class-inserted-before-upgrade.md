@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 2
 - Promises: P89, P91
-- Scripts: `upgrade_inserted_class_restores_deleted`
+- Scripts: `upgrade_inserted_class_restores_deleted`, `appended_class_restores_wrong_labels`, `inserted_class_misses_relabelled_rows`
 - Found by: an independent model that tested upgrades
 - Tests: `tests/storage/test_earlier_label_sizes.py::test_file_from_before_an_appended_class_is_recognised_beside_a_later_one`, `tests/storage/test_earlier_classes.py`
 
@@ -26,10 +26,14 @@ after the last commit are hashed with the configured classes.
 
 Every ingest into such a store tries two or more labels for each row. In a file's first ingest after the upgrade, a label that
 was corrected to a neighbouring class can look like a shifted index. The row then updates its sample's label, or is skipped
-with a note if that was deleted; `--restore-deleted` stores it. Classes that were also reordered under the earlier release
+with a note if that was deleted; `--restore-deleted` stores it. Deleted rows of a single shifted class,
+sent without any other row of their file, count as corrected and are stored. Classes that were also reordered under the earlier release
 are not traced.
 
 ## Attempts that failed
 
 Taking the earlier list for a prefix works only for an appended class, and gave corrected labels the wrong class
 (journal/bug-corrected-labels-keep-old-size.md).
+Believing every shift skipped corrections to an appended class, and then restored the wrong labels
+(`appended_class_restores_wrong_labels`). Unless stored samples confirm a shift, a sample now matches both classes. The first
+version also missed samples that were relabelled to the new class, and shifts in two tasks (`inserted_class_misses_relabelled_rows`).

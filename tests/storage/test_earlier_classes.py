@@ -4,6 +4,7 @@ from contextlib import suppress
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from sheafmesh.runtime.samples.batches import validate_samples
 from sheafmesh.storage.disk import DiskStore
@@ -65,3 +66,43 @@ def test_deleted_row_is_stored_with_the_inserted_class(tmp_path, has_ids):
         count_outcomes(store, config, arrays)
         arrays["kind"][1] = "tram"
         assert count_outcomes(store, config, arrays) == (1, 3)
+
+
+@id_modes
+@pytest.mark.parametrize(("rows", "expected_counts"), [(slice(2, 3), (1, 0)), (slice(3), (0, 3))])
+def test_correction_to_an_appended_class_restores_no_wrong_label(tmp_path, has_ids, rows, expected_counts):
+    config, arrays = create_store(tmp_path, has_ids, *[[*CLASSES, "tram"]] * 2), create_file(has_ids)
+    arrays["kind"][2] = "tram"
+    with DiskStore(config) as store:
+        assert count_outcomes(store, config, {name: array[rows] for name, array in arrays.items()}) == expected_counts
+        assert [count_outcomes(store, config, create_file(has_ids)) for _ in range(2)] == [(0, 4)] * 2
+
+
+@id_modes
+def test_sample_that_was_relabelled_to_the_inserted_class_keeps_it(tmp_path, has_ids):
+    config = build_class_config(tmp_path, CLASSES)
+    sample_ids, batch = validate_samples(config, create_file(has_ids))
+    with DiskStore(config) as store:
+        store.add_samples(sample_ids, batch)
+        store.relabel_samples(sample_ids[2:3], {"kind": np.eye(4, dtype="f4")[1:2]})
+        tombstones = [(sample_ids[2], hash_bytes(list(encode_samples(batch))[2]))]
+        convert_to_version_3(store, config := build_class_config(tmp_path, NEW_CLASSES), tombstones)
+    with DiskStore(config) as store:
+        assert [count_outcomes(store, config, create_file(has_ids)) for _ in range(2)] == [(0, 1)] * 2
+
+
+@id_modes
+def test_classes_of_two_tasks_are_traced_together(tmp_path, has_ids):
+    def build_config(classes):
+        config = build_class_config(tmp_path, classes)
+        tasks = dict.fromkeys(("kind", "other"), config.fleet.tasks["kind"])
+        return replace(config, fleet=replace(config.fleet, tasks=tasks), tasks=tuple(tasks))
+
+    arrays = create_file(has_ids) | {"other": np.repeat(CLASSES[::-1], 5)}
+    sample_ids, batch = validate_samples(config := build_config(CLASSES), arrays)
+    with DiskStore(config) as store:
+        store.add_samples(sample_ids[3:], batch.select_rows(slice(3, None)))
+        tombstones = zip(sample_ids[:3], map(hash_bytes, encode_samples(batch)), strict=False)
+        convert_to_version_3(store, config := build_config(NEW_CLASSES), tombstones)
+    with DiskStore(config) as store:
+        assert [count_outcomes(store, config, arrays) for _ in range(2)] == [(0, 3)] * 2

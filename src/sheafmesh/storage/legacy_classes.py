@@ -2,10 +2,12 @@
 
 Those versions kept only the latest list. An inserted or removed class shifts the others, so each row is looked up with
 every index that its class can have had. The index that finds most samples is that of the class, and of no other.
+A label that was corrected to a neighbouring class looks the same, so in doubt a sample keeps its index as a class too.
 """
 
 from collections import Counter
 from collections.abc import Iterable, Iterator
+from itertools import product
 from typing import NamedTuple
 
 import msgspec
@@ -14,26 +16,26 @@ import numpy as np
 from sheafmesh.storage.fingerprints import LabelHash, Layout, hash_label, hash_values
 from sheafmesh.storage.legacy_samples import TombstoneConverter
 from sheafmesh.storage.sample_encoding import StoredArray, StoredSample, decode_sample
-from sheafmesh.storage.sample_history import HistoryTable
+from sheafmesh.storage.sample_history import HistoryTable, SampleHistory
 from sheafmesh.storage.schema import Manifest
 
 
 class _Shift(NamedTuple):
     """The class of `class_index` had `earlier_index` in the labels of `earlier_size` values."""
 
+    task: str
     earlier_size: int
     class_index: int
     earlier_index: int
 
 
 class _Candidate(NamedTuple):
-    """A row has `label`, and a sample with its readings and its id has `earlier_label`."""
+    """A sample with a row's readings and id. `labels` has the row's label and the sample's, for each task's shift."""
 
     row_index: int
     sequence: int
-    shift: _Shift
-    label: LabelHash
-    earlier_label: LabelHash
+    is_stored: bool
+    labels: dict[_Shift, tuple[LabelHash, LabelHash]]
 
 
 class ClassMatcher:
@@ -43,44 +45,72 @@ class ClassMatcher:
         self._table = table
         self._layout = layout
         self._converter = converter
-        self.unknown_sizes: dict[str, set[int]] = {}  # By task.
+        self._unknown_sizes: dict[str, set[int]] = {}  # By task.
         for sizes in (manifest.legacy_label_sizes, *manifest.other_legacy_label_sizes):
             for task in sorted(sizes.keys() & layout.label_sizes.keys() & manifest.class_lists.keys()):
                 if all(len(item.keys) != sizes[task] for item in manifest.class_lists[task]):
-                    self.unknown_sizes.setdefault(task, set()).add(sizes[task])
+                    self._unknown_sizes.setdefault(task, set()).add(sizes[task])
 
-    def match_rows(self, task: str, rows: Iterable[tuple[str, bytes]]) -> dict[int, int]:
-        """Return the sequence of each row's sample, and record its class. `rows` has the ids and the values."""
-        candidates = [item for index, row in enumerate(rows) for item in self._find_candidates(task, index, *row)]
-        shifts, sequences = _select_shifts(Counter(item.shift for item in candidates)), {}
-        for item in (item for item in candidates if item.shift in shifts):
-            history = self._table.load_history(item.sequence)
-            for labels in (history.labels.get(task, []), history.corrections.get(task, [])):
-                for index, label in enumerate(labels):
-                    if label[:2] == item.earlier_label[:2]:
-                        labels[index] = label._replace(class_hash=item.label.class_hash)
-                        sequences[item.row_index] = item.sequence
-                    elif label.class_hash == item.label.class_hash:  # Only its index is that of the row's class.
-                        labels[index] = label._replace(class_hash=hash_values(label.value_hash))
-            self._table.save_history(history)
+    def match_rows(self, rows: Iterable[tuple[str, bytes]]) -> dict[int, int]:
+        """Return the sequence of each row's sample, and record its classes. `rows` has the ids and the values."""
+        if not self._unknown_sizes:
+            return {}
+        candidates = [item for index, row in enumerate(rows) for item in self._find_candidates(index, *row)]
+        counts = Counter(shift for item in candidates for shift in item.labels)
+        stored_shifts = {shift for item in candidates if item.is_stored for shift in item.labels}
+        shifts, sequences = _select_shifts(counts), {}
+        class_counts = Counter(shift.task for shift in shifts)
+        # Deleted rows of a single class are more likely corrected than shifted.
+        shifts = {
+            shift
+            for shift in shifts
+            if shift in stored_shifts or class_counts[shift.task] > 1 or shift.class_index == shift.earlier_index
+        }
+        for item in candidates:
+            if shifts.issuperset(item.labels):
+                history, sequences[item.row_index] = self._table.load_history(item.sequence), item.sequence
+                for shift, labels in item.labels.items():
+                    unshifted = shift._replace(class_index=shift.earlier_index)
+                    _record_class(history, shift.task, *labels)
+                    if shift != unshifted and (shift not in stored_shifts or unshifted in stored_shifts):
+                        history.labels[shift.task].append(labels[1])
+                self._table.save_history(history)
         return sequences
 
-    def _find_candidates(self, task: str, row_index: int, sample_id: str, value: bytes) -> Iterator[_Candidate]:
-        """Yield the samples that the row may be, unless they have already been sent with today's classes."""
+    def _find_candidates(self, row_index: int, sample_id: str, value: bytes) -> Iterator[_Candidate]:
+        """Yield the samples that the row may be, and that their content would not find."""
         sample = decode_sample(value)
-        if not (label := sample.labels.get(task)):
-            return
-        for shift, earlier_label in _list_earlier_labels(label, self.unknown_sizes[task]):
-            earlier_value = msgspec.msgpack.encode(sample.merge_arrays(StoredSample({}, {task: earlier_label})))
-            earlier_hash = hash_label(earlier_label, ())
-            for history in self._converter.find_legacy_samples(sample_id, earlier_value):
-                row, labels = self._layout.compute_fingerprint(sample, history.is_rounded), history.list_labels(task)
-                is_unmatched = all(item.size != label.shape[0] for item in labels)
-                if is_unmatched and history.matches_readings(row) and earlier_hash[:2] in (item[:2] for item in labels):
-                    yield _Candidate(row_index, history.sequence, shift, row.labels[task], earlier_hash)
+        tasks = sorted(self._unknown_sizes.keys() & sample.labels.keys())
+        choices = [_list_earlier_labels(task, sample.labels[task], self._unknown_sizes[task]) for task in tasks]
+        for choice in product(*choices) if tasks else ():
+            earlier_sample = sample.merge_arrays(StoredSample({}, {shift.task: label for shift, label in choice}))
+            for history in self._converter.find_legacy_samples(sample_id, msgspec.msgpack.encode(earlier_sample)):
+                row = self._layout.compute_fingerprint(sample, history.is_rounded)
+                labels = {shift: (row.labels[shift.task], hash_label(label, ())) for shift, label in choice}
+                if history.matches_readings(row) and all(
+                    _is_candidate(history, shift.task, *labels[shift]) for shift in labels
+                ):
+                    yield _Candidate(row_index, history.sequence, history.id_hash is None, labels)
 
 
-def _list_earlier_labels(label: StoredArray, sizes: Iterable[int]) -> Iterator[tuple[_Shift, StoredArray]]:
+def _is_candidate(history: SampleHistory, task: str, label: LabelHash, earlier_label: LabelHash) -> bool:
+    """Return whether the sample has `earlier_label`, whose class is unknown, or is in doubt and may be `label`'s."""
+    class_hashes = [item.class_hash for item in history.list_labels(task) if item[:2] == earlier_label[:2]]
+    sent_label = next((item for item in history.labels.get(task, ()) if item.size == label.size), None)
+    return sent_label != label and label.class_hash in class_hashes if sent_label else bool(class_hashes)
+
+
+def _record_class(history: SampleHistory, task: str, label: LabelHash, earlier_label: LabelHash) -> None:
+    """Give `earlier_label` the class of `label`, and take that from others of its size, which only have its index."""
+    for labels in (history.labels.get(task, []), history.corrections.get(task, [])):
+        for index, item in enumerate(labels):
+            if item[:2] == earlier_label[:2]:
+                labels[index] = item._replace(class_hash=label.class_hash)
+            elif item.size == earlier_label.size and item.class_hash == label.class_hash:
+                labels[index] = item._replace(class_hash=hash_values(item.value_hash))
+
+
+def _list_earlier_labels(task: str, label: StoredArray, sizes: Iterable[int]) -> Iterator[tuple[_Shift, StoredArray]]:
     """Yield `label` in each of `sizes` with its nonzero values shifted together, or with all of its zeros removed."""
     values = label.decode_values()
     indices, index = np.flatnonzero(values), int(values.argmax())
@@ -90,14 +120,17 @@ def _list_earlier_labels(label: StoredArray, sizes: Iterable[int]) -> Iterator[t
             if moved[0] >= 0 and moved[-1] < size:
                 earlier_values = np.zeros(size, "<f4")
                 earlier_values[moved] = values[indices]
-                yield _Shift(size, index, int(earlier_values.argmax())), StoredArray((size,), earlier_values.tobytes())
+                yield (
+                    _Shift(task, size, index, int(earlier_values.argmax())),
+                    StoredArray((size,), earlier_values.tobytes()),
+                )
 
 
 def _select_shifts(counts: Counter[_Shift]) -> set[_Shift]:
     """Return the most frequent shifts, and among equals the shortest, that pair classes and indices one to one."""
     shifts, taken_indices, taken_earlier_indices = set(), set(), set()
     for shift in sorted(counts, key=lambda item: (-counts[item], abs(item.class_index - item.earlier_index))):
-        index, earlier_index = (shift.earlier_size, shift.class_index), (shift.earlier_size, shift.earlier_index)
+        index, earlier_index = (shift[:2], shift.class_index), (shift[:2], shift.earlier_index)
         if index not in taken_indices and earlier_index not in taken_earlier_indices:
             shifts.add(shift)
             taken_indices.add(index)

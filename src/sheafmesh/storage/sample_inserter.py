@@ -62,8 +62,7 @@ class SampleInserter(SampleWriter):
     def match_legacy_classes(self, sample_ids: Sequence[str], batch: SampleBatch) -> None:
         """Find the samples that an earlier release stored with unknown classes. It must precede `insert_sample`."""
         matcher = ClassMatcher(self._histories, self._manifest, self._layout, self._converter)
-        for task in matcher.unknown_sizes:
-            self._legacy_sequences |= matcher.match_rows(task, zip(sample_ids, encode_samples(batch), strict=True))
+        self._legacy_sequences = matcher.match_rows(zip(sample_ids, encode_samples(batch), strict=True))
 
     def insert_sample(
         self, row_index: int, sample_id: str, value: bytes, restores_deleted: bool, earlier_value: bytes | None

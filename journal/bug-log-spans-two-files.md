@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 3
 - Promises: P89, P91
-- Scripts: none
+- Scripts: `merged_log_with_missed_day_restores_rows`
 - Found by: an independent model that tested storage
 - Tests: `tests/storage/test_file_versions.py::test_rolling_log_that_spans_earlier_files_adds_only_its_new_rows`
 
@@ -25,3 +25,7 @@ count together, and its idle rows are paired between them.
 
 None was measured. A log whose whole overlap has few changes is still stored again
 (journal/bug-subset-of-discrete-file-returns.md).
+
+## Attempts that failed
+
+At first a span replaced the file's other alignments, so a merged log stored all days after a missed one again.

@@ -142,3 +142,20 @@ def test_rolling_log_with_an_edited_label_adds_its_later_rows(seed):
         101,
         *[100] * 3,
     ]
+
+
+def test_merged_log_adds_only_the_day_that_was_missed():
+    store, log = MemoryStore(), build_file(position=np.random.default_rng(0).integers(8, size=500))
+    for start in (0, 100, 300, 400):
+        count_added(store, log.select_rows(slice(start, start + 100)))
+    delete_rows(store, slice(200, 300))
+    assert count_added(store, log) == 100
+
+
+@pytest.mark.parametrize("is_discrete", [False, True])
+def test_rows_that_replace_the_end_of_a_log_are_new(is_discrete):
+    store, rng = MemoryStore(), np.random.default_rng(0)
+    values = rng.integers(8, size=500) if is_discrete else rng.random(500) * (rng.random(500) < 0.3)
+    values[[300, 400]] = 1, 2
+    counts = [count_added(store, build_file(position=values[rows])) for rows in (np.r_[:400], np.r_[:300, 400:500])]
+    assert counts == [400, 100]

@@ -176,7 +176,7 @@ class _FileMatcher:
         accepted, aligned_rows = [], set[int]()
         own_last_rows = self._match_own_samples(versions)
         spanned = self._find_spanned_recordings(max((len(pairs) for pairs, _, _ in versions), default=0))
-        for pairs, first_position, recording in spanned or sorted(
+        for pairs, first_position, recording in spanned + sorted(
             versions, key=lambda version: (-len(version[0]), -version[2].comparison.array_count)
         ):
             if 2 * len(pairs.keys() - aligned_rows) > len(pairs):
@@ -307,6 +307,8 @@ class _FileMatcher:
                 # The file's first rows may be all that precedes a removed part.
                 positions = (samples if rows.start else recording.samples).keys() - anchors.values()
                 self._add_pairs(recording, recording.alignment.pair_part(rows, positions))
+                if recording.alignment.is_replaced(rows, anchors):
+                    continue
             pairs = self._pair_remaining_rows({position: samples[position] for position in adjacent_positions}, rows)
             keeps_order |= self._add_pairs(recording, pairs) and not self._is_at_edge(rows)
         keeps_order &= is_contiguous or is_ascending(anchors)

@@ -46,3 +46,12 @@ def test_glitches_make_no_scene_of_rows_with_many_beams(glitches, value_count, b
     readings[glitches] *= 20
 
     assert count_training_rows(readings, beams, beam_count) == 3000
+
+
+def test_fixed_terminal_among_scattered_vehicles_is_a_scene():
+    rng = np.random.default_rng(0)
+    is_vehicle, fractions = rng.random(6000) < 0.04, rng.random(6000)
+    positions = rng.normal(np.where(is_vehicle[:, None], fractions[:, None] * [200, 20], [100, 80]), 0.3)
+    beams = np.where(is_vehicle, 32 * fractions, 15 + 2 * fractions).astype(int)
+
+    assert count_training_rows(positions, beams, 32) < 600

@@ -38,6 +38,7 @@ class SceneParameters:
     max_small_reading_size: int = 16
     max_variance_ratio: float = 0.6
     min_explained_fraction: float = 0.05  # Beyond chance, by a linear fit on the ranks of the readings.
+    min_scattered_correlation: float = 0.5
     correlation_row_count: int = 256
     correlation_block_count: int = 8
     # A coordinate rests while each `min_row_count` rows are within this fraction of its range, in RMS, of their mean.
@@ -191,8 +192,12 @@ def _has_static_labels(points: Matrix, labels: Matrix, is_member: NDArray[np.boo
     variance, other_variance = (labels[mask].var(axis=0).sum() for mask in (is_member, ~is_member))
     if variance < PARAMETERS.constant_variance_ratio * other_variance:
         return True
-    # Other rows that are only ever scattered among the members are the tail of the same distribution.
-    if np.convolve(~is_member, np.ones(2 * PARAMETERS.min_other_row_count)).max() < PARAMETERS.min_other_row_count:
+    # Other rows that are only ever scattered among the members are the tail of the same distribution, unless their
+    # readings clearly explain their labels, as those of vehicles beside a fixed terminal do.
+    if np.convolve(~is_member, np.ones(2 * PARAMETERS.min_other_row_count)).max() < PARAMETERS.min_other_row_count and (
+        np.count_nonzero(~is_member) < PARAMETERS.min_row_count
+        or _are_labels_independent(points[~is_member], labels[~is_member], PARAMETERS.min_scattered_correlation)
+    ):
         return False
     # The test of independence must have the power to refute it for the other rows, which it lacks for glitches.
     if variance >= PARAMETERS.max_variance_ratio * other_variance and (
@@ -213,7 +218,9 @@ def _has_monotonic_labels(points: Matrix, labels: Matrix) -> bool:
     return bool(np.vdot(fitted, fitted) > min_fraction * np.vdot(label_changes, label_changes))
 
 
-def _are_labels_independent(points: Matrix, labels: Matrix) -> bool:
+def _are_labels_independent(
+    points: Matrix, labels: Matrix, max_correlation: float = PARAMETERS.max_label_correlation
+) -> bool:
     rows = np.arange(0, len(points), max(len(points) // PARAMETERS.correlation_row_count, 1))
     points, labels = points[rows] - points[rows].mean(axis=0), labels[rows] - labels[0]
     labels -= labels.mean(axis=0)
@@ -221,4 +228,4 @@ def _are_labels_independent(points: Matrix, labels: Matrix) -> bool:
     # The noise of both drifts, so a row's neighbour is taken from another time.
     blocks = np.arange(len(rows)) * PARAMETERS.correlation_block_count // len(rows)
     neighbors = np.where(blocks == blocks[:, None], np.inf, distances).argmin(axis=1)
-    return bool(np.vdot(labels, labels[neighbors]) <= PARAMETERS.max_label_correlation * np.vdot(labels, labels))
+    return bool(np.vdot(labels, labels[neighbors]) <= max_correlation * np.vdot(labels, labels))

@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 1
 - Promises: P100, P104, P112
-- Scripts: `logarithm_unit_breaks_frozen_backbone`, `logarithm_unit_flaps_on_rare_zeros`
+- Scripts: `logarithm_unit_breaks_frozen_backbone`, `logarithm_unit_flaps_on_rare_zeros`, `logarithm_unit_breaks_decibel_threshold`
 - Found by: the journal
 - Tests: `tests/model/test_logarithm_encoders.py`, `tests/data/test_encoder_inputs.py::test_logarithm_far_from_zero_gets_the_exact_readings_in_another_unit`
 
@@ -28,6 +28,7 @@ With constant features, the readings show which rows are independent.
 ## Cost
 
 It needs `format_version = 4`. A node whose powers move by about four deviations changes its unit, as it would its offset.
+An encoder that also uses the readings or their logarithm beside its first layer must still centre it itself.
 
 ## Attempts that failed
 
@@ -36,3 +37,5 @@ keeps its unit, and so does one whose first layer's results would grow.
 
 One zero among the probed readings refuted the offset, so the unit changed with each ingest, at a cost of up to 13 points. A tenth of
 the values may now differ, and a unit stays while it centres the logarithm.
+
+A threshold on the decibels beside the first layer fell from 65 to 37. All paths to the outputs must now cross that layer.

@@ -85,6 +85,7 @@ def test_encoder_that_does_not_scale_its_input_gets_normalized_readings(function
         (lambda encoder, readings: encoder.layer((readings * encoder.layer.weight).log() + 15), POWERS),
         (lambda encoder, readings: encoder.layer(readings.log()) + encoder.layer(1e6 * readings), POWERS),
         (lambda encoder, readings: encoder.layer(readings.log().clamp(max=-1)), POWERS),
+        (lambda encoder, readings: encoder.layer(levels := readings.log()) * (levels < -12), POWERS),
         (lambda encoder, readings: encoder.layer((readings.clamp(min=1e-12).log10() + 6) / 4), POWERS),
         (lambda encoder, readings: encoder.layer(100 * readings.abs().sqrt()), POWERS),
         (lambda encoder, readings: encoder.layer(readings.clamp(-120, -30)), 4 * UNIT - 80),

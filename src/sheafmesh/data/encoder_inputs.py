@@ -141,7 +141,7 @@ class _OperandFinder(TorchDispatchMode):  # type: ignore[no-untyped-call]
         self._from_trainable = index_tensors(
             [item for item in encoder.parameters() if item.requires_grad and not (is_complete or _is_large(item))]
         )
-        self._without_logarithm = index_tensors(inputs)
+        self._without_logarithm, self._without_layer = index_tensors(inputs), index_tensors(inputs)
         self._from_parameters = index_tensors(list(encoder.parameters()))
         self._from_inputs, self._from_values = index_tensors(inputs), index_tensors(inputs)
 
@@ -171,6 +171,7 @@ class _OperandFinder(TorchDispatchMode):  # type: ignore[no-untyped-call]
         if is_first_layer:
             self.result_magnitude = float(list_dense_tensors(result)[0].abs().double().nanmean())
         tables = [self._from_parameters, self._from_trainable, self._from_inputs]
+        tables += [] if is_first_layer else [self._without_layer]
         for derived in tables if name in _LOGARITHM_NAMES else [*tables, self._without_logarithm]:
             if not addresses.isdisjoint(derived):
                 derived |= index_tensors(list_dense_tensors(result))
@@ -181,8 +182,12 @@ class _OperandFinder(TorchDispatchMode):  # type: ignore[no-untyped-call]
         return result
 
     def record_logarithm(self, tensors: Iterable[Tensor]) -> None:
-        """Set `is_logarithm` to whether the inputs reach `tensors` only through a logarithm."""
-        self.is_logarithm = self._without_logarithm.keys().isdisjoint(map(get_address, tensors))
+        """Set `is_logarithm` to whether the inputs reach `tensors` only through a logarithm.
+
+        In a complete pass they must also cross the first layer: a threshold beside it would depend on their unit.
+        """
+        bypassing = self._without_logarithm | self._without_layer if self._is_complete else self._without_logarithm
+        self.is_logarithm = bypassing.keys().isdisjoint(map(get_address, tensors))
 
 
 def _is_large(parameter: Tensor) -> bool:

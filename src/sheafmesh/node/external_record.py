@@ -46,6 +46,8 @@ class CommitHistory:
         self._commit_id = self._durable_id = checkpoint.records.get(COMMIT_ID_RECORD, b"") if checkpoint else b""
         self.records = dict(last.records) if last else {}
         self.first_unused_round = last.first_unused_round if last else 0
+        if last and checkpoint and not self._durable_id and checkpoint.round > last.round:
+            last = None  # An earlier release has run since.
         self.has_later_commit = last is not None and last.commit_id != self._durable_id
         """Whether the node began a commit after that of the checkpoint."""
         self.is_disk_latest = last is not None and not self.has_later_commit

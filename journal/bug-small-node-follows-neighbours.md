@@ -1,6 +1,6 @@
 # A node with few labels follows its neighbours to an encoder that is worse for it
 
-- State: given up: A node with too few labels to compare encoders ends a rollout on its neighbours' gain, and lost up to 7 points with 12 labels; a `validation_file` prevents that.
+- State: given up: A node with too few labels to compare encoders ends a rollout on its neighbours' gain, and lost up to 7 points, or 28 with a one-unit encoder; a `validation_file` prevents that.
 - Rank: 3
 - Promises: P174
 - Scripts: none
@@ -8,6 +8,8 @@
 - Tests: `tests/node/test_gain_margins.py::test_small_node_does_not_follow_its_neighbours_to_an_encoder_that_is_worse_on_its_rows`
 
 **How it showed.** Of 41 nodes with 12 labels, 4 lost 3.4 to 6.9 points at the switch. One with 300 lost 2.6. The test shows the rule's decision, not that loss.
+In `upgraded_trial_keeps_rejected_encoder` with `WIPE=1`, a neighbour with 450 labels measures no loss from a one-unit encoder. A wiped node with
+60 labels and no earlier definition therefore takes it, and falls from 58 to 30.
 
 **Cause.** The pool excludes a loss of its mean, not of each node. Such a node holds out one or two rows, and its
 [earlier models](ensemble.md) end with their encoder.

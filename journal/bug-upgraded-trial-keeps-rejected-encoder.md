@@ -11,6 +11,7 @@
 
 **Cause.** Earlier releases kept no [record of a promotion](bug-undone-trial-keeps-rejected-encoder.md).
 
-**Fix.** The upgrade takes that record from the replaced logs that the node still has.
+**Fix.** The upgrade takes that record from the replaced logs that the node still has. A node that is then wiped and has no
+`fleet.earlier-*.toml` [cannot know of the trial](bug-small-node-follows-neighbours.md), and still needs the second `promote` (`WIPE=1`).
 
 **Cost.** After a rollout that an earlier release ended on its gain, a return is refused only if it is significantly worse or untrained.

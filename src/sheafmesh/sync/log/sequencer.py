@@ -7,6 +7,7 @@ from sheafmesh.sync.log.builder import EntryBuilder
 from sheafmesh.sync.log.catchup import CatchUp
 from sheafmesh.sync.log.chain import Replay
 from sheafmesh.sync.log.election import Election
+from sheafmesh.sync.log.messages import SubtreeStatistics
 from sheafmesh.sync.log.parameters import ELECTION, FLOOD
 from sheafmesh.sync.log.relay import Relay
 from sheafmesh.sync.log.state import Role
@@ -18,6 +19,7 @@ class Sequencer:
     def __init__(self, config: NodeConfig, relay: Relay, follower: CatchUp, pretrained_fraction: float) -> None:
         self._relay = relay
         self._remaining_poll_count = self._deferred_count = 0
+        self._known_statistics, self._outage_entry_count = SubtreeStatistics(), 0
         self.election = Election(config.id, len(config.peers), relay.channel, relay.flood.timeout, relay.generator)
         modality_budget_bytes = config.fleet.budget_bytes / len(config.fleet.encoders)
         self._builder = EntryBuilder(
@@ -57,6 +59,24 @@ class Sequencer:
                 relay.downloader.poll_peers(relay.state.position.upstream)
                 self.election.schedule_at(time + relay.channel.compute_timeout(1))
 
+    def _update_outage(self, statistics: SubtreeStatistics, weight: int) -> bool:
+        """Return whether most of the holders' weight is missing, for too short a time to have elected a sequencer.
+
+        Steps without those holders would use up the rate schedule of the branch to which they return.
+        """
+        fields, known = self._relay.state.position.head.fields, self._known_statistics
+        # One survey can count a subtree several times.
+        known_weight = min(known.labels.stored_weight, fields.progress.known_stored_weight)
+        is_minority = 2 * statistics.labels.stored_weight < known_weight and not fields.has_sufficient_contributors
+        is_minority &= statistics.holder_count < known.holder_count or self._outage_entry_count > 0
+        # Holders return to the survey before their contributions do.
+        is_minority |= self._outage_entry_count > 0 and 2 * weight < fields.progress.mean_weight
+        if is_minority and self._outage_entry_count < ELECTION.max_partition_timeout_rounds:
+            self._outage_entry_count += 1
+        else:
+            self._known_statistics, self._outage_entry_count = statistics, 0
+        return self._outage_entry_count > 0
+
     def _append_entry(self, replay: Replay | None, time: float) -> None:
         relay, role, position = self._relay, self._relay.state.role, self._relay.state.position
         if role is Role.FOLLOWER:
@@ -75,6 +95,8 @@ class Sequencer:
             age_rounds = max(0, position.head.fields.round - total.oldest_round)
             total = total.average_rounds(1 + min(self._deferred_count, age_rounds))
         self._deferred_count = self._deferred_count + 1 if is_deferred else 0
+        if self._update_outage(statistics, total.weight if total else 0) and role is Role.SEQUENCER:
+            total = None
         digest = replay.replica.digest if replay is not None and replay.chain.tip.hash == position.head.hash else None
         self._builder.lead_entry_count = relay.rivals.take_missing_lead()
         entry = self._builder.build_entry(position.head, digest, role is not Role.SEQUENCER, total, statistics, time)

@@ -1,0 +1,19 @@
+from tests.sync.log.radar_fleet import create_star, store_site_samples
+from tests.sync.log.support import cut_link, get_relay, run_round
+
+
+def test_sequencer_without_most_labels_takes_no_step_until_the_longest_timeout():
+    simulation = create_star(2)
+    run_round(simulation, 5)
+    follower, sequencer = sorted(range(2), key=lambda index: get_relay(simulation, index, "radar").state.is_collecting)
+    store_site_samples(simulation.hosts[sequencer], 450)
+    store_site_samples(simulation.hosts[follower], 1000)
+    run_round(simulation, 12)
+    cut_link(simulation, 0, 1)
+
+    step_counts = []
+    for round_number in (13, 24, 28):
+        run_round(simulation, round_number)
+        step_counts.append(get_relay(simulation, sequencer, "radar").state.position.head.fields.progress.step_count)
+
+    assert step_counts == [step_counts[0], step_counts[0], step_counts[0] + 4]

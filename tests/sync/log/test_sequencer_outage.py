@@ -17,3 +17,26 @@ def test_sequencer_without_most_labels_takes_no_step_until_the_longest_timeout()
         step_counts.append(get_relay(simulation, sequencer, "radar").state.position.head.fields.progress.step_count)
 
     assert step_counts == [step_counts[0], step_counts[0], step_counts[0] + 4]
+
+
+def test_leaf_hands_its_role_over_after_an_outage_for_which_the_others_have_waited():
+    simulation = create_star(3)
+    hub, main, leaf = simulation.hosts.values()
+    simulation.run_until(0.9)
+    hub.kill_process()
+    main.kill_process()
+    run_round(simulation, 3)
+    hub.start_process()
+    for round_number in (9, 30):  # The first outage raises the hub's timeout.
+        run_round(simulation, round_number)
+        assert get_relay(simulation, leaf.index, "radar").state.is_collecting
+        cut_link(simulation, hub.index, leaf.index)
+        run_round(simulation, round_number + 3)
+        simulation.blocked_links.clear()
+        run_round(simulation, round_number + 10)
+        if main.node is None:
+            main.start_process()
+            store_site_samples(main, 1000)
+            store_site_samples(leaf, 450)
+
+    assert get_relay(simulation, leaf.index, "radar").state.position.head.fields.sequencer in (hub.id, main.id)

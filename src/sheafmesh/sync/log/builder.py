@@ -43,6 +43,7 @@ class EntryBuilder:
         self._get_terms = get_terms
         self._pretrained_fraction = pretrained_fraction
         self.lead_entry_count = 0
+        self.is_resigning = False
         self._generator = generator
         self._node_id = node_id
         self._store = store
@@ -120,6 +121,7 @@ class EntryBuilder:
             holder_count=statistics.holder_count,
             departure_index=head.index if statistics.holder_count < parent.holder_count else parent.departure_index,
             restores_anchor=is_snapshot and is_stationary and self.is_step_deferred(parent, statistics),
+            is_resigning=self.is_resigning and not is_new_term,
         )
         return Entry.create(_record_deletions(fields, head, statistics.labels))
 

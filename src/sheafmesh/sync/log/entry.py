@@ -75,6 +75,7 @@ class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
     departure_index: Count = 0  # Of the latest entry after which the survey lacked a holder.
     unshared_count: Count = 0  # Of the deleted labels, those that were learned after the departure before them.
     restores_anchor: bool = False  # Whether this snapshot entry omits the deviation from the anchor.
+    is_resigning: bool = False  # Whether the sequencer asks for a successor, since a failing link has cut it off.
 
     @property
     def has_sufficient_contributors(self) -> bool:

@@ -2,7 +2,7 @@
 
 The role keeps moving to a distant holder through which many contributions pass in time. Such a holder is central, and
 has other districts within its horizon. A handover loses most of one step, and gains nothing in a shallower mesh.
-journal/deep-meshes.md has the measurements.
+journal/deep-meshes.md has the measurements. A sequencer also resigns after an outage has hidden most holders from it.
 """
 
 from sheafmesh.sync.log.entry import FRACTION_UNITS, EntryFields
@@ -12,7 +12,7 @@ from sheafmesh.sync.log.state import FloodPosition
 
 def is_handover_due(head: EntryFields) -> bool:
     """Return whether the entry after `head` names a successor."""
-    return (
+    return head.is_resigning or (
         head.index + 1 - head.term_start_index >= ELECTION.min_term_length
         and head.mean_holder_count >= SUMS.sufficient_contributor_count
         and head.mean_path_delay >= ELECTION.min_rotation_path_delay_rounds * FRACTION_UNITS

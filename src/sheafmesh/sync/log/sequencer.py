@@ -43,6 +43,8 @@ class Sequencer:
     def schedule_election(self, time: float) -> None:
         """Restart the timeout for a new head. After an expired head, the election is due at once."""
         state = self._relay.state
+        if state.role is not Role.SEQUENCER:
+            self._known_statistics, self._outage_entry_count = SubtreeStatistics(), 0
         self._remaining_poll_count = FLOOD.election_poll_count if state.position.upstream else 0
         self.election.schedule_for_position(state.position, state.role is Role.SEQUENCER)
         if not state.position.is_flooded:
@@ -95,8 +97,11 @@ class Sequencer:
             age_rounds = max(0, position.head.fields.round - total.oldest_round)
             total = total.average_rounds(1 + min(self._deferred_count, age_rounds))
         self._deferred_count = self._deferred_count + 1 if is_deferred else 0
+        outage_entry_count = self._outage_entry_count
         if self._update_outage(statistics, total.weight if total else 0) and role is Role.SEQUENCER:
             total = None
+        has_outage_ended = not self._outage_entry_count and outage_entry_count < ELECTION.max_partition_timeout_rounds
+        self._builder.is_resigning = has_outage_ended and outage_entry_count >= ELECTION.backup_timeout_rounds
         digest = replay.replica.digest if replay is not None and replay.chain.tip.hash == position.head.hash else None
         self._builder.lead_entry_count = relay.rivals.take_missing_lead()
         entry = self._builder.build_entry(position.head, digest, role is not Role.SEQUENCER, total, statistics, time)

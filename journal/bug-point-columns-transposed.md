@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 2
 - Promises: P94
-- Scripts: `point_columns_are_transposed`, `wildcard_blocks_are_interleaved`, `intensity_wildcard_scrambles_points`, `uneven_wildcards_scramble_points`, `wildcards_scramble_three_axes`
+- Scripts: `point_columns_are_transposed`, `wildcard_blocks_are_interleaved`, `intensity_wildcard_scrambles_points`, `uneven_wildcards_scramble_points`, `wildcards_scramble_three_axes`, `wildcards_scramble_named_points`
 - Found by: an independent model that tested the other testers' leads
 - Tests: `tests/runtime/test_file_content.py::test_coordinates_before_point_indices`, `tests/runtime/test_file_content.py::test_wildcards_of_coordinates_with_an_unnumbered_match_are_refused`, `tests/runtime/test_column_wildcards.py`
 
@@ -33,3 +33,4 @@ With one unnumbered match, `x*,y*` was still stored as blocks. That is now refus
 
 Both fixes applied only to shapes of two axes, and took any unknown headings for blocks. Now, if the number of wildcards is
 the extent of a later axis, the headings must show that they are blocks or coordinates. Otherwise the file is refused.
+Accepting any varying words as a block's coordinates scrambled `*_range,*_speed`, so they must be known ones.

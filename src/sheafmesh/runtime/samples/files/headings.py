@@ -127,11 +127,11 @@ def are_coordinate_groups(groups: Sequence[Sequence[str]], shape: tuple[int, ...
     if are_axes:
         is_last_axis = len(groups) == shape[-1] and (len(shape) == 2 or len(groups) != shape[0])
         return (is_last_axis and is_numbered and indices.count(indices[0]) == len(groups)) or None
-    # Each block is one numbered item of the first axis, or has the same several quantities as the others.
-    quantities = {frozenset(word for row in rows for word in row if not word.isdecimal()) for rows in indices}
-    has_quantities = len(quantities) == 1 < len(min(quantities)) and not any(size % shape[-1] for size in sizes)
+    # Each block is one numbered item of the first axis, or has several coordinates.
+    axis_counts = (len(_PART_RANKS.keys() & set.union(*rows)) for rows in indices)
+    are_points = min(axis_counts) > 1 and not any(size % shape[-1] for size in sizes)
     are_items = any(map(str.isdecimal, set.union(*names))) and sizes == {math.prod(shape[1:])}
-    return False if has_quantities or are_items else None
+    return False if are_points or are_items else None
 
 
 def order_matches(headings: Sequence[str], classes: Sequence[str]) -> list[str] | None:

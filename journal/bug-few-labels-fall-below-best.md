@@ -1,11 +1,11 @@
 # A node with few labels falls below its best score
 
-- State: fixed
+- State: open: in a few percent of small fleets, a node still falls 2 to 4 points below its best score without a fault.
 - Rank: 2
 - Promises: P63, P65
 - Scripts: none
 - Found by: the fault search (K6)
-- Tests: `tests/simulator/test_few_labels.py::test_fault_schedule_with_few_labels_has_no_failure`, `tests/simulator/test_few_labels.py::test_small_node_keeps_its_score_while_the_shared_encoder_gets_worse_for_it`, `tests/node/test_ensemble.py`
+- Tests: `tests/simulator/test_few_labels.py::test_fault_schedule_with_few_labels_has_no_failure`, `tests/simulator/test_few_labels.py::test_small_node_keeps_its_score_while_the_shared_encoder_gets_worse_for_it`, `tests/node/test_ensemble.py`, `tests/simulator/test_few_labels.py::test_no_node_falls_below_its_best_in_fault_free_fleets`
 
 ## How it showed
 
@@ -20,7 +20,17 @@ seeds the winning branch had far more evidence, and explained almost none of the
 ## Fix
 
 The node [averages its outputs with two earlier models](ensemble.md), whose heads are refitted. That page has the counts, the cost and
-the attempts that failed. An average limits a loss and does not rule one out, and [a wipe erases it](bug-wipe-erases-earlier-models.md).
+the attempts that failed. An average limits a loss and does not rule one out.
+
+## What remains
+
+| fleet | loss | cause |
+| --- | --- | --- |
+| 62033 | 3.2 | The current model of a node with 54 labels loses 7 points, of which its members recover 3. |
+| 34 | 3.4 | The F1 of a node with 12 labels moves between 33 and 45 in the five rounds before its first member, near chance. It passed at fcd39c9 with a lower start, and failed at 22344a2. |
+| 62029 | 2.0 | A node with 1,926 labels takes no member, and its score falls while its leave-one-out error falls too. |
+
+Earlier or heavier members would [withhold more of a real gain](bug-earlier-models-withhold-gain.md), which the same few rows cannot show either.
 
 ## A related report
 

@@ -36,9 +36,9 @@ def test_small_node_scores_as_well_in_the_mesh_as_alone():
     assert score_small_node([]) >= score_small_node(["encoder.sync=none", "sheaf.mode=off"]) - 2
 
 
-def run_eroding_fleet(*wipe_rounds):
-    """Return the failures of a fleet whose shared encoder gets 3 points worse for the node `near` from round 10 on."""
-    drawn = draw_schedule(10)
+def run_eroding_fleet(*wipe_rounds, seed=10):
+    """Return a fleet's failures. That of the default `seed` gets 3 points worse for the node `near` after round 10."""
+    drawn = draw_schedule(seed)
     schedule = LongSchedule(drawn.seed, drawn.rng, drawn.sensors, drawn.groups, round_count=45)
     for number in wipe_rounds:
         schedule.add_event("wipe", number, number + 2, "near")
@@ -51,3 +51,9 @@ def test_small_node_keeps_its_score_while_the_shared_encoder_gets_worse_for_it()
 
 def test_small_node_keeps_its_score_through_a_wipe():
     assert run_eroding_fleet(30) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the earlier models recover only a part of a loss")
+def test_no_node_falls_below_its_best_in_fault_free_fleets():
+    for seed in (62033, 34):
+        assert run_eroding_fleet(seed=seed) == []

@@ -28,7 +28,8 @@ In `valley`, the disagreement rose from 0.004 within three rounds, probably by a
 In part. A fleet with lagging holders takes its periodic snapshot from the 40th entry on, as soon as a survey is complete. In one run
 of seed 8809, it was then at 0.013 at the bound, and no probe after the agreement was over 0.035.
 
-Seed 154 still fails. No protocol lets two nodes switch at the same moment over a link that can lose the last message, so only small steps can
+After the later changes to catch-up, seed 154 and `valley` with seed 8809 each passed in one run. Seed 203 still takes 54 rounds.
+Nothing removed the cause in seed 154, so its pass is chance. No protocol lets two nodes switch at the same moment over a link that can lose the last message, so only small steps can
 keep the promise at every moment.
 
 ## Cost

@@ -3,9 +3,9 @@
 - State: fixed
 - Rank: 1
 - Promises: P4, P5, P109
-- Scripts: `absent_holder_hides_new_site`, `wipe_hides_relabelling`
+- Scripts: `absent_holder_hides_new_site`, `wipe_hides_relabelling`, `late_link_keeps_labels_masked`
 - Found by: an independent model that tested the fixes
-- Tests: `tests/sync/log/test_masked_labels.py`
+- Tests: `tests/sync/log/test_masked_labels.py`, `tests/node/test_late_site.py::test_local_encoder_that_has_finished_training_still_shows_unlearned_labels`
 
 ## How it showed
 
@@ -30,4 +30,5 @@ in one run.
 ## Attempts that failed
 
 Keeping the lost labels in the anchor held the new site at 46, and the lost one fell as far.
+Counting `local` only in rounds with an update missed a node that had finished training it before its link came up.
 Reliability does not tell new labels from those that the log has learned: it was 1.0 for a new site that shares one of two features.

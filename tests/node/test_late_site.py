@@ -1,5 +1,7 @@
 """Clean labels that the shared encoder cannot predict, since it has trained only on other sites."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 
@@ -46,3 +48,19 @@ def test_labels_are_fresh_again_once_they_get_their_weight():
     flags = [tracker.record_update(EncoderUpdate(np.zeros(1, np.float32), 100, value)) for value in reliabilities]
 
     assert flags == 2 * ([True] * FRESH_UPDATE_COUNT + [False] * 8)
+
+
+def test_local_encoder_that_has_finished_training_still_shows_unlearned_labels(monkeypatch):
+    monkeypatch.setattr("sheafmesh.node.local_model.count_earned_updates", lambda row_count: 6)
+    own, other = (train_model(CONFIG, create_samples(feature), 20).encoders for feature in (2, 0))
+    learner, selector = Learner(CONFIG, {}, None, seed=0), Selector(CONFIG, compute_encoder_digests(CONFIG.fleet), {})
+    plan = TrainingPlan(evidence={"radar": LogEvidence(1500, np.inf)})
+
+    for number, encoders in enumerate([own] * 46 + [other] * 6):
+        samples = [] if number else [create_samples(2)]
+        train_candidates = selector.prepare_training(ServedLogs())
+        job = JobInput(number, partial(dict, encoders), samples, {}, {}, lambda: plan, True, train_candidates)
+        update = learner.run_round(job).training.updates["radar"]
+
+    assert update.is_unlearned
+    assert update.reliability > 0.8

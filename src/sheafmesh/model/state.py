@@ -139,3 +139,4 @@ class TrainingResult:
     scored_rows: Mapping[str, ScoredRows] = field(default_factory=dict)
     fit_errors: Mapping[str, FitErrors] = field(default_factory=dict)
     drift: DriftState | None = None
+    reliability: float = 0.0  # As in `EncoderUpdate`, also of a round without updates.

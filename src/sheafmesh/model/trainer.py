@@ -155,6 +155,7 @@ class Trainer:
             fitted.scored_rows,
             fitted.fit_errors,
             fitted.drift,
+            reliability=fitted.reliability,
         )
 
     def _create_training_set(self, samples: SampleBatch, indices: RowIndices, plan: TrainingPlan) -> TrainingSet:

@@ -143,8 +143,8 @@ class CandidateTrainer:
             )
             self._baseline_gain = gain if self._local.is_baseline and gain.row_count else None
             is_better = gain.points < -gain.margin and gain.error_gain < -gain.error_margin
-            if result.updates and (self._local_reliability or is_better):
-                self._local_reliability = min(update.reliability for update in result.updates.values())
+            if self._local_reliability or is_better:
+                self._local_reliability = result.reliability
         trained = candidates[select_trained_source(selection, local)]
         served_rows = trained.scored_rows
         has_jumped = self._update_retained_model(selection, trained, shared)

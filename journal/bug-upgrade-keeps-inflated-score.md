@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 2
 - Promises: P112, P141
-- Scripts: `upgrade_keeps_inflated_score`
+- Scripts: `upgrade_keeps_inflated_score`, `upgrade_after_deletion_drops_local_encoders`
 - Found by: an independent model that tested upgrades
 - Tests: `tests/model/test_upgraded_deletions.py`
 
@@ -11,8 +11,11 @@
 
 **Cause.** Under 0.2.0 and 0.3.0, a deletion moved the held-out blocks onto trained rows. The first fit after the upgrade kept those blocks for good.
 
-**Fix.** A withdrawal moved a block by at most one row, so that many rows at the end of each block count as trained. The migration counts
-the withdrawals of 0.2.0 from its tombstones.
+**Fix.** The margin grows by the share of the held-out rows that may have trained. That is a bound for the early blocks, and an
+expectation for the others. The migration counts the withdrawals of 0.2.0 from its tombstones.
 
-**Cost.** After 72 withdrawals, and fewer on a small node, there is no score until new samples arrive, and a rollout may need `promote`.
-If the deleted row was the one in about 400 that anchors a block, the block that replaced it is still trusted.
+**Cost.** A small node's score then says nothing, until those rows leave or it gets a `validation_file`. The rows still favour the
+retained model, so its rollout ends only on new samples, a `validation_file` or `promote`.
+
+**Attempts that failed.** The first fix let those rows train. After 80 deletions, a node with 2,000 samples had none left to compare
+its candidates on, gave up its `local` encoders, and fell from 78.5 to 60.4 (`upgrade_after_deletion_drops_local_encoders`).

@@ -9,25 +9,35 @@ from sheafmesh.model.state import ModelState
 from sheafmesh.storage import schema
 from sheafmesh.storage.disk import DiskStore
 from tests import support
-from tests.model.test_validation import Learner, create_samples
+from tests.model.test_validation import CHANCE_SCORE, Learner, create_samples
 from tests.storage.test_deletion import delete_as_format_version_2
 
 
-@pytest.mark.parametrize(("row_count", "deleted_count"), [(350, 3), (2000, 10)])
-def test_only_rows_that_were_always_held_out_are_scored(row_count, deleted_count):
-    samples = create_samples(row_count, 0)
+def upgrade_after_deletion(samples, deleted_count, round_count):
+    """Return the results of the upgrade's first round and of one after a restart."""
     learner = Learner(samples)
-    held_out_rows = set(learner.train_rounds(1).scored_rows["kind"].numbers)
+    learner.train_rounds(round_count)
     private = {key: learner.model.private[key] for key in ("kind", "fusion", "drift/arrivals")}
-    learner.model = ModelState(learner.encoders, private)
+    learner.model, results = ModelState(learner.encoders, private), []
     remaining = samples.select_rows(slice(deleted_count, None))
-
     for _ in range(2):
         learner.restart_trainer(dataclasses.replace(remaining, is_replacement=True, withdrawn_count=deleted_count))
-        scored_rows = set(learner.train_rounds(1).scored_rows["kind"].numbers + deleted_count)
+        results.append(learner.train_rounds(1))
+    return results
 
-        assert scored_rows <= held_out_rows
-        assert len(scored_rows) >= len(held_out_rows) / 3
+
+def test_margin_covers_the_held_out_rows_that_have_trained():
+    for result in upgrade_after_deletion(create_samples(350, 0, signal=0.0), 10, round_count=20):
+        score = result.task_scores["kind"]
+        assert score.metrics["score"] - score.margin < CHANCE_SCORE < score.metrics["score"] - 30
+
+
+@pytest.mark.parametrize(("deleted_count", "max_margin"), [(0, 8), (80, 30)])
+def test_large_node_keeps_the_rows_on_which_it_compares_its_candidates(deleted_count, max_margin):
+    for result in upgrade_after_deletion(create_samples(2000, 0), deleted_count, round_count=1):
+        assert "kind" in result.task_scores
+        assert result.task_scores["kind"].row_count >= 144
+        assert result.task_scores["kind"].margin < max_margin
 
 
 def test_migration_counts_the_deletions_of_format_version_2(tmp_path):

@@ -64,6 +64,7 @@ class HeadTrainer:
         self._scenes = self._stops = np.zeros(0, np.intp)
         self._is_held_out = self._is_untrained = np.zeros(0, np.bool_)
         self._first_arrival = 0
+        self._moved_rows: FloatArray | None = None
         self._readings_fits: dict[str, tuple[list[FloatArray], KernelFit | None]] = {}  # With the arrays behind each.
         self.progress = HeadProgress()
 
@@ -120,8 +121,8 @@ class HeadTrainer:
             self._first_arrival = earlier.first_new_row
         if not previous_rows and private and ARRIVALS_KEY not in private:  # Release 0.1.0 trained on every row.
             earlier = EarlierRows(np.arange(len(rows)), np.zeros(len(rows), np.bool_))
-        elif not previous_rows and private and ROW_KEYS_KEY not in private:
-            earlier = row_history.infer_earlier_rows(training_rows)
+        else:
+            self._moved_rows = row_history.update_moved_rows(private, training_rows)
         self._is_held_out = row_history.update_held_out_rows(earlier, training_rows)
         self._samples, self._keys, self._scenes, *_ = training_rows
         self._stops = find_possible_stops(self._samples, training_rows.sketches, training_rows.copy_counts)
@@ -172,6 +173,9 @@ class HeadTrainer:
             inputs = _ScoringInputs(head, rows + self._drift.rows.start, last_repeats[rows] - rows, features)
             scorer.predict_arrivals(inputs, int(rows.searchsorted(self._first_arrival)), self._drift.round_count)
             if scored := scorer.select_rows(inputs, self._is_held_out[rows], labels[name], self._drift.rows.start):
+                if self._moved_rows is not None:
+                    moved_fraction = float(self._moved_rows[0]) / max(int(self._is_held_out.sum()), 1)
+                    scored = scored._replace(max_bias_points=100 * min(moved_fraction, 1.0))
                 scored_rows[name] = scored
                 if score := scorer.estimate_score(scored):
                     scores[name] = score
@@ -186,6 +190,8 @@ class HeadTrainer:
             ARRIVALS_KEY: tracking.encode_arrivals(self._drift),
             ROW_KEYS_KEY: row_history.encode_markers(self._keys, self._is_held_out),
         }
+        if self._moved_rows is not None:
+            history[row_history.MOVED_ROWS_KEY] = self._moved_rows
         return HeadResult(
             heads | history | {PROGRESS_KEY: progress} if heads else heads,
             min(max(explained_fraction / RELIABLE_EXPLAINED_VARIANCE, MIN_RELIABILITY), 1.0),

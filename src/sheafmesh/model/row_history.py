@@ -1,5 +1,6 @@
 """Follows a node's rows through evictions, edits and restarts, so that a row that has trained is never held out."""
 
+from collections.abc import Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -12,6 +13,7 @@ from sheafmesh.model.state import RowIndices
 from sheafmesh.storage.types import FloatArray
 
 ROW_KEYS_KEY = "rows/keys"  # In `ModelState.private`: the result of `encode_markers`.
+MOVED_ROWS_KEY = f"{ROW_KEYS_KEY}/moved"  # The result of `update_moved_rows`.
 MARKER_COUNT = 96
 _MARKER_KEY_MASK = np.uint64(2**24 - 1)  # float32 holds these bits exactly.
 
@@ -63,12 +65,24 @@ def decode_markers(markers: FloatArray, keys: Digests) -> EarlierRows:
     return EarlierRows(indices, is_exact & (markers[2, before] > 0) & (markers[2, after] > 0))
 
 
-def infer_earlier_rows(rows: TrainingRows) -> EarlierRows:
-    """Return the rows of a model without markers, whose blocks each withdrawal may have moved one row further."""
-    is_held_out = validation.find_held_out_rows(rows.keys, rows.evicted_row_count)
-    for block in validation.list_blocks(is_held_out):
-        is_held_out[max(block.start, block.stop - rows.withdrawn_row_count) : block.stop] = False
-    return EarlierRows(np.arange(len(rows.keys)), is_held_out)
+def update_moved_rows(private: Mapping[str, FloatArray], rows: TrainingRows) -> FloatArray | None:
+    """Return how many held-out rows may have trained, followed by the truncated keys of some, while any remain.
+
+    Up to release 0.3.0, each deletion moved the early blocks by a row, and another block if it followed its anchor.
+    """
+    if ROW_KEYS_KEY in private or not private:
+        moved = private.get(MOVED_ROWS_KEY)
+        return moved if moved is not None and np.isin(moved[1:], rows.keys & _MARKER_KEY_MASK).any() else None
+    is_held_out, parameters = validation.find_held_out_rows(rows.keys, rows.evicted_row_count), validation.PARAMETERS
+    withdrawn_count, radius = rows.withdrawn_row_count, parameters.anchor_radius_rows
+    if not (withdrawn_count and is_held_out.any()):
+        return None
+    anchored_shift = withdrawn_count * (radius + parameters.block_row_count) / (len(rows.keys) + withdrawn_count)
+    moved_count = sum(
+        min(block.stop - block.start, withdrawn_count if block.start < 2 * radius else anchored_shift)
+        for block in validation.list_blocks(is_held_out)
+    )
+    return np.array([moved_count, *np.sort(rows.keys[is_held_out] & _MARKER_KEY_MASK)[:MARKER_COUNT]], np.float32)
 
 
 def update_held_out_rows(earlier: EarlierRows, rows: TrainingRows) -> NDArray[np.bool_]:

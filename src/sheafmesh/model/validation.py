@@ -76,13 +76,17 @@ class UnseenRows(NamedTuple):
 
 
 class ScoredRows(NamedTuple):
-    """The rows behind a `TaskScore`, by ascending number. Rows that are `lag` apart are independent."""
+    """The rows behind a `TaskScore`, by ascending number. Rows that are `lag` apart are independent.
+
+    `max_bias_points` is what the rows that trained under an earlier release may add to the score.
+    """
 
     numbers: NDArray[np.intp]
     predictions: FloatArray
     labels: FloatArray
     is_arrival: NDArray[np.bool_]
     lag: int
+    max_bias_points: float = 0.0
 
 
 class FitErrors(NamedTuple):
@@ -179,7 +183,7 @@ def estimate_score(task: Task, rows: ScoredRows) -> TaskScore | None:
     jackknife_margin = PARAMETERS.margin_standard_errors * math.sqrt(_estimate_variance(task, predictions, labels, lag))
     trial_count = task.count_scored_rows(predictions, labels) / lag
     margin = max(jackknife_margin, _compute_binomial_margin(metrics[SCORE_METRIC], trial_count))
-    return TaskScore(metrics=metrics, row_count=row_count, margin=margin)
+    return TaskScore(metrics=metrics, row_count=row_count, margin=margin + rows.max_bias_points)
 
 
 def estimate_skill(task: Task, rows: ScoredRows, score: TaskScore) -> float:
@@ -187,7 +191,7 @@ def estimate_skill(task: Task, rows: ScoredRows, score: TaskScore) -> float:
     orders = (np.random.default_rng(seed).permutation(len(rows.labels)) for seed in range(_CHANCE_ORDER_COUNT))
     metrics = (task.compute_metrics(rows.predictions[order], rows.labels) for order in orders)
     chance = float(np.max([item.get(SCORE_METRIC, math.nan) for item in metrics]))
-    gain = score.metrics[SCORE_METRIC] - score.margin - chance
+    gain = score.metrics[SCORE_METRIC] - (score.margin - rows.max_bias_points) - chance
     return gain / (100 - chance) if gain > 0 else 0.0
 
 

@@ -3,9 +3,9 @@
 - State: fixed
 - Rank: 3
 - Promises: P18, P126
-- Scripts: `bus_leaf_stops_search`
+- Scripts: `bus_leaf_stops_search`, `fallback_candidates_hide_stationary_mesh`
 - Found by: an independent model that tested the fixes of the mesh
-- Tests: `tests/mesh/test_detached_groups.py::test_group_with_a_wired_pair_of_moving_nodes_keeps_searching`
+- Tests: `tests/mesh/test_detached_groups.py::test_group_with_a_wired_pair_of_moving_nodes_keeps_searching`, `tests/mesh/test_detached_groups.py::test_group_links_to_a_wired_node_that_has_a_fallback_candidate`
 
 ## How it showed
 
@@ -17,7 +17,7 @@ Every peer without candidates counted as the root 0, also one that travels with 
 
 ## Fix
 
-Only an announced root counts. A node without candidates announces it to its guests alone.
+Such a peer counts as the root 1: below every bus, but above a node that offers a link and has no candidates.
 
 ## Cost
 
@@ -26,4 +26,4 @@ without any.
 
 ## Attempts that failed
 
-None.
+Ignoring such peers hid a wired node with a fallback candidate from a group of buses with a lower hash.

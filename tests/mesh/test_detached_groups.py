@@ -53,6 +53,15 @@ def test_group_with_a_wired_pair_of_moving_nodes_keeps_searching(candidate_ids):
     assert_connected_and_stable(network)
 
 
+def test_group_links_to_a_wired_node_that_has_a_fallback_candidate():
+    network = Network()
+    start_group(network, "bus", ["pole"])
+    network.run_rounds(8)
+    network.start_node("roof", ["pole"])
+    network.start_node("pole", ["roof"], candidates=list_peers(["absent"]))
+    assert_connected_and_stable(network)
+
+
 @pytest.mark.parametrize("outage_rounds", [5, 30])
 def test_group_links_again_after_an_outage(outage_rounds):
     network = Network()

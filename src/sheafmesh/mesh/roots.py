@@ -2,7 +2,7 @@
 
 A node's *root* is the lowest number within `MAX_HOPS`. A node without candidates has the number 0, and any other a
 hash of its id. So a candidate that announces a lower root reaches a part of the mesh that this node does not. A node
-without candidates announces nothing to its peers, since it may travel with them.
+without candidates announces nothing to its peers. They count it as 1, since it may travel with them.
 """
 
 import struct
@@ -37,7 +37,7 @@ class RootTable:
     def compute_root(self, now: float) -> Root:
         """Return this node's root."""
         roots = [
-            self._roots.get(peer_id, self._own_root)
+            self._roots.get(peer_id, Root(1, 1) if link.role is LinkRole.PEER else self._own_root)
             for peer_id, link in self._table.links.items()
             if self._table.is_up(link, now)
         ]

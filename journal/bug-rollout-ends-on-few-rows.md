@@ -35,7 +35,9 @@ encoder had another seed, wider layers or fewer layers. The rule was chosen on t
 
 ## Cost
 
-A rollout between about equal encoders ends later, and in a small fleet more often needs `promote`. A gain takes 29 bytes of a hello, in place of about 19.
+A rollout between about equal encoders ends later, and in a small fleet more often needs `promote`.
+In one run of `benchmarks.fleet_upgrade --seed 301 --round-seconds 2`, all rollouts still ended: after 41 and 83 more rounds, against 22 and 78.
+A gain takes 29 bytes of a hello, in place of about 19.
 
 ## Attempts that failed
 

@@ -12,5 +12,6 @@
 **Cause.** That release does not write `identity.key.state`, so the time in which it ran counted as downtime.
 
 **Fix.** That file does not date a later checkpoint of an earlier release. It still keeps the round and the privacy budget.
+With rounds of 5 s, the script's node is ready after 0.3 rounds, against 6.0. With its own 2 s, it and its control both failed on a busy machine.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # `drift-small` misses its own expectation on some seeds
 
-- State: open: In a fleet of small nodes, the privacy budgets limit the shared encoders: the mesh may close only 85% of its gap to central training, where `drift-small` expects 90%.
+- State: given up: In a fleet of small nodes, the privacy budgets limit the shared encoders: the mesh may close only 85% of its gap to central training, where `drift-small` expects 90%.
 - Rank: 3
 - Promises: P113
 - Scripts: none
@@ -20,5 +20,17 @@ The privacy budgets, and not the drift correction. The unchanged group misses to
 ## Attempts that failed
 
 Spending 3% of the remaining budget a round, in place of 8%, closes 87.6% in place of 85.5%. A larger budget would weaken P53.
+
+No other use of the same budgets gains either. `benchmarks/lockstep.py` on this scenario, points at round 100 on seed 1:
+
+| change | points |
+| --- | --- |
+| none | 79.4 |
+| no privacy | 81.6 |
+| half weight at an SNR of 1, from 0.25 | 78.9 |
+| half the labels at an SNR of 0.005, from 0.05 | 79.5 |
+| an SNR of at most 2, from 8 | 79.4 |
+| a step size of 0.4 or 0.8, from 0.58 | 78.5, 79.0 |
+| a weight decay of 0.03, from 0.07 | 78.4 |
 
 The test of the reduced scenario always runs. That of the whole one needs `--runxfail`, since it takes about 10 minutes on 4 cores.

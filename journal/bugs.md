@@ -1,38 +1,34 @@
 # Bugs since 0.3.0
 
-Of 258 bugs, 228 are fixed and 30 are not. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
+Of 290 bugs, 264 are fixed and 26 are not. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
 hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any other broken promise.
 
 | rank | bug | state |
 | --- | --- | --- |
 | 2 | [A change that leaves one best beam for all users is not corrected](bug-constant-new-labels.md) | given up: If an obstacle leaves one best beam for all users, the old labels are not corrected, and the node follows only once the new ones outweigh them or they are deleted. |
 | 2 | [A few random labels can agree on a turn](bug-few-random-labels-agree.md) | given up: In about 2% of cases, 4 to 8 random new labels agree on a turn by chance, which turns the older labels until later ones refute it. |
-| 2 | [A file from before a class was inserted under an earlier release is not recognised](bug-class-inserted-before-upgrade.md) | open: If a class was inserted before others under a release before 0.4.0, ingesting an older file again conflicts or, without ids, stores its rows twice and restores deleted ones. |
-| 2 | [A module with both a task and an encoder is imported without a seed](bug-task-import-is-unseeded.md) | open: If one file defines both a task and an encoder, random constants at its top level differ in each process, which breaks exports and pins; seed them in that file. |
-| 2 | [A node can score less in the mesh than alone](bug-worse-than-alone.md) | open: a node with few labels can score less than it would alone, by up to 9.4 points in the ray-traced city and 16 with a very narrow encoder. |
-| 2 | [A node that left with a wrong file wins a fork while the fleet's main holder is down](bug-briefly-shared-deletion-wins-fork.md) | open: a node that ingests a wrong file shortly before a partition, and replaces it while cut off, can replace the fleet's encoder if the main holder is down at the heal; wipe its data directory before linking it. |
+| 2 | [A node can score less in the mesh than alone](bug-worse-than-alone.md) | given up: a node with few labels can score less than it would alone: the ray-traced city's worst tenth by 5.3 points in the latest run and 9.4 in an earlier one, and one node with 12 labels by 23 F1 points. |
+| 2 | [A node that deleted samples under an earlier release reports a false score after the upgrade](bug-upgrade-keeps-inflated-score.md) | given up: A node that deleted samples under 0.2.0 or 0.3.0 still scores and compares rollouts on some trained rows, which only its wider margin shows; give it a `validation_file`. |
 | 2 | [A node that was down accepts a revoked key until it hears of the revocation (K17)](bug-uninformed-node-accepts-revoked-key.md) | given up: A node that was down during a revocation, or whose whole machine was restored, accepts the key until it hears an informed neighbour, unless its `fleet.toml` is current. |
-| 2 | [A node without earlier models can fall below its best score](bug-wipe-erases-earlier-models.md) | open: a small node that is wiped loses the earlier models that it averages, and can then score 3.7 points below its best; nodes with over 256 samples take none, and one fell by 2.5. |
+| 2 | [A node with few labels falls below its best score](bug-few-labels-fall-below-best.md) | open: in a few percent of small fleets, a node still falls 2 to 4 points below its best score without a fault. |
 | 2 | [After a neighbour's true turn, one outlier turns an unchanged node's labels](bug-outlier-after-true-report.md) | given up: After a neighbour's antenna has really turned, one outlier can turn an unchanged node's labels, usually until its next label arrives. |
-| 2 | [An encoder that divides by a trainable scale gets normalised readings](bug-trainable-scale-gets-normalised-readings.md) | open: An encoder that divides its readings by a large trainable parameter gets them normalised and barely learns; freeze that parameter. |
 | 2 | [An upgraded fleet gets some fixes only when its operator turns them on](bug-existing-fleet-keeps-old-rules.md) | given up: An upgraded fleet still reads positive dB as linear powers, and mishandles some encoders, until it sets `strict_input` and `format_version = 4` as the changelog says. |
 | 2 | [Copies can disagree at the bound behind failing links, or while an entry is in flight](bug-copies-disagree-at-bound.md) | open: a holder behind failing links, or one that is a single entry behind in a small fleet that learns fast, can be over the disagreement threshold at the bound. |
-| 2 | [Copies of fewer than 16 samples train as independent rows](bug-few-copied-samples.md) | open: many copies of fewer than 16 samples with class or blockage labels train as independent rows, and one such node fell 23 F1 points below its best; copies with measured beam powers train once. |
-| 2 | [Noisy repeats of many static scenes earn a privacy budget (K14)](bug-unrecognised-static-scenes.md) | open: a neighbour may rebuild static scenes if there are 15 or more with noise as large as their differences, or if a few are repeated beside 350 distinct rows. |
+| 2 | [Noisy repeats of many static scenes earn a privacy budget (K14)](bug-unrecognised-static-scenes.md) | given up: A neighbour may rebuild static scenes if there are 15 or more with noise as large as their differences, and a repeated scene that the encoder needs, such as the only idle one beside events. |
 | 2 | [Rows without ids that an earlier release deleted return after a task is removed](bug-old-tombstones-hash-whole-rows.md) | given up: A file without ids whose rows were all deleted before 0.4.0 returns if its first ingest after the upgrade has fewer arrays, and any row deleted then can return if it lacks a late label, so ingest such files once before changing the node. |
 | 2 | [Sections give away the head of a node that has all of an area's labels (K16)](bug-sections-reveal-only-head.md) | given up: if one node has all of an area's labels, a neighbour with a few labels gets as good a head from its sections; `sheaf.mode=off` prevents that. |
-| 2 | [The leaves of a hub catch up after the bound](bug-hub-heal-exceeds-bound.md) | open: a hub must send each leaf its own snapshot, so five or more leaves that lose a fork together can take several times the bound to agree. |
-| 3 | [A bus's second node without candidates counts as stationary](bug-bus-leaf-stops-search.md) | open: Buses that have filled their slots with each other stop searching if one has a wired peer without `candidates`; give that node candidates too. |
+| 2 | [The leaves of a hub catch up after the bound](bug-hub-heal-exceeds-bound.md) | open: a hub must send each leaf its own snapshot, so more than five or six leaves that lose a fork together agree after the bound. |
 | 3 | [A flood of replays from ever new addresses keeps new guests out (K17)](bug-replay-flood-delays-new-links.md) | given up: While someone replays introductions from ever new addresses or ports, a node may admit no new guest and find no peer that has moved; links that are up keep working. |
-| 3 | [A node exits at its start if the disk refuses every write](bug-start-needs-a-writable-disk.md) | open: If its disk refuses every write, as a read-only one does, a starting node exits with the error instead of serving its stored model. |
 | 3 | [A node that restarts at once with a corrected wall clock catches up first](bug-corrected-clock-delays-readiness.md) | given up: A node that restarts at once, but with a wall clock that was set forward by over 4 rounds, answers 503 for 3 to 6 rounds. |
-| 3 | [A repeat of a short discrete file can store rows that its first ingest skipped](bug-chance-matches-are-not-remembered.md) | open: Without an `id` column, a file of a discrete sensor that was partly taken for another can store further or duplicate rows when it is repeated or has grown, and a file that a release before 0.4.0 had partly merged is stored whole again. |
-| 3 | [A rollout can end a few points below the retained model](bug-rollout-ends-on-few-rows.md) | open: a rollout can end on a gain that its few held-out rows measured by chance, and a node then scores up to 3 points lower until the new encoder has trained further. |
+| 3 | [A node with few labels follows its neighbours to an encoder that is worse for it](bug-small-node-follows-neighbours.md) | given up: A node with too few labels to compare encoders ends a rollout on its neighbours' gain, and lost up to 7 points, or 28 with a one-unit encoder; a `validation_file` prevents that. |
+| 3 | [A relabelling succeeds before its erasure if the disk fails in between](bug-relabelling-outlasts-disk.md) | given up: If the disk fails for 30 s or the node stops just after a relabelling, the answer is 200 with `erasure_error`, and the old label stays on the disk until the node can erase it. |
+| 3 | [After a deletion, a stopped node or a pinned model cannot be exported](bug-export-waits-for-refit.md) | given up: After a deletion or relabelling, `export` refuses a stopped node until it has run for a round, and a model that was pinned before it until `unpin`. |
+| 3 | [Only 256 repeats of a reading train, even if their labels differ](bug-only-some-repeats-train.md) | given up: Only 256 repeats of one reading train, so its label frequencies are rounded to 1/256; in 0.3.0 all trained. |
 | 3 | [Two neighbours that boot with the same fast clock move the fleet's round for good (K19)](bug-fast-clocks-move-round.md) | given up: Two neighbours that boot with the same fast clock, while they hear no running node, move the fleet's round forward when they rejoin. |
+| 3 | [Up to three beam indices do not correct a reported turn](bug-index-labels-need-six.md) | given up: If the labels are beam indices, a turned antenna is corrected only after 6 or more new ones, even with a neighbour's report. |
 | 3 | [Without ids, a new file that could be a version of an earlier one loses its equal rows](bug-equal-files-are-one-recording.md) | given up: Without an `id` column, a new file loses the rows that it shares with an earlier one if it could be a copy, part, continuation or edit of it, as a short file of a discrete sensor can. |
-| 3 | [Without ids, deleted rows of a discrete sensor return in a file that is unlike their own](bug-subset-of-discrete-file-returns.md) | given up: Without an `id` column, deleted rows with few distinct values are stored again if they come in a much changed file, such as a random subset, a shuffled mix with new rows, or a rolling log whose overlap has few changes. |
-| 3 | [`drift-small` misses its own expectation on some seeds](bug-small-drift-misses-expectation.md) | open: In a fleet of small nodes, the privacy budgets limit the shared encoders: the mesh may close only 85% of its gap to central training, where `drift-small` expects 90%. |
-| 3 | [`encoders_in_sync` is true while earlier models give part of the answer](bug-sync-flag-ignores-earlier-models.md) | open: a small node answers with `encoders_in_sync` true although its earlier models, which may come from a lost branch or from `local`, have up to two thirds of the weight. |
+| 3 | [Without ids, deleted rows of a discrete sensor return in a file that is unlike their own](bug-subset-of-discrete-file-returns.md) | given up: Without an `id` column, deleted rows with few distinct values are stored again in a file that a new recording could equal by chance, such as a random subset or a rolling log whose overlap has few changes. |
+| 3 | [`drift-small` misses its own expectation on some seeds](bug-small-drift-misses-expectation.md) | given up: In a fleet of small nodes, the privacy budgets limit the shared encoders: the mesh may close only 85% of its gap to central training, where `drift-small` expects 90%. |
 | 3 | [`export` writes no file for an encoder that leaves PyTorch, or loops on a value](bug-export-needs-tensor-code.md) | given up: `export` fails with an error for an encoder that calls NumPy or `float` on its readings, loops on their values, looks up indices after a branch on them, or has a sparse attribute. |
 | 3 | [`held_out_score` stays too high after an upgrade from 0.1.0 through a later release](bug-score-after-indirect-upgrade.md) | given up: On a node that was upgraded from 0.1.0 to 0.2.0 or 0.3.0, `held_out_score` is too high while the encoders remember the samples of 0.1.0. |
 | 1 | [A branch that loses to a log with four times its evidence is discarded uncompared](bug-lost-fork-skips-blend.md) | fixed |
@@ -71,10 +67,12 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 1 | [A wiped or restored node reports an earlier round, or reuses a number](bug-round-goes-back.md) | fixed |
 | 1 | [After `round_seconds` is raised, nodes misjudge the age of their disks](bug-disk-age-after-longer-round.md) | fixed |
 | 1 | [After a class is inserted, a client's indices name other classes](bug-inserted-class-shifts-indices.md) | fixed |
+| 1 | [After a turned antenna is turned back, the correction rewrites the right labels](bug-repaired-antenna.md) | fixed |
 | 1 | [An adapter or encoder that works in place changed the node's own readings](bug-user-code-writes-to-readings.md) | fixed |
 | 1 | [An adapter that pads with NaN fails every request](bug-padding-adapter-fails-requests.md) | fixed |
 | 1 | [An empty node with slow jobs never becomes ready](bug-slow-empty-node-never-ready.md) | fixed |
 | 1 | [An encoder gets raw readings that it cannot learn from, or normalised tokens](bug-encoder-gets-wrong-input-scale.md) | fixed |
+| 1 | [An encoder that takes the logarithm of powers far from 1 stops learning, and the score disappears](bug-uncentred-logarithm-collapses.md) | fixed |
 | 1 | [An encoder with frozen layers trains without its mask, and serves with it](bug-frozen-cache-drops-used-readings.md) | fixed |
 | 1 | [An encoder's random constants differ in each process](bug-random-constants-differ-by-process.md) | fixed |
 | 1 | [An export from before a reordering of classes is read with swapped labels](bug-export-lacks-class-order.md) | fixed |
@@ -91,6 +89,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 1 | [Failed commits, a crash loop, a wipe or a restore renewed the privacy budget (K15, part of K14)](bug-privacy-budget-renewed.md) | fixed |
 | 1 | [Heads serve without one of the sensors for which they were fitted](bug-unfitted-heads-serve.md) | fixed |
 | 1 | [Holders keep their own log although a trained one is three relays away](bug-fetch-of-winning-branch-restarts.md) | fixed |
+| 1 | [Independent readings with heavy tails count as one static scene](bug-heavy-tails-count-as-scene.md) | fixed |
 | 1 | [MATLAB struct matrices lose samples, and flat rows are permuted](bug-matlab-order-and-count.md) | fixed |
 | 1 | [One stored reading on which an adapter raises crashed the node at every start](bug-adapter-exception-crashes-node.md) | fixed |
 | 1 | [One task's samples destroy another task's head](bug-busy-task.md) | fixed |
@@ -110,6 +109,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 1 | [The API without a token serves web pages' requests](bug-api-accepts-web-pages.md) | fixed |
 | 1 | [The changelog's step for misread CSV files leaves a node without samples](bug-upgrade-step-loses-samples.md) | fixed |
 | 1 | [The client stores masked values as data](bug-client-ignores-masks.md) | fixed |
+| 1 | [The labels of a retired or wiped holder keep the shared encoder from learning new ones](bug-lost-labels-mask-new-ones.md) | fixed |
 | 1 | [The recorded program gave other answers than the module, and passed its check](bug-recorded-program-gives-wrong-answers.md) | fixed |
 | 1 | [The shared encoder does not learn the largest site if its holder starts a few rounds late](bug-largest-site-loses-weight.md) | fixed |
 | 1 | [The shared encoder never learns a site whose labels arrive late](bug-late-site.md) | fixed |
@@ -125,17 +125,22 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [A deletion moves the held-out blocks onto trained rows](bug-deletion-inflates-score.md) | fixed |
 | 2 | [A failed erasure makes an answer false, is not retried, or holds up a start](bug-erasure-failures.md) | fixed |
 | 2 | [A false turn after a report outlasts the next labels](bug-outlier-outlasts-next-label.md) | fixed |
+| 2 | [A file from before a class was inserted under an earlier release is not recognised](bug-class-inserted-before-upgrade.md) | fixed |
 | 2 | [A fleet table in `node.toml` gets `format_version` 3 by default](bug-inline-fleet-changes-format-version.md) | fixed |
 | 2 | [A flipped bit in a time of arrival lets a deletion by age remove a new sample](bug-damaged-arrival-time.md) | fixed |
 | 2 | [A holder that deleted samples and left hides another holder's deletion](bug-departed-holder.md) | fixed |
 | 2 | [A link counts as up although one direction is lost, or all its datagrams are stale](bug-link-up-without-delivery.md) | fixed |
+| 2 | [A log's new idle rows are taken for samples that it no longer has](bug-new-rows-replace-trimmed-samples.md) | fixed |
 | 2 | [A long drive far from the site rescales its route](bug-distant-drive.md) | fixed |
+| 2 | [A long scene takes nearly all centres of the kernel heads](bug-parked-scene-takes-kernel-centres.md) | fixed |
+| 2 | [A missing reading fails a request if the encoder refuses zeros](bug-missing-reading-fails-request.md) | fixed |
 | 2 | [A model that is exported after a deletion holds the deleted positions (K18)](bug-export-holds-deleted-readings.md) | fixed |
+| 2 | [A module with both a task and an encoder is imported without a seed](bug-task-import-is-unseeded.md) | fixed |
 | 2 | [A new district that wins a fork answers 503 at the heal](bug-fork-winner-stops-answering.md) | fixed |
 | 2 | [A node that is down turns a report's checks off](bug-absent-nodes-disable-checks.md) | fixed |
 | 2 | [A node that is wiped during a rollout does not regain the fleet's training of the retained encoder](bug-wiped-node-loses-fleet-training.md) | fixed |
+| 2 | [A node that left with a wrong file wins a fork while the fleet's main holder is down](bug-briefly-shared-deletion-wins-fork.md) | fixed |
 | 2 | [A node that was promoted on trial keeps the rejected encoder after the change is undone](bug-undone-trial-keeps-rejected-encoder.md) | fixed |
-| 2 | [A node with few labels falls below its best score](bug-few-labels-fall-below-best.md) | fixed |
 | 2 | [A node writes an earlier definition that stops its later starts](bug-node-writes-invalid-earlier-fleet.md) | fixed |
 | 2 | [A party without a key moves a working link to its own address](bug-replay-moves-link.md) | fixed |
 | 2 | [A paused node, or a host whose guests have left, answers with encoders_in_sync true](bug-sync-flag-outlives-links.md) | fixed |
@@ -148,15 +153,20 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [A retained model never regains a sensor that the node had lost meanwhile](bug-undone-change-loses-sensor.md) | fixed |
 | 2 | [A reversed `round_seconds` leaves marks that block a link](bug-marks-of-another-round-length.md) | fixed |
 | 2 | [A row of 0.1.0 that 0.3.0 extended and then corrected returns after the upgrade](bug-rounded-part-is-not-recognised.md) | fixed |
+| 2 | [A scene that is repeated beside many distinct rows stands out in a node's updates (K14)](bug-repeated-scene-stands-out.md) | fixed |
 | 2 | [A sensor that only buses with over three candidates hold is never in sync](bug-bus-sensor-never-in-sync.md) | fixed |
+| 2 | [A sequencer behind a failing link keeps its role, and the fleet settles far below its level](bug-failing-leaf-keeps-sequencer-role.md) | fixed |
+| 2 | [A small node keeps earlier models that had barely trained, or had trained on deleted labels](bug-earlier-models-withhold-gain.md) | fixed |
 | 2 | [A stored peer list returns after it has ended, or prevents the start](bug-stored-peer-lists.md) | fixed |
 | 2 | [A substitute keeps its own rollout open after the fleet's has ended](bug-finished-rollout-reopens.md) | fixed |
 | 2 | [A suspended machine's clock stands still, and sets a neighbour's round back](bug-suspended-clock.md) | fixed |
 | 2 | [A trace with an axis of size 1 is normalised to a constant](bug-singleton-axis-trace.md) | fixed |
 | 2 | [A turned antenna is not corrected on drives in recorded order](bug-turn-on-recorded-drives.md) | fixed |
 | 2 | [A validation file with sparse labels, or one failing row, is ignored](bug-validation-rows.md) | fixed |
+| 2 | [A wipe erases a small node's earlier models, and its score falls](bug-wipe-erases-earlier-models.md) | fixed |
 | 2 | [A wiped holder never contributes again, even with new samples](bug-wiped-holder-keeps-spent-budget.md) | fixed |
 | 2 | [A wiped node answers 503 throughout a rollout that `enroll` has not recorded](bug-upgraded-rollout-blocks-wiped-node.md) | fixed |
+| 2 | [A zero-initialised branch from a hook in frozen layers never trains](bug-frozen-cache-hides-side-branch.md) | fixed |
 | 2 | [Adding a missing label counts as a withdrawal](bug-added-labels-count-as-withdrawn.md) | fixed |
 | 2 | [After a class is added, relabelled samples stop training](bug-corrected-labels-keep-old-size.md) | fixed |
 | 2 | [After a swap of all sensors and a new `embedding_size`, every prediction gets 500](bug-sensor-swap-keeps-old-fusion-size.md) | fixed |
@@ -164,25 +174,31 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [After an outage of one sensor, its requests get 503](bug-sensor-outage.md) | fixed |
 | 2 | [After an upgrade, a file from before an appended class is stored again](bug-migration-assumes-one-label-size.md) | fixed |
 | 2 | [After the upgrade, a file whose ids are now read differently is stored twice](bug-upgrade-changes-file-ids.md) | fixed |
+| 2 | [After two rejected definitions, a trial node keeps a rejected encoder when the original is restored](bug-second-trial-keeps-rejected-encoder.md) | fixed |
 | 2 | [An acknowledged promotion leaves the rollout open](bug-promotion-leaves-rollout-open.md) | fixed |
 | 2 | [An empty bus with many candidates answers from its own log](bug-candidate-search-outlasts-timeout.md) | fixed |
 | 2 | [An encoder that derives tensors from its weights in evaluation mode served outdated ones](bug-evaluation-cache-is-outdated.md) | fixed |
+| 2 | [An encoder that divides by a trainable scale gets normalised readings](bug-trainable-scale-gets-normalised-readings.md) | fixed |
 | 2 | [An encoder whose last layer starts at zero answers at chance](bug-zero-output-layer-never-learns.md) | fixed |
 | 2 | [An ingest across a slow link always times out](bug-slow-link-ingest.md) | fixed |
 | 2 | [An output without recent labels is answered as 0](bug-output-without-recent-labels.md) | fixed |
 | 2 | [An unusable pin of release 0.2.0 prevents the start after the upgrade](bug-legacy-pin-prevents-start.md) | fixed |
 | 2 | [An upgraded node exits at every start if its encoder has a buffer that training reshapes](bug-upgrade-changes-encoder-layout.md) | fixed |
+| 2 | [An upgraded node exits at every start if its encoder has an empty buffer that training fills](bug-earlier-layout-prevents-start.md) | fixed |
 | 2 | [An upgraded node refuses linear powers or an adapter that release 0.3.0 took](bug-upgrade-refuses-validation-file.md) | fixed |
 | 2 | [Beam powers in positive dB are read as linear](bug-positive-decibels.md) | fixed |
 | 2 | [Blockage horizons that are 10 ms apart are smoothed into a line](bug-close-horizons.md) | fixed |
 | 2 | [Buses that fill their slots with each other never link to the fleet again](bug-bus-group-never-rejoins.md) | fixed |
 | 2 | [Buses that list each other leave a later one without a link](bug-mutual-candidates-isolate-node.md) | fixed |
 | 2 | [Columns x0, y0, z0, ... are stored transposed](bug-point-columns-transposed.md) | fixed |
+| 2 | [Copies of fewer than 16 samples train as independent rows](bug-few-copied-samples.md) | fixed |
+| 2 | [Each new sample replaces most centres of a kernel head, which moves the score by over 2 points](bug-new-rows-redraw-kernel-centres.md) | fixed |
 | 2 | [Empty buses that fill each other's slots report being in sync](bug-depot-buses-verify-each-other.md) | fixed |
 | 2 | [Holders that spent their privacy budgets on a lost branch count as evidence of the winner](bug-spent-holders-inflate-evidence.md) | fixed |
 | 2 | [Ids from Parquet, MATLAB and savetxt are lost or changed](bug-file-ids-changed.md) | fixed |
 | 2 | [MATLAB files of one sample, or with complex readings, are misread or refused](bug-matlab-misread.md) | fixed |
 | 2 | [Malformed requests flood the log, and can put the token there](bug-malformed-http-in-log.md) | fixed |
+| 2 | [New frames of noisy static scenes renew the privacy budget](bug-noisy-scenes-renew-budget.md) | fixed |
 | 2 | [On a nearly full disk, a large deletion takes effect but never removes its rows](bug-deletion-cannot-free-full-disk.md) | fixed |
 | 2 | [One deletion stops the commits of a node with a costly encoder](bug-deletion-recomputes-embeddings.md) | fixed |
 | 2 | [One extreme label ruins a regression head](bug-extreme-regression-label.md) | fixed |
@@ -199,6 +215,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [The exported model differed from the node, or could not be written](bug-export-differs-from-node.md) | fixed |
 | 2 | [The idle timeout closes connections with a request in progress](bug-idle-timeout-closes-requests.md) | fixed |
 | 2 | [The reserve does not cover an outdated start, or one beside another writer](bug-reserve-does-not-cover-start.md) | fixed |
+| 2 | [The sections of a fork's losers lower the winners' scores](bug-losers-sections-misdirect-winners.md) | fixed |
 | 2 | [The status scores only one half of a served blend](bug-status-scores-half-of-blend.md) | fixed |
 | 2 | [Two recordings with different sensors are merged if their common reading is constant](bug-constant-reading-merges-recordings.md) | fixed |
 | 2 | [Under a steady stream of corrections no model is saved](bug-steady-corrections-stop-model-saving.md) | fixed |
@@ -212,24 +229,36 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 3 | [--external-partitions puts two areas on one machine](bug-external-partition-shares-host.md) | fixed |
 | 3 | [A backup that is copied over a killed node's directory is refused as corrupt](bug-stale-log-after-restore.md) | fixed |
 | 3 | [A budget under about 5,800 bytes silently turns beam sections off](bug-small-budget-disables-sheaf.md) | fixed |
+| 3 | [A bus's second node without candidates counts as stationary](bug-bus-leaf-stops-search.md) | fixed |
 | 3 | [A fast clock that restarts during a conflict moves its neighbours](bug-restarted-fast-clock-moves-fleet.md) | fixed |
 | 3 | [A model that is exported in the rollout of an added sensor refuses that sensor](bug-export-refuses-added-sensor.md) | fixed |
+| 3 | [A node exits at its start if the disk refuses every write](bug-start-needs-a-writable-disk.md) | fixed |
+| 3 | [A node that an earlier release promoted on trial keeps the rejected encoder after the change is undone](bug-upgraded-trial-keeps-rejected-encoder.md) | fixed |
+| 3 | [A node that is upgraded for a second time takes its current disk for an outdated one](bug-second-upgrade-waits-for-catch-up.md) | fixed |
+| 3 | [A node that returns to a TLS fleet serves plain HTTP](bug-returning-node-lacks-tls.md) | fixed |
 | 3 | [A node whose address changes keeps its default HTTP port](bug-moved-node-keeps-http-port.md) | fixed |
 | 3 | [A node whose peer list was emptied reports being in sync](bug-empty-peer-list-in-sync.md) | fixed |
+| 3 | [A node whose samples often lack a sensor logs a traceback and predicts slowly](bug-sensor-gaps-disable-program.md) | fixed |
 | 3 | [A peer's host name with several addresses is tried only at the first](bug-host-name-uses-first-address.md) | fixed |
 | 3 | [A relabelling exceeds the sample limit, and a stopped node refuses where a running one evicts](bug-sample-limit-not-applied.md) | fixed |
 | 3 | [A reordering of classes stops a start on a full disk](bug-reordering-needs-free-space.md) | fixed |
+| 3 | [A repeat of a short discrete file can store rows that its first ingest skipped](bug-chance-matches-are-not-remembered.md) | fixed |
 | 3 | [A report counts the documented wait for the epoch as a stall](bug-epoch-wait-counts-as-stall.md) | fixed |
 | 3 | [A report judges no heal while one node's disk is full](bug-full-disk-disables-heal-check.md) | fixed |
 | 3 | [A restart into a rollout stalls commits for about 3 rounds](bug-restart-into-rollout-stalls.md) | fixed |
 | 3 | [A reused id with another sensor and an equal label is merged in place of a conflict](bug-reused-id-merges-samples.md) | fixed |
+| 3 | [A rollout ends on rows that cannot exclude a loss](bug-rollout-ends-on-few-rows.md) | fixed |
 | 3 | [A sensor or task named `file` cannot be exported or sent](bug-array-named-file.md) | fixed |
+| 3 | [A slow sensor's log that spans two earlier files is stored again](bug-log-spans-two-files.md) | fixed |
 | 3 | [A task whose `compute_targets` fails for a single row never served](bug-task-fails-on-single-rows.md) | fixed |
 | 3 | [A task whose number of targets depends on the rows trains on only some of them](bug-task-with-varying-target-count.md) | fixed |
+| 3 | [After a restart into a rollout, the round after a deletion is fitted to the deleted samples](bug-early-job-ignores-deletion.md) | fixed |
+| 3 | [After an added class, a one-row ingest without ids loads every sample with the same position](bug-one-row-ingest-loads-all-histories.md) | fixed |
 | 3 | [An added task lowers the earlier task's score on a node that serves `local` encoders](bug-added-task-lowers-earlier-task.md) | fixed |
 | 3 | [An encoder whose time is not in matrix products made the node skip commits](bug-uncounted-cost-skips-commits.md) | fixed |
 | 3 | [An encoder with a trainable complex or float64 layer never serves](bug-complex-layers-never-serve.md) | fixed |
 | 3 | [An encoder with an attribute dictionary is refused, and a weak reference points at the original](bug-module-copy-fails-on-options.md) | fixed |
+| 3 | [An export refuses long readings if its encoder uses `int` as a dtype](bug-export-limits-length-with-int-dtype.md) | fixed |
 | 3 | [An infinite buffer or a reentrant checkpoint stops training, and a sparse buffer is refused](bug-encoder-state-stops-training.md) | fixed |
 | 3 | [An interrupted enroll leaves an empty secret](bug-empty-secret.md) | fixed |
 | 3 | [During an erasure, an export takes a running node for a stopped one](bug-export-takes-node-for-stopped.md) | fixed |
@@ -257,9 +286,12 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 3 | [The status reports encoders in sync while commits fail](bug-status-in-sync-without-commits.md) | fixed |
 | 3 | [Threads overwrote each other's activations in a hook's global table](bug-global-hook-table-races.md) | fixed |
 | 3 | [Three valid CSV files are refused](bug-valid-csv-refused.md) | fixed |
+| 3 | [`POST /v1/revocations` takes more than 1 MiB of JSON](bug-revocations-ignore-json-limit.md) | fixed |
+| 3 | [`encoders_in_sync` is true while a model from `local` or a lost branch gives part of the answer](bug-sync-flag-ignores-earlier-models.md) | fixed |
 | 3 | [`export` refuses a running node after a deletion, and a pin that predates the deleted sample](bug-export-refused-after-deletion.md) | fixed |
 | 3 | [`export` writes no file for an encoder that reads a size or a value in Python](bug-export-cannot-trace-python-reads.md) | fixed |
 | 3 | [`held_out_score` is too high for samples that trained under release 0.1.0](bug-score-after-first-release.md) | fixed |
+| 3 | [`holder_count` stays up to 2 too high after holders leave](bug-holder-count-stays-high.md) | fixed |
 | 3 | [`status --watch` calls a node down after its certificate is renewed](bug-watch-keeps-old-certificate.md) | fixed |
 | 3 | [`sys.exit` in an encoder stopped the node for one request](bug-encoder-exit-stops-node.md) | fixed |
 | 3 | [status --fleet calls a node cut off in an intact mesh](bug-false-cut-off.md) | fixed |

@@ -23,6 +23,8 @@ A coordinate's name is the last axis where the shape allows it. A fixed square s
 ## Cost
 
 Wildcards that may be either must be replaced by a list of the columns, as must `re*,im*` for a shape that starts and ends with 2.
+That includes `front*,rear*` over `front_angle`, `front_range`, ..., which 0.3.0 read correctly. Only the meaning of the words
+tells it from `angle*,range*` over `angle_front`, `angle_rear`, ..., which 0.3.0 scrambled.
 
 ## Attempts that failed
 

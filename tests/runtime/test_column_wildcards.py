@@ -42,6 +42,8 @@ def test_wildcards_give_the_row_major_order(shape, headings, patterns):
         ((3, 2, 4), list_headings("gain,phase", 12), "gain*,phase*"),
         ((6, 6, 3), list_headings("c0_,c1_,c2_", 36), "c0_*,c1_*,c2_*"),
         ((4, 2), [f"{side}_{name}" for side in "abcd" for name in ("range", "speed")], "*_range,*_speed"),
+        ((-1, 2), ["front_angle", "front_range", "rear_angle", "rear_range"], "front*,rear*"),
+        ((-1, 2), ["angle_front", "angle_rear", "range_front", "range_rear"], "angle*,range*"),
         ((-1, 4), list_headings("x,y,z", 4), "x*,y*,z*"),
         ((-1, 2), ["range", "angle", "range.1", "angle.1"], "range*,angle*"),
         ((-1, 3), [*list_headings("x,y,z", 2), "xacc", "yacc", "zacc"], "x*,y*,z*"),

@@ -27,7 +27,6 @@ MIN_STATE_RUN_COUNT = 3
 MIN_STATE_SHARE = 1 / 64
 # A sensor that changes rarely may have this many states with few runs.
 MAX_SLOW_STATE_COUNT = 16
-COMPARED_EDGE_ROW_COUNT = 128  # Their comparison takes quadratic time.
 MAX_STRIDE = 32  # Of a thinned file that is recognised as such.
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
@@ -193,15 +192,6 @@ class Alignment:
         positions, keys = self._list_separated_keys()
         index = _convert_keys(keys).tobytes().find(_convert_keys(self._file.keys).tobytes())
         return {} if index < 0 else self._pair_diagonal(positions[index // 8])
-
-    def is_replaced(self, rows: range, pairs: Pairs) -> bool:
-        """Return whether `rows`, which lie between `pairs` and an edge of the file, are unlike the samples there."""
-        step, position = (1, pairs[rows.start - 1]) if rows.start else (-1, pairs[rows.stop])
-        positions = range(position + step, self._size if rows.start else -1, step)
-        length = min(len(rows), len(positions), COMPARED_EDGE_ROW_COUNT)
-        file_keys = [self._file.keys[row] for row in rows[::step][:length]]
-        common_count = _measure_common_subsequence(file_keys, [self._keys.get(item, 0) for item in positions[:length]])
-        return length - common_count > MIN_STATE_RUN_COUNT + 2 * MAX_EDITED_FRACTION * length
 
     def pair_part(self, rows: range, positions: Collection[int]) -> Pairs:
         """Return a pair for each of `rows`, if they equal a contiguous part of the samples at `positions`."""
@@ -411,14 +401,6 @@ def _embed_keys(keys: Iterable[int], other_keys: Iterable[int]) -> list[int]:
             break
         indices.append(index)
     return indices
-
-
-def _measure_common_subsequence(keys: Sequence[int], other_keys: Sequence[int]) -> int:
-    """Return the length of the longest common subsequence."""
-    others, lengths = np.array(other_keys, np.int64), np.zeros(len(other_keys) + 1, np.intp)
-    for key in keys:
-        lengths[1:] = np.maximum.accumulate(np.maximum(lengths[1:], lengths[:-1] + (others == key)))
-    return int(lengths[-1])
 
 
 def _is_subsequence(keys: Collection[int], other_keys: Iterable[int]) -> bool:

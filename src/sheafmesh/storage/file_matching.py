@@ -307,8 +307,6 @@ class _FileMatcher:
                 # The file's first rows may be all that precedes a removed part.
                 positions = (samples if rows.start else recording.samples).keys() - anchors.values()
                 self._add_pairs(recording, recording.alignment.pair_part(rows, positions))
-                if recording.alignment.is_replaced(rows, anchors):
-                    continue
             pairs = self._pair_remaining_rows({position: samples[position] for position in adjacent_positions}, rows)
             keeps_order |= self._add_pairs(recording, pairs) and not self._is_at_edge(rows)
         keeps_order &= is_contiguous or is_ascending(anchors)

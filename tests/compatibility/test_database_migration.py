@@ -15,8 +15,8 @@ from sheafmesh.storage.store import Store
 from sheafmesh.storage.types import SampleSelection
 
 KILLED_STATUS = 9
-# With BEGIN, COMMIT, two for the manifest, and ten reads. Of those that write the histories, one counts.
-MIGRATION_STATEMENT_COUNT = sum(map(len, schema.MIGRATIONS.values())) + 15
+# With BEGIN, COMMIT, two for the manifest, and 11 reads. Of those that write the histories, one counts.
+MIGRATION_STATEMENT_COUNT = sum(map(len, schema.MIGRATIONS.values())) + 16
 COUNTED_HISTORY_WRITE_INDEX = 60
 
 

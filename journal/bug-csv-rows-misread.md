@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 1
 - Promises: P93, P96
-- Scripts: `csv_short_row_shifts_cells`, `csv_summary_rows_become_samples`, `csv_rows_dropped_without_note`, `ignored_text_column_refuses_file`, `subtotals_above_groups_become_samples`, `extra_cell_before_empty_column_shifts_row`
+- Scripts: `csv_short_row_shifts_cells`, `csv_summary_rows_become_samples`, `csv_rows_dropped_without_note`, `ignored_text_column_refuses_file`, `subtotals_above_groups_become_samples`, `extra_cell_before_empty_column_shifts_row`, `long_csv_row_with_unique_text`
 - Found by: an independent model that tested files
 - Tests: `tests/runtime/test_file_content.py::test_ambiguous_table_is_refused`, `tests/runtime/test_file_content.py::test_only_the_measurements_are_read`, `tests/runtime/test_file_content.py::test_row_with_an_extra_cell_before_an_empty_column_is_refused`
 

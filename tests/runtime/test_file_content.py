@@ -168,8 +168,9 @@ def test_row_with_an_extra_cell_before_an_empty_column_is_refused(read_csv):
     [
         ["sensor_0,sensor_1,beam,notes", "900,4,1,dry", "1,200,3,2,", "902,4,3,wet"],
         ["sensor_0,sensor_1,beam,weather,notes", "900,4,1,dry", "1,200,3,2,dry", "902,4,3,wet"],
+        ["sensor_0,sensor_1,beam,id,notes", "900,4,1,a", "1,200,3,2,b", "902,4,3,c"],
     ],
-    ids=["only empty cell", "omitted column"],
+    ids=["only empty cell", "omitted column", "unique text"],
 )
 def test_long_row_whose_last_cell_fits_the_column_before_is_refused(read_csv, lines):
     with pytest.raises(InputError, match="line 3: more cells"):

@@ -120,8 +120,12 @@ def _check_long_rows(rows: Sequence[Row], usual_count: int, heading_count: int) 
 
     for line_number, cells in rows:
         if len(cells) > usual_count and (index := min(len(cells), heading_count) - 1):
-            value = classify_cell(cells[index])
-            if value and value in list_usual_values(index - 1) and value not in list_usual_values(index):
+            value, previous_values = classify_cell(cells[index]), list_usual_values(index - 1)
+            # Texts such as ids never recur, but a number in their place shows the shift.
+            is_displaced = (
+                classify_cell(cells[index - 1]) == "0" and any(previous_values) and "0" not in previous_values
+            )
+            if value and (is_displaced or value in previous_values) and value not in list_usual_values(index):
                 raise InputError(
                     f"line {line_number}: more cells than most rows, and {cells[index]!r:.80} fits the column before "
                     "its own; remove the extra delimiter"

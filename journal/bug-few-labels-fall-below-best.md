@@ -1,6 +1,6 @@
 # A node with few labels falls below its best score
 
-- State: open: in a few percent of small fleets, a node still falls 2 to 4 points below its best score without a fault.
+- State: open: in 3 of 100 small fleets, a node still falls 2 to 4 points below its best score without a fault.
 - Rank: 2
 - Promises: P63, P65
 - Scripts: none
@@ -30,7 +30,7 @@ the attempts that failed. An average limits a loss and does not rule one out.
 | 34 | 3.4 | The F1 of a node with 12 labels moves between 33 and 45 in the five rounds before its first member, near chance. It passed at fcd39c9 with a lower start, and failed at 22344a2. |
 | 62029 | 2.0 | A node with 1,926 labels takes no member, and its score falls while its leave-one-out error falls too. |
 
-Earlier or heavier members would [withhold more of a real gain](bug-earlier-models-withhold-gain.md), which the same few rows cannot show either.
+Fleets 62073 and 62108 were not traced. Earlier or heavier members would [withhold more of a real gain](bug-earlier-models-withhold-gain.md), which the same few rows cannot show either.
 
 ## A related report
 

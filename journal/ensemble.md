@@ -51,7 +51,17 @@ The later column also has the other fixes up to fcd39c9. No limit changed.
 | Other fault seeds | 0 of 107 fail | 0 of the unused seeds 30000 to 30999 fail |
 
 A part of [the fix for copies](bug-few-copied-samples.md) was undone after those runs. It applied to two of the 120 fleets, of which
-2111 now fails by 23 points.
+2111 then failed by 23 points, until the recall head.
+
+A last search ran unused seeds at 78edfff. It was to cover 120 fleets and 1,000 fault seeds, and was stopped early for lack of CPU.
+
+| check | result |
+| --- | --- |
+| Fault-free fleets 62000 to 62099 | 3 fail: 62029, 62033 and 62073, by 2.0, 3.2 and 3.5 points. So does 62108, by 2.1, in an unfinished range. |
+| Fault seeds 52000 to 52359 | None fails on a score. 52065 fails `availability`, as does 52380 in an unfinished range. 52242, 52289 and 52353 fail `sync_flag`; in the first, the checker read a field that the answers had already overridden. |
+| K6's seeds, at d9a8fa2 | The six fault seeds and the fleets 90 and 175 pass. Fleet 34 fails by 3.4 points. |
+
+So the members take the failing fleets from 15 of 120 to 3 of 100, and [the bug stays open](bug-few-labels-fall-below-best.md).
 
 ## Cost
 
@@ -66,4 +76,4 @@ A part of [the fix for copies](bug-few-copied-samples.md) was undone after those
 | `small_fleets`, 70 samples of 256 features, seed 1: top-1 at round 30 | 55.3 | 53.6 |
 
 The last row is a fleet that still learns slowly after round 12, which the members hold back. Times are from a loaded machine.
-The ray-traced city, the real datasets and the long schedules with faults were not run again.
+[One seed of the ray-traced city](bug-worse-than-alone.md) was run again. The real datasets and the long schedules with faults were not.

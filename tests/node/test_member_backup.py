@@ -47,3 +47,18 @@ def test_file_has_no_private_arrays_and_its_faults_are_only_logged(simulation, t
         assert read_member_backup(config) == []
     write_member_backup(replace(config, identity_file=str(tmp_path / "missing/identity.key")), commit)
     assert len(caplog.messages) == 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a member from the node's own log replaces the backup")
+def test_members_return_to_a_wiped_node_that_starts_cut_off():
+    heal_round = FULL_ROUND + 20
+    simulation = create_pair(
+        event=[{"kind": "partition", "round_range": [FULL_ROUND, heal_round], "targets": ["small"]}]
+    )
+    run_round(simulation, FULL_ROUND)
+    expected = [model.round for model in simulation.hosts[0].get_status().earlier_models]
+
+    (host,) = wipe_hosts(simulation, [0])
+    run_round(simulation, heal_round + 15)
+
+    assert [model.round for model in host.get_status().earlier_models] == expected

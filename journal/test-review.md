@@ -99,8 +99,8 @@ the fourth's.
 
 | check | change | evidence |
 | --- | --- | --- |
-| `test_samples_that_are_stored_again_in_the_same_order_train_once` | 19 readings of 12 values replace 11 integers. | The original input cannot be told from a fixed route, but the change hid a loss. 100 copies of 60 positions with index labels took the mean score of four seeds from 35.4 to 28.0, where 0.3.0 lost nothing. Three copies now train, which gives 34.4. |
-| `test_repeats_keep_their_label_frequencies...` | 900 and 400 rows became their shares of 256, within 1. | The original stated the promise. The cap is the cost of the fix for parked vehicles. |
+| `test_samples_that_are_stored_again_in_the_same_order_train_once` | 19 readings of 12 values replace 11 integers. | The original input cannot be told from a fixed route, but the change hid a loss. 100 copies of 60 positions with index labels took the mean score of four seeds from 35.4 to 28.0, where 0.3.0 lost nothing. They now train once. |
+| `test_repeats_keep_their_label_frequencies...` | 900 and 400 rows became their shares of 256, within 1. | The original stated the promise. The cap is the cost of the fix for parked vehicles. The original is an expected failure (`bug-only-some-repeats-train.md`). |
 | `test_new_node_waits_for_its_encoders...`, `test_neighbor_with_a_rotation...` | A report needs 4 labels, not 3. | Intended: three outliers gave a report with probability 1 (`bug-false-drift-correction.md`). Seeds and limits are unchanged, and the opposite assertion covers 1 to 3 labels. |
 | `reconvergence` | Agreement no longer waits for a node that stays down to the end, once one target of the heal has been probed. | Such a heal was not judged, and can now pass. A heal with a later fault was not judged either, and can now fail. |
 | `Run.is_serving` | If every clock is up to 900 s slow at the start, requests count only from the first node's epoch. | That wait is documented. One correct clock ends the exemption, and a test shows it. |
@@ -114,7 +114,7 @@ the fourth's.
 
 ### Exemptions of 0.3.0
 
-The author of these changes also fixed rollouts, and nobody else has checked them.
+The fifth review read these changes. Their four new planted cases fail with the earlier checkers.
 
 | exemption | now |
 | --- | --- |
@@ -169,7 +169,7 @@ Each is the recorded cost of a fix.
 | `test_crash_at_any_statement...` | It skipped all per-sample writes of the migration. It is now killed among them too. |
 | The exemption for wiped peers in `regression` | It had no test, and ignored a peer for ever if nobody else held one of its sensors. It now applies to each encoder. |
 | `test_small_drift.py` | A reduced scenario had replaced the whole one, although nothing shows that both fail for one cause. It now has both. |
-| `test_encoder_inputs.py` | A case with a trainable scale was replaced by a frozen one when it began to fail. It is back as an expected failure (`bug-trainable-scale-gets-normalised-readings.md`). |
+| `test_encoder_inputs.py` | A case with a trainable scale was replaced by a frozen one when it began to fail. It is back, and now passes (`bug-trainable-scale-gets-normalised-readings.md`). |
 | `test_returning_samples.py` | No test showed that a node with fetched weights learns from samples that return. It goes from 40 to 65 points. |
 
 ### Changed, and as strict
@@ -207,3 +207,43 @@ These were not shown to fail without their fixes, other than on a missing interf
 `test_export_fits_a_node_that_lost_a_sensor...`.
 
 Of the later tests of rank 1 bugs, 17 cases for 10 bugs were run on the source of 3f129c4. All fail there on the behaviour that they test.
+
+## Changes since 22344a2
+
+A fifth model, which wrote none of the fixes, read every change to existing tests, checkers and `docs/`, and each later edit of a
+new test. It ran the original of every case that was removed or replaced.
+
+### Checks that are more lenient
+
+| check | change | evidence |
+| --- | --- | --- |
+| `test_neighbor_with_a_rotation...` | The mean of seeds 1 to 5 must exceed 40, not their median. The other four limits rose from 40 to 55. | The original now fails, with 39.9; 22344a2 has 40.3. That median is the score of seed 1, and none of the 30 scores moved by more than 0.7. Seeds 1, 2, 4, 11 and 13 score 15 to 41 on both commits, and the others 70 to 83. |
+| `test_model_with_members_is_not_marked_as_in_sync`, an expected failure | `test_member_origins.py` requires a false flag only beside an earlier model from `local` or a lost branch. | The original still fails. It would keep healthy small nodes out of sync, against P23. |
+| `test_encoder_that_converts_its_input_gets_raw_readings` | Two uncentred logarithms get the exact readings times 2^20. | The originals fail. Such encoders collapse on raw readings (`bug-uncentred-logarithm-collapses.md`). |
+| `test_wildcards_give_the_row_major_order` | `front*,rear*` matches `_x` and `_y`, not `_angle` and `_range`. | The original passes on 0.3.0 and 22344a2, and is now refused as ambiguous (`bug-point-columns-transposed.md`). |
+| Simulated wipes | A node keeps its backup of earlier models. | So does a real one. `test_small_node_keeps_its_score_through_a_wipe` passes through that backup, and no test shows the loss with the whole machine. |
+
+### Promises that are narrower
+
+| page | now |
+| --- | --- |
+| `data.md` | An encoder that only takes an uncentred logarithm can get its readings in another unit. |
+| `data.md` | A relabelling waits without a limit for a reader that began after it. |
+| `tasks.md` | Deletions under 0.2.0 or 0.3.0 widen the margin by up to 100 points (`bug-upgrade-keeps-inflated-score.md`). |
+| `drift.md` | Beam indices need 6 labels, also after a report (`bug-index-labels-need-six.md`). |
+| `changes.md` | A node with few labels can lose by following its neighbours (`bug-small-node-follows-neighbours.md`). |
+| `protocol.md` | The shared encoder takes fewer steps beside a congested relay, and none for up to 11 rounds after the sequencer loses most holders. |
+| `api.md` | A client that closes its sending side may get no answer. |
+
+### Restored, or changed and as strict
+
+| check | why |
+| --- | --- |
+| `test_only_rows_that_were_always_held_out_are_scored` | It was removed when a later fix made its small case fail. It is back, with that case as an expected failure, and its bug is no longer listed as fixed. |
+| `test_codes_of_few_states_keep_their_repeats` | It counted training rows. `test_recall_head.py` requires each state's class with a probability over 0.99. |
+| `test_many_copies_of_short_readings...` | Copies of 60 positions train once, as in 0.3.0. A case with 200 keeps the three. |
+| `test_sorted_or_filtered_discrete_file...` | The filtered file must be skipped, which is stricter than a refusal. |
+| `test_constant_that_is_drawn_at_import...` | With its mark removed, it first calls `import_user_modules`; the original still fails. `test_user_imports.py` shows that `node`, `export` and `evaluate` draw equal constants. |
+| `test_gain_pool.py` | Two helpers drop the new margins, which `test_gain_margins.py` tests. |
+
+Every other expected failure that lost its mark kept its body. Each new one was run with `--runxfail`, and fails for its bug's reason.

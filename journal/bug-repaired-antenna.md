@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 1
 - Promises: P63, P113
-- Scripts: `repaired_antenna_ruins_model`, `unaffected_rows_cancel_drift_correction`
+- Scripts: `repaired_antenna_ruins_model`, `unaffected_rows_cancel_drift_correction`, `removed_obstacle_keeps_correction`
 - Found by: an independent model that tested the core
 - Tests: `tests/tasks/test_repaired_antenna.py`
 
@@ -28,4 +28,5 @@ After a change other than a turn has been undone, the labels from its time may s
 ## Attempts that failed
 
 With significance alone, 60 labels from the unchanged half of a site cancelled the correction of the other half, whose score fell from 98 to 0.
-The newest rows must also lose half of the mean squared change.
+Requiring a large mean loss of all newest rows kept the correction for a small obstacle after its removal, with a score of 0 there.
+So the test counts only the rows that the correction changes much. It takes at least five of those.

@@ -48,10 +48,14 @@ def test_glitches_make_no_scene_of_rows_with_many_beams(glitches, value_count, b
     assert count_training_rows(readings, beams, beam_count) == 3000
 
 
-def test_fixed_terminal_among_scattered_vehicles_is_a_scene():
+NOISY_VEHICLES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="noisy vehicles look like a heavy tail")
+
+
+@pytest.mark.parametrize("noise_m", [0.3, pytest.param(6.0, marks=NOISY_VEHICLES)])
+def test_fixed_terminal_among_scattered_vehicles_is_a_scene(noise_m):
     rng = np.random.default_rng(0)
     is_vehicle, fractions = rng.random(6000) < 0.04, rng.random(6000)
-    positions = rng.normal(np.where(is_vehicle[:, None], fractions[:, None] * [200, 20], [100, 80]), 0.3)
+    positions = rng.normal(np.where(is_vehicle[:, None], fractions[:, None] * [200, 20], [100, 80]), noise_m)
     beams = np.where(is_vehicle, 32 * fractions, 15 + 2 * fractions).astype(int)
 
     assert count_training_rows(positions, beams, 32) < 600

@@ -66,14 +66,21 @@ def test_change_of_another_kind_is_not_corrected_once_it_has_been_undone(newest_
     assert (corrected is labels) == bool(newest_count)
 
 
-def test_rows_from_the_unchanged_part_of_a_site_cancel_no_correction():
+def measure_correction(edge, phases):
+    """Return the mean correction beyond `edge`. A phase is a range of positions, a row count and the change there."""
     rng = np.random.default_rng(0)
-    positions = np.append(rng.uniform(-1, 1, 750), rng.uniform(-1, 0, 60))[:, None]
+    positions = np.concatenate([rng.uniform(*phase[:3]) for phase in phases])[:, None]
     features = np.exp(-np.square(positions - np.linspace(-1, 1, 8)) / 0.1).astype(np.float32)
-    labels = (features @ rng.normal(size=(8, 4)) + rng.normal(0, 0.01, (810, 4))).astype(np.float32)
-    labels[600:] += positions[600:] > 0
-    history = LabelHistory(features, labels, np.zeros(810, np.bool_))
-
+    labels = (features @ rng.normal(size=(8, 4)) + rng.normal(0, 0.01, (len(features), 4))).astype(np.float32)
+    labels += np.concatenate([np.full((count, 1), change) for *_, count, change in phases]) * (positions > edge)
+    history = LabelHistory(features, labels, np.zeros(len(labels), np.bool_))
     corrected = remove_residual_change(CHANGE_MODEL, history, list_change_points(features, labels))
+    return (corrected - labels)[:500][positions[:500, 0] > edge].mean()
 
-    assert (corrected - labels)[:500][positions[:500, 0] > 0].mean() > 0.7
+
+def test_rows_from_the_unchanged_part_of_a_site_cancel_no_correction():
+    assert measure_correction(0, [(-1, 1, 600, 0), (-1, 1, 150, 1), (-1, 0, 60, 1)]) > 0.7
+
+
+def test_rows_from_the_whole_site_cancel_the_correction_for_a_removed_small_obstacle():
+    assert measure_correction(0.7, [(-1, 1, 1200, 0), (0.7, 1, 100, 1), (-1, 1, 100, 0), (-1, 0.5, 40, 0)]) == 0

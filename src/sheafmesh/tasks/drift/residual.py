@@ -26,7 +26,7 @@ MIN_NEW_ROWS = 16  # A residual head on fewer rows gains nothing on average, and
 MIN_PROBABILITY = 0.1
 MIN_CORRELATION_Z = 2.0
 MAX_REMAINING_ERROR = 0.9
-MIN_UNDONE_FRACTION = 0.5  # Of the mean squared change, which a row loses once the change has been undone.
+MIN_AFFECTED_FRACTION = 0.5  # Of a row's squared change to their mean, in which each is its own weight.
 
 
 class ChangeModel(NamedTuple):
@@ -86,17 +86,17 @@ def remove_residual_change(
 def _is_undone(history: LabelHistory, corrected: FloatArray, new_rows: slice) -> bool:
     """Return whether some newest part of `new_rows` fits the old rows' head significantly better uncorrected.
 
-    Its loss must be comparable to the change. Rows from a part of the site that never changed lose a little too.
+    Only rows that the change affects count. Those from other parts of the site always lose a little.
     """
     projection, features = compute_ridge_projection(history.features[: new_rows.start]), history.features[new_rows]
     before, after = (
         history.labels[new_rows] - features @ (projection @ labels[: new_rows.start])
         for labels in (history.labels, corrected)
     )
-    losses = (np.square(after) - np.square(before)).sum(axis=1)[::-1]
-    min_loss = MIN_UNDONE_FRACTION * np.square(after - before).sum(axis=1).mean()
-    is_large = losses.cumsum() > min_loss * np.arange(1, len(losses) + 1).clip(min=MIN_NEW_ROWS)
-    return bool((is_large & (losses.cumsum() > MIN_CORRELATION_Z * np.sqrt(np.square(losses).cumsum()))).any())
+    changes = np.square(after - before).sum(axis=1)
+    is_affected = changes * changes.sum() >= MIN_AFFECTED_FRACTION * np.vdot(changes, changes)
+    losses = (np.square(after) - np.square(before)).sum(axis=1)[is_affected][::-1]
+    return bool((losses.cumsum() > MIN_CORRELATION_Z * np.sqrt(np.square(losses).cumsum())).any())
 
 
 def is_refuted(history: LabelHistory, corrected: FloatArray) -> bool:

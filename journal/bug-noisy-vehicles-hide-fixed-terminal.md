@@ -1,0 +1,17 @@
+# A fixed terminal among scattered, noisy vehicles is no scene
+
+- State: open: A fixed terminal with a varying best beam can displace a few passing vehicles if their rows are scattered among its own and have metres of noise; ingest the vehicles' rows together.
+- Rank: 2
+- Promises: P2, P100
+- Scripts: `noisy_vehicles_hide_fixed_terminal`
+- Found by: an independent model that tested the fixes
+- Tests: `tests/data/test_heavy_tailed_readings.py::test_fixed_terminal_among_scattered_vehicles_is_a_scene`
+
+## How it showed
+
+With 4 m of GPS noise, the accuracy along the road is 17, against 48 in 0.3.0.
+
+## Cause
+
+The [fix for heavy tails](bug-heavy-tails-count-as-scene.md) takes scattered rows for a tail unless their nearest readings clearly
+predict their labels. That fix stays, since the bug that it removes needs only 1% of glitches. A lower limit on the correlation has not been tried.

@@ -22,7 +22,7 @@ The first three rounds went to full-size entries, one of them the snapshot's own
 In part. A relay whose backlog exceeds the two copies of the bound reports congestion. Until it has sent that backlog, three
 entries in four are empty, and it sends a quarter of its projections. A snapshot entry that is granted during an overload is empty.
 If its branch has a training fraction under 2%, it also drops the deviation from the anchor, which is 40% of the snapshot.
-That did not change the hub's score of 77.3. The script now took 18 rounds, and 27 and 30 without that last step.
+That did not change the hub's score of 77.3. The script now took 18 and 20 rounds, and 27 and 30 without that last step.
 
 Simulated rounds until all holders serve one entry, after 20 rounds apart. Each is one run with synthetic updates,
 and without the last step.
@@ -42,6 +42,8 @@ rest, and without them the leaves would elect sequencers of their own.
 ## Cost
 
 The whole fleet takes a quarter of its steps, at the smallest size, while one relay is congested.
+The [first 24 steps are exempt](bug-endless-congestion.md). A heal at round 28 took seven leaves with four sensors
+39 rounds, against 40 in 0.3.0.
 
 ## Attempts that failed
 

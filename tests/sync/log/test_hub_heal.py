@@ -11,11 +11,11 @@ from tests.sync.log.support import cut_link, get_encoder_statuses, get_relay, ru
 LEAF_COUNT, HEAL_ROUND = 8, 45
 
 
-def create_healed_star(leaf_count=LEAF_COUNT, cut_round=14):
+def create_healed_star(leaf_count=LEAF_COUNT, cut_round=14, leaf_row_count=450):
     simulation = create_star(leaf_count + 1, {"hidden_sizes": [280, 280]})
     store_site_samples(simulation.hosts[0], 800)
     for index in range(leaf_count):
-        store_site_samples(simulation.hosts[index + 1], 450)
+        store_site_samples(simulation.hosts[index + 1], leaf_row_count)
     run_round(simulation, cut_round)
     for index in range(leaf_count):
         cut_link(simulation, 0, index + 1)
@@ -45,9 +45,12 @@ def test_new_entries_leave_most_of_the_budget_to_the_backlog_of_many_leaves():
 EXCESS_COPIES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the snapshots exceed the spare budget")
 
 
-@pytest.mark.parametrize(("leaf_count", "cut_round"), [(6, 14), (7, 25), pytest.param(8, 14, marks=EXCESS_COPIES)])
-def test_leaves_of_a_hub_catch_up_within_the_bound(leaf_count, cut_round):
-    simulation = create_healed_star(leaf_count, cut_round)
+@pytest.mark.parametrize(
+    ("leaf_count", "cut_round", "leaf_row_count"),
+    [(8, 14, 450), (7, 25, 450), pytest.param(16, 14, 0, marks=EXCESS_COPIES)],
+)
+def test_leaves_of_a_hub_catch_up_within_the_bound(leaf_count, cut_round, leaf_row_count):
+    simulation = create_healed_star(leaf_count, cut_round, leaf_row_count)
     fleet = simulation.deployment.fleet
     run_round(simulation, HEAL_ROUND + compute_reconvergence_bound_rounds(fleet, get_layouts(fleet), 2) - 1)
     assert len({status.entry_hash for status in get_encoder_statuses(simulation, "radar").values()}) == 1

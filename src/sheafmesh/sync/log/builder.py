@@ -130,7 +130,7 @@ class EntryBuilder:
 
         Every holder that downloads a snapshot also needs its entry, whose size `parent` set before the request.
         """
-        if not statistics.is_congested:
+        if not _yields_to_backlog(parent, statistics):
             return statistics.overloaded_count > 0 and self._is_snapshot_granted(parent, statistics)
         is_large = parent.next_factor_bytes > self._store.codec.minimum_bytes
         return is_large or parent.index % CATCH_UP.congested_interval > 0
@@ -162,7 +162,7 @@ class EntryBuilder:
         self, parent: EntryFields, progress: Progress, statistics: SubtreeStatistics, max_rate: float
     ) -> int:
         """Increase the size gradually, and decrease it in proportion to the late sums and the overloaded links."""
-        if statistics.is_congested:
+        if _yields_to_backlog(parent, statistics):
             return self._store.codec.minimum_bytes
         max_bytes, holder_count = self._max_factor_bytes, max(1, statistics.holder_count, parent.mean_holder_count)
         is_lagging = statistics.lagging_count > ENTRIES.max_lagging_fraction * holder_count
@@ -186,6 +186,11 @@ class EntryBuilder:
             factor_bytes *= 1 - ENTRIES.overload_gain * min(1.0, statistics.overloaded_count / holder_count)
         factor_bytes = min(factor_bytes, statistics.max_factor_bytes or factor_bytes)
         return max(self._store.codec.minimum_bytes, int(factor_bytes))
+
+
+def _yields_to_backlog(parent: EntryFields, statistics: SubtreeStatistics) -> bool:
+    """Small entries in the first steps of the rate schedule would lower the fleet's final accuracy."""
+    return statistics.is_congested and parent.progress.step_count >= ENTRIES.full_size_step_count
 
 
 def _record_deletions(fields: EntryFields, parent: Entry, labels: LabelSummary) -> EntryFields:

@@ -87,7 +87,7 @@ class Uploader:
         self.timer = inf
         self._channel = channel
         self._max_backlog_bytes = max(max_backlog_bytes, CATCH_UP.min_congested_rounds * channel.budget_bytes)
-        self._congestion_end_time = -inf
+        self._excess_time = self._congestion_start_time = self._congestion_end_time = -inf
         self._copy_time = self._overload_start_time = self._overload_time = self._limit_end_time = -inf
 
     def count_admitted_heads(self) -> int:
@@ -101,12 +101,18 @@ class Uploader:
         return len({peer_id for peer_id, upload in items if time <= upload.overload_end_time})
 
     def update_congestion(self, time: float) -> bool:
-        """Return whether the node is *congested*: it is sending a backlog that has exceeded `max_backlog_bytes`."""
+        """Return whether the node is *congested*: it is sending a backlog that has exceeded `max_backlog_bytes`.
+
+        Links that lose most chunks never drain it, so congestion also ends when working links would have done so.
+        """
         budget_bytes, recent_time = self._channel.budget_bytes, time - FLOOD.lasting_overload_rounds
         uploads = (upload for uploads in self.uploads.values() for upload in uploads.values())
         backlog_bytes = sum(upload.count_backlog_bytes() for upload in uploads if upload.request_time > recent_time)
         if backlog_bytes > self._max_backlog_bytes:
-            self._congestion_end_time = time + backlog_bytes / (SPARE_BUDGET_SHARE * budget_bytes)
+            if time > self._excess_time + FLOOD.standing_rounds:
+                self._congestion_start_time = time
+            end_time = self._congestion_start_time + backlog_bytes / (SPARE_BUDGET_SHARE * budget_bytes)
+            self._excess_time, self._congestion_end_time = time, max(self._congestion_end_time, end_time)
         return time < self._congestion_end_time and backlog_bytes > budget_bytes
 
     def compute_max_factor_bytes(self, time: float) -> int | None:

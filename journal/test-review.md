@@ -118,7 +118,7 @@ The fifth review read these changes. Their four new planted cases fail with the 
 
 | exemption | now |
 | --- | --- |
-| `sync_flag` allowed 3.5 rounds. | It allows the promised 2. A planted lifetime of 3 is found. |
+| `sync_flag` allowed 3.5 rounds. | It allows the promised 2, and reads the flag as an answer does. A planted lifetime of 3 is found. |
 | Any start on a full disk could refuse. | A node that answered until its exit must answer again, unless its disk is outdated or it has been given new encoders. A planted refusal is found. |
 | The audit took a disk as outdated 3 rounds after its stop or last answer. | It is current for the promised 4 rounds and 5 s from the round of that answer. |
 | The audit allowed any catch-up in `changes` and `rollout` about 20 rounds. | It allows 13, unless some node reports a rollout meanwhile. |
@@ -131,10 +131,11 @@ These stay:
 | --- | --- |
 | A first commit 8 rounds after an outdated start that hears a peer | The node waits up to 6 rounds for a neighbour's time, since a commit under a wrong clock would move its round for good. A cut-off start gets 3.5. |
 | Refusals on a full disk that is outdated, or whose node has new encoders | Every write fails in this fault, and a node serves only what it has committed. |
+| Refusals on a full disk after a crash between the external record and its commit | The node cannot tell that from a restored copy that lacks one served round. P17 allows the 503. Seeds 52065 and 52380 showed this once the exemption was narrowed. |
 | The fleet's bound for a catch-up in a rollout, and always in `shard` | That is the promise. A shard may not see the nodes that are in the rollout. |
 | `fault_within_bound` after any fault anywhere | P59 restarts the bound at each fault, and `convergence` checks the new one. |
 | `entry_in_flight` | [Its bug](bug-copies-disagree-at-bound.md) is not fixed. `simulate` and `cluster` do not have it. |
-| The wider limit of `answers` | A node with few labels varies by over 2 points without a fault ([open](bug-worse-than-alone.md)). |
+| The wider limit of `answers` | A node with few labels varies by over 2 points without a fault ([not fixed](bug-worse-than-alone.md)). |
 | The long seeds that failed are not in the suite. | Each has up to thousands of rounds. `test_few_labels.py` has a shortened one. |
 | The first table of this file | Each row has its reason, and none excuses a bug that has since been fixed. Their originals were not run again. |
 

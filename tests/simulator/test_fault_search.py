@@ -92,6 +92,12 @@ def test_fault_schedule_with_operations_breaks_no_promise(seed):
     assert not result.failures, result.format_failures()
 
 
+@pytest.mark.parametrize("seed", [52065, 52353], ids=["interrupted_commit_before_a_full_disk", "flag_between_timers"])
+def test_checkers_accept_what_the_promises_allow(seed):
+    result = run_seed(seed, "log")
+    assert not result.failures, result.format_failures()
+
+
 def test_refusal_after_a_restart_on_a_full_disk_is_found(run_events, monkeypatch):
     events = create_event("full_disk", 7, 16), create_event("power_cut", 8, 8)
     assert run_events(*events) == set()

@@ -41,6 +41,10 @@ def _is_first_commit_blocked(run: Run, node: int, time: float) -> bool:
     up_time = max([0.0, *(start for start, _ in run.up_intervals[node] if start <= time)])
     exit_time = max((end for _, end in run.up_intervals[node] if end <= boot_time), default=-math.inf)
     is_current = boot_time not in run.outdated_boots.get(node, ()) and boot_time < run.change_times.get(node, math.inf)
+    # After an interrupted commit, a node cannot tell its disk from a copy that lacks a round that it has served.
+    is_current &= not any(
+        index == node and number <= exit_time < number + 1 for index, number in run.interrupted_commits
+    )
     if is_current and run.has_answered(node, exit_time - STARTUP_ROUNDS, exit_time):
         return False
     is_outdated = any(boot_time >= outdated for outdated in run.outdated_boots.get(node, ()))

@@ -34,15 +34,21 @@ class Run:
     """The input of every checker."""
 
     def __init__(
-        self, directories: Sequence[Path], waiting_nodes: Collection[int] = (), change_times: Sequence[float] = ()
+        self,
+        directories: Sequence[Path],
+        waiting_nodes: Collection[int] = (),
+        change_times: Sequence[float] = (),
+        interrupted_commits: Collection[tuple[int, int]] = (),
     ) -> None:
         """Merge the shards in `directories`. Raise `InputError` unless they belong to one run.
 
         `waiting_nodes` never count as cut off at a start: they have only guests, or hear peers that refuse them.
-        `change_times` has when each node gets new encoders.
+        `change_times` has when each node gets new encoders. `interrupted_commits` has the node and the round of each
+        crash between the external record and its commit.
         """
         self._waiting_nodes = waiting_nodes
         self.change_times = dict(enumerate(change_times))
+        self.interrupted_commits = interrupted_commits
         self.record = load_record(directories)
         self.manifest = self.record.manifest
         self.observations = self.record.observations

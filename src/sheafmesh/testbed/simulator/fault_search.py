@@ -2,7 +2,7 @@
 
 import tempfile
 from collections.abc import Sequence
-from math import inf
+from math import floor, inf
 from pathlib import Path
 
 from sheafmesh.mesh.wire import open_captured_datagram
@@ -11,6 +11,7 @@ from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
 from sheafmesh.testbed.checkers import find_violations
 from sheafmesh.testbed.checkers.run import Run
 from sheafmesh.testbed.deployment import Deployment
+from sheafmesh.testbed.record.format import ProcessEventKind
 from sheafmesh.testbed.simulator.answer_invariants import check_answers
 from sheafmesh.testbed.simulator.fault_limits import find_limit
 from sheafmesh.testbed.simulator.fault_schedule import (
@@ -21,7 +22,7 @@ from sheafmesh.testbed.simulator.fault_schedule import (
     list_faults,
     list_quiet_times,
 )
-from sheafmesh.testbed.simulator.host import CrashPoint, format_address
+from sheafmesh.testbed.simulator.host import CrashPoint, Host, format_address
 from sheafmesh.testbed.simulator.log_invariants import LogInvariants
 from sheafmesh.testbed.simulator.observer import combine_observers
 from sheafmesh.testbed.simulator.operation_schedule import OperatedDeployment, Operations, draw_operations
@@ -40,6 +41,8 @@ class _FaultObserver(RecordingObserver):
     def __init__(self, deployment: Deployment, output_directory: Path, result: SeedResult) -> None:
         super().__init__(deployment, output_directory)
         self._result = result
+        self._crash_point: CrashPoint | None = None
+        self.interrupted_commits: set[tuple[int, int]] = set()
         self._has_clock_steps = any(event.kind == "clock_step" for event in deployment.scenario.events)
         schedule = self._models.schedule
         schedule.scored_rounds = list(range(1, deployment.scenario.round_count + 1))
@@ -51,6 +54,13 @@ class _FaultObserver(RecordingObserver):
 
     def observe_crash(self, point: CrashPoint) -> None:
         self._result.coverage[f"crash.{point}"] += 1
+        self._crash_point = point
+
+    def observe_process_event(self, host: Host, time: float, kind: ProcessEventKind) -> None:
+        super().observe_process_event(host, time, kind)
+        if self._crash_point is CrashPoint.BEFORE_WRITE:
+            self.interrupted_commits.add((host.index, floor(time)))
+        self._crash_point = None
 
     def observe_datagram(self, sender: int, receiver: int, data: bytes, time: float, is_delivered: bool) -> None:
         super().observe_datagram(sender, receiver, data, time, is_delivered)
@@ -93,7 +103,8 @@ def run_seed(seed: int, engine: str, overrides: Sequence[str] = (), has_operatio
         }
         revoked_nodes = {operations.revocation.node} if operations.revocation else set()
         waiting_nodes = peerless_nodes - operations.discovering_nodes | revoked_nodes
-        run = Run([output_directory], waiting_nodes, operations.rollout.install_times if operations.rollout else ())
+        change_times = operations.rollout.install_times if operations.rollout else ()
+        run = Run([output_directory], waiting_nodes, change_times, recording.interrupted_commits)
         _check_run(
             run, link_faults + list_faults(run) + operations.list_faults(operator.acknowledgement_times), log, result
         )

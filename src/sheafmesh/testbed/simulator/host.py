@@ -112,6 +112,11 @@ class Host:
         """Return the node's status, or None if it is down or paused."""
         return self.node.get_status(self._read_clock()) if self.node and not self.is_paused else None
 
+    def is_answering_in_sync(self) -> bool:
+        """Return whether an answer would now have `encoders_in_sync`."""
+        served = self.node.served if self.node and not self.is_paused else None
+        return served is not None and served.is_in_sync_at(self._read_clock())
+
     def start_process(self) -> None:
         """Boot from the disk, unless the process is running."""
         if self.node is not None:

@@ -44,7 +44,7 @@ class ServingInvariants(Observer):
     def observe_round(self, round_number: int, hosts: Sequence[Host]) -> None:
         max_age_rounds = MAX_IN_SYNC_AGE_ROUNDS / (1 - MAX_CLOCK_RATE_ERROR)
         for host in hosts:
-            is_in_sync = host.node and not host.is_paused and host.node.served and host.node.served.is_in_sync
+            is_in_sync = host.is_answering_in_sync()
             if is_in_sync and round_number - self._commit_times[host.index] > max_age_rounds:
                 self.failures.append(f"sync_flag: at time {round_number}, {host.id} marks an old model as in sync")
 

@@ -106,3 +106,20 @@ def test_classes_of_two_tasks_are_traced_together(tmp_path, has_ids):
         convert_to_version_3(store, config := build_config(NEW_CLASSES), tombstones)
     with DiskStore(config) as store:
         assert [count_outcomes(store, config, arrays) for _ in range(2)] == [(0, 3)] * 2
+
+
+@id_modes
+def test_correction_of_deleted_and_stored_rows_restores_no_wrong_label(tmp_path, has_ids):
+    config, arrays = create_store(tmp_path, has_ids, *[[*CLASSES, "tram"]] * 2), create_file(has_ids)
+    arrays["kind"][[2, 5]] = "tram"
+    with DiskStore(config) as store:
+        count_outcomes(store, config, {name: array[[2, 5]] for name, array in arrays.items()})
+        assert [count_outcomes(store, config, create_file(has_ids)) for _ in range(2)] == [(0, 4)] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a correction to the next class equals a shifted index")
+def test_deleted_row_of_a_whole_file_is_stored_with_the_appended_class(tmp_path):
+    config, arrays = create_store(tmp_path, False, *[[*CLASSES, "tram"]] * 2), create_file(False)
+    arrays["kind"][2::3] = "tram"
+    with DiskStore(config) as store:
+        assert count_outcomes(store, config, arrays)[0] >= 1

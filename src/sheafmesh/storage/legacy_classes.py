@@ -66,13 +66,15 @@ class ClassMatcher:
             for shift in shifts
             if shift in stored_shifts or class_counts[shift.task] > 1 or shift.class_index == shift.earlier_index
         }
+        # Corrections to one new class explain one shift, but not two.
+        shifted_counts = Counter(item.task for item in shifts & stored_shifts if item.class_index != item.earlier_index)
         for item in candidates:
             if shifts.issuperset(item.labels):
                 history, sequences[item.row_index] = self._table.load_history(item.sequence), item.sequence
                 for shift, labels in item.labels.items():
                     unshifted = shift._replace(class_index=shift.earlier_index)
                     _record_class(history, shift.task, *labels)
-                    if shift != unshifted and (shift not in stored_shifts or unshifted in stored_shifts):
+                    if shift != unshifted and (shifted_counts[shift.task] < 2 or unshifted in stored_shifts):
                         history.labels[shift.task].append(labels[1])
                 self._table.save_history(history)
         return sequences

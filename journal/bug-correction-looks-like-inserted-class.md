@@ -1,0 +1,22 @@
+# A label that is corrected to a class added before 0.4.0 can be taken for the old one
+
+- State: given up: If a class was added before 0.4.0, rows from before it that are corrected to a neighbouring class can count as unchanged, so use `samples relabel` for stored ones and `--restore-deleted` for deleted ones.
+- Rank: 3
+- Promises: P89
+- Scripts: none
+- Found by: an independent model that tested the fix for journal/bug-class-inserted-before-upgrade.md
+- Tests: `tests/storage/test_earlier_classes.py::test_deleted_row_of_a_whole_file_is_stored_with_the_appended_class`
+
+## How it showed
+
+Deleted vans that were sent again as trams were skipped with a note. Stored ones took the new label, and lost it when the
+original file was repeated.
+
+## Cause
+
+The store knows that the rows had the third of three classes, and that the list is now car, bus, van, tram.
+
+## Fix
+
+None is possible. The same store and file arise if the rows were always trams and van was inserted, and they must then stay
+deleted. Skipping them can be undone, and reveals no deleted reading.

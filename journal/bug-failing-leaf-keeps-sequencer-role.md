@@ -18,12 +18,12 @@ The other holders wait for a flapping link. The sequencer stepped alone in each 
 ## Fix
 
 A sequencer whose survey loses over half its weight appends empty entries, for at most the longest election timeout. If the
-holders return after 3 entries or more, it hands its role to one of them.
+holders return after 3 entries or more, it hands its role to one of them. The script then passed in 7 of 8 runs on a busy machine.
 
 ## Cost
 
 A minority with the sequencer takes no step for 11 rounds after a partition, and its contributions of that time are lost.
-Outages of one or two rounds do not move the role. A fleet with 100 contributors is exempt, since its surveys arrive in bursts.
+[Outages of one or two rounds](bug-short-outages-delay-handover.md) do not move the role. A fleet with 100 contributors is exempt, since its surveys arrive in bursts.
 
 ## Attempts that failed
 

@@ -1,3 +1,5 @@
+import pytest
+
 from tests.sync.log.radar_fleet import create_star, store_site_samples
 from tests.sync.log.support import cut_link, get_relay, run_round
 
@@ -19,7 +21,11 @@ def test_sequencer_without_most_labels_takes_no_step_until_the_longest_timeout()
     assert step_counts == [step_counts[0], step_counts[0], step_counts[0] + 4]
 
 
-def test_leaf_hands_its_role_over_after_an_outage_for_which_the_others_have_waited():
+SHORT_OUTAGE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a handover needs 3 empty entries")
+
+
+@pytest.mark.parametrize("outage_rounds", [3, pytest.param(2, marks=SHORT_OUTAGE)])
+def test_leaf_hands_its_role_over_after_an_outage_for_which_the_others_have_waited(outage_rounds):
     simulation = create_star(3)
     hub, main, leaf = simulation.hosts.values()
     simulation.run_until(0.9)
@@ -31,7 +37,7 @@ def test_leaf_hands_its_role_over_after_an_outage_for_which_the_others_have_wait
         run_round(simulation, round_number)
         assert get_relay(simulation, leaf.index, "radar").state.is_collecting
         cut_link(simulation, hub.index, leaf.index)
-        run_round(simulation, round_number + 3)
+        run_round(simulation, round_number + outage_rounds)
         simulation.blocked_links.clear()
         run_round(simulation, round_number + 10)
         if main.node is None:

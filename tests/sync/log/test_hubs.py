@@ -2,6 +2,8 @@
 
 from collections import Counter
 
+import pytest
+
 from sheafmesh.node.exchange import SHEAF_STREAM
 from sheafmesh.testbed.simulator.observer import Observer
 from sheafmesh.testbed.simulator.simulation import create_simulation
@@ -55,9 +57,10 @@ def test_leaves_that_send_sums_catch_up_while_heads_wait_for_the_budget():
     assert get_leaf_lag(simulation, 4) <= 4
 
 
-def test_sequencer_with_three_leaves_sends_sections_in_most_rounds():
+@pytest.mark.parametrize("sensors", ["position+radar", "camera+lidar+position+radar"])
+def test_sequencer_with_three_leaves_sends_sections_in_most_rounds(sensors):
     counter = SectionCounter()
-    simulation = create_hub(3, 0, "position+radar", counter)
+    simulation = create_hub(3, 0, sensors, counter)
     simulation.run_until(15)
     counter.counts.clear()
     simulation.run_until(35)

@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 2
 - Promises: P63, P174
-- Scripts: none
+- Scripts: `deleted_earlier_models_return`
 - Found by: a test of [the fix for K6](bug-few-labels-fall-below-best.md)
 - Tests: `tests/simulator/test_few_labels.py::test_small_node_keeps_its_score_through_a_wipe`, `tests/node/test_member_backup.py`
 
@@ -30,5 +30,8 @@ lost branch does not return, and neither does any after the loss of the whole ma
 
 ## Attempts that failed
 
-Both need no file. In a replay of 49 small nodes without the sheaf, 13 fresh models were over 2 points below their node's best, and 8 with
+The first version kept the copy in memory beside a checkpoint's own members. They then returned after a deletion of all samples had dropped
+them (`deleted_earlier_models_return`).
+
+Two others need no file. In a replay of 49 small nodes without the sheaf, 13 fresh models were over 2 points below their node's best, and 8 with
 the kept encoders. A member halfway between the initial and the current weights gave 20, and one trained alone gave 32.

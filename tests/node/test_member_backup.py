@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from sheafmesh.node.checkpoint import MEMBERS_RECORD
 from sheafmesh.runtime.daemon.member_file import read_member_backup, write_member_backup
-from sheafmesh.storage.types import Commit
-from tests.node.test_ensemble import FULL_ROUND, create_pair, get_members
+from sheafmesh.storage.types import Commit, SampleSelection
+from tests.node.test_ensemble import FULL_ROUND, ROW_COUNT, create_pair, get_members, render_samples
 from tests.node.test_readiness import wait_until_ready, wipe_hosts
 from tests.sync.log.support import run_round
 
@@ -47,6 +47,19 @@ def test_file_has_no_private_arrays_and_its_faults_are_only_logged(simulation, t
         assert read_member_backup(config) == []
     write_member_backup(replace(config, identity_file=str(tmp_path / "missing/identity.key")), commit)
     assert len(caplog.messages) == 4
+
+
+def test_members_do_not_return_after_a_deletion_on_a_stopped_node(simulation):
+    host = simulation.hosts[0]
+    host.kill_process()
+    host.store.delete_samples(SampleSelection(ids=host.store.load_sample_ids()))
+    host.start_process()
+    run_round(simulation, FULL_ROUND + 3)
+
+    host.store_samples(range(1000, 1000 + ROW_COUNT), render_samples(simulation).select_rows(slice(ROW_COUNT)))
+    run_round(simulation, FULL_ROUND + 6)
+
+    assert host.node.served and host.get_status().earlier_models == ()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a member from the node's own log replaces the backup")

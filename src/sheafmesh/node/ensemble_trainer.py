@@ -140,6 +140,7 @@ class EnsembleTrainer:
         """Refit the members, remove the outdated ones, and add `current` if a slot is due."""
         candidate, digests = current.candidate, current.definition.digests
         stored, self._stored = self._stored, []
+        self.backup = () if stored else self.backup
         members = [_Member(self._config, item) for item in stored if item.model.definition.digests == digests]
         members += [member for member in self._members if member.definition.digests == digests]
         if candidate.drift is None or not any(errors.kernel_weight for errors in candidate.fit_errors.values()):

@@ -5,12 +5,12 @@
 - Promises: P89
 - Scripts: none
 - Found by: an independent model that tested the fix for journal/bug-class-inserted-before-upgrade.md
-- Tests: `tests/storage/test_earlier_classes.py::test_deleted_row_of_a_whole_file_is_stored_with_the_appended_class`
+- Tests: `tests/storage/test_earlier_classes.py::test_deleted_row_of_a_whole_file_is_stored_with_the_appended_class`, `tests/storage/test_earlier_classes.py::test_deleted_row_is_stored_with_the_inserted_class`
 
 ## How it showed
 
 Deleted vans that were sent again as trams were skipped with a note. Stored ones took the new label, and lost it when the
-original file was repeated.
+original file was repeated. With corrections to two classes, they were stored with both labels.
 
 ## Cause
 

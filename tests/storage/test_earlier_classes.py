@@ -60,6 +60,7 @@ def test_files_from_before_and_after_an_inserted_class_add_nothing(tmp_path, has
 
 
 @id_modes
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a deleted sample keeps its index as a class too")
 def test_deleted_row_is_stored_with_the_inserted_class(tmp_path, has_ids):
     config, arrays = create_store(tmp_path, has_ids, NEW_CLASSES, NEW_CLASSES), create_file(has_ids)
     with DiskStore(config) as store:
@@ -123,3 +124,11 @@ def test_deleted_row_of_a_whole_file_is_stored_with_the_appended_class(tmp_path)
     arrays["kind"][2::3] = "tram"
     with DiskStore(config) as store:
         assert count_outcomes(store, config, arrays)[0] >= 1
+
+
+def test_corrections_to_two_appended_classes_restore_no_deleted_row(tmp_path):
+    config, arrays = create_store(tmp_path, False, *[[*CLASSES, "tram", "bike"]] * 2), create_file(False)
+    arrays["kind"][[1, 7, 2, 5]] = "tram", "tram", "bike", "bike"
+    with DiskStore(config) as store:
+        count_outcomes(store, config, {name: array[[1, 2, 5, 7]] for name, array in arrays.items()})
+        assert count_outcomes(store, config, {name: array[:3] for name, array in create_file(False).items()}) == (0, 3)

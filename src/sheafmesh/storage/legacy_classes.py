@@ -74,7 +74,8 @@ class ClassMatcher:
                 for shift, labels in item.labels.items():
                     unshifted = shift._replace(class_index=shift.earlier_index)
                     _record_class(history, shift.task, *labels)
-                    if shift != unshifted and (shifted_counts[shift.task] < 2 or unshifted in stored_shifts):
+                    is_in_doubt = shifted_counts[shift.task] < 2 or unshifted in stored_shifts or not item.is_stored
+                    if shift != unshifted and is_in_doubt:
                         history.labels[shift.task].append(labels[1])
                 self._table.save_history(history)
         return sequences

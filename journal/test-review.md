@@ -222,6 +222,7 @@ new test. It ran the original of every case that was removed or replaced.
 | `test_model_with_members_is_not_marked_as_in_sync`, an expected failure | `test_member_origins.py` requires a false flag only beside an earlier model from `local` or a lost branch. | The original still fails. It would keep healthy small nodes out of sync, against P23. |
 | `test_encoder_that_converts_its_input_gets_raw_readings` | Two uncentred logarithms get the exact readings times 2^20. | The originals fail. Such encoders collapse on raw readings (`bug-uncentred-logarithm-collapses.md`). |
 | `test_wildcards_give_the_row_major_order` | `front*,rear*` matches `_x` and `_y`, not `_angle` and `_range`. | The original passes on 0.3.0 and 22344a2, and is now refused as ambiguous (`bug-point-columns-transposed.md`). |
+| `test_rows_that_replace_the_end_of_a_log_are_new`, `test_deleted_row_is_stored_with_the_inserted_class` | These new tests became expected failures when their fixes were undone or narrowed. | Both fail on 22344a2 too (`bug-replaced-end-loses-rows.md`, `bug-correction-looks-like-inserted-class.md`). |
 | Simulated wipes | A node keeps its backup of earlier models. | So does a real one. `test_small_node_keeps_its_score_through_a_wipe` passes through that backup, and no test shows the loss with the whole machine. |
 
 ### Promises that are narrower
@@ -245,6 +246,16 @@ new test. It ran the original of every case that was removed or replaced.
 | `test_many_copies_of_short_readings...` | Copies of 60 positions train once, as in 0.3.0. A case with 200 keeps the three. |
 | `test_sorted_or_filtered_discrete_file...` | The filtered file must be skipped, which is stricter than a refusal. |
 | `test_constant_that_is_drawn_at_import...` | With its mark removed, it first calls `import_user_modules`; the original still fails. `test_user_imports.py` shows that `node`, `export` and `evaluate` draw equal constants. |
+| `test_leaves_of_a_hub_catch_up_within_the_bound` | The case with 8 leaves passes unchanged, and one with 16 is the expected failure. The one with 6 had been dropped; it passes, and is back. |
+| `sync_flag`, and the exemption for an interrupted commit on a full disk | The flag is read as a prediction reads it, and the exemption is narrower than in 22344a2. The planted bugs are still found. |
 | `test_gain_pool.py` | Two helpers drop the new margins, which `test_gain_margins.py` tests. |
 
 Every other expected failure that lost its mark kept its body. Each new one was run with `--runxfail`, and fails for its bug's reason.
+
+Three new expected failures pass on 22344a2, so they are regressions from later fixes:
+
+- `test_fixed_terminal_among_scattered_vehicles_is_a_scene` with 6 m of noise (`bug-noisy-vehicles-hide-fixed-terminal.md`);
+- `test_deleted_row_of_a_whole_file_is_stored_with_the_appended_class` (`bug-correction-looks-like-inserted-class.md`);
+- `test_rows_from_the_strip_beside_an_obstacle_cancel_no_correction` (`bug-adjacent-rows-cancel-correction.md`).
+
+Only seven of the new expected failures were run on that commit.

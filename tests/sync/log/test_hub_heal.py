@@ -47,7 +47,7 @@ EXCESS_COPIES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="th
 
 @pytest.mark.parametrize(
     ("leaf_count", "cut_round", "leaf_row_count"),
-    [(8, 14, 450), (7, 25, 450), pytest.param(16, 14, 0, marks=EXCESS_COPIES)],
+    [(6, 14, 450), (8, 14, 450), (7, 25, 450), pytest.param(16, 14, 0, marks=EXCESS_COPIES)],
 )
 def test_leaves_of_a_hub_catch_up_within_the_bound(leaf_count, cut_round, leaf_row_count):
     simulation = create_healed_star(leaf_count, cut_round, leaf_row_count)

@@ -1,28 +1,35 @@
 # Bugs since 0.3.0
 
-Of 290 bugs, 264 are fixed and 26 are not. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
+Of 298 bugs, 265 are fixed and 33 are not. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
 hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any other broken promise.
 
 | rank | bug | state |
 | --- | --- | --- |
 | 2 | [A change that leaves one best beam for all users is not corrected](bug-constant-new-labels.md) | given up: If an obstacle leaves one best beam for all users, the old labels are not corrected, and the node follows only once the new ones outweigh them or they are deleted. |
 | 2 | [A few random labels can agree on a turn](bug-few-random-labels-agree.md) | given up: In about 2% of cases, 4 to 8 random new labels agree on a turn by chance, which turns the older labels until later ones refute it. |
+| 2 | [A fixed terminal among scattered, noisy vehicles is no scene](bug-noisy-vehicles-hide-fixed-terminal.md) | open: A fixed terminal with a varying best beam can displace a few passing vehicles if their rows are scattered among its own and have metres of noise; ingest the vehicles' rows together. |
 | 2 | [A node can score less in the mesh than alone](bug-worse-than-alone.md) | given up: a node with few labels can score less than it would alone: the ray-traced city's worst tenth by 5.3 points in the latest run and 9.4 in an earlier one, and one node with 12 labels by 23 F1 points. |
 | 2 | [A node that deleted samples under an earlier release reports a false score after the upgrade](bug-upgrade-keeps-inflated-score.md) | given up: A node that deleted samples under 0.2.0 or 0.3.0 still scores and compares rollouts on some trained rows, which only its wider margin shows; give it a `validation_file`. |
 | 2 | [A node that was down accepts a revoked key until it hears of the revocation (K17)](bug-uninformed-node-accepts-revoked-key.md) | given up: A node that was down during a revocation, or whose whole machine was restored, accepts the key until it hears an informed neighbour, unless its `fleet.toml` is current. |
-| 2 | [A node with few labels falls below its best score](bug-few-labels-fall-below-best.md) | open: in a few percent of small fleets, a node still falls 2 to 4 points below its best score without a fault. |
+| 2 | [A node with few labels falls below its best score](bug-few-labels-fall-below-best.md) | open: in 3 of 100 small fleets, a node still falls 2 to 4 points below its best score without a fault. |
 | 2 | [After a neighbour's true turn, one outlier turns an unchanged node's labels](bug-outlier-after-true-report.md) | given up: After a neighbour's antenna has really turned, one outlier can turn an unchanged node's labels, usually until its next label arrives. |
 | 2 | [An upgraded fleet gets some fixes only when its operator turns them on](bug-existing-fleet-keeps-old-rules.md) | given up: An upgraded fleet still reads positive dB as linear powers, and mishandles some encoders, until it sets `strict_input` and `format_version = 4` as the changelog says. |
 | 2 | [Copies can disagree at the bound behind failing links, or while an entry is in flight](bug-copies-disagree-at-bound.md) | open: a holder behind failing links, or one that is a single entry behind in a small fleet that learns fast, can be over the disagreement threshold at the bound. |
+| 2 | [Labels from the strip beside an obstacle cancel its correction](bug-adjacent-rows-cancel-correction.md) | open: If the newest labels all come from the unchanged strip beside a new obstacle, they can cancel the correction for that obstacle; delete the samples from before it. |
 | 2 | [Noisy repeats of many static scenes earn a privacy budget (K14)](bug-unrecognised-static-scenes.md) | given up: A neighbour may rebuild static scenes if there are 15 or more with noise as large as their differences, and a repeated scene that the encoder needs, such as the only idle one beside events. |
 | 2 | [Rows without ids that an earlier release deleted return after a task is removed](bug-old-tombstones-hash-whole-rows.md) | given up: A file without ids whose rows were all deleted before 0.4.0 returns if its first ingest after the upgrade has fewer arrays, and any row deleted then can return if it lacks a late label, so ingest such files once before changing the node. |
 | 2 | [Sections give away the head of a node that has all of an area's labels (K16)](bug-sections-reveal-only-head.md) | given up: if one node has all of an area's labels, a neighbour with a few labels gets as good a head from its sections; `sheaf.mode=off` prevents that. |
 | 2 | [The leaves of a hub catch up after the bound](bug-hub-heal-exceeds-bound.md) | open: a hub must send each leaf its own snapshot, so more than five or six leaves that lose a fork together agree after the bound. |
 | 3 | [A flood of replays from ever new addresses keeps new guests out (K17)](bug-replay-flood-delays-new-links.md) | given up: While someone replays introductions from ever new addresses or ports, a node may admit no new guest and find no peer that has moved; links that are up keep working. |
+| 3 | [A label that is corrected to a class added before 0.4.0 can be taken for the old one](bug-correction-looks-like-inserted-class.md) | given up: If a class was added before 0.4.0, rows from before it that are corrected to a neighbouring class can count as unchanged, so use `samples relabel` for stored ones and `--restore-deleted` for deleted ones. |
 | 3 | [A node that restarts at once with a corrected wall clock catches up first](bug-corrected-clock-delays-readiness.md) | given up: A node that restarts at once, but with a wall clock that was set forward by over 4 rounds, answers 503 for 3 to 6 rounds. |
 | 3 | [A node with few labels follows its neighbours to an encoder that is worse for it](bug-small-node-follows-neighbours.md) | given up: A node with too few labels to compare encoders ends a rollout on its neighbours' gain, and lost up to 7 points, or 28 with a one-unit encoder; a `validation_file` prevents that. |
 | 3 | [A relabelling succeeds before its erasure if the disk fails in between](bug-relabelling-outlasts-disk.md) | given up: If the disk fails for 30 s or the node stops just after a relabelling, the answer is 200 with `erasure_error`, and the old label stays on the disk until the node can erase it. |
+| 3 | [A sequencer whose link fails for two rounds at a time keeps its role](bug-short-outages-delay-handover.md) | open: a sequencer whose only link fails for 2 to 3 rounds at a time hands its role over late or never, and can settle 5 to 20 points lower. |
+| 3 | [A wiped node can overwrite the copy of its earlier models before they return](bug-wiped-node-overwrites-earlier-models.md) | open: a small node's earlier models do not return after a wipe if it starts cut off or gets its samples in several parts, nor after the restore of a disk that had only one. |
 | 3 | [After a deletion, a stopped node or a pinned model cannot be exported](bug-export-waits-for-refit.md) | given up: After a deletion or relabelling, `export` refuses a stopped node until it has run for a round, and a model that was pinned before it until `unpin`. |
+| 3 | [Buses with a wired peer do not rejoin through a node that has candidates](bug-equal-roots-stay-apart.md) | open: Buses that have filled their slots with each other, one of them with a wired peer without `candidates`, rejoin only through a node that has no `candidates`. |
+| 3 | [New rows that replace the end of a log are taken for the removed ones](bug-replaced-end-loses-rows.md) | open: Without an `id` column, if a log's last rows are cut off and new ones appended, the new rows that equal removed ones are not stored. |
 | 3 | [Only 256 repeats of a reading train, even if their labels differ](bug-only-some-repeats-train.md) | given up: Only 256 repeats of one reading train, so its label frequencies are rounded to 1/256; in 0.3.0 all trained. |
 | 3 | [Two neighbours that boot with the same fast clock move the fleet's round for good (K19)](bug-fast-clocks-move-round.md) | given up: Two neighbours that boot with the same fast clock, while they hear no running node, move the fleet's round forward when they rejoin. |
 | 3 | [Up to three beam indices do not correct a reported turn](bug-index-labels-need-six.md) | given up: If the labels are beam indices, a turned antenna is corrected only after 6 or more new ones, even with a neighbour's report. |
@@ -196,6 +203,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [Empty buses that fill each other's slots report being in sync](bug-depot-buses-verify-each-other.md) | fixed |
 | 2 | [Holders that spent their privacy budgets on a lost branch count as evidence of the winner](bug-spent-holders-inflate-evidence.md) | fixed |
 | 2 | [Ids from Parquet, MATLAB and savetxt are lost or changed](bug-file-ids-changed.md) | fixed |
+| 2 | [Lossy leaves of one hub lower the level of nodes on lossless links](bug-endless-congestion.md) | fixed |
 | 2 | [MATLAB files of one sample, or with complex readings, are misread or refused](bug-matlab-misread.md) | fixed |
 | 2 | [Malformed requests flood the log, and can put the token there](bug-malformed-http-in-log.md) | fixed |
 | 2 | [New frames of noisy static scenes renew the privacy budget](bug-noisy-scenes-renew-budget.md) | fixed |

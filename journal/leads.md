@@ -13,6 +13,9 @@ None has a test. [The list of bugs](bugs.md) has those that were confirmed.
 - `_local_reliability` is lost at a restart. A `promote` that has timed out may still apply.
 - At 50% loss, a wrong clock took 23 to 36 rounds to be confirmed. Simulated peers take at most 9; candidates were not tried.
 - A clock announces a refusal to all peers, so one reset clock may let one fast clock win. A candidate that is lost again is not asked first.
+- A stale `identity.key.models`, after a failed write, may bring dropped models back. In two restores, the disk's own earlier model vanished.
+- Empty entries during an outage may raise a branch's evidence.
+- `export` fails for an encoder with `pack_padded_sequence`. 1% of regression labels of -9999 give a score of 0, as in 0.3.0.
 - `benchmarks.reading_privacy.review --situation images` raises `StopIteration`, as in 0.3.0.
 
 These tests pass close to their limits, so a change to early training can fail them:

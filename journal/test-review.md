@@ -259,3 +259,14 @@ Three new expected failures pass on 22344a2, so they are regressions from later 
 - `test_rows_from_the_strip_beside_an_obstacle_cancel_no_correction` (`bug-adjacent-rows-cancel-correction.md`).
 
 Only seven of the new expected failures were run on that commit.
+
+The tests of the 228 bugs that were fixed at 22344a2 were run on the source before their fixes. For 193, a test failed other than on a
+missing interface; where bugs share a test file, that test may be another bug's. These passed there, perhaps because that source did not
+have the bug yet or had the fix already: `entries-starve-sections`, `few-wide-states`, `matlab-order-and-count`,
+`restart-drops-sparse-output`, `reversal-drops-local-model`, `valid-csv-refused`. These gave no verdict: `added-task-lowers-earlier-task`,
+`array-named-file`, `busy-task`, `change-after-reboot-skips-rollout`, `change-discards-blend`, `departed-holder`, `equal-rows-of-two-files`,
+`export-holds-deleted-readings`, `export-overwrites-in-place`, `false-cut-off`, `gains-of-other-comparisons`,
+`inline-fleet-changes-format-version`, `large-response-blocks-loop`, `lenient-availability-checks`, `loaded-rows`,
+`marks-of-another-round-length`, `matlab-misread`, `nested-restores`, `private-copy-keeps-wrong-labels`, `report-page-misleads`,
+`round-goes-back`, `sample-window`, `slow-poll-reports-late`, `small-budget-disables-sheaf`, `stop-during-requests`,
+`substitute-displaces-trained-log`, `wiped-holder-keeps-spent-budget`, `wiped-node-in-rollout`, `wiped-node-loses-fleet-training`.

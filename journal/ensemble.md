@@ -58,7 +58,7 @@ A last search ran unused seeds at 78edfff. It was to cover 120 fleets and 1,000 
 | check | result |
 | --- | --- |
 | Fault-free fleets 62000 to 62099 | 3 fail: 62029, 62033 and 62073, by 2.0, 3.2 and 3.5 points. So does 62108, by 2.1, in an unfinished range. |
-| Fault seeds 52000 to 52359 | None fails on a score. 52065 fails `availability`, as does 52380 in an unfinished range. 52242, 52289 and 52353 fail `sync_flag`; in the first, the checker read a field that the answers had already overridden. |
+| Fault seeds 52000 to 52359 | None fails on a score. 52065 fails `availability`, as does 52380 in an unfinished range. 52242, 52289 and 52353 fail `sync_flag`; in the first, the checker read a field that the answers had already overridden. All five pass with the [corrected checkers](test-review.md). |
 | K6's seeds, at d9a8fa2 | The six fault seeds and the fleets 90 and 175 pass. Fleet 34 fails by 3.4 points. |
 
 So the members take the failing fleets from 15 of 120 to 3 of 100, and [the bug stays open](bug-few-labels-fall-below-best.md).

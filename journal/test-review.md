@@ -270,3 +270,5 @@ have the bug yet or had the fix already: `entries-starve-sections`, `few-wide-st
 `marks-of-another-round-length`, `matlab-misread`, `nested-restores`, `private-copy-keeps-wrong-labels`, `report-page-misleads`,
 `round-goes-back`, `sample-window`, `slow-poll-reports-late`, `small-budget-disables-sheaf`, `stop-during-requests`,
 `substitute-displaces-trained-log`, `wiped-holder-keeps-spent-budget`, `wiped-node-in-rollout`, `wiped-node-loses-fleet-training`.
+Of the six that passed, three fail on the source of 0.3.0, and `entries-starve-sections` has gained a case that does. That leaves
+`few-wide-states` and `reversal-drops-local-model`. The sections' test still passes if only their reserve is removed from the current source.

@@ -15,3 +15,5 @@ On one seed of four, the score behind the obstacle fell from 89 to 0. It was 66 
 
 The residual head is smooth, so it also changes the strip, whose labels then contradict it as if the obstacle were gone.
 That test stays, since a removed obstacle would otherwise keep its correction, with a score of 0 there.
+
+The change that caused this stays: without it, every antenna that is turned back takes the score from 100 to 16 or less.

@@ -20,3 +20,5 @@ predict their labels. That fix stays, since the bug that it removes needs only 1
 
 A correlation of 0.25, in place of 0.5, finds the terminal, but merges 1 of 135 heavy-tailed sets of 4 to 16 values, in place of none.
 One of 0.15 for readings of 2 or 3 values passes the script, but merges 71 of 360 such sets in place of 14.
+
+The change that caused this stays: without it, 1% of outliers take the accuracy from 86 to 13.

@@ -9,7 +9,7 @@ from benchmarks.reading_privacy import unmixing
 from benchmarks.reading_privacy.capture import Transcript
 from benchmarks.reading_privacy.scoring import flatten_readings
 from benchmarks.reading_privacy.unmixing import Matrix
-from sheafmesh.model.encoders import get_encoder
+from sheafmesh.model.encoders import get_encoder, get_prototype
 from sheafmesh.sync.lowrank import join_arrays
 
 # The features change during training. A holder has spent half of its budget at this contribution.
@@ -25,6 +25,10 @@ def decode_images(transcript: Transcript) -> dict[str, Matrix]:
     encoder.bind(join_arrays(weights), is_training=False)
     with torch.no_grad():
         features = encoder.module.layers[:-1](torch.from_numpy(images[:, None])).double().numpy()
+    for slot in get_prototype(transcript.config.fleet, sensor).weight_map.slots:
+        if slot.factorization:  # The updates are those of the reduced factor, whose inputs are the mixed planes.
+            planes = features.reshape(len(features), slot.factorization.plane_count, -1)
+            features = (weights[-1] @ planes).reshape(len(features), -1)
     index = next(index for index, matrix in enumerate(weights) if matrix.shape[1] == features.shape[1] + 1)
     observations = [replace(item, parts=item.parts[index:]) for item in transcript.observations]
     covariance, public = unmixing.compute_row_covariance(observations), flatten_readings(transcript.public)

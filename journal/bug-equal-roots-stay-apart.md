@@ -1,6 +1,6 @@
 # Buses with a wired peer do not rejoin through a node that has candidates
 
-- State: open: Buses that have filled their slots with each other, one of them with a wired peer without `candidates`, rejoin only through a node that has no `candidates`.
+- State: given up: Buses that have filled their slots with each other, one of them with a wired peer without `candidates`, rejoin only through a node that has no `candidates`.
 - Rank: 3
 - Promises: P18, P126
 - Scripts: `equal_roots_keep_buses_detached`
@@ -19,7 +19,8 @@ for a lower root.
 
 ## Fix
 
-None yet. A node would have to tell its peers whether it has further ones.
+None. A pole with a fallback candidate and a wired peer is configured exactly like a bus with a second node, so a node would need
+a setting that says whether it moves.
 
 ## Cost
 
@@ -27,4 +28,6 @@ None.
 
 ## Attempts that failed
 
-Ignoring such peers kept more groups apart.
+- Ignoring such peers kept more groups apart.
+- Giving each such peer its own low number, from a hash of its id, joined the group for 8 of 10 sets of ids. But for 2 of 10, a bus
+  that was linked to the pole then left it for a detached bus, which none did before.

@@ -1,11 +1,11 @@
 # `export` writes no file for an encoder that leaves PyTorch, or loops on a value
 
-- State: given up: `export` fails with an error for an encoder that calls NumPy or `float` on its readings, loops on their values, looks up indices after a branch on them, or has a sparse attribute.
+- State: given up: `export` fails with an error for an encoder that calls NumPy or `float` on its readings, loops on their values, looks up indices after a branch on them, packs its sequences, or has a sparse attribute.
 - Rank: 3
 - Promises: P148
 - Scripts: `export_fails_for_converted_conditions`, `exported_untaken_branch_raises`, `exported_scatter_add_raises`, `export_refuses_sparse_attribute`
 - Found by: an independent model that tested the fixes for user code
-- Tests: `tests/model/test_exported_branches.py::test_encoder_with_a_loop_on_values_is_exported`
+- Tests: `tests/model/test_exported_branches.py::test_encoder_with_a_loop_on_values_is_exported`, `tests/model/test_exported_branches.py::test_encoder_with_packed_sequences_is_exported`
 
 ## How it showed
 
@@ -28,6 +28,8 @@ None.
 Tracing every path, as for [branches](bug-export-cannot-trace-python-reads.md), does not end for such a loop.
 
 A branch on `float(tensor)` or `torch.equal` fails too, as does a lookup after a branch.
+
+A recurrent layer on the result of `pack_padded_sequence` loops on the lengths. `torch.export` fails for that module by itself too.
 
 `scatter_add_` counts as a lookup.
 

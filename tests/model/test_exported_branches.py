@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 import torch
+from torch.nn.utils.rnn import pack_padded_sequence
 
 from sheafmesh.model.export import export_model
 from sheafmesh.model.predictor import Predictor
@@ -147,4 +148,18 @@ def test_encoder_that_no_graph_can_express_is_refused(encoder, tmp_path):
 @pytest.mark.xfail(strict=True, raises=ValueError, reason="journal/bug-export-needs-tensor-code.md")
 def test_encoder_with_a_loop_on_values_is_exported(tmp_path):
     export_model(*train_encoder(UnboundedLoop), tmp_path / "model.pt2")
+    assert (tmp_path / "model.pt2").exists()
+
+
+class PackedSequences(idioms.Recurrent):
+    def forward(self, readings):
+        lengths = (~readings.isnan().any(2)).sum(1).clamp(min=1)
+        packed = pack_padded_sequence(readings.nan_to_num(), lengths, batch_first=True, enforce_sorted=False)
+        return self.last(self.first(packed)[1][-1])
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="journal/bug-export-needs-tensor-code.md")
+def test_encoder_with_packed_sequences_is_exported(tmp_path):
+    config = build_config(PackedSequences, shape=(-1, 4))
+    export_model(config, train_model(config, draw_samples(config, 40), 1), tmp_path / "model.pt2")
     assert (tmp_path / "model.pt2").exists()

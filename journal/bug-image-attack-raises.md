@@ -4,8 +4,8 @@
 - Rank: 3
 - Promises: P15
 - Scripts: none
-- Found by: an independent model that tested a model that repeated the privacy attacks
-- Tests: `tests/tests/benchmarks/test_reading_privacy_review.py::test_image_decoder_reads_the_updates_of_a_factorised_layer`
+- Found by: a model that repeated the privacy attacks
+- Tests: `tests/benchmarks/test_reading_privacy_review.py::test_image_decoder_reads_the_updates_of_a_factorised_layer`
 
 ## How it showed
 

@@ -6,8 +6,9 @@ import safetensors.numpy
 from msgspec.structs import replace
 
 from sheafmesh.node.checkpoint import MEMBERS_RECORD
-from sheafmesh.runtime.daemon.member_file import read_member_backup, write_member_backup
-from sheafmesh.storage.types import Commit, SampleSelection
+from sheafmesh.node.member_backup import decode_member_backup
+from sheafmesh.runtime.daemon.member_file import MemberFile
+from sheafmesh.storage.types import SampleSelection
 from tests.node.test_ensemble import FULL_ROUND, ROW_COUNT, create_pair, get_members, render_samples
 from tests.node.test_readiness import wait_until_ready, wipe_hosts
 from tests.sync.log.support import run_round
@@ -33,20 +34,27 @@ def test_first_model_after_a_wipe_has_the_members_of_the_log_that_it_follows(sim
 def test_file_has_no_private_arrays_and_its_faults_are_only_logged(simulation, tmp_path, caplog):
     host, path = simulation.hosts[0], tmp_path / "identity.key.models"
     config = replace(host.config, identity_file=str(tmp_path / "identity.key"))
-    commit = Commit(FULL_ROUND, host.store.load_checkpoint().records, ())
+    record, member_file = host.store.load_checkpoint().records[MEMBERS_RECORD], MemberFile(config)
 
-    write_member_backup(config, commit)
-    write_member_backup(config, Commit(FULL_ROUND + 1, {}, ()))
-    assert [safetensors.numpy.load(member.model.private) for member in read_member_backup(config)] == [{}, {}]
+    member_file.write_members(record)
+    inode = path.stat().st_ino
+    member_file.write_members(record)
+    assert path.stat().st_ino == inode
+    assert [safetensors.numpy.load(member.model.private) for member in member_file.read_members()] == [{}, {}]
     content = path.read_bytes()
-    write_member_backup(config, Commit(FULL_ROUND + 2, {MEMBERS_RECORD: None}, ()))
-    assert read_member_backup(config) == [] and not caplog.messages
+    member_file.write_members(b"")
+    assert member_file.read_members() == [] and not caplog.messages
 
     for damaged in (b"", content[:-1], content[:1000] + bytes(8) + content[1008:]):
         path.write_bytes(damaged)
-        assert read_member_backup(config) == []
-    write_member_backup(replace(config, identity_file=str(tmp_path / "missing/identity.key")), commit)
+        assert member_file.read_members() == []
+    failing_file = MemberFile(replace(config, identity_file=str(tmp_path / "missing/identity.key")))
+    for _ in range(2):
+        failing_file.write_members(record)
     assert len(caplog.messages) == 4
+    (tmp_path / "missing").mkdir()
+    failing_file.write_members(record)
+    assert len(failing_file.read_members()) == 2
 
 
 def test_members_do_not_return_after_a_deletion_on_a_stopped_node(simulation):
@@ -62,16 +70,97 @@ def test_members_do_not_return_after_a_deletion_on_a_stopped_node(simulation):
     assert host.node.served and host.get_status().earlier_models == ()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a member from the node's own log replaces the backup")
-def test_members_return_to_a_wiped_node_that_starts_cut_off():
+def list_member_rounds(host):
+    return [model.round for model in host.get_status().earlier_models]
+
+
+def delete_samples(host, row_count):
+    host.edit_samples(lambda store: store.delete_samples(SampleSelection(ids=store.load_sample_ids()[:row_count])))
+
+
+@pytest.mark.parametrize("event", [None, "restart", "wipe", "deletion"])
+def test_members_return_to_a_wiped_node_that_starts_cut_off(event):
     heal_round = FULL_ROUND + 20
     simulation = create_pair(
         event=[{"kind": "partition", "round_range": [FULL_ROUND, heal_round], "targets": ["small"]}]
     )
     run_round(simulation, FULL_ROUND)
-    expected = [model.round for model in simulation.hosts[0].get_status().earlier_models]
+    expected = list_member_rounds(simulation.hosts[0])
 
     (host,) = wipe_hosts(simulation, [0])
+    run_round(simulation, heal_round - 4)
+    assert min(list_member_rounds(host)) > FULL_ROUND
+    if event == "restart":
+        host.restart_process()
+    elif event == "wipe":
+        wipe_hosts(simulation, [0])
+    elif event == "deletion":
+        delete_samples(host, ROW_COUNT // 2)
     run_round(simulation, heal_round + 15)
 
-    assert [model.round for model in host.get_status().earlier_models] == expected
+    if event == "deletion":
+        assert min(list_member_rounds(host)) > FULL_ROUND
+    else:
+        assert list_member_rounds(host) == expected
+
+
+def test_backup_of_a_lost_log_is_replaced(simulation):
+    host, _ = wipe_hosts(simulation, [0, 1])
+    run_round(simulation, 2 * FULL_ROUND + 8)
+    expected = list_member_rounds(host)
+    assert min(expected) > FULL_ROUND
+
+    wait_until_ready(simulation, wipe_hosts(simulation, [0]), 12)
+
+    assert list_member_rounds(host) == expected
+
+
+def test_stale_backup_does_not_return_dropped_members_at_a_restart(simulation):
+    host = simulation.hosts[0]
+    stale_backup = host.member_backup
+    delete_samples(host, ROW_COUNT // 2)
+    run_round(simulation, FULL_ROUND + 1)
+    assert list_member_rounds(host) == []
+
+    host.restart_process()
+    host.member_backup = stale_backup
+    run_round(simulation, FULL_ROUND + 5)
+
+    assert host.node.served and list_member_rounds(host) == []
+    assert decode_member_backup(host.member_backup) == []
+
+
+def test_restored_disk_gets_the_member_that_it_lacks():
+    simulation = create_pair()
+    run_round(simulation, 9)
+    host = simulation.hosts[0]
+    image, (first_round,) = host.store.copy_image(), list_member_rounds(host)
+    run_round(simulation, FULL_ROUND)
+    expected = list_member_rounds(host)
+    assert len(expected) == 2 and first_round in expected
+
+    host.replace_disk(image)
+    host.start_process()
+    run_round(simulation, FULL_ROUND + 15)
+
+    assert list_member_rounds(host) == expected
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_members_stay_and_train_on_samples_that_return_in_two_parts(simulation, monkeypatch, is_restarted):
+    host, samples = simulation.hosts[0], simulation.deployment.samples.render_round_samples(0, 0)
+    expected, first_count = list_member_rounds(host), ROW_COUNT // 3
+    monkeypatch.setattr(host, "_ingest_samples", lambda node: None)
+    wipe_hosts(simulation, [0])
+    host.store_samples(range(first_count), samples.select_rows(slice(first_count)))
+    run_round(simulation, FULL_ROUND + 12)
+    assert list_member_rounds(host) == expected
+    first_weights = get_members(simulation)[0].private["stepped/radar"]
+
+    host.store_samples(range(first_count, ROW_COUNT), samples.select_rows(slice(first_count, None)))
+    if is_restarted:
+        host.restart_process()
+    run_round(simulation, FULL_ROUND + 16)
+
+    assert list_member_rounds(host) == expected
+    assert not np.array_equal(get_members(simulation)[0].private["stepped/radar"], first_weights)

@@ -57,7 +57,8 @@ class RoundCandidates(NamedTuple):
 
     `local_reliability` is that of LOCAL's updates, once LOCAL has scored significantly higher than SHARED. The labels
     then only look random, since the shared encoders have discarded what they depend on. `required_logs` has the least
-    evidence of each snapshot that RETAINED or a substitute needs, by log id.
+    evidence of each snapshot that RETAINED or a substitute needs, by log id. `trainer_records` are stored whichever
+    candidate serves.
     """
 
     candidates: Mapping[Source, Candidate]
@@ -69,6 +70,7 @@ class RoundCandidates(NamedTuple):
     blend_scores: Mapping[str, TaskScore] = {}
     required_logs: Mapping[int, float] = {}
     ensemble: Ensemble = Ensemble()
+    trainer_records: Mapping[str, bytes] = {}
 
     def retain_substitute(self) -> "RoundCandidates":
         """Return the candidates with the substitute, if one was fitted, as RETAINED."""
@@ -195,6 +197,7 @@ class CandidateTrainer:
             blend_scores,
             self._required_logs,
             self.ensemble.train_round(current, shared, may_add_member, self._create_candidate),
+            self.ensemble.pending.encode_records(),
         )
 
     def _adopt_snapshots(

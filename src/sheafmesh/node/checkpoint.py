@@ -67,6 +67,7 @@ _BLEND_KEYS = {key: f"{key}/blend" for key in RETAINED_RECORDS}  # Those of the 
 MEMBERS_RECORD = "ensemble/members"
 MEMBER_HEADS_RECORD = "ensemble/heads"
 MEMBER_WEIGHTS_RECORD = "ensemble/weights"
+PENDING_MEMBERS_RECORD = "ensemble/pending"
 GAINS_RECORD = "rollout_gains"
 SERVING_RECORD = "serving"
 _ENGINE_RECORD_PREFIX = "encoder/"
@@ -213,7 +214,7 @@ def decode_serving_state(records: Mapping[str, bytes]) -> ServingState:
 def select_selection_records(records: Mapping[str, bytes], digests: Mapping[str, str]) -> dict[str, bytes]:
     """Return the choice and the records of the candidates other than SHARED."""
     keys = (SELECTION_RECORD, PINNED_RECORD, GAINS_RECORD, LOCAL_STATE_RECORD, *RETAINED_RECORDS, *_BLEND_KEYS.values())
-    keys += MEMBERS_RECORD, MEMBER_HEADS_RECORD, MEMBER_WEIGHTS_RECORD
+    keys += MEMBERS_RECORD, MEMBER_HEADS_RECORD, MEMBER_WEIGHTS_RECORD, PENDING_MEMBERS_RECORD
     return {key: records[key] for key in (*keys, *map(get_local_key, digests.values())) if key in records}
 
 

@@ -211,8 +211,12 @@ class Node:
         self._selector.trainer.set_validation_samples(batch)
 
     def restore_members(self, members: Sequence[SavedMember]) -> None:
-        """Take the members of `member_backup.py`, for a checkpoint that has none. Call it before the first job."""
-        self._selector.trainer.ensemble.backup = members
+        """Take the members of `member_backup.py`, for a wiped or restored disk. Call it before the first job."""
+        self._selector.trainer.ensemble.pending.load_backup(members, self._history.is_disk_intact)
+
+    def get_member_record(self) -> bytes | None:
+        """Return what to back up once the result of `take_commit` is durable, or None if the backup must remain."""
+        return self._selector.get_prepared_members()
 
     def finish_rollout(self) -> bool:
         """Request that the new encoders serve once ready, whatever they score. Return whether there are any."""
@@ -317,6 +321,7 @@ class Node:
             self.served is not None and not self._readiness.is_catching_up,
             self._selector.prepare_training(served_logs),
             self._stored_logs.prepare_snapshots(self._snapshots.list_pending_log_ids()),
+            self._are_logs_in_sync(now),
         )
         return partial(self._learner.run_round, job)
 
@@ -414,7 +419,7 @@ class Node:
         self._stored_logs.apply_changes(self._commit.records)
         self._snapshots.add_snapshots(result.snapshots, time)
         self._snapshots.set_required_logs(result.get_candidates().required_logs, time)
-        is_in_sync = all(status.is_in_sync for status in self._readiness.get_encoder_statuses(now).values())
+        is_in_sync = self._are_logs_in_sync(now)
         served = self._selector.create_served_model(self._commit.round, model, is_in_sync) if model else None
         self.served = replace(served, in_sync_deadline=self._in_sync_deadline) if served and self._may_serve() else None
         self._exchange.send_projections(result.round, result.projections)
@@ -486,6 +491,9 @@ class Node:
                 "dropped_frames": outbox.dropped_count,
             },
         )
+
+    def _are_logs_in_sync(self, now: float) -> bool:
+        return all(status.is_in_sync for status in self._readiness.get_encoder_statuses(now).values())
 
     def _may_serve(self) -> bool:
         return self._readiness.may_serve(self._selector.selection.is_frozen)

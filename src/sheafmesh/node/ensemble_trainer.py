@@ -10,6 +10,7 @@ Invariants:
 """
 
 import math
+from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import reduce
@@ -28,7 +29,8 @@ from sheafmesh.model.validation import PARAMETERS as VALIDATION
 from sheafmesh.model.validation import ScoredRows, TaskScore, estimate_score
 from sheafmesh.node import checkpoint
 from sheafmesh.node.definition import ModelDefinition
-from sheafmesh.node.local_model import LOCAL, SharedRound
+from sheafmesh.node.local_model import SharedRound
+from sheafmesh.node.member_backup import PendingMembers, has_many_withdrawals
 from sheafmesh.node.retained_model import RetainedModel
 from sheafmesh.node.saved_model import SavedMember, SavedModel
 from sheafmesh.node.selection import Candidate, Source, compare_candidates, compute_residuals
@@ -124,14 +126,15 @@ class _Member(RetainedModel):
 class EnsembleTrainer:
     """Starts from a checkpoint's converted `records`. Only the worker thread calls it.
 
-    The members of `backup` return once the node can take members and the logs descend from them, unless it has others.
+    The `pending` members return once the node can take members and the logs descend from them. They displace those
+    that it has taken since, and are discarded if it is in sync with other logs.
     """
 
     def __init__(self, config: NodeConfig, records: Mapping[str, bytes]) -> None:
         self._config, self._tasks = config, get_tasks(config)
         self._stored = checkpoint.decode_members(records)
         self._members: list[_Member] = []
-        self.backup: Sequence[SavedMember] = ()
+        self.pending = PendingMembers(records, self._stored)
         self._wait_round_count = ENSEMBLE.interval_round_count
 
     def train_round(
@@ -140,14 +143,17 @@ class EnsembleTrainer:
         """Refit the members, remove the outdated ones, and add `current` if a slot is due."""
         candidate, digests = current.candidate, current.definition.digests
         stored, self._stored = self._stored, []
-        self.backup = () if stored else self.backup
+        self.pending.apply_withdrawals(shared.buffer)
         members = [_Member(self._config, item) for item in stored if item.model.definition.digests == digests]
         members += [member for member in self._members if member.definition.digests == digests]
         if candidate.drift is None or not any(errors.kernel_weight for errors in candidate.fit_errors.values()):
             self._members, self._wait_round_count = [], ENSEMBLE.interval_round_count
             return Ensemble()
-        members = members or self._restore_backup(current, shared)
-        self.backup, member_count = () if members else self.backup, len(members)
+        if _is_eligible(candidate, shared.buffer):
+            members = self._restore_members(members, current, shared)
+        if members and shared.is_in_sync:
+            self.pending.clear_members()
+        member_count = len(members)
         members = [member for member in members if not _has_other_samples(member.saved, shared.buffer)]
         is_eligible = may_add_member and len(members) == member_count and _is_eligible(candidate, shared.buffer)
         remaining_count = self._wait_round_count - bool(shared.result.updates)
@@ -173,19 +179,28 @@ class EnsembleTrainer:
             self._wait_round_count = ENSEMBLE.interval_round_count
         return self._create_ensemble(current) if self._members else Ensemble()
 
-    def _restore_backup(self, current: CurrentModel, shared: SharedRound) -> list[_Member]:
-        """Their stepped weights and heads are fitted anew, so they count as frozen on the present samples."""
-        if not _is_eligible(current.candidate, buffer := shared.buffer):
-            return []
-        return [
-            _Member(
-                self._config,
-                item._replace(label_counts=_count_labels(buffer), withdrawn_count=buffer.withdrawn_row_count),
-            )
-            for item in self.backup
-            if current.has_logs and item.model.definition.digests == current.definition.digests
-            if _is_ancestor(item, shared.plan.positions)
-        ]
+    def _restore_members(self, members: list[_Member], current: CurrentModel, shared: SharedRound) -> list[_Member]:
+        """Return `members` with the pending ones that apply. A restored one is refitted as its samples return."""
+        label_counts = _count_labels(shared.buffer)
+        label_count = sum(label_counts.values())
+
+        def is_applicable(saved: SavedMember) -> bool:
+            has_logs = current.has_logs and saved.model.definition.digests == current.definition.digests
+            return has_logs and _is_ancestor(saved, shared.plan.positions)
+
+        def has_returned_labels(saved: SavedMember) -> bool:
+            return 0 < saved.restored_label_count < min(label_count, sum(saved.label_counts.values()))
+
+        def restore_member(saved: SavedMember) -> _Member:
+            counts = dict(Counter(saved.label_counts) | Counter(label_counts))  # The maximum for each task.
+            saved = saved._replace(label_counts=counts, restored_label_count=label_count)
+            return _Member(self._config, saved.remove_private_arrays())
+
+        members = [restore_member(item.saved) if has_returned_labels(item.saved) else item for item in members]
+        if restored := list(map(restore_member, self.pending.take_members(is_applicable))):
+            members = restored + sorted(members, key=lambda item: not item.saved.entry_ids)
+            members = sorted(members[: ENSEMBLE.member_count], key=lambda item: item.saved.model.round)
+        return members
 
     def _has_slot(self, candidate: Candidate) -> bool:
         is_superseded = any(_is_superseded(candidate, member.candidate) for member in self._members)
@@ -254,8 +269,7 @@ def _save_member(current: CurrentModel, shared: SharedRound) -> SavedMember:
 
 def _has_other_samples(member: SavedMember, buffer: SampleBuffer) -> bool:
     """Return whether many samples have been added or withdrawn since the member's encoders trained."""
-    withdrawn_count = buffer.withdrawn_row_count - member.withdrawn_count
-    return withdrawn_count >= LOCAL.retraining_fraction * len(buffer.samples) or any(
+    return has_many_withdrawals(member, buffer) or any(
         count > ENSEMBLE.label_ratio * member.label_counts.get(task, 0) for task, count in _count_labels(buffer).items()
     )
 

@@ -34,6 +34,7 @@ class JobInput:
     is_serving: bool = True
     train_candidates: Callable[[SharedRound], RoundCandidates] | None = None
     create_snapshots: Callable[[], Mapping[int, LogSnapshot | None]] = dict
+    is_in_sync: bool = False
 
 
 @dataclass(frozen=True)
@@ -91,7 +92,16 @@ class Learner:
         records = {checkpoint.PRIVATE_RECORD: encode_arrays(self._private), checkpoint.SHEAF_RECORD: sheaf_state}
         buffer = self._trainer.buffer
         shared = SharedRound(
-            job.round, training, encoders, plan, buffer, coupler, sheaf_state, neighbor_reports, job.is_serving
+            job.round,
+            training,
+            encoders,
+            plan,
+            buffer,
+            coupler,
+            sheaf_state,
+            neighbor_reports,
+            job.is_serving,
+            job.is_in_sync,
         )
         fitted = job.train_candidates(shared) if job.train_candidates else None
         if fitted and (reliability := fitted.local_reliability):

@@ -94,6 +94,7 @@ class SharedRound(NamedTuple):
     sheaf_state: bytes
     neighbor_reports: Sequence[float]
     is_serving: bool = True
+    is_in_sync: bool = False
 
 
 @dataclass

@@ -92,6 +92,7 @@ class SavedMember(NamedTuple):
     """A member of an ensemble with its latest heads. The other fields are from the round in which it was frozen.
 
     `entry_ids` names the log entry behind each encoder. It is empty unless the node's logs descend from all of them.
+    `restored_label_count` is 0, or the labels on which its stepped weights trained after it returned from the backup.
     """
 
     model: SavedModel
@@ -100,6 +101,11 @@ class SavedMember(NamedTuple):
     label_counts: dict[str, int]
     withdrawn_count: int
     entry_ids: Mapping[str, tuple[int, int, int]] = {}
+    restored_label_count: int = 0
+
+    def remove_private_arrays(self) -> "SavedMember":
+        """Return the member without its heads and stepped weights."""
+        return self._replace(model=msgspec.structs.replace(self.model, private=encode_arrays({})))
 
 
 class PinnedModel(NamedTuple):

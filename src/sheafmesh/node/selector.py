@@ -166,7 +166,7 @@ class Selector:
         optional = {checkpoint.PINNED_RECORD: pin_record, checkpoint.GAINS_RECORD: self.gain_pool.record}
         records = {key: value for source in kept for key, value in fitted.records.get(source, {}).items()}
         records |= {key: value for key, value in optional.items() if value}
-        records |= fitted.ensemble.records
+        records |= {**fitted.ensemble.records, **fitted.trainer_records}
         records[checkpoint.SELECTION_RECORD] = msgspec.msgpack.encode(selection)
         self._committing = _Choice(selection, records, pinned_model, fitted, mesh.pooled_gains)
         return checkpoint.list_changes(self._durable.records, records)
@@ -188,6 +188,13 @@ class Selector:
     def has_prepared_model(self) -> bool:
         """Return whether the commit from `prepare_commit` names a model."""
         return self._get_chosen_model(self._committing) is not None
+
+    def get_prepared_members(self) -> bytes | None:
+        """Return the prepared `MEMBERS_RECORD`, which may be empty, or None while the backup may have other members."""
+        records = self._committing.records
+        if not self._committing.fitted.candidates or checkpoint.PENDING_MEMBERS_RECORD in records:
+            return None
+        return records.get(checkpoint.MEMBERS_RECORD, b"")
 
     @staticmethod
     def _get_chosen_model(choice: _Choice) -> ModelState | None:

@@ -31,7 +31,7 @@ from sheafmesh.node.limits import verify_peers
 from sheafmesh.node.status import ServedModel
 from sheafmesh.runtime.daemon.core_lease import lease_core
 from sheafmesh.runtime.daemon.erasure import Erasure, build_erasure_error
-from sheafmesh.runtime.daemon.member_file import read_member_backup, write_member_backup
+from sheafmesh.runtime.daemon.member_file import MemberFile
 from sheafmesh.runtime.daemon.model_archive import ModelArchive
 from sheafmesh.runtime.daemon.node_clock import read_node_seconds
 from sheafmesh.runtime.daemon.record_file import RecordFile
@@ -85,6 +85,7 @@ class NodeDriver:
         self._timer_deadline = math.inf
         self._archive = ModelArchive(config)
         self._record_file = RecordFile(config)
+        self._member_file = MemberFile(config)
         self._commits_ended: asyncio.Future[None] = self._loop.create_future()
         self._request_outcome: asyncio.Future[str | None] | None = None
         checkpoint = store.load_checkpoint()
@@ -110,7 +111,7 @@ class NodeDriver:
                 self._scheduler,
                 self._record_file.record,
             )
-            self.node.restore_members(read_member_backup(config))
+            self.node.restore_members(self._member_file.read_members())
             keep_replaced_definition(config, checkpoint.records if checkpoint else {})
             if config.validation_file is not None:
                 self.node.set_validation_samples(load_validation_samples(config, config.validation_file))
@@ -435,6 +436,7 @@ class NodeDriver:
         reason, withdrawn_count = None, self._fitted_withdrawn_count
         external_record, is_serving = self.node.create_external_record(time.time()), self.node.served is not None
         failure_record = self.node.create_failure_record(external_record)
+        member_record = self.node.get_member_record()
 
         def store_commit() -> None:
             self._record_file.write_record(external_record)
@@ -445,7 +447,8 @@ class NodeDriver:
                 with suppress(StorageError):
                     self._record_file.write_record(failure_record)
                 raise
-            write_member_backup(self.config, commit)
+            if member_record is not None:
+                self._member_file.write_members(member_record)
 
         try:
             await self.run_on_storage_thread(store_commit)

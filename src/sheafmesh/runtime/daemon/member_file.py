@@ -7,28 +7,39 @@ from sheafmesh.node.member_backup import decode_member_backup, encode_member_bac
 from sheafmesh.node.saved_model import SavedMember
 from sheafmesh.runtime.daemon.record_file import get_external_path
 from sheafmesh.storage.files import PRIVATE_MODE, replace_file
-from sheafmesh.storage.types import Commit
 
 _EXTENSION = "models"
 
 _logger = logging.getLogger(__name__)
 
 
-def read_member_backup(config: NodeConfig) -> list[SavedMember]:
-    """Return the stored members, or none if the file is missing or unreadable."""
-    path = get_external_path(config, _EXTENSION)
-    try:
-        return decode_member_backup(path.read_bytes()) if path.exists() else []
-    except (OSError, ValueError) as error:
-        _logger.warning("node %s ignores the earlier models in %s: %s", config.id, path, error)
-        return []
+class MemberFile:
+    """Logs its faults and raises none. Call `read_members` first."""
 
+    def __init__(self, config: NodeConfig) -> None:
+        self._node_id, self._path = config.id, get_external_path(config, _EXTENSION)
+        self._content = b""
+        self._has_write_failed = False
 
-def write_member_backup(config: NodeConfig, commit: Commit) -> None:
-    """Update the file if the durable `commit` has changed a member."""
-    if backup := encode_member_backup(commit):
-        path = get_external_path(config, _EXTENSION)
+    def read_members(self) -> list[SavedMember]:
+        """Return the stored members, or none if the file is missing or unreadable."""
         try:
-            replace_file(path, backup, PRIVATE_MODE)
+            self._content = self._path.read_bytes() if self._path.exists() else encode_member_backup(b"")
+            return decode_member_backup(self._content)
+        except (OSError, ValueError) as error:
+            _logger.warning("node %s ignores the earlier models in %s: %s", self._node_id, self._path, error)
+            return []
+
+    def write_members(self, record: bytes) -> None:
+        """Update the file unless it matches the durable `record`. So the next call repeats a failed write."""
+        if (backup := encode_member_backup(record)) == self._content:
+            return
+        try:
+            replace_file(self._path, backup, PRIVATE_MODE)
         except OSError as error:
-            _logger.warning("node %s cannot copy its earlier models to %s: %s", config.id, path, error.strerror)
+            if not self._has_write_failed:
+                message = "node %s cannot copy its earlier models to %s: %s"
+                _logger.warning(message, self._node_id, self._path, error.strerror)
+            self._has_write_failed = True
+        else:
+            self._content, self._has_write_failed = backup, False

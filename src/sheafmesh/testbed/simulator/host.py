@@ -326,7 +326,8 @@ class Host:
     def _store_commit(self, commit: Commit) -> None:
         self.external_record = self._pending_record
         self.store.write_commit(commit)
-        self.member_backup = encode_member_backup(commit) or self.member_backup
+        if self.node and (member_record := self.node.get_member_record()) is not None:
+            self.member_backup = encode_member_backup(member_record)
         self._environment.observer.observe_commit(self, self._environment.time, commit)
 
     def _ingest_samples(self, node: Node) -> None:

@@ -82,3 +82,12 @@ def test_projection_shares_another_datagram_or_leaves_just_before_its_expiry():
     enqueue_frame(outbox, "a", 50, Priority.CONTROL)
     assert [(len(data) > 450, address) for data, address in outbox.take_datagrams(1, seal_frames)] == [(True, "a")]
     assert [address for _, address in outbox.take_datagrams(outbox.timer, seal_frames)] == ["b"]
+
+
+def test_entries_that_exceed_the_budget_leave_a_projection_its_bytes():
+    outbox = Outbox(BUDGET_BYTES, ROUND_SECONDS, 1e6)
+    enqueue_frame(outbox, "projection", 800, Priority.SHEAF, expiry=8)
+    for index in range(40):
+        enqueue_frame(outbox, f"peer-{index}", 200, Priority.ENTRY)
+    assert 10 < len(outbox.take_datagrams(0, seal_frames)) < 40
+    assert [address for _, address in outbox.take_datagrams(outbox.timer, seal_frames)] == ["projection"]

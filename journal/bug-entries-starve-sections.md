@@ -5,7 +5,7 @@
 - Promises: P6, P62
 - Scripts: `entries_starve_sections`
 - Found by: an independent model that tested the mesh
-- Tests: `tests/sync/log/test_hubs.py::test_sequencer_with_three_leaves_sends_sections_in_most_rounds`
+- Tests: `tests/sync/log/test_hubs.py::test_sequencer_with_three_leaves_sends_sections_in_most_rounds`, `tests/mesh/test_outbox.py::test_entries_that_exceed_the_budget_leave_a_projection_its_bytes`
 
 **Cause.** Sections left only below 75% of the budget, and not at all during backlog.
 

@@ -5,7 +5,7 @@
 - Promises: P15, P84, P133, P148
 - Scripts: `failed_export_destroys_earlier_file`, `private_files_world_readable`
 - Found by: an independent model that tested security, and one that tested the other testers' leads
-- Tests: `tests/storage/test_output_files.py::test_failed_write_keeps_the_earlier_file_and_its_neighbours`, `tests/storage/test_output_files.py::test_output_is_private_and_follows_a_symbolic_link`
+- Tests: `tests/storage/test_output_files.py::test_failed_write_keeps_the_earlier_file_and_its_neighbours`, `tests/storage/test_output_files.py::test_output_is_private_and_follows_a_symbolic_link`, `tests/cli/test_export_files.py`
 
 ## How it showed
 

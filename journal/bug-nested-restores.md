@@ -5,7 +5,7 @@
 - Promises: P165
 - Scripts: `overlapping_restores_use_wrong_copy`
 - Found by: an independent model that tested the operator's tools
-- Tests: `tests/scenario/test_plan.py::test_nested_restores_each_use_their_own_copy`
+- Tests: `tests/scenario/test_plan.py::test_nested_restores_each_use_their_own_copy`, `tests/simulator/test_nested_restores.py`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - Promises: P159
 - Scripts: `slow_poll_reports_healthy_node_late`
 - Found by: an independent model that tested the operator's tools
-- Tests: `tests/runtime/test_fleet_health.py::test_node_that_was_polled_earlier_is_not_late`
+- Tests: `tests/runtime/test_fleet_health.py::test_node_that_was_polled_earlier_is_not_late`, `tests/cli/test_fleet_polling.py`
 
 ## How it showed
 

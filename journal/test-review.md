@@ -159,6 +159,9 @@ Each is the recorded cost of a fix.
 | `models.md`, `guarantees.md` | `export` writes a running or stopped node's model. | It fails in a catch-up, and for a stopped or pinned model with sketches of deleted samples. In a catch-up no model is served, and a file without the sketches would not be the served model (P29). |
 | `guarantees.md` | For readiness, every candidate counts as a link. | Only while a slot is free. |
 | `guarantees.md` | `encoders_in_sync` is true only for `shared` alone. | `shared` includes earlier models from the same branch, with up to two thirds of the weight; the status lists them. Any other makes the flag false (`bug-sync-flag-ignores-earlier-models.md`). |
+| `guarantees.md` | The privacy budget is for a node's lifetime. | It is renewed once none of its readings is stored, and the account can miss a few altered ones. 0.3.0 renewed it at any wipe (`bug-wiped-holder-keeps-spent-budget.md`). |
+| `sheaf.md` | Sections survive a partition, and a node contributes from 40 labels. | A fork's loser discards its head sections if its encoder moves far (`bug-losers-sections-misdirect-winners.md`). The labels must be of 32 scenes (`bug-sections-reveal-static-scenes.md`). |
+| `data.md` | Without ids, equal rows of two files are one sample. | Rows that recur are stored for each recording (`bug-equal-rows-of-two-files.md`). |
 | `drift.md` | 16 labels correct a change other than a turn. | It can take about 150, and the correction must remove a tenth of their error. Equal labels correct nothing (`bug-constant-new-labels.md`). |
 
 ### Strengthened in these reviews
@@ -261,14 +264,32 @@ Three new expected failures pass on 22344a2, so they are regressions from later 
 Only seven of the new expected failures were run on that commit.
 
 The tests of the 228 bugs that were fixed at 22344a2 were run on the source before their fixes. For 193, a test failed other than on a
-missing interface; where bugs share a test file, that test may be another bug's. These passed there, perhaps because that source did not
-have the bug yet or had the fix already: `entries-starve-sections`, `few-wide-states`, `matlab-order-and-count`,
-`restart-drops-sparse-output`, `reversal-drops-local-model`, `valid-csv-refused`. These gave no verdict: `added-task-lowers-earlier-task`,
-`array-named-file`, `busy-task`, `change-after-reboot-skips-rollout`, `change-discards-blend`, `departed-holder`, `equal-rows-of-two-files`,
-`export-holds-deleted-readings`, `export-overwrites-in-place`, `false-cut-off`, `gains-of-other-comparisons`,
-`inline-fleet-changes-format-version`, `large-response-blocks-loop`, `lenient-availability-checks`, `loaded-rows`,
-`marks-of-another-round-length`, `matlab-misread`, `nested-restores`, `private-copy-keeps-wrong-labels`, `report-page-misleads`,
-`round-goes-back`, `sample-window`, `slow-poll-reports-late`, `small-budget-disables-sheaf`, `stop-during-requests`,
-`substitute-displaces-trained-log`, `wiped-holder-keeps-spent-budget`, `wiped-node-in-rollout`, `wiped-node-loses-fleet-training`.
-Of the six that passed, three fail on the source of 0.3.0, and `entries-starve-sections` has gained a case that does. That leaves
-`few-wide-states` and `reversal-drops-local-model`. The sections' test still passes if only their reserve is removed from the current source.
+missing interface; where bugs share a test file, that test may be another bug's. Three more fail on the source of 0.3.0. The next section covers the other 32.
+
+## Changes since e8aefe6
+
+A sixth model, which wrote none of the fixes, did this review.
+
+### Fixes that were turned off
+
+Each of those 32 fixes was turned off in the source of e8aefe6, with one to three separate edits, and a test that its bug names then failed.
+The edits do not cover every part of every fix. Five parts could be removed without a failure of the named tests. They now have tests, which fail without them:
+
+| part | test |
+| --- | --- |
+| The sections' reserve in the budget | `test_entries_that_exceed_the_budget_leave_a_projection_its_bytes` |
+| The atomic write in `export`, and in `samples export`. Only the shared function was tested. | `test_export_files.py` |
+| The time of each reply in `status --fleet` | `test_fleet_polling.py` |
+| One disk copy for each `restore_disk` in the simulator. That of a cluster was not checked. | `test_nested_restores.py` |
+
+Two edits still pass their bugs' tests. Without `has_further_task`, the blend after an added task gives the same 31 scores, since the ordinary rule extends it
+there. A loader that counts unusable rows passes too; one that takes only the newest rows fails.
+
+### Statements of 0.3.0 that its code did not meet
+
+The documents now describe the behaviour, which is intended.
+
+| statement | behaviour |
+| --- | --- |
+| A task without labels keeps its last head (P88's exception). | It answers 503, as P28 says. A real node of each release showed that. |
+| A blend lasts at least 10 rounds (P31). | There is none if the encoders hardly moved. It ends once the new model is significantly better, or has far more evidence and does not seem worse. |

@@ -2,6 +2,7 @@
 
 from functools import partial
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -48,6 +49,23 @@ def test_labels_are_fresh_again_once_they_get_their_weight():
     flags = [tracker.record_update(EncoderUpdate(np.zeros(1, np.float32), 100, value)) for value in reliabilities]
 
     assert flags == 2 * ([True] * FRESH_UPDATE_COUNT + [False] * 8)
+
+
+def test_labels_are_fresh_again_after_a_restart_while_their_weight_rises():
+    tracker, update = FreshnessTracker("radar", {}), partial(EncoderUpdate, np.zeros(1, np.float32), 100)
+    flags = [tracker.record_update(update(value)) for value in [0.05] * 40 + [0.23, 0.47]]
+    assert not flags[-1]
+
+    restarted = FreshnessTracker("radar", tracker.take_records())
+
+    assert [restarted.record_update(update(value)) for value in (0.47, 0.63, 0.81)] == [False, True, True]
+
+
+def test_freshness_record_without_a_reliability_is_read():
+    update = EncoderUpdate(np.zeros(1, np.float32), 100)
+    record = msgspec.msgpack.encode(((100, update.sample_fingerprint, 0), 0))
+
+    assert not FreshnessTracker("radar", {"radar/freshness": record}).record_update(update)
 
 
 def test_local_encoder_that_has_finished_training_still_shows_unlearned_labels(monkeypatch):

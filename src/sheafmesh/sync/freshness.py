@@ -5,6 +5,7 @@ the served average converges unless some labels are fresh (journal/shared-encode
 """
 
 from collections.abc import Mapping
+from typing import NamedTuple
 
 import msgspec
 
@@ -13,8 +14,13 @@ from sheafmesh.model.state import EncoderUpdate
 FRESH_UPDATE_COUNT = 32
 MIN_RELIABILITY_RISE = 0.5  # After such a rise, labels that had hardly any weight are fresh again.
 
-# The labels' count, fingerprint and withdrawn count, and the number of updates that they remain fresh for.
-_Record = tuple[tuple[int, ...], int]
+
+class _Record(NamedTuple):
+    """The labels' count, fingerprint and withdrawn count, and their lowest reliability since they were last fresh."""
+
+    label_state: tuple[int, ...] = ()
+    remaining_update_count: int = 0
+    lowest_reliability: float = 1.0
 
 
 class FreshnessTracker:
@@ -23,9 +29,8 @@ class FreshnessTracker:
     def __init__(self, sensor: str, records: Mapping[str, bytes]) -> None:
         self._key = f"{sensor}/freshness"
         record = records.get(self._key)
-        self._record: _Record = msgspec.msgpack.decode(record, type=_Record) if record else ((), 0)
+        self._record = msgspec.msgpack.decode(record, type=_Record) if record else _Record()
         self._stored = self._record
-        self._lowest_reliability = 1.0
 
     def record_update(self, update: EncoderUpdate, has_lost_fork: bool = False) -> bool:
         """Return whether the labels behind `update` are fresh. They are new to the branch that has won a fork.
@@ -33,13 +38,17 @@ class FreshnessTracker:
         In a full buffer only `sample_fingerprint` changes, with a probability that follows the fraction of new rows.
         """
         label_state = update.label_count, update.sample_fingerprint, update.withdrawn_count
-        is_unchanged = label_state == self._record[0] and not has_lost_fork
-        if update.reliability >= self._lowest_reliability + MIN_RELIABILITY_RISE and not self._record[1]:
+        previous_state, remaining_count, lowest_reliability = self._record
+        is_unchanged = label_state == previous_state and not has_lost_fork
+        if update.reliability >= lowest_reliability + MIN_RELIABILITY_RISE and not remaining_count:
             is_unchanged = False
-        is_fresh = self._record[1] > 0 or not is_unchanged
-        self._lowest_reliability = min(update.reliability, 1.0 if is_fresh else self._lowest_reliability)
-        self._record = label_state, max(0, self._record[1] - 1) if is_unchanged else FRESH_UPDATE_COUNT
-        return self._record[1] > 0
+        is_fresh = remaining_count > 0 or not is_unchanged
+        self._record = _Record(
+            label_state,
+            max(0, remaining_count - 1) if is_unchanged else FRESH_UPDATE_COUNT,
+            min(float(update.reliability), 1.0 if is_fresh else lowest_reliability),
+        )
+        return self._record.remaining_update_count > 0
 
     def take_records(self) -> dict[str, bytes | None]:
         """Return the record if it has changed."""

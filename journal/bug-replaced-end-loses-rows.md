@@ -1,11 +1,11 @@
 # New rows that replace the end of a log are taken for the removed ones
 
-- State: open: Without an `id` column, if a log's last rows are cut off and new ones appended, the new rows that equal removed ones are not stored.
+- State: fixed
 - Rank: 3
 - Promises: P36, P103
 - Scripts: `truncated_log_drops_new_rows`
 - Found by: an independent model that tested storage
-- Tests: `tests/storage/test_file_versions.py::test_rows_that_replace_the_end_of_a_log_are_new`
+- Tests: `tests/storage/test_file_versions.py::test_rows_that_replace_the_end_of_a_log_are_new`, `tests/storage/test_replaced_rows.py`
 
 ## How it showed
 
@@ -13,11 +13,32 @@ Of 100 rows that replaced the last 100, a mostly idle sensor stored 27, and one 
 
 ## Cause
 
-The rows after the last aligned one are paired with the samples after it in any order, as those of a thinned, sorted or
+The rows after the last aligned one were paired with the samples after it in any order, as those of a thinned, sorted or
 edited end must be.
+
+## Fix
+
+At each edge of a version, `storage/replaced_rows.py` compares the likelihood of new rows with that of an edited, thinned,
+interleaved or reordered copy of the samples there. Only the copy is paired. If rows that replace samples equal deleted
+or relabelled ones among them, the file is refused, since a shuffled subset looks the same.
+
+## Cost
+
+A random search changed the first or last 100 of 400 rows in 31 ways, for 11 kinds of sensor. "Right" is within 3 rows.
+
+| before | now | 1,364 stored logs | 1,364 deleted logs |
+| --- | --- | --- | --- |
+| Rows lost | Right | 277 | 95 |
+| Rows lost | Stored twice, or refused if deleted | 89 | 298 |
+| Rows lost | Rows lost | 181 | 146 |
+| Right | Stored twice, or refused if deleted | 83 | 85 |
+
+In 139 of the last 168, only the edge was shuffled, and it had also lost, gained or changed rows. One deleted log stored
+one row too many. Rows are still lost if they look like scattered edits or a selection of the removed ones, or replace rows
+in the middle of a file (journal/bug-equal-files-are-one-recording.md).
 
 ## Attempts that failed
 
-Pairing them only if the two had a long common subsequence fixed this case. It also restored the deleted rows of a log
-whose first or last quarter was thinned (`thinned_log_edge_restores_deleted_rows`), which is worse, so it was undone
-(`test_deleted_log_with_a_thinned_edge_stays_deleted`).
+Pairing them only if the two had a long common subsequence also restored the deleted rows of a log whose first or last
+quarter was thinned (`thinned_log_edge_restores_deleted_rows`).
+Refusing only if a thinned copy was likely restored the deleted rows of sorted and filtered edges.

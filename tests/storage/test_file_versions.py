@@ -152,7 +152,6 @@ def test_merged_log_adds_only_the_day_that_was_missed():
     assert count_added(store, log) == 100
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a replaced end is taken for an edited one")
 @pytest.mark.parametrize("is_discrete", [False, True])
 def test_rows_that_replace_the_end_of_a_log_are_new(is_discrete):
     store, rng = MemoryStore(), np.random.default_rng(0)

@@ -7,12 +7,14 @@ discrete sensor do. So a version, which may be grown, trimmed or edited, needs a
 import math
 from bisect import bisect_right
 from collections import Counter
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Container, Iterable, Sequence
 from functools import cached_property
 from itertools import accumulate, groupby, pairwise
 
 import numpy as np
 from numpy.typing import NDArray
+
+from sheafmesh.storage.replaced_rows import NewRows, find_new_rows
 
 # Independent sequences agree to this extent once in 65,536 comparisons.
 MIN_EVIDENCE_BITS = 16
@@ -192,6 +194,21 @@ class Alignment:
         positions, keys = self._list_separated_keys()
         index = _convert_keys(keys).tobytes().find(_convert_keys(self._file.keys).tobytes())
         return {} if index < 0 else self._pair_diagonal(positions[index // 8])
+
+    def compare_edge(self, gap: range, pairs: Pairs, known_rows: Container[int]) -> NewRows:
+        """Return the new rows in `gap`, which lies between `pairs` and an edge of the file, without `known_rows`."""
+        step, anchor = (1, pairs[gap.start - 1]) if gap.start else (-1, pairs[gap.stop])
+        bounds = [-1, self._size, *pairs.values(), *(start - 1 for start in self.segment_starts)]
+        stop = step * min(step * bound for bound in bounds if step * bound > step * anchor)
+        rows, bits = [row for row in gap[::step] if row not in known_rows], np.diff(self._file.cumulative_bits)
+        # An edit may turn a key that the file lacks into one that the recording lacks, so all of those count as 0.
+        keys = [key if key in self._counts else 0 for key in map(self._file.keys.__getitem__, rows)]
+        sample_keys = [self._keys.get(position, 0) for position in range(anchor + step, stop, step)]
+        if _is_subsequence(keys, filter(None, sample_keys)):
+            return NewRows(set(), False)
+        indices, is_replacement = find_new_rows(keys, sample_keys, bits[rows])
+        # A key with a single run is one held reading, which a new row would not equal.
+        return NewRows({rows[index] for index in indices if self._run_counts[keys[index]] > 1}, is_replacement)
 
     def pair_part(self, rows: range, positions: Collection[int]) -> Pairs:
         """Return a pair for each of `rows`, if they equal a contiguous part of the samples at `positions`."""

@@ -159,6 +159,7 @@ class _FileMatcher:
         self._file_keys: dict[Comparison, FileKeys] = {}
         self.sequences: dict[int, int] = {}
         self._row_by_sequence: dict[int, int] = {}
+        self._ambiguous_rows: set[int] = set()  # More likely new than copies of corrected samples.
         self.equal_samples: list[_Sample] = []
         groups: dict[int | Comparison, list[_Sample]] = {}
         for _, history in sorted({item.sequence: item for page in pages for item in page.histories}.items()):
@@ -200,16 +201,19 @@ class _FileMatcher:
 
     def check_corrections(self) -> None:
         """Raise if a new row equals a deleted or relabelled sample of a recording that the file may be a version of."""
+        ambiguous_rows = self._ambiguous_rows - self.sequences.keys()
         for recording in self._recordings:
             if any(sample.history.is_corrected() for sample in recording.samples.values()):
                 pairs = self._pair_remaining_rows(recording.samples)
                 rows = [row for row, position in pairs.items() if recording.samples[position].history.is_corrected()]
                 if rows and 2 * len(pairs) > recording.size and recording.alignment.is_similar():
-                    raise AmbiguousSampleError(
-                        min(rows),
-                        "equals a deleted or relabelled sample of a similar file, but the rows recur too often "
-                        "to tell whether it is that sample",
-                    )
+                    ambiguous_rows.update(rows)
+        if ambiguous_rows:
+            raise AmbiguousSampleError(
+                min(ambiguous_rows),
+                "equals a deleted or relabelled sample of a similar file, but the rows recur too often "
+                "to tell whether it is that sample",
+            )
 
     def check_legacy_gaps(self, absent_names: list[str]) -> None:
         """Raise if a row that equals no sample follows one that an earlier release stored, or precedes the first."""
@@ -307,8 +311,12 @@ class _FileMatcher:
                 # The file's first rows may be all that precedes a removed part.
                 positions = (samples if rows.start else recording.samples).keys() - anchors.values()
                 self._add_pairs(recording, recording.alignment.pair_part(rows, positions))
-            pairs = self._pair_remaining_rows({position: samples[position] for position in adjacent_positions}, rows)
-            keeps_order |= self._add_pairs(recording, pairs) and not self._is_at_edge(rows)
+            adjacent_samples = {position: samples[position] for position in adjacent_positions}
+            pairs = self._pair_remaining_rows(adjacent_samples, rows)
+            if pairs and is_contiguous and self._is_at_edge(rows):
+                self._match_edge(recording, anchors, rows, adjacent_samples)
+            else:
+                keeps_order |= self._add_pairs(recording, pairs) and not self._is_at_edge(rows)
         keeps_order &= is_contiguous or is_ascending(anchors)
         new_rows = {
             row
@@ -317,6 +325,14 @@ class _FileMatcher:
             for row in rows
         }
         self._add_pairs(recording, self._pair_remaining_rows(samples, excluded_rows=new_rows))
+
+    def _match_edge(self, recording: _Recording, anchors: Pairs, rows: range, samples: dict[int, _Sample]) -> None:
+        """Pair `rows`, which lie between `anchors` and an edge of the file, with the `samples` there, unless new."""
+        new_rows, is_replacement = recording.alignment.compare_edge(rows, anchors, self.sequences)
+        self._add_pairs(recording, self._pair_remaining_rows(samples, rows, new_rows))
+        if is_replacement:
+            corrected = {position: sample for position, sample in samples.items() if sample.history.is_corrected()}
+            self._ambiguous_rows.update(self._pair_remaining_rows(corrected, rows))
 
     def _is_at_edge(self, rows: range) -> bool:
         return rows.start == 0 or rows.stop == self._row_count

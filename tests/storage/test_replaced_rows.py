@@ -1,0 +1,65 @@
+"""New rows that replace an edge of a log without ids are stored, and a changed copy of that edge is not."""
+
+import numpy as np
+import pytest
+
+from sheafmesh.storage.errors import AmbiguousSampleError
+from sheafmesh.storage.memory import MemoryStore
+from tests.storage.test_ambiguous_rows import build_file, count_added, delete_rows, seeds
+
+directions = pytest.mark.parametrize("step", [1, -1], ids=["oldest first", "newest first"])
+
+
+def create_store(seed, step=1):
+    """Return a store with the first 400 of 700 states, and those states."""
+    store, states = MemoryStore(), np.random.default_rng(seed).integers(8, size=700)
+    count_added(store, build_file(position=states[:400][::step]))
+    return store, states
+
+
+@seeds
+@directions
+@pytest.mark.parametrize(("cut_count", "new_count"), [(20, 100), (100, 40), (100, 300)])
+def test_rows_that_follow_a_cut_are_stored_once(seed, step, cut_count, new_count):
+    store, states = create_store(seed, step)
+    file = build_file(position=states[np.r_[: 400 - cut_count, 400 : 400 + new_count]][::step])
+    assert new_count - 3 <= count_added(store, file) <= new_count  # Rows next to the cut may equal the removed ones.
+    assert count_added(store, file) == 0
+
+
+@seeds
+@directions
+def test_thinned_and_grown_end_of_a_deleted_log_adds_its_new_rows(seed, step):
+    store, states = create_store(seed, step)
+    delete_rows(store)
+    assert 97 <= count_added(store, build_file(position=states[np.r_[:300, 300:400:2, 400:500]][::step])) <= 100
+
+
+@seeds
+@directions
+@pytest.mark.parametrize(
+    ("change_end", "expected_count"),
+    [
+        (lambda end, _: end[::-1], 0),
+        (lambda end, _: np.sort(end[::2]), 0),
+        (lambda end, new: np.sort(np.r_[end, new]), 30),
+        (lambda end, new: np.insert(end, np.arange(0, 90, 3), new), 30),
+        (lambda end, new: np.r_[end[:92], new, end[92:]], 30),
+    ],
+    ids=["reversed", "thinned and sorted", "grown and sorted", "interleaved", "inserted block"],
+)
+def test_changed_end_of_a_deleted_log_stays_deleted(seed, step, change_end, expected_count):
+    store, states = create_store(seed, step)
+    delete_rows(store)
+    file = build_file(position=np.r_[states[:300], change_end(states[300:400], states[400:430])][::step])
+    assert count_added(store, file) == expected_count
+
+
+@pytest.mark.parametrize("rows", [np.r_[400:460], np.random.default_rng(0).permutation(np.r_[300:400])[:60]])
+def test_end_that_may_be_a_shuffled_subset_of_deleted_rows_is_refused(rows):
+    store, states = create_store(0)
+    delete_rows(store, slice(390, None))
+    file = build_file(position=states[np.r_[:300, rows]])
+    with pytest.raises(AmbiguousSampleError, match="give them ids"):
+        count_added(store, file)
+    assert count_added(store, file, restores_deleted=True) >= 57

@@ -1,11 +1,11 @@
 # Two neighbours that boot with the same fast clock move the fleet's round for good (K19)
 
-- State: given up: Two neighbours that boot with the same fast clock, while they hear no running node, move the fleet's round forward when they rejoin.
+- State: given up: Two neighbours that boot with the same fast clock, or with a fast and a reset one, while they hear no running node, move the fleet's round forward when they rejoin.
 - Rank: 3
 - Promises: P45
 - Scripts: none
 - Found by: the journal
-- Tests: `tests/mesh/test_fast_clocks.py::test_fast_pair_takes_the_time_of_a_running_fleet_behind_a_slower_link`, `tests/mesh/test_fast_clocks.py::test_fast_pair_that_boots_cut_off_does_not_move_the_fleets_time`
+- Tests: `tests/mesh/test_fast_clocks.py::test_fast_pair_takes_the_time_of_a_running_fleet_behind_a_slower_link`, `tests/mesh/test_fast_clocks.py::test_fast_pair_that_boots_cut_off_does_not_move_the_fleets_time`, `tests/mesh/test_reset_clocks.py::test_reset_clock_does_not_spread_a_fast_time_to_a_running_fleet`
 
 ## How it showed
 
@@ -26,3 +26,9 @@ three rounds after its boot. That wait is the cost, where the confirmed neighbou
 No fix is possible within the other promises. A pair that hears nobody has the same inputs as a pair with right clocks after a long outage. That pair must
 train together (P58), so both clocks become confirmed. When it meets the fleet, the sides must agree on the time to exchange updates (P44), and a confirmed
 clock moves only forward (P45). So the fleet has to step. Round numbers jump, and none is used twice.
+
+The same holds for [a fast clock beside a reset one](bug-reset-clock-spreads-fast-clock.md), whose inputs are those of a right clock beside a reset one.
+
+## Attempts that failed
+
+None. A longer wait for a running node would only move the limit, and would delay every pair with right clocks.

@@ -78,9 +78,7 @@ def test_empty_node_waits_for_an_epoch_that_is_near_and_takes_a_distant_one_for_
 )
 def test_one_wrong_clock_does_not_spread_to_its_only_neighbour(wrong_clock, durable_round):
     clocks = [create_clock(500.0, durable_round), create_clock(*wrong_clock)]
-    for now in range(10, 80, 10):
-        for receiver, sender in (clocks, clocks[::-1]):
-            receiver.observe_peer_time(sender.get_time(now), sender.state, max_age_rounds=0.1, now=now)
+    exchange_times((clocks, clocks[::-1]), range(10, 80, 10))
     assert [(clock.is_confirmed, clock.get_time(80.0)) for clock in clocks] == [(True, pytest.approx(508.0))] * 2
 
 

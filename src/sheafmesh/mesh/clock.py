@@ -13,6 +13,7 @@ Invariants:
 - Of two unconfirmed clocks that disagree, the earlier wins, since a confirmed clock can still be corrected forward.
   The later wins if its node has a durable round after the earlier time, or if the earlier is only a lower bound.
   A round that no neighbour confirmed does not count against two wall clocks that agree.
+- The later of them wins only once it announces a refusal, and it first waits for a third clock that would correct it.
 """
 
 from enum import IntEnum
@@ -38,7 +39,7 @@ class ClockState(IntEnum):
     CONTRADICTED = 3
     """Announced in place of UNCONFIRMED while a confirmed clock nearby differs, or has not told its time yet."""
     REFUSING = 4
-    """Announced in place of UNCONFIRMED once the clock has received an earlier time that it cannot take."""
+    """Announced in place of UNCONFIRMED after the conflict timeout, if no received earlier time can be taken."""
     REFUSING_LOWER_BOUND = 5
     """The same, in place of LOWER_BOUND."""
 
@@ -64,6 +65,7 @@ class MeshClock:
         self._wall_time = wall_time
         self.confirmed_round = self._earliest_time if confirmed_round is None else confirmed_round
         self._yield_at = inf
+        self._min_peer_boot_time = inf  # `_boot_time` by the earliest of the peers' wall clocks that can be taken.
         self._is_contradicted = self._has_refused_time = False
 
     @property
@@ -73,13 +75,15 @@ class MeshClock:
 
     def get_announced_state(self, now: float) -> ClockState:
         """Return the state for a datagram's header."""
-        if self.state is ClockState.LOWER_BOUND and self._has_refused_time:
+        is_conflict_expired = self._is_conflict_expired(now)
+        is_refusing = self._has_refused_time and is_conflict_expired and self._min_peer_boot_time >= self._boot_time
+        if self.state is ClockState.LOWER_BOUND and is_refusing:
             return ClockState.REFUSING_LOWER_BOUND
         if self.state is not ClockState.UNCONFIRMED:
             return self.state
-        if self._is_contradicted and not self._is_conflict_expired(now):
+        if self._is_contradicted and not is_conflict_expired:
             return ClockState.CONTRADICTED
-        return ClockState.REFUSING if self._has_refused_time else self.state
+        return ClockState.REFUSING if is_refusing else self.state
 
     def get_boot_time(self) -> float | None:
         """Return the mesh time of the boot, or None while the only estimate is a wall clock that must be wrong."""
@@ -116,20 +120,33 @@ class MeshClock:
         if peer_time < 0 <= self.get_time(now):
             self._has_refused_time = True
             return
-        if lead > 0:
+        if is_peer_confirmed:
+            self._confirm_time(lead)
+        elif not is_agreeing:
+            self._resolve_conflict(peer_time, peer_state, now)
+
+    def _resolve_conflict(self, peer_time: float, peer_state: ClockState, now: float) -> None:
+        """Take a recent time from an unconfirmed clock that disagrees with this one."""
+        lead, is_conflict_expired = peer_time - self.get_time(now), self._is_conflict_expired(now)
+        agrees_with_wall_clock = abs(lead + self._boot_time - self._wall_time) < _AGREEMENT_ROUNDS
+        earliest_time = self.confirmed_round if agrees_with_wall_clock else self._earliest_time
+        is_lower_bound = peer_state in (ClockState.LOWER_BOUND, ClockState.REFUSING_LOWER_BOUND)
+        is_possible = peer_time >= earliest_time and not is_lower_bound
+        if is_possible:
+            self._min_peer_boot_time = min(self._min_peer_boot_time, self._boot_time + lead)
+        min_lead = self._min_peer_boot_time - self._boot_time
+        if is_conflict_expired and min_lead < 0:
+            self._confirm_time(min_lead)
+        elif lead < 0:
+            self._has_refused_time |= not is_possible
+        else:
             self._yield_at = min(self._yield_at, now + _YIELD_TIMEOUT_ROUNDS * self._round_seconds)
             # A later clock that has refused nothing may not have heard this one, however long the wait was.
-            is_refused = now > self._yield_at and peer_state in (ClockState.REFUSING, ClockState.REFUSING_LOWER_BOUND)
-            is_yielding = is_refused or (is_conflict_expired and self.state is ClockState.LOWER_BOUND)
-        else:
-            agrees_with_wall_clock = abs(lead + self._boot_time - self._wall_time) < _AGREEMENT_ROUNDS
-            earliest_time = self.confirmed_round if agrees_with_wall_clock else self._earliest_time
-            is_lower_bound = peer_state in (ClockState.LOWER_BOUND, ClockState.REFUSING_LOWER_BOUND)
-            is_possible = peer_time >= earliest_time and not is_lower_bound
-            self._has_refused_time |= not is_possible
-            is_yielding = is_conflict_expired and is_possible
-        if is_peer_confirmed or is_yielding:
-            self._confirm_time(lead)
+            is_refused = peer_state in (ClockState.REFUSING, ClockState.REFUSING_LOWER_BOUND)
+            if is_refused and is_conflict_expired and self.state is ClockState.LOWER_BOUND:
+                self._confirm_time(min_lead if is_possible else lead)
+            elif is_refused and now > self._yield_at:
+                self._confirm_time(lead)
 
     def _is_conflict_expired(self, now: float) -> bool:
         return now > self._boot_seconds + _CONFLICT_TIMEOUT_ROUNDS * self._round_seconds

@@ -5,6 +5,7 @@ import re
 import statistics
 from collections.abc import Mapping, Sequence
 from functools import cache
+from itertools import takewhile
 from pathlib import Path
 from typing import Any
 
@@ -118,14 +119,20 @@ def _check_long_rows(rows: Sequence[Row], usual_count: int, heading_count: int) 
     def list_usual_values(index: int) -> set[str]:
         return {classify_cell(cells[index]) for _, cells in rows if index < len(cells) == usual_count}
 
+    def has_displaced_number(cells: Sequence[str]) -> bool:
+        """Return whether one of the last columns of texts has a number. Ids never recur, so only that shows a shift."""
+        indices = takewhile(lambda index: "0" not in list_usual_values(index), reversed(range(len(cells))))
+        return any(
+            classify_cell(cells[index]) == "0"
+            and any(value.lower() not in MISSING_WORDS for value in list_usual_values(index))
+            for index in indices
+        )
+
     for line_number, cells in rows:
         if len(cells) > usual_count and (index := min(len(cells), heading_count) - 1):
-            value, previous_values = classify_cell(cells[index]), list_usual_values(index - 1)
-            # Texts such as ids never recur, but a number in their place shows the shift.
-            is_displaced = (
-                classify_cell(cells[index - 1]) == "0" and any(previous_values) and "0" not in previous_values
-            )
-            if value and (is_displaced or value in previous_values) and value not in list_usual_values(index):
+            value = classify_cell(cells[index])
+            is_shifted = value in list_usual_values(index - 1) or has_displaced_number(cells[:index])
+            if value and is_shifted and value not in list_usual_values(index):
                 raise InputError(
                     f"line {line_number}: more cells than most rows, and {cells[index]!r:.80} fits the column before "
                     "its own; remove the extra delimiter"

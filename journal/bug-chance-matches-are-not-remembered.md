@@ -5,7 +5,7 @@
 - Promises: P91
 - Scripts: `route_logs_leave_unrestorable_samples`
 - Found by: a random search on the fix for journal/bug-equal-rows-of-two-files.md
-- Tests: `tests/storage/test_ambiguous_rows.py::test_repeat_of_short_files_that_matched_by_chance_adds_nothing`, `tests/storage/test_ambiguous_rows.py::test_growing_logs_of_a_fixed_route_store_no_row_twice`, `tests/storage/test_file_versions.py`
+- Tests: `tests/storage/test_file_versions.py::test_repeated_file_is_no_correction_of_another_whose_unlabelled_rows_were_deleted`, `tests/storage/test_ambiguous_rows.py::test_repeat_of_short_files_that_matched_by_chance_adds_nothing`, `tests/storage/test_ambiguous_rows.py::test_growing_logs_of_a_fixed_route_store_no_row_twice`, `tests/storage/test_file_versions.py`
 
 ## How it showed
 
@@ -42,3 +42,8 @@ run on a busy machine. Distinct rows take as long as before.
 ## Alternatives
 
 Recording every match would make the chance matches of a log's short first version permanent, and lose those rows.
+
+## A later case
+
+At a constant position, a repeated row could be paired with another file's deleted sample that had no label, and restored
+it as a correction. That happened in 20 of 12,000 random histories. A row that was sent before now corrects no removed sample.

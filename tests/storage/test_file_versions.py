@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from sheafmesh.storage.errors import AmbiguousSampleError
 from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.storage.types import SampleBatch
 from tests.storage.test_ambiguous_rows import SLOW_LOG, build_file, count_added, delete_rows, seeds
@@ -167,3 +168,41 @@ def test_deleted_log_with_a_thinned_edge_stays_deleted(rows):
     count_added(store, log)
     delete_rows(store)
     assert count_added(store, log.select_rows(rows)) == 0
+
+
+@pytest.mark.parametrize("point_count", [40, 120])
+@pytest.mark.parametrize(("first_row", "edited_row"), [(0, 250), (0, 240), (15, 290)])
+def test_log_of_exact_laps_adds_only_its_edited_and_later_rows(point_count, first_row, edited_row):
+    store, points = MemoryStore(), np.arange(450) % point_count
+    count_added(store, build_file(position=points[:400]))
+    delete_rows(store, slice(300, None))
+    log = build_file((np.arange(450) == edited_row).astype(int), position=points)
+    assert [count_added(store, log.select_rows(slice(first_row, stop))) for stop in (400, 450)] == [1, 50]
+
+
+@pytest.mark.parametrize("hold_count", [1, 5])
+@pytest.mark.parametrize("stride", [2, 5])
+def test_log_whose_thinned_copy_was_deleted_is_refused(hold_count, stride):
+    store, rng = MemoryStore(), np.random.default_rng(0)
+    log, other_log = (build_file(position=rng.integers(8, size=400).repeat(hold_count)) for _ in range(2))
+    count_added(store, log.select_rows(slice(None, None, stride)))
+    delete_rows(store)
+    with pytest.raises(AmbiguousSampleError):
+        count_added(store, log)
+    assert count_added(store, other_log) == len(other_log)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sample belongs to only one recording")
+def test_log_adds_only_the_rows_that_its_thinned_copy_lacked():
+    store, log = MemoryStore(), build_file(position=np.random.default_rng(0).integers(8, size=400))
+    versions = slice(None, None, 2), slice(None), slice(100, 300)
+    assert [count_added(store, log.select_rows(rows)) for rows in versions] == [200, 200, 0]
+
+
+def test_repeated_file_is_no_correction_of_another_whose_unlabelled_rows_were_deleted():
+    store, file = MemoryStore(), build_file([3, 6, 4], position=np.ones(3))
+    count_added(store, build_file([3, 2], position=np.ones(2), camera=[np.nan] * 2))
+    count_added(store, file)
+    count_added(store, SampleBatch(build_file(position=[1.0], radar=[np.nan], camera=[2.0]).inputs, {}))
+    delete_rows(store, slice(1, None, 3))
+    assert count_added(store, file) == 0

@@ -5,7 +5,7 @@ import pytest
 
 from sheafmesh.storage.errors import AmbiguousSampleError
 from sheafmesh.storage.memory import MemoryStore
-from tests.storage.test_ambiguous_rows import build_file, count_added, delete_rows, seeds
+from tests.storage.test_ambiguous_rows import build_file, count_added, delete_rows, list_requests, seeds
 
 directions = pytest.mark.parametrize("step", [1, -1], ids=["oldest first", "newest first"])
 
@@ -63,3 +63,12 @@ def test_end_that_may_be_a_shuffled_subset_of_deleted_rows_is_refused(rows):
     with pytest.raises(AmbiguousSampleError, match="give them ids"):
         count_added(store, file)
     assert count_added(store, file, restores_deleted=True) >= 57
+
+
+def test_interrupted_ingest_of_a_replaced_end_is_completed_by_the_grown_file():
+    store, states = create_store(0)
+    file = build_file(position=states[np.r_[:300, 400:550]])
+    for request in list_requests(store, file.select_rows(slice(400)))[:-7]:
+        store.add_samples(**request)
+    count_added(store, file)
+    assert 547 <= store.manifest.sample_count <= 550

@@ -259,9 +259,9 @@ class Alignment:
         }
 
     def is_similar(self) -> bool:
-        """Return whether the file may be a sorted, filtered or edited version, without proof."""
+        """Return whether the file may be a sorted, filtered or edited version, or the source of a thinned recording."""
         if 2 * self._shared_count <= max(self._row_count, self._size):
-            return False
+            return self._is_selected_from_file()
         overlap = min(self._row_count, self._size)
         equal_pair_count = sum(count * len(self._file.rows_by_key[key]) for key, count in self._counts.items())
         chance_difference_count = overlap * (1 - equal_pair_count / (self._row_count * self._size))
@@ -272,6 +272,13 @@ class Alignment:
             or _is_subsequence(self._file.keys, self._keys.values())
             or (self._shared_count == self._size and _is_subsequence(self._keys.values(), self._file.keys))
         )
+
+    def _is_selected_from_file(self) -> bool:
+        """Return whether the recording is a selection of the file's rows that chance does not explain."""
+        if self._shared_count < self._size or self._size * MAX_STRIDE < self._row_count:
+            return False
+        inverse = Alignment(FileKeys(list(self._keys.values())), dict(enumerate(self._file.keys)), self._row_count)
+        return bool(inverse._pair_selected_rows())
 
     def _pair_runs(self) -> Pairs:
         """Pair the runs of equal rows that are too long for chance, if they make up most of the overlap."""
@@ -320,12 +327,21 @@ class Alignment:
         return {row: position for row, position in pairs.items() if row not in rows}
 
     def _pair_continuation(self) -> Pairs:
-        """Pair the rows if the file starts with the recording's end, as a rolling log does."""
+        """Pair the rows if the file starts with the recording's end, as a rolling log does.
+
+        An edited log of exact laps does so too, but its first rows then equal at least as much of an earlier lap.
+        """
         if self._size - 1 not in self._keys:
             return {}
-        length = self._file.measure_prefix(self._list_separated_keys()[1][:-1])
-        is_proved = self._file.cumulative_bits[length] >= MIN_EVIDENCE_BITS + math.log2(self._size)
-        return self._pair_diagonal(self._size - length) if is_proved else {}
+        positions, keys = self._list_separated_keys()
+        lengths = list(accumulate(keys[:-1], lambda length, key: self._file.measure_prefix([key], length), initial=0))
+        if self._file.cumulative_bits[lengths[-1]] < MIN_EVIDENCE_BITS + math.log2(self._size):
+            return {}
+        length = max(lengths)
+        offset = positions[lengths.index(length)] - length
+        if offset and length == lengths[-1]:
+            offset = self._size - length
+        return {row: row + offset for row in range(length)}
 
     def _pair_edited_rows(self) -> Pairs:
         """Pair the rows by position, if the equal ones hold more information than a list of the others would."""

@@ -120,10 +120,16 @@ def match_file(
     ):
         return None
     file_hash, content_hash = hash_values(digests), prefixes.content_hash
-    origins = filter(None, (sample.history.origin for sample in matcher.equal_samples))
-    sent_count = max((origin.row + 1 for origin in origins if origin.content_hash == content_hash), default=0)
-    if matcher.equal_samples and any(find_histories(HistoryQuery(counted_keys=[content_hash])).sample_counts):
-        sent_count = len(batch)
+
+    def count_sent_rows(source_hash: int, row_count: int) -> int:
+        """Return how many of the `row_count` rows of a file an earlier ingest has sent."""
+        if matcher.equal_samples and any(find_histories(HistoryQuery(counted_keys=[source_hash])).sample_counts):
+            return row_count
+        origins = filter(None, (sample.history.origin for sample in matcher.equal_samples))
+        return max((origin.row + 1 for origin in origins if origin.content_hash == source_hash), default=0)
+
+    matcher.match_earlier_rows(count_sent_rows)
+    matcher.drop_corrections(sent_count := count_sent_rows(content_hash, len(batch)))
     if not restores_deleted and not sent_count:
         matcher.check_corrections()
     recurring_rows = matcher.equal_rows | {row for row, item in enumerate(digests) if digest_counts[item] > 1}
@@ -160,6 +166,7 @@ class _FileMatcher:
         self.sequences: dict[int, int] = {}
         self._row_by_sequence: dict[int, int] = {}
         self._ambiguous_rows: set[int] = set()  # More likely new than copies of corrected samples.
+        self._own_recording: _Recording | None = None
         self.equal_samples: list[_Sample] = []
         groups: dict[int | Comparison, list[_Sample]] = {}
         for _, history in sorted({item.sequence: item for page in pages for item in page.histories}.items()):
@@ -198,6 +205,22 @@ class _FileMatcher:
         self._match_unique_rows()
         self._match_rare_rows({recording.id for recording, _ in accepted if recording.id}, aligned_rows)
         return last_rows[max(last_rows)]
+
+    def match_earlier_rows(self, count_sent_rows: Callable[[int, int], int]) -> None:
+        """Pair the rows that were sent before the file grew. Those that added no sample then cannot be new now."""
+        if (recording := self._own_recording) and (sample := recording.samples.get(recording.size - 1)):
+            origin, row_count = sample.history.origin, self._prefixes.measure_source(sample.history)
+            if origin and row_count and self.sequences:
+                # Rows before the first paired one may have equalled a part of the recording by chance.
+                rows = range(min(self.sequences), count_sent_rows(origin.content_hash, row_count))
+                self._add_pairs(recording, self._pair_remaining_rows(recording.samples, rows))
+
+    def drop_corrections(self, sent_count: int) -> None:
+        """Unpair those of the first `sent_count` rows that would correct a removed sample, which was never theirs."""
+        for history, _, _ in self.equal_samples:
+            row = self._row_by_sequence.get(history.sequence, sent_count)
+            if row < sent_count and history.id_hash and not history.matches_row(self._rows[history.is_rounded][row]):
+                del self.sequences[row], self._row_by_sequence[history.sequence]
 
     def check_corrections(self) -> None:
         """Raise if a new row equals a deleted or relabelled sample of a recording that the file may be a version of."""
@@ -240,6 +263,7 @@ class _FileMatcher:
         for row_count, pairs, recording in nlargest(1, candidates, key=itemgetter(0)):
             if pairs and all(len(others) <= row_count or other is recording for others, _, other in versions):
                 self._add_pairs(recording, pairs)
+                self._own_recording = recording
                 return {row_count - 1: recording.id}
         return {}
 
@@ -373,7 +397,7 @@ class _FileMatcher:
         """Pair the n-th of some equal rows that have no sample with the n-th such one of `samples` that has no row."""
         pairs: Pairs = {}
         free_rows: dict[tuple[Comparison, int], Iterator[int]] = {}
-        bounds = (row_range.start, row_range.stop) if row_range else (0, self._row_count)
+        bounds = (row_range.start, row_range.stop) if row_range is not None else (0, self._row_count)
         for position, sample in samples.items():
             if sample.history.sequence not in self._row_by_sequence:
                 rows = self._find_equal_rows(sample)

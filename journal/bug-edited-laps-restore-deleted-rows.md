@@ -1,0 +1,31 @@
+# After one edit, a log of exact laps is taken for a rolling log
+
+- State: fixed
+- Rank: 2
+- Promises: P36, P89
+- Scripts: `edited_route_log_restores_deleted`
+- Found by: an independent model that tested storage
+- Tests: `tests/storage/test_file_versions.py::test_log_of_exact_laps_adds_only_its_edited_and_later_rows`
+
+## How it showed
+
+Without ids, correcting one of 400 labels stored 160 rows again, 100 deleted ones included. With longer laps, the next
+50 rows of the log stored 199.
+
+## Cause
+
+The laps before the edit equal the recording's last laps, which proved a continuation. Once the file had grown, the rows
+after the edited one were compared only with the samples after its own, which was the last.
+
+## Fix
+
+The file's first rows are paired where the longest run of them is. Rows of a grown file that were sent before, and added
+no sample then, are paired with any free sample of its recording.
+
+## Cost
+
+A rolling log that drops whole laps, and whose laps are exact, counts as the earlier file with an edited end.
+
+## Attempts that failed
+
+Pairing also the rows before the first paired one lost 28 rows of a log whose short first version had equalled an earlier lap.

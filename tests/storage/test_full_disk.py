@@ -4,6 +4,7 @@ import os
 import shutil
 import subprocess
 import sys
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -79,6 +80,21 @@ def start_beside_a_writer_that_takes_all_free_space(directory):
         store.write_commit(build_commit(1, 100_000))
 
 
+def delete_beside_a_writer_that_takes_the_log_space(directory):
+    def empty_log(store, empty_original=disk.DiskStore._empty_log):
+        empty_original(store)
+        fill_disk(directory)
+
+    with open_store(directory) as store:
+        store.add_samples(list(map(str, range(100))), build_batch(np.zeros((100, 2))))
+        store.write_commit(build_commit(0, 100_000))
+        disk.DiskStore._empty_log = empty_log
+        for sample_id in store.load_sample_ids():
+            with suppress(StorageFullError):
+                store.delete_samples(SampleSelection(ids=[sample_id]))
+        assert (directory / RESERVE_FILENAME).stat().st_size >= 400_000
+
+
 def reorder_classes(directory):
     classes, indices = ["car", "bus", "van"], np.arange(10_000) % 3
     with disk.DiskStore(config := build_class_config(directory, classes)) as store:
@@ -111,6 +127,10 @@ def serve_after_the_reserve_has_run_out(directory):
         ingest_a_file_that_fits_only_once,
         delete_all_samples,
         commit_until_the_node_serves,
+        pytest.param(
+            delete_beside_a_writer_that_takes_the_log_space,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="released space can be taken"),
+        ),
         reorder_classes,
         start_beside_a_writer_that_takes_all_free_space,
         serve_after_the_reserve_has_run_out,

@@ -20,7 +20,7 @@ from sheafmesh.runtime.evaluation import load_exportable_model
 from sheafmesh.runtime.http.server import serve_http
 from sheafmesh.runtime.ingestion import StoppedNode
 from sheafmesh.storage.disk import DiskStore
-from sheafmesh.storage.errors import StorageError
+from sheafmesh.storage.errors import StorageError, StorageFullError
 from sheafmesh.storage.reader import open_reader
 from sheafmesh.storage.types import Commit, SampleSelection
 from tests.runtime.support import TIMEOUT_SECONDS, NodeProcess, build_config, wait_until
@@ -280,3 +280,16 @@ def test_export_waits_for_a_running_node_whose_log_is_empty(config, monkeypatch)
         commit = Commit(store.manifest.round + 1, {}, ())
         monkeypatch.setattr("time.sleep", lambda _: store.write_commit(commit, withdrawn_count=1))
         assert load_exportable_model(config)[0] == commit.round
+
+
+def test_pin_on_a_full_disk_fails_with_the_error_of_its_commit(config, monkeypatch):
+    async def pin_model():
+        async with run_driver(config) as driver:
+            while driver.node.served is None:
+                await asyncio.sleep(0.02)
+            monkeypatch.setattr(DiskStore, "write_commit", Mock(side_effect=StorageFullError("the disk is full")))
+            with pytest.raises(StorageError, match="the change was not made") as error:
+                await driver.pin_model(None)
+        assert error.type is StorageFullError
+
+    asyncio.run(pin_model())

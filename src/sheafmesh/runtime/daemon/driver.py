@@ -87,7 +87,7 @@ class NodeDriver:
         self._record_file = RecordFile(config)
         self._member_file = MemberFile(config)
         self._commits_ended: asyncio.Future[None] = self._loop.create_future()
-        self._request_outcome: asyncio.Future[str | None] | None = None
+        self._request_outcome: asyncio.Future[StorageError | None] | None = None
         checkpoint = store.load_checkpoint()
         samples = load_training_samples(config, store)
         try:
@@ -302,8 +302,8 @@ class NodeDriver:
         await asyncio.wait([outcome, self._commits_ended], return_when=asyncio.FIRST_COMPLETED)
         if not outcome.done():
             raise StorageError("the change was not made: the node is stopping")
-        if (reason := outcome.result()) is not None:
-            raise StorageError(f"the change was not made: {reason}")
+        if (failure := outcome.result()) is not None:
+            raise type(failure)(f"the change was not made: {failure}")
 
     async def _poll_until(self, is_done: Callable[[], bool]) -> None:
         while not is_done():
@@ -433,7 +433,7 @@ class NodeDriver:
             return job()
 
     async def _write_commit(self, commit: Commit) -> None:
-        reason, withdrawn_count = None, self._fitted_withdrawn_count
+        failure, withdrawn_count = None, self._fitted_withdrawn_count
         external_record, is_serving = self.node.create_external_record(time.time()), self.node.served is not None
         failure_record = self.node.create_failure_record(external_record)
         member_record = self.node.get_member_record()
@@ -453,17 +453,17 @@ class NodeDriver:
         try:
             await self.run_on_storage_thread(store_commit)
         except StorageError as error:
-            self.node.fail_commit(reason := str(error), read_node_seconds())
+            self.node.fail_commit(str(failure := error), read_node_seconds())
         else:
             self.node.finish_commit(read_node_seconds())
             if not self.stopped.done():
                 self.on_new_model()
             self._submitted_revocation_count = self._stored_revocation_count
         if self._request_outcome and not self.node.has_pending_request:
-            self._request_outcome.set_result(reason)
+            self._request_outcome.set_result(failure)
             self._request_outcome = None
         self._drain_node()
-        if reason is None:
+        if failure is None:
             self._resume_erasure()
             await self._archive_model(withdrawn_count)
 

@@ -115,3 +115,9 @@ def test_size_limit_of_an_export_counts_widened_rows():
     with pytest.raises(SelectionSizeError, match="limit=99"):
         store.export_samples(SampleSelection(), max_bytes=200_000)
     assert len(encode_samples(*store.export_samples(SampleSelection(), limit=99, max_bytes=200_000))) < 200_000
+
+
+@pytest.mark.parametrize("sample_ids", [[2**63 + 5, 7], (2**127, "a"), np.array([2**70, 1], object)])
+def test_client_stores_integer_ids_of_any_size(node, sample_ids):
+    node.client.ingest({"id": sample_ids, "position": np.eye(2), "beam": [0, 1]})
+    assert [row["id"] for row in node.client.list_samples(SampleSelection())] == list(map(str, sample_ids))

@@ -356,8 +356,18 @@ def _convert_arrays(arrays: Mapping[str, ArrayLike]) -> dict[str, NDArray[Any]]:
     return unpack_arrays({name: _convert_column(name, values) for name, values in arrays.items()})
 
 
+def _convert_integer_ids(values: Any) -> Any:
+    """Return integers and strings as strings, since NumPy would round an integer that does not fit 64 bits."""
+    items = values.tolist() if isinstance(values, np.ndarray) else list(values)
+    if isinstance(items, list) and all(type(item) in (int, str) or isinstance(item, np.integer) for item in items):
+        return list(map(str, items))
+    return values
+
+
 def _convert_column(name: str, values: Any) -> NDArray[Any]:
     """Booleans with missing rows become a ragged array, which keeps their type."""
+    if name == "id" and isinstance(values, list | tuple | np.ndarray):
+        values = _convert_integer_ids(values)
     array = convert_to_array(name, values)
     is_plain_array = type(values) is np.ndarray and values.dtype != object
     if is_plain_array or array.dtype.kind not in "if" or array.shape not in ((array.size,), (array.size, 1)):

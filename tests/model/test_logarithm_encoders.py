@@ -6,6 +6,7 @@ import torch
 from torch import nn
 
 from sheafmesh.config import EncoderDefinition
+from sheafmesh.data.stage import InputStage
 from sheafmesh.model.encoders import get_encoder
 from sheafmesh.model.fitting import fit_input_stages
 from sheafmesh.model.predictor import Predictor
@@ -119,3 +120,58 @@ def test_zeros_do_not_change_the_unit(zero_fraction, has_unit):
     state = fit_input_stages(config, samples, private if has_unit else {}).get("input/radar")
 
     np.testing.assert_array_equal(state, private["input/radar"])
+
+
+class ClampedEncoder(LogarithmEncoder):
+    def forward(self, readings):
+        return super().forward(readings.clamp(1e-12, 100))
+
+
+@pytest.mark.parametrize("has_earlier_fit", [False, True])
+def test_unit_does_not_move_peaks_into_a_clamp(has_earlier_fit):
+    config, samples = build_radar_config(ClampedEncoder), create_samples(-20)
+    private = fit_input_stages(config, samples, {}) if has_earlier_fit else {}
+    samples.inputs["radar"][:, 3] *= 1e6
+
+    stage = InputStage(config, "radar", fit_input_stages(config, samples, private).get("input/radar"))
+
+    readings = torch.from_numpy(samples.inputs["radar"])
+    assert readings.max() < 100
+    assert stage(readings).max() < 100
+
+
+class SecondBranchTokens(nn.Module):
+    def __init__(self, input_shape, embedding_size):
+        super().__init__()
+        self.layer, self.table = nn.Linear(input_shape[0] - 1, embedding_size), nn.Embedding(32, embedding_size)
+
+    def forward(self, readings):
+        return self.layer(readings[:, 1:]) + self.table(readings[:, 0].long().clamp(0, 31))
+
+
+class LearnedTokens(SecondBranchTokens):
+    def forward(self, readings):
+        hidden = self.layer(readings[:, 1:])
+        return hidden + self.table(hidden.argmax(1) % 32)
+
+
+class RangeThreshold(SecondBranchTokens):
+    def forward(self, readings):
+        return self.layer(readings[:, 1:]) * (1 + (readings[:, :1] > 10))
+
+
+THRESHOLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-threshold-gets-normalised.md")
+
+
+@pytest.mark.parametrize(
+    ("encoder", "is_raw"),
+    [(SecondBranchTokens, True), (LearnedTokens, False), pytest.param(RangeThreshold, True, marks=THRESHOLD)],
+)
+def test_later_branch_that_needs_raw_readings_gets_them(encoder, is_raw):
+    config, samples = build_radar_config(encoder), create_samples(4)
+    samples.inputs["radar"][:, 0] = np.arange(600) % 32
+
+    stage = InputStage(config, "radar", fit_input_stages(config, samples, {}).get("input/radar"))
+
+    readings = torch.from_numpy(samples.inputs["radar"])
+    assert torch.equal(stage(readings), readings.float()) == is_raw

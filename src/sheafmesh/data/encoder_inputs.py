@@ -21,6 +21,7 @@ FIRST_FORMAT_VERSION = 4
 _OUTPUT_ROW_COUNT = 8
 _MIN_SIGNAL = 1e-20  # Above the rounding errors of a constant column.
 _ARITHMETIC_NAMES, _LOGARITHM_NAMES = ("add", "sub", "mul", "div"), ("log", "log1p", "log2", "log10")
+_EMBEDDING_NAMES = ("embedding", "embedding_bag", "_embedding_bag", "_embedding_bag_forward_only")
 # A bounded function of any readings looks well scaled, even if it is nearly constant or varies like a hash. So raw
 # readings must also keep this fraction of the normalised ones' signal.
 MIN_SIGNAL_FRACTION = 0.1
@@ -30,6 +31,8 @@ PERTURBATION_FRACTION = 0.02
 MIN_CONSTANT_MAGNITUDE = 8.0
 # A change is an offset if it is within this many deviations of its median, in that fraction of the values.
 MAX_OFFSET_DEVIATION, MIN_OFFSET_FRACTION = 0.1, 0.9
+# A unit must keep the readings this factor below a clamp's maximum, since later peaks may be higher.
+CLAMP_HEADROOM = 2.0**10
 
 
 def needs_raw_readings(encoder: nn.Module, raw: Tensor, normalized: Tensor, is_raw_well_scaled: bool) -> bool:
@@ -40,7 +43,7 @@ def needs_raw_readings(encoder: nn.Module, raw: Tensor, normalized: Tensor, is_r
     normalized_operand = _find_first_operand(encoder, normalized)
     if normalized_operand is None:
         return False
-    if not _is_valid(normalized_operand, normalized):
+    if not _is_valid(normalized_operand, normalized) or _trace_inputs(encoder, raw, is_complete=True).has_tokens:
         return True
     if not _has_finite_outputs(encoder, normalized) and _has_finite_outputs(encoder, raw):
         return True
@@ -103,6 +106,8 @@ def choose_logarithm_unit(encoder: nn.Module, raw: Tensor, current_unit: float) 
             or shifted.operand.shape != is_finite.shape
         ):
             continue
+        if unit < 1 and _reaches_clamp(encoder, raw, CLAMP_HEADROOM / unit):
+            continue
         values, raw_values = shifted.operand[is_finite], finder.operand[is_finite]
         if len(values) > 1 and values.mean().abs() <= frames.PARAMETERS.max_magnitude * values.std().clamp(min=1):
             errors = (values - raw_values - (values - raw_values).median()).abs()
@@ -110,6 +115,15 @@ def choose_logarithm_unit(encoder: nn.Module, raw: Tensor, current_unit: float) 
             if unit == current_unit or (is_offset and shifted.result_magnitude <= finder.result_magnitude):
                 return unit
     return 1.0
+
+
+def _reaches_clamp(encoder: nn.Module, raw: Tensor, gain: float) -> bool:
+    """Return whether a value of the first operand follows a doubling of `raw`, but not one of `gain * raw`."""
+    traces = [_trace_inputs(encoder, factor * raw, is_complete=True) for factor in (1, 2, gain, 2 * gain)]
+    values = [trace.operand for trace in traces if trace.operand is not None]
+    if len(values) < len(traces) or len({item.shape for item in values}) > 1:
+        return False
+    return bool(((values[0] != values[1]) & (values[2] == values[3]) & values[2].isfinite()).any())
 
 
 def is_operand_well_scaled(operand: Tensor, inputs: Tensor, row_count: int) -> bool:
@@ -137,6 +151,7 @@ class _OperandFinder(TorchDispatchMode):  # type: ignore[no-untyped-call]
         self.divisor: Tensor | None = None  # Of the operand, if it is large.
         self.result_magnitude = 0.0  # The mean of the operator that takes the operand.
         self.is_logarithm = False
+        self.has_tokens = False  # Whether an embedding is indexed by values that no parameter has changed.
         self._is_complete = is_complete
         self._from_trainable = index_tensors(
             [item for item in encoder.parameters() if item.requires_grad and not (is_complete or _is_large(item))]
@@ -158,6 +173,8 @@ class _OperandFinder(TorchDispatchMode):  # type: ignore[no-untyped-call]
             if get_address(tensor) in (self._from_inputs if tensor.is_floating_point() else self._from_values)
         ]
         name = func.overloadpacket.__name__.rstrip("_")
+        if name in _EMBEDDING_NAMES and (address := get_address(args[1])) in self._from_values:
+            self.has_tokens |= address not in self._from_parameters
         has_parameter = any(item in self._from_parameters and item not in self._from_inputs for item in addresses)
         is_scaling = name in _ARITHMETIC_NAMES and addresses.isdisjoint(self._from_trainable)
         if is_first_layer := bool(operands) and has_parameter and not is_scaling and self.operand is None:

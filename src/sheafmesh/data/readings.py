@@ -47,9 +47,9 @@ def matches_readings(readings: Readings, input_shape: Sequence[int]) -> bool:
     return all(matches_input_shape(shape, input_shape) for shape in shapes)
 
 
-def create_example_readings(input_shape: Sequence[int], row_count: int) -> FloatArray:
-    """Return zeros of shape (row_count, *input_shape), with `EXAMPLE_LENGTH` for a variable length."""
-    row_shape = [EXAMPLE_LENGTH if size == VARIABLE_LENGTH else size for size in input_shape]
+def create_example_readings(input_shape: Sequence[int], row_count: int, length: int = EXAMPLE_LENGTH) -> FloatArray:
+    """Return zeros of shape (row_count, *input_shape), with `length` for a variable length."""
+    row_shape = [length if size == VARIABLE_LENGTH else size for size in input_shape]
     return np.zeros((row_count, *row_shape), np.float32)
 
 

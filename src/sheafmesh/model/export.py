@@ -19,10 +19,11 @@ from torch.overrides import TorchFunctionMode
 from torch.utils._pytree import tree_map
 
 from sheafmesh.config import VARIABLE_LENGTH, NodeConfig
-from sheafmesh.data.readings import create_example_readings
+from sheafmesh.data.readings import EXAMPLE_LENGTH, create_example_readings
 from sheafmesh.data.stage import InputStage
 from sheafmesh.model.branches import trace_branches
 from sheafmesh.model.network import NodeModel, copy_encoder
+from sheafmesh.model.prototype import PROBE_LENGTH
 from sheafmesh.model.state import ModelState
 from sheafmesh.storage.files import write_output_file
 from sheafmesh.tasks.guard import GuardedTask
@@ -45,13 +46,12 @@ def export_model(config: NodeConfig, model: ModelState, output_path: Path) -> No
     module = _ExportedModel(config, encoders, model.private, config.tasks, model.blend)
     module.eval().requires_grad_(False)
     _wrap_script_modules(module)
-    example = {sensor: torch.from_numpy(create_example_readings(shape, 2)).double() for sensor, shape in shapes.items()}
     dynamic_axes = {
         sensor: dict.fromkeys(range(1 + (shapes[sensor][0] == VARIABLE_LENGTH)), torch.export.Dim.DYNAMIC)
         for sensor in shapes
     }
     try:
-        module(example)  # Applies the weight constraints of `forward`.
+        example = _create_example(module, shapes)
         probes = [(example, module(example))]
         with suppress(*USER_ERRORS):  # A module may refuse random values as implausible.
             inputs = example | {
@@ -85,9 +85,41 @@ def export_model(config: NodeConfig, model: ModelState, output_path: Path) -> No
     _remove_dtype_assertions(program)
     if _needs_symbolic_lengths(module):
         _remove_size_one_guards(program, shapes)
+        _check_variable_lengths(program, shapes, example)
     content = io.BytesIO()
     torch.export.save(program, content)
     write_output_file(output_path, content.getvalue())
+
+
+def _create_example(module: nn.Module, shapes: Mapping[str, Sequence[int]]) -> dict[str, Tensor]:
+    """Return two rows that `module` accepts. The call also applies the weight constraints of its `forward`."""
+
+    def run_example(length: int) -> dict[str, Tensor]:
+        arrays = {sensor: create_example_readings(shape, 2, length) for sensor, shape in shapes.items()}
+        module(example := {sensor: torch.from_numpy(array).double() for sensor, array in arrays.items()})
+        return example
+
+    try:
+        return run_example(EXAMPLE_LENGTH)
+    except USER_ERRORS:  # Every encoder was verified with `PROBE_LENGTH`, and every adapter with the other.
+        return run_example(PROBE_LENGTH)
+
+
+def _check_variable_lengths(
+    program: torch.export.ExportedProgram, shapes: Mapping[str, Sequence[int]], example: dict[str, Tensor]
+) -> None:
+    """Raise `ValueError` if the guards of `program` tie a variable length to that of `example`."""
+    for sensor, shape in shapes.items():
+        length = example[sensor].shape[1]
+        others = (example | {sensor: torch.empty(2, size, *shape[1:])} for size in (length - 1, length + 1, 2 * length))
+        if shape[0] == VARIABLE_LENGTH and not any(
+            all(_evaluate_guard(code, inputs) for code in program._guards_code) for inputs in others
+        ):
+            raise ValueError(f"the exported encoder of {sensor} would accept only readings of length {length}")
+
+
+def _evaluate_guard(code: str, inputs: Mapping[str, Tensor]) -> bool:
+    return bool(eval(code, {"L": {"inputs": inputs}, "math": math, "torch": torch}))
 
 
 def _draw_readings(example: Tensor, stage: Any) -> Tensor:
@@ -117,7 +149,7 @@ def _mark_missing_points(readings: Tensor) -> Tensor:
 
 
 class _TraceableCalls(TorchFunctionMode):
-    """Ignores writes to a parameter's `data`, and replaces a pooling window of a variable length with a reduction."""
+    """Ignores writes to a parameter's `data`, and replaces the calls that would fix a variable size."""
 
     def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         if getattr(func, "__self__", None) is Tensor.data and isinstance(args[0], nn.Parameter):
@@ -132,7 +164,27 @@ class _TraceableCalls(TorchFunctionMode):
             and statically_known_true(args[1] == args[0].shape[-1])
         ):
             return reduce_axis(args[0], -1, keepdim=True)
-        return func(*args, **(kwargs or {}))
+        return _SYMBOLIC_REPLACEMENTS.get(getattr(func, "__name__", ""), func)(*args, **(kwargs or {}))
+
+
+def _pool_maxima(input: Tensor, *sizes: Any, **options: Any) -> Tensor:
+    """`max_pool1d` fixes the length of a traced input, and `max_pool2d` does not."""
+    defaults = {"kernel_size": 1, "stride": 1, "padding": 0, "dilation": 1}
+    options |= dict(zip([*defaults, "ceil_mode"], sizes, strict=False))
+    for name, default in defaults.items():
+        if size := options.get(name):
+            options[name] = (default, size[0] if isinstance(size, Sequence) else size)
+    maxima: Tensor = nn.functional.max_pool2d(input.unsqueeze(-2), **options)
+    return maxima.squeeze(-2)
+
+
+def _compute_distances(x1: Tensor, x2: Tensor, p: float = 2.0, compute_mode: str = "") -> Tensor:
+    """By default, `cdist` selects its algorithm by the number of rows."""
+    distances: Tensor = torch.cdist(x1, x2, p, "donot_use_mm_for_euclid_dist")
+    return distances
+
+
+_SYMBOLIC_REPLACEMENTS: dict[str, Callable[..., Tensor]] = {"max_pool1d": _pool_maxima, "cdist": _compute_distances}
 
 
 class _ScriptCall(nn.Module):
@@ -216,7 +268,7 @@ def _remove_size_one_guards(program: torch.export.ExportedProgram, shapes: Mappi
         inputs = {
             name: torch.empty(size, *(size if item < 0 else item for item in shape)) for name, shape in shapes.items()
         }
-        return bool(eval(guard, {"L": {"inputs": inputs}, "math": math, "torch": torch}))
+        return _evaluate_guard(guard, inputs)
 
     program._guards_code = [code for code in program._guards_code if is_satisfied(code, 1) or not is_satisfied(code, 2)]
 

@@ -102,7 +102,7 @@ class GuardedTask(Task):
         import torch
 
         if torch.compiler.is_compiling() or torch.jit.is_tracing():  # type: ignore[attr-defined,no-untyped-call]
-            return self._task.convert_outputs(outputs)
+            return self._task.convert_outputs(outputs).float().reshape(outputs.shape[0], self.output_size)
 
         def convert_rows(rows: FloatArray) -> Any:
             return self._task.convert_outputs(torch.from_numpy(rows))

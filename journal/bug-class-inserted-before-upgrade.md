@@ -37,5 +37,5 @@ Taking the earlier list for a prefix works only for an appended class, and gave 
 Believing every shift skipped corrections to an appended class, and then restored the wrong labels
 (`appended_class_restores_wrong_labels`). Stored samples of one class confirm nothing either
 (`partly_deleted_correction_restores_wrong_labels`). Unless those of two have shifted, a sample now matches both classes.
-A deleted one always does (`two_appended_classes_restore_wrong_labels`). The first
+A deleted one does until a later file corrects it (`two_appended_classes_restore_wrong_labels`). The first
 version also missed samples that were relabelled to the new class, and shifts in two tasks (`inserted_class_misses_relabelled_rows`).

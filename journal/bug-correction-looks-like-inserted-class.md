@@ -18,5 +18,15 @@ The store knows that the rows had the third of three classes, and that the list 
 
 ## Fix
 
-None is possible. The same store and file arise if the rows were always trams and van was inserted, and they must then stay
-deleted. Skipping them can be undone, and reveals no deleted reading.
+A deleted row is now stored with the inserted class if it was sent with its own class after the upgrade, and most stored
+samples of that index in its file still have that class. In 700 random sequences of whole and partial files, that stored
+136 corrections in place of 128. Before and after, 27 deleted rows returned with their old label.
+
+For a first ingest, no fix is possible. The same store and file arise if the rows were always trams and van was inserted,
+and they must then stay deleted. Skipping them gives a note, can be undone, and reveals no deleted reading.
+
+## Attempts that failed
+
+Trusting a shift that two classes show restored deleted rows (`two_appended_classes_restore_wrong_labels`).
+Taking the earlier list for a prefix did so after an insertion (`upgrade_inserted_class_restores_deleted`).
+A refusal was not built: it would also refuse the unchanged file, which the upgrade asks for (P91).

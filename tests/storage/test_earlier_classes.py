@@ -60,13 +60,13 @@ def test_files_from_before_and_after_an_inserted_class_add_nothing(tmp_path, has
 
 
 @id_modes
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a deleted sample keeps its index as a class too")
 def test_deleted_row_is_stored_with_the_inserted_class(tmp_path, has_ids):
     config, arrays = create_store(tmp_path, has_ids, NEW_CLASSES, NEW_CLASSES), create_file(has_ids)
     with DiskStore(config) as store:
         count_outcomes(store, config, arrays)
         arrays["kind"][1] = "tram"
         assert count_outcomes(store, config, arrays) == (1, 3)
+        assert [count_outcomes(store, config, file) for file in (create_file(has_ids), arrays)] == [(0, 4), (0, 3)]
 
 
 @id_modes
@@ -132,3 +132,13 @@ def test_corrections_to_two_appended_classes_restore_no_deleted_row(tmp_path):
     with DiskStore(config) as store:
         count_outcomes(store, config, {name: array[[1, 2, 5, 7]] for name, array in arrays.items()})
         assert count_outcomes(store, config, {name: array[:3] for name, array in create_file(False).items()}) == (0, 3)
+
+
+@id_modes
+def test_file_that_is_corrected_to_the_appended_class_twice_restores_no_wrong_label(tmp_path, has_ids):
+    config, arrays = create_store(tmp_path, has_ids, *[[*CLASSES, "tram"]] * 2), create_file(has_ids)
+    arrays["kind"][2::3] = "tram"
+    with DiskStore(config) as store:
+        for _ in range(2):
+            count_outcomes(store, config, arrays)
+        assert count_outcomes(store, config, create_file(has_ids))[0] == 0

@@ -36,6 +36,7 @@ class _Candidate(NamedTuple):
     sequence: int
     is_stored: bool
     labels: dict[_Shift, tuple[LabelHash, LabelHash]]
+    is_repeat: bool  # The sample has been sent with the row's labels before.
 
 
 class ClassMatcher:
@@ -56,6 +57,7 @@ class ClassMatcher:
         if not self._unknown_sizes:
             return {}
         candidates = [item for index, row in enumerate(rows) for item in self._find_candidates(index, *row)]
+        candidates = list(self._exclude_known_samples(candidates))
         counts = Counter(shift for item in candidates for shift in item.labels)
         stored_shifts = {shift for item in candidates if item.is_stored for shift in item.labels}
         shifts, sequences = _select_shifts(counts), {}
@@ -80,8 +82,31 @@ class ClassMatcher:
                 self._table.save_history(history)
         return sequences
 
+    def _exclude_known_samples(self, candidates: list[_Candidate]) -> Iterator[_Candidate]:
+        """Omit repeats, and deleted samples whose label has changed while most stored ones repeat that label."""
+        counts = Counter(shift for item in candidates if item.is_stored or not item.is_repeat for shift in item.labels)
+        shifts = _select_shifts(counts)
+        repeated_labels = {
+            shift._replace(class_index=shift.earlier_index): labels
+            for item in candidates
+            for shift, labels in item.labels.items()
+            if item.is_repeat and item.is_stored and shift in shifts and shift.class_index != shift.earlier_index
+        }
+        for item in candidates:
+            if item.is_repeat:
+                continue
+            is_corrected = False
+            for shift in () if item.is_stored else item.labels.keys() & repeated_labels.keys():
+                history = self._table.load_history(item.sequence)
+                if repeated_labels[shift][0] in history.labels[shift.task]:
+                    _record_class(history, shift.task, *repeated_labels[shift])
+                    self._table.save_history(history)
+                    is_corrected = True
+            if not is_corrected:
+                yield item
+
     def _find_candidates(self, row_index: int, sample_id: str, value: bytes) -> Iterator[_Candidate]:
-        """Yield the samples that the row may be, and that their content would not find."""
+        """Yield the samples that the row may be."""
         sample = decode_sample(value)
         tasks = sorted(self._unknown_sizes.keys() & sample.labels.keys())
         choices = [_list_earlier_labels(task, sample.labels[task], self._unknown_sizes[task]) for task in tasks]
@@ -90,10 +115,18 @@ class ClassMatcher:
             for history in self._converter.find_legacy_samples(sample_id, msgspec.msgpack.encode(earlier_sample)):
                 row = self._layout.compute_fingerprint(sample, history.is_rounded)
                 labels = {shift: (row.labels[shift.task], hash_label(label, ())) for shift, label in choice}
-                if history.matches_readings(row) and all(
-                    _is_candidate(history, shift.task, *labels[shift]) for shift in labels
-                ):
-                    yield _Candidate(row_index, history.sequence, history.id_hash is None, labels)
+                is_unknown, is_repeat = (
+                    all(predicate(history, shift.task, *labels[shift]) for shift in labels)
+                    for predicate in (_is_candidate, _is_repeat)
+                )
+                if history.matches_readings(row) and (is_unknown or is_repeat):
+                    yield _Candidate(row_index, history.sequence, history.id_hash is None, labels, not is_unknown)
+
+
+def _is_repeat(history: SampleHistory, task: str, label: LabelHash, earlier_label: LabelHash) -> bool:
+    """Return whether the sample has arrived with both labels."""
+    labels = history.labels.get(task, ())
+    return label in labels and any(item[:2] == earlier_label[:2] for item in labels)
 
 
 def _is_candidate(history: SampleHistory, task: str, label: LabelHash, earlier_label: LabelHash) -> bool:

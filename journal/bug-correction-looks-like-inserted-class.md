@@ -1,6 +1,6 @@
 # A label that is corrected to a class added before 0.4.0 can be taken for the old one
 
-- State: given up: If a class was added before 0.4.0, rows from before it that are corrected to a neighbouring class can count as unchanged, so use `samples relabel` for stored ones and `--restore-deleted` for deleted ones.
+- State: given up: If a class was added before 0.4.0, rows from before it that are corrected to a neighbouring class can count as unchanged, and their deleted originals then as corrected, so first repeat the original file, and use `samples relabel` for stored ones and `--restore-deleted` for deleted ones.
 - Rank: 3
 - Promises: P89
 - Scripts: none
@@ -20,7 +20,8 @@ The store knows that the rows had the third of three classes, and that the list 
 
 A deleted row is now stored with the inserted class if it was sent with its own class after the upgrade, and most stored
 samples of that index in its file still have that class. In 700 random sequences of whole and partial files, that stored
-136 corrections in place of 128. Before and after, 27 deleted rows returned with their old label.
+136 corrections in place of 128. Before and after, 27 deleted rows returned with their old label. In nearly all
+of those, the correction came before the original, which then looks like a correction of it.
 
 For a first ingest, no fix is possible. The same store and file arise if the rows were always trams and van was inserted,
 and they must then stay deleted. Skipping them gives a note, can be undone, and reveals no deleted reading.

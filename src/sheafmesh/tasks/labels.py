@@ -32,6 +32,8 @@ def convert_to_matrix(array: NDArray[Any], column_count: int, *, allow_infinite:
         array = np.array(numbers, np.float64).reshape(array.shape)
     if array.dtype.kind not in "biuf":
         raise ValueError(f"expected numbers, got {array.dtype} values such as {array.flat[:1].tolist()!s:.80}")
+    if array.ndim == 1 and np.isnan(array).all():  # A column without values does not show its row shape.
+        return np.full((len(array), column_count), np.nan)
     if array.shape[1:] != (column_count,) and (array.ndim, column_count) != (1, 1):
         raise ValueError(f"shape {array.shape}, expected {(len(array), column_count)}")
     values = array.astype(np.float64).reshape(len(array), column_count)

@@ -1,6 +1,6 @@
 # Labels from the strip beside an obstacle cancel its correction
 
-- State: open: If the newest labels all come from the unchanged strip beside a new obstacle, they can cancel the correction for that obstacle; delete the samples from before it.
+- State: fixed
 - Rank: 2
 - Promises: P63, P113
 - Scripts: `adjacent_rows_cancel_drift_correction`
@@ -14,6 +14,24 @@ On one seed of four, the score behind the obstacle fell from 89 to 0. It was 66 
 ## Cause
 
 The residual head is smooth, so it also changes the strip, whose labels then contradict it as if the obstacle were gone.
-That test stays, since a removed obstacle would otherwise keep its correction, with a score of 0 there.
 
-The change that caused this stays: without it, every antenna that is turned back takes the score from 100 to 16 or less.
+## Fix
+
+Contradicting rows cancel nothing if they lie beside the rows that show the change. That takes two conditions. Their median predicted
+change is in the lowest third of those rows'. And a leave-one-out linear fit ranks all but one of them beyond five sixths of those rows.
+
+Histories of one trainer, on 10 seeds that were not used to choose the constants:
+
+| newest labels | histories | before | after |
+| --- | --- | --- | --- |
+| From a strip beside the obstacle: the correction is cancelled at some time | 30 | 20 | 1 |
+| From all or part of a removed obstacle's area: the correction is kept at some time | 40 | 9 | 10 |
+
+## Cost
+
+One of those 40 removals took 16 labels in place of 8. [Other lapses](bug-local-labels-mislead-correction.md) remain.
+
+## Attempts that failed
+
+The size of the predicted change alone, and the kind of each row's nearest neighbour, overlap widely between strips and removals.
+With fifteen sixteenths in place of five sixths, 6 of 36 strips still cancelled the correction.

@@ -86,6 +86,10 @@ def test_rows_from_the_whole_site_cancel_the_correction_for_a_removed_small_obst
     assert measure_correction(0.7, [(-1, 1, 1200, 0), (0.7, 1, 100, 1), (-1, 1, 100, 0), (-1, 0.5, 40, 0)]) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the correction spills into the unchanged strip")
 def test_rows_from_the_strip_beside_an_obstacle_cancel_no_correction():
     assert measure_correction(0.9, [(-1, 1, 600, 0), (0.9, 1, 150, 1), (0.8, 0.9, 30, 1)]) > 0.7
+
+
+@pytest.mark.parametrize("newest_phases", [[(0.8, 0.9, 20, 0)], [(0.7, 1, 10, 0), (0.6, 0.7, 20, 0)]])
+def test_rows_from_a_part_of_a_removed_obstacle_cancel_its_correction(newest_phases):
+    assert measure_correction(0.7, [(-1, 1, 600, 0), (0.7, 1, 150, 1), *newest_phases]) == 0

@@ -27,6 +27,10 @@ MIN_PROBABILITY = 0.1
 MIN_CORRELATION_Z = 2.0
 MAX_REMAINING_ERROR = 0.9
 MIN_AFFECTED_FRACTION = 0.5  # Of a row's squared change to their mean, in which each is its own weight.
+# The constants of `_is_adjacent`, measured in journal/bug-adjacent-rows-cancel-correction.md.
+SEPARATOR_FEATURE_RMS = 3.0
+MIN_OVERLAP_FRACTION = 1 / 6
+MAX_ADJACENT_CHANGE_QUANTILE = 1 / 3
 
 
 class ChangeModel(NamedTuple):
@@ -95,8 +99,34 @@ def _is_undone(history: LabelHistory, corrected: FloatArray, new_rows: slice) ->
     )
     changes = np.square(after - before).sum(axis=1)
     is_affected = changes * changes.sum() >= MIN_AFFECTED_FRACTION * np.vdot(changes, changes)
-    losses = (np.square(after) - np.square(before)).sum(axis=1)[is_affected][::-1]
-    return bool((losses.cumsum() > MIN_CORRELATION_Z * np.sqrt(np.square(losses).cumsum())).any())
+    rows = np.flatnonzero(is_affected)[::-1]
+    losses = (np.square(after) - np.square(before)).sum(axis=1)[rows]
+    z_scores = losses.cumsum() / np.sqrt(np.square(losses).cumsum()).clip(min=1e-30)
+    if not (z_scores > MIN_CORRELATION_Z).any():
+        return False
+    is_newest = np.arange(len(rows)) <= z_scores.argmax()
+    return not _is_adjacent(features, changes, rows[is_newest & (losses > 0)], rows[~is_newest & (losses < 0)])
+
+
+def _is_adjacent(
+    features: FloatArray, changes: FloatArray, unchanged_rows: NDArray[np.intp], changed_rows: NDArray[np.intp]
+) -> bool:
+    """Return whether `unchanged_rows` lie beside the area of `changed_rows`, into which the smooth head extends.
+
+    They do if their predicted `changes` are small, and a linear function of the `features` separates all but one of
+    them from nearly all `changed_rows`. Each row is left out of that fit.
+    """
+    if not len(changed_rows):
+        return False
+    if np.median(changes[unchanged_rows]) >= np.quantile(changes[changed_rows], MAX_ADJACENT_CHANGE_QUANTILE):
+        return False
+    points = features[np.concatenate([unchanged_rows, changed_rows])].astype(np.float64)
+    points -= points.mean(axis=0)
+    points *= SEPARATOR_FEATURE_RMS / max(points.var(axis=0).sum(), 1e-30) ** 0.5
+    is_unchanged = np.arange(len(points)) < len(unchanged_rows)
+    scores = _predict_held_out(np.column_stack([points, np.ones(len(points))]), is_unchanged[:, None].astype(float))
+    limit = np.quantile(scores[~is_unchanged], 1 - MIN_OVERLAP_FRACTION)
+    return bool(np.count_nonzero(scores[is_unchanged] <= limit) <= 1)
 
 
 def is_refuted(history: LabelHistory, corrected: FloatArray) -> bool:

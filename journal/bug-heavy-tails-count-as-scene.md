@@ -27,8 +27,8 @@ most of which lie beyond its noise.
 
 ## Cost
 
-A fixed terminal with varying labels is no scene if the other rows are scattered among its own, and are few or have
-[noisy labels](bug-noisy-vehicles-hide-fixed-terminal.md). Of 360 heavy-tailed sets of only 2 or 3 values, 14 still lose a quarter or more of their
+A fixed terminal with varying labels is no scene if the other rows are scattered among its own, and are few.
+[Noisy ones](bug-noisy-vehicles-hide-fixed-terminal.md) needed a further fix. Of 360 heavy-tailed sets of only 2 or 3 values, 14 still lose a quarter or more of their
 training rows, from 177. Thirteen of those have a rare binary label; the effect on their accuracy was not measured.
 
 ## Attempts that failed

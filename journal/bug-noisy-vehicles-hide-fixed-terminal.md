@@ -1,6 +1,6 @@
 # A fixed terminal among scattered, noisy vehicles is no scene
 
-- State: open: A fixed terminal with a varying best beam can displace a few passing vehicles if their rows are scattered among its own and have metres of noise; ingest the vehicles' rows together.
+- State: fixed
 - Rank: 2
 - Promises: P2, P100
 - Scripts: `noisy_vehicles_hide_fixed_terminal`
@@ -14,11 +14,25 @@ With 4 m of GPS noise, the accuracy along the road is 17, against 48 in 0.3.0.
 ## Cause
 
 The [fix for heavy tails](bug-heavy-tails-count-as-scene.md) takes scattered rows for a tail unless their nearest readings clearly
-predict their labels. That fix stays, since the bug that it removes needs only 1% of glitches.
+predict their labels.
+
+## Fix
+
+Scattered rows are no tail either if they are separate from the peak in two ways. Most have labels unlike those of the peak's 64 outermost rows, and
+most are within the peak's radius of one another, as on a road. The script's accuracy is now 52.
+
+| synthetic sets that have a scene | sets | before | after |
+| --- | --- | --- | --- |
+| A terminal with 2 to 8 beams among vehicles, with 4 m of noise | 60 | 9 | 60 |
+| The same with 6 to 10 m | 180 | 6 | 165 |
+| Heavy tails or glitches in 2 to 64 values, with eight kinds of labels | 2,880 | 89 | 92 |
+
+## Cost
+
+The three further sets have a class that only the largest 3% of the readings get. From 6 m on, a terminal is still missed in 1 of 12 sets.
 
 ## Attempts that failed
 
 A correlation of 0.25, in place of 0.5, finds the terminal, but merges 1 of 135 heavy-tailed sets of 4 to 16 values, in place of none.
 One of 0.15 for readings of 2 or 3 values passes the script, but merges 71 of 360 such sets in place of 14.
-
-The change that caused this stays: without it, 1% of outliers take the accuracy from 86 to 13.
+Unlike labels with a correlation of 0.15, but without the test of distances, merged 8 further sets of 1,440, whose labels follow the readings' magnitude.

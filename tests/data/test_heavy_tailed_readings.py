@@ -48,10 +48,7 @@ def test_glitches_make_no_scene_of_rows_with_many_beams(glitches, value_count, b
     assert count_training_rows(readings, beams, beam_count) == 3000
 
 
-NOISY_VEHICLES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="noisy vehicles look like a heavy tail")
-
-
-@pytest.mark.parametrize("noise_m", [0.3, pytest.param(6.0, marks=NOISY_VEHICLES)])
+@pytest.mark.parametrize("noise_m", [0.3, 6.0])
 def test_fixed_terminal_among_scattered_vehicles_is_a_scene(noise_m):
     rng = np.random.default_rng(0)
     is_vehicle, fractions = rng.random(6000) < 0.04, rng.random(6000)
@@ -59,3 +56,13 @@ def test_fixed_terminal_among_scattered_vehicles_is_a_scene(noise_m):
     beams = np.where(is_vehicle, 32 * fractions, 15 + 2 * fractions).astype(int)
 
     assert count_training_rows(positions, beams, 32) < 600
+
+
+@pytest.mark.parametrize("value_count", [2, 8])
+def test_tail_with_larger_labels_makes_no_scene(value_count):
+    for seed in range(4):
+        rng = np.random.default_rng(seed)
+        readings = np.exp(2 * rng.normal(size=(3000, value_count)))
+        beams = rng.normal(2 * np.log(np.linalg.norm(readings, axis=1)) + 8, 0.7).clip(0, 31).astype(int)
+
+        assert count_training_rows(readings, beams, 32) == 3000

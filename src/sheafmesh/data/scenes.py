@@ -192,12 +192,7 @@ def _has_static_labels(points: Matrix, labels: Matrix, is_member: NDArray[np.boo
     variance, other_variance = (labels[mask].var(axis=0).sum() for mask in (is_member, ~is_member))
     if variance < PARAMETERS.constant_variance_ratio * other_variance:
         return True
-    # Other rows that are only ever scattered among the members are the tail of the same distribution, unless their
-    # readings clearly explain their labels, as those of vehicles beside a fixed terminal do.
-    if np.convolve(~is_member, np.ones(2 * PARAMETERS.min_other_row_count)).max() < PARAMETERS.min_other_row_count and (
-        np.count_nonzero(~is_member) < PARAMETERS.min_row_count
-        or _are_labels_independent(points[~is_member], labels[~is_member], PARAMETERS.min_scattered_correlation)
-    ):
+    if _has_scattered_tail(points, labels, is_member):
         return False
     # The test of independence must have the power to refute it for the other rows, which it lacks for glitches.
     if variance >= PARAMETERS.max_variance_ratio * other_variance and (
@@ -207,6 +202,45 @@ def _has_static_labels(points: Matrix, labels: Matrix, is_member: NDArray[np.boo
         return False
     points, labels = points[is_member], labels[is_member]
     return _are_labels_independent(points, labels) and not _has_monotonic_labels(points, labels)
+
+
+def _has_scattered_tail(points: Matrix, labels: Matrix, is_member: NDArray[np.bool_]) -> bool:
+    """Return whether the other rows are only ever scattered among the members, as the tail of one distribution is.
+
+    Vehicles beside a fixed terminal are no tail: their readings clearly explain their labels, or they are separate.
+    """
+    if np.convolve(~is_member, np.ones(2 * PARAMETERS.min_other_row_count)).max() >= PARAMETERS.min_other_row_count:
+        return False
+    return int(np.count_nonzero(~is_member)) < PARAMETERS.min_row_count or (
+        _are_labels_independent(points[~is_member], labels[~is_member], PARAMETERS.min_scattered_correlation)
+        and not _are_other_rows_separate(points, labels, is_member)
+    )
+
+
+def _are_other_rows_separate(points: Matrix, labels: Matrix, is_member: NDArray[np.bool_]) -> bool:
+    """Return whether most other rows are within the peak's radius of another, and have labels that its edge lacks.
+
+    A tail is sparser than that, or continues the labels of the outermost members.
+    """
+    members, others = np.flatnonzero(is_member), np.flatnonzero(~is_member)
+    radii = np.square(points[members] - np.median(points[members], axis=0)).sum(axis=1)
+    edge = radii.argsort()[-PARAMETERS.min_row_count :]
+    spacings = _compute_distances_to_others(points[others], _select_spaced_rows(len(others))).min(axis=1)
+    distances = _compute_distances_to_others(labels, members[edge]).min(axis=0)
+    limit = np.quantile(distances[members[edge]], PARAMETERS.noise_quantile)
+    limit += PARAMETERS.constant_variance_ratio * labels[others].var(axis=0).sum()
+    return bool(np.median(spacings) < radii[edge[0]] and np.median(distances[others]) > limit)
+
+
+def _compute_distances_to_others(values: Matrix, probes: Indices) -> Matrix:
+    """Return the squared distances of the rows at `probes` from all rows, and infinity from themselves."""
+    distances = compute_squared_distances(values - values.mean(axis=0), probes)
+    distances[np.arange(len(probes)), probes] = np.inf
+    return distances
+
+
+def _select_spaced_rows(row_count: int) -> Indices:
+    return np.arange(0, row_count, max(row_count // PARAMETERS.correlation_row_count, 1))
 
 
 def _has_monotonic_labels(points: Matrix, labels: Matrix) -> bool:
@@ -221,7 +255,7 @@ def _has_monotonic_labels(points: Matrix, labels: Matrix) -> bool:
 def _are_labels_independent(
     points: Matrix, labels: Matrix, max_correlation: float = PARAMETERS.max_label_correlation
 ) -> bool:
-    rows = np.arange(0, len(points), max(len(points) // PARAMETERS.correlation_row_count, 1))
+    rows = _select_spaced_rows(len(points))
     points, labels = points[rows] - points[rows].mean(axis=0), labels[rows] - labels[0]
     labels -= labels.mean(axis=0)
     distances = compute_squared_distances(points / points.std(axis=0).clip(min=1e-30), np.arange(len(rows)))

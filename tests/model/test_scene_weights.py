@@ -5,8 +5,11 @@ from unittest import mock
 import numpy as np
 import pytest
 
+from sheafmesh.config import EncoderDefinition
+from sheafmesh.data.scene_weights import find_surplus_readings
 from sheafmesh.model.rows import TrainingSet
 from sheafmesh.model.state import TrainingPlan
+from sheafmesh.storage.types import SampleBatch
 from sheafmesh.sync.privacy import compute_update_budget
 from tests.model.support import build_config, create_encoders, create_trainer, render_samples
 
@@ -55,3 +58,22 @@ def test_idle_scenes_beside_events_keep_the_budget():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the encoder needs the only rows without an event")
 def test_idle_scenes_beside_events_weigh_like_a_few_rows():
     assert train_on_repeats("blockage", lambda sources: sources >= SCENE_COUNT)[0][0] < 0.03
+
+
+def test_scene_beside_isotropic_rows_weighs_like_a_few_rows():
+    config, rng = (
+        build_config(("radar",), ("beam",), radar=EncoderDefinition(input_shape=(16,))),
+        np.random.default_rng(0),
+    )
+    readings = np.concatenate([rng.normal(size=(450, 16)), rng.normal(3 * rng.normal(size=16), 0.05, (500, 16))])
+    beams = (np.arctan2(readings[:, 0], readings[:, 1]) / (2 * np.pi) % 1 * 32).astype(int)
+    beams[450:] = 5
+    buffer = create_trainer(
+        config, SampleBatch({"radar": readings}, {"beam": np.eye(32, dtype=np.float32)[beams]})
+    ).buffer
+
+    is_surplus = find_surplus_readings(buffer.get_rows(), "radar")
+
+    assert buffer.count_distinct_samples("radar") > 400
+    assert not is_surplus[:450].any()
+    assert np.count_nonzero(~is_surplus[450:]) < 10

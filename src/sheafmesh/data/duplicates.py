@@ -100,12 +100,15 @@ def estimate_cluster_count(sketches: Matrix, labels: Matrix) -> int:
     if not len(sketches):
         return 0
     deviations, probes = sketches - np.median(sketches, axis=0), _draw_probes(len(sketches))
-    sizes = np.maximum(_count_near_duplicates(deviations, probes), estimate_cluster_sizes(deviations, labels)[probes])
+    sizes = np.maximum(_count_near_duplicates(deviations, probes), list_cluster_sizes(deviations, labels)[-1][probes])
     return max(round(len(sketches) * float(np.mean(1 / sizes))), 1)
 
 
-def estimate_cluster_sizes(deviations: Matrix, labels: Matrix) -> NDArray[np.intp]:
-    """Return the row count of each row's isolated scene, or 1 if that has no probe. `deviations` are about centred."""
+def list_cluster_sizes(deviations: Matrix, labels: Matrix) -> list[NDArray[np.intp]]:
+    """Return the row count of each row's isolated scene, or 1 if that has no probe. `deviations` are about centred.
+
+    A second estimate follows if further scenes show without the white noise.
+    """
     probes = _draw_probes(len(deviations))
     labels = labels - labels[0]  # Equal labels then have a variance of exactly 0.
     sizes = _count_repeats(deviations, labels, probes, 0)
@@ -116,8 +119,8 @@ def estimate_cluster_sizes(deviations: Matrix, labels: Matrix) -> NDArray[np.int
         noisy_sizes = _count_repeats(signal, labels, probes, noise_variance)
         other_fraction, single_fraction = 1 - noisy_sizes.max() / len(deviations), np.mean(noisy_sizes[probes] == 1)
         if other_fraction - single_fraction > max(single_fraction, PARAMETERS.min_other_fraction):
-            sizes = np.maximum(sizes, noisy_sizes)
-    return sizes
+            return [sizes, np.maximum(sizes, noisy_sizes)]
+    return [sizes]
 
 
 def _draw_probes(row_count: int) -> NDArray[np.intp]:

@@ -443,6 +443,20 @@ def test_neighbor_with_a_rotation_corroborates_one_new_label(
     assert min(statistics) > 55 and np.mean(scores[:5]) > 40 if is_followed else max(scores) < 15
 
 
+# Rounding errors decide the result, which lies within 1 point of the limit.
+IMPRECISE_TURN = pytest.mark.xfail(strict=False, raises=AssertionError, reason="one label gives an imprecise turn")
+
+
+@pytest.mark.parametrize(
+    ("label_count", "arrival_round"),
+    [(4, 0), pytest.param(10, tracking.PARAMETERS.min_interval_rounds, marks=IMPRECISE_TURN)],
+)
+def test_three_of_the_first_five_seeds_follow_a_reported_rotation(model, label_count, arrival_round):
+    scores = [score_after_exchange(model, TURNED_SITE, label_count, arrival_round, seed) for seed in range(1, 6)]
+
+    assert np.median(scores) > 40
+
+
 def test_three_outliers_of_a_neighbor_and_one_own_turn_no_label(model):
     assert min(score_after_exchange(model, TURNED_SITE, 3, 0, seed, SITE) for seed in range(1, 6)) > 70
 

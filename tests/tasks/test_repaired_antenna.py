@@ -66,14 +66,14 @@ def test_change_of_another_kind_is_not_corrected_once_it_has_been_undone(newest_
     assert (corrected is labels) == bool(newest_count)
 
 
-def measure_correction(edge, phases):
+def measure_correction(edge, phases, has_sketches=False):
     """Return the mean correction beyond `edge`. A phase is a range of positions, a row count and the change there."""
     rng = np.random.default_rng(0)
     positions = np.concatenate([rng.uniform(*phase[:3]) for phase in phases])[:, None]
     features = np.exp(-np.square(positions - np.linspace(-1, 1, 8)) / 0.1).astype(np.float32)
     labels = (features @ rng.normal(size=(8, 4)) + rng.normal(0, 0.01, (len(features), 4))).astype(np.float32)
     labels += np.concatenate([np.full((count, 1), change) for *_, count, change in phases]) * (positions > edge)
-    history = LabelHistory(features, labels, np.zeros(len(labels), np.bool_))
+    history = LabelHistory(features, labels, np.zeros(len(labels), np.bool_), positions if has_sketches else None)
     corrected = remove_residual_change(CHANGE_MODEL, history, list_change_points(features, labels))
     return (corrected - labels)[:500][positions[:500, 0] > edge].mean()
 
@@ -90,6 +90,15 @@ def test_rows_from_the_strip_beside_an_obstacle_cancel_no_correction():
     assert measure_correction(0.9, [(-1, 1, 600, 0), (0.9, 1, 150, 1), (0.8, 0.9, 30, 1)]) > 0.7
 
 
-@pytest.mark.parametrize("newest_phases", [[(0.8, 0.9, 20, 0)], [(0.7, 1, 10, 0), (0.6, 0.7, 20, 0)]])
+def test_readings_show_that_rows_lie_beside_an_obstacle():
+    assert measure_correction(0.9, [(-1, 1, 600, 0), (0.9, 1, 150, 1), (0.8, 0.9, 30, 1)], has_sketches=True) > 0.7
+
+
+@pytest.mark.parametrize("newest_phases", [[(0.6, 0.62, 30, 0)], [(0.3, 1, 10, 0), (0.2, 0.3, 20, 0)]])
 def test_rows_from_a_part_of_a_removed_obstacle_cancel_its_correction(newest_phases):
-    assert measure_correction(0.7, [(-1, 1, 600, 0), (0.7, 1, 150, 1), *newest_phases]) == 0
+    assert measure_correction(0.3, [(-1, 1, 600, 0), (-1, 1, 200, 1), *newest_phases], has_sketches=True) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the residual head adapts to many rows of one spot")
+def test_further_rows_from_one_spot_of_a_removed_obstacle_restore_no_correction():
+    assert measure_correction(0.3, [(-1, 1, 600, 0), (-1, 1, 200, 1), (0.6, 0.62, 100, 0)], has_sketches=True) == 0

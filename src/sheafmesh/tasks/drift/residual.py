@@ -28,7 +28,7 @@ MIN_CORRELATION_Z = 2.0
 MAX_REMAINING_ERROR = 0.9
 MIN_AFFECTED_FRACTION = 0.5  # Of a row's squared change to their mean, in which each is its own weight.
 # The constants of `_is_adjacent`, measured in journal/bug-adjacent-rows-cancel-correction.md.
-SEPARATOR_FEATURE_RMS = 3.0
+SEPARATOR_INPUT_RMS = 3.0
 MIN_OVERLAP_FRACTION = 1 / 6
 MAX_ADJACENT_CHANGE_QUANTILE = 1 / 3
 
@@ -98,33 +98,37 @@ def _is_undone(history: LabelHistory, corrected: FloatArray, new_rows: slice) ->
         for labels in (history.labels, corrected)
     )
     changes = np.square(after - before).sum(axis=1)
-    is_affected = changes * changes.sum() >= MIN_AFFECTED_FRACTION * np.vdot(changes, changes)
-    rows = np.flatnonzero(is_affected)[::-1]
-    losses = (np.square(after) - np.square(before)).sum(axis=1)[rows]
-    z_scores = losses.cumsum() / np.sqrt(np.square(losses).cumsum()).clip(min=1e-30)
+    errors = np.square(before).sum(axis=1)
+    losses = np.square(after).sum(axis=1) - errors
+    min_change = MIN_AFFECTED_FRACTION * np.vdot(changes, changes) / max(changes.sum(), 1e-30)
+    rows = np.flatnonzero(changes >= min_change)[::-1]
+    z_scores = losses[rows].cumsum() / np.sqrt(np.square(losses[rows]).cumsum()).clip(min=1e-30)
     if not (z_scores > MIN_CORRELATION_Z).any():
         return False
-    is_newest = np.arange(len(rows)) <= z_scores.argmax()
-    return not _is_adjacent(features, changes, rows[is_newest & (losses > 0)], rows[~is_newest & (losses < 0)])
+    rows = rows[: z_scores.argmax() + 1]
+    # The newest rows reduce the head's change around them, so the earlier ones are selected by their own labels.
+    changed_rows = np.flatnonzero(((errors >= min_change) & (losses < 0))[: rows[-1]])
+    points = features if history.sketches is None else history.sketches[new_rows]
+    return not _is_adjacent(points, changes, rows[losses[rows] > 0], changed_rows)
 
 
 def _is_adjacent(
-    features: FloatArray, changes: FloatArray, unchanged_rows: NDArray[np.intp], changed_rows: NDArray[np.intp]
+    points: FloatArray, changes: FloatArray, unchanged_rows: NDArray[np.intp], changed_rows: NDArray[np.intp]
 ) -> bool:
-    """Return whether `unchanged_rows` lie beside the area of `changed_rows`, into which the smooth head extends.
+    """Return whether `unchanged_rows` lie beside the area of `changed_rows`, beyond which the smooth head extends.
 
-    They do if their predicted `changes` are small, and a linear function of the `features` separates all but one of
+    They do if their predicted `changes` are small, and a linear function of their `points` separates all but one of
     them from nearly all `changed_rows`. Each row is left out of that fit.
     """
     if not len(changed_rows):
         return False
     if np.median(changes[unchanged_rows]) >= np.quantile(changes[changed_rows], MAX_ADJACENT_CHANGE_QUANTILE):
         return False
-    points = features[np.concatenate([unchanged_rows, changed_rows])].astype(np.float64)
-    points -= points.mean(axis=0)
-    points *= SEPARATOR_FEATURE_RMS / max(points.var(axis=0).sum(), 1e-30) ** 0.5
-    is_unchanged = np.arange(len(points)) < len(unchanged_rows)
-    scores = _predict_held_out(np.column_stack([points, np.ones(len(points))]), is_unchanged[:, None].astype(float))
+    inputs = points[np.concatenate([unchanged_rows, changed_rows])].astype(np.float64)
+    inputs = (inputs - inputs.mean(axis=0))[:, inputs.all(axis=0)]  # A missing sensor's zeros would separate them too.
+    inputs *= SEPARATOR_INPUT_RMS / max(inputs.var(axis=0).sum(), 1e-30) ** 0.5
+    is_unchanged = np.arange(len(inputs)) < len(unchanged_rows)
+    scores = _predict_held_out(np.column_stack([inputs, np.ones(len(inputs))]), is_unchanged[:, None].astype(float))
     limit = np.quantile(scores[~is_unchanged], 1 - MIN_OVERLAP_FRACTION)
     return bool(np.count_nonzero(scores[is_unchanged] <= limit) <= 1)
 

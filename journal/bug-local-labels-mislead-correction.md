@@ -1,0 +1,28 @@
+# Labels from one small area mislead the correction for an obstacle
+
+- State: open: While the newest labels all come from one small area, the correction for an obstacle can lapse, or return after the obstacle is removed; delete the samples from before the change.
+- Rank: 2
+- Promises: P63, P113
+- Scripts: none
+- Found by: the model that fixed [the strip beside an obstacle](bug-adjacent-rows-cancel-correction.md)
+- Tests: `tests/tasks/test_repaired_antenna.py::test_further_rows_from_one_spot_of_a_removed_obstacle_restore_no_correction`
+
+## How it showed
+
+In histories of one trainer, the score in the obstacle's area fell in four ways. All also occur without that fix.
+
+| newest labels | cause | score |
+| --- | --- | --- |
+| 45 from one part of a removed obstacle's area, in 5 of 20 histories | The residual head adapts to them, so they no longer contradict it. | 24 to 62 |
+| 120 from the strip beside an obstacle, in 1 of 22 | They shrink the smooth residual head to half of the change. | 0 |
+| 100 from behind an obstacle, and then 20 from beside it, in 2 of 12 | The first count as a turn of the antenna. | 0 |
+| From a strip, in 3 of 30 | The strip is not separated from the obstacle, and cancels its correction. | from 0 |
+
+## Cause
+
+There is one residual head and one change point for the whole site. Labels from a part of it do not show what holds in the rest.
+
+## Attempts that failed
+
+Counting rows with 0.4 times the change as contradictions kept 3 of 24 corrections after a removal, in place of 5, but 4 of 30 strips
+cancelled theirs, in place of 3. The test still failed. No fix was tried for the second and third cases.

@@ -139,7 +139,7 @@ def test_clouds_are_sent_and_exported_without_padding(tmp_path):
 
 @pytest.mark.parametrize("error", [None, StorageFullError("the disk is full")])
 def test_long_deletion_keeps_its_connection_and_has_its_own_status(monkeypatch, error):
-    monkeypatch.setattr(sample_routes, "KEEP_ALIVE_SECONDS", 0.01)
+    monkeypatch.setattr("sheafmesh.runtime.http.keep_alive.KEEP_ALIVE_SECONDS", 0.01)
 
     async def erase_old_copies():
         await asyncio.sleep(0.05)

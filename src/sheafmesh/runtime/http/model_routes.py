@@ -1,7 +1,8 @@
 """The routes under `/v1/models`, which choose the model that a node serves."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
+from functools import partial
 from typing import Annotated
 
 from aiohttp import web
@@ -11,6 +12,7 @@ from sheafmesh.config import Section, convert_table
 from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.http import tensors
 from sheafmesh.runtime.http.bodies import read_body
+from sheafmesh.runtime.http.keep_alive import ResultT, get_open_transport, wait_with_keep_alive
 from sheafmesh.runtime.http.middleware import build_json_response
 
 
@@ -33,20 +35,30 @@ class ModelRoutes:
     async def pin_model(self, request: web.Request) -> web.Response:
         body = await read_body(request)
         query = convert_table(tensors.parse_json(body) if body else {}, _PinRequest, "request")
-        async with self._change_lock:
-            pinned_round = await self._driver.run_on_node_loop(self._driver.pin_model(query.round))
+        pinned_round = await self._apply_change(request, partial(self._driver.pin_model, query.round))
         return build_json_response({"pinned_round": pinned_round})
 
     async def remove_pin(self, request: web.Request) -> web.Response:
-        async with self._change_lock:
-            await self._driver.run_on_node_loop(self._driver.remove_pin())
+        await self._apply_change(request, self._driver.remove_pin)
         return build_json_response({"pinned_round": None})
 
     async def finish_rollout(self, request: web.Request) -> web.Response:
-        if obstacle := await self._driver.run_on_node_loop(self._driver.wait_until_promotable()):
+        driver = self._driver
+        if obstacle := await wait_with_keep_alive(request, driver.run_on_node_loop(driver.wait_until_promotable())):
             raise web.HTTPConflict(text=f"the node was not promoted: {obstacle}")
-        async with self._change_lock:
-            is_open = await self._driver.run_on_node_loop(self._driver.finish_rollout())
-        if not is_open:
+        if get_open_transport(request) is None:
+            raise web.HTTPConflict(text="the node was not promoted: the client has disconnected")
+        if not await self._apply_change(request, driver.finish_rollout):
             raise web.HTTPConflict(text="the node has no rollout in progress")
         return build_json_response({})
+
+    async def _apply_change(
+        self, request: web.Request, change: Callable[[], Coroutine[None, None, ResultT]]
+    ) -> ResultT:
+        """Return the result of `change`, which runs on the node's loop after all earlier changes."""
+
+        async def run_change() -> ResultT:
+            async with self._change_lock:
+                return await self._driver.run_on_node_loop(change())
+
+        return await wait_with_keep_alive(request, run_change())

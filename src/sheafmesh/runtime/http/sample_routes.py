@@ -7,13 +7,14 @@ from contextlib import nullcontext
 from dataclasses import replace
 from typing import Annotated, Any, TypeVar
 
-from aiohttp import HttpVersion11, web
+from aiohttp import web
 from msgspec import Meta
 from msgspec.structs import asdict
 
 from sheafmesh.config import InputError, Section, convert_table
 from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.http.bodies import read_body
+from sheafmesh.runtime.http.keep_alive import wait_with_keep_alive
 from sheafmesh.runtime.http.middleware import build_json_response
 from sheafmesh.runtime.http.tensors import parse_json
 from sheafmesh.runtime.samples import batches
@@ -27,8 +28,6 @@ from sheafmesh.storage.store import Store
 from sheafmesh.storage.types import SampleBatch, SampleSelection
 
 ResultT = TypeVar("ResultT")
-# A long deletion sends an interim response at this interval, so that neither end's timeout closes the connection.
-KEEP_ALIVE_SECONDS = 15.0
 LAST_SEQUENCE_HEADER = "Sheafmesh-Last-Sequence"
 _Hash = Annotated[int, Meta(ge=-(2**63), le=2**63 - 1)]
 _IndexKeys = Annotated[tuple[_Hash, ...], Meta(max_length=HISTORY_PAGE_SIZE)]
@@ -195,12 +194,8 @@ class SampleRoutes:
     ) -> web.Response:
         """Answer with the result of `withdraw`, which runs on the node's loop."""
         async with self._get_write_slot():
-            task = asyncio.ensure_future(self._driver.run_on_node_loop(withdraw()))
-            while not (await asyncio.wait([task], timeout=KEEP_ALIVE_SECONDS))[0]:
-                if request.version >= HttpVersion11 and request.transport and not request.transport.is_closing():
-                    # Python's `http.client` skips only this interim status, and takes 102 as final.
-                    request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
-            return build_json_response({**task.result(), "sample_count": self._driver.manifest.sample_count})
+            result = await wait_with_keep_alive(request, self._driver.run_on_node_loop(withdraw()))
+            return build_json_response({**result, "sample_count": self._driver.manifest.sample_count})
 
     async def _read_store(self, read: Callable[[Store], ResultT]) -> ResultT:
         async with self._get_write_slot():

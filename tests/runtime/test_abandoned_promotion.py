@@ -1,0 +1,58 @@
+"""A change of the served model may wait for longer than a client's timeout."""
+
+import asyncio
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import make_mocked_request
+
+from sheafmesh.runtime.http.model_routes import ModelRoutes
+
+
+def create_routes(**methods):
+    return ModelRoutes(Mock(run_on_node_loop=lambda coroutine: coroutine, **methods), asyncio.Semaphore)
+
+
+def create_request():
+    return make_mocked_request("POST", "/", transport=Mock(is_closing=Mock(return_value=False)))
+
+
+def test_promotion_is_not_applied_after_its_client_has_disconnected():
+    request, finish_rollout = create_request(), AsyncMock(return_value=True)
+
+    async def wait_until_promotable():
+        request.transport.is_closing.return_value = True
+
+    routes = create_routes(wait_until_promotable=wait_until_promotable, finish_rollout=finish_rollout)
+    with pytest.raises(web.HTTPConflict):
+        asyncio.run(routes.finish_rollout(request))
+
+    finish_rollout.assert_not_called()
+
+
+@pytest.mark.parametrize(
+    ("route", "slow_method"),
+    [
+        ("finish_rollout", "wait_until_promotable"),
+        ("finish_rollout", "finish_rollout"),
+        ("pin_model", "pin_model"),
+        ("remove_pin", "remove_pin"),
+    ],
+)
+def test_waiting_change_sends_interim_responses(monkeypatch, route, slow_method):
+    request, wait = create_request(), asyncio.wait
+    monkeypatch.setattr(asyncio, "wait", lambda tasks, timeout: wait(tasks, timeout=0))
+    monkeypatch.setattr("sheafmesh.runtime.http.model_routes.read_body", AsyncMock(return_value=b""))
+    results = {"wait_until_promotable": None, "finish_rollout": True, "pin_model": 1, "remove_pin": None}
+
+    async def return_slowly(*_):
+        for _ in range(20):
+            await asyncio.sleep(0)
+        return results[slow_method]
+
+    methods = {name: AsyncMock(return_value=result) for name, result in results.items()} | {slow_method: return_slowly}
+    response = asyncio.run(getattr(create_routes(**methods), route)(request))
+
+    assert response.status == 200
+    request.transport.write.assert_called_with(b"HTTP/1.1 100 Continue\r\n\r\n")

@@ -32,6 +32,10 @@ SKETCH_SIZE = 256
 MAX_PARAMETER_COUNT = 2**19
 
 
+def has_stepped_weights(private: Mapping[str, FloatArray]) -> bool:
+    return any(key.startswith(STEPPED_KEY_PREFIX) for key in private)
+
+
 def measure_movement(private: Mapping[str, FloatArray], served: Mapping[str, FloatArray], label_count: float) -> float:
     """Return how far the served encoders have moved since the round of `private`. 1 or more is a jump.
 

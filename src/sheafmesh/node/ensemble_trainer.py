@@ -21,10 +21,9 @@ import numpy as np
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import SampleBuffer
-from sheafmesh.model.kernel_head import STEPPED_KEY_PREFIX
 from sheafmesh.model.mixing import READINGS_ROW_COUNT, fit_weight
 from sheafmesh.model.state import LogPosition, ModelState, TrainingPlan, TrainingResult
-from sheafmesh.model.trainer import has_new_withdrawals
+from sheafmesh.model.stepped import has_stepped_weights
 from sheafmesh.model.validation import PARAMETERS as VALIDATION
 from sheafmesh.model.validation import ScoredRows, TaskScore, estimate_score
 from sheafmesh.node import checkpoint
@@ -99,9 +98,10 @@ class _Member(RetainedModel):
         self._drift: DriftState | None = None
 
     def refit_heads(self, shared: SharedRound, drift: DriftState, create_candidate: CandidateFactory) -> None:
-        """Fit the heads unless the rows and their correction are those of the last call."""
+        """Fit the heads unless the rows and their correction are those of the last call, and no steps are due."""
         previous, self._drift = self._drift, drift
-        if previous is None or previous.rows != drift.rows or previous.correction is not drift.correction:
+        is_changed = previous is None or previous.rows != drift.rows or previous.correction is not drift.correction
+        if is_changed or self._due_step_round_count:
             self.candidate = create_candidate(Source.RETAINED, self.fit_heads(shared, self.saved.evidence))
             model = SavedModel.create(self.saved.model.round, self.definition, self.candidate.model)
             self.saved = self.saved._replace(model=model)
@@ -119,8 +119,7 @@ class _Member(RetainedModel):
         self.saved = self.saved._replace(evidence=self.saved.evidence | limited)
 
     def _plan_round(self, buffer: SampleBuffer, evidence: Mapping[str, int]) -> TrainingPlan:
-        is_frozen = bool(self._model.private) and not has_new_withdrawals(self._model.private, buffer)
-        return replace(super()._plan_round(buffer, evidence), is_frozen=is_frozen, drift=self._drift)
+        return replace(super()._plan_round(buffer, evidence), drift=self._drift)
 
 
 class EnsembleTrainer:
@@ -246,8 +245,7 @@ class EnsembleTrainer:
 
 def _is_eligible(candidate: Candidate, buffer: SampleBuffer) -> bool:
     """A model has no stepped weights if its encoders are costly, or if the shared ones explain its labels."""
-    has_stepped_weights = any(key.startswith(STEPPED_KEY_PREFIX) for key in candidate.model.private)
-    return has_stepped_weights and len(buffer.samples) <= ENSEMBLE.max_row_count
+    return has_stepped_weights(candidate.model.private) and len(buffer.samples) <= ENSEMBLE.max_row_count
 
 
 def _is_ancestor(member: SavedMember, positions: Mapping[str, LogPosition]) -> bool:

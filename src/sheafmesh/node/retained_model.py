@@ -19,8 +19,10 @@ from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import SampleBuffer
 from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.kernel_head import STEPPED_KEY_PREFIX
+from sheafmesh.model.progress import AVERAGED_ROUND_COUNT
 from sheafmesh.model.state import LogEvidence, TrainingPlan, TrainingResult
-from sheafmesh.model.trainer import Trainer
+from sheafmesh.model.stepped import has_stepped_weights
+from sheafmesh.model.trainer import Trainer, has_new_withdrawals
 from sheafmesh.model.validation import ScoredRows, TaskScore, estimate_score
 from sheafmesh.node import checkpoint
 from sheafmesh.node.definition import describe_model, get_log_ids
@@ -60,7 +62,7 @@ class RetainedModel:
         self._records = checkpoint.encode_retained_model(saved, b"")
         self._load_sheaf(records[checkpoint.RETAINED_SHEAF_RECORD])
         self._trainer: Trainer | None = None
-        self._withdrawn_row_count = 0
+        self._due_step_round_count = 0
         self.adopted_evidence: dict[str, int] = {}
         self.excluded_tasks: tuple[str, ...] = ()
 
@@ -144,11 +146,16 @@ class RetainedModel:
         self._records = checkpoint.encode_retained_model(saved, self._sheaf_state)
 
     def _plan_round(self, buffer: SampleBuffer, evidence: Mapping[str, int]) -> TrainingPlan:
-        """After a deletion or a relabelling, one series of steps replaces the stepped weights."""
+        """After a withdrawal, the stepped weights start anew. A first round's are too distant, so more are averaged."""
+        private, is_frozen = self._model.private, False
+        if not private or has_new_withdrawals(private, buffer):
+            self._due_step_round_count = AVERAGED_ROUND_COUNT
+        elif self._due_step_round_count and has_stepped_weights(private):
+            self._due_step_round_count -= 1
+        else:
+            self._due_step_round_count, is_frozen = 0, True
         logs = {sensor: LogEvidence(count, count) for sensor, count in evidence.items()}
-        plan = TrainingPlan(is_frozen=buffer.withdrawn_row_count == self._withdrawn_row_count, evidence=logs)
-        self._withdrawn_row_count = buffer.withdrawn_row_count
-        return plan
+        return TrainingPlan(is_frozen=is_frozen, evidence=logs)
 
 
 def score_blend(

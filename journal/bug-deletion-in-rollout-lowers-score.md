@@ -1,0 +1,27 @@
+# A deletion during a rollout lowers a small node's score
+
+- State: fixed
+- Rank: 3
+- Promises: P63, P140
+- Scripts: `deletion_in_rollout_lowers_score`
+- Found by: an independent model that tested changes and upgrades
+- Tests: `tests/node/test_retained_withdrawals.py`
+
+## How it showed
+
+Four nodes with 30 to 60 samples each deleted one during a rollout, and lost 2.6 to 3.0 points on average until it ended.
+
+## Cause
+
+The stepped weights start anew after a withdrawal. Their first round has the largest scale, which later rounds average away. A `retained`
+or earlier model took only that round, so its stepped weights stayed five times too far from its encoder. `retained` also took
+steps at every start of a node that had ever deleted a sample.
+
+## Fix
+
+Both take six further rounds of steps, as does an earlier model that returns after a wipe. Both detect a withdrawal from the count that
+is stored with their heads. In four runs of the script, the nodes lost 0.4 to 0.8 points.
+
+## Cost
+
+Each frozen model trains for seven rounds after a withdrawal, not one. A restart in those rounds ends them early.

@@ -1,0 +1,71 @@
+"""A frozen model's stepped weights start anew after a withdrawal, and then settle as those of a training one do."""
+
+from dataclasses import replace
+
+import numpy as np
+
+from sheafmesh.model.state import TrainingPlan
+from sheafmesh.node.checkpoint import encode_retained_model
+from sheafmesh.node.definition import compute_encoder_digests, describe_model
+from sheafmesh.node.local_model import LabelCoupler, SharedRound
+from sheafmesh.node.retained_model import RetainedModel
+from sheafmesh.node.saved_model import SavedModel
+from tests.model.support import build_config, create_trainer, render_samples, train_model
+from tests.node.test_ensemble import FULL_ROUND, create_pair, get_members
+from tests.node.test_member_backup import delete_samples
+from tests.sync.log.support import run_round
+
+CONFIG = build_config(("position",), ("beam",))
+ROUND_COUNT = 12
+
+
+def create_retained_model(model):
+    saved = SavedModel.create(0, describe_model(CONFIG, compute_encoder_digests(CONFIG.fleet)), model)
+    return RetainedModel(CONFIG, encode_retained_model(saved, b""))
+
+
+def run_rounds(model, retained, samples):
+    """Return the models of a trainer that continues `model`, and of `retained`."""
+    trainer = create_trainer(CONFIG, samples)
+    for number in range(ROUND_COUNT):
+        result = trainer.train_round(model.encoders, model.private, None)
+        shared = SharedRound(number, result, model.encoders, TrainingPlan(), trainer.buffer, LabelCoupler({}), b"", ())
+        model, frozen = result.model, retained.fit_heads(shared, {}).model
+    return model, frozen
+
+
+def run_deletion():
+    """Return the remaining samples, the RETAINED candidate, and the result of `run_rounds` after one deletion."""
+    samples = render_samples(CONFIG, 60)
+    model = train_model(CONFIG, samples, 20)
+    remaining = replace(samples.select_rows(slice(1, None)), is_replacement=True, withdrawn_count=1)
+    retained = create_retained_model(model)
+    return remaining, retained, run_rounds(model, retained, remaining)
+
+
+def test_stepped_weights_settle_after_a_deletion():
+    _, _, models = run_deletion()
+
+    expected, actual = (np.linalg.norm(item.private["stepped/position"] - item.encoders["position"]) for item in models)
+
+    assert expected / 1.5 < actual < 1.5 * expected
+
+
+def test_restart_after_an_earlier_deletion_keeps_the_stepped_weights():
+    samples, retained, (model, before) = run_deletion()
+
+    _, after = run_rounds(model, RetainedModel(CONFIG, retained.encode_records()), samples)
+
+    np.testing.assert_array_equal(after.private["stepped/position"], before.private["stepped/position"])
+
+
+def test_members_take_several_rounds_of_steps_after_a_deletion_and_then_none():
+    simulation, weights = create_pair(), []
+    run_round(simulation, FULL_ROUND)
+    delete_samples(simulation.hosts[0], 1)
+
+    for offset in (1, 10, 12):
+        run_round(simulation, FULL_ROUND + offset)
+        weights.append(get_members(simulation)[0].private["stepped/radar"].tobytes())
+
+    assert [item == weights[-1] for item in weights] == [False, True, True]

@@ -19,7 +19,7 @@ def create_request():
 
 
 def test_promotion_is_not_applied_after_its_client_has_disconnected():
-    request, finish_rollout = create_request(), AsyncMock(return_value=True)
+    request, finish_rollout = create_request(), AsyncMock(return_value=None)
 
     async def wait_until_promotable():
         request.transport.is_closing.return_value = True
@@ -44,7 +44,7 @@ def test_waiting_change_sends_interim_responses(monkeypatch, route, slow_method)
     request, wait = create_request(), asyncio.wait
     monkeypatch.setattr(asyncio, "wait", lambda tasks, timeout: wait(tasks, timeout=0))
     monkeypatch.setattr("sheafmesh.runtime.http.model_routes.read_body", AsyncMock(return_value=b""))
-    results = {"wait_until_promotable": None, "finish_rollout": True, "pin_model": 1, "remove_pin": None}
+    results = {"wait_until_promotable": None, "finish_rollout": None, "pin_model": 1, "remove_pin": None}
 
     async def return_slowly(*_):
         for _ in range(20):

@@ -218,9 +218,9 @@ class Node:
         """Return what to back up once the result of `take_commit` is durable, or None if the backup must remain."""
         return self._selector.get_prepared_members()
 
-    def finish_rollout(self) -> bool:
+    def finish_rollout(self, is_deferrable: bool = True) -> bool:
         """Request that the new encoders serve once ready, whatever they score. Return whether there are any."""
-        return self._selector.request_promotion()
+        return self._selector.request_promotion(is_deferrable)
 
     def find_promotion_obstacle(self) -> str | None:
         """Return why the next commit could not end the open rollout, if there is one."""

@@ -73,7 +73,7 @@ class Selector:
         own_records = checkpoint.select_selection_records(records, digests)
         self._durable = self._committing = _Choice(selection, own_records, pinned_model)
         self._requested_pin: tuple[PinnedModel | None] | None = None
-        self._is_promotion_requested = self._is_request_committing = False
+        self._is_promotion_requested = self._is_promotion_deferrable = self._is_request_committing = False
         self.gain_pool = GainPool(config, digests, records.get(checkpoint.GAINS_RECORD))
         self.trainer = CandidateTrainer(config, digests, records)
 
@@ -117,8 +117,12 @@ class Selector:
         """Pin a model, or remove the pin for None."""
         self._requested_pin = (pinned,)
 
-    def request_promotion(self) -> bool:
-        """End the rollout once the new encoders are ready, whatever they score. Return whether one is open."""
+    def request_promotion(self, is_deferrable: bool) -> bool:
+        """End the rollout once the new encoders are ready, whatever they score. Return whether one is open.
+
+        Unless `is_deferrable`, the request is dropped if the next commit cannot end the rollout.
+        """
+        self._is_promotion_deferrable = is_deferrable
         self._is_promotion_requested = self.selection.is_rollout_open
         return self._is_promotion_requested
 
@@ -139,7 +143,7 @@ class Selector:
         if self._requested_pin:
             pinned_round, pinned_model, pin_record = self._requested_pin[0] or (None, None, None)
             previous = structs.replace(previous, pinned_round=pinned_round)
-        if self._is_promotion_requested:
+        if is_promotion_requested := self._is_promotion_requested:
             previous = structs.replace(previous, is_promoted=True, pre_trial_digests=self._retained_digests)
         if fitted.substitute and observation.substitute and observation.substitute.is_attested:
             digests = checkpoint.decode_retained_model(fitted.substitute[1]).definition.digests
@@ -152,6 +156,9 @@ class Selector:
             pooled_gains = self.gain_pool.add_own_gains(self._retained_digests, compared.gains, reports, is_reported)
             mesh = mesh._replace(pooled_gains=pooled_gains)
         selection = select_candidate(previous, observation, mesh)
+        if is_promotion_requested and selection.is_promoted and not self._is_promotion_deferrable:
+            digests = self.selection.pre_trial_digests
+            selection = structs.replace(selection, is_promoted=False, pre_trial_digests=digests)
         if compared and not selection.is_rollout_open:
             self.gain_pool.finish_rollout(mesh.pooled_gains, list_passed_gains(compared, mesh))
         fitted = fitted.retain_substitute() if selection.is_rollout_open else fitted

@@ -273,12 +273,14 @@ class NodeDriver:
         await self._poll_until(lambda: not self.node.find_promotion_obstacle() or count_commits() >= commit_count)
         return self.node.find_promotion_obstacle()
 
-    async def finish_rollout(self) -> bool:
-        """Promote the new encoders, and wait for the commit that ends the rollout. Return whether one was open."""
-        if is_open := self.node.finish_rollout():
-            await self._wait_for_request_commit()
-            await self._poll_until(lambda: self.node.get_status(read_node_seconds()).rollout is None)
-        return is_open
+    async def finish_rollout(self) -> str | None:
+        """Promote the new encoders in the next commit. If that cannot end a rollout, change nothing and return why."""
+        if not self.node.finish_rollout(is_deferrable=False):
+            return "the node has no rollout in progress"
+        await self._wait_for_request_commit()
+        if self.node.get_status(read_node_seconds()).rollout is None:
+            return None
+        return f"the node was not promoted: {self.node.find_promotion_obstacle() or 'the new encoders were not ready'}"
 
     async def run_on_node_loop(self, coroutine: Coroutine[None, None, ResultT]) -> ResultT:
         """Run `coroutine` on the driver's event loop. This is the only method that another loop may call."""

@@ -48,8 +48,8 @@ class ModelRoutes:
             raise web.HTTPConflict(text=f"the node was not promoted: {obstacle}")
         if get_open_transport(request) is None:
             raise web.HTTPConflict(text="the node was not promoted: the client has disconnected")
-        if not await self._apply_change(request, driver.finish_rollout):
-            raise web.HTTPConflict(text="the node has no rollout in progress")
+        if refusal := await self._apply_change(request, driver.finish_rollout):
+            raise web.HTTPConflict(text=refusal)
         return build_json_response({})
 
     async def _apply_change(

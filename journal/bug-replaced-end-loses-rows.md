@@ -28,17 +28,21 @@ A random search changed the first or last 100 of 400 rows in 31 ways, for 11 kin
 
 | before | now | 1,364 stored logs | 1,364 deleted logs |
 | --- | --- | --- | --- |
-| Rows lost | Right | 277 | 95 |
-| Rows lost | Stored twice, or refused if deleted | 89 | 298 |
-| Rows lost | Rows lost | 181 | 146 |
-| Right | Stored twice, or refused if deleted | 83 | 85 |
+| Rows lost | Right | 266 | 91 |
+| Rows lost | Stored twice, or refused if deleted | 84 | 294 |
+| Rows lost | Rows lost | 197 | 154 |
+| Right | Stored twice, or refused if deleted | 78 | 84 |
 
-In 139 of the last 168, only the edge was shuffled, and it had also lost, gained or changed rows. One deleted log stored
+In 138 of the last 162, only the edge was shuffled, and it had also lost, gained or changed rows. Two deleted logs stored
 one row too many. Rows are still lost if they look like scattered edits or a selection of the removed ones, or replace rows
 in the middle of a file (journal/bug-equal-files-are-one-recording.md).
+
+Of 1,300 random histories of growing, rolling and edited logs, 16 became right and 7 wrong: 4 were refused, and 3 stored
+rows twice, once 449.
 
 ## Attempts that failed
 
 Pairing them only if the two had a long common subsequence also restored the deleted rows of a log whose first or last
 quarter was thinned (`thinned_log_edge_restores_deleted_rows`).
 Refusing only if a thinned copy was likely restored the deleted rows of sorted and filtered edges.
+Without a model of a removed block, the rows of a slow sensor after such a block were stored twice.

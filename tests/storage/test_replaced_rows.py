@@ -72,3 +72,12 @@ def test_interrupted_ingest_of_a_replaced_end_is_completed_by_the_grown_file():
         store.add_samples(**request)
     count_added(store, file)
     assert 547 <= store.manifest.sample_count <= 550
+
+
+def test_rows_of_a_slow_sensor_that_follow_a_removed_block_are_not_stored_again():
+    counts = []
+    for seed in range(20):
+        store, states = MemoryStore(), np.cumsum(np.random.default_rng(seed).random(450) < 0.08) % 4
+        count_added(store, build_file(position=states[:400]))
+        counts.append(count_added(store, build_file(position=states[np.r_[:320, 340:450]])))
+    assert max(counts) <= 50

@@ -43,7 +43,7 @@ _CHANGES = (
 
 
 class NewRows(NamedTuple):
-    """With `is_replacement`, the rows at `indices` replace samples. Otherwise they follow a copy of all samples."""
+    """With `is_replacement`, the rows at `indices` may replace samples. Otherwise they follow a copy of all samples."""
 
     indices: set[int]
     is_replacement: bool
@@ -92,25 +92,31 @@ def _is_renamed(keys: Sequence[int], sample_keys: Sequence[int]) -> bool:
 
 
 def _measure_copy(keys: Sequence[int], sample_keys: Sequence[int], bits: _Bits) -> tuple[int, bool]:
-    """Return how many of the first `keys` are a changed copy, and whether the samples after that copy were removed."""
+    """Return how many of the first `keys` are a changed copy, and whether the later rows may replace samples."""
     samples = np.array(sample_keys[:MAX_COMPARED_SAMPLE_COUNT])
     cut_scores, end_scores = np.max([_score_prefixes(keys, samples, bits, change) for change in _CHANGES], axis=0)
     cut_scores = np.r_[0, cut_scores - MARGIN_BITS] - CUT_BITS
+    end_scores = np.maximum(end_scores, _score_prefixes(keys, samples, bits, _CHANGES[0], len(samples) // 2)[1])
     if cut_scores.max() > end_scores.max():
         return int(cut_scores.argmax()), True
-    return int(np.flatnonzero(end_scores >= end_scores.max() - MARGIN_BITS)[-1]) + 1, False
+    min_score = end_scores.max() - MARGIN_BITS
+    return int(np.flatnonzero(end_scores >= min_score)[-1]) + 1, bool(cut_scores.max() > min_score)
 
 
-def _score_prefixes(keys: Sequence[int], samples: NDArray[np.int64], bits: _Bits, change: _Change) -> _Bits:
+def _score_prefixes(
+    keys: Sequence[int], samples: NDArray[np.int64], bits: _Bits, change: _Change, max_block_length: int = 0
+) -> _Bits:
     """Return the scores of each prefix of `keys` as a copy of the first `samples`, and as one that ends with either.
 
     This is the forward algorithm of a hidden Markov model, whose state is the number of consumed samples.
+    The copy may follow a removed block of up to `max_block_length` samples.
     """
     removed_fraction, edited_fraction, inserted_fraction, cost_bits = change
     skip_bits = np.arange(len(samples) + 1) * math.log2(removed_fraction)
     copy_bits = math.log2((1 - removed_fraction) * (1 - inserted_fraction))
     scores = np.r_[0, np.full(len(samples), -np.inf)]
-    skipped_scores, cut_scores, end_scores = skip_bits, [], []
+    block_bits = np.where(np.arange(len(scores)) <= max_block_length, -math.log2(len(scores)), -np.inf)
+    skipped_scores, cut_scores, end_scores = np.maximum(skip_bits, block_bits), [], []
     for key, row_bits in zip(keys, bits, strict=False):
         ratios = (samples == key) * (1 - edited_fraction) * 2**row_bits + edited_fraction
         scores += math.log2(inserted_fraction)

@@ -187,6 +187,7 @@ class CandidateTrainer:
             current = CurrentModel(candidate, candidate.scored_rows, self._retained.definition, selection.evidence, b"")
             current = current._replace(has_logs=current.definition.digests == self._definition.digests)
         may_add_member = bool(evidence) and shared.is_serving and not selection.is_rollout_open
+        may_add_member &= not (trained.source is Source.LOCAL and self._local.is_retraining)
         return RoundCandidates(
             candidates,
             observation,

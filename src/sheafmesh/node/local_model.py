@@ -134,6 +134,11 @@ class LocalModel:
         """Whether the model is what the node would have alone. One with fewer updates would flatter the mesh."""
         return not self.required_evidence and self._missing_update_count <= 0
 
+    @property
+    def is_retraining(self) -> bool:
+        """Whether the encoders have trained on many withdrawn labels, and await their replacement."""
+        return self._successor is not None
+
     def list_fitted_tasks(self) -> tuple[str, ...]:
         """Return the tasks that have a head."""
         return tuple(task for task in self._config.tasks if task in self._private)

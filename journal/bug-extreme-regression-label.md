@@ -25,3 +25,6 @@ Any number of values with a magnitude of 1e30 or more count as missing.
 
 A real event of that size is learned only from its second label, or its fifth if all are equal. More markers such as -9999 count as real values; NaN marks a
 missing one. Scores use the stored labels.
+
+With 1% of -9999 at random, R² is 0, and the status says so. They are not taken as missing, since a recurring value can be real:
+where the readings determine that 1%, the head learns it with an R² of 78.

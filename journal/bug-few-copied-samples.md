@@ -32,6 +32,7 @@ now rises from 64 to 71. The same mistake had two more cases:
 A node with copies stores three embeddings' worth of values for each repeated reading, and compares each request with them.
 A repeated short reading gives no score, since it may be a route's stop.
 Repeats of readings that are under 8 distinct integers still count as a discrete sensor's. Above 192 distinct readings nothing has changed.
+A sensor that only one or two of the states have can count as untrained, so its requests get 503 or count in `prior_row_count`.
 
 ## Attempts that failed
 

@@ -40,4 +40,4 @@ With only the new order, the fleet won and lost two rounds later: [the loser's w
 were subtracted from the winner.
 
 Counting every deletion for both branches let an emptied bus beat a fleet whose main holder was down: a bystander fell from 89
-to 16. A refilled side of several holders can still win so, if one of them was missed between the ingest and the deletion.
+to 16. A refilled side of several holders [can still win so](bug-restart-in-partition-shares-deletion.md), if one of them was missed between the ingest and the deletion.

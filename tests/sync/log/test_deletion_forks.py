@@ -135,7 +135,7 @@ def test_deletion_after_the_fork_does_not_count_against_a_side_whose_main_holder
     assert {get_relay(simulation, host.index, "radar").state.position.head.term_id for host in (pole, bus)} == {term_id}
 
 
-@pytest.mark.parametrize("cut_round", [8, 22])
+@pytest.mark.parametrize("cut_round", [8, 22, 30, 31])
 def test_holder_that_missed_a_deletion_loses_although_the_holder_that_retrained_is_down(cut_round):
     simulation = create_star(3)
     pole, roof, bus = simulation.hosts.values()

@@ -46,3 +46,24 @@ def test_leaf_hands_its_role_over_after_an_outage_for_which_the_others_have_wait
             store_site_samples(leaf, 450)
 
     assert get_relay(simulation, leaf.index, "radar").state.position.head.fields.sequencer in (hub.id, main.id)
+
+
+def test_empty_entries_of_an_outage_add_no_evidence():
+    simulation = create_star(2)
+    run_round(simulation, 8)
+    follower, sequencer = sorted(range(2), key=lambda index: get_relay(simulation, index, "radar").state.is_collecting)
+    store_site_samples(simulation.hosts[sequencer], 900)
+    store_site_samples(simulation.hosts[follower], 1200)
+    run_round(simulation, 12)
+    cut_link(simulation, 0, 1)
+
+    states = []
+    for round_number in (13, 22):
+        run_round(simulation, round_number)
+        progress = get_relay(simulation, sequencer, "radar").state.position.head.fields.progress
+        states.append((progress.step_count, progress.evidence))
+    simulation.blocked_links.clear()
+    run_round(simulation, 26)
+
+    assert states[0] == states[1]
+    assert simulation.hosts[follower].get_status().counters.get("branch_switches", 0) == 0

@@ -122,8 +122,9 @@ class EntryBuilder:
             departure_index=head.index if statistics.holder_count < parent.holder_count else parent.departure_index,
             restores_anchor=is_snapshot and is_stationary and self.is_step_deferred(parent, statistics),
             is_resigning=self.is_resigning and not is_new_term,
+            unshared_start=parent.unshared_start,
         )
-        return Entry.create(_record_deletions(fields, head, statistics.labels))
+        return Entry.create(self._record_deletions(fields, head, statistics.labels))
 
     def is_step_deferred(self, parent: EntryFields, statistics: SubtreeStatistics) -> bool:
         """Return whether the entry after `parent` must be empty, to leave a relay's budget to its backlog.
@@ -134,6 +135,26 @@ class EntryBuilder:
             return statistics.overloaded_count > 0 and self._is_snapshot_granted(parent, statistics)
         is_large = parent.next_factor_bytes > self._store.codec.minimum_bytes
         return is_large or parent.index % CATCH_UP.congested_interval > 0
+
+    def _record_deletions(self, fields: EntryFields, parent: Entry, labels: LabelSummary) -> EntryFields:
+        """Return `fields` with the `deletion_round` and the `unshared_count` for the evidence that it loses.
+
+        A holder that this survey is the first to lack may have missed a deletion in this entry, or in its parent.
+        """
+        old, new = parent.order.evidence, fields.compute_evidence()
+        unshared_count, is_departure = old.unshared_count, fields.departure_index == parent.index
+        is_parent_missed = is_departure and fields.term_start_index < fields.index
+        if is_parent_missed and (grandparent := self._store.get_header(parent.fields.parent)):
+            unshared_count = min(unshared_count, grandparent.fields.unshared_count)
+        if new.compute_remainder() >= old.compute_remainder():
+            return replace(fields, unshared_count=unshared_count)
+        unshared_weight = 0 if is_departure else labels.unshared_weight
+        shared_fraction = (1 - unshared_weight / max(1, unshared_weight, labels.recent_weight)) ** 2
+        added_count = int((1 - shared_fraction) * max(0, new.deleted_count - old.deleted_count))
+        if added_count:
+            start_round = max(0, fields.round - (parent.index - fields.departure_index))
+            fields = replace(fields, unshared_start=(parent.term_id, start_round))
+        return replace(fields, deletion_round=fields.round, unshared_count=unshared_count + added_count)
 
     def _choose_origin(self, head: Entry, time: float) -> int:
         """The random part orders logs that start in the same thousandth of a round."""
@@ -191,16 +212,6 @@ class EntryBuilder:
 def _yields_to_backlog(parent: EntryFields, statistics: SubtreeStatistics) -> bool:
     """Small entries in the first steps of the rate schedule would lower the fleet's final accuracy."""
     return statistics.is_congested and parent.progress.step_count >= ENTRIES.full_size_step_count
-
-
-def _record_deletions(fields: EntryFields, parent: Entry, labels: LabelSummary) -> EntryFields:
-    """Return `fields` with the `deletion_round` and the `unshared_count` for the evidence that it loses."""
-    old, new = parent.order.evidence, fields.compute_evidence()
-    if new.compute_remainder() >= old.compute_remainder():
-        return replace(fields, unshared_count=old.unshared_count)
-    shared_fraction = (1 - labels.unshared_weight / max(1, labels.unshared_weight, labels.recent_weight)) ** 2
-    added_count = int((1 - shared_fraction) * max(0, new.deleted_count - old.deleted_count))
-    return replace(fields, deletion_round=fields.round, unshared_count=old.unshared_count + added_count)
 
 
 def _update_statistics_means(parent: EntryFields, statistics: SubtreeStatistics) -> tuple[int, int]:

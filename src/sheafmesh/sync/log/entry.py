@@ -76,6 +76,7 @@ class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
     unshared_count: Count = 0  # Of the deleted labels, those that were learned after the departure before them.
     restores_anchor: bool = False  # Whether this snapshot entry omits the deviation from the anchor.
     is_resigning: bool = False  # Whether the sequencer asks for a successor, since a failing link has cut it off.
+    unshared_start: tuple[Count, Count] | None = None  # See `BranchEvidence`.
 
     @property
     def has_sufficient_contributors(self) -> bool:
@@ -102,6 +103,7 @@ class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
             deletion_round,
             self.round,
             progress.displaced_weight,
+            self.unshared_start,
         )
 
 

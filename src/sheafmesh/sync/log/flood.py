@@ -134,6 +134,7 @@ class Flood:
             evidence.unshared_count,
             evidence.deletion_round,
             evidence.displaced_weight,
+            evidence.unshared_start,
         )
 
     def is_known_to(self, peer_id: str) -> bool:

@@ -43,18 +43,25 @@ class Announcement(Message, tag=0, frozen=True, dict=True):
     is_at_head: bool = False  # The sender is a holder that needs no backlog.
     is_pushed: bool = False
     one_way_rounds: Count = 0
-    log_nonce: Count = 0  # `BranchEvidence` defines this field and the next five.
+    log_nonce: Count = 0  # `BranchEvidence` defines this field and the next six.
     present_count: Count = 0
     deleted_count: Count = 0
     unshared_count: Count = 0
     deletion_round: Count = 0
     displaced_weight: Count = 0
+    unshared_start: tuple[Count, Count] | None = None
 
     @cached_property
     def order(self) -> BranchOrder:
         counts = self.present_count, self.deleted_count, self.unshared_count
         evidence = BranchEvidence(
-            self.scaled_evidence_root, self.log_nonce, *counts, self.deletion_round, self.round, self.displaced_weight
+            self.scaled_evidence_root,
+            self.log_nonce,
+            *counts,
+            self.deletion_round,
+            self.round,
+            self.displaced_weight,
+            self.unshared_start,
         )
         return BranchOrder.create(self.origin, evidence, self.support, self.term, self.term_id)
 

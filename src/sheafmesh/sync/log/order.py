@@ -8,6 +8,7 @@ Two branches of one log may have learned from the same labels, and only one may 
 deletion counts for both, except for the labels that a branch has surveyed since, and for *unshared* ones: those
 that the deleting branch learned after it had last lost a holder, which no other branch can have. Nor does it count
 for the absent holders' labels that the deleted ones have *displaced* on that branch alone.
+A backup holds an entry without any holder being lost, so unshared labels do count for the entries that learned them.
 """
 
 from math import isqrt
@@ -21,6 +22,7 @@ class BranchEvidence(NamedTuple):
 
     Every ancestor from an earlier term that has more remaining evidence is from `deletion_round` or before.
     `unshared_count` is a part of `deleted_count`. `present_count` is at least 1 once steps have followed a deletion.
+    `unshared_start` is a term id and a round, after which that term's entries learned the latest unshared labels.
     """
 
     scaled_root: int
@@ -31,6 +33,7 @@ class BranchEvidence(NamedTuple):
     deletion_round: int
     round: int
     displaced_weight: int = 0
+    unshared_start: tuple[int, int] | None = None
 
     def compute_remainder(self, deleted_count: int = 0) -> int:
         """Return the evidence times `UNITS`^2, less the larger of `deleted_count` and this branch's."""
@@ -70,4 +73,7 @@ class BranchOrder(NamedTuple):
         return self._adjust_level(other) > other._adjust_level(self)
 
     def _adjust_level(self, other: "BranchOrder") -> "BranchOrder":
-        return self._replace(evidence_level=self.evidence.compute_level(other.evidence))
+        evidence, start = other.evidence, other.evidence.unshared_start
+        if start and self.term_id == start[0] and start[1] < self.evidence.round <= evidence.deletion_round:
+            evidence = evidence._replace(unshared_count=self.evidence.unshared_count)
+        return self._replace(evidence_level=self.evidence.compute_level(evidence))

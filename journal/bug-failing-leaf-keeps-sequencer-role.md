@@ -23,7 +23,7 @@ holders return after 3 entries or more, it hands its role to one of them. The sc
 ## Cost
 
 A minority with the sequencer takes no step for 11 rounds after a partition, and its contributions of that time are lost.
-[Outages of one or two rounds](bug-short-outages-delay-handover.md) do not move the role. A fleet with 100 contributors is exempt, since its surveys arrive in bursts.
+[Outages of one round](bug-short-outages-delay-handover.md) do not move the role. A fleet with 100 contributors is exempt, since its surveys arrive in bursts.
 
 ## Attempts that failed
 

@@ -21,10 +21,7 @@ def test_sequencer_without_most_labels_takes_no_step_until_the_longest_timeout()
     assert step_counts == [step_counts[0], step_counts[0], step_counts[0] + 4]
 
 
-SHORT_OUTAGE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a handover needs 3 empty entries")
-
-
-@pytest.mark.parametrize("outage_rounds", [3, pytest.param(2, marks=SHORT_OUTAGE)])
+@pytest.mark.parametrize("outage_rounds", [3, 2])
 def test_leaf_hands_its_role_over_after_an_outage_for_which_the_others_have_waited(outage_rounds):
     simulation = create_star(3)
     hub, main, leaf = simulation.hosts.values()
@@ -62,8 +59,9 @@ def test_empty_entries_of_an_outage_add_no_evidence():
         run_round(simulation, round_number)
         progress = get_relay(simulation, sequencer, "radar").state.position.head.fields.progress
         states.append((progress.step_count, progress.evidence))
+    term_id = get_relay(simulation, follower, "radar").state.position.head.term_id
     simulation.blocked_links.clear()
     run_round(simulation, 26)
 
     assert states[0] == states[1]
-    assert simulation.hosts[follower].get_status().counters.get("branch_switches", 0) == 0
+    assert get_relay(simulation, sequencer, "radar").state.position.head.term_id == term_id

@@ -43,7 +43,7 @@ class EntryBuilder:
         self._get_terms = get_terms
         self._pretrained_fraction = pretrained_fraction
         self.lead_entry_count = 0
-        self.is_resigning = False
+        self.is_outage = self.is_resigning = False
         self._generator = generator
         self._node_id = node_id
         self._store = store
@@ -67,7 +67,7 @@ class EntryBuilder:
         mean_lag = compute_fleet_lag(parent, statistics)
         if total is not None:
             weight, contributor_count = total.weight, total.contributor_count
-        progress = statistics.labels.advance_progress(parent.progress, weight)
+        progress = statistics.labels.advance_progress(parent.progress, weight, self.is_outage)
         support_growth = 1 + round(progress.training_fraction * statistics.labels.label_count)
         support = parent.support + (1 + self.lead_entry_count) * support_growth
         min_evidence_level, expected_progress = parent.min_evidence_level, progress

@@ -70,8 +70,11 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
             label_count, holder_weight, stored_weight, sets, withdrawn_weight, holder_weight * is_fresh, recent_weight
         )
 
-    def advance_progress(self, progress: Progress, weight: int) -> Progress:
-        """Return the progress after an entry with this survey, whose contributions have `weight` in all."""
+    def advance_progress(self, progress: Progress, weight: int, is_outage: bool = False) -> Progress:
+        """Return the progress after an entry with this survey, whose contributions have `weight` in all.
+
+        An entry that `is_outage` has discarded its contributions, so it adds no evidence.
+        """
         if weight:
             known_withdrawn_weight = progress.known_withdrawn_weight
             progress = progress.record_step(
@@ -90,7 +93,7 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
         else:
             progress = progress.record_withdrawals(self.withdrawn_weight, self.recent_weight)
             progress = progress.record_departures(self.stored_weight, self.withdrawn_weight, self.recent_weight)
-        return progress.record_labels(self.label_count, is_step=weight > 0)
+        return progress if is_outage else progress.record_labels(self.label_count, is_step=weight > 0)
 
     def remove_withdrawals(self) -> "LabelSummary":
         """Return the summary for another branch than its own, which may not have learned from the withdrawn labels."""

@@ -98,10 +98,13 @@ class Sequencer:
             total = total.average_rounds(1 + min(self._deferred_count, age_rounds))
         self._deferred_count = self._deferred_count + 1 if is_deferred else 0
         outage_entry_count = self._outage_entry_count
-        if self._update_outage(statistics, total.weight if total else 0) and role is Role.SEQUENCER:
+        is_outage = self._update_outage(statistics, total.weight if total else 0)
+        self._builder.is_outage = is_outage and role is Role.SEQUENCER
+        if self._builder.is_outage:
             total = None
         has_outage_ended = not self._outage_entry_count and outage_entry_count < ELECTION.max_partition_timeout_rounds
-        self._builder.is_resigning = has_outage_ended and outage_entry_count >= ELECTION.backup_timeout_rounds
+        # One empty entry can come from a single lost survey.
+        self._builder.is_resigning = has_outage_ended and outage_entry_count > 1
         digest = replay.replica.digest if replay is not None and replay.chain.tip.hash == position.head.hash else None
         self._builder.lead_entry_count = relay.rivals.take_missing_lead()
         entry = self._builder.build_entry(position.head, digest, role is not Role.SEQUENCER, total, statistics, time)

@@ -1,5 +1,7 @@
 """Storage failures. The operation that raised one has changed nothing, unless the message says otherwise."""
 
+import errno
+
 
 class StorageError(Exception):
     """A read or a write failed."""
@@ -52,3 +54,8 @@ class UnknownSampleError(StorageError):
 
     def __init__(self, sample_id: str) -> None:
         super().__init__(f"no stored sample has the id {sample_id!r:.140}")
+
+
+def select_error_type(error: OSError) -> type[StorageError]:
+    """Return the type that reports `error`."""
+    return StorageFullError if error.errno in (errno.ENOSPC, errno.EDQUOT) else StorageError

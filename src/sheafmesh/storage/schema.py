@@ -1,6 +1,5 @@
 """The database format: tables, migrations and checksums."""
 
-import errno
 import sqlite3
 import zlib
 from collections.abc import Iterator
@@ -8,7 +7,7 @@ from contextlib import contextmanager
 
 import msgspec
 
-from sheafmesh.storage.errors import CorruptStorageError, StorageError, StorageFullError
+from sheafmesh.storage.errors import CorruptStorageError, StorageError, StorageFullError, select_error_type
 from sheafmesh.storage.types import ClassList, SampleLayout
 
 DATABASE_FILENAME = "node.sqlite"
@@ -167,5 +166,4 @@ def translate_errors(location: str) -> Iterator[None]:
             raise CorruptStorageError(f"{location} is corrupt: {error}") from error
         raise StorageError(f"{location}: {error}") from error
     except OSError as error:
-        error_type = StorageFullError if error.errno in (errno.ENOSPC, errno.EDQUOT) else StorageError
-        raise error_type(f"{location}: {error}") from error
+        raise select_error_type(error)(f"{location}: {error}") from error

@@ -11,7 +11,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from sheafmesh.config import NodeConfig
-from sheafmesh.storage.errors import StorageError
+from sheafmesh.storage.errors import StorageError, select_error_type
 from sheafmesh.storage.files import sync_path
 
 SLOT_BYTES = 2**14
@@ -61,7 +61,7 @@ class RecordFile:
                 file.flush()
                 os.fdatasync(file.fileno())
         except OSError as error:
-            raise StorageError(f"cannot write {self.path}: {error.strerror}") from error
+            raise select_error_type(error)(f"cannot write {self.path}: {error.strerror}") from error
         self._sequence, self.record = sequence, record
 
 

@@ -9,7 +9,7 @@ import msgspec
 
 from sheafmesh.config import InputError, NodeConfig, Section
 from sheafmesh.mesh.revocation import Revocation
-from sheafmesh.storage.errors import StorageError
+from sheafmesh.storage.errors import select_error_type
 from sheafmesh.storage.files import replace_file, sync_path
 
 REVOCATIONS_FILENAME = "revocations.json"
@@ -57,7 +57,7 @@ def write_revocations(config: NodeConfig, revocations: Sequence[Revocation]) -> 
             replace_file(path, encode_revocations(revocations))
             sync_path(path.parent)
         except OSError as error:
-            raise StorageError(f"cannot write {path}: {error.strerror}") from error
+            raise select_error_type(error)(f"cannot write {path}: {error.strerror}") from error
 
 
 def _list_copy_paths(config: NodeConfig) -> list[Path]:

@@ -30,6 +30,7 @@ from sheafmesh.node.selection import (
     Source,
     SubstituteObservation,
     compare_candidates,
+    count_blend_rounds,
     select_trained_source,
 )
 from sheafmesh.node.substitute_model import ServedLogs, SubstituteFinder, SubstituteModel, estimate_substitute_loss
@@ -148,7 +149,7 @@ class CandidateTrainer:
             if self._local_reliability or is_better:
                 self._local_reliability = result.reliability
         trained = candidates[select_trained_source(selection, local)]
-        served_rows = trained.scored_rows
+        blend_rows = trained.scored_rows
         has_jumped = self._update_retained_model(selection, trained, shared)
         if self._retained is None and selection.trained_source is trained.source is Source.LOCAL:
             has_jumped = self._retain_earlier_tasks(earlier_tasks, trained, shared.round)
@@ -160,7 +161,7 @@ class CandidateTrainer:
             result = self._retained.fit_heads(shared, selection.evidence)
             candidates[Source.RETAINED] = self._create_candidate(Source.RETAINED, result)
             records[Source.RETAINED] = self._retained.encode_records()
-            blend_scores, served_rows = score_blend(self._tasks, served_rows, candidates[Source.RETAINED].scored_rows)
+            blend_scores, blend_rows = score_blend(self._tasks, blend_rows, candidates[Source.RETAINED].scored_rows)
             retained = self._compare_retained(trained, candidates[Source.RETAINED], self._retained)
         if not selection.is_rollout_open and (found := self._substitutes.find_model(served, shared.round)):
             frozen, is_attested = found
@@ -181,6 +182,7 @@ class CandidateTrainer:
         observation = Observation(evidence, local, retained, has_jumped, substitute, loss_points, is_fetched, adopted)
         observation = observation._replace(unblended_tasks=self._retained.excluded_tasks if self._retained else ())
         sheaf_state = shared.sheaf_state if trained.source is Source.SHARED else b""
+        served_rows = blend_rows if count_blend_rounds(selection, observation) else trained.scored_rows
         current = CurrentModel(trained, served_rows, self._definition, evidence, sheaf_state)
         if selection.is_rollout_open and self._retained:
             candidate = candidates[Source.RETAINED]

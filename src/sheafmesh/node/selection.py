@@ -259,6 +259,25 @@ def select_candidate(previous: Selection, observation: Observation, mesh: MeshSt
         if not _is_rollout_finished(rollout, observation, retained, mesh):
             return rollout
         has_jumped |= retained.is_undone and retained.is_blend
+    # A substitute may be needed again if the holders reject the log later.
+    is_final = previous.is_rollout_open and (previous.is_promoted or not previous.is_substitute)
+    is_compared = previous.passed_round_count + 1 >= SELECTION.passed_round_count
+    return Selection(
+        trained_source=trained_source,
+        pinned_round=previous.pinned_round,
+        blend_round_count=count_blend_rounds(previous, observation._replace(has_jumped=has_jumped)),
+        unblended_tasks=observation.unblended_tasks,
+        evidence=dict(observation.evidence),
+        has_finished_rollout=previous.has_finished_rollout or is_final,
+        pre_trial_digests=previous.pre_trial_digests if previous.is_promoted or not is_final else {},
+        older_pre_trial_digests=() if is_final and is_compared else previous.older_pre_trial_digests,
+    )
+
+
+def count_blend_rounds(previous: Selection, observation: Observation) -> int:
+    """Return the `blend_round_count` of a round's choice without an open rollout."""
+    trained_source = select_trained_source(previous, observation.local)
+    retained, has_jumped = observation.retained, observation.has_jumped
     has_jumped |= previous.blend_round_count > 0 and previous.unblended_tasks != observation.unblended_tasks
     blend_round_count = SELECTION.blend_round_count if has_jumped else previous.blend_round_count - 1
     gain = retained.gains[0] if retained else Comparison()
@@ -266,20 +285,7 @@ def select_candidate(previous: Selection, observation: Observation, mesh: MeshSt
     has_further_task = bool(observation.unblended_tasks) and trained_source is Source.LOCAL
     is_worse = gain.is_probably_negative or (has_further_task and gain.points < 0)
     is_extended = previous.blend_round_count > 0 and is_worse
-    # A substitute may be needed again if the holders reject the log later.
-    is_final = previous.is_rollout_open and (previous.is_promoted or not previous.is_substitute)
-    is_compared = previous.passed_round_count + 1 >= SELECTION.passed_round_count
-    is_blended = retained and gain.points <= gain.margin
-    return Selection(
-        trained_source=trained_source,
-        pinned_round=previous.pinned_round,
-        blend_round_count=max(blend_round_count, int(is_extended)) if is_blended else 0,
-        unblended_tasks=observation.unblended_tasks,
-        evidence=dict(observation.evidence),
-        has_finished_rollout=previous.has_finished_rollout or is_final,
-        pre_trial_digests=previous.pre_trial_digests if previous.is_promoted or not is_final else {},
-        older_pre_trial_digests=() if is_final and is_compared else previous.older_pre_trial_digests,
-    )
+    return max(blend_round_count, int(is_extended)) if retained and gain.points <= gain.margin else 0
 
 
 def change_encoders(previous: Selection, digests: dict[str, str]) -> Selection:

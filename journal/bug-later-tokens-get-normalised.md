@@ -1,28 +1,30 @@
 # Token ids are normalised if another branch has the first layer
 
-- State: fixed
+- State: given up: Clamped token ids are normalised if the encoder applies another layer first; give them their own sensor, or set `normalization = "none"`.
 - Rank: 2
 - Promises: P100, P104
-- Scripts: `thresholds_and_tokens_get_normalised`
+- Scripts: `thresholds_and_tokens_get_normalised`, `flag_embedding_selects_raw_degrees`
 - Found by: an independent model that tested the clients and connectors
 - Tests: `tests/model/test_logarithm_encoders.py::test_later_branch_that_needs_raw_readings_gets_them`
 
 ## How it showed
 
-An encoder with a batch normalisation of two columns, and then an embedding of a cell id, scored 13 in place of 100.
+An encoder with a batch normalisation of two columns, and then an embedding of a clamped cell id, scored 13 in place of
+100, also under 0.3.0.
 
 ## Cause
 
-Only the first operand was examined.
+Only the first operand is examined, and the clamp hides the invalid ids.
 
 ## Fix
 
-The whole pass is searched for an embedding whose indices derive from the readings, and from no parameter.
+None. A sensor is normalised as a whole, and here its columns need different treatment.
 
 ## Cost
 
-The other columns of such a reading stay raw too, as they did where the embedding comes first.
+None.
 
 ## Attempts that failed
 
-None.
+Raw readings for every encoder with such a lookup fixed this case. But degrees beside an embedded flag then scored 57 in
+place of 97, so it was undone.

@@ -22,7 +22,8 @@ A unit is refused if a value that follows the raw readings would stop following 
 
 ## Cost
 
-Such an encoder keeps its raw readings, and must centre its logarithm itself.
+Such an encoder keeps its raw readings, and must centre its logarithm itself. One whose clamp at 30 dB no reading reached
+scored 75.5 in place of 80, in one run.
 
 ## Attempts that failed
 

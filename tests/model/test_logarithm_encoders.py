@@ -160,12 +160,17 @@ class RangeThreshold(SecondBranchTokens):
         return self.layer(readings[:, 1:]) * (1 + (readings[:, :1] > 10))
 
 
+TOKENS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-later-tokens-get-normalised.md")
 THRESHOLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-threshold-gets-normalised.md")
 
 
 @pytest.mark.parametrize(
     ("encoder", "is_raw"),
-    [(SecondBranchTokens, True), (LearnedTokens, False), pytest.param(RangeThreshold, True, marks=THRESHOLD)],
+    [
+        pytest.param(SecondBranchTokens, True, marks=TOKENS),
+        (LearnedTokens, False),
+        pytest.param(RangeThreshold, True, marks=THRESHOLD),
+    ],
 )
 def test_later_branch_that_needs_raw_readings_gets_them(encoder, is_raw):
     config, samples = build_radar_config(encoder), create_samples(4)

@@ -21,7 +21,6 @@ FIRST_FORMAT_VERSION = 4
 _OUTPUT_ROW_COUNT = 8
 _MIN_SIGNAL = 1e-20  # Above the rounding errors of a constant column.
 _ARITHMETIC_NAMES, _LOGARITHM_NAMES = ("add", "sub", "mul", "div"), ("log", "log1p", "log2", "log10")
-_EMBEDDING_NAMES = ("embedding", "embedding_bag", "_embedding_bag", "_embedding_bag_forward_only")
 # A bounded function of any readings looks well scaled, even if it is nearly constant or varies like a hash. So raw
 # readings must also keep this fraction of the normalised ones' signal.
 MIN_SIGNAL_FRACTION = 0.1
@@ -43,7 +42,7 @@ def needs_raw_readings(encoder: nn.Module, raw: Tensor, normalized: Tensor, is_r
     normalized_operand = _find_first_operand(encoder, normalized)
     if normalized_operand is None:
         return False
-    if not _is_valid(normalized_operand, normalized) or _trace_inputs(encoder, raw, is_complete=True).has_tokens:
+    if not _is_valid(normalized_operand, normalized):
         return True
     if not _has_finite_outputs(encoder, normalized) and _has_finite_outputs(encoder, raw):
         return True
@@ -151,7 +150,6 @@ class _OperandFinder(TorchDispatchMode):  # type: ignore[no-untyped-call]
         self.divisor: Tensor | None = None  # Of the operand, if it is large.
         self.result_magnitude = 0.0  # The mean of the operator that takes the operand.
         self.is_logarithm = False
-        self.has_tokens = False  # Whether an embedding is indexed by values that no parameter has changed.
         self._is_complete = is_complete
         self._from_trainable = index_tensors(
             [item for item in encoder.parameters() if item.requires_grad and not (is_complete or _is_large(item))]
@@ -173,8 +171,6 @@ class _OperandFinder(TorchDispatchMode):  # type: ignore[no-untyped-call]
             if get_address(tensor) in (self._from_inputs if tensor.is_floating_point() else self._from_values)
         ]
         name = func.overloadpacket.__name__.rstrip("_")
-        if name in _EMBEDDING_NAMES and (address := get_address(args[1])) in self._from_values:
-            self.has_tokens |= address not in self._from_parameters
         has_parameter = any(item in self._from_parameters and item not in self._from_inputs for item in addresses)
         is_scaling = name in _ARITHMETIC_NAMES and addresses.isdisjoint(self._from_trainable)
         if is_first_layer := bool(operands) and has_parameter and not is_scaling and self.operand is None:

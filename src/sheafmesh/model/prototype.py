@@ -109,6 +109,7 @@ def build_prototype(field_name: str, definition: EncoderDefinition, embedding_si
     try:
         if version > 3:
             _initialize_zero_output_layer(module, inputs)
+            _convert_changing_parameters(module, frozen_layers, inputs)
         prototype = _probe_module(module, frozen_layers, pretrained_layers, inputs, version, is_factorized, definition)
         prototype = _add_split(prototype, inputs, _create_probe(definition, _PROBE_ROW_COUNT + 2, PROBE_LENGTH + 1))
         with torch.no_grad():
@@ -155,6 +156,26 @@ def _initialize_zero_output_layer(module: nn.Module, inputs: Tensor) -> None:
         if not outputs[0].equal(outputs[1]) or (outputs.any() and not old_outputs.any()):
             return
         matrix.zero_()
+
+
+@torch.no_grad()
+def _convert_changing_parameters(module: nn.Module, frozen_layers: tuple[str, ...], inputs: Tensor) -> None:
+    """Make a buffer of each parameter without gradients that a training pass changes, such as a moving average."""
+    if all(parameter.requires_grad for parameter in module.parameters()):
+        return
+    trained = copy_module(module)
+    set_training_mode(trained, frozen_layers)
+    parameters = dict(trained.named_parameters(remove_duplicate=False))
+    old_values = {name: parameter.data for name, parameter in parameters.items()}
+    for parameter in trained.parameters():
+        parameter.data = parameter.data.clone()
+    with torch.random.fork_rng(devices=[]):  # The initial weights depend on the generator's later values.
+        trained(inputs.clone())
+    for path, parameter in parameters.items():
+        if not parameter.requires_grad and not parameter.to_dense().allclose(old_values[path].to_dense()):
+            layer_name, _, name = path.rpartition(".")
+            delattr(layer := get_layer(module, layer_name), name)
+            layer.register_buffer(name, old_values[path])
 
 
 def _convert_sparse_buffers(module: nn.Module) -> None:

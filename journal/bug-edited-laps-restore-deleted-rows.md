@@ -5,7 +5,7 @@
 - Promises: P36, P89
 - Scripts: `edited_route_log_restores_deleted`
 - Found by: an independent model that tested storage
-- Tests: `tests/storage/test_file_versions.py::test_log_of_exact_laps_adds_only_its_edited_and_later_rows`
+- Tests: `tests/storage/test_file_versions.py::test_log_of_exact_laps_adds_only_its_edited_and_later_rows`, `tests/storage/test_file_versions.py::test_log_of_exact_laps_is_recognised_after_another_version_has_added_rows`
 
 ## How it showed
 
@@ -20,7 +20,8 @@ after the edited one were compared only with the samples after its own, which wa
 ## Fix
 
 The file's first rows are paired where the longest run of them is. Rows of a grown file that were sent before, and added
-no sample then, are paired with any free sample of its recording.
+no sample then, are paired with any free sample of its recording. Without other proof, a file that starts with an
+outdated version of most of a recording, with more than two distinct rows, is a version too.
 
 ## Cost
 

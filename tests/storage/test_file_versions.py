@@ -206,3 +206,23 @@ def test_repeated_file_is_no_correction_of_another_whose_unlabelled_rows_were_de
     count_added(store, SampleBatch(build_file(position=[1.0], radar=[np.nan], camera=[2.0]).inputs, {}))
     delete_rows(store, slice(1, None, 3))
     assert count_added(store, file) == 0
+
+
+def create_store_of_laps():
+    """Return a store with 400 of 450 rows of exact laps, the first 50 deleted, and those rows."""
+    store, log = MemoryStore(), build_file(position=np.arange(450) % 20)
+    count_added(store, log.select_rows(slice(400)))
+    delete_rows(store, slice(50))
+    return store, log
+
+
+def test_log_of_exact_laps_is_recognised_after_another_version_has_added_rows():
+    store, log = create_store_of_laps()
+    count_added(store, log.select_rows(np.r_[:100:2, 100:400]))
+    assert count_added(store, log) == 50
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the later laps equal the first ones")
+def test_log_of_exact_laps_with_a_thinned_start_adds_nothing():
+    store, log = create_store_of_laps()
+    assert count_added(store, log.select_rows(np.r_[:100:2, 100:400])) == 0

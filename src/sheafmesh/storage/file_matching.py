@@ -267,7 +267,7 @@ class _FileMatcher:
                 return {row_count - 1: recording.id}
         return {}
 
-    def _pair_own_samples(self, recording: _Recording) -> tuple[int, Pairs]:
+    def _pair_own_samples(self, recording: _Recording, accepts_outdated: bool = False) -> tuple[int, Pairs]:
         """Return the length of the longest prefix of the file that added samples to `recording`, and their pairs."""
         pairs: Pairs = {}
         row_count, has_added_arrays = 0, False
@@ -278,7 +278,7 @@ class _FileMatcher:
                 pairs[origin.row], row_count = position, max(row_count, source_count)
                 has_added_arrays |= sum(sample.history.first_array_counts) < self._array_count
         # A new file may start as an outdated version did, or as one with fewer arrays.
-        is_grown = recording.size - 1 in pairs.values() and not has_added_arrays
+        is_grown = (accepts_outdated or recording.size - 1 in pairs.values()) and not has_added_arrays
         return (row_count, pairs) if is_grown or row_count == self._row_count else (0, {})
 
     def _find_spanned_recordings(self, version_row_count: int) -> list[_Version]:
@@ -306,7 +306,13 @@ class _FileMatcher:
         pairs = recording.alignment.pair_whole_file() or recording.alignment.pair_whole_recording(0)
         if pairs and (is_repeat or not self._adds_sensor(recording)):
             return pairs, min(pairs.values())
-        return recording.alignment.find_version()
+        if (version := recording.alignment.find_version())[0]:
+            return version
+        # Only a short or nearly constant version is also the start of new files.
+        _, pairs = self._pair_own_samples(recording, accepts_outdated=True)
+        keys = self._get_file_keys(recording.comparison).keys
+        is_distinctive = 2 * len(pairs) > recording.size and len({keys[row] for row in pairs}) > 2
+        return (pairs, min(pairs.values())) if is_distinctive else version
 
     def _match_gaps(self, recording: _Recording, first_position: int) -> None:
         """Pair a version's other rows with the samples next to their neighbours', or else as moved rows, unless new."""

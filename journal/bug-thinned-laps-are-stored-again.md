@@ -23,4 +23,4 @@ Only the second step is fixed, and stores 50 (journal/bug-edited-laps-restore-de
 
 ## Attempts that failed
 
-None was made for the first step. Pairing the last laps in place of the first would move the fault to a thinned end.
+Pairing the last laps in place of the first fixed this case, but stored 40 rows of a thinned end again.

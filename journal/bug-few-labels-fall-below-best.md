@@ -29,8 +29,24 @@ the attempts that failed. An average limits a loss and does not rule one out.
 | 62033 | 3.2 | The current model of a node with 54 labels loses 7 points, of which its members recover 3. |
 | 34 | 3.4 | The F1 of a node with 12 labels moves between 33 and 45 in the five rounds before its first member, near chance. It passed at fcd39c9 with a lower start, and failed at 22344a2. |
 | 62029 | 2.0 | A node with 1,926 labels takes no member, and its score falls while its leave-one-out error falls too. |
+| 62073 | 3.5 | The members of a node with 44 labels fade with its kernel heads. The sheaf's pull then adds 6 points in rounds 18 and 20, and none after round 30. |
+| 62108 | 2.1 | The F1 of a node with 51 labels peaks at 64.5 and settles at 61, while its leave-one-out error does not rise. |
 
-Fleets 62073 and 62108 were not traced. Earlier or heavier members would [withhold more of a real gain](bug-earlier-models-withhold-gain.md), which the same few rows cannot show either.
+These have no common cause that a node could observe. Earlier or heavier members would [withhold more of a real gain](bug-earlier-models-withhold-gain.md), which the same few rows cannot show either.
+
+## Attempts that failed
+
+Each removes a rule and changes no constant. The first three columns give the worst loss in the fleets that suggested it.
+
+| change | 62029 | 62033 | 62073 | failing unused fleets, of 71000 to 71029 |
+| --- | --- | --- | --- | --- |
+| None | 2.0 | 3.2 | 3.5 | 71011 by 2.6 and 71026 by 3.3 |
+| The held-out rows do not lower the members' weight | 2.0 | 2.8 | 3.6 | not run |
+| Members do not fade with the kernel heads | 2.0 | 3.2 | passes | the same two, by as much |
+| That, and large nodes take members too | not run | not run | not run | the same two, by as much |
+| All three | passes | 2.8 | passes | not run |
+
+None was kept. The mean final score of the 148 unused nodes moved by at most 0.05, and members that never fade [cost a large fleet 0.4 points](ensemble.md).
 
 ## A related report
 

@@ -4,7 +4,7 @@ The steps are taken for the shared encoders anyway. A second kernel head on thei
 learned from this node, and costs no bytes and no privacy (journal/kernel-head.md).
 """
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 import numpy as np
 import torch
@@ -56,10 +56,12 @@ def average_steps(
     start_weights: Mapping[str, FloatArray],
     deltas: Mapping[str, FloatArray],
     progress: HeadProgress,
+    unused_sensors: Collection[str],
 ) -> dict[str, FloatArray]:
     """Return the entries that follow those of `private`, or none if its heads are linear.
 
-    Without `deltas`, as in a frozen model, the stored weights remain.
+    Without `deltas`, as in a frozen model, the stored weights remain. `unused_sensors` have no readings, so their
+    weights are not averaged, and their movement is not measured.
     """
     is_linear = PROGRESS_KEY in private and not has_kernel_head(private)
     if is_linear or sum(map(len, served.values())) > MAX_PARAMETER_COUNT:
@@ -71,6 +73,9 @@ def average_steps(
     scale = np.float32(min(DELTA_SCALE * progress.unexplained_fraction, MAX_DELTA_SCALE))
     arrays: dict[str, FloatArray] = {}
     for sensor, key in keys.items():
+        if sensor in unused_sensors:
+            arrays[key] = start_weights[sensor].astype("float16")
+            continue
         average = stepped = start_weights[sensor] + scale * deltas.get(sensor, 0)
         if is_stored:
             average = private[key] + progress.rate * (stepped - private[key])

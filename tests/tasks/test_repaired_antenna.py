@@ -99,6 +99,11 @@ def test_rows_from_a_part_of_a_removed_obstacle_cancel_its_correction(newest_pha
     assert measure_correction(0.3, [(-1, 1, 600, 0), (-1, 1, 200, 1), *newest_phases], has_sketches=True) == 0
 
 
+@pytest.mark.parametrize("newest_phases", [[(0.8, 0.9, 20, 0)], [(0.7, 1, 10, 0), (0.6, 0.7, 20, 0)]])
+def test_rows_from_a_part_of_a_removed_small_obstacle_cancel_its_correction(newest_phases):
+    assert measure_correction(0.7, [(-1, 1, 600, 0), (0.7, 1, 150, 1), *newest_phases], has_sketches=True) == 0
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the residual head adapts to many rows of one spot")
 def test_further_rows_from_one_spot_of_a_removed_obstacle_restore_no_correction():
     assert measure_correction(0.3, [(-1, 1, 600, 0), (-1, 1, 200, 1), (0.6, 0.62, 100, 0)], has_sketches=True) == 0

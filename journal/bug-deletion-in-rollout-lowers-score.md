@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 3
 - Promises: P63, P140
-- Scripts: `deletion_in_rollout_lowers_score`
+- Scripts: `deletion_in_rollout_lowers_score`, `restart_after_deletion_in_rollout`
 - Found by: an independent model that tested changes and upgrades
 - Tests: `tests/node/test_retained_withdrawals.py`
 
@@ -24,4 +24,8 @@ is stored with their heads. In four runs of the script, the nodes lost 0.4 to 0.
 
 ## Cost
 
-Each frozen model trains for seven rounds after a withdrawal, not one. A restart in those rounds ends them early.
+Each frozen model trains for seven rounds after a withdrawal, not one.
+
+## Attempts that failed
+
+The first version counted those rounds in memory, so a restart in them brought the whole loss back. The heads' stored age now decides.

@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 import numpy as np
+import pytest
 
 from sheafmesh.model.state import TrainingPlan
 from sheafmesh.node.checkpoint import encode_retained_model
@@ -24,31 +25,41 @@ def create_retained_model(model):
     return RetainedModel(CONFIG, encode_retained_model(saved, b""))
 
 
-def run_rounds(model, retained, samples):
+def run_rounds(model, retained, samples, round_count=ROUND_COUNT):
     """Return the models of a trainer that continues `model`, and of `retained`."""
     trainer = create_trainer(CONFIG, samples)
-    for number in range(ROUND_COUNT):
+    for number in range(round_count):
         result = trainer.train_round(model.encoders, model.private, None)
         shared = SharedRound(number, result, model.encoders, TrainingPlan(), trainer.buffer, LabelCoupler({}), b"", ())
         model, frozen = result.model, retained.fit_heads(shared, {}).model
     return model, frozen
 
 
-def run_deletion():
+def run_deletion(round_count=ROUND_COUNT):
     """Return the remaining samples, the RETAINED candidate, and the result of `run_rounds` after one deletion."""
     samples = render_samples(CONFIG, 60)
     model = train_model(CONFIG, samples, 20)
     remaining = replace(samples.select_rows(slice(1, None)), is_replacement=True, withdrawn_count=1)
     retained = create_retained_model(model)
-    return remaining, retained, run_rounds(model, retained, remaining)
+    return remaining, retained, run_rounds(model, retained, remaining, round_count)
+
+
+def assert_settled(models):
+    expected, actual = (np.linalg.norm(item.private["stepped/position"] - item.encoders["position"]) for item in models)
+    assert expected / 1.5 < actual < 1.5 * expected
 
 
 def test_stepped_weights_settle_after_a_deletion():
-    _, _, models = run_deletion()
+    assert_settled(run_deletion()[2])
 
-    expected, actual = (np.linalg.norm(item.private["stepped/position"] - item.encoders["position"]) for item in models)
 
-    assert expected / 1.5 < actual < 1.5 * expected
+@pytest.mark.parametrize("opens_rollout", [False, True])
+def test_stepped_weights_settle_if_a_restart_follows_the_deletion(opens_rollout):
+    samples, retained, (model, _) = run_deletion(round_count=1)
+
+    restarted = create_retained_model(model) if opens_rollout else RetainedModel(CONFIG, retained.encode_records())
+
+    assert_settled(run_rounds(model, restarted, samples))
 
 
 def test_restart_after_an_earlier_deletion_keeps_the_stepped_weights():

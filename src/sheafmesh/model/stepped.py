@@ -15,7 +15,7 @@ from sheafmesh.model.kernel_head import STEPPED_KEY_PREFIX, has_kernel_head
 from sheafmesh.model.layers import sketch_rows
 from sheafmesh.model.mixing import MEMORISED_LABEL_COUNT
 from sheafmesh.model.parameters import LIMITS
-from sheafmesh.model.progress import PROGRESS_KEY, HeadProgress
+from sheafmesh.model.progress import AVERAGED_ROUND_COUNT, PROGRESS_KEY, HeadProgress
 from sheafmesh.model.rows import SensorRows
 from sheafmesh.model.scheduling import Scheduler
 from sheafmesh.model.state import RowIndices
@@ -34,6 +34,12 @@ MAX_PARAMETER_COUNT = 2**19
 
 def has_stepped_weights(private: Mapping[str, FloatArray]) -> bool:
     return any(key.startswith(STEPPED_KEY_PREFIX) for key in private)
+
+
+def are_steps_settling(private: Mapping[str, FloatArray]) -> bool:
+    """Return whether `private` has stepped weights that started anew under `AVERAGED_ROUND_COUNT` rounds ago."""
+    is_recent = PROGRESS_KEY in private and int(private[PROGRESS_KEY][0]) < AVERAGED_ROUND_COUNT
+    return is_recent and has_stepped_weights(private)
 
 
 def measure_movement(private: Mapping[str, FloatArray], served: Mapping[str, FloatArray], label_count: float) -> float:

@@ -92,7 +92,7 @@ class _Member(RetainedModel):
 
     def __init__(self, config: NodeConfig, saved: SavedMember) -> None:
         super().__init__(config, checkpoint.encode_retained_model(saved.model, saved.sheaf_state))
-        self.saved = saved
+        self.saved, self._is_restored = saved, saved.restored_label_count > 0
         self.candidate: Candidate
         self.provisional_source: Source | None = None
         self._drift: DriftState | None = None
@@ -101,7 +101,7 @@ class _Member(RetainedModel):
         """Fit the heads unless the rows and their correction are those of the last call, and no steps are due."""
         previous, self._drift = self._drift, drift
         is_changed = previous is None or previous.rows != drift.rows or previous.correction is not drift.correction
-        if is_changed or self._due_step_round_count:
+        if is_changed or self._has_due_steps(shared.buffer):
             self.candidate = create_candidate(Source.RETAINED, self.fit_heads(shared, self.saved.evidence))
             model = SavedModel.create(self.saved.model.round, self.definition, self.candidate.model)
             self.saved = self.saved._replace(model=model)

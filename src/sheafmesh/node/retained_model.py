@@ -19,9 +19,8 @@ from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import SampleBuffer
 from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.kernel_head import STEPPED_KEY_PREFIX
-from sheafmesh.model.progress import AVERAGED_ROUND_COUNT
 from sheafmesh.model.state import LogEvidence, TrainingPlan, TrainingResult
-from sheafmesh.model.stepped import has_stepped_weights
+from sheafmesh.model.stepped import are_steps_settling
 from sheafmesh.model.trainer import Trainer, has_new_withdrawals
 from sheafmesh.model.validation import ScoredRows, TaskScore, estimate_score
 from sheafmesh.node import checkpoint
@@ -62,7 +61,7 @@ class RetainedModel:
         self._records = checkpoint.encode_retained_model(saved, b"")
         self._load_sheaf(records[checkpoint.RETAINED_SHEAF_RECORD])
         self._trainer: Trainer | None = None
-        self._due_step_round_count = 0
+        self._is_restored = False  # Whether it has returned from a backup without its stepped weights.
         self.adopted_evidence: dict[str, int] = {}
         self.excluded_tasks: tuple[str, ...] = ()
 
@@ -146,16 +145,15 @@ class RetainedModel:
         self._records = checkpoint.encode_retained_model(saved, self._sheaf_state)
 
     def _plan_round(self, buffer: SampleBuffer, evidence: Mapping[str, int]) -> TrainingPlan:
-        """After a withdrawal, the stepped weights start anew. A first round's are too distant, so more are averaged."""
-        private, is_frozen = self._model.private, False
-        if not private or has_new_withdrawals(private, buffer):
-            self._due_step_round_count = AVERAGED_ROUND_COUNT
-        elif self._due_step_round_count and has_stepped_weights(private):
-            self._due_step_round_count -= 1
-        else:
-            self._due_step_round_count, is_frozen = 0, True
         logs = {sensor: LogEvidence(count, count) for sensor, count in evidence.items()}
-        return TrainingPlan(is_frozen=is_frozen, evidence=logs)
+        return TrainingPlan(is_frozen=not self._has_due_steps(buffer), evidence=logs)
+
+    def _has_due_steps(self, buffer: SampleBuffer) -> bool:
+        """After a withdrawal, the stepped weights start anew. A first round's are too distant, so more are averaged."""
+        private = self._model.private
+        if not private or has_new_withdrawals(private, buffer):
+            return True
+        return (self._is_restored or buffer.withdrawn_row_count > 0) and are_steps_settling(private)
 
 
 def score_blend(

@@ -3,9 +3,9 @@
 - State: fixed
 - Rank: 2
 - Promises: P100, P104
-- Scripts: `logarithm_unit_saturates_clamp`
+- Scripts: `logarithm_unit_saturates_clamp`, `unreached_clamp_disables_logarithm_unit`
 - Found by: an independent model that tested the clients and connectors
-- Tests: `tests/model/test_logarithm_encoders.py::test_unit_does_not_move_peaks_into_a_clamp`
+- Tests: `tests/model/test_logarithm_encoders.py::test_unit_does_not_move_peaks_into_a_clamp`, `tests/model/test_logarithm_encoders.py::test_encoder_with_a_clamp_is_centred_below_it`
 
 ## How it showed
 
@@ -18,13 +18,12 @@ That also excused the peaks.
 
 ## Fix
 
-A unit is refused if a value that follows the raw readings would stop following them, within a further factor of 1,024.
+The unit is raised until every value that follows the raw readings still follows them.
 
 ## Cost
 
-Such an encoder keeps its raw readings, and must centre its logarithm itself. One whose clamp at 30 dB no reading reached
-scored 75.5 in place of 80, in one run.
+If that unit no longer centres the logarithm, the encoder keeps its raw readings. A higher peak can change the unit again.
 
 ## Attempts that failed
 
-None.
+Refusing the unit within 30 dB of a clamp took an encoder whose clamp no reading reached from 78 to between 38 and 69.

@@ -140,6 +140,18 @@ def test_unit_does_not_move_peaks_into_a_clamp(has_earlier_fit):
     assert stage(readings).max() < 100
 
 
+@pytest.mark.parametrize("peak_factor", [1, 20])
+def test_encoder_with_a_clamp_is_centred_below_it(peak_factor):
+    config, samples = build_radar_config(ClampedEncoder), create_samples(-20)
+    samples.inputs["radar"][:, 3] *= peak_factor
+
+    stage = InputStage(config, "radar", fit_input_stages(config, samples, {}).get("input/radar"))
+
+    readings = stage(torch.from_numpy(samples.inputs["radar"]))
+    assert readings.log().mean().abs() < 5
+    assert (readings > 100).float().mean() < 0.001
+
+
 class SecondBranchTokens(nn.Module):
     def __init__(self, input_shape, embedding_size):
         super().__init__()

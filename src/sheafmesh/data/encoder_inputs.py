@@ -30,8 +30,8 @@ PERTURBATION_FRACTION = 0.02
 MIN_CONSTANT_MAGNITUDE = 8.0
 # A change is an offset if it is within this many deviations of its median, in that fraction of the values.
 MAX_OFFSET_DEVIATION, MIN_OFFSET_FRACTION = 0.1, 0.9
-# A unit must keep the readings this factor below a clamp's maximum, since later peaks may be higher.
-CLAMP_HEADROOM = 2.0**10
+# Where it can, a unit keeps the probed readings this factor below a clamp's maximum, since other rows may be higher.
+CLAMP_HEADROOM = 16.0
 
 
 def needs_raw_readings(encoder: nn.Module, raw: Tensor, normalized: Tensor, is_raw_well_scaled: bool) -> bool:
@@ -97,7 +97,8 @@ def choose_logarithm_unit(encoder: nn.Module, raw: Tensor, current_unit: float) 
         return 1.0
     is_finite = finder.operand.isfinite()
     median_unit = float(raw.abs().nanmedian().log2().round().exp2())
-    for unit in (current_unit, 1.0, median_unit):
+    new_units = [_raise_unit_above_clamp(encoder, raw, median_unit, headroom) for headroom in (CLAMP_HEADROOM, 1)]
+    for unit in (current_unit, 1.0, *new_units):
         shifted = _trace_inputs(encoder, raw / unit, is_complete=True)
         if (
             shifted.operand is None
@@ -105,7 +106,7 @@ def choose_logarithm_unit(encoder: nn.Module, raw: Tensor, current_unit: float) 
             or shifted.operand.shape != is_finite.shape
         ):
             continue
-        if unit < 1 and _reaches_clamp(encoder, raw, CLAMP_HEADROOM / unit):
+        if 0 < unit < 1 and _reaches_clamp(encoder, raw, 1 / unit):
             continue
         values, raw_values = shifted.operand[is_finite], finder.operand[is_finite]
         if len(values) > 1 and values.mean().abs() <= frames.PARAMETERS.max_magnitude * values.std().clamp(min=1):
@@ -114,6 +115,12 @@ def choose_logarithm_unit(encoder: nn.Module, raw: Tensor, current_unit: float) 
             if unit == current_unit or (is_offset and shifted.result_magnitude <= finder.result_magnitude):
                 return unit
     return 1.0
+
+
+def _raise_unit_above_clamp(encoder: nn.Module, raw: Tensor, unit: float, headroom: float) -> float:
+    while 0 < unit < 1 and _reaches_clamp(encoder, raw, headroom / unit):
+        unit *= 2
+    return unit
 
 
 def _reaches_clamp(encoder: nn.Module, raw: Tensor, gain: float) -> bool:

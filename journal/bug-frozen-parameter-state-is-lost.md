@@ -1,9 +1,9 @@
 # A moving average in a parameter without gradients is neither stored nor kept apart
 
 - State: fixed
-- Rank: 2
+- Rank: 1
 - Promises: P29, P37, P104, P148, P149
-- Scripts: `frozen_parameter_state_is_lost`
+- Scripts: `frozen_parameter_state_is_lost`, `momentum_encoder_state_is_lost`, `averaged_weights_are_lost_or_stop`, `frozen_running_maximum_is_lost`, `constrained_backbone_becomes_shared`
 - Found by: an independent model that tested the clients and connectors
 - Tests: `tests/model/test_moving_averages.py::test_later_training_does_not_change_a_stored_model`
 
@@ -17,7 +17,8 @@ Only buffers were probed for changes, and all copies of an encoder share the mem
 
 ## Fix
 
-A parameter without gradients that a training pass changes becomes a buffer.
+A parameter without gradients is treated as a buffer if a training pass after the first changes it. Those passes have
+changed trainable parameters, and one has large readings. A change that only a later step makes is still missed.
 
 ## Cost
 
@@ -25,4 +26,6 @@ It changes the layout, so it [needs `format_version = 4`](bug-existing-fleet-kee
 
 ## Attempts that failed
 
-None.
+Converting it into a buffer removed it from `parameters()`, over which a momentum encoder iterates. A pass with the initial parameters
+missed such an encoder's copy, which then scored 13 after a restart, in place of 86. A single pass also missed a running
+maximum, and shared a frozen layer that has a weight constraint.

@@ -143,8 +143,10 @@ class Encoder:
         views = self.prototype.weight_map.get_views(changes)
         for slot, layer, view, bound_view in zip(self._slots, self._layers, views, self._bound_views, strict=True):
             is_cache = f"{slot.layer}.{slot.name}".removeprefix(".") in self.prototype.cache_names
-            if not slot.is_parameter and layer.training and not is_cache:
-                torch.sub(slot.encode_tensor(getattr(layer, slot.name)), bound_view, out=view)
+            tensor = getattr(layer, slot.name)
+            # A momentum copy is a frozen layer, whose parameters another layer changes.
+            if not slot.is_parameter and (layer.training or isinstance(tensor, nn.Parameter)) and not is_cache:
+                torch.sub(slot.encode_tensor(tensor), bound_view, out=view)
         return changes
 
 

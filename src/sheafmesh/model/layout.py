@@ -144,13 +144,12 @@ def assign_slots(
             name: tensor for name, tensor in layer.named_parameters(recurse=False) if tensor.requires_grad
         }
         prefix = f"{layer_name}." if layer_name else ""
-        tensors |= {
-            name: tensor for name, tensor in layer.named_buffers(recurse=False) if prefix + name in buffer_names
-        }
+        state = [*layer.named_buffers(recurse=False), *layer.named_parameters(recurse=False)]
+        tensors |= {name: tensor for name, tensor in state if prefix + name in buffer_names}
         for name, tensor in tensors.items():
             if id(tensor) in slots or not (tensor.numel() or has_empty_slots):
                 continue
-            is_parameter = isinstance(tensor, nn.Parameter)
+            is_parameter = isinstance(tensor, nn.Parameter) and tensor.requires_grad
             is_variance = not is_parameter and "var" in name and bool((tensor >= 0).all())
             row_count = len(tensor) if is_parameter and tensor.ndim >= 2 else 1
             shape, dtype = split_complex_tensor(tensor).shape, torch.promote_types(tensor.dtype, torch.float32)

@@ -3,7 +3,7 @@
 import math
 import pkgutil
 from collections.abc import Mapping
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from copy import deepcopy
 from dataclasses import dataclass, replace
 from functools import partial
@@ -109,7 +109,6 @@ def build_prototype(field_name: str, definition: EncoderDefinition, embedding_si
     try:
         if version > 3:
             _initialize_zero_output_layer(module, inputs)
-            _convert_changing_parameters(module, frozen_layers, inputs)
         prototype = _probe_module(module, frozen_layers, pretrained_layers, inputs, version, is_factorized, definition)
         prototype = _add_split(prototype, inputs, _create_probe(definition, _PROBE_ROW_COUNT + 2, PROBE_LENGTH + 1))
         with torch.no_grad():
@@ -159,23 +158,28 @@ def _initialize_zero_output_layer(module: nn.Module, inputs: Tensor) -> None:
 
 
 @torch.no_grad()
-def _convert_changing_parameters(module: nn.Module, frozen_layers: tuple[str, ...], inputs: Tensor) -> None:
-    """Make a buffer of each parameter without gradients that a training pass changes, such as a moving average."""
-    if all(parameter.requires_grad for parameter in module.parameters()):
-        return
+def _find_changing_parameters(module: nn.Module, frozen_layers: tuple[str, ...], inputs: Tensor) -> dict[str, Tensor]:
+    """Return the parameters without gradients that a training pass changes, such as moving averages, by name."""
+    frozen = {name: parameter for name, parameter in module.named_parameters() if not parameter.requires_grad}
+    if not frozen:
+        return {}
     trained = copy_module(module)
     set_training_mode(trained, frozen_layers)
-    parameters = dict(trained.named_parameters(remove_duplicate=False))
-    old_values = {name: parameter.data for name, parameter in parameters.items()}
-    for parameter in trained.parameters():
-        parameter.data = parameter.data.clone()
-    with torch.random.fork_rng(devices=[]):  # The initial weights depend on the generator's later values.
+    copies = dict(trained.named_parameters())
+    for parameter in copies.values():  # An average of the trainable parameters changes only once they do.
+        parameter.data = 1.1 * parameter.data.to_dense() + 0.01 if parameter.requires_grad else parameter.data.clone()
+    old_values: dict[str, Tensor] = {}
+    # The initial weights depend on the generator's later values. A module may refuse these parameters or inputs.
+    with torch.random.fork_rng(devices=[]), suppress(*USER_ERRORS):
+        trained(inputs.clone())  # A weight constraint changes its parameter only once.
+        old_values = {name: copies[name].to_dense().clone() for name in frozen}
         trained(inputs.clone())
-    for path, parameter in parameters.items():
-        if not parameter.requires_grad and not parameter.to_dense().allclose(old_values[path].to_dense()):
-            layer_name, _, name = path.rpartition(".")
-            delattr(layer := get_layer(module, layer_name), name)
-            layer.register_buffer(name, old_values[path])
+        trained(1000 * (inputs - 0.5))  # For a running minimum or maximum.
+    return {
+        name: frozen[name]
+        for name, values in old_values.items()
+        if not copies[name].to_dense().allclose(values, equal_nan=True)
+    }
 
 
 def _convert_sparse_buffers(module: nn.Module) -> None:
@@ -222,6 +226,9 @@ def _probe_module(
     frozen_layers += tuple(name for name in pretrained_layers if has_trained_statistics(get_layer(module, name)))
     buffers = dict(module.named_buffers())
     changed_names, cache_names = _list_changing_buffers(module, frozen_layers, inputs) if buffers else (set(), set())
+    if version > 3:  # They are treated as buffers.
+        parameters = _find_changing_parameters(module, frozen_layers, inputs)
+        buffers, changed_names = buffers | parameters, changed_names | parameters.keys()
     has_empty_slots = isinstance(definition, EmptySlotDefinition)
     if version == 1:
         shared_names = {name for name in buffers if name.rpartition(".")[2] in _VERSION_1_BUFFER_SUFFIXES}

@@ -1,15 +1,61 @@
 # What the fixes since 0.3.0 cost together
 
-Each [bug's file](bugs.md) has its own cost. These runs alternated between the two commits on an idle 32-core AMD EPYC machine, with
-the references cached:
+Each [bug's file](bugs.md) has its own cost. The timed runs alternated between two commits on an idle 32-core AMD EPYC machine.
+[Performance](../docs/performance.md) has the release's own figures.
+
+## Rounds and CPU
 
 ```sh
-python -m benchmarks.targets runs/targets scenarios/district.toml --round-count 30 --workers 8
+python -m benchmarks.targets runs/targets SCENARIO --round-count ROUNDS
 ```
 
-| commit | points, seeds 201 to 203 | rounds to the target | CPU seconds for all three: median and range of three runs |
+| scenario, rounds | commit | points, seeds 201 to 203 | rounds to the target |
 | --- | --- | --- | --- |
-| 03a54f2 | 85.8, 85.5, 87.2 | 10, 9, 9 | 1,092 (1,069 to 1,094) |
-| 44a7006 | 85.6, 85.3, 86.8 | 12, 9, 10 | 1,553 (1,537 to 1,622) |
+| `district`, 30 | 03a54f2 | 85.8, 85.5, 87.2 | 10, 9, 9 |
+| | 44a7006 | 85.6, 85.3, 86.8 | 12, 9, 10 |
+| Ten real cameras, 25 | 03a54f2 | 97.3, 97.2, 97.0 | 5, 6, 7 |
+| | e8aefe6 | 97.4, 97.8, 97.7 | 8, 6, 7 |
+| Raymobtime lidar, 50 | 03a54f2 | 53.6, 53.7, 52.9 | 23, 25, never |
+| | e8aefe6 | 52.7, 52.5, 52.5 | 35, 35, never |
 
-The CPU time includes the simulator and the scoring. Requests per second have not been measured again.
+The lidars learn more slowly, and end 0.4 to 1.2 points lower. We did not isolate the fix that causes this. They have 200 samples
+each, so they average their answers with [earlier models](ensemble.md).
+
+| CPU seconds for three seeds: median and range of three runs | 03a54f2 | the later commit |
+| --- | --- | --- |
+| `district` | 1,092 (1,069 to 1,094) | 1,553 (1,537 to 1,622) |
+| Cameras and lidar together | 3,684 (3,569 to 3,756) | 5,569 (5,560 to 6,525) |
+
+That includes the simulator and the scoring. The references were cached, except perhaps in part for the first run of the second row.
+
+## Requests per second
+
+```sh
+python benchmarks/prediction_latency.py --parameter-count 100000 --no-faults --client encoded \
+    --round-seconds 3 --phase-rounds 2 --saturation-rates 5000 20000
+```
+
+| three runs each | 03a54f2 | 1fee383 |
+| --- | --- | --- |
+| p99 in ms at 500 requests per second | 15.0, 10.7, 7.3 | 23.7, 20.3, 14.1 |
+| p99 in ms at 5,000 | 20.9, 13.1, 7.2 | 16.3, 52.1, 19.2 |
+| Refused of 30,365 at 5,000 | 0, 0, 0 | 0, 3, 0 |
+| Answered per second at 20,000 | 188, 4,233, 3,922 | 2,157, 1,458, 7,256 |
+
+No answer was wrong. Both commits sustain 5,000, and overload varies too much to compare them. This node has 2,000 samples and built-in
+encoders. The changelog has the higher costs of small nodes and of user code.
+
+## Privacy attacks
+
+`python -m benchmarks.reading_privacy.review --seeds 101 102 103`, with `--round-count 70` except for `wipes`. The plain cases had
+`--iterations 400`, and the others none. A [gain](reading-privacy-review.md) is the mean of the seeds, and its limit is 0.1.
+
+| situation, samples | 03a54f2 | e8aefe6 |
+| --- | --- | --- |
+| Radar, 40 / 100 | 0.081 / 0.077 | 0.080 / 0.075 |
+| Camera, 40 / 100 | 0.085 / 0.087 | 0.099 / 0.097 |
+| `solo-start`, 5 / 20 | 0.018 / 0.017 | -0.025 / 0.012 |
+| `static-scenes`, 5 / 20 | nothing is sent | nothing is sent |
+| `rare-events`, 20 | 0.066 | 0.061 |
+| `wipes`, 40 | 0.125 | 0.041 |
+| `images`, 40 / 100 | [the attack fails](bug-image-attack-raises.md) | 0.037 / 0.008 |

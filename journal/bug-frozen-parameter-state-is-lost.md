@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 1
 - Promises: P29, P37, P104, P148, P149
-- Scripts: `frozen_parameter_state_is_lost`, `momentum_encoder_state_is_lost`, `averaged_weights_are_lost_or_stop`, `frozen_running_maximum_is_lost`, `constrained_backbone_becomes_shared`
+- Scripts: `frozen_parameter_state_is_lost`, `momentum_encoder_state_is_lost`, `averaged_weights_are_lost_or_stop`, `frozen_running_maximum_is_lost`, `constrained_backbone_becomes_shared`, `first_batch_initialization_is_lost`
 - Found by: an independent model that tested the clients and connectors
 - Tests: `tests/model/test_moving_averages.py::test_later_training_does_not_change_a_stored_model`
 
@@ -17,7 +17,7 @@ Only buffers were probed for changes, and all copies of an encoder share the mem
 
 ## Fix
 
-A parameter without gradients is treated as a buffer if a training pass after the first changes it. Those passes have
+A parameter without gradients is treated as a buffer if it differs between one training pass and three others. Those passes have
 changed trainable parameters, and one has large readings. A change that only a later step makes is still missed.
 
 ## Cost
@@ -28,4 +28,4 @@ It changes the layout, so it [needs `format_version = 4`](bug-existing-fleet-kee
 
 Converting it into a buffer removed it from `parameters()`, over which a momentum encoder iterates. A pass with the initial parameters
 missed such an encoder's copy, which then scored 13 after a restart, in place of 86. A single pass also missed a running
-maximum, and shared a frozen layer that has a weight constraint.
+maximum, and shared a frozen layer that has a weight constraint. Ignoring the first pass missed an initialisation from the first batch.

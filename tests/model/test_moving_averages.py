@@ -51,6 +51,13 @@ class RunningMaximum(MovingAverage):
         return idioms.Plain.forward(self, readings / self.mean)
 
 
+class FirstBatchMean(MovingAverage):
+    def forward(self, readings):
+        if self.training and (self.mean == 2).all():
+            self.mean.data.copy_(readings.mean((0, 1)))
+        return idioms.Plain.forward(self, readings - self.mean)
+
+
 class ConstrainedBackbone(idioms.Plain):
     def __init__(self, *arguments):
         super().__init__(*arguments)
@@ -70,7 +77,7 @@ def test_momentum_copy_moves_with_training():
     assert trained < initial / 2
 
 
-@pytest.mark.parametrize("encoder", [MovingAverage, RunningMaximum, MomentumCopy, SeparateMomentumCopy])
+@pytest.mark.parametrize("encoder", [MovingAverage, FirstBatchMean, RunningMaximum, MomentumCopy, SeparateMomentumCopy])
 def test_later_training_does_not_change_a_stored_model(encoder):
     config = build_config(encoder, version=4)
     samples = draw_samples(config, 150)

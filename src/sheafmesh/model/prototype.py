@@ -163,23 +163,22 @@ def _find_changing_parameters(module: nn.Module, frozen_layers: tuple[str, ...],
     frozen = {name: parameter for name, parameter in module.named_parameters() if not parameter.requires_grad}
     if not frozen:
         return {}
-    trained = copy_module(module)
-    set_training_mode(trained, frozen_layers)
-    copies = dict(trained.named_parameters())
-    for parameter in copies.values():  # An average of the trainable parameters changes only once they do.
-        parameter.data = 1.1 * parameter.data.to_dense() + 0.01 if parameter.requires_grad else parameter.data.clone()
-    old_values: dict[str, Tensor] = {}
-    # The initial weights depend on the generator's later values. A module may refuse these parameters or inputs.
-    with torch.random.fork_rng(devices=[]), suppress(*USER_ERRORS):
-        trained(inputs.clone())  # A weight constraint changes its parameter only once.
-        old_values = {name: copies[name].to_dense().clone() for name in frozen}
-        trained(inputs.clone())
-        trained(1000 * (inputs - 0.5))  # For a running minimum or maximum.
-    return {
-        name: frozen[name]
-        for name, values in old_values.items()
-        if not copies[name].to_dense().allclose(values, equal_nan=True)
-    }
+
+    def run_passes(*batches: Tensor) -> dict[str, Tensor]:
+        trained = copy_module(module)
+        set_training_mode(trained, frozen_layers)
+        copies = dict(trained.named_parameters())
+        for item in copies.values():  # An average of the trainable parameters changes only once they do.
+            item.data = 1.1 * item.data.to_dense() + 0.01 if item.requires_grad else item.data.clone()
+        # The initial weights depend on the generator's later values. A module may refuse these parameters or inputs.
+        with torch.random.fork_rng(devices=[]), suppress(*USER_ERRORS):
+            for batch in batches:
+                trained(batch.clone())
+        return {name: copies[name].to_dense() for name in frozen}
+
+    # A weight constraint gives both the same result. The last batch changes a running minimum or maximum.
+    first, second = run_passes(inputs), run_passes(inputs / 2, inputs, 1000 * (inputs - 0.5))
+    return {name: item for name, item in frozen.items() if not first[name].allclose(second[name], equal_nan=True)}
 
 
 def _convert_sparse_buffers(module: nn.Module) -> None:

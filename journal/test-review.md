@@ -221,11 +221,11 @@ new test. It ran the original of every case that was removed or replaced.
 
 | check | change | evidence |
 | --- | --- | --- |
-| `test_neighbor_with_a_rotation...` | The mean of seeds 1 to 5 must exceed 40, not their median. The other four limits rose from 40 to 55. | The original now fails, with 39.9; 22344a2 has 40.3. That median is the score of seed 1, and none of the 30 scores moved by more than 0.7. Seeds 1, 2, 4, 11 and 13 score 15 to 41 on both commits, and the others 70 to 83. |
+| `test_neighbor_with_a_rotation...` | The mean of seeds 1 to 5 must exceed 40, not their median. The other four limits rose from 40 to 55. | The original now fails, with 39.9; 22344a2 has 40.3. That median is the score of seed 1, and none of the 30 scores moved by more than 0.7. Seeds 1, 2, 4, 11 and 13 score 15 to 41 on both commits, and the others 70 to 83. The median is back as a test of its own, with one case as an expected failure (`bug-one-label-gives-imprecise-turn.md`). |
 | `test_model_with_members_is_not_marked_as_in_sync`, an expected failure | `test_member_origins.py` requires a false flag only beside an earlier model from `local` or a lost branch. | The original still fails. It would keep healthy small nodes out of sync, against P23. |
 | `test_encoder_that_converts_its_input_gets_raw_readings` | Two uncentred logarithms get the exact readings times 2^20. | The originals fail. Such encoders collapse on raw readings (`bug-uncentred-logarithm-collapses.md`). |
 | `test_wildcards_give_the_row_major_order` | `front*,rear*` matches `_x` and `_y`, not `_angle` and `_range`. | The original passes on 0.3.0 and 22344a2, and is now refused as ambiguous (`bug-point-columns-transposed.md`). |
-| `test_rows_that_replace_the_end_of_a_log_are_new`, `test_deleted_row_is_stored_with_the_inserted_class` | These new tests became expected failures when their fixes were undone or narrowed. | Both fail on 22344a2 too (`bug-replaced-end-loses-rows.md`, `bug-correction-looks-like-inserted-class.md`). |
+| `test_rows_that_replace_the_end_of_a_log_are_new`, `test_deleted_row_is_stored_with_the_inserted_class` | These new tests became expected failures when their fixes were undone or narrowed. | Both fail on 22344a2 too (`bug-replaced-end-loses-rows.md`, `bug-correction-looks-like-inserted-class.md`). Both have since been fixed, and pass without a mark. |
 | Simulated wipes | A node keeps its backup of earlier models. | So does a real one. `test_small_node_keeps_its_score_through_a_wipe` passes through that backup, and no test shows the loss with the whole machine. |
 
 ### Promises that are narrower
@@ -255,7 +255,7 @@ new test. It ran the original of every case that was removed or replaced.
 
 Every other expected failure that lost its mark kept its body. Each new one was run with `--runxfail`, and fails for its bug's reason.
 
-Three new expected failures pass on 22344a2, so they are regressions from later fixes:
+Three new expected failures passed on 22344a2, so they were regressions from later fixes. The first and the last have since been fixed:
 
 - `test_fixed_terminal_among_scattered_vehicles_is_a_scene` with 6 m of noise (`bug-noisy-vehicles-hide-fixed-terminal.md`);
 - `test_deleted_row_of_a_whole_file_is_stored_with_the_appended_class` (`bug-correction-looks-like-inserted-class.md`);
@@ -284,6 +284,38 @@ The edits do not cover every part of every fix. Five parts could be removed with
 
 Two edits still pass their bugs' tests. Without `has_further_task`, the blend after an added task gives the same 31 scores, since the ordinary rule extends it
 there. A loader that counts unusable rows passes too; one that takes only the newest rows fails.
+
+### Changed tests
+
+Every change to an existing test or checker was read, and each later edit of a new test. None is more lenient than in e8aefe6.
+
+| check | why |
+| --- | --- |
+| Six expected failures lost their marks. | Each kept its input and its assertions. |
+| `test_file_has_no_private_arrays...`, `test_one_wrong_clock_does_not_spread...`, the simulated host's backup | They follow new interfaces. The first also requires a retry after a failed write. |
+| `test_rows_from_a_part_of_a_removed_obstacle...`, a new test | Its two cases were replaced by others. They still pass, and are back. |
+| `test_empty_entries_of_an_outage_add_no_evidence`, a new test | It compares terms, since the count of branch switches included one from before the outage. That assertion fails without the fix. |
+| `test_later_branch_that_needs_raw_readings...`, a new test | One case became an expected failure when its fix was undone (`bug-later-tokens-get-normalised.md`). |
+
+### New tests
+
+For every commit that fixes something, its new tests were run on its parent's source. At least one failed on the behaviour that it tests.
+
+Each new expected failure was run with `--runxfail`, and fails for its bug's reason. None passes on e8aefe6. Two pass on 0.3.0, so they are
+regressions: `bug-restart-in-partition-shares-deletion.md` and `bug-one-label-gives-imprecise-turn.md`. Five give no verdict on that release.
+
+### Promises that are narrower
+
+Each is an open bug, in which the documents now state a limit.
+
+| page | limit |
+| --- | --- |
+| `data.md` | A threshold in physical units, or clamped tokens after another layer, need `normalization = "none"` (`bug-threshold-gets-normalised.md`, `bug-later-tokens-get-normalised.md`). |
+| `models.md` | An encoder of variable length must accept 64 points (`bug-minimum-length-refused.md`). More operations fail an export (`bug-export-needs-tensor-code.md`). |
+| `drift.md` | Labels from one small area can cancel or restore a correction (`bug-local-labels-mislead-correction.md`). |
+| `changes.md` | One sensor can hide another's worse encoder in a rollout (`bug-rollout-hides-single-sensor-loss.md`). |
+
+In e8aefe6, `models.md` also allowed a wiped node to lose its earlier models. That is fixed (`bug-wiped-node-overwrites-earlier-models.md`).
 
 ### Statements of 0.3.0 that its code did not meet
 

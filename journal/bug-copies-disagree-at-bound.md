@@ -29,6 +29,7 @@ In part. A fleet with lagging holders takes its periodic snapshot from the 40th 
 of seed 8809, it was then at 0.013 at the bound, and no probe after the agreement was over 0.035.
 
 After the later changes to catch-up, seed 154 and `valley` with seed 8809 each passed in one run. Seed 203 still takes 54 rounds.
+After the change to short outages, seed 8809 passed again, with 29 rounds, and seed 203 took 54.
 Nothing removed the cause in seed 154, so its pass is chance. No protocol lets two nodes switch at the same moment over a link that can lose the last message, so only small steps can
 keep the promise at every moment.
 
@@ -45,5 +46,8 @@ We limited the served average's rate to 0.05, on seed 154 with the join at round
 | unchanged | 0.197 | 9 | 76.7, 78.1, 83.1 |
 | limited | 0.069 | 6 | 74.5, 77.1, 82.4 |
 
-The probe at the bound then passed, but others did not, and the fleet stayed less accurate. It was not kept. Serving the previous
-entry would hide one delayed entry, but not this seed's cause, and was not built.
+The probe at the bound then passed, but others did not, and the fleet stayed less accurate. It was not kept.
+
+We then served each entry only from the round after its own. The test's copies stayed equal after one delayed entry, but differed
+after two. Steps stay as large, and seed 154's probes between two commits would still see one. A node with 60 labels scored
+73.8, 78.9 and 78.7 at rounds 5, 10 and 20, against 74.1, 79.9 and 81.1, in one run each. It was not kept.

@@ -52,3 +52,8 @@ It was kept, since leaves behind failing links scored about 10 points less at ro
 
 Leaves took their turn at the hub for a stall, and started again on a newer snapshot. Counting another sensor's chunks as progress
 gained nothing. The turns were uneven, since a head counted as one.
+
+A congested hub then took one step in 32, sent a 32nd of its projections, omitted trailing default fields and sent copies at the
+budget's full rate. Twelve leaves took 36 rounds instead of 39, and sixteen 68 instead of 73, against the bound of 24. Raising the stall
+limit from 4 heads to 32 changed nothing. Twelve snapshots alone take 15.5 rounds of the budget, and entries took 9. With sixteen
+leaves the hub sent 36 budgets of snapshots, where one copy each needs 21; we did not find why. None of this was kept.

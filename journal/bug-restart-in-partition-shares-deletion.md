@@ -1,6 +1,6 @@
 # One restart on a cut-off side makes its own deletion count against the fleet
 
-- State: open: if a cut-off group ingests and deletes more labels than the fleet has, and one of its nodes restarts in between, it wins the fork while the fleet's main holder is down.
+- State: open: if a cut-off group ingests and deletes more labels than the fleet has, and one of its nodes restarts or pauses in between, it wins the fork while the fleet's main holder is down.
 - Rank: 2
 - Promises: P60, P63, P64
 - Scripts: `restart_in_partition_shares_deletion`
@@ -10,7 +10,7 @@
 ## How it showed
 
 Two cut-off nodes learned from 8,000 wrong rows, one restarted, and the rows were replaced by 100. The partition healed while the
-holder of 4,000 labels was down. The fleet followed the pair, and a bystander fell from 90 to 23.
+holder of 4,000 labels was down. The fleet followed the pair, and a bystander fell from 90 to 23. A pause of 2.4 rounds has the restart's effect.
 
 ## Cause
 
@@ -19,7 +19,11 @@ as such a loss, although that holder returns.
 
 ## Fix
 
-None.
+None. This is a regression from [the fix that counts a deletion for both branches](bug-refilled-node-wins-fork.md). In 0.3.0 the test
+passes and the script's fleet keeps its branch, although the bystander still falls from 80 to 48.
+
+That fix stays, since its bug was worse. There, any one node that had deleted a large file beat a fleet whose holders were all up, and any
+holder that missed a deletion undid it. This one also needs a second cut-off node, its absence, and the main holder being down.
 
 ## Cost
 

@@ -66,3 +66,14 @@ def test_tail_with_larger_labels_makes_no_scene(value_count):
         beams = rng.normal(2 * np.log(np.linalg.norm(readings, axis=1)) + 8, 0.7).clip(0, 31).astype(int)
 
         assert count_training_rows(readings, beams, 32) == 3000
+
+
+@pytest.mark.parametrize("noise_m", [2, 3, 6])
+def test_busy_road_beside_a_distant_one_is_no_scene(noise_m):
+    for seed in range(4):
+        rng = np.random.default_rng(seed)
+        is_far = rng.random(4000) < 0.1
+        positions = np.stack([rng.uniform(-1, 1, 4000) * np.where(is_far, 200, 30), np.where(is_far, 120, 20)], axis=1)
+        beams = (32 * (1 + positions[:, 0] / np.linalg.norm(positions, axis=1))).astype(int)
+
+        assert count_training_rows(rng.normal(positions, noise_m), beams, 64) == 4000

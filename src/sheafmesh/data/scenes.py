@@ -38,6 +38,7 @@ class SceneParameters:
     max_small_reading_size: int = 16
     max_variance_ratio: float = 0.6
     min_explained_fraction: float = 0.05  # Beyond chance, by a linear fit on the ranks of the readings.
+    min_explained_row_count: int = 16  # As a fraction of the rows, it makes that fit significant.
     min_scattered_correlation: float = 0.5
     correlation_row_count: int = 256
     correlation_block_count: int = 8
@@ -220,14 +221,18 @@ def _has_scattered_tail(points: Matrix, labels: Matrix, is_member: NDArray[np.bo
 def _are_other_rows_separate(points: Matrix, labels: Matrix, is_member: NDArray[np.bool_]) -> bool:
     """Return whether most other rows are within the peak's radius of another, and have labels that its edge lacks.
 
-    A tail is sparser than that, or continues the labels of the outermost members.
+    A tail is sparser than that, or continues the labels of the outermost members. The members' own labels must have
+    no significant trend.
     """
     members, others = np.flatnonzero(is_member), np.flatnonzero(~is_member)
+    # A busy road is separate from a distant one too. Its noisy readings explain a small part of its many beams.
+    if _has_monotonic_labels(points[members], labels[members], PARAMETERS.min_explained_row_count / len(members)):
+        return False
     radii = np.square(points[members] - np.median(points[members], axis=0)).sum(axis=1)
     edge = radii.argsort()[-PARAMETERS.min_row_count :]
     spacings = _compute_distances_to_others(points[others], _select_spaced_rows(len(others))).min(axis=1)
     distances = _compute_distances_to_others(labels, members[edge]).min(axis=0)
-    limit = np.quantile(distances[members[edge]], PARAMETERS.noise_quantile)
+    limit = np.quantile(distances[members], PARAMETERS.noise_quantile)
     limit += PARAMETERS.constant_variance_ratio * labels[others].var(axis=0).sum()
     return bool(np.median(spacings) < radii[edge[0]] and np.median(distances[others]) > limit)
 
@@ -243,12 +248,14 @@ def _select_spaced_rows(row_count: int) -> Indices:
     return np.arange(0, row_count, max(row_count // PARAMETERS.correlation_row_count, 1))
 
 
-def _has_monotonic_labels(points: Matrix, labels: Matrix) -> bool:
+def _has_monotonic_labels(
+    points: Matrix, labels: Matrix, min_explained_fraction: float = PARAMETERS.min_explained_fraction
+) -> bool:
     """Return whether the ranks of `points` explain `labels` linearly. Differences of rows remove any common drift."""
     changes, label_changes = np.diff(points.argsort(axis=0).argsort(axis=0), axis=0), np.diff(labels, axis=0)
     fitted = changes @ np.linalg.lstsq(changes, label_changes)[0]
     chance_fraction = changes.shape[1] / len(changes)
-    min_fraction = PARAMETERS.min_explained_fraction + 2 * chance_fraction
+    min_fraction = min_explained_fraction + 2 * chance_fraction
     return bool(np.vdot(fitted, fitted) > min_fraction * np.vdot(label_changes, label_changes))
 
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 3
 - Promises: P63
-- Scripts: `sensor_without_readings_lowers_scores`
+- Scripts: `sensor_without_readings_lowers_scores`, `untrained_sensor_readings_lower_scores`
 - Found by: an independent model that tested the fixes
 - Tests: `tests/model/test_sensor_without_readings.py`
 
@@ -18,8 +18,12 @@ The timing points to the log's first periodic snapshot. The kernels were then tu
 
 ## Fix
 
-A sensor without readings has no measured movement, and its stepped weights follow its log. Three runs of the script had no such drop.
+A sensor without a reading that trains has no measured movement, and its stepped weights follow its log. Three runs of the script had no such drop.
 
 ## Cost
 
 None was measured.
+
+## Attempts that failed
+
+Exempting only sensors without any reading missed one whose readings are all among the newest arrivals, which do not train.

@@ -66,8 +66,8 @@ def average_steps(
 ) -> dict[str, FloatArray]:
     """Return the entries that follow those of `private`, or none if its heads are linear.
 
-    Without `deltas`, as in a frozen model, the stored weights remain. `unused_sensors` have no readings, so their
-    weights are not averaged, and their movement is not measured.
+    Without `deltas`, as in a frozen model, the stored weights remain. `unused_sensors` have no reading that
+    trains, so their weights are not averaged, and their movement is not measured.
     """
     is_linear = PROGRESS_KEY in private and not has_kernel_head(private)
     if is_linear or sum(map(len, served.values())) > MAX_PARAMETER_COUNT:

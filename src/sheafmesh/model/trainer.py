@@ -120,7 +120,7 @@ class Trainer:
         }
         self._head_rows = {task: features.rows for task, features in task_features.items()}
         deltas = self._optimizer.take_deltas()
-        unused_sensors = [sensor for sensor, rows in self._sensors.items() if not rows.is_usable.any()]
+        unused_sensors = [name for name in self._sensors if not training_set.find_trainable_rows(name)[indices].any()]
         stepped_weights = average_steps(private, encoders, start_weights, deltas, progress, unused_sensors)
         stepped_features = self._stepped.compute_task_features(
             self._sensors, task_rows, stepped_weights, fusion, self._scheduler

@@ -11,7 +11,7 @@ MAX_DROP_POINTS = 2 + 100 / 700**0.5
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-fork-loser-discards-better-model.md")
 def test_loser_keeps_its_accuracy():
     simulation = create_star(3, seed=7)
-    hub, main, loser = simulation.hosts.accuracies()
+    hub, main, loser = simulation.hosts.values()
     store_site_samples(hub, 60)
     store_site_samples(main, 3000)
     run_round(simulation, 4)

@@ -26,7 +26,8 @@ A deletion also counts as shared if its own entry or the next lacks a holder.
 ## Cost
 
 Entries and announcements grow by one byte, and by up to 11 after such a deletion.
-A restored node that [first appends entries of its own](bug-cut-off-backup-undoes-deletion.md) still wins.
+A restored node that [first appends entries of its own](bug-cut-off-backup-undoes-deletion.md) still wins, as does a backup from
+[before an earlier deletion](bug-second-deletion-lets-backup-win.md).
 
 ## Attempts that failed
 

@@ -22,6 +22,7 @@ The empty entries of an outage add no evidence. Two of them start a handover, so
 
 In simulation, with the leaf's link down for 1.5 or 2 of every 5 rounds, the leaf kept the role in 7 of 12 runs, and now in none.
 Its mean score there was 72.7, and is now 73.1, against 74.1 under another sequencer from the start.
+The script passed 5 of 5 runs, with the leaf at 75.5 to 79.6, and at 75.3 in one control.
 
 ## Cost
 

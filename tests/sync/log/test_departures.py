@@ -39,9 +39,14 @@ def test_restart_on_a_cut_off_side_does_not_make_its_deletion_count_against_the_
 
 
 @pytest.mark.parametrize(
-    "is_cut_off", [False, pytest.param(True, marks=mark_open_bug("cut-off-backup-undoes-deletion"))]
+    ("is_cut_off", "has_second_deletion"),
+    [
+        (False, False),
+        pytest.param(True, False, marks=mark_open_bug("cut-off-backup-undoes-deletion")),
+        pytest.param(False, True, marks=mark_open_bug("second-deletion-lets-backup-win")),
+    ],
 )
-def test_bystanders_backup_does_not_undo_a_deletion(is_cut_off):
+def test_bystanders_backup_does_not_undo_a_deletion(is_cut_off, has_second_deletion):
     simulation = create_star(3)
     pole, roof, bystander = simulation.hosts.values()
     for host, row_count in ((pole, 20), (roof, 3000), (bystander, 20)):
@@ -51,14 +56,23 @@ def test_bystanders_backup_does_not_undo_a_deletion(is_cut_off):
     run_round(simulation, 30)
     roof.edit_samples(lambda store: store.delete_samples(SampleSelection()))
     roof.store_samples(range(3000, 3450), create_samples(450, 7, 2))
-    run_round(simulation, 50)
+    offset = 40 * has_second_deletion
+    if has_second_deletion:
+        run_round(simulation, 45)
+        bystander.restart_process()
+        run_round(simulation, 52)
+        roof.store_samples(range(4000, 6500), create_samples(2500, 8, 4))
+        run_round(simulation, 70)
+        roof.edit_samples(lambda store: store.delete_samples(SampleSelection()))
+        roof.store_samples(range(7000, 7450), create_samples(450, 9, 2))
+    run_round(simulation, offset + 50)
     roof.kill_process()
-    run_round(simulation, 60)
+    run_round(simulation, offset + 60)
     if is_cut_off:
         cut_link(simulation, pole.index, bystander.index)
     bystander.replace_disk(image)
     bystander.start_process()
-    run_round(simulation, 70)
+    run_round(simulation, offset + 70)
     simulation.blocked_links.clear()
-    run_round(simulation, 75)
+    run_round(simulation, offset + 75)
     assert max(get_head(simulation, host).fields.progress.remaining_evidence for host in (pole, bystander)) < 600

@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 2
 - Promises: P100, P104
-- Scripts: `logarithm_unit_saturates_clamp`, `unreached_clamp_disables_logarithm_unit`
+- Scripts: `logarithm_unit_saturates_clamp`, `unreached_clamp_disables_logarithm_unit`, `rare_peaks_reach_clamp`
 - Found by: an independent model that tested the clients and connectors
 - Tests: `tests/model/test_logarithm_encoders.py::test_unit_does_not_move_peaks_into_a_clamp`, `tests/model/test_logarithm_encoders.py::test_encoder_with_a_clamp_is_centred_below_it`
 
@@ -18,12 +18,15 @@ That also excused the peaks.
 
 ## Fix
 
-The unit is raised until every value that follows the raw readings still follows them.
+The unit is raised until every value that follows the raw readings still follows them. The probed rows include the one
+whose peak is at the 99th percentile.
 
 ## Cost
 
 If that unit no longer centres the logarithm, the encoder keeps its raw readings. A higher peak can change the unit again.
+The peaks of under 1% of the rows can still reach the clamp.
 
 ## Attempts that failed
 
 Refusing the unit within 30 dB of a clamp took an encoder whose clamp no reading reached from 78 to between 38 and 69.
+Sixteen evenly spaced rows missed peaks in 4% of the rows.

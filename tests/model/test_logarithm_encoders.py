@@ -152,6 +152,17 @@ def test_encoder_with_a_clamp_is_centred_below_it(peak_factor):
     assert (readings > 100).float().mean() < 0.001
 
 
+@pytest.mark.parametrize(("peak_rows", "is_centred"), [(slice(1, 25), False), (slice(1, 2), True)])
+def test_rare_peaks_limit_the_unit_but_one_outlier_does_not(peak_rows, is_centred):
+    config, samples = build_radar_config(ClampedEncoder), create_samples(-20)
+    samples.inputs["radar"][peak_rows, 3] = 1e-2
+
+    stage = InputStage(config, "radar", fit_input_stages(config, samples, {}).get("input/radar"))
+
+    readings = stage(torch.from_numpy(samples.inputs["radar"]))
+    assert readings.log().mean().abs() < 5 if is_centred else readings.max() < 100
+
+
 class SecondBranchTokens(nn.Module):
     def __init__(self, input_shape, embedding_size):
         super().__init__()

@@ -40,6 +40,8 @@ from sheafmesh.tasks.isolation import isolate_failures
 # The statistics come from evenly spaced rows with this many values in all, but from at least `MIN_STATISTICS_ROWS`.
 MAX_STATISTICS_VALUES = 2**16
 MIN_STATISTICS_ROWS = 16
+# A logarithm's unit must also suit the row whose peak has this quantile. A single outlier must not decide it.
+PEAK_QUANTILE = 0.99
 
 
 def fit_input_states(
@@ -99,6 +101,8 @@ def _fit_state(
     rule = encoder_inputs if version >= encoder_inputs.FIRST_FORMAT_VERSION else legacy_encoder_inputs
     if rule.needs_raw_readings(encoder, probe, normalized.clone(), frames.is_well_scaled(statistics)):
         current_unit = decode_unit(current_state)
+        order = inputs.reshape(len(inputs), -1).double().nan_to_num().abs().amax(1).argsort()
+        probe = torch.cat([probe, inputs[order[int(PEAK_QUANTILE * len(order))]][None]])
         unit = encoder_inputs.choose_logarithm_unit(encoder, probe, current_unit) if rule is encoder_inputs else 1.0
         return None if unit == 1 else current_state if unit == current_unit else encode_unit(unit)
     gain = encoder_inputs.compute_input_gain(encoder, normalized) if rule is encoder_inputs else 1.0

@@ -27,6 +27,8 @@ class MovingAverage(idioms.Plain):
 
 
 class MomentumCopy(idioms.Plain):
+    rate = 0.1
+
     def __init__(self, *arguments):
         super().__init__(*arguments)
         self.average = deepcopy(self.first).requires_grad_(False)
@@ -34,7 +36,7 @@ class MomentumCopy(idioms.Plain):
     def forward(self, readings):
         if self.training:
             for average, source in zip(self.average.parameters(), self.first.parameters(), strict=True):
-                average.data.lerp_(source.data, 0.1)
+                average.data.lerp_(source.data, self.rate)
         return self.last((self.first(readings) + self.average(readings)).relu().mean(1))
 
 
@@ -42,6 +44,10 @@ class SeparateMomentumCopy(MomentumCopy):
     def __init__(self, *arguments):
         super().__init__(*arguments)
         self.average.reset_parameters()
+
+
+class CopyDuringWarmup(MomentumCopy):
+    rate = 1.0
 
 
 class RunningMaximum(MovingAverage):
@@ -77,7 +83,9 @@ def test_momentum_copy_moves_with_training():
     assert trained < initial / 2
 
 
-@pytest.mark.parametrize("encoder", [MovingAverage, FirstBatchMean, RunningMaximum, MomentumCopy, SeparateMomentumCopy])
+@pytest.mark.parametrize(
+    "encoder", [MovingAverage, CopyDuringWarmup, FirstBatchMean, RunningMaximum, MomentumCopy, SeparateMomentumCopy]
+)
 def test_later_training_does_not_change_a_stored_model(encoder):
     config = build_config(encoder, version=4)
     samples = draw_samples(config, 150)

@@ -85,11 +85,11 @@ def compute_input_gain(encoder: nn.Module, normalized: Tensor) -> float:
     return gain if is_scaled(_find_first_operand(encoder, gain * normalized)) else 1.0
 
 
-def choose_logarithm_unit(encoder: nn.Module, raw: Tensor, current_unit: float) -> float:
+def choose_logarithm_unit(encoder: nn.Module, raw: Tensor, peak_row: Tensor, current_unit: float) -> float:
     """Return the power of 2 by which to divide raw readings. It is 1 unless that only centres their logarithm.
 
     On a logarithm that is far from 0, a few steps turn off all units of the first layer. A layer that is frozen,
-    or whose results the unit would not shrink, expects that logarithm.
+    or whose results the unit would not shrink, expects that logarithm. The unit also keeps `peak_row` below a clamp.
     """
     finder = _trace_inputs(encoder, raw, is_complete=True)
     has_frozen_layer = any(item.ndim > 1 and not item.requires_grad for item in encoder.parameters())
@@ -97,7 +97,8 @@ def choose_logarithm_unit(encoder: nn.Module, raw: Tensor, current_unit: float) 
         return 1.0
     is_finite = finder.operand.isfinite()
     median_unit = float(raw.abs().nanmedian().log2().round().exp2())
-    new_units = [_raise_unit_above_clamp(encoder, raw, median_unit, headroom) for headroom in (CLAMP_HEADROOM, 1)]
+    all_rows = torch.cat([raw, peak_row[None]])
+    new_units = [_raise_unit_above_clamp(encoder, all_rows, median_unit, headroom) for headroom in (CLAMP_HEADROOM, 1)]
     for unit in (current_unit, 1.0, *new_units):
         shifted = _trace_inputs(encoder, raw / unit, is_complete=True)
         if (
@@ -106,7 +107,7 @@ def choose_logarithm_unit(encoder: nn.Module, raw: Tensor, current_unit: float) 
             or shifted.operand.shape != is_finite.shape
         ):
             continue
-        if 0 < unit < 1 and _reaches_clamp(encoder, raw, 1 / unit):
+        if 0 < unit < 1 and _reaches_clamp(encoder, all_rows, 1 / unit):
             continue
         values, raw_values = shifted.operand[is_finite], finder.operand[is_finite]
         if len(values) > 1 and values.mean().abs() <= frames.PARAMETERS.max_magnitude * values.std().clamp(min=1):

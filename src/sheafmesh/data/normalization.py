@@ -102,8 +102,12 @@ def _fit_state(
     if rule.needs_raw_readings(encoder, probe, normalized.clone(), frames.is_well_scaled(statistics)):
         current_unit = decode_unit(current_state)
         order = inputs.reshape(len(inputs), -1).double().nan_to_num().abs().amax(1).argsort()
-        probe = torch.cat([probe, inputs[order[int(PEAK_QUANTILE * len(order))]][None]])
-        unit = encoder_inputs.choose_logarithm_unit(encoder, probe, current_unit) if rule is encoder_inputs else 1.0
+        peak_row = inputs[order[int(PEAK_QUANTILE * len(order))]]
+        unit = (
+            encoder_inputs.choose_logarithm_unit(encoder, probe, peak_row, current_unit)
+            if rule is encoder_inputs
+            else 1.0
+        )
         return None if unit == 1 else current_state if unit == current_unit else encode_unit(unit)
     gain = encoder_inputs.compute_input_gain(encoder, normalized) if rule is encoder_inputs else 1.0
     return state if gain == 1 else np.concatenate([state, np.full_like(state[:1], gain)])

@@ -64,6 +64,14 @@ class FirstBatchMean(MovingAverage):
         return idioms.Plain.forward(self, readings - self.mean)
 
 
+class LargeBatchAverage(MovingAverage):
+    def forward(self, readings):
+        return super().forward(readings) if len(readings) >= 16 else idioms.Plain.forward(self, readings - self.mean)
+
+
+MISSED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-probe-misses-frozen-state.md")
+
+
 class ConstrainedBackbone(idioms.Plain):
     def __init__(self, *arguments):
         super().__init__(*arguments)
@@ -84,7 +92,16 @@ def test_momentum_copy_moves_with_training():
 
 
 @pytest.mark.parametrize(
-    "encoder", [MovingAverage, CopyDuringWarmup, FirstBatchMean, RunningMaximum, MomentumCopy, SeparateMomentumCopy]
+    "encoder",
+    [
+        MovingAverage,
+        CopyDuringWarmup,
+        FirstBatchMean,
+        RunningMaximum,
+        MomentumCopy,
+        SeparateMomentumCopy,
+        pytest.param(LargeBatchAverage, marks=MISSED),
+    ],
 )
 def test_later_training_does_not_change_a_stored_model(encoder):
     config = build_config(encoder, version=4)

@@ -80,3 +80,14 @@ def test_members_take_several_rounds_of_steps_after_a_deletion_and_then_none():
         weights.append(get_members(simulation)[0].private["stepped/radar"].tobytes())
 
     assert [item == weights[-1] for item in weights] == [False, True, True]
+
+
+def test_stepped_weights_stay_settled_with_a_deletion_in_every_round():
+    samples, retained, (model, settled) = run_deletion()
+
+    for count in range(2, 6):
+        samples = replace(samples.select_rows(slice(1, None)), is_replacement=True, withdrawn_count=count)
+        retained = RetainedModel(CONFIG, retained.encode_records())  # Each call has a new buffer.
+        model, frozen = run_rounds(model, retained, samples, round_count=1)
+
+    assert_settled((settled, frozen))

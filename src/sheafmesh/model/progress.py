@@ -29,6 +29,10 @@ class HeadProgress(NamedTuple):
         """Return what the next round needs."""
         return np.array([self.age_rounds, self.unexplained_fraction], np.float32)
 
+    def restore_unexplained_fraction(self, private: Mapping[str, FloatArray]) -> "HeadProgress":
+        """Return the progress with the `unexplained_fraction` of `private`, if that has one."""
+        return self._replace(unexplained_fraction=float(private[PROGRESS_KEY][1])) if PROGRESS_KEY in private else self
+
 
 def advance_progress(private: Mapping[str, FloatArray], new_row_ratio: float, movement: float) -> HeadProgress:
     """Return the progress of the round after that of `private`.

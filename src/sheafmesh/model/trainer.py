@@ -97,6 +97,8 @@ class Trainer:
         current_rows = remove_outdated_labels(self._sensors, buffer.get_rows())
         corrected, indices = self._head_trainer.start_round(current_rows, neighbor_reports, private, movement)
         progress = self._head_trainer.progress
+        if has_new_withdrawals(private, buffer):  # The next round may withdraw more, so this one's scale must be right.
+            progress = progress.restore_unexplained_fraction(private)
         training_set = self._create_training_set(corrected, indices, plan)
         start_weights = {**encoders, **plan.encoders}
         fusion = private.get(FUSION_KEY, create_initial_fusion(config))

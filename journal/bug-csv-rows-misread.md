@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 1
 - Promises: P93, P96
-- Scripts: `csv_short_row_shifts_cells`, `csv_summary_rows_become_samples`, `csv_rows_dropped_without_note`, `ignored_text_column_refuses_file`, `subtotals_above_groups_become_samples`, `extra_cell_before_empty_column_shifts_row`, `long_csv_row_with_unique_text`, `long_csv_row_with_two_texts`
+- Scripts: `csv_short_row_shifts_cells`, `csv_summary_rows_become_samples`, `csv_rows_dropped_without_note`, `ignored_text_column_refuses_file`, `subtotals_above_groups_become_samples`, `extra_cell_before_empty_column_shifts_row`, `long_csv_row_with_unique_text`, `long_csv_row_with_two_texts`, `number_in_text_column_refuses_csv`
 - Found by: an independent model that tested files
 - Tests: `tests/runtime/test_file_content.py::test_ambiguous_table_is_refused`, `tests/runtime/test_file_content.py::test_only_the_measurements_are_read`, `tests/runtime/test_file_content.py::test_row_with_an_extra_cell_before_an_empty_column_is_refused`
 
@@ -35,4 +35,4 @@ A row that omits a note which most rows have is refused. A summary row without a
 A row with an extra cell before an empty last column was still stored shifted. That is now refused, as is a longer row
 whose last cell fits only the column before it (`test_long_row_whose_last_cell_fits_the_column_before_is_refused`). If both
 columns hold numbers, a last delimiter counts as a stray one. A number in any of the last columns of texts shows the shift
-too, unless those texts only mark missing values.
+too, unless those texts only mark missing numbers, or a later cell has a usual value of its own column.

@@ -170,8 +170,9 @@ def test_row_with_an_extra_cell_before_an_empty_column_is_refused(read_csv):
         ["sensor_0,sensor_1,beam,weather,notes", "900,4,1,dry", "1,200,3,2,dry", "902,4,3,wet"],
         ["sensor_0,sensor_1,beam,id,notes", "900,4,1,a", "1,200,3,2,b", "902,4,3,c"],
         ["sensor_0,sensor_1,beam,id,time,notes", "900,4,1,a,T1", "1,200,3,2,b,T2", "902,4,3,c,T3"],
+        ["sensor_0,sensor_1,beam,obstacle,notes", "900,4,1,none", "1,200,3,2,bus", "902,4,3,none"],
     ],
-    ids=["only empty cell", "omitted column", "unique text", "two unique texts"],
+    ids=["only empty cell", "omitted column", "unique text", "two unique texts", "rare class"],
 )
 def test_long_row_whose_last_cell_fits_the_column_before_is_refused(read_csv, lines):
     with pytest.raises(InputError, match="line 3: more cells"):
@@ -186,6 +187,11 @@ def test_stray_delimiters_and_rare_notes_shift_no_cell(read_csv):
 
 def test_rare_note_may_follow_a_number_that_other_rows_lack(read_csv):
     lines = "sensor_0,sensor_1,beam,rain,notes", "3,2,3,NA", "3,3,3,0.4,shower", "3,4,3,NA"
+    assert len(read_csv(*lines, config=build_config((2,))).sample_ids) == 3
+
+
+def test_rare_note_may_follow_a_numeric_name_and_an_unshifted_text(read_csv):
+    lines = "sensor_0,sensor_1,beam,route,driver,notes", "3,2,3,N7,ann", "3,3,3,42,ann,late", "3,4,3,N8,ann"
     assert len(read_csv(*lines, config=build_config((2,))).sample_ids) == 3
 
 

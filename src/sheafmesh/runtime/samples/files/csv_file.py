@@ -22,6 +22,7 @@ logger = logging.getLogger(__name__)
 
 _NUMBER = re.compile(r"[-+.,:/0-9eE]+")
 _NUMBER_START = re.compile(r"\W*\d")
+_MISSING_NUMBERS = MISSING_WORDS - {"none"}  # That is as often one of several names.
 _THOUSANDS_POINT = re.compile(r"[-+]?[1-9][0-9]{0,2}\.[0-9]{3}")
 _DELIMITED_NUMBER = re.compile(r"[,;\t|]\s*[-+.]?\d")
 
@@ -121,10 +122,12 @@ def _check_long_rows(rows: Sequence[Row], usual_count: int, heading_count: int) 
 
     def has_displaced_number(cells: Sequence[str]) -> bool:
         """Return whether one of the last columns of texts has a number. Ids never recur, so only that shows a shift."""
-        indices = takewhile(lambda index: "0" not in list_usual_values(index), reversed(range(len(cells))))
+        indices = takewhile(
+            lambda index: list_usual_values(index).isdisjoint(("0", cells[index] or "0")), reversed(range(len(cells)))
+        )
         return any(
             classify_cell(cells[index]) == "0"
-            and any(value.lower() not in MISSING_WORDS for value in list_usual_values(index))
+            and any(value.lower() not in _MISSING_NUMBERS for value in list_usual_values(index))
             for index in indices
         )
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 2
 - Promises: P36, P89
-- Scripts: `edited_route_log_restores_deleted`
+- Scripts: `edited_route_log_restores_deleted`, `edited_route_log_grows_twice`, `edited_slow_log_restores_deleted`, `rolling_route_log_loses_new_rows`
 - Found by: an independent model that tested storage
 - Tests: `tests/storage/test_file_versions.py::test_log_of_exact_laps_adds_only_its_edited_and_later_rows`, `tests/storage/test_file_versions.py::test_log_of_exact_laps_is_recognised_after_another_version_has_added_rows`
 
@@ -19,14 +19,18 @@ after the edited one were compared only with the samples after its own, which wa
 
 ## Fix
 
-The file's first rows are paired where the longest run of them is. Rows of a grown file that were sent before, and added
+A version's samples are paired with the rows of their original indices, if that explains at least as much as the alignment.
+Rows of a grown file that were sent before, and added
 no sample then, are paired with any free sample of its recording. Without other proof, a file that starts with an
 outdated version of most of a recording, with more than two distinct rows, is a version too.
 
 ## Cost
 
-A rolling log that drops whole laps, and whose laps are exact, counts as the earlier file with an edited end.
+A rolling log that drops whole laps, and whose laps are nearly exact, can count as an edit of the earlier file, and then
+loses its new rows (journal/bug-equal-files-are-one-recording.md). An edited log of 5 points is still refused or stored twice.
 
 ## Attempts that failed
 
 Pairing also the rows before the first paired one lost 28 rows of a log whose short first version had equalled an earlier lap.
+Moving a continuation to the longest equal run lost 342 of 370 new rows (`rolling_route_log_loses_new_rows`), and was undone.
+Pairing the rows that were sent before ahead of the check for corrections disabled that check (`edited_slow_log_restores_deleted`).

@@ -1,9 +1,9 @@
 # New rows that replace the end of a log are taken for the removed ones
 
-- State: fixed
+- State: open: Without an `id` column, if the last rows of a log that was trimmed, cut or edited before are cut off and new ones appended, the new rows that equal removed ones are not stored.
 - Rank: 3
 - Promises: P36, P103
-- Scripts: `truncated_log_drops_new_rows`
+- Scripts: `truncated_log_drops_new_rows`, `joined_logs_store_second_twice`
 - Found by: an independent model that tested storage
 - Tests: `tests/storage/test_file_versions.py::test_rows_that_replace_the_end_of_a_log_are_new`, `tests/storage/test_replaced_rows.py`
 
@@ -18,7 +18,7 @@ edited end must be.
 
 ## Fix
 
-At each edge of a version, `storage/replaced_rows.py` compares the likelihood of new rows with that of an edited, thinned,
+Only for a log that had only grown before. At each edge of its version, `storage/replaced_rows.py` compares the likelihood of new rows with that of an edited, thinned,
 interleaved or reordered copy of the samples there. Only the copy is paired. If rows that replace samples equal deleted
 or relabelled ones among them, the file is refused, since a shuffled subset looks the same.
 
@@ -46,3 +46,5 @@ Pairing them only if the two had a long common subsequence also restored the del
 quarter was thinned (`thinned_log_edge_restores_deleted_rows`).
 Refusing only if a thinned copy was likely restored the deleted rows of sorted and filtered edges.
 Without a model of a removed block, the rows of a slow sensor after such a block were stored twice.
+Applying the test to recordings that lack the file's order stored the second of two joined logs again, deleted rows included
+(`joined_logs_store_second_twice`).

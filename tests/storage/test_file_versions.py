@@ -226,3 +226,33 @@ def test_log_of_exact_laps_is_recognised_after_another_version_has_added_rows():
 def test_log_of_exact_laps_with_a_thinned_start_adds_nothing():
     store, log = create_store_of_laps()
     assert count_added(store, log.select_rows(np.r_[:100:2, 100:400])) == 0
+
+
+@pytest.mark.parametrize("point_count", [20, 40, 120])
+@pytest.mark.parametrize("edited_row", [5, 100, 250, 380])
+def test_edited_log_of_exact_laps_adds_each_later_row_once(point_count, edited_row):
+    store, points = MemoryStore(), np.arange(600) % point_count
+    count_added(store, build_file(position=points[:400]))
+    delete_rows(store, slice(50))
+    log = build_file((np.arange(600) == edited_row).astype(int), position=points)
+    assert [count_added(store, log.select_rows(slice(stop))) for stop in (400, 450, 500, 600)] == [1, 50, 50, 100]
+
+
+def test_edited_log_of_a_slow_sensor_adds_each_later_row_once():
+    store, states = MemoryStore(), np.cumsum(np.random.default_rng(3).random(500) < 0.05) % 4
+    count_added(store, build_file(position=states[:300]))
+    delete_rows(store, slice(50))
+    log = build_file((np.arange(500) == 120).astype(int), position=states)
+    assert [count_added(store, log.select_rows(slice(stop))) for stop in range(300, 501, 50)] == [1, *[50] * 4]
+
+
+def test_rolling_log_of_a_route_with_varying_labels_continues_its_last_lap():
+    store = MemoryStore()
+    log = build_file((np.random.default_rng(3).random(800) < 0.03).astype(int), position=np.arange(800) % 40)
+    assert [count_added(store, log.select_rows(rows)) for rows in (slice(400), slice(370, 770))] == [400, 370]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the next window equals the previous one")
+def test_rolling_log_of_exact_laps_adds_its_new_rows():
+    store, log = create_store_of_laps()
+    assert count_added(store, log.select_rows(slice(40, 440))) == 40

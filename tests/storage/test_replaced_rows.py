@@ -81,3 +81,34 @@ def test_rows_of_a_slow_sensor_that_follow_a_removed_block_are_not_stored_again(
         count_added(store, build_file(position=states[:400]))
         counts.append(count_added(store, build_file(position=states[np.r_[:320, 340:450]])))
     assert max(counts) <= 50
+
+
+scattered_samples = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a log's samples are scattered")
+
+
+@pytest.mark.parametrize(
+    ("seed", "second_growth_count"),
+    [(0, 0), pytest.param(1, 0, marks=scattered_samples), (2, 0), (0, 10), (1, 10), (2, 10)],
+)
+def test_file_that_joins_two_growing_logs_adds_only_their_new_rows(seed, second_growth_count):
+    store, rng = MemoryStore(), np.random.default_rng(seed)
+    states = np.cumsum(rng.random(1000) < 0.1) % 4 if second_growth_count else rng.integers(4, size=1000)
+    versions = [np.r_[: 370 + 50 * index, 900 : 930 + second_growth_count * index] for index in range(3)]
+    assert sum(count_added(store, build_file(position=states[rows])) for rows in versions) == len(versions[-1])
+
+
+@scattered_samples
+def test_file_that_joins_two_logs_of_held_readings_restores_no_row():
+    store, rng, counts = MemoryStore(), np.random.default_rng(7), []
+    log = build_file(position=np.cumsum(rng.random(3000) < 0.3))
+    for index in range(6):
+        counts.append(count_added(store, log.select_rows(np.r_[: 300 + 30 * index, 2000 : 2050 + 10 * index])))
+        delete_rows(store)
+    assert counts == [350, *[40] * 5]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the recording no longer has the order of the file")
+def test_rows_that_follow_a_second_cut_are_stored():
+    store, states = create_store(0)
+    count_added(store, build_file(position=states[np.r_[:300, 400:600]]))
+    assert count_added(store, build_file(position=states[np.r_[:300, 400:500, 600:700]])) >= 97

@@ -204,7 +204,7 @@ class Alignment:
         # An edit may turn a key that the file lacks into one that the recording lacks, so all of those count as 0.
         keys = [key if key in self._counts else 0 for key in map(self._file.keys.__getitem__, rows)]
         sample_keys = [self._keys.get(position, 0) for position in range(anchor + step, stop, step)]
-        if _is_subsequence(keys, filter(None, sample_keys)):
+        if _is_subsequence(keys, filter(None, sample_keys)) or _is_subsequence(sample_keys, filter(None, keys)):
             return NewRows(set(), False)
         indices, is_replacement = find_new_rows(keys, sample_keys, bits[rows])
         # A key with a single run is one held reading, which a new row would not equal.
@@ -327,21 +327,12 @@ class Alignment:
         return {row: position for row, position in pairs.items() if row not in rows}
 
     def _pair_continuation(self) -> Pairs:
-        """Pair the rows if the file starts with the recording's end, as a rolling log does.
-
-        An edited log of exact laps does so too, but its first rows then equal at least as much of an earlier lap.
-        """
+        """Pair the rows if the file starts with the recording's end, as a rolling log does."""
         if self._size - 1 not in self._keys:
             return {}
-        positions, keys = self._list_separated_keys()
-        lengths = list(accumulate(keys[:-1], lambda length, key: self._file.measure_prefix([key], length), initial=0))
-        if self._file.cumulative_bits[lengths[-1]] < MIN_EVIDENCE_BITS + math.log2(self._size):
-            return {}
-        length = max(lengths)
-        offset = positions[lengths.index(length)] - length
-        if offset and length == lengths[-1]:
-            offset = self._size - length
-        return {row: row + offset for row in range(length)}
+        length = self._file.measure_prefix(self._list_separated_keys()[1][:-1])
+        is_proved = self._file.cumulative_bits[length] >= MIN_EVIDENCE_BITS + math.log2(self._size)
+        return self._pair_diagonal(self._size - length) if is_proved else {}
 
     def _pair_edited_rows(self) -> Pairs:
         """Pair the rows by position, if the equal ones hold more information than a list of the others would."""

@@ -32,6 +32,9 @@ UNIQUE_ROW = 0
 RECURRING_ROW = -1
 SENT_ROW = -2  # A recurring row that an earlier ingest of the same file has sent. It is never new.
 
+# With more edits per change of a file's key, a block may be new, and its rows equal the earlier ones only by chance.
+MAX_UNMOVED_EDIT_FRACTION = 0.02
+
 
 class HistoryPage(msgspec.Struct):
     """The answer to a lookup, with what is needed to hash rows as the store does."""
@@ -128,10 +131,11 @@ def match_file(
         origins = filter(None, (sample.history.origin for sample in matcher.equal_samples))
         return max((origin.row + 1 for origin in origins if origin.content_hash == source_hash), default=0)
 
-    matcher.match_earlier_rows(count_sent_rows)
-    matcher.drop_corrections(sent_count := count_sent_rows(content_hash, len(batch)))
+    sent_count = count_sent_rows(content_hash, len(batch))
     if not restores_deleted and not sent_count:
         matcher.check_corrections()
+    matcher.match_earlier_rows(count_sent_rows)
+    matcher.drop_corrections(sent_count)
     recurring_rows = matcher.equal_rows | {row for row, item in enumerate(digests) if digest_counts[item] > 1}
     known = {row: SENT_ROW if row < sent_count else RECURRING_ROW for row in recurring_rows} | matcher.sequences
     matches = [known.get(row, UNIQUE_ROW) for row in range(len(batch))]
@@ -306,13 +310,32 @@ class _FileMatcher:
         pairs = recording.alignment.pair_whole_file() or recording.alignment.pair_whole_recording(0)
         if pairs and (is_repeat or not self._adds_sensor(recording)):
             return pairs, min(pairs.values())
-        if (version := recording.alignment.find_version())[0]:
+        aligned_pairs, _ = version = recording.alignment.find_version()
+        pairs = self._pair_unmoved_rows(recording) if row_count or aligned_pairs else {}
+        # A log of exact laps also agrees with its recording at other offsets.
+        last_row = max(pairs, default=-1)
+        is_better = len(pairs) >= len(aligned_pairs) and all(row in pairs or row > last_row for row in aligned_pairs)
+        if pairs and is_better and (row_count or not aligned_pairs.items() <= pairs.items()):
+            return pairs, min(pairs.values())
+        if aligned_pairs:
             return version
         # Only a short or nearly constant version is also the start of new files.
         _, pairs = self._pair_own_samples(recording, accepts_outdated=True)
         keys = self._get_file_keys(recording.comparison).keys
         is_distinctive = 2 * len(pairs) > recording.size and len({keys[row] for row in pairs}) > 2
         return (pairs, min(pairs.values())) if is_distinctive else version
+
+    def _pair_unmoved_rows(self, recording: _Recording) -> Pairs:
+        """Pair each sample with the row of its original index, if far fewer rows differ than a shift would change."""
+        pairs, stop = {}, 0
+        for position, sample in recording.samples.items():
+            if (origin := sample.history.origin) and origin.row < self._row_count:
+                stop = max(stop, origin.row + 1)
+                if self._is_equal(origin.row, sample):
+                    pairs[origin.row] = position
+        keys = self._get_file_keys(recording.comparison).keys
+        change_count = sum(keys[row] != keys[row - 1] for row in pairs if row)
+        return pairs if stop - len(pairs) <= MAX_UNMOVED_EDIT_FRACTION * change_count else {}
 
     def _match_gaps(self, recording: _Recording, first_position: int) -> None:
         """Pair a version's other rows with the samples next to their neighbours', or else as moved rows, unless new."""
@@ -343,7 +366,7 @@ class _FileMatcher:
                 self._add_pairs(recording, recording.alignment.pair_part(rows, positions))
             adjacent_samples = {position: samples[position] for position in adjacent_positions}
             pairs = self._pair_remaining_rows(adjacent_samples, rows)
-            if pairs and is_contiguous and self._is_at_edge(rows):
+            if pairs and is_contiguous and self._is_at_edge(rows) and _has_file_order(recording):
                 self._match_edge(recording, anchors, rows, adjacent_samples)
             else:
                 keeps_order |= self._add_pairs(recording, pairs) and not self._is_at_edge(rows)
@@ -455,6 +478,12 @@ class _FileMatcher:
             keys = [_compute_key(comparison, row) if comparison.can_match(row) else 1 for row in rows]
             self._file_keys[comparison] = FileKeys(keys)
         return self._file_keys[comparison]
+
+
+def _has_file_order(recording: _Recording) -> bool:
+    """Return whether each sample's position is its row, as in a file that has only grown at its end."""
+    origins = (sample.history.origin for sample in recording.samples.values())
+    return all(origin and origin.position == origin.row for origin in origins)
 
 
 def _compute_key(comparison: Comparison, row: Fingerprint) -> int:

@@ -1,0 +1,20 @@
+# A CSV row with a surplus cell is stored shifted if its last cell is empty
+
+- State: open: A CSV row with one cell too many, such as an R row name or a thousands separator, can be stored shifted if its last cell is empty.
+- Rank: 3
+- Promises: P93, P96
+- Scripts: none
+- Found by: an independent model that tested files
+- Tests: `tests/runtime/test_ambiguous_layouts.py::test_surplus_cell_before_an_empty_one_shifts_no_value`
+
+## How it showed
+
+Row names were stored as the first reading, and a row without a label got its last reading as one.
+
+## Cause
+
+An empty cell beyond the headings counts as a stray delimiter, which valid files have too.
+
+## Attempts that failed
+
+None was made. It was found too late to test a fix.

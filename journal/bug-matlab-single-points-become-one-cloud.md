@@ -1,0 +1,20 @@
+# A MATLAB file of single points can become one sample
+
+- State: open: A MATLAB array of clouds with one point each is read as one sample if it has as many rows as the node has beams.
+- Rank: 3
+- Promises: P93, P96
+- Scripts: none
+- Found by: an independent model that tested files
+- Tests: `tests/runtime/test_ambiguous_layouts.py::test_matlab_file_with_as_many_single_points_as_beams`
+
+## How it showed
+
+Readings of shape (4, 1, 3) with four beam indices gave one sample.
+
+## Cause
+
+Axes of size 1 are removed first. The file then equals one with a single cloud and the powers of its four beams.
+
+## Attempts that failed
+
+None was made. It was found too late to test a fix.

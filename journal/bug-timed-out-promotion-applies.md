@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 3
 - Promises: P144
-- Scripts: `timed_out_promotion_applies`
+- Scripts: `timed_out_promotion_applies`, `slow_pin_fails_in_nodejs_fetch`
 - Found by: an independent model that tested changes and upgrades
 - Tests: `tests/runtime/test_abandoned_promotion.py`
 
@@ -24,3 +24,6 @@ the end of the catch-up is not applied. The script's call now returns after 75 s
 ## Cost
 
 None was measured. A client that disconnects after the catch-up, in the round before the commit, is still promoted.
+
+Interim responses to every client made a slow pin fail in the `fetch` of Node.js. They now need a header, which the
+Python client sends.

@@ -14,8 +14,8 @@ def create_routes(**methods):
     return ModelRoutes(Mock(run_on_node_loop=lambda coroutine: coroutine, **methods), asyncio.Semaphore)
 
 
-def create_request():
-    return make_mocked_request("POST", "/", transport=Mock(is_closing=Mock(return_value=False)))
+def create_request(headers=None):
+    return make_mocked_request("POST", "/", headers, transport=Mock(is_closing=Mock(return_value=False)))
 
 
 def test_promotion_is_not_applied_after_its_client_has_disconnected():
@@ -40,8 +40,9 @@ def test_promotion_is_not_applied_after_its_client_has_disconnected():
         ("remove_pin", "remove_pin"),
     ],
 )
-def test_waiting_change_sends_interim_responses(monkeypatch, route, slow_method):
-    request, wait = create_request(), asyncio.wait
+@pytest.mark.parametrize("headers", [{"Sheafmesh-Keep-Alive": "true"}, {}])
+def test_waiting_change_sends_interim_responses(monkeypatch, route, slow_method, headers):
+    request, wait = create_request(headers), asyncio.wait
     monkeypatch.setattr(asyncio, "wait", lambda tasks, timeout: wait(tasks, timeout=0))
     monkeypatch.setattr("sheafmesh.runtime.http.model_routes.read_body", AsyncMock(return_value=b""))
     results = {"wait_until_promotable": None, "finish_rollout": None, "pin_model": 1, "remove_pin": None}
@@ -55,4 +56,7 @@ def test_waiting_change_sends_interim_responses(monkeypatch, route, slow_method)
     response = asyncio.run(getattr(create_routes(**methods), route)(request))
 
     assert response.status == 200
-    request.transport.write.assert_called_with(b"HTTP/1.1 100 Continue\r\n\r\n")
+    if headers:
+        request.transport.write.assert_called_with(b"HTTP/1.1 100 Continue\r\n\r\n")
+    else:
+        request.transport.write.assert_not_called()

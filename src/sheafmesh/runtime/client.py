@@ -25,6 +25,7 @@ from sheafmesh.config import InputError, NodeConfig, Peer, check_unique, load_no
 from sheafmesh.config.schema import PROMOTION_WAIT_ROUNDS
 from sheafmesh.runtime.http.tensors import (
     JSON_LENGTH_HEADER,
+    KEEP_ALIVE_HEADER,
     MAX_BATCH_ROWS,
     MAX_JSON_BYTES,
     NODE_HEADER,
@@ -136,6 +137,7 @@ class NodeClient:
         self.config = config
         self._tls_context = tls_context
         self._headers = {} if token is None else {"Authorization": f"Bearer {token}"}
+        self._headers[KEEP_ALIVE_HEADER] = "true"
         if config is not None:
             self._headers[NODE_HEADER] = format_node_header(config)
 

@@ -1,7 +1,7 @@
 """The routes under `/v1/models`, which choose the model that a node serves."""
 
 import asyncio
-from collections.abc import Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
 from functools import partial
 from typing import Annotated
 
@@ -14,6 +14,7 @@ from sheafmesh.runtime.http import tensors
 from sheafmesh.runtime.http.bodies import read_body
 from sheafmesh.runtime.http.keep_alive import ResultT, get_open_transport, wait_with_keep_alive
 from sheafmesh.runtime.http.middleware import build_json_response
+from sheafmesh.runtime.http.tensors import KEEP_ALIVE_HEADER
 
 
 class _PinRequest(Section, frozen=True, kw_only=True):
@@ -44,7 +45,7 @@ class ModelRoutes:
 
     async def finish_rollout(self, request: web.Request) -> web.Response:
         driver = self._driver
-        if obstacle := await wait_with_keep_alive(request, driver.run_on_node_loop(driver.wait_until_promotable())):
+        if obstacle := await _wait_for_change(request, driver.run_on_node_loop(driver.wait_until_promotable())):
             raise web.HTTPConflict(text=f"the node was not promoted: {obstacle}")
         if get_open_transport(request) is None:
             raise web.HTTPConflict(text="the node was not promoted: the client has disconnected")
@@ -61,4 +62,9 @@ class ModelRoutes:
             async with self._change_lock:
                 return await self._driver.run_on_node_loop(change())
 
-        return await wait_with_keep_alive(request, run_change())
+        return await _wait_for_change(request, run_change())
+
+
+async def _wait_for_change(request: web.Request, awaitable: Awaitable[ResultT]) -> ResultT:
+    """Send interim responses only on request. The HTTP client of Node.js fails on an unrequested one."""
+    return await (wait_with_keep_alive(request, awaitable) if KEEP_ALIVE_HEADER in request.headers else awaitable)

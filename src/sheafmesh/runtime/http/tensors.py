@@ -20,6 +20,7 @@ from sheafmesh.tasks import get_tasks
 
 JSON_LENGTH_HEADER = "Inference-Header-Content-Length"
 NODE_HEADER = "Sheafmesh-Node"
+KEEP_ALIVE_HEADER = "Sheafmesh-Keep-Alive"
 MAX_JSON_BYTES = 2**20
 MAX_BATCH_ROWS = 4096
 MAX_CACHED_HEADERS = 64

@@ -163,6 +163,16 @@ def test_rare_peaks_limit_the_unit_but_one_outlier_does_not(peak_rows, is_centre
     assert readings.log().mean().abs() < 5 if is_centred else readings.max() < 100
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-spikes-prevent-logarithm-unit.md")
+def test_interference_spikes_do_not_prevent_centring():
+    config, samples = build_radar_config(ClampedEncoder), create_samples(-20)
+    samples.inputs["radar"][1:11, 3] = 1e-2
+
+    stage = InputStage(config, "radar", fit_input_stages(config, samples, {}).get("input/radar"))
+
+    assert stage(torch.from_numpy(samples.inputs["radar"])).log().mean().abs() < 5
+
+
 class SecondBranchTokens(nn.Module):
     def __init__(self, input_shape, embedding_size):
         super().__init__()

@@ -37,8 +37,9 @@ In 138 of the last 162, only the edge was shuffled, and it had also lost, gained
 one row too many. Rows are still lost if they look like scattered edits or a selection of the removed ones, or replace rows
 in the middle of a file (journal/bug-equal-files-are-one-recording.md).
 
-Of 1,300 random histories of growing, rolling and edited logs, 16 became right and 7 wrong: 4 were refused, and 3 stored
-rows twice, once 449.
+Of 1,300 random histories of growing, rolling and edited logs, 11 became right and none wrong, together with the fix for
+journal/bug-edited-laps-restore-deleted-rows.md. Of 198 with joined logs, 3 became wrong, each with three logs of two
+states: 2 had a refusal, and 1 stored 120 rows twice.
 
 ## Attempts that failed
 

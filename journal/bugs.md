@@ -1,42 +1,59 @@
 # Bugs since 0.3.0
 
-Of 298 bugs, 265 are fixed and 33 are not. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
+Of 339 bugs, 289 are fixed and 50 are not. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
 hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any other broken promise.
 
 | rank | bug | state |
 | --- | --- | --- |
+| 2 | [A backup that is restored while its node is cut off can bring the deleted labels' branch back](bug-cut-off-backup-undoes-deletion.md) | open: a node that is restored from before another's deletion, and starts cut off, can win with the encoder that learned the deleted labels, until the deleting node is up. |
 | 2 | [A change that leaves one best beam for all users is not corrected](bug-constant-new-labels.md) | given up: If an obstacle leaves one best beam for all users, the old labels are not corrected, and the node follows only once the new ones outweigh them or they are deleted. |
 | 2 | [A few random labels can agree on a turn](bug-few-random-labels-agree.md) | given up: In about 2% of cases, 4 to 8 random new labels agree on a turn by chance, which turns the older labels until later ones refute it. |
-| 2 | [A fixed terminal among scattered, noisy vehicles is no scene](bug-noisy-vehicles-hide-fixed-terminal.md) | open: A fixed terminal with a varying best beam can displace a few passing vehicles if their rows are scattered among its own and have metres of noise; ingest the vehicles' rows together. |
+| 2 | [A file that joins two growing logs can store rows of the second again](bug-joined-logs-restore-deleted-rows.md) | open: Without an `id` column, a file that joins several growing logs with held or discrete readings can store rows of the last one again, deleted ones included; ingest each log as its own file. |
+| 2 | [A fork's loser discards a better model that its held-out rows cannot tell from the winner's](bug-fork-loser-discards-better-model.md) | open: a node with several hundred labels that loses a fork to a much larger, unlike site can fall by 9 to 17 points, and stay up to 10 below its best. |
+| 2 | [A fork's loser ends its blend although the winning branch is worse for it](bug-blend-ends-on-worse-branch.md) | open: a node with a few hundred labels that loses a fork can settle 7 points below its best score, because its held-out rows cannot show that its own branch was better. |
+| 2 | [A frozen parameter that only large batches or late steps change is not stored](bug-probe-misses-frozen-state.md) | open: If an encoder changes a parameter with `requires_grad=False` only for large batches or after some steps, its answers change after a restart and in an export; use a buffer. |
 | 2 | [A node can score less in the mesh than alone](bug-worse-than-alone.md) | given up: a node with few labels can score less than it would alone: the ray-traced city's worst tenth by 5.3 points in the latest run and 9.4 in an earlier one, and one node with 12 labels by 23 F1 points. |
 | 2 | [A node that deleted samples under an earlier release reports a false score after the upgrade](bug-upgrade-keeps-inflated-score.md) | given up: A node that deleted samples under 0.2.0 or 0.3.0 still scores and compares rollouts on some trained rows, which only its wider margin shows; give it a `validation_file`. |
 | 2 | [A node that was down accepts a revoked key until it hears of the revocation (K17)](bug-uninformed-node-accepts-revoked-key.md) | given up: A node that was down during a revocation, or whose whole machine was restored, accepts the key until it hears an informed neighbour, unless its `fleet.toml` is current. |
 | 2 | [A node with few labels falls below its best score](bug-few-labels-fall-below-best.md) | open: in 3 of 100 small fleets, a node still falls 2 to 4 points below its best score without a fault. |
 | 2 | [After a neighbour's true turn, one outlier turns an unchanged node's labels](bug-outlier-after-true-report.md) | given up: After a neighbour's antenna has really turned, one outlier can turn an unchanged node's labels, usually until its next label arrives. |
+| 2 | [After a second deletion, a backup from before the first brings the deleted labels' branch back](bug-second-deletion-lets-backup-win.md) | open: after two large deletions with a restart between them, another node's backup from before the first can win with the encoder that learned the deleted labels, until the deleting node is up. |
+| 2 | [An encoder's threshold in physical units is applied to normalised readings](bug-threshold-gets-normalised.md) | given up: An encoder that compares its readings with a constant in physical units, such as a range in metres, can score far lower unless it sets `normalization = "none"`. |
 | 2 | [An upgraded fleet gets some fixes only when its operator turns them on](bug-existing-fleet-keeps-old-rules.md) | given up: An upgraded fleet still reads positive dB as linear powers, and mishandles some encoders, until it sets `strict_input` and `format_version = 4` as the changelog says. |
 | 2 | [Copies can disagree at the bound behind failing links, or while an entry is in flight](bug-copies-disagree-at-bound.md) | open: a holder behind failing links, or one that is a single entry behind in a small fleet that learns fast, can be over the disagreement threshold at the bound. |
-| 2 | [Labels from the strip beside an obstacle cancel its correction](bug-adjacent-rows-cancel-correction.md) | open: If the newest labels all come from the unchanged strip beside a new obstacle, they can cancel the correction for that obstacle; delete the samples from before it. |
+| 2 | [Labels from one small area mislead the correction for an obstacle](bug-local-labels-mislead-correction.md) | open: While the newest labels all come from one small area, the correction for an obstacle can lapse, or return after the obstacle is removed; delete the samples from before the change. |
 | 2 | [Noisy repeats of many static scenes earn a privacy budget (K14)](bug-unrecognised-static-scenes.md) | given up: A neighbour may rebuild static scenes if there are 15 or more with noise as large as their differences, and a repeated scene that the encoder needs, such as the only idle one beside events. |
+| 2 | [One restart on a cut-off side makes its own deletion count against the fleet](bug-restart-in-partition-shares-deletion.md) | open: if a cut-off group ingests and deletes more labels than the fleet has, and one of its nodes restarts or pauses in between, it wins the fork while the fleet's main holder is down. |
+| 2 | [Rare spikes keep a clamped logarithm from being centred](bug-spikes-prevent-logarithm-unit.md) | given up: An encoder that clamps an uncentred logarithm learns poorly if over 1% of its rows have high peaks, and loses the height of rarer peaks; centre the logarithm in the encoder. |
 | 2 | [Rows without ids that an earlier release deleted return after a task is removed](bug-old-tombstones-hash-whole-rows.md) | given up: A file without ids whose rows were all deleted before 0.4.0 returns if its first ingest after the upgrade has fewer arrays, and any row deleted then can return if it lacks a late label, so ingest such files once before changing the node. |
 | 2 | [Sections give away the head of a node that has all of an area's labels (K16)](bug-sections-reveal-only-head.md) | given up: if one node has all of an area's labels, a neighbour with a few labels gets as good a head from its sections; `sheaf.mode=off` prevents that. |
 | 2 | [The leaves of a hub catch up after the bound](bug-hub-heal-exceeds-bound.md) | open: a hub must send each leaf its own snapshot, so more than five or six leaves that lose a fork together agree after the bound. |
+| 2 | [Token ids are normalised if another branch has the first layer](bug-later-tokens-get-normalised.md) | given up: Clamped token ids are normalised if the encoder applies another layer first; give them their own sensor, or set `normalization = "none"`. |
+| 3 | [A CSV row with a surplus cell is stored shifted if its last cell is empty](bug-empty-last-cell-hides-shift.md) | open: A CSV row with one cell too many, such as an R row name or a thousands separator, can be stored shifted if its last cell is empty. |
+| 3 | [A MATLAB file of single points can become one sample](bug-matlab-single-points-become-one-cloud.md) | open: A MATLAB array of clouds with one point each is read as one sample if it has as many rows as the node has beams. |
 | 3 | [A flood of replays from ever new addresses keeps new guests out (K17)](bug-replay-flood-delays-new-links.md) | given up: While someone replays introductions from ever new addresses or ports, a node may admit no new guest and find no peer that has moved; links that are up keep working. |
-| 3 | [A label that is corrected to a class added before 0.4.0 can be taken for the old one](bug-correction-looks-like-inserted-class.md) | given up: If a class was added before 0.4.0, rows from before it that are corrected to a neighbouring class can count as unchanged, so use `samples relabel` for stored ones and `--restore-deleted` for deleted ones. |
+| 3 | [A label that is corrected to a class added before 0.4.0 can be taken for the old one](bug-correction-looks-like-inserted-class.md) | given up: If a class was added before 0.4.0, rows from before it that are corrected to a neighbouring class can count as unchanged, and their deleted originals then as corrected, so first repeat the original file, and use `samples relabel` for stored ones and `--restore-deleted` for deleted ones. |
+| 3 | [A log of up to 6 entries loses to any older log, even one without labels](bug-new-log-loses-to-empty-log.md) | open: a log with at most 6 entries loses to an older one that has fewer labels, and its first steps are taken again. |
+| 3 | [A log whose thinned copy was ingested first stores those rows again](bug-thinned-log-is-stored-twice.md) | open: Without an `id` column, a log with recurring rows is stored whole after a thinned copy of it, so the rows of that copy are stored twice. |
 | 3 | [A node that restarts at once with a corrected wall clock catches up first](bug-corrected-clock-delays-readiness.md) | given up: A node that restarts at once, but with a wall clock that was set forward by over 4 rounds, answers 503 for 3 to 6 rounds. |
 | 3 | [A node with few labels follows its neighbours to an encoder that is worse for it](bug-small-node-follows-neighbours.md) | given up: A node with too few labels to compare encoders ends a rollout on its neighbours' gain, and lost up to 7 points, or 28 with a one-unit encoder; a `validation_file` prevents that. |
 | 3 | [A relabelling succeeds before its erasure if the disk fails in between](bug-relabelling-outlasts-disk.md) | given up: If the disk fails for 30 s or the node stops just after a relabelling, the answer is 200 with `erasure_error`, and the old label stays on the disk until the node can erase it. |
-| 3 | [A sequencer whose link fails for two rounds at a time keeps its role](bug-short-outages-delay-handover.md) | open: a sequencer whose only link fails for 2 to 3 rounds at a time hands its role over late or never, and can settle 5 to 20 points lower. |
-| 3 | [A wiped node can overwrite the copy of its earlier models before they return](bug-wiped-node-overwrites-earlier-models.md) | open: a small node's earlier models do not return after a wipe if it starts cut off or gets its samples in several parts, nor after the restore of a disk that had only one. |
+| 3 | [A rollout ends although requests with only the replaced sensor get worse](bug-rollout-hides-single-sensor-loss.md) | open: on a node with redundant sensors, a rollout can switch to a far worse encoder, which shows only in requests without the other sensor; a `validation_file` with only the replaced sensor prevents it. |
 | 3 | [After a deletion, a stopped node or a pinned model cannot be exported](bug-export-waits-for-refit.md) | given up: After a deletion or relabelling, `export` refuses a stopped node until it has run for a round, and a model that was pinned before it until `unpin`. |
-| 3 | [Buses with a wired peer do not rejoin through a node that has candidates](bug-equal-roots-stay-apart.md) | open: Buses that have filled their slots with each other, one of them with a wired peer without `candidates`, rejoin only through a node that has no `candidates`. |
-| 3 | [New rows that replace the end of a log are taken for the removed ones](bug-replaced-end-loses-rows.md) | open: Without an `id` column, if a log's last rows are cut off and new ones appended, the new rows that equal removed ones are not stored. |
+| 3 | [Buses with a wired peer do not rejoin through a node that has candidates](bug-equal-roots-stay-apart.md) | given up: Buses that have filled their slots with each other, one of them with a wired peer without `candidates`, rejoin only through a node that has no `candidates`. |
+| 3 | [Class names in a `StringDType` array are refused](bug-variable-width-strings-refused.md) | open: The client refuses class names in a NumPy `StringDType` array; pass a list. |
+| 3 | [Deletions beside a writer that keeps the disk full use up the reserve](bug-deletions-drain-reserve.md) | given up: While another program takes all free disk space, 160 or more deletions can use up `node.reserve`; deletions then get 507, and an outdated node answers 503 after a restart until space is freed. |
+| 3 | [New rows that replace the end of a log are taken for the removed ones](bug-replaced-end-loses-rows.md) | open: Without an `id` column, if the last rows of a log that was trimmed, cut or edited before are cut off and new ones appended, the new rows that equal removed ones are not stored. |
+| 3 | [One label after a neighbour's report gives an imprecise turn](bug-one-label-gives-imprecise-turn.md) | open: After a neighbour's report, a single new label restores only 15 to 41 of about 80 beam points in a third of the cases. |
 | 3 | [Only 256 repeats of a reading train, even if their labels differ](bug-only-some-repeats-train.md) | given up: Only 256 repeats of one reading train, so its label frequencies are rounded to 1/256; in 0.3.0 all trained. |
-| 3 | [Two neighbours that boot with the same fast clock move the fleet's round for good (K19)](bug-fast-clocks-move-round.md) | given up: Two neighbours that boot with the same fast clock, while they hear no running node, move the fleet's round forward when they rejoin. |
+| 3 | [The thinned first laps of a log of exact laps are stored again](bug-thinned-laps-are-stored-again.md) | open: Without an `id` column, if the first laps of a log whose laps are exactly equal are thinned, those rows are stored again, deleted ones included. |
+| 3 | [Two neighbours that boot with the same fast clock move the fleet's round for good (K19)](bug-fast-clocks-move-round.md) | given up: Two neighbours that boot with the same fast clock, or with a fast and a reset one, while they hear no running node, move the fleet's round forward when they rejoin. |
 | 3 | [Up to three beam indices do not correct a reported turn](bug-index-labels-need-six.md) | given up: If the labels are beam indices, a turned antenna is corrected only after 6 or more new ones, even with a neighbour's report. |
-| 3 | [Without ids, a new file that could be a version of an earlier one loses its equal rows](bug-equal-files-are-one-recording.md) | given up: Without an `id` column, a new file loses the rows that it shares with an earlier one if it could be a copy, part, continuation or edit of it, as a short file of a discrete sensor can. |
+| 3 | [User code that needs long readings of variable length is refused](bug-minimum-length-refused.md) | given up: With a variable length, an encoder that fails on 64 points or an adapter that fails on 8 is refused with an error; pad or cut the readings inside it. |
+| 3 | [Without ids, a new file that could be a version of an earlier one loses its equal rows](bug-equal-files-are-one-recording.md) | given up: Without an `id` column, a new file loses the rows that it shares with an earlier one if it could be a copy, part, continuation or edit of it, as a short file of a discrete sensor or a rolling log of exact laps can. |
 | 3 | [Without ids, deleted rows of a discrete sensor return in a file that is unlike their own](bug-subset-of-discrete-file-returns.md) | given up: Without an `id` column, deleted rows with few distinct values are stored again in a file that a new recording could equal by chance, such as a random subset or a rolling log whose overlap has few changes. |
 | 3 | [`drift-small` misses its own expectation on some seeds](bug-small-drift-misses-expectation.md) | given up: In a fleet of small nodes, the privacy budgets limit the shared encoders: the mesh may close only 85% of its gap to central training, where `drift-small` expects 90%. |
-| 3 | [`export` writes no file for an encoder that leaves PyTorch, or loops on a value](bug-export-needs-tensor-code.md) | given up: `export` fails with an error for an encoder that calls NumPy or `float` on its readings, loops on their values, looks up indices after a branch on them, or has a sparse attribute. |
+| 3 | [`export` writes no file for an encoder that leaves PyTorch, or loops on a value](bug-export-needs-tensor-code.md) | given up: `export` fails with an error for an encoder that calls NumPy or `float` on its readings, loops on their values, looks up indices after a branch on them, packs its sequences, or has a sparse attribute. |
 | 3 | [`held_out_score` stays too high after an upgrade from 0.1.0 through a later release](bug-score-after-indirect-upgrade.md) | given up: On a node that was upgraded from 0.1.0 to 0.2.0 or 0.3.0, `held_out_score` is too high while the encoders remember the samples of 0.1.0. |
 | 1 | [A branch that loses to a log with four times its evidence is discarded uncompared](bug-lost-fork-skips-blend.md) | fixed |
 | 1 | [A change of the fleet discards the better half of a served blend](bug-change-discards-blend.md) | fixed |
@@ -46,6 +63,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 1 | [A deletion or a pin that was refused for a failed sync takes effect after a restart](bug-refused-write-applied-after-restart.md) | fixed |
 | 1 | [A failed export destroys the earlier file, and exports are readable by all users](bug-export-overwrites-in-place.md) | fixed |
 | 1 | [A gain from another comparison ends a node's rollout to a worse encoder](bug-gains-of-other-comparisons.md) | fixed |
+| 1 | [A moving average in a parameter without gradients is neither stored nor kept apart](bug-frozen-parameter-state-is-lost.md) | fixed |
 | 1 | [A neighbour could rebuild a node's static scenes from its sections](bug-sections-reveal-static-scenes.md) | fixed |
 | 1 | [A node that has deleted all its samples wins a fork](bug-emptied-node-wins-fork.md) | fixed |
 | 1 | [A node that is wiped during a rollout serves the rejected encoder, or never answers](bug-wiped-node-in-rollout.md) | fixed |
@@ -124,6 +142,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 1 | [Undoing a rollout replaces a `local` model with the worse `shared` one](bug-reversal-drops-local-model.md) | fixed |
 | 1 | [`retained` and `local` models ignore a neighbour's report of an antenna turn](bug-rotation-reports-skip-candidates.md) | fixed |
 | 2 | [A bus asks a candidate only at the address to which it last followed it](bug-candidate-keeps-obsolete-address.md) | fixed |
+| 2 | [A bystander's backup, or a holder that leaves at a deletion, brings the deleted labels' branch back](bug-backup-undoes-deletion.md) | fixed |
 | 2 | [A change soon after a reboot opens no rollout](bug-change-after-reboot-skips-rollout.md) | fixed |
 | 2 | [A cleared inventory cell keeps its value](bug-enroll-keeps-cleared-cells.md) | fixed |
 | 2 | [A copy from an earlier release gets every label wrong after classes were reordered](bug-migration-ignores-class-order.md) | fixed |
@@ -133,6 +152,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [A failed erasure makes an answer false, is not retried, or holds up a start](bug-erasure-failures.md) | fixed |
 | 2 | [A false turn after a report outlasts the next labels](bug-outlier-outlasts-next-label.md) | fixed |
 | 2 | [A file from before a class was inserted under an earlier release is not recognised](bug-class-inserted-before-upgrade.md) | fixed |
+| 2 | [A fixed terminal among scattered, noisy vehicles is no scene](bug-noisy-vehicles-hide-fixed-terminal.md) | fixed |
 | 2 | [A fleet table in `node.toml` gets `format_version` 3 by default](bug-inline-fleet-changes-format-version.md) | fixed |
 | 2 | [A flipped bit in a time of arrival lets a deletion by age remove a new sample](bug-damaged-arrival-time.md) | fixed |
 | 2 | [A holder that deleted samples and left hides another holder's deletion](bug-departed-holder.md) | fixed |
@@ -151,6 +171,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [A node writes an earlier definition that stops its later starts](bug-node-writes-invalid-earlier-fleet.md) | fixed |
 | 2 | [A party without a key moves a working link to its own address](bug-replay-moves-link.md) | fixed |
 | 2 | [A paused node, or a host whose guests have left, answers with encoders_in_sync true](bug-sync-flag-outlives-links.md) | fixed |
+| 2 | [A promotion just after a deletion hangs, blocks pins and applies later](bug-promotion-hangs.md) | fixed |
 | 2 | [A refused relabelling or ingest has applied its first requests](bug-refused-command-applies-a-part.md) | fixed |
 | 2 | [A repeated enroll returns a node to earlier pretrained weights](bug-weights-filename-reused.md) | fixed |
 | 2 | [A report passes although part of the run was not observed](bug-incomplete-record-passes.md) | fixed |
@@ -180,6 +201,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [After a task is removed, a node refuses its own files](bug-archive-with-removed-task.md) | fixed |
 | 2 | [After an outage of one sensor, its requests get 503](bug-sensor-outage.md) | fixed |
 | 2 | [After an upgrade, a file from before an appended class is stored again](bug-migration-assumes-one-label-size.md) | fixed |
+| 2 | [After one edit, a log of exact laps is taken for a rolling log](bug-edited-laps-restore-deleted-rows.md) | fixed |
 | 2 | [After the upgrade, a file whose ids are now read differently is stored twice](bug-upgrade-changes-file-ids.md) | fixed |
 | 2 | [After two rejected definitions, a trial node keeps a rejected encoder when the original is restored](bug-second-trial-keeps-rejected-encoder.md) | fixed |
 | 2 | [An acknowledged promotion leaves the rollout open](bug-promotion-leaves-rollout-open.md) | fixed |
@@ -201,8 +223,10 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [Copies of fewer than 16 samples train as independent rows](bug-few-copied-samples.md) | fixed |
 | 2 | [Each new sample replaces most centres of a kernel head, which moves the score by over 2 points](bug-new-rows-redraw-kernel-centres.md) | fixed |
 | 2 | [Empty buses that fill each other's slots report being in sync](bug-depot-buses-verify-each-other.md) | fixed |
+| 2 | [Encoders that await their retraining become earlier models](bug-earlier-models-keep-wrong-labels.md) | fixed |
 | 2 | [Holders that spent their privacy budgets on a lost branch count as evidence of the winner](bug-spent-holders-inflate-evidence.md) | fixed |
 | 2 | [Ids from Parquet, MATLAB and savetxt are lost or changed](bug-file-ids-changed.md) | fixed |
+| 2 | [Labels from the strip beside an obstacle cancel its correction](bug-adjacent-rows-cancel-correction.md) | fixed |
 | 2 | [Lossy leaves of one hub lower the level of nodes on lossless links](bug-endless-congestion.md) | fixed |
 | 2 | [MATLAB files of one sample, or with complex readings, are misread or refused](bug-matlab-misread.md) | fixed |
 | 2 | [Malformed requests flood the log, and can put the token there](bug-malformed-http-in-log.md) | fixed |
@@ -225,6 +249,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [The reserve does not cover an outdated start, or one beside another writer](bug-reserve-does-not-cover-start.md) | fixed |
 | 2 | [The sections of a fork's losers lower the winners' scores](bug-losers-sections-misdirect-winners.md) | fixed |
 | 2 | [The status scores only one half of a served blend](bug-status-scores-half-of-blend.md) | fixed |
+| 2 | [The unit of a logarithm moves a radar's peaks into the encoder's clamp](bug-logarithm-unit-reaches-clamp.md) | fixed |
 | 2 | [Two recordings with different sensors are merged if their common reading is constant](bug-constant-reading-merges-recordings.md) | fixed |
 | 2 | [Under a steady stream of corrections no model is saved](bug-steady-corrections-stop-model-saving.md) | fixed |
 | 2 | [Without ids, rows of files with different arrays can be paired wrongly](bug-rows-without-ids-are-ambiguous.md) | fixed |
@@ -238,6 +263,8 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 3 | [A backup that is copied over a killed node's directory is refused as corrupt](bug-stale-log-after-restore.md) | fixed |
 | 3 | [A budget under about 5,800 bytes silently turns beam sections off](bug-small-budget-disables-sheaf.md) | fixed |
 | 3 | [A bus's second node without candidates counts as stationary](bug-bus-leaf-stops-search.md) | fixed |
+| 3 | [A column of only empty labels is refused for a task with several values](bug-empty-label-column-refused.md) | fixed |
+| 3 | [A deletion during a rollout lowers a small node's score](bug-deletion-in-rollout-lowers-score.md) | fixed |
 | 3 | [A fast clock that restarts during a conflict moves its neighbours](bug-restarted-fast-clock-moves-fleet.md) | fixed |
 | 3 | [A model that is exported in the rollout of an added sensor refuses that sensor](bug-export-refuses-added-sensor.md) | fixed |
 | 3 | [A node exits at its start if the disk refuses every write](bug-start-needs-a-writable-disk.md) | fixed |
@@ -248,18 +275,25 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 3 | [A node whose peer list was emptied reports being in sync](bug-empty-peer-list-in-sync.md) | fixed |
 | 3 | [A node whose samples often lack a sensor logs a traceback and predicts slowly](bug-sensor-gaps-disable-program.md) | fixed |
 | 3 | [A peer's host name with several addresses is tried only at the first](bug-host-name-uses-first-address.md) | fixed |
+| 3 | [A pin, an unpin or a revocation on a full disk gets 503, not 507](bug-pin-on-full-disk-gets-503.md) | fixed |
+| 3 | [A promotion times out in the client, and applies later](bug-timed-out-promotion-applies.md) | fixed |
 | 3 | [A relabelling exceeds the sample limit, and a stopped node refuses where a running one evicts](bug-sample-limit-not-applied.md) | fixed |
 | 3 | [A reordering of classes stops a start on a full disk](bug-reordering-needs-free-space.md) | fixed |
 | 3 | [A repeat of a short discrete file can store rows that its first ingest skipped](bug-chance-matches-are-not-remembered.md) | fixed |
 | 3 | [A report counts the documented wait for the epoch as a stall](bug-epoch-wait-counts-as-stall.md) | fixed |
 | 3 | [A report judges no heal while one node's disk is full](bug-full-disk-disables-heal-check.md) | fixed |
+| 3 | [A reset clock confirms one fast clock, and the running fleet follows it](bug-reset-clock-spreads-fast-clock.md) | fixed |
+| 3 | [A restart hides the rise in a late site's reliability](bug-restart-hides-reliability-rise.md) | fixed |
 | 3 | [A restart into a rollout stalls commits for about 3 rounds](bug-restart-into-rollout-stalls.md) | fixed |
+| 3 | [A restart returns dropped earlier models from a stale backup](bug-stale-backup-returns-earlier-models.md) | fixed |
 | 3 | [A reused id with another sensor and an equal label is merged in place of a conflict](bug-reused-id-merges-samples.md) | fixed |
 | 3 | [A rollout ends on rows that cannot exclude a loss](bug-rollout-ends-on-few-rows.md) | fixed |
 | 3 | [A sensor or task named `file` cannot be exported or sent](bug-array-named-file.md) | fixed |
+| 3 | [A sequencer whose link fails for two rounds at a time keeps its role](bug-short-outages-delay-handover.md) | fixed |
 | 3 | [A slow sensor's log that spans two earlier files is stored again](bug-log-spans-two-files.md) | fixed |
 | 3 | [A task whose `compute_targets` fails for a single row never served](bug-task-fails-on-single-rows.md) | fixed |
 | 3 | [A task whose number of targets depends on the rows trains on only some of them](bug-task-with-varying-target-count.md) | fixed |
+| 3 | [A wiped node can overwrite the copy of its earlier models before they return](bug-wiped-node-overwrites-earlier-models.md) | fixed |
 | 3 | [After a restart into a rollout, the round after a deletion is fitted to the deleted samples](bug-early-job-ignores-deletion.md) | fixed |
 | 3 | [After an added class, a one-row ingest without ids loads every sample with the same position](bug-one-row-ingest-loads-all-histories.md) | fixed |
 | 3 | [An added task lowers the earlier task's score on a node that serves `local` encoders](bug-added-task-lowers-earlier-task.md) | fixed |
@@ -267,8 +301,10 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 3 | [An encoder with a trainable complex or float64 layer never serves](bug-complex-layers-never-serve.md) | fixed |
 | 3 | [An encoder with an attribute dictionary is refused, and a weak reference points at the original](bug-module-copy-fails-on-options.md) | fixed |
 | 3 | [An export refuses long readings if its encoder uses `int` as a dtype](bug-export-limits-length-with-int-dtype.md) | fixed |
+| 3 | [An exported file accepts only the sizes of its example](bug-export-fixes-sizes.md) | fixed |
 | 3 | [An infinite buffer or a reentrant checkpoint stops training, and a sparse buffer is refused](bug-encoder-state-stops-training.md) | fixed |
 | 3 | [An interrupted enroll leaves an empty secret](bug-empty-secret.md) | fixed |
+| 3 | [Distinct rows that resemble white noise lift the limit on a scene's weight](bug-isotropic-rows-hide-scene-weight.md) | fixed |
 | 3 | [During an erasure, an export takes a running node for a stopped one](bug-export-takes-node-for-stopped.md) | fixed |
 | 3 | [Each ingest on a node without labels sends the sections again](bug-unlabelled-ingest-floods-sections.md) | fixed |
 | 3 | [Equal rows without ids in different files are stored once (K21)](bug-equal-rows-of-two-files.md) | fixed |
@@ -284,18 +320,23 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 3 | [SIGTERM waits for a name server that does not answer](bug-dns-outage-delays-sigterm.md) | fixed |
 | 3 | [SIGTERM waits for all queued writes, and refuses a pin that it then commits](bug-stop-during-requests.md) | fixed |
 | 3 | [The CSV id 12.0 is read as 12 or 12.0, depending on the other rows](bug-csv-id-depends-on-other-rows.md) | fixed |
+| 3 | [The attack on image encoders raises an exception](bug-image-attack-raises.md) | fixed |
 | 3 | [The checkers excuse failures that the promises do not](bug-lenient-availability-checks.md) | fixed |
+| 3 | [The client refuses a list of 64-bit hashes as ids](bug-client-refuses-large-ids.md) | fixed |
 | 3 | [The default adapter averages coordinates with intensity](bug-adapter-mixes-columns.md) | fixed |
+| 3 | [The encoder of a sensor without readings makes the heads start anew](bug-unused-sensor-resets-heads.md) | fixed |
 | 3 | [The migration to format 4 needs more free space than the changelog stated](bug-migration-needs-more-space.md) | fixed |
 | 3 | [The only holder of a sensor is ready after 6 rounds, not 3 to 4](bug-sole-holder-slow-readiness.md) | fixed |
 | 3 | [The outer of two nested restore_disk events restores the inner one's copy](bug-nested-restores.md) | fixed |
 | 3 | [The report page shows figures that were not measured](bug-report-page-misleads.md) | fixed |
 | 3 | [The rollout of a node with few labels and a rare set of sensors never ends](bug-small-node-rollout-never-ends.md) | fixed |
 | 3 | [The status reports encoders in sync while commits fail](bug-status-in-sync-without-commits.md) | fixed |
+| 3 | [The status scores a blend that the node does not serve](bug-status-scores-declined-blend.md) | fixed |
 | 3 | [Threads overwrote each other's activations in a hook's global table](bug-global-hook-table-races.md) | fixed |
 | 3 | [Three valid CSV files are refused](bug-valid-csv-refused.md) | fixed |
 | 3 | [`POST /v1/revocations` takes more than 1 MiB of JSON](bug-revocations-ignore-json-limit.md) | fixed |
 | 3 | [`encoders_in_sync` is true while a model from `local` or a lost branch gives part of the answer](bug-sync-flag-ignores-earlier-models.md) | fixed |
+| 3 | [`export` fails for a task that predicts an integer index](bug-export-fails-for-index-task.md) | fixed |
 | 3 | [`export` refuses a running node after a deletion, and a pin that predates the deleted sample](bug-export-refused-after-deletion.md) | fixed |
 | 3 | [`export` writes no file for an encoder that reads a size or a value in Python](bug-export-cannot-trace-python-reads.md) | fixed |
 | 3 | [`held_out_score` is too high for samples that trained under release 0.1.0](bug-score-after-first-release.md) | fixed |

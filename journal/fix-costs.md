@@ -13,6 +13,7 @@ python -m benchmarks.targets runs/targets SCENARIO --round-count ROUNDS
 | --- | --- | --- | --- |
 | `district`, 30 | 03a54f2 | 85.8, 85.5, 87.2 | 10, 9, 9 |
 | | 44a7006 | 85.6, 85.3, 86.8 | 12, 9, 10 |
+| | 5590ff7 | 86.1, 85.3, 87.1 | 10, 9, 10 |
 | Ten real cameras, 25 | 03a54f2 | 97.3, 97.2, 97.0 | 5, 6, 7 |
 | | e8aefe6 | 97.4, 97.8, 97.7 | 8, 6, 7 |
 | Raymobtime lidar, 50 | 03a54f2 | 53.6, 53.7, 52.9 | 23, 25, never |
@@ -21,7 +22,7 @@ python -m benchmarks.targets runs/targets SCENARIO --round-count ROUNDS
 The lidars learn more slowly, and end 0.4 to 1.2 points lower. We did not isolate the fix that causes this. They have 200 samples
 each, so they average their answers with [earlier models](ensemble.md).
 
-| CPU seconds for three seeds: median and range of three runs | 03a54f2 | the later commit |
+| CPU seconds for three seeds: median and range of three runs | 03a54f2 | 44a7006, e8aefe6 |
 | --- | --- | --- |
 | `district` | 1,092 (1,069 to 1,094) | 1,553 (1,537 to 1,622) |
 | Cameras and lidar together | 3,684 (3,569 to 3,756) | 5,569 (5,560 to 6,525) |
@@ -54,8 +55,11 @@ encoders. The changelog has the higher costs of small nodes and of user code.
 | --- | --- | --- |
 | Radar, 40 / 100 | 0.081 / 0.077 | 0.080 / 0.075 |
 | Camera, 40 / 100 | 0.085 / 0.087 | 0.099 / 0.097 |
+| Camera, 40 / 100, on seeds 104 to 109 | 0.089 / 0.083 | 0.098 / 0.078 |
 | `solo-start`, 5 / 20 | 0.018 / 0.017 | -0.025 / 0.012 |
 | `static-scenes`, 5 / 20 | nothing is sent | nothing is sent |
 | `rare-events`, 20 | 0.066 | 0.061 |
 | `wipes`, 40 | 0.125 | 0.041 |
 | `images`, 40 / 100 | [the attack fails](bug-image-attack-raises.md) | 0.037 / 0.008 |
+
+With 40 camera samples the gain is about 0.01 higher on both sets of seeds. One run varies by about 0.02, so this may be real; we found no cause.

@@ -1,6 +1,6 @@
 # Bugs since 0.3.0
 
-Of 339 bugs, 289 are fixed and 50 are not. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
+Of 340 bugs, 289 are fixed and 51 are not. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
 hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any other broken promise.
 
 | rank | bug | state |
@@ -38,6 +38,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 3 | [A node that restarts at once with a corrected wall clock catches up first](bug-corrected-clock-delays-readiness.md) | given up: A node that restarts at once, but with a wall clock that was set forward by over 4 rounds, answers 503 for 3 to 6 rounds. |
 | 3 | [A node with few labels follows its neighbours to an encoder that is worse for it](bug-small-node-follows-neighbours.md) | given up: A node with too few labels to compare encoders ends a rollout on its neighbours' gain, and lost up to 7 points, or 28 with a one-unit encoder; a `validation_file` prevents that. |
 | 3 | [A relabelling succeeds before its erasure if the disk fails in between](bug-relabelling-outlasts-disk.md) | given up: If the disk fails for 30 s or the node stops just after a relabelling, the answer is 200 with `erasure_error`, and the old label stays on the disk until the node can erase it. |
+| 3 | [A revocation whose write fails gets an error, but applies](bug-failed-revocation-applies.md) | given up: A revocation that gets 503 or 507 is enforced and spread all the same, and stored once the disk allows. |
 | 3 | [A rollout ends although requests with only the replaced sensor get worse](bug-rollout-hides-single-sensor-loss.md) | open: on a node with redundant sensors, a rollout can switch to a far worse encoder, which shows only in requests without the other sensor; a `validation_file` with only the replaced sensor prevents it. |
 | 3 | [After a deletion, a stopped node or a pinned model cannot be exported](bug-export-waits-for-refit.md) | given up: After a deletion or relabelling, `export` refuses a stopped node until it has run for a round, and a model that was pinned before it until `unpin`. |
 | 3 | [Buses with a wired peer do not rejoin through a node that has candidates](bug-equal-roots-stay-apart.md) | given up: Buses that have filled their slots with each other, one of them with a wired peer without `candidates`, rejoin only through a node that has no `candidates`. |

@@ -225,7 +225,7 @@ new test. It ran the original of every case that was removed or replaced.
 | `test_model_with_members_is_not_marked_as_in_sync`, an expected failure | `test_member_origins.py` requires a false flag only beside an earlier model from `local` or a lost branch. | The original still fails. It would keep healthy small nodes out of sync, against P23. |
 | `test_encoder_that_converts_its_input_gets_raw_readings` | Two uncentred logarithms get the exact readings times 2^20. | The originals fail. Such encoders collapse on raw readings (`bug-uncentred-logarithm-collapses.md`). |
 | `test_wildcards_give_the_row_major_order` | `front*,rear*` matches `_x` and `_y`, not `_angle` and `_range`. | The original passes on 0.3.0 and 22344a2, and is now refused as ambiguous (`bug-point-columns-transposed.md`). |
-| `test_rows_that_replace_the_end_of_a_log_are_new`, `test_deleted_row_is_stored_with_the_inserted_class` | These new tests became expected failures when their fixes were undone or narrowed. | Both fail on 22344a2 too (`bug-replaced-end-loses-rows.md`, `bug-correction-looks-like-inserted-class.md`). Both have since been fixed, and pass without a mark. |
+| `test_rows_that_replace_the_end_of_a_log_are_new`, `test_deleted_row_is_stored_with_the_inserted_class` | These new tests became expected failures when their fixes were undone or narrowed. | Both fail on 22344a2 too (`bug-replaced-end-loses-rows.md`, `bug-correction-looks-like-inserted-class.md`). Both now pass without a mark; other cases keep these bugs open. |
 | Simulated wipes | A node keeps its backup of earlier models. | So does a real one. `test_small_node_keeps_its_score_through_a_wipe` passes through that backup, and no test shows the loss with the whole machine. |
 
 ### Promises that are narrower
@@ -296,13 +296,21 @@ Every change to an existing test or checker was read, and each later edit of a n
 | `test_rows_from_a_part_of_a_removed_obstacle...`, a new test | Its two cases were replaced by others. They still pass, and are back. |
 | `test_empty_entries_of_an_outage_add_no_evidence`, a new test | It compares terms, since the count of branch switches included one from before the outage. That assertion fails without the fix. |
 | `test_later_branch_that_needs_raw_readings...`, a new test | One case became an expected failure when its fix was undone (`bug-later-tokens-get-normalised.md`). |
+| `test_waiting_change_sends_interim_responses`, a new test | It requires them with the header `Sheafmesh-Keep-Alive`, and none without it. |
 
 ### New tests
 
 For every commit that fixes something, its new tests were run on its parent's source. At least one failed on the behaviour that it tests.
 
-Each new expected failure was run with `--runxfail`, and fails for its bug's reason. None passes on e8aefe6. Two pass on 0.3.0, so they are
-regressions: `bug-restart-in-partition-shares-deletion.md` and `bug-one-label-gives-imprecise-turn.md`. Five give no verdict on that release.
+Each new expected failure was run with `--runxfail`, and fails for its bug's reason. Each was also run on e8aefe6 and on 0.3.0, where
+about 40% give no verdict. These pass there, so they are regressions:
+
+| bug | passes on |
+| --- | --- |
+| `bug-spikes-prevent-logarithm-unit.md` | e8aefe6, but not 0.3.0 |
+| `bug-restart-in-partition-shares-deletion.md`, `bug-one-label-gives-imprecise-turn.md`, `bug-matlab-single-points-become-one-cloud.md` | 0.3.0 |
+
+`test_rows_that_follow_a_second_cut_are_stored` fails on e8aefe6, and passed until its fix was narrowed.
 
 ### Promises that are narrower
 
@@ -312,8 +320,12 @@ Each is an open bug, in which the documents now state a limit.
 | --- | --- |
 | `data.md` | A threshold in physical units, or clamped tokens after another layer, need `normalization = "none"` (`bug-threshold-gets-normalised.md`, `bug-later-tokens-get-normalised.md`). |
 | `models.md` | An encoder of variable length must accept 64 points (`bug-minimum-length-refused.md`). More operations fail an export (`bug-export-needs-tensor-code.md`). |
+| `data.md` | An uncentred logarithm gets its unit only if 99% of the readings stay below any clamp (`bug-spikes-prevent-logarithm-unit.md`). |
+| `api.md` | A revocation that gets an error can still apply (`bug-failed-revocation-applies.md`). |
 | `drift.md` | Labels from one small area can cancel or restore a correction (`bug-local-labels-mislead-correction.md`). |
 | `changes.md` | One sensor can hide another's worse encoder in a rollout (`bug-rollout-hides-single-sensor-loss.md`). |
+
+The README's figure for eight lidars fell from 54.1 (P67) to 52.6, and their rounds to the target rose from 25 to 30 to 35 or more.
 
 In e8aefe6, `models.md` also allowed a wiped node to lose its earlier models. That is fixed (`bug-wiped-node-overwrites-earlier-models.md`).
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Rank: 1
 - Promises: P29, P37, P104, P148, P149
-- Scripts: `frozen_parameter_state_is_lost`, `momentum_encoder_state_is_lost`, `averaged_weights_are_lost_or_stop`, `frozen_running_maximum_is_lost`, `constrained_backbone_becomes_shared`, `first_batch_initialization_is_lost`, `first_batch_codebook_is_lost`, `momentum_warmup_state_is_lost`
+- Scripts: `frozen_parameter_state_is_lost`, `momentum_encoder_state_is_lost`, `averaged_weights_are_lost_or_stop`, `frozen_running_maximum_is_lost`, `constrained_backbone_becomes_shared`, `first_batch_initialization_is_lost`, `first_batch_codebook_is_lost`, `momentum_warmup_state_is_lost`, `frozen_weight_deviation_is_lost`
 - Found by: an independent model that tested the clients and connectors
 - Tests: `tests/model/test_moving_averages.py::test_later_training_does_not_change_a_stored_model`
 

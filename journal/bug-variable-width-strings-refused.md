@@ -1,6 +1,6 @@
 # Class names in a `StringDType` array are refused
 
-- State: open: The client refuses class names in a NumPy `StringDType` array; pass a list.
+- State: fixed
 - Rank: 3
 - Promises: P90
 - Scripts: none
@@ -15,6 +15,6 @@ The error was "expected numbers, got StringDType() values".
 
 Only arrays of fixed width count as text.
 
-## Attempts that failed
+## Fix
 
-None was made. It was found too late to test a fix.
+Such an array is converted as a list of its values is.

@@ -72,6 +72,13 @@ class LargeBatchAverage(MovingAverage):
 MISSED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-probe-misses-frozen-state.md")
 
 
+class CachedDeviation(MovingAverage):
+    def forward(self, readings):
+        if self.training:
+            self.mean.data.copy_(self.first.weight.detach().std(0))
+        return idioms.Plain.forward(self, readings / self.mean)
+
+
 class ConstrainedBackbone(idioms.Plain):
     def __init__(self, *arguments):
         super().__init__(*arguments)
@@ -96,6 +103,7 @@ def test_momentum_copy_moves_with_training():
     [
         MovingAverage,
         CopyDuringWarmup,
+        CachedDeviation,
         FirstBatchMean,
         RunningMaximum,
         MomentumCopy,

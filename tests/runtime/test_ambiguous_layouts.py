@@ -33,6 +33,5 @@ def test_matlab_file_with_as_many_single_points_as_beams(tmp_path):
     assert len(read_file(path, build_config((-1, 3))).sample_ids) == 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="tasks take only strings of fixed width as names")
 def test_strings_of_variable_width_become_names():
     assert convert_to_array("kind", np.array(["car", "bus"], np.dtypes.StringDType())).dtype.kind == "U"

@@ -167,9 +167,9 @@ def _find_changing_parameters(module: nn.Module, frozen_layers: tuple[str, ...],
     def run_passes(*batches: Tensor) -> dict[str, Tensor]:
         trained = copy_module(module)
         set_training_mode(trained, frozen_layers)
-        copies = dict(trained.named_parameters())
+        copies, change = dict(trained.named_parameters()), 0.02 * len(batches)
         for item in copies.values():  # An average of the trainable parameters changes only once they do.
-            item.data = item.data.to_dense() + 0.02 * len(batches) if item.requires_grad else item.data.clone()
+            item.data = (1 + change) * item.data.to_dense() + change if item.requires_grad else item.data.clone()
         # The initial weights depend on the generator's later values. A module may refuse these parameters or inputs.
         with torch.random.fork_rng(devices=[]), suppress(*USER_ERRORS):
             for batch in batches:

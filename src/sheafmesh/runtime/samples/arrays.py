@@ -33,6 +33,8 @@ def convert_to_array(name: str, values: ArrayLike) -> NDArray[Any]:
         array = np.asarray(values)
     except ValueError:
         return stack_rows(name, list(values))  # type: ignore[arg-type]
+    if array.dtype.kind == "T":  # Strings of variable width.
+        return convert_to_array(name, array.tolist())
     return stack_rows(name, array.tolist()) if array.dtype == object and array.ndim else array
 
 

@@ -1,9 +1,9 @@
 # A CSV row with a surplus cell is stored shifted if its last cell is empty
 
-- State: open: A CSV row with one cell too many, such as an R row name or a thousands separator, can be stored shifted if its last cell is empty.
+- State: open: A CSV row with one cell too many, such as an R row name or a thousands separator, can be stored shifted if its last cell is empty or omitted.
 - Rank: 3
 - Promises: P93, P96
-- Scripts: none
+- Scripts: `none_column_refuses_csv`
 - Found by: an independent model that tested files
 - Tests: `tests/runtime/test_ambiguous_layouts.py::test_surplus_cell_before_an_empty_one_shifts_no_value`
 
@@ -17,4 +17,4 @@ An empty cell beyond the headings counts as a stray delimiter, which valid files
 
 ## Attempts that failed
 
-None was made. It was found too late to test a fix.
+None was made for an empty cell. For an omitted one, refusing any number in a column of texts also refused valid files.

@@ -9,7 +9,7 @@
 
 ## How it showed
 
-Readings of shape (4, 1, 3) with four beam indices gave one sample.
+Readings of shape (4, 1, 3) with four beam indices gave one sample. 0.3.0 reads that file correctly.
 
 ## Cause
 
@@ -17,4 +17,4 @@ Axes of size 1 are removed first. The file then equals one with a single cloud a
 
 ## Attempts that failed
 
-None was made. It was found too late to test a fix.
+None was built. Counting rows by the labels would misread one cloud with that many points, so the reader needs the original shapes.

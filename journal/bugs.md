@@ -1,6 +1,6 @@
 # Bugs since 0.3.0
 
-Of 340 bugs, 289 are fixed and 51 are not. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
+Of 342 bugs, 290 are fixed and 52 are not. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
 hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any other broken promise.
 
 | rank | bug | state |
@@ -29,8 +29,9 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [Sections give away the head of a node that has all of an area's labels (K16)](bug-sections-reveal-only-head.md) | given up: if one node has all of an area's labels, a neighbour with a few labels gets as good a head from its sections; `sheaf.mode=off` prevents that. |
 | 2 | [The leaves of a hub catch up after the bound](bug-hub-heal-exceeds-bound.md) | open: a hub must send each leaf its own snapshot, so more than five or six leaves that lose a fork together agree after the bound. |
 | 2 | [Token ids are normalised if another branch has the first layer](bug-later-tokens-get-normalised.md) | given up: Clamped token ids are normalised if the encoder applies another layer first; give them their own sensor, or set `normalization = "none"`. |
-| 3 | [A CSV row with a surplus cell is stored shifted if its last cell is empty](bug-empty-last-cell-hides-shift.md) | open: A CSV row with one cell too many, such as an R row name or a thousands separator, can be stored shifted if its last cell is empty. |
+| 3 | [A CSV row with a surplus cell is stored shifted if its last cell is empty](bug-empty-last-cell-hides-shift.md) | open: A CSV row with one cell too many, such as an R row name or a thousands separator, can be stored shifted if its last cell is empty or omitted. |
 | 3 | [A MATLAB file of single points can become one sample](bug-matlab-single-points-become-one-cloud.md) | open: A MATLAB array of clouds with one point each is read as one sample if it has as many rows as the node has beams. |
+| 3 | [A filtered log that grows brings its deleted rows back](bug-filtered-log-restores-deleted-rows.md) | open: Without an `id` column, a deleted log with few distinct rows can be stored again if it is filtered and then grows. |
 | 3 | [A flood of replays from ever new addresses keeps new guests out (K17)](bug-replay-flood-delays-new-links.md) | given up: While someone replays introductions from ever new addresses or ports, a node may admit no new guest and find no peer that has moved; links that are up keep working. |
 | 3 | [A label that is corrected to a class added before 0.4.0 can be taken for the old one](bug-correction-looks-like-inserted-class.md) | given up: If a class was added before 0.4.0, rows from before it that are corrected to a neighbouring class can count as unchanged, and their deleted originals then as corrected, so first repeat the original file, and use `samples relabel` for stored ones and `--restore-deleted` for deleted ones. |
 | 3 | [A log of up to 6 entries loses to any older log, even one without labels](bug-new-log-loses-to-empty-log.md) | open: a log with at most 6 entries loses to an older one that has fewer labels, and its first steps are taken again. |
@@ -40,9 +41,9 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 3 | [A relabelling succeeds before its erasure if the disk fails in between](bug-relabelling-outlasts-disk.md) | given up: If the disk fails for 30 s or the node stops just after a relabelling, the answer is 200 with `erasure_error`, and the old label stays on the disk until the node can erase it. |
 | 3 | [A revocation whose write fails gets an error, but applies](bug-failed-revocation-applies.md) | given up: A revocation that gets 503 or 507 is enforced and spread all the same, and stored once the disk allows. |
 | 3 | [A rollout ends although requests with only the replaced sensor get worse](bug-rollout-hides-single-sensor-loss.md) | open: on a node with redundant sensors, a rollout can switch to a far worse encoder, which shows only in requests without the other sensor; a `validation_file` with only the replaced sensor prevents it. |
+| 3 | [A valid CSV file with a column of `None` is refused](bug-none-column-refuses-csv.md) | given up: A CSV file is refused if most rows omit a last note, and one that has it also has a number in an ignored column of `None`. |
 | 3 | [After a deletion, a stopped node or a pinned model cannot be exported](bug-export-waits-for-refit.md) | given up: After a deletion or relabelling, `export` refuses a stopped node until it has run for a round, and a model that was pinned before it until `unpin`. |
 | 3 | [Buses with a wired peer do not rejoin through a node that has candidates](bug-equal-roots-stay-apart.md) | given up: Buses that have filled their slots with each other, one of them with a wired peer without `candidates`, rejoin only through a node that has no `candidates`. |
-| 3 | [Class names in a `StringDType` array are refused](bug-variable-width-strings-refused.md) | open: The client refuses class names in a NumPy `StringDType` array; pass a list. |
 | 3 | [Deletions beside a writer that keeps the disk full use up the reserve](bug-deletions-drain-reserve.md) | given up: While another program takes all free disk space, 160 or more deletions can use up `node.reserve`; deletions then get 507, and an outdated node answers 503 after a restart until space is freed. |
 | 3 | [New rows that replace the end of a log are taken for the removed ones](bug-replaced-end-loses-rows.md) | open: Without an `id` column, if the last rows of a log that was trimmed, cut or edited before are cut off and new ones appended, the new rows that equal removed ones are not stored. |
 | 3 | [One label after a neighbour's report gives an imprecise turn](bug-one-label-gives-imprecise-turn.md) | open: After a neighbour's report, a single new label restores only 15 to 41 of about 80 beam points in a third of the cases. |
@@ -305,6 +306,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 3 | [An exported file accepts only the sizes of its example](bug-export-fixes-sizes.md) | fixed |
 | 3 | [An infinite buffer or a reentrant checkpoint stops training, and a sparse buffer is refused](bug-encoder-state-stops-training.md) | fixed |
 | 3 | [An interrupted enroll leaves an empty secret](bug-empty-secret.md) | fixed |
+| 3 | [Class names in a `StringDType` array are refused](bug-variable-width-strings-refused.md) | fixed |
 | 3 | [Distinct rows that resemble white noise lift the limit on a scene's weight](bug-isotropic-rows-hide-scene-weight.md) | fixed |
 | 3 | [During an erasure, an export takes a running node for a stopped one](bug-export-takes-node-for-stopped.md) | fixed |
 | 3 | [Each ingest on a node without labels sends the sections again](bug-unlabelled-ingest-floods-sections.md) | fixed |

@@ -18,8 +18,9 @@ from tests.runtime.test_sample_files import read_file
     [
         '"sensor_0","sensor_1","beam","note"\n"1",9,2,3,""\n"2",8,1,0,""\n',
         "sensor_0,sensor_1,beam\n900,2,1\n1,200,3,\n902,2,3\n",
+        "sensor_0,sensor_1,beam,a,b,image,note\n9,2,1,True,True,x\n1,200,3,2,True,True,y\n8,2,3,True,True,z\n",
     ],
-    ids=["row names", "thousands separator"],
+    ids=["row names", "thousands separator", "omitted note after flags"],
 )
 def test_surplus_cell_before_an_empty_one_shifts_no_value(tmp_path, text):
     (path := tmp_path / "a.csv").write_text(text)
@@ -35,3 +36,10 @@ def test_matlab_file_with_as_many_single_points_as_beams(tmp_path):
 
 def test_strings_of_variable_width_become_names():
     assert convert_to_array("kind", np.array(["car", "bus"], np.dtypes.StringDType())).dtype.kind == "U"
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="a column of None counts as one of names")
+def test_row_with_a_note_may_have_a_number_where_the_others_have_none(tmp_path):
+    text = "sensor_0,sensor_1,beam,code,image,note\n9,2,1,None,a.jpg\n8,3,2,17,b.jpg,fault\n7,2,3,None,c.jpg\n"
+    (path := tmp_path / "a.csv").write_text(text)
+    assert len(read_file(path, build_config((2,))).sample_ids) == 3

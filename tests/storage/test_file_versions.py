@@ -1,5 +1,7 @@
 """A file without ids is recognised by its own samples, as a selection of a recording, or across several recordings."""
 
+from contextlib import suppress
+
 import numpy as np
 import pytest
 
@@ -256,3 +258,16 @@ def test_rolling_log_of_a_route_with_varying_labels_continues_its_last_lap():
 def test_rolling_log_of_exact_laps_adds_its_new_rows():
     store, log = create_store_of_laps()
     assert count_added(store, log.select_rows(slice(40, 440))) == 40
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a whole file is matched as a selection")
+def test_filtered_log_that_grows_restores_no_deleted_row():
+    for seed in range(8):
+        store, rng = MemoryStore(), np.random.default_rng(seed)
+        log = build_file(position=np.cumsum(rng.integers(-1, 2, 540)) % 30)
+        kept_rows = np.flatnonzero(rng.random(500) >= 0.05)
+        count_added(store, log.select_rows(slice(500)))
+        delete_rows(store)
+        with suppress(AmbiguousSampleError):
+            count_added(store, log.select_rows(kept_rows))
+            assert count_added(store, log.select_rows(np.r_[kept_rows, 500:540])) <= 40

@@ -5,7 +5,7 @@
 - Promises: P18, P59
 - Scripts: none
 - Found by: the journal
-- Tests: `tests/sync/log/test_agreement_under_loss.py::test_copies_that_have_agreed_stay_equal_if_one_entry_is_delayed`
+- Tests: `tests/sync/log/test_agreement_under_loss.py::test_copies_that_have_agreed_stay_equal_if_one_entry_is_delayed`, `tests/simulator/test_fault_search.py::test_fault_schedule_of_an_open_bug_breaks_no_promise`
 
 ## How it showed
 

@@ -1,11 +1,11 @@
 # A small node keeps earlier models that had barely trained, or had trained on deleted labels
 
-- State: fixed
+- State: open: After a neighbour has replaced many wrong samples, a small node can still score 10 to 46 points less 150 rounds later than without that mistake.
 - Rank: 2
 - Promises: P109
 - Scripts: `deletion_freezes_shared_encoder`
 - Found by: a model that ran that script again on a busy machine
-- Tests: `tests/node/test_member_timing.py`
+- Tests: `tests/node/test_member_timing.py`, `tests/node/test_neighbour_correction.py`
 
 ## How it showed
 
@@ -38,3 +38,10 @@ These are single simulations of the script's pair with two local steps a round, 
 
 An overloaded node goes longer without a member. Members still withhold a part of a slow gain, as in the last row, whose log
 kept learning for 40 rounds after them.
+
+## What remains
+
+The fix was not enough. On a busy machine, the script failed in 2 of 4 runs of the release's source, by 20 and 46 points, and in 2 of 3
+at e8aefe6. Twelve other runs gave no result, since we had started them together on the same ports. A simulated pair with no overload scores
+41.0, against 53.7 without the mistake. We did not check whether the earlier models or the node's spent privacy budget cause that, and
+tried no further fix.

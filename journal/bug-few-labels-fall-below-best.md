@@ -1,11 +1,11 @@
 # A node with few labels falls below its best score
 
-- State: open: in 3 of 100 small fleets, a node still falls 2 to 4 points below its best score without a fault.
+- State: open: in 3 of 100 small fleets, a node still falls 2 to 4 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits; one of 1,000 fault schedules costs a node 19.
 - Rank: 2
 - Promises: P63, P65
 - Scripts: none
 - Found by: the fault search (K6)
-- Tests: `tests/simulator/test_few_labels.py::test_fault_schedule_with_few_labels_has_no_failure`, `tests/simulator/test_few_labels.py::test_small_node_keeps_its_score_while_the_shared_encoder_gets_worse_for_it`, `tests/node/test_ensemble.py`, `tests/simulator/test_few_labels.py::test_no_node_falls_below_its_best_in_fault_free_fleets`
+- Tests: `tests/simulator/test_few_labels.py::test_fault_schedule_with_few_labels_has_no_failure`, `tests/simulator/test_few_labels.py::test_small_node_keeps_its_score_while_the_shared_encoder_gets_worse_for_it`, `tests/node/test_ensemble.py`, `tests/simulator/test_few_labels.py::test_no_node_falls_below_its_best_in_fault_free_fleets`, `tests/simulator/test_fault_search.py::test_fault_schedule_of_an_open_bug_breaks_no_promise`
 
 ## How it showed
 
@@ -31,6 +31,9 @@ the attempts that failed. An average limits a loss and does not rule one out.
 | 62029 | 2.0 | A node with 1,926 labels takes no member, and its score falls while its leave-one-out error falls too. |
 | 62073 | 3.5 | The members of a node with 44 labels fade with its kernel heads. The sheaf's pull then adds 6 points in rounds 18 and 20, and none after round 30. |
 | 62108 | 2.1 | The F1 of a node with 51 labels peaks at 64.5 and settles at 61, while its leave-one-out error does not rise. |
+
+[The release checks](release-0.4.0.md) have the losses under faults. A tester also saw a node with 400 labels and its own task fall by 4 to 5 points
+in 4 of 7 runs without faults.
 
 These have no common cause that a node could observe. Earlier or heavier members would [withhold more of a real gain](bug-earlier-models-withhold-gain.md), which the same few rows cannot show either.
 

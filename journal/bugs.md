@@ -1,6 +1,6 @@
 # Bugs since 0.3.0
 
-Of 342 bugs, 290 are fixed and 52 are not. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
+Of 343 bugs, 289 are fixed and 54 are not. Failures that share a cause count as one. Rank 1 is lost data, a wrong answer, a serious
 hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any other broken promise.
 
 | rank | bug | state |
@@ -15,7 +15,8 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [A node can score less in the mesh than alone](bug-worse-than-alone.md) | given up: a node with few labels can score less than it would alone: the ray-traced city's worst tenth by 5.3 points in the latest run and 9.4 in an earlier one, and one node with 12 labels by 23 F1 points. |
 | 2 | [A node that deleted samples under an earlier release reports a false score after the upgrade](bug-upgrade-keeps-inflated-score.md) | given up: A node that deleted samples under 0.2.0 or 0.3.0 still scores and compares rollouts on some trained rows, which only its wider margin shows; give it a `validation_file`. |
 | 2 | [A node that was down accepts a revoked key until it hears of the revocation (K17)](bug-uninformed-node-accepts-revoked-key.md) | given up: A node that was down during a revocation, or whose whole machine was restored, accepts the key until it hears an informed neighbour, unless its `fleet.toml` is current. |
-| 2 | [A node with few labels falls below its best score](bug-few-labels-fall-below-best.md) | open: in 3 of 100 small fleets, a node still falls 2 to 4 points below its best score without a fault. |
+| 2 | [A node with few labels falls below its best score](bug-few-labels-fall-below-best.md) | open: in 3 of 100 small fleets, a node still falls 2 to 4 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits; one of 1,000 fault schedules costs a node 19. |
+| 2 | [A small node keeps earlier models that had barely trained, or had trained on deleted labels](bug-earlier-models-withhold-gain.md) | open: After a neighbour has replaced many wrong samples, a small node can still score 10 to 46 points less 150 rounds later than without that mistake. |
 | 2 | [After a neighbour's true turn, one outlier turns an unchanged node's labels](bug-outlier-after-true-report.md) | given up: After a neighbour's antenna has really turned, one outlier can turn an unchanged node's labels, usually until its next label arrives. |
 | 2 | [After a second deletion, a backup from before the first brings the deleted labels' branch back](bug-second-deletion-lets-backup-win.md) | open: after two large deletions with a restart between them, another node's backup from before the first can win with the encoder that learned the deleted labels, until the deleting node is up. |
 | 2 | [An encoder's threshold in physical units is applied to normalised readings](bug-threshold-gets-normalised.md) | given up: An encoder that compares its readings with a constant in physical units, such as a range in metres, can score far lower unless it sets `normalization = "none"`. |
@@ -33,6 +34,7 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 3 | [A MATLAB file of single points can become one sample](bug-matlab-single-points-become-one-cloud.md) | open: A MATLAB array of clouds with one point each is read as one sample if it has as many rows as the node has beams. |
 | 3 | [A filtered log that grows brings its deleted rows back](bug-filtered-log-restores-deleted-rows.md) | open: Without an `id` column, a deleted log with few distinct rows can be stored again if it is filtered and then grows. |
 | 3 | [A flood of replays from ever new addresses keeps new guests out (K17)](bug-replay-flood-delays-new-links.md) | given up: While someone replays introductions from ever new addresses or ports, a node may admit no new guest and find no peer that has moved; links that are up keep working. |
+| 3 | [A job that takes longer than a round delays commits and the first answer](bug-jobs-outlast-short-rounds.md) | open: If a node has too little CPU for `round_seconds`, as `late_round_fraction` shows, it commits, heals and answers after a start later than promised. |
 | 3 | [A label that is corrected to a class added before 0.4.0 can be taken for the old one](bug-correction-looks-like-inserted-class.md) | given up: If a class was added before 0.4.0, rows from before it that are corrected to a neighbouring class can count as unchanged, and their deleted originals then as corrected, so first repeat the original file, and use `samples relabel` for stored ones and `--restore-deleted` for deleted ones. |
 | 3 | [A log of up to 6 entries loses to any older log, even one without labels](bug-new-log-loses-to-empty-log.md) | open: a log with at most 6 entries loses to an older one that has fewer labels, and its first steps are taken again. |
 | 3 | [A log whose thinned copy was ingested first stores those rows again](bug-thinned-log-is-stored-twice.md) | open: Without an `id` column, a log with recurring rows is stored whole after a thinned copy of it, so the rows of that copy are stored twice. |
@@ -186,7 +188,6 @@ hole or a crash loop; rank 2 is the rarer or smaller of those; rank 3 is any oth
 | 2 | [A scene that is repeated beside many distinct rows stands out in a node's updates (K14)](bug-repeated-scene-stands-out.md) | fixed |
 | 2 | [A sensor that only buses with over three candidates hold is never in sync](bug-bus-sensor-never-in-sync.md) | fixed |
 | 2 | [A sequencer behind a failing link keeps its role, and the fleet settles far below its level](bug-failing-leaf-keeps-sequencer-role.md) | fixed |
-| 2 | [A small node keeps earlier models that had barely trained, or had trained on deleted labels](bug-earlier-models-withhold-gain.md) | fixed |
 | 2 | [A stored peer list returns after it has ended, or prevents the start](bug-stored-peer-lists.md) | fixed |
 | 2 | [A substitute keeps its own rollout open after the fleet's has ended](bug-finished-rollout-reopens.md) | fixed |
 | 2 | [A suspended machine's clock stands still, and sets a neighbour's round back](bug-suspended-clock.md) | fixed |

@@ -92,6 +92,13 @@ def test_fault_schedule_with_operations_breaks_no_promise(seed):
     assert not result.failures, result.format_failures()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/release-0.4.0.md")
+@pytest.mark.parametrize("seed", [90482, 90517], ids=["score_drop", "disagreement_at_the_bound"])
+def test_fault_schedule_of_an_open_bug_breaks_no_promise(seed):
+    result = run_seed(seed, "log")
+    assert not result.failures, result.format_failures()
+
+
 @pytest.mark.parametrize("seed", [52065, 52353], ids=["interrupted_commit_before_a_full_disk", "flag_between_timers"])
 def test_checkers_accept_what_the_promises_allow(seed):
     result = run_seed(seed, "log")

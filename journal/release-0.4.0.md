@@ -7,7 +7,7 @@ small fixes: the probe for frozen parameters, and `StringDType` arrays. Every ru
 
 No run lost a sample, lowered a round or gave two answers under one version. The first runs shared the machine with all other checks.
 Their nodes were late, so they were repeated with more cores on a half-idle machine, with the same seeds, rounds and limits.
-The manual asked for 4 idle cores until then, and now asks for 8.
+The manual asks for 4 idle cores. No run on 4 cores passed, and none had the machine to itself.
 
 | schedule, seed | cores | machine | failed checks | largest drop of a node |
 | --- | --- | --- | --- | --- |

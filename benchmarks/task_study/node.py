@@ -43,7 +43,7 @@ class VirtualNode:
             self._node.add_samples(batch)
 
     def add_samples(self, arrays):
-        self._batches.append(self._convert_arrays(arrays))
+        self._batches = [*self._batches, self._convert_arrays(arrays)]  # A shallow copy keeps its own list.
         self._node.add_samples(self._batches[-1])
 
     def run_rounds(self, round_count):

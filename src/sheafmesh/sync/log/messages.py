@@ -1,9 +1,12 @@
-"""The messages of the log engine. A payload is a MessagePack list of them."""
+"""The messages of the log engine. A payload is a MessagePack list of them.
+
+A receiver skips messages of an unknown kind and unknown trailing fields, so a later release can add both.
+"""
 
 from collections.abc import Iterable, Mapping
 from functools import cached_property
 from itertools import islice
-from typing import Annotated
+from typing import Annotated, get_args
 
 import msgspec
 
@@ -183,9 +186,22 @@ class Sum(msgspec.Struct, array_like=True, frozen=True):
 
 AnyMessage = Announcement | Request | SumRequest | Chunk | Offer | Rejection | RivalReport
 
+
+class _MessagePrefix(msgspec.Struct, array_like=True):
+    tag: int
+
+
+_KNOWN_TAGS = {kind.__struct_config__.tag for kind in get_args(AnyMessage)}
+_split_payload = msgspec.msgpack.Decoder(list[msgspec.Raw]).decode
+_decode_prefix = msgspec.msgpack.Decoder(_MessagePrefix).decode
+_decode_message = msgspec.msgpack.Decoder(AnyMessage).decode
 encode_messages = msgspec.msgpack.Encoder().encode
-decode_messages = msgspec.msgpack.Decoder(list[AnyMessage]).decode
 decode_sum = msgspec.msgpack.Decoder(Sum).decode
+
+
+def decode_messages(payload: bytes) -> list[AnyMessage]:
+    """Return the messages of known kinds in `payload`, or raise `ValueError` if one of them is malformed."""
+    return [_decode_message(data) for data in _split_payload(payload) if _decode_prefix(data).tag in _KNOWN_TAGS]
 
 
 def create_spans(masks: Mapping[ObjectKey, int]) -> tuple[Span, ...]:

@@ -2,6 +2,7 @@
 
 `release-VERSION.tar.xz` is the result for each release. The node `bus` is killed, so it keeps a write-ahead log.
 From 0.3.0, `corrected/` has copies of two nodes with deletions, relabellings and an interrupted deletion.
+From 0.4.0, `changed/` has the fleet in an open rollout to a one-unit radar encoder, with `pole` pinned.
 The archive holds no keys: the authority's seed is 32 zero bytes.
 """
 
@@ -30,6 +31,7 @@ from sheafmesh.storage.reader import open_reader
 from sheafmesh.storage.types import SampleSelection
 
 TRAINING_SECONDS = 60
+ROLLOUT_SECONDS = 40
 
 
 def enroll_fleet(directory):
@@ -60,6 +62,24 @@ def train_fleet(directory):
         process.terminate()
     for process in processes:
         process.wait()
+
+
+def change_fleet(directory):
+    fleet = tomllib.loads((directory / "fleet.toml").read_text())
+    fleet["encoders"]["radar"]["arguments"] = {"hidden_sizes": [1]}
+    (directory / "fleet.toml").write_text(tomli_w.dumps(fleet))
+    run_command("enroll", directory, directory / "inventory.csv")
+    config_paths = {node_id: directory / "nodes" / node_id / "node.toml" for node_id in samples.NODE_IDS}
+    processes = [subprocess.Popen([*COMMAND, "node", path]) for path in config_paths.values()]
+    try:
+        time.sleep(ROLLOUT_SECONDS)
+        run_command("models", "pin", config_paths["pole"])
+    finally:
+        for process in processes:
+            process.terminate()
+            process.wait()
+    for path in config_paths.values():
+        path.with_name("expected.json").write_text(json.dumps(describe_node(load_node_config(path))))
 
 
 def describe_node(config):
@@ -94,6 +114,9 @@ with tempfile.TemporaryDirectory() as name:
             copy = shutil.copytree(node_directory, Path(name, "corrected", node_id))
             correct_samples(copy)
             interrupt_deletion(copy / "node.toml", expected["sample_ids"])
+    with tempfile.TemporaryDirectory() as copy_name:
+        change_fleet(shutil.copytree(name, Path(copy_name), dirs_exist_ok=True))
+        shutil.move(Path(copy_name, "nodes"), Path(name, "changed"))
     with tarfile.open(sys.argv[1], "w:xz") as archive:
-        for member in ("nodes", "corrected"):
+        for member in ("nodes", "corrected", "changed", "fleet.toml", "inventory.csv"):
             archive.add(Path(name, member), member, filter=filter_member)

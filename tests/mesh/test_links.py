@@ -79,7 +79,7 @@ def test_foreign_peer_is_refused(sender_fields, receiver_fields, expected_reason
 def test_other_protocol_version_and_unknown_peer_are_refused():
     first, second = create_pair()
     # The shortest datagram of version 1 is shorter than any of this version.
-    with pytest.raises(RefusalError, match="peer 'a': protocol version is 1, expected 4") as refusal:
+    with pytest.raises(RefusalError, match="peer 'a': protocol version is 1, expected 5") as refusal:
         second.open_datagram(b"\x01" + seal_packet(first, FRAMES)[1:44], 0.0)
     assert refusal.value.reason == "protocol_version"
     assert get_refusal_reason(second, seal_packet(create_table("c", "b"))) == "unknown_peer"
@@ -147,3 +147,10 @@ def test_both_ends_of_a_simultaneously_opened_link_reply_once_after_it_is_establ
             if delivery.needs_reply and table.links[delivery.peer_id].is_established:
                 established_replies.append(delivery.peer_id)
     assert sorted(established_replies) == ["a", "b"]
+
+
+@pytest.mark.parametrize("unknown_type", [0, 15])
+def test_unknown_frame_type_is_skipped(unknown_type):
+    first, second = create_pair()
+    data = seal_packet(first, [FRAMES[0], (unknown_type, b"from a later release"), FRAMES[1]])
+    assert second.open_datagram(data, 0.0).packet.frames == FRAMES

@@ -8,11 +8,13 @@
 The cipher is ChaCha20-Poly1305. The boot id and the counter are the nonce; all that precedes the ciphertext is
 authenticated with it. A node that does not know its peer's key yet sends a *bare introduction*, with no ciphertext.
 A *link request* is a flagged bare introduction that the sender's id follows, for a receiver that does not list it.
+
+A receiver skips the frame types and flags that it does not know, so a later release can add them under this version.
 """
 
 import hashlib
 import struct
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from enum import IntEnum
 from math import floor, inf
 from typing import NamedTuple
@@ -25,7 +27,7 @@ from sheafmesh.mesh.clock import ClockState
 from sheafmesh.mesh.identity import Identity, derive_link_keys
 from sheafmesh.mesh.refusals import RefusalError
 
-PROTOCOL_VERSION = 4
+PROTOCOL_VERSION = 5
 # With `IPV6_UDP_HEADER_BYTES`, this is below the minimum MTU of IPv6, which is 1,280 bytes.
 MAX_DATAGRAM_BYTES = 1200
 MAX_PAYLOAD_BYTES = 1130
@@ -49,6 +51,7 @@ _AUTHENTICATION_TAG_BYTES = 16
 _FRAME_LENGTH_BITS = 12
 _HAS_INTRODUCTION = 1
 _CLOCK_STATE_SHIFT = 1
+_CLOCK_STATE_MASK = 14
 _IS_LINK_REQUEST = 32
 _IS_ACKNOWLEDGING = 16
 
@@ -73,6 +76,9 @@ class FrameType(IntEnum):
 
 
 Frame = tuple[FrameType, bytes]
+# Takes the peer's id, a frame's payload and the mesh time. Raises `ValueError` to refuse the payload.
+FrameHandler = Callable[[str, bytes, float], None]
+_FRAME_TYPES = {frame_type.value: frame_type for frame_type in FrameType}
 
 
 class Introduction(NamedTuple):
@@ -163,20 +169,20 @@ def parse_header(data: bytes) -> Header:
         )
     if len(data) < ENVELOPE_BYTES:
         raise RefusalError("malformed", f"length {len(data)} is below the {ENVELOPE_BYTES} bytes of an envelope")
-    is_acknowledging, flags = bool(flags & _IS_ACKNOWLEDGING), flags & ~_IS_ACKNOWLEDGING
     introduction = sender_id = None
     if flags & _HAS_INTRODUCTION:
         if flags & _IS_LINK_REQUEST:
-            flags, sender_id = flags ^ _IS_LINK_REQUEST, data[BARE_INTRODUCTION_BYTES:].decode(errors="replace")
+            sender_id = data[BARE_INTRODUCTION_BYTES:].decode(errors="replace")
             if not sender_id or compute_sender_tag(sender_id) != sender_tag:
                 raise RefusalError("malformed", f"the id {sender_id!a:.80} of a link request does not match its tag")
         elif len(data) < ENVELOPE_BYTES + INTRODUCTION_BYTES and len(data) != BARE_INTRODUCTION_BYTES:
             raise RefusalError("malformed", f"length {len(data)} is too short for an introduction")
         introduction = Introduction(*_INTRODUCTION.unpack_from(data, _HEADER.size))
-    if flags >> _CLOCK_STATE_SHIFT >= len(ClockState):
+    clock_state = (flags & _CLOCK_STATE_MASK) >> _CLOCK_STATE_SHIFT
+    if clock_state >= len(ClockState):
         raise RefusalError("malformed", f"flags {flags:#04x} are invalid")
-    clock_state = ClockState(flags >> _CLOCK_STATE_SHIFT)
-    return Header(sender_tag, boot_id, counter, clock_state, introduction, sender_id, is_acknowledging)
+    is_acknowledging = bool(flags & _IS_ACKNOWLEDGING)
+    return Header(sender_tag, boot_id, counter, ClockState(clock_state), introduction, sender_id, is_acknowledging)
 
 
 def is_bare_introduction(data: bytes, header: Header) -> bool:
@@ -211,7 +217,8 @@ def _parse_frames(body: bytes, offset: int) -> list[Frame]:
         start = offset + FRAME_HEADER_BYTES
         frame_type, length = divmod(int.from_bytes(body[offset:start]), 1 << _FRAME_LENGTH_BITS)
         offset = start + length
-        if offset > len(body) or not 1 <= frame_type <= len(FrameType):
+        if offset > len(body):
             raise RefusalError("malformed", f"invalid frame with type {frame_type} and length {length}")
-        frames.append((FrameType(frame_type), body[start:offset]))
+        if frame_type in _FRAME_TYPES:
+            frames.append((_FRAME_TYPES[frame_type], body[start:offset]))
     return frames

@@ -5,8 +5,7 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from sheafmesh.node.checkpoint import MARKS_RECORD
-from sheafmesh.node.ledger import select_marks
+from sheafmesh.node.ledger import MARKS_RECORD, select_marks
 from tests.node.test_readiness import HOUR_SECONDS, TIMEOUT_ROUNDS, list_served_models, wait_until_ready
 from tests.sync.log.support import block_downloads, create_line, cut_link
 

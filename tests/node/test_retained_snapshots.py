@@ -10,6 +10,7 @@ from sheafmesh.node.definition import compute_encoder_digests, get_log_ids
 from sheafmesh.node.selection import Comparison, Source
 from sheafmesh.node.stored_logs import StoredLogs, decode_log_snapshot
 from sheafmesh.sync.log.contributor import get_private_log_key
+from sheafmesh.sync.records import get_engine_key
 from sheafmesh.testbed.scoring import score_model
 from tests.node.test_rollout import Fleet
 from tests.node.test_substitute import keep_first_definition, wipe_node
@@ -114,7 +115,7 @@ def test_snapshot_has_neither_local_weights_nor_a_private_log(start_node, is_pri
     config, stored = lone.config, lone.store.load_checkpoint()
     digests = compute_encoder_digests(config.fleet)
     logs, log_id = StoredLogs(config, digests, stored.records), get_log_ids(digests)["radar"]
-    logs.apply_changes({checkpoint.get_engine_key(digests, get_private_log_key("radar")): b"1" * is_private})
+    logs.apply_changes({get_engine_key(digests, get_private_log_key("radar")): b"1" * is_private})
 
     snapshot = logs.prepare_snapshots([log_id])()[log_id]
 

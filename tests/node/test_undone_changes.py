@@ -8,6 +8,7 @@ from sheafmesh.node import candidates
 from sheafmesh.node import checkpoint as records
 from sheafmesh.node.selection import Comparison
 from sheafmesh.storage.types import Commit
+from sheafmesh.sync.records import get_engine_digest
 from tests.node.lone_node import change_encoder, change_fleet
 
 MAX_LOSS_POINTS = 2
@@ -83,7 +84,7 @@ def test_return_after_a_promotion_is_compared_if_the_earlier_log_is_gone(lone, c
     else:
         stored = lone.store.load_checkpoint()
         selection = replace(records.decode_selection(stored.records), evidence=dict.fromkeys(config.sensors, 500))
-        changes = dict.fromkeys(filter(records.get_engine_digest, stored.records))
+        changes = dict.fromkeys(filter(get_engine_digest, stored.records))
         changes[records.SELECTION_RECORD] = msgspec.msgpack.encode(selection)
         lone.store.write_commit(Commit(stored.round + 1, changes, ()))
 

@@ -42,17 +42,15 @@ from sheafmesh.node.saved_model import (
 )
 from sheafmesh.node.selection import Selection, Source, blend_models, change_encoders
 from sheafmesh.node.status import EarlierModel
+from sheafmesh.sheaf.records import SHEAF_RECORD
 from sheafmesh.storage.types import Checkpoint, FloatArray
+from sheafmesh.sync.records import ENGINE_RECORD_PREFIX, get_engine_key, get_engine_records
 
 OWNER_RECORD = "owner"
 DEFINITION_RECORD = "definition"
 SENSORS_RECORD = "sensors"
 PRIVATE_RECORD = "private"
-SHEAF_RECORD = "sheaf"
-MARKS_RECORD = "marks"
-MESH_ROUND_RECORD = "mesh_round"
 READINESS_RECORD = "readiness"
-OUTDATED_RECORD = "outdated"
 SELECTION_RECORD = "selection"
 PINNED_RECORD = "pinned"
 LOCAL_STATE_RECORD = "local_state"
@@ -70,7 +68,6 @@ MEMBER_WEIGHTS_RECORD = "ensemble/weights"
 PENDING_MEMBERS_RECORD = "ensemble/pending"
 GAINS_RECORD = "rollout_gains"
 SERVING_RECORD = "serving"
-_ENGINE_RECORD_PREFIX = "encoder/"
 _LOCAL_RECORD_PREFIX = "local/"
 _EMPTY_MAP = msgspec.msgpack.encode({})
 
@@ -160,7 +157,7 @@ def convert_records(config: NodeConfig, digests: Mapping[str, str], checkpoint: 
         records = {
             key: value
             for key, value in records.items()
-            if not key.startswith((_ENGINE_RECORD_PREFIX, _LOCAL_RECORD_PREFIX)) or key.split("/")[1] in kept
+            if not key.startswith((ENGINE_RECORD_PREFIX, _LOCAL_RECORD_PREFIX)) or key.split("/")[1] in kept
         }
     is_undone = retained and all(retained.digests.get(sensor) == digests[sensor] for sensor in config.sensors)
     if is_undone and decode_sensors(records) != config.sensors:
@@ -234,32 +231,6 @@ def get_local_key(digest: str) -> str:
 def decode_sensors(records: Mapping[str, bytes]) -> tuple[str, ...]:
     """Return the sensors that the node had at its last commit, in the order of the stored fusion parameters."""
     return msgspec.json.decode(records[SENSORS_RECORD], type=tuple[str, ...])
-
-
-def get_engine_key(digests: Mapping[str, str], key: str) -> str:
-    """Return the checkpoint's key for an engine's `key`, which starts with a sensor."""
-    return f"{_ENGINE_RECORD_PREFIX}{digests[key.partition('/')[0]]}/{key}"
-
-
-def get_engine_digest(key: str) -> str:
-    """Return the digest in a result of `get_engine_key`, or an empty string for another key."""
-    return key.split("/")[1] if key.startswith(_ENGINE_RECORD_PREFIX) else ""
-
-
-def get_engine_records(records: Mapping[str, bytes], digests: Mapping[str, str]) -> dict[str, bytes]:
-    """Return the records of the encoders `digests`, under the engine's own keys."""
-    prefixes = tuple(f"{_ENGINE_RECORD_PREFIX}{digest}/" for digest in digests.values())
-    return {key.split("/", 2)[2]: value for key, value in records.items() if key.startswith(prefixes)}
-
-
-def encode_mesh_round(mesh_round: int) -> bytes:
-    """Return the record of a commit's mesh round, which is below its number only after a wrong wall clock."""
-    return str(mesh_round).encode()
-
-
-def decode_mesh_round(records: Mapping[str, bytes]) -> int | None:
-    """Return the mesh round of the last commit, or None for an empty disk."""
-    return int(records[MESH_ROUND_RECORD]) if records else None
 
 
 def decode_arrays(records: Mapping[str, bytes], key: str) -> dict[str, FloatArray]:
@@ -508,7 +479,7 @@ def _convert_legacy_selection(definition: ModelDefinition, records: Mapping[str,
 
 def _infer_pre_trial_digests(definition: ModelDefinition, records: Mapping[str, bytes]) -> dict[str, str]:
     """Earlier releases did not record promotions, so any rollout that they ended counts as one."""
-    logs = (key.split("/")[1:3] for key in records if key.startswith(_ENGINE_RECORD_PREFIX))
+    logs = (key.split("/")[1:3] for key in records if key.startswith(ENGINE_RECORD_PREFIX))
     replaced = {sensor: digest for digest, sensor in logs if definition.digests.get(sensor, digest) != digest}
     return definition.digests | replaced if replaced and not decode_selection(records).is_rollout_open else {}
 
@@ -536,7 +507,7 @@ def _convert_legacy_records(
             f"data_directory {config.data_directory!r} holds a checkpoint of release 0.1.0 with other encoders; "
             "run the node for one round with the fleet.toml that wrote it, and then change the encoders"
         )
-    prefix = _ENGINE_RECORD_PREFIX
+    prefix = ENGINE_RECORD_PREFIX
     converted = {
         get_engine_key(digests, key.removeprefix(prefix)) if key.startswith(prefix) else key: value
         for key, value in records.items()

@@ -37,7 +37,7 @@ from sheafmesh.mesh.identity import Identity
 from sheafmesh.mesh.links import LinkTable
 from sheafmesh.mesh.refusals import RefusalError, RefusalLog
 from sheafmesh.mesh.transport import Transport
-from sheafmesh.mesh.wire import FrameType
+from sheafmesh.mesh.wire import FrameHandler, FrameType
 from sheafmesh.model.scheduling import Scheduler
 from sheafmesh.model.state import ModelState
 from sheafmesh.model.validation import compute_mean_margin, compute_mean_score
@@ -54,19 +54,21 @@ from sheafmesh.node.exchange import Exchange
 from sheafmesh.node.external_record import CommitHistory
 from sheafmesh.node.lateness import LatenessMonitor
 from sheafmesh.node.learner import JobInput, JobResult, Learner
-from sheafmesh.node.ledger import UpdateLedger, encode_time_base, select_marks
+from sheafmesh.node.ledger import MARKS_RECORD, UpdateLedger, encode_time_base, select_marks
 from sheafmesh.node.limits import compute_max_link_count, verify_budget
 from sheafmesh.node.readiness import READINESS, Readiness
 from sheafmesh.node.reports import ReportTable
-from sheafmesh.node.rounds import RoundCounter, decode_confirmed_round, encode_confirmed_round
+from sheafmesh.node.rounds import RoundCounter, decode_confirmed_round, decode_mesh_round, encode_round_records
 from sheafmesh.node.saved_model import PinnedModel, SavedMember
 from sheafmesh.node.selector import Selector
 from sheafmesh.node.snapshot_transfer import SnapshotTransfer
 from sheafmesh.node.status import LinkStatus, NodeStatus, ServedModel
 from sheafmesh.node.stored_logs import StoredLogs
+from sheafmesh.sheaf.records import SHEAF_RECORD
 from sheafmesh.storage.types import Checkpoint, Commit, FloatArray, SampleBatch
 from sheafmesh.sync.engine import SyncContext
 from sheafmesh.sync.exposure import merge_exposure_records
+from sheafmesh.sync.records import get_engine_key, get_engine_records
 
 __all__ = ["JobResult", "Node"]
 
@@ -113,7 +115,7 @@ class Node:
         self._config = config
         wall_time = (unix_time - fleet.epoch_unix_seconds) / fleet.round_seconds
         self._clock = MeshClock(
-            fleet.round_seconds, wall_time, records.decode_mesh_round(stored), now, decode_confirmed_round(stored)
+            fleet.round_seconds, wall_time, decode_mesh_round(stored), now, decode_confirmed_round(stored)
         )
         private = records.decode_private(config, stored)
         self._selector = Selector(config, digests, stored)
@@ -133,7 +135,7 @@ class Node:
             config,
             get_layouts(fleet),
             records.get_initial_weights(config),
-            records.get_engine_records({**stored, **history.records}, digests),
+            get_engine_records({**stored, **history.records}, digests),
             seed,
             self._exchange,
             identity.derive_secret_seed(boot_id),
@@ -146,7 +148,13 @@ class Node:
         self._readiness = Readiness(
             config, stored, self._reports, self._engine, self._transport, self._clock, history, now
         )
-        self._learner = Learner(config, private, stored.get(records.SHEAF_RECORD), seed, scheduler)
+        self._learner = Learner(config, private, stored.get(SHEAF_RECORD), seed, scheduler)
+        self._frame_handlers: dict[FrameType, FrameHandler] = {
+            FrameType.SYNC: self._engine.receive_payload,
+            FrameType.SHEAF: self._receive_projection,
+            FrameType.READINESS: self._reports.receive_report,
+            FrameType.SNAPSHOT: self._snapshots.receive_payload,
+        }
         self._announce_rollout()
         self._has_served = records.decode_serving_state(stored) is not records.ServingState.NEVER_SERVED
 
@@ -252,16 +260,7 @@ class Node:
             self._engine.handle_timer(time)
         for frame_type, payload in frames:
             try:
-                if frame_type is FrameType.SHEAF:
-                    # Heads on different encoders are in unrelated spaces.
-                    if not self._reports.has_other_encoder(peer_id):
-                        self._exchange.receive_projection(peer_id, payload)
-                elif frame_type is FrameType.READINESS:
-                    self._reports.receive_report(peer_id, payload, time)
-                elif frame_type is FrameType.SNAPSHOT:
-                    self._snapshots.receive_payload(peer_id, payload, time)
-                else:
-                    self._engine.receive_payload(peer_id, payload, time)
+                self._frame_handlers[frame_type](peer_id, payload, time)
             except ValueError as error:
                 reason = error.reason if isinstance(error, RefusalError) else "invalid_payload"
                 message = f"{frame_type.name.lower()} payload from peer {peer_id!r}: {error}"
@@ -361,8 +360,7 @@ class Node:
         commit_id_record = self._history.begin_commit()
         if self._resumed_model:
             # Without the mesh round, the disk would look outdated after a few starts that each end before a job does.
-            changes = {**self._commit.records, records.MESH_ROUND_RECORD: records.encode_mesh_round(current_round)}
-            changes |= encode_confirmed_round(self._clock)
+            changes = {**self._commit.records, **encode_round_records(current_round, self._clock)}
             changes |= self._encode_serving_state(is_frozen=True) | commit_id_record
             self._commit = Commit(self._rounds.claim_round(current_round), changes, ())
             self._phase = _Phase.COMMITTING
@@ -370,12 +368,11 @@ class Node:
         # A first round may have waited for the clock. It is committed under the round in which it is reported.
         mesh_round = current_round if self._committed_result is None else min(self._result.round, current_round)
         for key, value in self._engine.take_records().items():
-            self._uncommitted_records[records.get_engine_key(self._digests, key)] = value
+            self._uncommitted_records[get_engine_key(self._digests, key)] = value
         self._history.records = merge_exposure_records(self._history.records, self._uncommitted_records)
         self._uncommitted_records |= self._result.records
-        self._uncommitted_records[records.MARKS_RECORD] = self._ledger.encode_marks(current_round)
-        self._uncommitted_records[records.MESH_ROUND_RECORD] = records.encode_mesh_round(mesh_round)
-        self._uncommitted_records |= encode_confirmed_round(self._clock)
+        self._uncommitted_records[MARKS_RECORD] = self._ledger.encode_marks(current_round)
+        self._uncommitted_records |= encode_round_records(mesh_round, self._clock)
         selection_changes = self._select_candidate(bool(is_fitted), now)
         self._uncommitted_records |= self._readiness.encode_records() | commit_id_record
         round_number = self._rounds.claim_round(mesh_round)
@@ -491,6 +488,11 @@ class Node:
                 "dropped_frames": outbox.dropped_count,
             },
         )
+
+    def _receive_projection(self, peer_id: str, payload: bytes, time: float) -> None:
+        """Ignore a peer with another encoder, whose heads are in an unrelated space."""
+        if not self._reports.has_other_encoder(peer_id):
+            self._exchange.receive_projection(peer_id, payload)
 
     def _are_logs_in_sync(self, now: float) -> bool:
         return all(status.is_in_sync for status in self._readiness.get_encoder_statuses(now).values())

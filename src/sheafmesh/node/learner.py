@@ -16,6 +16,7 @@ from sheafmesh.node.saved_model import encode_arrays
 from sheafmesh.node.selection import Candidate, Source
 from sheafmesh.node.snapshot_transfer import LogSnapshot
 from sheafmesh.sheaf.coupling import Sheaf
+from sheafmesh.sheaf.records import SHEAF_RECORD
 from sheafmesh.storage.types import FloatArray, SampleBatch
 
 SHEAF_BUDGET_SHARE = 0.14
@@ -89,7 +90,7 @@ class Learner:
         self._private = training.model.private
         projections = self._sheaf.build_messages(self._sheaf_budget_bytes, training.rotation_report)
         sheaf_state, coupler = self._sheaf.encode_state(), LabelCoupler(self._sheaf.label_sections)
-        records = {checkpoint.PRIVATE_RECORD: encode_arrays(self._private), checkpoint.SHEAF_RECORD: sheaf_state}
+        records = {checkpoint.PRIVATE_RECORD: encode_arrays(self._private), SHEAF_RECORD: sheaf_state}
         buffer = self._trainer.buffer
         shared = SharedRound(
             job.round,

@@ -12,9 +12,9 @@ import msgspec
 
 from sheafmesh.config import FleetDefinition
 from sheafmesh.mesh.refusals import RefusalError
-from sheafmesh.node.checkpoint import MARKS_RECORD
 from sheafmesh.storage.types import AppliedUpdate
 
+MARKS_RECORD = "marks"
 # A mark is dropped this long after the staleness check has made it redundant.
 _MARK_SLACK_ROUNDS = 16
 # Only the audit trail is truncated while commits fail; the marks are not.

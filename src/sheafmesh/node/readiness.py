@@ -43,10 +43,13 @@ from sheafmesh.node.definition import get_layouts
 from sheafmesh.node.external_record import CommitHistory
 from sheafmesh.node.gains import Gain
 from sheafmesh.node.reports import MAX_RADIUS_HOPS, Claim, ReportTable, Subject
+from sheafmesh.node.rounds import decode_mesh_round
 from sheafmesh.node.selection import SELECTION, MeshState, has_final_weight
 from sheafmesh.node.substitute_model import ServedLogs
 from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
 from sheafmesh.sync.engine import EncoderStatus, SyncEngine
+
+_OUTDATED_RECORD = "outdated"
 
 _logger = logging.getLogger(__name__)
 
@@ -114,7 +117,7 @@ class Readiness:
         self._clock = clock
         self._reports = reports
         self._history = history
-        self._stored_round = checkpoint.decode_mesh_round(records)
+        self._stored_round = decode_mesh_round(records)
         self._committed_statuses = self._job_statuses = engine.get_status()
         # The other engines have no catch-up.
         sensors = [sensor for sensor, status in self._committed_statuses.items() if status.entry_index is not None]
@@ -130,7 +133,7 @@ class Readiness:
         self._was_clock_confirmed = self._is_overdue = self._is_cut_off = False
         self._boot_states = self._compute_boot_states()
         self._states = dict(self._boot_states)
-        self._was_disk_outdated = checkpoint.OUTDATED_RECORD in records
+        self._was_disk_outdated = _OUTDATED_RECORD in records
         # A node with only guests cannot ask them, and a bus may take several rounds to ask it.
         has_only_guests = bool(config.max_guest_links) and not config.peers and not config.candidates
         self._may_be_cut_off = history.is_disk_intact and not self._was_disk_outdated and not has_only_guests
@@ -299,7 +302,7 @@ class Readiness:
         is_waiting = self.is_disk_outdated and self.is_catching_up and not self._is_cut_off
         return {
             checkpoint.READINESS_RECORD: msgspec.msgpack.encode(states),
-            checkpoint.OUTDATED_RECORD: b"1" if is_waiting else None,
+            _OUTDATED_RECORD: b"1" if is_waiting else None,
         }
 
     def _is_awaiting_replacement(self, sensor: str, log_evidence: int, now: float) -> bool:

@@ -15,15 +15,24 @@ from sheafmesh.mesh.clock import MeshClock
 # A skipped round leaves the served encoders one entry behind, so all nodes skip the same few rounds.
 _SKIP_INTERVAL_ROUNDS = 8
 _CONFIRMED_ROUND_RECORD = "confirmed_round"
+_MESH_ROUND_RECORD = "mesh_round"
 
 
-def encode_confirmed_round(clock: MeshClock) -> dict[str, bytes | None]:
-    """Return the record of the last mesh round that had a confirmed clock. It is absent if that is the commit's own."""
-    return {_CONFIRMED_ROUND_RECORD: None if clock.is_confirmed else str(clock.confirmed_round).encode()}
+def encode_round_records(mesh_round: int, clock: MeshClock) -> dict[str, bytes | None]:
+    """Return the records of a commit's mesh round, and of the last round that had a confirmed clock."""
+    return {
+        _MESH_ROUND_RECORD: str(mesh_round).encode(),
+        _CONFIRMED_ROUND_RECORD: None if clock.is_confirmed else str(clock.confirmed_round).encode(),
+    }
+
+
+def decode_mesh_round(records: Mapping[str, bytes]) -> int | None:
+    """Return the last commit's mesh round, if any. It is below the commit's number only after a wrong wall clock."""
+    return int(records[_MESH_ROUND_RECORD]) if records else None
 
 
 def decode_confirmed_round(records: Mapping[str, bytes]) -> int | None:
-    """Invert `encode_confirmed_round`."""
+    """Return the last mesh round that had a confirmed clock, or None if that is the last commit's own."""
     return int(records[_CONFIRMED_ROUND_RECORD]) if _CONFIRMED_ROUND_RECORD in records else None
 
 

@@ -19,14 +19,16 @@ from sheafmesh.node.engines import STALKS
 from sheafmesh.node.snapshot_transfer import LogSnapshot
 from sheafmesh.sheaf.coupling import MESSAGE_OVERHEAD_BYTES, Sheaf
 from sheafmesh.sheaf.messages import decode_message
+from sheafmesh.sheaf.records import SHEAF_RECORD
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.log.chain import replay_chain
 from sheafmesh.sync.log.contributor import get_private_log_key
 from sheafmesh.sync.log.migration import load_chain
 from sheafmesh.sync.log.store import create_codec
+from sheafmesh.sync.records import get_engine_digest, get_engine_records
 from sheafmesh.sync.snapshot import decode_snapshot, encode_snapshot
 
-_SHEAF_KEYS = (checkpoint.SHEAF_RECORD, checkpoint.RETAINED_SHEAF_RECORD, checkpoint.RETAINED_MODEL_RECORD)
+_SHEAF_KEYS = (SHEAF_RECORD, checkpoint.RETAINED_SHEAF_RECORD, checkpoint.RETAINED_MODEL_RECORD)
 _LINK_ID = "snapshot"
 
 _logger = logging.getLogger(__name__)
@@ -47,14 +49,12 @@ class StoredLogs:
         if self._config.settings.encoder.sync == "log":
             items = {**self._records, **changes}.items()
             self._records = {
-                key: value
-                for key, value in items
-                if value and (key in _SHEAF_KEYS or checkpoint.get_engine_digest(key))
+                key: value for key, value in items if value and (key in _SHEAF_KEYS or get_engine_digest(key))
             }
 
     def has_log(self, log_id: int) -> bool:
         """Return whether `prepare_snapshots` may find the log."""
-        log_ids = get_log_ids({digest: digest for digest in map(checkpoint.get_engine_digest, self._records) if digest})
+        log_ids = get_log_ids({digest: digest for digest in map(get_engine_digest, self._records) if digest})
         return log_id in log_ids.values() and log_id not in self._unusable_log_ids
 
     def prepare_snapshots(self, log_ids: Collection[int]) -> Callable[[], dict[int, LogSnapshot | None]]:
@@ -70,7 +70,7 @@ class StoredLogs:
             if own_id == log_id
         ]
         for definition, sensor in matches:
-            log_records = checkpoint.get_engine_records(records, definition.digests)
+            log_records = get_engine_records(records, definition.digests)
             try:
                 fleet = apply_definition(self._config, definition).fleet
             except ValueError as error:
@@ -89,7 +89,7 @@ class StoredLogs:
         """Return sheaf messages with all stored sections that rest on the log's encoder."""
         state = None
         if log_id in get_log_ids(self._definitions[0].digests).values():
-            state = records.get(checkpoint.SHEAF_RECORD)
+            state = records.get(SHEAF_RECORD)
         elif any(log_id in get_log_ids(item.digests).values() for item in checkpoint.list_definitions(records)):
             state = records.get(checkpoint.RETAINED_SHEAF_RECORD)
         payloads: list[bytes] = []

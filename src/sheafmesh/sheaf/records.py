@@ -1,0 +1,3 @@
+"""The checkpoint key of the sheaf's state."""
+
+SHEAF_RECORD = "sheaf"

@@ -10,6 +10,7 @@ from typer.testing import CliRunner
 
 from sheafmesh.cli import app
 from sheafmesh.config import TaskDefinition
+from sheafmesh.migrations.models import upgrade_checkpoint
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.node.checkpoint import restore_model
 from sheafmesh.runtime.samples.batches import validate_samples
@@ -36,7 +37,7 @@ def test_samples_and_model_are_unchanged(nodes, node_id, open_store):
     for name, values in {**batch.inputs, **batch.labels}.items():
         np.testing.assert_allclose(values, arrays[name], rtol=1e-6)
     assert {*batch.inputs, *batch.labels} == {*config.sensors, *config.tasks}
-    model = restore_model(config, checkpoint)
+    model = restore_model(config, upgrade_checkpoint(config, checkpoint))
     for sensor, expected_scores in expected["first_scores"].items():
         scores = Predictor(config).predict(model, "beam", {sensor: TEST_INPUTS[sensor][:4]})
         np.testing.assert_allclose(scores, expected_scores, atol=1e-4)

@@ -1,10 +1,13 @@
 """Checkpoints from before the selection record: private copies among the heads, a previous model and a pin."""
 
+import zlib
+
 import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from sheafmesh.migrations.models import upgrade_checkpoint
 from sheafmesh.node import checkpoint
 from sheafmesh.node.saved_model import encode_arrays, save_model
 from sheafmesh.node.selection import Source
@@ -26,7 +29,7 @@ CHANGED_FLEET = replace(CONFIG.fleet, seed=CONFIG.fleet.seed + 1)
         ("pinned", CONFIG.fleet, Source.PINNED),
     ],
 )
-def test_private_copy_keeps_serving_wherever_it_was_stored(key, fleet, expected_source):
+def test_private_copy_keeps_serving_wherever_it_was_stored(key, fleet, expected_source, tmp_path):
     store = MemoryStore()
     config, node = start_node(store, SENSORS)
     commit_round(store, node)
@@ -37,7 +40,11 @@ def test_private_copy_keeps_serving_wherever_it_was_stored(key, fleet, expected_
     if key == "previous/model":
         commit_round(store, start_node(store, SENSORS, fleet=fleet)[1])
         records["previous/private"] = msgspec.msgpack.encode((saved.definition, private))
-    store.write_commit(Commit(store.load_checkpoint().round, records | {"selection": None}, ()))
+    store.write_commit(Commit(store.load_checkpoint().round, records | {"selection": None, "serving": None}, ()))
+    if key == "pinned":
+        (tmp_path / "pinned.model").write_bytes(zlib.crc32(records[key]).to_bytes(4) + records[key])
+    upgraded = upgrade_checkpoint(replace(config, fleet=fleet, data_directory=str(tmp_path)), store.load_checkpoint())
+    store.write_commit(Commit(upgraded.round, upgraded.records, ()))
 
     config, node = start_node(store, SENSORS, fleet=fleet)
     restored = checkpoint.restore_model(config, store.load_checkpoint())

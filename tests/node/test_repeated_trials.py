@@ -4,6 +4,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from sheafmesh.migrations.models import upgrade_checkpoint
 from sheafmesh.node import candidates
 from sheafmesh.node.checkpoint import SELECTION_RECORD
 from sheafmesh.node.selection import Comparison, Source
@@ -41,6 +42,8 @@ def test_node_that_an_earlier_release_promoted_returns_to_the_earlier_encoders(s
     assert promoted.sources == (Source.SHARED,)
     record = msgspec.msgpack.encode({"trained_source": "shared", "is_rollout_open": False})
     lone.store.write_commit(Commit(promoted.round + 1, {SELECTION_RECORD: record}, ()))
+    upgraded = upgrade_checkpoint(lone.config, lone.store.load_checkpoint())
+    lone.store.write_commit(Commit(upgraded.round, upgraded.records, ()))
     lone.restart_node(lone.config)
     lone.run_rounds(3)
 

@@ -10,7 +10,6 @@ from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.subset_heads import SUBSET_KEY_PREFIX
 from sheafmesh.node import checkpoint as records
 from sheafmesh.node.saved_model import PinnedModel, decode_saved_model, encode_arrays
-from sheafmesh.storage.types import Commit
 from tests.node.lone_node import change_fleet, create_noisy_samples
 
 
@@ -57,22 +56,3 @@ def test_pin_of_a_release_without_subset_heads_needs_all_of_its_sensors(start_no
 
     with pytest.raises(ValueError, match="needs radar readings"):
         PinnedModel.restore(replace(lone.config, sensors=("position",)), record)
-
-
-def test_pin_from_a_legacy_file_is_stored_after_a_failed_first_commit(start_node, monkeypatch):
-    lone = start_node("pinned")
-    stored = lone.store.load_checkpoint()
-    lone.store.write_commit(Commit(stored.round + 1, {records.SELECTION_RECORD: None}, ()))
-    legacy_checkpoint = lone.store.load_checkpoint()  # The driver adds the file's record to the checkpoint.
-    lone.store.write_commit(Commit(stored.round + 2, {records.PINNED_RECORD: None}, ()))
-    with monkeypatch.context() as patch:
-        patch.setattr(lone.store, "load_checkpoint", lambda: legacy_checkpoint)
-        lone.restart_node(lone.config)
-    lone.node.finish_job(lone.node.take_job(lone.now)(), lone.now)
-    assert lone.node.take_commit(lone.now)
-    lone.node.fail_commit("the disk is full", lone.now)
-    lone.run_rounds(2)
-
-    lone.restart_node(lone.config)
-
-    assert lone.run_rounds(2)[-1].sources == ("pinned",)

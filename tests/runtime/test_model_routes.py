@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from sheafmesh.config import AdapterDefinition, InputError
+from sheafmesh.migrations.models import upgrade_checkpoint
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.node.checkpoint import decode_selection
 from sheafmesh.runtime.client import NodeRequestError
@@ -15,7 +16,7 @@ from sheafmesh.runtime.evaluation import load_durable_model, load_validation_sam
 from sheafmesh.runtime.ingestion import open_node
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.reader import open_reader
-from sheafmesh.storage.types import SampleBatch, SampleSelection
+from sheafmesh.storage.types import Checkpoint, SampleBatch, SampleSelection
 from tests.runtime.support import NodeProcess, build_config, wait_until
 from tests.support import create_samples
 
@@ -149,7 +150,7 @@ def test_damaged_pin_of_an_earlier_release_is_reported(tmp_path):
     path.write_bytes(b"not a model")
 
     with pytest.raises(ValueError, match=r"damaged; delete .*pinned\.model"):
-        ModelArchive(config).load_legacy_pin()
+        upgrade_checkpoint(config, Checkpoint(1, {"definition": b""}))
 
 
 def test_validation_file_gives_the_status_score(tmp_path):

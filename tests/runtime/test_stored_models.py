@@ -10,10 +10,11 @@ from msgspec.structs import replace
 
 from sheafmesh.config import AdapterDefinition
 from sheafmesh.config.loading import list_earlier_fleet_paths, load_fleet_definition
+from sheafmesh.migrations.early_records import PIN_FILENAME
 from sheafmesh.model.mlp import build_mlp_encoder
-from sheafmesh.node.checkpoint import PINNED_RECORD, SELECTION_RECORD
+from sheafmesh.node.checkpoint import PINNED_RECORD
 from sheafmesh.node.definition import compute_encoder_digests
-from sheafmesh.runtime.daemon.model_archive import LEGACY_PIN_FILENAME, LIMITS
+from sheafmesh.runtime.daemon.model_archive import LIMITS
 from sheafmesh.runtime.evaluation import load_durable_model
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.types import Commit
@@ -87,9 +88,9 @@ def test_unusable_pin_of_an_earlier_release_refuses_predictions_until_it_is_remo
     pinned_node.kill_process()
     with DiskStore(pinned_node.config) as store:
         checkpoint = store.load_checkpoint()
-        store.write_commit(Commit(checkpoint.round + 1, {SELECTION_RECORD: None, PINNED_RECORD: None}, ()))
+        store.write_commit(Commit(checkpoint.round + 1, {"selection": None, "serving": None, PINNED_RECORD: None}, ()))
     record = checkpoint.records[PINNED_RECORD]
-    Path(pinned_node.config.data_directory, LEGACY_PIN_FILENAME).write_bytes(zlib.crc32(record).to_bytes(4) + record)
+    Path(pinned_node.config.data_directory, PIN_FILENAME).write_bytes(zlib.crc32(record).to_bytes(4) + record)
     adapters = {"position": AdapterDefinition(input_shape=(2,), arguments={"offset": 0.5})}
     pinned_node.config = replace(pinned_node.config, adapters=adapters)
     for _ in range(2):

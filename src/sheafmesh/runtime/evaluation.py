@@ -8,13 +8,14 @@ import numpy as np
 from msgspec import Struct
 
 from sheafmesh.config import InputError, NodeConfig, prefix_input_errors
+from sheafmesh.migrations.models import upgrade_checkpoint
 from sheafmesh.model.ensemble import list_members
 from sheafmesh.model.kernel_head import has_kernel_head
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.state import ModelState
 from sheafmesh.node.checkpoint import ServingState, decode_selection, decode_serving_state, restore_model
 from sheafmesh.runtime.ingestion import read_sample_files
-from sheafmesh.storage.reader import open_reader
+from sheafmesh.storage.reader import StoreReader, open_reader
 from sheafmesh.storage.schema import DATABASE_FILENAME
 from sheafmesh.storage.types import Checkpoint, FloatArray, SampleBatch
 from sheafmesh.tasks import SCORE_METRIC, Metrics, find_labelled_rows, get_tasks
@@ -49,8 +50,13 @@ class Evaluation(Struct, frozen=True, kw_only=True):
 def load_durable_model(config: NodeConfig) -> tuple[int, ModelState]:
     """Return the latest durable round and its model. Raise `ValueError` if there is none. The node may be running."""
     with open_reader(config.data_directory, config) as reader:
-        checkpoint = reader.load_checkpoint()
+        checkpoint = _load_checkpoint(config, reader)
     return _restore_durable_model(config, checkpoint)
+
+
+def _load_checkpoint(config: NodeConfig, reader: StoreReader) -> Checkpoint | None:
+    stored = reader.load_checkpoint()
+    return stored and upgrade_checkpoint(config, stored)
 
 
 def _restore_durable_model(config: NodeConfig, checkpoint: Checkpoint | None) -> tuple[int, ModelState]:
@@ -74,7 +80,7 @@ def load_exportable_model(config: NodeConfig) -> tuple[int, ModelState]:
             manifest := reader.load_manifest()
         ).fitted_withdrawn_count < withdrawn_count and time.monotonic() < deadline:
             time.sleep(POLL_INTERVAL_SECONDS)
-        checkpoint = reader.load_checkpoint()
+        checkpoint = _load_checkpoint(config, reader)
     round_number, model = _restore_durable_model(config, checkpoint)
     parts = model, model.blend, *list_members(model.private)
     if checkpoint and any(has_kernel_head(part.private) for part in parts if part):

@@ -22,8 +22,9 @@ from sheafmesh.data.adapters import get_adapter
 from sheafmesh.data.loading import load_samples_in_steps, load_training_samples
 from sheafmesh.mesh.identity import Identity
 from sheafmesh.mesh.revocation import Revocation
+from sheafmesh.migrations.models import upgrade_checkpoint
 from sheafmesh.model.scheduling import ThreadScheduler
-from sheafmesh.node.checkpoint import PINNED_RECORD, SELECTION_RECORD, list_definitions
+from sheafmesh.node.checkpoint import PINNED_RECORD, list_changes, list_definitions
 from sheafmesh.node.core import Node
 from sheafmesh.node.definition import compute_encoder_digests, describe_model
 from sheafmesh.node.learner import JobResult
@@ -44,7 +45,7 @@ from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import CorruptStorageError, StorageError
 from sheafmesh.storage.schema import Manifest
 from sheafmesh.storage.store import Store
-from sheafmesh.storage.types import Checkpoint, Commit, SampleBatch
+from sheafmesh.storage.types import Commit, SampleBatch
 
 logger = logging.getLogger(__name__)
 
@@ -88,14 +89,14 @@ class NodeDriver:
         self._member_file = MemberFile(config)
         self._commits_ended: asyncio.Future[None] = self._loop.create_future()
         self._request_outcome: asyncio.Future[StorageError | None] | None = None
-        checkpoint = store.load_checkpoint()
+        stored = store.load_checkpoint()
         samples = load_training_samples(config, store)
         try:
             for sensor in config.adapters:
                 get_adapter(config, sensor)
-            if checkpoint and SELECTION_RECORD not in checkpoint.records:
-                records = {**checkpoint.records, PINNED_RECORD: self._archive.load_legacy_pin()}
-                checkpoint = Checkpoint(checkpoint.round, {k: v for k, v in records.items() if v is not None})
+            checkpoint = stored and upgrade_checkpoint(config, stored)
+            # The first successful commit stores these.
+            self._migrated_records = list_changes(stored.records, checkpoint.records) if stored and checkpoint else {}
             definitions = list_definitions(checkpoint.records) if checkpoint else []
             definitions.append(describe_model(config, compute_encoder_digests(config.fleet)))
             update_weights_copies(config, definitions, self._archive.list_definitions)
@@ -443,12 +444,14 @@ class NodeDriver:
         def store_commit() -> None:
             self._record_file.write_record(external_record)
             pins_model = bool(commit.records.get(PINNED_RECORD))
+            merged = Commit(commit.round, {**self._migrated_records, **commit.records}, commit.applied_updates)
             try:
-                self._store.write_commit(commit, withdrawn_count, pins_model, uses_reserve=not is_serving)
+                self._store.write_commit(merged, withdrawn_count, pins_model, uses_reserve=not is_serving)
             except StorageError:
                 with suppress(StorageError):
                     self._record_file.write_record(failure_record)
                 raise
+            self._migrated_records = {}
             if member_record is not None:
                 self._member_file.write_members(member_record)
 

@@ -9,14 +9,14 @@ from typing import NamedTuple
 import msgspec
 
 from sheafmesh.config import InputError, NodeConfig
+from sheafmesh.migrations.early_records import PIN_FILENAME
+from sheafmesh.migrations.models import upgrade_saved_model
 from sheafmesh.node.definition import ModelDefinition
 from sheafmesh.node.saved_model import PinnedModel, SavedModel, decode_saved_model, save_model
 from sheafmesh.node.status import ServedModel
 from sheafmesh.storage.files import PRIVATE_MODE, replace_file, sync_path
 from sheafmesh.storage.schema import Manifest, translate_errors
 
-# Earlier releases kept a pin in this file. Their checkpoint had the pin only from the next commit on.
-LEGACY_PIN_FILENAME = "pinned.model"
 # Release 0.3.0 kept here the store's `withdrawn_sample_count` at the latest complete erasure of sketches.
 _LEGACY_ERASURE_FILENAME = "models.erased"
 _CHECKSUM_BYTES = 4
@@ -65,7 +65,7 @@ class ModelArchive:
         count = min(max(LIMITS.max_total_bytes // len(record), LIMITS.min_model_count), LIMITS.max_model_count)
         for round_number in set(rounds) - set(select_rounds(rounds, count)):
             self._get_path(round_number).unlink()
-        (self._directory / LEGACY_PIN_FILENAME).unlink(missing_ok=True)  # A commit has replaced it by now.
+        (self._directory / PIN_FILENAME).unlink(missing_ok=True)  # A commit has replaced it by now.
 
     def erase_sketches(self, manifest: Manifest) -> None:
         """Remove the kernel heads, which hold sketches of readings and their labels, and the damaged files.
@@ -107,7 +107,7 @@ class ModelArchive:
         elif round_number not in rounds or (record := _read_file(self._get_path(round_number))) is None:
             raise InputError(f"round = {round_number}: no such model is saved; the rounds are {rounds}")
         else:
-            saved = decode_saved_model(record)
+            saved = decode_saved_model(upgrade_saved_model(self._config, record))
         try:
             pinned = PinnedModel.restore(self._config, msgspec.msgpack.encode(saved))
         except ValueError as error:
@@ -116,14 +116,6 @@ class ModelArchive:
             if served is not None and task in served.model.private and task not in pinned.model.private:
                 raise InputError(f"round = {saved.round}: that model has no head for the task {task}")
         return pinned
-
-    def load_legacy_pin(self) -> bytes | None:
-        """Return the record of the model that an earlier release had pinned. Raise `ValueError` if it is damaged."""
-        if not (path := self._directory / LEGACY_PIN_FILENAME).exists():
-            return None
-        if (record := _read_file(path)) is None:
-            raise ValueError(f"cannot serve the pinned model: the file is damaged; delete {path} to unpin it")
-        return record
 
     def list_definitions(self) -> list[ModelDefinition]:
         """Return the definitions of the saved models. A damaged file is left out."""

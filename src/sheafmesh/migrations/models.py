@@ -1,0 +1,26 @@
+"""Converts the stored models of earlier releases.
+
+A conversion happens in memory, so it also suits a reader and a full disk. The node stores all of its changes with its
+next commit, in one transaction. Each step returns records of a later form unchanged.
+"""
+
+from collections.abc import Callable, Mapping
+
+from sheafmesh.config import NodeConfig
+from sheafmesh.migrations.early_records import move_private_encoders, upgrade_early_records
+from sheafmesh.storage.types import Checkpoint
+
+CHECKPOINT_STEPS: tuple[Callable[[NodeConfig, Mapping[str, bytes]], dict[str, bytes]], ...] = (upgrade_early_records,)
+
+
+def upgrade_checkpoint(config: NodeConfig, checkpoint: Checkpoint) -> Checkpoint:
+    """Return `checkpoint` in the current format. Raise `ValueError` if it cannot be converted."""
+    records = checkpoint.records
+    for upgrade_records in CHECKPOINT_STEPS:
+        records = upgrade_records(config, records)
+    return Checkpoint(checkpoint.round, records)
+
+
+def upgrade_saved_model(config: NodeConfig, record: bytes) -> bytes:
+    """Return the content of a `round-N.model` file in the current format."""
+    return move_private_encoders(record)

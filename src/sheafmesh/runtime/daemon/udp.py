@@ -20,10 +20,19 @@ RECEIVE_BUFFER_BYTES = 2048
 # Bounds the time for which a flood of datagrams can delay HTTP requests.
 MAX_DATAGRAMS_PER_READ = 32
 RESOLVE_INTERVAL_SECONDS = 30.0
+# Far above a node's link count. The source that has been silent longest is forgotten first.
+MAX_REPLY_ADDRESS_COUNT = 1024
+_IP_PKTINFO = 8  # The `socket` module has it from Python 3.12.
+_CONTROL_BUFFER_BYTES = socket.CMSG_SPACE(20)
+
+_ControlMessage = tuple[int, int, bytes]
 
 
 class DatagramSocket:
-    """A non-blocking socket bound to `listen_address`. `dropped_counts` counts unsent datagrams by reason."""
+    """A non-blocking socket bound to `listen_address`. `dropped_counts` counts unsent datagrams by reason.
+
+    A datagram leaves from the local address to which its destination last sent, since a NAT admits no other.
+    """
 
     def __init__(self, listen_address: str, silence_timeout_seconds: float = RESOLVE_INTERVAL_SECONDS) -> None:
         self._silence_timeout_seconds = silence_timeout_seconds
@@ -32,6 +41,9 @@ class DatagramSocket:
         try:
             if self._socket.family == socket.AF_INET6:
                 self._socket.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, False)
+                self._socket.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_RECVPKTINFO, True)
+            else:
+                self._socket.setsockopt(socket.IPPROTO_IP, _IP_PKTINFO, True)
             self._socket.bind((host, port))
         except (OSError, TypeError) as error:
             self._socket.close()
@@ -42,6 +54,7 @@ class DatagramSocket:
         self._named_addresses: list[str] = []
         self._alternatives: dict[str, list[Any]] = {}
         self._heard_seconds: dict[str, float] = {}
+        self._reply_controls: dict[Any, tuple[list[_ControlMessage], float]] = {}
         self._addresses_changed = asyncio.Event()
         # The event loop waits for its default executor at exit, and a look-up cannot be interrupted.
         self._resolver_executor = ThreadPoolExecutor(thread_name_prefix="resolver")
@@ -91,24 +104,34 @@ class DatagramSocket:
         if destination is None:
             self.dropped_counts["unresolved_address"] += 1
             return
+        controls, expiry_seconds = self._reply_controls.get(destination, ([], -inf))
         try:
-            self._socket.sendto(data, destination)
+            self._socket.sendmsg([data], controls if time.monotonic() < expiry_seconds else [], 0, destination)
         except OSError:
+            self._reply_controls.pop(destination, None)  # The host may have lost that address.
             self.dropped_counts["socket_error"] += 1
 
     def read_datagrams(self) -> Iterator[tuple[bytes, str]]:
         """Yield at most `MAX_DATAGRAMS_PER_READ` datagrams with their sources, spelled as in `set_addresses`."""
         for _ in range(MAX_DATAGRAMS_PER_READ):
             try:
-                data, source = self._socket.recvfrom(RECEIVE_BUFFER_BYTES)
+                data, controls, _, source = self._socket.recvmsg(RECEIVE_BUFFER_BYTES, _CONTROL_BUFFER_BYTES)
             except BlockingIOError:
                 return
+            self._record_local_address(source, controls)
             if address := self._addresses_by_destination.get(source):
                 if source == self._destinations[address] or self._is_silent(address):
                     self._destinations[address], self._heard_seconds[address] = source, time.monotonic()
                 else:
                     address = None
             yield data, address or _format_address(*source)
+
+    def _record_local_address(self, source: Any, controls: list[_ControlMessage]) -> None:
+        self._reply_controls.pop(source, None)
+        expiry_seconds = time.monotonic() + self._silence_timeout_seconds
+        self._reply_controls[source] = ([_clear_interface_index(*control) for control in controls], expiry_seconds)
+        if len(self._reply_controls) > MAX_REPLY_ADDRESS_COUNT:
+            del self._reply_controls[next(iter(self._reply_controls))]
 
     def _index_destinations(self) -> None:
         self._addresses_by_destination = {destination: address for address, destination in self._destinations.items()}
@@ -142,6 +165,11 @@ class DatagramSocket:
             if set(destinations) != set(self._alternatives.get(address, ())):
                 self._alternatives[address] = destinations
             self._index_destinations()
+
+
+def _clear_interface_index(level: int, kind: int, data: bytes) -> _ControlMessage:
+    """Leave the interface to the routing table. Its index is first in `in_pktinfo`, and last in `in6_pktinfo`."""
+    return level, kind, bytes(4) + data[4:] if level == socket.IPPROTO_IP else data[:16] + bytes(4)
 
 
 def _format_address(host: str, port: int, _flow_label: int = 0, scope_id: int = 0) -> str:

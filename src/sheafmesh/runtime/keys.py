@@ -1,6 +1,8 @@
 """Files that hold secrets. They are created readable by their owner only, and refused if others can read them."""
 
+import grp
 import os
+import pwd
 import re
 import stat
 import tempfile
@@ -26,13 +28,23 @@ def write_private_file(path: Path, data: bytes) -> None:
 def read_private_file(path: Path | str) -> bytes:
     """Return the content of `path`, or raise `InputError`."""
     try:
-        mode = stat.S_IMODE(Path(path).stat().st_mode)
+        status = Path(path).stat()
         data = Path(path).read_bytes()
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}") from error
-    if mode & (stat.S_IRWXG | stat.S_IRWXO):
+    mode = stat.S_IMODE(status.st_mode)
+    if mode & stat.S_IRWXO or (mode & stat.S_IRWXG and not _is_private_group(status.st_gid)):
         raise InputError(f"{path} has mode {mode:o}, which lets other users read a secret; set its mode to 600")
     return data
+
+
+def _is_private_group(group_id: int) -> bool:
+    """Return whether this process is in the group, and no other account but root, as with Kubernetes' `fsGroup`."""
+    accounts = pwd.getpwall()
+    members = {name for group in grp.getgrall() if group.gr_gid == group_id for name in group.gr_mem}
+    members |= {account.pw_name for account in accounts if account.pw_gid == group_id}
+    members -= {account.pw_name for account in accounts if account.pw_uid in (0, os.geteuid())}
+    return not members and group_id in (os.getegid(), *os.getgroups())
 
 
 def load_identity(path: Path | str) -> Identity:

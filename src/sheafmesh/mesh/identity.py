@@ -13,6 +13,7 @@ KEY_BYTES = 32
 SIGNATURE_BYTES = 64
 _IDENTITY_PREFIX = b"sheafmesh-identity-1\n"
 _REVOCATION_PREFIX = b"sheafmesh-revocation-1"
+_REVERT_PREFIX = b"sheafmesh-revert-1"
 
 
 def _encode_claim(node_id: str, public_key: bytes) -> bytes:
@@ -84,6 +85,10 @@ class Authority:
         """Return the signature that makes the fleet's nodes refuse `public_key`."""
         return self._signing_key.sign(_REVOCATION_PREFIX + public_key).signature
 
+    def sign_revert(self, claim: bytes) -> bytes:
+        """Return the signature that makes the fleet's nodes revert a log as `claim` says."""
+        return self._signing_key.sign(_REVERT_PREFIX + claim).signature
+
 
 def is_certified(authority_key: str, node_id: str, public_key: bytes, signature: bytes) -> bool:
     """Return whether the authority signed `public_key` for `node_id`."""
@@ -93,6 +98,11 @@ def is_certified(authority_key: str, node_id: str, public_key: bytes, signature:
 def is_revocation_signed(authority_key: str, public_key: bytes, signature: bytes) -> bool:
     """Return whether the authority signed the revocation of `public_key`."""
     return _is_signed(authority_key, _REVOCATION_PREFIX + public_key, signature)
+
+
+def is_revert_signed(authority_key: str, claim: bytes, signature: bytes) -> bool:
+    """Return whether the authority signed the revert that `claim` describes."""
+    return _is_signed(authority_key, _REVERT_PREFIX + claim, signature)
 
 
 def _is_signed(authority_key: str, message: bytes, signature: bytes) -> bool:

@@ -88,13 +88,27 @@ def compute_head_loss(features: FloatArray, targets: TaskTargets, ridge: float) 
     U = R / (1 - diag H) and S = diag(U R^T) - U Y^T, half the gradient is (I - H) (S + S^T) P.
     """
     x, y = features * targets.scales, targets.values
-    p = _invert_gram(x @ x.mT, ridge) @ x if x.shape[1] < x.shape[2] else x @ _invert_gram(x.mT @ x, ridge)
-    head, complements = y.mT @ p, 1 - _multiply_rows(p, x)
-    residuals = (y - x @ head.mT) / complements
+    p, head, complements, residuals = _fit_head(x, y, ridge)
     u = residuals / complements
     product = 2 * _multiply_rows(u, residuals) * p - u @ head - y @ (u.mT @ p)
     gradient = (product - p @ (x.mT @ product)) * targets.scales
     return float(np.vdot(residuals, residuals)), 2 * gradient.sum(axis=0)
+
+
+@np.errstate(all="ignore")  # The caller checks the result.
+def compute_row_errors(outputs: FloatArray, tasks: Sequence[TaskTargets]) -> FloatArray:
+    """Return each row's squared leave-one-out error over all tasks, for one encoder's (rows, embedding) `outputs`."""
+    embeddings, _ = _normalize_vectors(outputs)
+    features, ridge = np.pad(embeddings, ((0, 0), (0, 1)), constant_values=BIAS_FEATURE), compute_ridge(embeddings)
+    residuals = (_fit_head(features * targets.scales, targets.values, ridge)[-1] for targets in tasks)
+    return np.asarray(sum(np.square(values).sum(axis=(0, 2)) for values in residuals))
+
+
+def _fit_head(x: FloatArray, y: FloatArray, ridge: float) -> tuple[FloatArray, FloatArray, FloatArray, FloatArray]:
+    """Return P, the head, 1 - diag H and R of `compute_head_loss`."""
+    p = _invert_gram(x @ x.mT, ridge) @ x if x.shape[1] < x.shape[2] else x @ _invert_gram(x.mT @ x, ridge)
+    head, complements = y.mT @ p, 1 - _multiply_rows(p, x)
+    return p, head, complements, (y - x @ head.mT) / complements
 
 
 def drop_sensors(is_present: Mask) -> Mask:

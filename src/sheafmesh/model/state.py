@@ -76,6 +76,8 @@ class EncoderUpdate:
     withdrawn_count: int = 0
     readings: ReadingSet | None = None
     is_unlearned: bool = False
+    is_harmful: bool = False  # `verification.py` sets this field and the next.
+    error_ratio: float | None = None
 
 
 class LogEvidence(NamedTuple):
@@ -121,6 +123,8 @@ class TrainingPlan:
     positions: Mapping[str, LogPosition] = field(default_factory=dict)
     retired_logs: Mapping[str, RetiredLog] = field(default_factory=dict)
     drift: DriftState | None = None
+    # The sensors whose updates are verified, each with the weights to compare the served ones with, if a vote is due.
+    good_weights: Mapping[str, FloatArray | None] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)

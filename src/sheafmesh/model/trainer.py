@@ -23,6 +23,7 @@ from sheafmesh.model.scheduling import NominalScheduler, Scheduler
 from sheafmesh.model.state import EncoderUpdate, ModelState, RowIndices, TrainingPlan, TrainingResult
 from sheafmesh.model.stepped import SteppedEmbeddings, average_steps, measure_movement
 from sheafmesh.model.steps import LocalOptimizer, scale_step_count
+from sheafmesh.model.verification import UpdateVerifier
 from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks import get_tasks
 
@@ -54,6 +55,7 @@ class Trainer:
         self._head_trainer = HeadTrainer(config)
         self._rng = np.random.default_rng(seed)
         self._optimizer = LocalOptimizer(self._rng)
+        self._verifier = UpdateVerifier(seed)
         self._embeddings = EmbeddingCache(config)
         self._stepped = SteppedEmbeddings(config)
         self._sensors: dict[str, SensorRows] = {}
@@ -148,6 +150,11 @@ class Trainer:
             )
             for sensor, delta in deltas.items()
         }
+        for sensor in sorted(updates.keys() & plan.good_weights.keys()):
+            update = self._verifier.verify_update(updates[sensor], training_set, sensor, start_weights[sensor])
+            if (good_weights := plan.good_weights[sensor]) is not None:
+                update = self._verifier.compare_weights(update, training_set, sensor, encoders[sensor], good_weights)
+            updates[sensor] = update
         return TrainingResult(
             ModelState(encoders, {**fitted_private, FUSION_KEY: fusion, **fitted.heads} if fitted.heads else private),
             updates,

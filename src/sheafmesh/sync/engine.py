@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
+from enum import StrEnum
 from typing import Protocol
 
 from msgspec import Struct
@@ -58,6 +59,17 @@ class SyncContext:
     log_ids: Mapping[str, int] = field(default_factory=dict)
 
 
+class Fault(StrEnum):
+    """The check that a node's own results have failed. docs/faulty-nodes.md describes each."""
+
+    WRONG_WEIGHTS = "wrong_weights"
+    WRONG_STEP = "wrong_step"
+    WRONG_SUM = "wrong_sum"
+    HARMFUL_UPDATE = "harmful_update"
+    OUT_OF_RANGE = "out_of_range"
+    OPPOSED_SUM = "opposed_sum"
+
+
 class EncoderStatus(Struct, frozen=True, kw_only=True):
     """The agreement state of one encoder. The log fields are None under other engines."""
 
@@ -71,6 +83,9 @@ class EncoderStatus(Struct, frozen=True, kw_only=True):
     holder_count: int | None = None  # The recent mean on the branch that the node follows.
     head_index: int | None = None  # Of a recent head, if the node has every entry from the served one up to it.
     is_behind: bool = False  # The node follows a head for which it lacks entries.
+    fault: Fault | None = None  # Why the node is in quarantine.
+    refused_peers: tuple[str, ...] = ()  # The neighbours whose sums or surveys it has recently refused.
+    is_disputed: bool = False  # The holders compute different weights, and no two of them agree.
 
 
 class SyncEngine(Protocol):

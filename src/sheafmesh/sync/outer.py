@@ -19,6 +19,7 @@ import math
 import statistics
 import zlib
 from bisect import bisect_left
+from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -120,6 +121,19 @@ def build_entry_factor(
     capacity = _compute_entry_capacity(codec, basis) ** (1 + _PRETRAINED_CAPACITY_EXPONENT * pretrained_fraction)
     tag = bisect_left(_WEIGHT_DECAYS, min(capacity * plan.weight_decay, _MAX_WEIGHT_DECAY))
     return codec.encode_step(join_arrays(pieces), basis, tag)
+
+
+def compute_step_alignment(codec: FactorCodec, step: Factor, inputs: Sequence[Factor], basis: Basis) -> float:
+    """Return the mean cosine, by size, between the sides of `step` and of the sum of `inputs`. It is 1 for no step."""
+    cosine_sum = size_sum = 0.0
+    step_parts, parts = (codec.split_factor(factor, basis.shape) for factor in (step, np.sum(inputs, axis=0)))
+    for step_sides, part, subspace in zip(step_parts, parts, basis.subspaces, strict=True):
+        sides = part if subspace is None else _remove_core(part[0], part[1], subspace)
+        for step_side, side in zip(step_sides, sides, strict=True):
+            if norm_product := float(np.linalg.norm(step_side)) * float(np.linalg.norm(side)):
+                cosine_sum += side.size * float(np.vdot(step_side, side)) / norm_product
+                size_sum += side.size
+    return cosine_sum / size_sum if size_sum else 1.0
 
 
 def apply_entry(

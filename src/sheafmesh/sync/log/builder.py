@@ -4,6 +4,7 @@ import random
 from collections.abc import Callable
 from math import ceil, floor
 
+import numpy as np
 from msgspec.structs import replace
 
 from sheafmesh.sync.log.entry import FRACTION_UNITS, GENESIS, MAX_FRACTION, Entry, EntryFields, Term
@@ -14,6 +15,7 @@ from sheafmesh.sync.log.parameters import CATCH_UP, ENTRIES
 from sheafmesh.sync.log.rotation import is_handover_due
 from sheafmesh.sync.log.store import ObjectStore
 from sheafmesh.sync.log.sums import Part
+from sheafmesh.sync.log.tally import Revert, advance_checks, record_revert
 from sheafmesh.sync.outer import build_entry_factor
 from sheafmesh.sync.plan import PARAMETERS as PLAN
 from sheafmesh.sync.plan import compute_step_plan
@@ -43,6 +45,7 @@ class EntryBuilder:
         self._get_terms = get_terms
         self._pretrained_fraction = pretrained_fraction
         self.lead_entry_count = 0
+        self.revert: Revert | None = None
         self.is_outage = self.is_resigning = False
         self._generator = generator
         self._node_id = node_id
@@ -68,6 +71,14 @@ class EntryBuilder:
         if total is not None:
             weight, contributor_count = total.weight, total.contributor_count
         progress = statistics.labels.advance_progress(parent.progress, weight, self.is_outage)
+        checks = advance_checks(head, statistics.tally, progress.step_count)
+        if total is not None and checks.trace_end_index:
+            checks = replace(checks, total_norm=ceil(np.linalg.norm(total.values)))
+        if self.revert is not None:  # The schedule repeats the steps that the revert undoes.
+            checks, undone_count = record_revert(checks, index, self.revert), head.index - self.revert.point_index
+            progress = replace(
+                progress, step_count=max(min(1, progress.step_count), progress.step_count - undone_count)
+            )
         support_growth = 1 + round(progress.training_fraction * statistics.labels.label_count)
         support = parent.support + (1 + self.lead_entry_count) * support_growth
         min_evidence_level, expected_progress = parent.min_evidence_level, progress
@@ -79,7 +90,7 @@ class EntryBuilder:
             basis = self._store.get_basis(head)
             factor = build_entry_factor(self._store.codec, total.values, weight, basis, plan, self._pretrained_fraction)
         term_start_index = index if is_new_term else parent.term_start_index
-        is_snapshot = self._is_snapshot_due(parent, statistics, is_new_term)
+        is_snapshot = self.revert is not None or self._is_snapshot_due(parent, statistics, is_new_term)
         if is_new_term:
             # The first entry of a term has few contributors, whatever the size of the fleet.
             contributor_count = parent.mean_contributor_count

@@ -12,6 +12,7 @@ import msgspec
 
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.log.entry import GENESIS, Entry, EntryId, Term
+from sheafmesh.sync.log.restore_points import RestorePoint, RestorePoints, add_point, find_point
 from sheafmesh.sync.log.store import derive_basis
 from sheafmesh.sync.lowrank import FactorCodec
 from sheafmesh.sync.outer import Replica, apply_entry
@@ -92,9 +93,17 @@ class Replay:
     chain: Chain
     replica: Replica
     rejected: Entry | None = None
+    points: RestorePoints = ()
+
+    @property
+    def is_diverged(self) -> bool:
+        """Whether a quorum of holders has computed other weights for the tip."""
+        return self.rejected is not None and self.rejected.fields.parent_digest not in (None, self.replica.digest)
 
 
-def replay_chain(chain: Chain, previous: Replay | None, codec: FactorCodec, initial_weights: FloatArray) -> Replay:
+def replay_chain(
+    chain: Chain, previous: Replay | None, codec: FactorCodec, initial_weights: FloatArray, points: RestorePoints = ()
+) -> Replay:
     """Compute the state at the tip of `chain`, continuing from `previous` if that is on it.
 
     The returned chain starts at the latest snapshot entry, and ends before an entry that does not fit the state.
@@ -105,18 +114,37 @@ def replay_chain(chain: Chain, previous: Replay | None, codec: FactorCodec, init
     else:
         offset = 0
         replica = decode_snapshot(chain.snapshot, codec.layout) if chain.snapshot else Replica.create(initial_weights)
+    points = tuple(point for point in points if chain.has_ancestor(point.entry_id))
     for parent, entry in zip(chain.entries[offset:], chain.entries[offset + 1 :], strict=False):
+        checks = entry.fields.checks
+        restored = find_point(points, checks.restored_index)
         try:
             if entry.fields.parent_digest not in (None, replica.digest):
-                raise ValueError("the sequencer computed other weights for the parent")
+                raise ValueError("a quorum of holders computed other weights for the parent")
+            if checks.restored_index and restored is None:
+                raise ValueError(f"this holder lacks restore point {checks.restored_index}")
             replica = apply_entry(
                 replica, codec, entry.fields.factor, derive_basis(codec, parent), entry.fields.progress
             )
         except ValueError:
-            return Replay(Chain(chain.entries[: chain.offsets[entry.hash]], chain.snapshot), replica, entry)
-        if entry.is_snapshot:
+            return Replay(Chain(chain.entries[: chain.offsets[entry.hash]], chain.snapshot), replica, entry, points)
+        if restored is not None:
+            chain = chain.replace_base(entry, restored.snapshot)
+            replica = decode_snapshot(chain.snapshot, codec.layout)
+        elif entry.is_snapshot:
             if entry.fields.restores_anchor and replica.anchor is not None:
                 replica = Replica.create(replica.anchor, replica.anchor)
             chain = chain.replace_base(entry, encode_snapshot(replica, codec.layout, chain.snapshot))
             replica = decode_snapshot(chain.snapshot, codec.layout)
-    return Replay(chain, replica)
+        if _starts_unlearning(entry, parent):
+            points = ()
+        if checks.point_index == entry.index:
+            snapshot = chain.snapshot if entry.is_snapshot else encode_snapshot(replica, codec.layout, chain.snapshot)
+            points = add_point(points, RestorePoint(entry.id, entry.fields.round, snapshot), checks.good_index)
+    return Replay(chain, replica, None, points)
+
+
+def _starts_unlearning(entry: Entry, parent: Entry) -> bool:
+    """Return whether `entry` restarts the schedule for a deletion. No revert may return to the weights before that."""
+    old, new = parent.fields.progress, entry.fields.progress
+    return new.known_withdrawn_weight > old.known_withdrawn_weight and new.step_count < old.step_count

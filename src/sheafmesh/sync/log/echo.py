@@ -21,6 +21,7 @@ from sheafmesh.mesh.budget import Priority
 from sheafmesh.sync.log.blob import Blob
 from sheafmesh.sync.log.channel import Channel, estimate_message_bytes
 from sheafmesh.sync.log.entry import Entry, ObjectKey
+from sheafmesh.sync.log.inspection import Inspector
 from sheafmesh.sync.log.messages import (
     MAX_SUM_COUNT,
     Chunk,
@@ -80,6 +81,7 @@ class Echo:
         channel: Channel,
         store: ObjectStore,
         accumulator: Accumulator,
+        inspector: Inspector,
         generator: random.Random,
         position: FloodPosition,
     ) -> None:
@@ -88,6 +90,7 @@ class Echo:
         self._channel = channel
         self._store = store
         self._accumulator = accumulator
+        self._inspector = inspector
         self._generator = generator
         self._statistics = SubtreeStatistics()
         self._incoming: dict[ObjectKey, _IncomingSum] = {}
@@ -106,7 +109,7 @@ class Echo:
         self._statistics = _transfer_statistics(self._statistics, self._position.head, position.head)
         self.deadline = compute_deadline(position) if position.upstream else inf
         self._position = position
-        self._route = Route(position, self._channel)
+        self._route = Route(position, self._channel, self._inspector.list_avoided_peers(position.arrival_time))
         self._outgoing = None
         self._sum_index = 0
 
@@ -154,7 +157,7 @@ class Echo:
         if not offer.contributor_count:
             if offer.sum_name not in self._acknowledged_names:
                 self._acknowledged_names.append(offer.sum_name)
-                self._finish_child(peer_id, offer)
+                self._finish_child(peer_id, offer, time)
             self._channel.send_message(peer_id, SumRequest(self._modality, Span(offer.key)), time)
             return
         basis_entry = self._store.get_header(offer.basis_hash)
@@ -165,6 +168,7 @@ class Echo:
         is_open = is_open or self._is_worth_sending(offer.contributor_count, time)
         is_accepted = is_root or offer.is_repeated or (is_open and self._route.has_upstream())
         is_accepted &= is_root or not is_beyond_horizon(self._position)
+        is_accepted &= self._inspector.quarantine.get_fault(time) is None
         if basis_entry is None or not is_on_branch(basis_entry, self._position.head) or not is_accepted:
             self._channel.send_message(peer_id, Rejection(self._modality, offer.sum_name), time)
         elif offer.key not in self._incoming:
@@ -182,9 +186,9 @@ class Echo:
         if outgoing is not None and key == outgoing.offer.key:
             self._route.confirm_peer(peer_id)
             self._accumulator.discard_unusable(self._position.head, time)
-            if outgoing.offer.contributor_count and (
-                body := self._accumulator.take_sum(outgoing.basis_entry, channel.get_max_sum_bytes())
-            ):
+            entry, has_sum = outgoing.basis_entry, outgoing.offer.contributor_count > 0
+            body = self._accumulator.take_sum(entry, channel.get_max_sum_bytes()) if has_sum else None
+            if body and self._inspector.verify_sum(body, entry, time):
                 outgoing.blob = Blob.split_data(msgspec.msgpack.encode(body))
                 self._sent_sums.append(outgoing)
             outgoing.receiver, self._outgoing = peer_id, None
@@ -214,10 +218,16 @@ class Echo:
             del self._incoming[chunk.key]
             self._store.remove_object(chunk.key)
             offer, basis_entry = incoming.offer, self._store.get_header(incoming.offer.basis_hash)
-            part = basis_entry and self._accumulator.decode_part(decode_sum(blob.join_chunks()), basis_entry)
+            try:
+                body = decode_sum(blob.join_chunks())
+                part = basis_entry and self._accumulator.decode_part(body, basis_entry, peer_id)
+            except ValueError as error:
+                self._inspector.record_refusal(peer_id, f"sum: {error}", time)
+                raise
             if part and self._channel.port.admit_update(peer_id, self._streams[offer.sum_index], offer.round):
-                self._accumulator.add_part(part)
-                self._finish_child(peer_id, offer)
+                if self._inspector.admit_sum(peer_id, part, time):
+                    self._accumulator.add_part(part)
+                self._finish_child(peer_id, offer, time)
 
     def _get_message_bytes(self) -> int:
         return estimate_message_bytes(self._position.head.fields.next_factor_bytes)
@@ -261,10 +271,11 @@ class Echo:
         is_large = contributor_count >= SUMS.large_sum_count
         return is_large or self._channel.has_spare_bytes(SUMS.small_sum_headroom * self._get_message_bytes(), time)
 
-    def _finish_child(self, peer_id: str, offer: Offer) -> None:
+    def _finish_child(self, peer_id: str, offer: Offer, time: float) -> None:
         statistics = _transfer_statistics(
             offer.statistics, self._store.get_header(offer.basis_hash), self._position.head
         )
-        self._statistics = self._statistics.merge(statistics)
+        if self._inspector.admit_survey(peer_id, statistics, time):
+            self._statistics = self._statistics.merge(statistics)
         if offer.basis_hash == self._position.head.hash:
             self._position.finished_peers.add(peer_id)

@@ -139,6 +139,7 @@ class LogEngine:
             has_outer_optimizer=True,
             evidence=evidence,
             positions=positions,
+            good_weights={name: self._holders[name].voter.load_good_weights(self._weights[name]) for name in evidence},
             retired_logs=dict(self._retired_logs),
         )
 

@@ -41,13 +41,26 @@ Term = tuple[Count, Count]
 EntryId = tuple[Count, Count, Count]
 
 
+class EntryChecks(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
+    """What an entry carries for the defences against faulty nodes (`tally.py`). An index of 0 stands for none."""
+
+    size_level: Count | None = None  # The usual size of an update, once a survey has reported it.
+    point_index: Count = 0  # Of the latest restore point, which may be this entry.
+    good_index: Count = 0  # Of the latest restore point that the holders have approved.
+    restored_index: Count = 0  # Of the restore point whose weights this entry restores.
+    order_round: Count = 0  # Of the latest `RevertOrder` that this branch has applied.
+    trace_end_index: Count = 0
+    total_norm: Count = 0  # Of the sum behind this entry's step, before `trace_end_index`.
+    is_disputed: bool = False  # Whether holders differ on the parent's weights, and no two of them agree.
+
+
 class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
     """The encoded content of an entry. The defaults are the genesis entry."""
 
     index: Count = 0
     origin: Count = MAX_COUNT  # In the first entries of a log, when its first entry was appended; then 0.
     parent: Hash = bytes(HASH_BYTES)
-    parent_digest: Count | None = None  # Of the parent's weights, if the sequencer had computed them.
+    parent_digest: Count | None = None  # Of the parent's weights, if a quorum of holders agreed on it.
     round: Count = 0
     term: Count = 0
     term_start_index: Count = 0
@@ -77,6 +90,7 @@ class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
     restores_anchor: bool = False  # Whether this snapshot entry omits the deviation from the anchor.
     is_resigning: bool = False  # Whether the sequencer asks for a successor, since a failing link has cut it off.
     unshared_start: tuple[Count, Count] | None = None  # See `BranchEvidence`.
+    checks: EntryChecks = EntryChecks()
 
     @property
     def has_sufficient_contributors(self) -> bool:

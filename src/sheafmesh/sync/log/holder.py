@@ -4,7 +4,7 @@ from collections.abc import Callable, Mapping
 from math import inf
 
 from sheafmesh.model.state import EncoderUpdate
-from sheafmesh.sync.engine import EncoderStatus, SyncContext
+from sheafmesh.sync.engine import EncoderStatus, Fault, SyncContext
 from sheafmesh.sync.log.catchup import CatchUp
 from sheafmesh.sync.log.chain import Replay
 from sheafmesh.sync.log.contributor import Contributor
@@ -18,6 +18,7 @@ from sheafmesh.sync.log.rotation import compute_successor_score, is_handover_due
 from sheafmesh.sync.log.route import is_beyond_horizon
 from sheafmesh.sync.log.sequencer import Sequencer
 from sheafmesh.sync.log.state import Role
+from sheafmesh.sync.log.voter import Voter
 from sheafmesh.sync.log.weights import HolderWeights
 from sheafmesh.sync.outer import compute_pretrained_fraction
 
@@ -35,6 +36,7 @@ class Holder(Participant):
         self._sequencer = Sequencer(context.config, relay, self._follower, pretrained_fraction)
         self._contributor = Contributor(sensor, context, relay.store, relay.accumulator, self._follower.chain.tip)
         self._lag_meter = LagMeter()
+        self.voter = Voter(sensor, context.records, relay)
         self._labels, self._labels_expiry_time = LabelSummary(), -inf
         self._labels_entry_id = GENESIS.id
         self._contribution_time = inf
@@ -48,7 +50,7 @@ class Holder(Participant):
         self._sequencer.restart_timeout(time)
 
     def run_due_work(self, time: float) -> None:
-        self._sequencer.append_if_due(self._weights.trained, time)
+        self._sequencer.append_if_due(time)
         deadline = self._relay.echo.deadline
         self._contribution_time = self._contributor.add_initial_update(self._state.position, deadline, time)
 
@@ -59,6 +61,8 @@ class Holder(Participant):
         return self._state.is_at_head and not self._contributor.has_contributed(self._state.position.head)
 
     def extend_statistics(self, statistics: SubtreeStatistics, time: float) -> SubtreeStatistics:
+        if self._relay.quarantine.get_fault(time):
+            return statistics
         position = self._state.position
         best_holder = None
         if self._state.role is Role.FOLLOWER and is_handover_due(position.head.fields):
@@ -74,6 +78,7 @@ class Holder(Participant):
             lag_sum=round(self._lag_meter.mean_lag * FRACTION_UNITS),
             needs_snapshot=self._follower.needs_snapshot,
             best_holder=best_holder,
+            tally=self.voter.create_tally(self._weights.points, time),
             labels=labels if self._follower.chain.has_ancestor(self._labels_entry_id) else labels.remove_withdrawals(),
         )
         return statistics.merge(own_statistics)
@@ -116,6 +121,11 @@ class Holder(Participant):
 
     def finish_training(self, weights: Replay, update: EncoderUpdate | None, time: float) -> None:
         """Take the round's `weights`, and contribute its update."""
+        previous = self._weights.trained
+        if weights.is_diverged and (previous is None or previous.rejected != weights.rejected):
+            self._relay.channel.port.count_event("replica_drifts")
+            self._relay.quarantine.record_failure(Fault.WRONG_WEIGHTS, time)
+        self.voter.record_round(weights, update, time)
         has_lost_fork, self._weights.trained = self.has_lost_fork(weights), weights
         base = weights.chain.tip
         if update is not None:
@@ -126,16 +136,16 @@ class Holder(Participant):
             self._labels_entry_id, self._labels_expiry_time = base.id, time + SUMS.label_lifetime_rounds
         self._follower.take_replay(weights)
         if weights.rejected is not None:
-            self._relay.channel.port.count_event("replica_drifts")
             self._follow_head(time)
         self._relay.wake_transfers()
         if base.hash in self._follower.chain.offsets and self._state.is_at_head:
-            self._contributor.add_update(base, update, self._state.position)
+            is_withheld = self._relay.quarantine.get_fault(time) or (update is not None and update.is_harmful)
+            self._contributor.add_update(base, None if is_withheld else update, self._state.position)
         self._relay.run_due_work(time)
 
     def take_records(self) -> Mapping[str, bytes | None]:
         """Return the changed durable records."""
-        return self._weights.take_records() | self._contributor.take_records()
+        return self._weights.take_records() | self._contributor.take_records() | self.voter.take_records()
 
     def confirm_records(self) -> None:
         """Note that all results of `take_records` are durable."""
@@ -169,13 +179,18 @@ class Holder(Participant):
             entry_hash=served.hash.hex(),
             depth=position.depth,
             holder_count=position.head.fields.mean_holder_count,
+            fault=self._relay.quarantine.get_fault(time),
+            refused_peers=self._relay.inspector.list_refused_peers(time),
+            is_disputed=position.head.fields.checks.is_disputed,
         )
 
     def _follow_head(self, time: float) -> None:
         """Move the chain toward the head, and request what is missing."""
         catch_up, downloader, old_tip = self._follower, self._relay.downloader, self._follower.chain.tip
         downloader.own_keys = catch_up.follow_head(self._state.position.head, time)
-        downloader.needs_snapshot, downloader.behind_since = catch_up.needs_snapshot, catch_up.behind_since
+        # Each snapshot entry rounds the weights of all holders, so a faulty one waits for the periodic ones.
+        downloader.needs_snapshot = catch_up.needs_snapshot and not self._relay.quarantine.get_fault(time)
+        downloader.behind_since = catch_up.behind_since
         self._state.set_tip(catch_up.chain.tip)
         if old_tip is not GENESIS and old_tip.hash not in catch_up.chain.offsets:
             self._relay.channel.port.count_event("branch_switches")

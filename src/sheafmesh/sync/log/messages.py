@@ -10,10 +10,12 @@ from typing import Annotated, get_args
 
 import msgspec
 
-from sheafmesh.sync.log.entry import Count, Fraction, Hash, Kind, ObjectKey
+from sheafmesh.mesh.identity import SIGNATURE_BYTES
+from sheafmesh.sync.log.entry import Count, EntryId, Fraction, Hash, Kind, ObjectKey
 from sheafmesh.sync.log.labels import LabelSummary
 from sheafmesh.sync.log.order import BranchEvidence, BranchOrder
 from sheafmesh.sync.log.parameters import CATCH_UP
+from sheafmesh.sync.log.tally import Tally
 
 CHUNK_BYTES = 1095
 MASK_BITS = 32
@@ -129,6 +131,7 @@ class SubtreeStatistics(msgspec.Struct, array_like=True, frozen=True):
     labels: LabelSummary = LabelSummary()  # Of the holders that train from the head.
     max_factor_bytes: Count | None = None  # What the worst relay can carry, if it is overloaded or has a slow uplink.
     is_congested: bool = False  # See `Uploader.update_congestion`.
+    tally: Tally = Tally()
 
     def merge(self, other: "SubtreeStatistics") -> "SubtreeStatistics":
         """Return the statistics of both subtrees."""
@@ -144,6 +147,7 @@ class SubtreeStatistics(msgspec.Struct, array_like=True, frozen=True):
             self.labels.merge(other.labels),
             min(filter(None, (self.max_factor_bytes, other.max_factor_bytes)), default=None),
             self.is_congested or other.is_congested,
+            self.tally.merge(other.tally),
         )
 
 
@@ -175,6 +179,24 @@ class RivalReport(Message, tag=6, frozen=True):
     head: Announcement
 
 
+class Complaint(Message, tag=16, frozen=True):
+    """The sender has refused a sum or a survey of the receiver, or else a trace has found its last sum opposed."""
+
+    is_refusal: bool
+
+
+class RevertOrder(Message, tag=17, frozen=True):
+    """An operator's order of `round`, to return to the restore point `entry_id`."""
+
+    round: Count
+    entry_id: EntryId
+    signature: Annotated[bytes, msgspec.Meta(min_length=SIGNATURE_BYTES, max_length=SIGNATURE_BYTES)]
+
+    def encode_claim(self) -> bytes:
+        """Return what the fleet authority signs."""
+        return msgspec.msgpack.encode((self.modality, self.round, self.entry_id))
+
+
 class Sum(msgspec.Struct, array_like=True, frozen=True):
     """The object behind an offer. `oldest_round` is the earliest round of an entry that a contributor trained from."""
 
@@ -184,7 +206,7 @@ class Sum(msgspec.Struct, array_like=True, frozen=True):
     factor: bytes
 
 
-AnyMessage = Announcement | Request | SumRequest | Chunk | Offer | Rejection | RivalReport
+AnyMessage = Announcement | Request | SumRequest | Chunk | Offer | Rejection | RivalReport | Complaint | RevertOrder
 
 
 class _MessagePrefix(msgspec.Struct, array_like=True):

@@ -224,8 +224,50 @@ class CatchUpParameters:
     snapshot_bytes_per_parameter: float = 0.5
 
 
+@dataclass(frozen=True)
+class CheckParameters:
+    """The defences against faulty nodes. journal/faulty-nodes.md has the measurements."""
+
+    # This many holders with one digest confirm it, or a majority of a smaller fleet.
+    max_digest_quorum: int = 5
+
+    # A sum's size may be this multiple of the geometric mean of the updates' sizes, or of 1.
+    max_size_ratio: float = 4.0
+    max_size: float = 1e6
+    # A sum's mean shrinks with this power of its contributors, until what they have in common remains.
+    cancellation_exponent: float = 0.25
+    max_cancelling_count: int = 16
+    # A lighter sum counts as this heavy. Privacy noise enlarges just those, and they move the total little.
+    min_size_weight: int = 8
+    # A step's sides have about this cosine with those of its total. A sequencer discards one below the minimum.
+    step_cosine: float = 0.85
+    min_step_alignment: float = 0.3
+
+    # Holders vote on one entry in this many. Restore points are as far apart, and later up to the maximum.
+    vote_interval: int = 4
+    max_point_interval: int = 64
+    max_point_count: int = 10
+    # A holder is harmed if its error is this multiple of that at the good entry. That fraction of voters reverts.
+    harmful_error_ratio: float = 1.05
+    revert_vote_fraction: float = 2 / 3
+    # A revert needs the votes of half the holders, within this range. A few sites can all get worse by chance.
+    min_voter_count: int = 12
+    max_vote_quorum: int = 100
+    # A converged fleet gets slightly worse for most holders, so an old good entry advances unless it must revert.
+    max_good_age_intervals: int = 4
+    order_lifetime_rounds: int = 1024
+
+    trace_entry_count: int = 32
+    max_opposed_cosine: float = -0.1
+    min_quarantine_rounds: int = 16
+    max_quarantine_rounds: int = 1024
+    # For this long after a quarantine, one failure of the same check starts the next.
+    probation_rounds: int = 96
+
+
 FLOOD = FloodParameters()
 SUMS = SumParameters()
 ELECTION = ElectionParameters()
 ENTRIES = EntryParameters()
 CATCH_UP = CatchUpParameters()
+CHECKS = CheckParameters()

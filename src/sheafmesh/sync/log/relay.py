@@ -12,18 +12,23 @@ from sheafmesh.sync.log.download import Downloader
 from sheafmesh.sync.log.echo import Echo
 from sheafmesh.sync.log.entry import Entry, Kind, get_hash_key
 from sheafmesh.sync.log.flood import Flood
+from sheafmesh.sync.log.inspection import Inspector
 from sheafmesh.sync.log.messages import (
     CHUNK_BYTES,
     Announcement,
     AnyMessage,
     Chunk,
+    Complaint,
     Offer,
     Rejection,
     Request,
+    RevertOrder,
     RivalReport,
     SubtreeStatistics,
     SumRequest,
 )
+from sheafmesh.sync.log.quarantine import Quarantine
+from sheafmesh.sync.log.revert_orders import RevertOrders
 from sheafmesh.sync.log.rivals import Rivals
 from sheafmesh.sync.log.state import LogState, Role
 from sheafmesh.sync.log.store import ObjectStore, create_codec
@@ -76,7 +81,12 @@ class Relay:
         self.downloader = Downloader(modality, self.state, channel, self.store, self.flood)
         self.rivals = Rivals(self.state, channel, self.store)
         self._uploader = uploader
-        self.echo = Echo(modality, sensor, channel, self.store, self.accumulator, self.generator, self.state.position)
+        self.quarantine = Quarantine(context.config.id, sensor, channel.port)
+        self.inspector = Inspector(modality, channel, self.store, self.accumulator, self.quarantine)
+        self.revert_orders = RevertOrders(fleet.authority_key, self.state, channel)
+        self.echo = Echo(
+            modality, sensor, channel, self.store, self.accumulator, self.inspector, self.generator, self.state.position
+        )
 
     def set_participant(self, participant: Participant) -> None:
         """Add the node's holder."""
@@ -109,6 +119,10 @@ class Relay:
                 self.rivals.observe_head(message.head, time)
             case Rejection():
                 self.echo.receive_rejection(peer_id, message, time)
+            case Complaint():
+                self.inspector.receive_complaint(peer_id, message, time)
+            case RevertOrder():
+                self.revert_orders.add_order(message, time)
 
     def run_due_work(self, time: float) -> None:
         """Run what is due, and set `timer`."""
@@ -128,6 +142,7 @@ class Relay:
 
     def create_statistics(self, time: float) -> SubtreeStatistics:
         """Remove the children's statistics, and return them merged with this node's."""
+        self.inspector.finish_trace(time)
         below = self.flood.summarize_requests(time)
         needs_snapshot = below.needs_snapshot and not self.downloader.has_recent_snapshot()
         below = replace(
@@ -147,6 +162,7 @@ class Relay:
         self.downloader.start_position(time)
         self._participant.handle_new_head(time)
         self.flood.spread_head(time)
+        self.revert_orders.send_pending(time)
         for announcement in self.flood.announcements.values():
             self.rivals.observe_head(announcement, time)
         self.wake_transfers()
@@ -205,4 +221,5 @@ class Relay:
             raise ValueError(f"the entry sent as {key[1:]} has term id and index {entry.key[1:]}")
         self.store.get_basis(entry)  # Refuses a malformed or huge factor before it is cached.
         self.store.add_entry(entry)
+        self.inspector.trace_entry(entry, time)
         self._consider_head(entry, peer_id, time)

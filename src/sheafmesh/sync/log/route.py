@@ -6,6 +6,7 @@ offers, so the search is depth-first and never circles.
 """
 
 from collections import Counter
+from collections.abc import Collection
 
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import FRACTION_UNITS
@@ -39,13 +40,13 @@ def _compute_return_rounds(path_delay: float) -> float:
 
 
 class Route:
-    """The neighbours that have failed to take this node's sums during one flood."""
+    """The neighbours that have failed to take this node's sums during one flood, and the `avoided_peers`."""
 
-    def __init__(self, position: FloodPosition, channel: Channel) -> None:
+    def __init__(self, position: FloodPosition, channel: Channel, avoided_peers: Collection[str] = ()) -> None:
         self._position = position
         self._channel = channel
         self._attempt_counts: Counter[str] = Counter()
-        self._excluded_peers: set[str] = set()
+        self._excluded_peers = set(avoided_peers)
         self._retry_count = 0
 
     @property

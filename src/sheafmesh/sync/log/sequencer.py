@@ -5,12 +5,12 @@ from math import inf
 from sheafmesh.config import NodeConfig
 from sheafmesh.sync.log.builder import EntryBuilder
 from sheafmesh.sync.log.catchup import CatchUp
-from sheafmesh.sync.log.chain import Replay
 from sheafmesh.sync.log.election import Election
 from sheafmesh.sync.log.messages import SubtreeStatistics
-from sheafmesh.sync.log.parameters import ELECTION, FLOOD
+from sheafmesh.sync.log.parameters import CHECKS, ELECTION, FLOOD
 from sheafmesh.sync.log.relay import Relay
 from sheafmesh.sync.log.state import Role
+from sheafmesh.sync.log.tally import Revert, Tally, is_revert_due
 
 
 class Sequencer:
@@ -18,6 +18,7 @@ class Sequencer:
 
     def __init__(self, config: NodeConfig, relay: Relay, follower: CatchUp, pretrained_fraction: float) -> None:
         self._relay = relay
+        self._replaced_until = -inf
         self._remaining_poll_count = self._deferred_count = 0
         self._known_statistics, self._outage_entry_count = SubtreeStatistics(), 0
         self.election = Election(config.id, len(config.peers), relay.channel, relay.flood.timeout, relay.generator)
@@ -33,7 +34,8 @@ class Sequencer:
 
     def get_timer(self) -> float:
         """Return when `append_if_due` next has work."""
-        return self.election.append_time if self._relay.state.is_at_head else inf
+        append_time = max(self.election.append_time, self._relay.quarantine.end_time, self._replaced_until)
+        return append_time if self._relay.state.is_at_head else inf
 
     def restart_timeout(self, time: float) -> None:
         """Wait for a neighbour's head before appending to this node's own chain."""
@@ -50,12 +52,12 @@ class Sequencer:
         if not state.position.is_flooded:
             self.election.schedule_at(time, 1.0)
 
-    def append_if_due(self, replay: Replay | None, time: float) -> None:
-        """Append an entry, or first poll for one that was lost. `replay` is the holder's latest."""
+    def append_if_due(self, time: float) -> None:
+        """Append an entry, or first poll for one that was lost."""
         if time >= self.get_timer():
             relay = self._relay
             if relay.state.is_collecting or not self._remaining_poll_count:
-                self._append_entry(replay, time)
+                self._append_entry(time)
             else:
                 self._remaining_poll_count -= 1
                 relay.downloader.poll_peers(relay.state.position.upstream)
@@ -79,7 +81,14 @@ class Sequencer:
             self._known_statistics, self._outage_entry_count = statistics, 0
         return self._outage_entry_count > 0
 
-    def _append_entry(self, replay: Replay | None, time: float) -> None:
+    def _choose_revert(self, tally: Tally, time: float) -> Revert | None:
+        """Return the revert that an operator's order or the votes demand, if a holder can compute it."""
+        head, order = self._relay.state.position.head, self._relay.revert_orders.get_pending(time)
+        if order is not None and order.round == tally.restorable_order:
+            return Revert(order.entry_id[2], order.round)
+        return Revert(head.fields.checks.good_index) if is_revert_due(head, tally.votes) else None
+
+    def _append_entry(self, time: float) -> None:
         relay, role, position = self._relay, self._relay.state.role, self._relay.state.position
         if role is Role.FOLLOWER:
             self.election.record_election(time)
@@ -100,14 +109,22 @@ class Sequencer:
         outage_entry_count = self._outage_entry_count
         is_outage = self._update_outage(statistics, total.weight if total else 0)
         self._builder.is_outage = is_outage and role is Role.SEQUENCER
-        if self._builder.is_outage:
+        self._builder.revert = revert = self._choose_revert(statistics.tally, time) if role is Role.SEQUENCER else None
+        if self._builder.is_outage or revert is not None:
             total = None
         has_outage_ended = not self._outage_entry_count and outage_entry_count < ELECTION.max_partition_timeout_rounds
         # One empty entry can come from a single lost survey.
         self._builder.is_resigning = has_outage_ended and outage_entry_count > 1
-        digest = replay.replica.digest if replay is not None and replay.chain.tip.hash == position.head.hash else None
+        digest = statistics.tally.digests.find_majority(position.head)
         self._builder.lead_entry_count = relay.rivals.take_missing_lead()
         entry = self._builder.build_entry(position.head, digest, role is not Role.SEQUENCER, total, statistics, time)
+        if entry.fields.factor and not relay.inspector.verify_step(entry, position.head, time):
+            return
+        if revert is not None:
+            relay.channel.port.count_event("reverts")
+            if not revert.order_round:  # Its own steps may have done the harm.
+                self._replaced_until = time + CHECKS.trace_entry_count
         relay.store.add_entry(entry)
+        relay.inspector.trace_entry(entry, time)
         relay.state.record_append(entry, time)
         relay.start_flood(time)

@@ -9,7 +9,7 @@ from math import ceil, floor, inf
 import numpy as np
 
 from sheafmesh.storage.types import FloatArray
-from sheafmesh.sync.log.entry import Entry
+from sheafmesh.sync.log.entry import GENESIS, Entry
 from sheafmesh.sync.log.messages import Sum
 from sheafmesh.sync.log.parameters import SUMS
 from sheafmesh.sync.log.store import ObjectStore
@@ -31,6 +31,7 @@ class Part:
     contributor_count: int
     oldest_round: int
     snr: float = inf
+    sender_id: str | None = None
 
     def average_rounds(self, round_count: int) -> "Part":
         """Return a factor with the same mean, and the weight and contributors of one of `round_count` rounds."""
@@ -47,9 +48,14 @@ def is_on_branch(entry: Entry, head: Entry) -> bool:
 
 
 class Accumulator:
-    """Holds parts on different bases and adds them on one."""
+    """Holds parts on different bases and adds them on one.
+
+    `last_inputs` are the factors behind the latest total, on the basis of `last_entry`, each after its sender's id.
+    """
 
     def __init__(self, store: ObjectStore, max_stale_rounds: int, noise_rng: np.random.Generator) -> None:
+        self.last_entry = GENESIS
+        self.last_inputs: list[tuple[str | None, Factor]] = []
         self._noise_rng = noise_rng
         self._store = store
         self._max_stale_rounds = max_stale_rounds
@@ -59,10 +65,10 @@ class Accumulator:
         """Keep `part`, replacing the oldest if the accumulator is full."""
         self._parts = [*self._parts[1 - SUMS.max_part_count :], part]
 
-    def decode_part(self, body: Sum, entry: Entry) -> Part:
+    def decode_part(self, body: Sum, entry: Entry, sender_id: str | None = None) -> Part:
         """Return a child's sum on the basis of `entry`, or raise `ValueError`."""
         factor = self._store.codec.decode_sum(body.factor, self._store.get_basis(entry), body.weight)
-        return Part(entry, factor, body.factor, body.weight, body.contributor_count, body.oldest_round)
+        return Part(entry, factor, body.factor, body.weight, body.contributor_count, body.oldest_round, inf, sender_id)
 
     def discard_unusable(self, head: Entry, time: float) -> bool:
         """Drop the parts that are stale or from another branch, and return whether any remain.
@@ -109,11 +115,13 @@ class Accumulator:
         self._parts = [part for part in self._parts if not self._is_convertible(part, entry)]
         if not parts:
             return None
+        self.last_entry = entry
+        self.last_inputs = [(part.sender_id, self._convert_part(part, entry)) for part in parts]
         if len(parts) == 1 and parts[0].encoded is not None and parts[0].entry.hash == entry.hash:
             return parts[0]
         return Part(
             entry,
-            np.sum([self._convert_part(part, entry) for part in parts], axis=0),
+            np.sum([factor for _, factor in self.last_inputs], axis=0),
             b"",
             sum(part.weight for part in parts),
             sum(part.contributor_count for part in parts),

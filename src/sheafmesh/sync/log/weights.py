@@ -6,6 +6,8 @@ from functools import partial
 from sheafmesh.sync.engine import SyncContext
 from sheafmesh.sync.log.chain import Chain, Replay, replay_chain
 from sheafmesh.sync.log.migration import load_chain
+from sheafmesh.sync.log.parameters import CHECKS
+from sheafmesh.sync.log.restore_points import RestorePoints, decode_points, encode_point_changes
 from sheafmesh.sync.lowrank import FactorCodec
 
 
@@ -18,14 +20,24 @@ class HolderWeights:
         self._codec = codec
         self._initial_weights = context.initial_weights[sensor]
         self._stored_chain, self._migration_changes = load_chain(sensor, context.records, codec, self._initial_weights)
+        self._stored_points = decode_points(sensor, context.records)
+
+    @property
+    def points(self) -> RestorePoints:
+        return self.trained.points if self.trained else self._stored_points
 
     @property
     def served_chain(self) -> Chain:
         return self.trained.chain if self.trained else self._stored_chain
 
     def start_replay(self, chain: Chain) -> Callable[[], Replay]:
-        """Return the function, for the worker thread, that computes a round's weights from `chain`."""
-        return partial(replay_chain, chain, self.trained, self._codec, self._initial_weights)
+        """Return the function, for the worker thread, that computes a round's weights from `chain`.
+
+        In a dispute no majority tells which holder is wrong, so each repeats its replay, which ends a transient fault.
+        """
+        is_repeated = chain.tip.fields.checks.is_disputed and chain.tip.index % CHECKS.vote_interval == 0
+        previous = None if is_repeated else self.trained
+        return partial(replay_chain, chain, previous, self._codec, self._initial_weights, self.points)
 
     def has_lost_fork(self, replay: Replay) -> bool:
         """Return whether `replay` is on another branch than the last round's."""
@@ -36,8 +48,11 @@ class HolderWeights:
         """Return the record changes for the served chain."""
         stored_chain, self._stored_chain = self._stored_chain, self.served_chain
         migration_changes, self._migration_changes = self._migration_changes, {}
-        return migration_changes | self._stored_chain.encode_changes(self._sensor, stored_chain)
+        stored_points, self._stored_points = self._stored_points, self.points
+        point_changes = encode_point_changes(self._sensor, self.points, stored_points)
+        return migration_changes | point_changes | self._stored_chain.encode_changes(self._sensor, stored_chain)
 
     def take_deletion_records(self) -> dict[str, bytes | None]:
         """Return the record changes that leave the genesis chain."""
-        return Chain().encode_changes(self._sensor, self._stored_chain)
+        point_changes = encode_point_changes(self._sensor, (), self._stored_points)
+        return Chain().encode_changes(self._sensor, self._stored_chain) | point_changes

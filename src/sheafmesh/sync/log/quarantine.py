@@ -1,0 +1,55 @@
+"""When a node stops working on a log, because its own results have failed a check.
+
+Invariants:
+- A quarantined node sends no contribution and no vote, takes no sum, and appends no entry. It still relays entries.
+- A quarantine ends by itself. One that follows soon after another is twice as long, so a lasting fault costs little.
+"""
+
+import logging
+from collections import deque
+from math import inf
+
+from sheafmesh.sync.engine import Fault, SyncPort
+from sheafmesh.sync.log.parameters import CHECKS
+
+_logger = logging.getLogger(__name__)
+
+# How many failures within how many rounds prove each fault. A check that a healthy node can fail needs several.
+_FAILURE_LIMITS = {
+    Fault.WRONG_WEIGHTS: (2, 24),
+    Fault.WRONG_STEP: (1, 0),
+    Fault.WRONG_SUM: (1, 0),
+    Fault.HARMFUL_UPDATE: (4, 6),
+    Fault.OUT_OF_RANGE: (3, 6),
+    Fault.OPPOSED_SUM: (6, 8),
+}
+
+
+class Quarantine:
+    """One log's state at one node. `end_time` is when the latest quarantine ends or ended."""
+
+    def __init__(self, node_id: str, sensor: str, port: SyncPort) -> None:
+        self.end_time = -inf
+        self._description = f"node {node_id} quarantines itself from the {sensor} log"
+        self._port = port
+        self._fault: Fault | None = None
+        self._rounds = CHECKS.min_quarantine_rounds
+        self._failure_times = {fault: deque[float](maxlen=count) for fault, (count, _) in _FAILURE_LIMITS.items()}
+
+    def get_fault(self, time: float) -> Fault | None:
+        """Return the fault for which the node is in quarantine at `time`, if it is."""
+        return self._fault if time < self.end_time else None
+
+    def record_failure(self, fault: Fault, time: float) -> None:
+        """Count a failed check. During a quarantine, it only postpones the end."""
+        times, (count, window_rounds) = self._failure_times[fault], _FAILURE_LIMITS[fault]
+        times.append(time)
+        is_relapse = fault is self._fault and time < self.end_time + CHECKS.probation_rounds
+        if time < self.end_time:
+            self.end_time = max(self.end_time, time + CHECKS.min_quarantine_rounds)
+        elif is_relapse or (len(times) == count and time - times[0] <= window_rounds):
+            doubled_rounds = min(2 * self._rounds, CHECKS.max_quarantine_rounds)
+            self._rounds = doubled_rounds if is_relapse else CHECKS.min_quarantine_rounds
+            self._fault, self.end_time = fault, time + self._rounds
+            self._port.count_event("quarantines")
+            _logger.error("%s for %d rounds: %s", self._description, self._rounds, fault)

@@ -1,0 +1,46 @@
+"""Spreads an operator's order to revert a log, which the fleet authority has signed.
+
+A node keeps only the latest order. It sends it to all neighbours with each new head until a head has applied it, so
+the order also reaches a sequencer that was cut off, and the winner of a later fork.
+"""
+
+from sheafmesh.mesh.identity import is_revert_signed
+from sheafmesh.mesh.refusals import RefusalError
+from sheafmesh.sync.log.channel import Channel
+from sheafmesh.sync.log.messages import RevertOrder
+from sheafmesh.sync.log.parameters import CHECKS
+from sheafmesh.sync.log.state import LogState
+
+
+class RevertOrders:
+    """One modality's `latest` order at one node."""
+
+    def __init__(self, authority_key: str, state: LogState, channel: Channel) -> None:
+        self.latest: RevertOrder | None = None
+        self._authority_key = authority_key
+        self._state = state
+        self._channel = channel
+
+    def get_pending(self, time: float) -> RevertOrder | None:
+        """Return the order that the head has not applied, unless it has expired."""
+        order = self.latest
+        min_round = max(self._state.position.head.fields.checks.order_round, time - CHECKS.order_lifetime_rounds)
+        return order if order is not None and order.round > min_round else None
+
+    def add_order(self, order: RevertOrder, time: float) -> None:
+        """Keep and spread `order` if it is the latest. Raise `RefusalError` if the authority did not sign it."""
+        if order == self.latest:
+            return
+        if not is_revert_signed(self._authority_key, order.encode_claim(), order.signature):
+            raise RefusalError(
+                "certificate", f"this fleet's authority_key did not sign the revert of round {order.round}"
+            )
+        if self.latest is None or (order.round, order.entry_id) > (self.latest.round, self.latest.entry_id):
+            self.latest = order
+            self.send_pending(time)
+
+    def send_pending(self, time: float) -> None:
+        """Send a pending order to all neighbours."""
+        if order := self.get_pending(time):
+            for peer_id in self._channel.port.get_live_peers():
+                self._channel.send_message(peer_id, order, time)

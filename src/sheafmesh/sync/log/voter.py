@@ -1,0 +1,66 @@
+"""A holder's part of the tally, and its durable copy of the latest revert order."""
+
+from collections.abc import Mapping
+
+import msgspec
+
+from sheafmesh.model.state import EncoderUpdate
+from sheafmesh.storage.types import FloatArray
+from sheafmesh.sync.engine import Fault
+from sheafmesh.sync.log.chain import Replay
+from sheafmesh.sync.log.messages import RevertOrder
+from sheafmesh.sync.log.parameters import CHECKS
+from sheafmesh.sync.log.ranges import compute_update_size
+from sheafmesh.sync.log.relay import Relay
+from sheafmesh.sync.log.restore_points import RestorePoints, find_point
+from sheafmesh.sync.log.tally import DigestTally, Tally, VoteTally, encode_size
+from sheafmesh.sync.snapshot import decode_snapshot
+
+
+class Voter:
+    """A vote is repeated in every survey until the next one, so a lost survey delays a revert by one entry."""
+
+    def __init__(self, sensor: str, records: Mapping[str, bytes], relay: Relay) -> None:
+        self._relay = relay
+        self._digests, self._votes = DigestTally(), VoteTally()
+        self._size_level: int | None = None
+        self._order_key = f"{sensor}/revert"
+        if record := records.get(self._order_key):
+            relay.revert_orders.latest = msgspec.msgpack.decode(record, type=RevertOrder)
+        self._stored_order = relay.revert_orders.latest
+
+    def load_good_weights(self, replay: Replay) -> FloatArray | None:
+        """Return the weights of the good entry, if the holders vote on the tip. Runs on the worker thread."""
+        tip = replay.chain.tip
+        point = None if tip.index % CHECKS.vote_interval else find_point(replay.points, tip.fields.checks.good_index)
+        return decode_snapshot(point.snapshot, self._relay.store.codec.layout).served_weights if point else None
+
+    def record_round(self, replay: Replay, update: EncoderUpdate | None, time: float) -> None:
+        """Take a round's weights and update, and count the checks that they have failed."""
+        tip = replay.chain.tip
+        self._digests = DigestTally.create(tip, replay.replica.digest)
+        if update is None:
+            return
+        size = compute_update_size(update.delta, self._relay.store.codec.layout)
+        self._size_level = encode_size(size) if size else None
+        if update.error_ratio is not None:
+            self._votes = VoteTally.create(tip.index, update.error_ratio)
+        if update.is_harmful:
+            self._relay.quarantine.record_failure(Fault.HARMFUL_UPDATE, time)
+
+    def create_tally(self, points: RestorePoints, time: float) -> Tally:
+        """Return the holder's votes. Those on entries that the head's branch lacks would displace the others'."""
+        head, order = self._relay.state.position.head, self._relay.revert_orders.get_pending(time)
+        is_recent = 0 <= head.index - self._votes.entry_index < CHECKS.vote_interval
+        return Tally(
+            self._digests if self._digests.entry_key == (head.index, head.term_id) else DigestTally(),
+            self._votes if is_recent and find_point(points, head.fields.checks.good_index) else VoteTally(),
+            int(self._size_level is not None),
+            self._size_level or 0,
+            order.round if order and any(point.entry_id == order.entry_id for point in points) else 0,
+        )
+
+    def take_records(self) -> dict[str, bytes | None]:
+        """Return the record of the latest order if that has changed."""
+        stored, self._stored_order = self._stored_order, self._relay.revert_orders.latest
+        return {} if stored == self._stored_order else {self._order_key: msgspec.msgpack.encode(self._stored_order)}

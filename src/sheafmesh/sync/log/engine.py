@@ -168,6 +168,11 @@ class LogEngine:
     def get_status(self) -> dict[str, EncoderStatus]:
         return {sensor: holder.get_status(self._time) for sensor, holder in self._holders.items()}
 
+    def get_logs(self) -> dict[str, tuple[int, Relay, Holder | None]]:
+        """Return the id, the relay and any holder of each sensor's log."""
+        log_ids = self._empty_context.log_ids.items()
+        return {sensor: (log_id, self._relays_by_id[log_id], self._holders.get(sensor)) for sensor, log_id in log_ids}
+
     def _is_muted(self) -> bool:
         """Return whether a peer could fetch a private log. The next round of training replaces that log."""
         return self._channel.port.has_peers() and any(holder.is_log_private for holder in self._holders.values())

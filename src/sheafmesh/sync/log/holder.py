@@ -14,6 +14,7 @@ from sheafmesh.sync.log.lag import LagMeter
 from sheafmesh.sync.log.messages import SubtreeStatistics
 from sheafmesh.sync.log.parameters import SUMS
 from sheafmesh.sync.log.relay import Participant, Relay
+from sheafmesh.sync.log.restore_points import RestorePoints
 from sheafmesh.sync.log.rotation import compute_successor_score, is_handover_due
 from sheafmesh.sync.log.route import is_beyond_horizon
 from sheafmesh.sync.log.sequencer import Sequencer
@@ -150,6 +151,10 @@ class Holder(Participant):
     def confirm_records(self) -> None:
         """Note that all results of `take_records` are durable."""
         self._contributor.confirm_records()
+
+    @property
+    def restore_points(self) -> RestorePoints:
+        return self._weights.points
 
     @property
     def is_log_private(self) -> bool:

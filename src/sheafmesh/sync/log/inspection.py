@@ -75,8 +75,12 @@ class Inspector:
 
     def verify_sum(self, body: Sum, entry: Entry, time: float) -> bool:
         """Return whether the sum that the accumulator has just encoded on the basis of `entry` matches its inputs."""
-        output = self._store.codec.decode_factor(body.factor, self._store.get_basis(entry))
-        if is_altered := is_sum_altered(output, [factor for _, factor in self._accumulator.last_inputs]):
+        try:
+            output = self._store.codec.decode_factor(body.factor, self._store.get_basis(entry))
+            is_altered = is_sum_altered(output, [factor for _, factor in self._accumulator.last_inputs])
+        except ValueError:
+            is_altered = True
+        if is_altered:
             self.quarantine.record_failure(Fault.WRONG_SUM, time)
         return not is_altered
 

@@ -8,19 +8,22 @@ import pytest
 from msgspec.structs import replace
 
 from sheafmesh.config import TaskDefinition, load_node_config
+from sheafmesh.migrations.database import open_store, open_store_reader
 from sheafmesh.runtime.samples.batches import validate_samples
-from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import AmbiguousSampleError
-from sheafmesh.storage.reader import open_reader
+from sheafmesh.storage.sources import Source
 from tests.compatibility import samples
+from tests.storage.old_formats import (
+    validate_repeated_samples,
+)
 
 # The archive, the directory in it, and the deleted rows.
 STORES = {
     "0.1.0 corrected by 0.2.0": ("corrected-by-0.2.0", "0.1.0", np.r_[samples.DELETED_ROWS]),
     "0.2.0": ("corrected-by-0.2.0", "0.2.0", np.r_[samples.DELETED_ROWS]),
     "0.3.0": ("release-0.3.0", "corrected", np.r_[samples.DELETED_ROWS, samples.PENDING_ROWS]),
+    "0.4.0": ("release-0.4.0", "corrected", np.r_[samples.DELETED_ROWS, samples.PENDING_ROWS]),
 }
-NO_ID_TO_COMPARE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="old tombstones hash the whole row")
 
 
 @pytest.fixture(params=samples.CORRECTED_NODE_IDS)
@@ -42,8 +45,8 @@ def ingest_and_check(config, remaining_rows, tasks):
     fleet = replace(config.fleet, tasks={**config.fleet.tasks, "speed": TaskDefinition(factory="regression")})
     arrays = {name: array for name, array in arrays.items() if name in tasks or name not in fleet.tasks}
     config = replace(config, fleet=fleet, tasks=tasks)
-    sample_ids, batch = validate_samples(config, arrays)
-    with DiskStore(config) as store:
+    sample_ids, batch = validate_repeated_samples(config, arrays)
+    with open_store(config) as store:
         assert store.add_samples(sample_ids, batch).sample_count == len(remaining_rows)
         stored = store.load_samples()
     batch.labels["beam"][samples.REPLACED_BEAM_ROWS] = np.eye(samples.BEAM_COUNT)[0]
@@ -55,7 +58,7 @@ def ingest_and_check(config, remaining_rows, tasks):
 
 def test_reader_lists_no_deleted_sample(corrected_node):
     config, remaining_rows = corrected_node
-    with open_reader(config.data_directory, config) as reader:
+    with open_store_reader(config) as reader:
         assert len(reader.load_sample_ids()) == len(reader.load_samples()) == len(remaining_rows)
 
 
@@ -71,34 +74,39 @@ def test_first_ingest_without_a_removed_task_undoes_no_correction(corrected_node
 
 
 @pytest.mark.parametrize("node_id", ["pole"])
+@pytest.mark.parametrize("corrected_node", list(STORES)[:-1], indirect=True)
 def test_file_without_ids_is_refused_until_it_has_been_ingested_with_its_removed_task(corrected_node):
-    with pytest.raises(AmbiguousSampleError, match=r"row 15: .* blockage"):
+    with pytest.raises(AmbiguousSampleError, match=r"row 0: .* blockage"):
         ingest_and_check(*corrected_node, ("beam",))
     for tasks in (("beam", "blockage"), ("beam",)):
         ingest_and_check(*corrected_node, tasks)
+    assert count_added(corrected_node[0], samples.create_arrays(samples.TEST_SEED, 50), array_count=3) == 50
 
 
-def count_added_without_blockage(config, arrays):
-    with DiskStore(config) as store:
-        return len(store.add_samples(*validate_samples(config, dict(list(arrays.items())[:3]))).added)
+def count_added(config, arrays, array_count, source=None):
+    """The fourth array is the task `blockage`."""
+    with open_store(config) as store:
+        return len(store.add_samples(*validate_samples(config, dict(list(arrays.items())[:array_count]), source)).added)
 
 
 @pytest.mark.parametrize("node_id", ["pole"])
-def test_new_file_without_a_removed_task_is_stored(corrected_node):
-    assert count_added_without_blockage(corrected_node[0], samples.create_arrays(samples.TEST_SEED, 50)) == 50
+@pytest.mark.parametrize(("array_count", "source"), [(4, None), (3, Source("new", True, equal_rows="store"))])
+def test_new_file_needs_a_declaration_only_without_a_removed_task(corrected_node, array_count, source):
+    assert count_added(corrected_node[0], samples.create_arrays(samples.TEST_SEED, 50), array_count, source) == 50
 
 
-@NO_ID_TO_COMPARE
 @pytest.mark.parametrize("node_id", ["pole"])
-def test_wholly_deleted_file_without_a_removed_task_stays_deleted(corrected_node):
+@pytest.mark.parametrize("array_count", [3, 4])
+def test_wholly_deleted_file_is_refused(corrected_node, array_count):
     arrays = {name: array[samples.DELETED_ROWS] for name, array in samples.create_node_arrays("pole").items()}
-    assert count_added_without_blockage(corrected_node[0], arrays) == 0
+    with pytest.raises(AmbiguousSampleError, match="--equal-rows=skip"):
+        count_added(corrected_node[0], arrays, array_count)
 
 
 def test_deleted_samples_can_be_restored(corrected_node):
     config, _ = corrected_node
-    sample_ids, batch = validate_samples(config, samples.create_node_arrays(config.id))
-    with DiskStore(config) as store:
+    sample_ids, batch = validate_repeated_samples(config, samples.create_node_arrays(config.id))
+    with open_store(config) as store:
         store.add_samples(sample_ids, batch, restores_deleted=True)
         assert not store.continue_deletion()
         assert store.add_samples(sample_ids, batch).sample_count == len(store.load_samples()) == 120

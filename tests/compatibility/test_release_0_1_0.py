@@ -10,25 +10,24 @@ from typer.testing import CliRunner
 
 from sheafmesh.cli import app
 from sheafmesh.config import TaskDefinition
+from sheafmesh.migrations.database import open_store, open_store_reader
 from sheafmesh.migrations.models import upgrade_checkpoint
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.node.checkpoint import restore_model
-from sheafmesh.runtime.samples.batches import validate_samples
-from sheafmesh.storage.disk import DiskStore
-from sheafmesh.storage.reader import open_reader
 from sheafmesh.storage.types import SampleSelection
 from tests.compatibility import samples
 from tests.runtime.support import NodeProcess, find_free_address, wait_until
+from tests.storage.old_formats import validate_repeated_samples
 
 TEST_ARRAYS = samples.create_arrays(samples.TEST_SEED, 1000)
 TEST_INPUTS = {sensor: TEST_ARRAYS[sensor].astype(np.float32) for sensor in ("position", "radar")}
 
 
 @pytest.mark.parametrize("node_id", samples.NODE_IDS)
-@pytest.mark.parametrize("open_store", [DiskStore, lambda config: open_reader(config.data_directory)], ids=["rw", "ro"])
-def test_samples_and_model_are_unchanged(nodes, node_id, open_store):
+@pytest.mark.parametrize("open_database", [open_store, open_store_reader], ids=["rw", "ro"])
+def test_samples_and_model_are_unchanged(nodes, node_id, open_database):
     config, expected = nodes[node_id]
-    with open_store(config) as store:
+    with open_database(config) as store:
         checkpoint, sample_ids, batch = store.load_checkpoint(), store.load_sample_ids(), store.load_samples()
 
     assert (checkpoint.round, sample_ids) == (expected["round"], expected["sample_ids"])
@@ -47,10 +46,14 @@ def test_samples_and_model_are_unchanged(nodes, node_id, open_store):
 def test_repeated_ingest_adds_nothing(nodes, node_id, tmp_path):
     np.savez(tmp_path / "samples.npz", **samples.create_node_arrays(node_id))
     paths = tmp_path / "nodes" / node_id / "node.toml", tmp_path / "samples.npz"
-    output = CliRunner().invoke(app, ["ingest", *map(str, paths)], catch_exceptions=False).output
+    arguments = ["ingest", *map(str, paths)]
+    if node_id == "pole":
+        assert "--equal-rows=skip" in CliRunner().invoke(app, arguments).output
+        arguments.append("--equal-rows=skip")
+    output = CliRunner().invoke(app, arguments, catch_exceptions=False).output
 
     assert "Stored 0 samples" in output
-    assert "120 were already there" in output
+    assert "120 were already there" in CliRunner().invoke(app, arguments[:3]).output
 
 
 def test_upgraded_fleet_and_a_wiped_node_keep_their_accuracy(nodes):
@@ -62,7 +65,7 @@ def test_upgraded_fleet_and_a_wiped_node_keep_their_accuracy(nodes):
             peers = tuple(replace(peer, address=addresses[peer.id]) for peer in config.peers)
             config = replace(config, listen_address=addresses[node_id], http_address=addresses[node_id], peers=peers)
             processes[node_id] = stack.enter_context(NodeProcess(config))
-        with open_reader(nodes["roof"][0].data_directory) as reader:
+        with open_store_reader(nodes["roof"][0]) as reader:
             processes["pole"].client.add_samples(reader.load_sample_ids(), reader.load_samples())
         for process in processes.values():
             process.wait_until_ready()
@@ -81,7 +84,7 @@ def test_rows_with_a_new_task_are_the_samples_of_that_release(nodes, node_id):
     tasks = {**config.fleet.tasks, "speed": TaskDefinition(factory="regression")}
     config = replace(config, fleet=replace(config.fleet, tasks=tasks), tasks=tuple(tasks))
     arrays = samples.create_node_arrays(node_id) | {"speed": np.ones(120)}
-    with DiskStore(config) as store:
+    with open_store(config) as store:
         store.delete_samples(SampleSelection(ids=expected["sample_ids"][:20]))
-        receipt = store.add_samples(*validate_samples(config, arrays))
+        receipt = store.add_samples(*validate_repeated_samples(config, arrays))
     assert (receipt.sample_count, receipt.extended_count, receipt.previously_deleted_count) == (100, 100, 20)

@@ -5,9 +5,9 @@ import dataclasses
 import pytest
 from msgspec.structs import replace
 
+from sheafmesh.migrations.database import open_store
 from sheafmesh.model.state import ModelState
 from sheafmesh.storage import schema
-from sheafmesh.storage.disk import DiskStore
 from tests import support
 from tests.model.test_validation import CHANCE_SCORE, Learner, create_samples
 from tests.storage.test_deletion import delete_as_format_version_2
@@ -42,9 +42,9 @@ def test_large_node_keeps_the_rows_on_which_it_compares_its_candidates(deleted_c
 
 def test_migration_counts_the_deletions_of_format_version_2(tmp_path):
     config = replace(support.CONFIG, data_directory=str(tmp_path))
-    with DiskStore(config) as store:
+    with open_store(config) as store:
         store.add_samples(*support.create_samples(20))
         delete_as_format_version_2(store, tmp_path / schema.DATABASE_FILENAME, 5)
 
-    with DiskStore(config) as store:
+    with open_store(config) as store:
         assert store.manifest.withdrawn_sample_count == store.manifest.fitted_withdrawn_count == 5

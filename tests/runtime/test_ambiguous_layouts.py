@@ -31,7 +31,7 @@ def test_surplus_cell_before_an_empty_one_shifts_no_value(tmp_path, text):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="axes of size 1 are removed before the rows are counted")
 def test_matlab_file_with_as_many_single_points_as_beams(tmp_path):
     scipy.io.savemat(path := tmp_path / "a.mat", {"sensor": np.arange(12.0).reshape(4, 1, 3), "beam": np.c_[:4]})
-    assert len(read_file(path, build_config((-1, 3))).sample_ids) == 4
+    assert len(read_file(path, build_config((-1, 3))).batch) == 4
 
 
 def test_strings_of_variable_width_become_names():
@@ -42,4 +42,4 @@ def test_strings_of_variable_width_become_names():
 def test_row_with_a_note_may_have_a_number_where_the_others_have_none(tmp_path):
     text = "sensor_0,sensor_1,beam,code,image,note\n9,2,1,None,a.jpg\n8,3,2,17,b.jpg,fault\n7,2,3,None,c.jpg\n"
     (path := tmp_path / "a.csv").write_text(text)
-    assert len(read_file(path, build_config((2,))).sample_ids) == 3
+    assert len(read_file(path, build_config((2,))).batch) == 3

@@ -182,17 +182,17 @@ def test_long_row_whose_last_cell_fits_the_column_before_is_refused(read_csv, li
 def test_stray_delimiters_and_rare_notes_shift_no_cell(read_csv):
     for heading, end in (("", ","), (",notes", ",rain")):
         lines = f"sensor_0,sensor_1,beam{heading}", "900,4,1", f"901,3,2{end}", "902,2,3"
-        assert len(read_csv(*lines, config=build_config((2,))).sample_ids) == 3
+        assert len(read_csv(*lines, config=build_config((2,))).batch) == 3
 
 
 def test_rare_note_may_follow_a_number_that_other_rows_lack(read_csv):
     lines = "sensor_0,sensor_1,beam,rain,notes", "3,2,3,NA", "3,3,3,0.4,shower", "3,4,3,NA"
-    assert len(read_csv(*lines, config=build_config((2,))).sample_ids) == 3
+    assert len(read_csv(*lines, config=build_config((2,))).batch) == 3
 
 
 def test_rare_note_may_follow_a_numeric_name_and_an_unshifted_text(read_csv):
     lines = "sensor_0,sensor_1,beam,route,driver,notes", "3,2,3,N7,ann", "3,3,3,42,ann,late", "3,4,3,N8,ann"
-    assert len(read_csv(*lines, config=build_config((2,))).sample_ids) == 3
+    assert len(read_csv(*lines, config=build_config((2,))).batch) == 3
 
 
 def test_numbered_lists_that_may_be_points_or_coordinates_are_refused(read_csv):

@@ -1,39 +1,78 @@
 """A running and a stopped node compare a file without ids as a whole, however many requests it takes."""
 
+import io
+import json
+from contextlib import nullcontext
+
 import numpy as np
 import pytest
+from typer.testing import CliRunner
 
+from sheafmesh.cli import app, ingest
 from sheafmesh.runtime import client as client_module
 from sheafmesh.runtime.client import NodeClient, NodeRequestError, SampleSelection
-from sheafmesh.runtime.ingestion import open_node
-from sheafmesh.runtime.samples.batches import encode_samples, validate_samples
-from sheafmesh.storage.sample_history import HISTORY_PAGE_SIZE
 from tests.runtime.support import NodeProcess, build_config
 
-ROW_COUNT = HISTORY_PAGE_SIZE // 2 + 1
+
+def create_rows(numbers):
+    numbers = np.array(numbers)
+    return {"position": np.c_[numbers, numbers] / 7, "beam": numbers % 4}
 
 
-def create_day(seed):
-    states = np.random.default_rng(seed).integers(4, size=ROW_COUNT)
-    return {"position": np.c_[states, states], "beam": states}
+@pytest.fixture
+def config(tmp_path, monkeypatch):
+    monkeypatch.setattr(client_module, "MAX_SAMPLE_ROWS", 7)
+    return build_config(tmp_path, sensors=("position",), tasks=("beam",))
 
 
-def test_daily_files_of_a_discrete_sensor_are_each_stored_once(tmp_path, monkeypatch):
-    monkeypatch.setattr(client_module, "MAX_SAMPLE_ROWS", 700)
-    config, days = build_config(tmp_path, sensors=("position",), tasks=("beam",)), list(map(create_day, range(3)))
-    with open_node(config) as stopped_node:
-        assert stopped_node.add_samples(*validate_samples(config, days[0]))["added_count"] == ROW_COUNT
+@pytest.mark.parametrize("is_running", [False, True])
+def test_ingest_refuses_an_ambiguous_file_whole_and_names_the_option(config, tmp_path, monkeypatch, is_running):
+    def ingest_file(name, numbers, *options):
+        lines = [f"{number},{number / 7},0,{number % 4}\n" for number in numbers]
+        (path := tmp_path / f"{name}.csv").write_text("".join(["frame,position_x,position_y,beam\n", *lines]))
+        return CliRunner().invoke(app, ["ingest", "node.toml", str(path), *options], catch_exceptions=False).output
+
+    monkeypatch.setattr(ingest, "load_node_config", lambda _: config)
+    with NodeProcess(config) if is_running else nullcontext():
+        for name, numbers, options, expected in [
+            ("log", range(20), "", "Stored 20 "),
+            ("log", range(30), "", "Stored 10 "),
+            ("log", range(15, 40), "", "--first-row-index"),
+            ("log", range(15, 40), "--first-row-index 14", "does not repeat row 14"),
+            ("log", range(15, 40), "--first-row-index 15", "Stored 10 "),
+            ("log", range(100, 109), "", "Stored 9 "),
+            ("log", range(100, 109), "", "9 were already there"),
+            ("other", [*range(200, 220), 3], "", "row 20: its readings equal"),
+            ("other", [*range(200, 220), 3], "--equal-rows skip", "Stored 20 "),
+            ("other", range(20), "--equal-rows store --source monday", "Stored 20 "),
+            ("moved", range(21), "--equal-rows store --source monday", "Stored 1 "),
+            ("moved", range(300, 330), "--source monday", "name a new source with --source"),
+            ("ids", range(400, 410), "--id-column frame", "Stored 10 "),
+            ("ids", range(412, 400, -2), "--id-column frame", "Stored 2 "),
+        ]:
+            assert expected in ingest_file(name, numbers, *options.split()), (name, numbers, options)
+
+
+def test_clients_and_requests_follow_the_same_rules(config):
     with NodeProcess(config) as node:
-        client = NodeClient(node.client.url, config=config)
-        assert NodeClient(client.url).ingest(days[1])["added_count"] == ROW_COUNT
-        assert [client.ingest(day)["added_count"] for day in days] == [0, 0, ROW_COUNT]
-        client.delete_samples(SampleSelection())
-        assert [client.ingest(day)["previously_deleted_count"] for day in days] == [ROW_COUNT] * 3
-        monkeypatch.undo()
-        for sender in (client, NodeClient(client.url)):
-            with pytest.raises(NodeRequestError, match="give them ids") as caught:
-                sender.ingest({name: np.sort(array, axis=0) for name, array in days[2].items()})
-            assert caught.value.status == 409
-        body = encode_samples(*validate_samples(config, days[0]))
-        for text in ("1:2", f"1:2:3:4:{2**63}", "1:2:3:4:5"):
-            assert node.send_request("POST", f"/v1/samples?file_match={text}", body)[0] == 400
+
+        def post_rows(query, arrays):
+            np.savez(body := io.BytesIO(), **arrays)
+            status, answer = node.send_request("POST", f"/v1/samples?{query}", body.getvalue())[:2]
+            return json.loads(answer)["added_count"] if status == 200 else f"status {status}"
+
+        clients = NodeClient(node.client.url, config=config), NodeClient(node.client.url)
+        assert [client.ingest(create_rows(range(20)))["added_count"] for client in clients] == [20, 0]
+        assert post_rows("derive_ids=true", create_rows(range(25))) == 5
+        clients[0].delete_samples(SampleSelection())
+        for client in clients:
+            assert client.ingest(create_rows(range(25)))["previously_deleted_count"] == 25
+            with pytest.raises(NodeRequestError, match=r"row 16: .* --equal-rows=skip") as caught:
+                client.ingest(create_rows(range(40, 0, -1)))
+            assert (caught.value.status, client.list_samples()) == (409, [])
+        assert clients[1].ingest(create_rows(range(25)), source="day 2", equal_rows="store")["added_count"] == 25
+        assert post_rows("source=day+2&first_row_index=24", create_rows([24, 50])) == 1
+        assert post_rows("source=day+2", create_rows([60])) == "status 409"
+        for query in ("", "equal_rows=store", "source=", "source=a&first_row_index=-1", f"source=a&source_id={2**63}"):
+            assert post_rows(query, create_rows([60])) == "status 400"
+        assert post_rows("source=a", create_rows([60]) | {"id": [1]}) == "status 400"

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from sheafmesh.config import InputError
 from sheafmesh.runtime.ingestion import read_sample_files
 from sheafmesh.storage.ragged import pad_readings
+from sheafmesh.storage.sample_encoding import encode_samples
 from tests.data.support import build_config
 from tests.support import CONFIG
 
@@ -148,14 +149,14 @@ def test_matlab_file_with_complex_radar(tmp_path, write_file):
     np.testing.assert_array_equal(file.batch.inputs["radar"], np.stack([radar.real, radar.imag], axis=1))
 
 
-def test_point_clouds_have_the_same_samples_and_ids_in_every_format(tmp_path):
+def test_point_clouds_have_the_same_samples_in_every_format(tmp_path):
     cells = np.array([np.array(cloud or np.zeros((0, 3))) for cloud in CLOUDS], object)
     scipy.io.savemat(tmp_path / "a.mat", {"data": {"sensor": cells, "beam": BEAMS}})
     pyarrow.parquet.write_table(pyarrow.table({"sensor": CLOUDS, "beam": BEAMS}), tmp_path / "a.parquet")
     np.savez(tmp_path / "a.npz", sensor=PADDED_CLOUDS, beam=BEAMS)
     files = read_sample_files(build_config((-1, 3)), sorted(tmp_path.iterdir()))
 
-    assert [file.sample_ids for file in files] == [files[0].sample_ids] * 3
+    assert [list(encode_samples(file.batch)) for file in files] == [list(encode_samples(files[0].batch))] * 3
     for file in files:
         np.testing.assert_array_equal(pad_readings(file.batch.inputs["sensor"]), PADDED_CLOUDS)
 

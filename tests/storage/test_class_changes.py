@@ -1,13 +1,11 @@
 """A label keeps its class through edits of the task's classes."""
 
-from functools import partial
-
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from sheafmesh.config import InputError, TaskDefinition
-from sheafmesh.node.checkpoint import encode_configuration
+from sheafmesh.migrations.database import open_store, open_store_reader
 from sheafmesh.runtime.client import NodeRequestError, create_client
 from sheafmesh.runtime.ingestion import read_sample_files
 from sheafmesh.runtime.samples.batches import decode_samples, encode_export, validate_samples
@@ -15,11 +13,13 @@ from sheafmesh.runtime.samples.class_order import check_class_order, encode_clas
 from sheafmesh.storage import sample_writer
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import StorageError
-from sheafmesh.storage.fingerprints import hash_bytes
 from sheafmesh.storage.reader import open_reader
-from sheafmesh.storage.sample_encoding import encode_samples
-from sheafmesh.storage.types import Commit, SampleLayout
 from tests.runtime.support import NodeProcess, build_config
+from tests.storage.old_formats import (
+    convert_to_version_3,
+    validate_old_samples,
+    validate_repeated_samples,
+)
 from tests.storage.test_repeated_ingest import build_class_config, delete_rows
 
 CLASSES, REORDERED_CLASSES = ["car", "bus", "van"], ["van", "car", "bus"]
@@ -90,7 +90,7 @@ def test_indices_of_a_client_are_accepted_only_if_its_classes_start_those_of_the
 @pytest.mark.parametrize("classes", [REORDERED_CLASSES, ["truck", *CLASSES]])
 def test_export_keeps_its_classes_after_a_reordering(tmp_path, classes):
     config, path = build_class_config(tmp_path, CLASSES), tmp_path / "export.npz"
-    path.write_bytes(encode_export(config, *validate_samples(config, ARRAYS)))
+    path.write_bytes(encode_export(config, *validate_samples(config, ARRAYS | {"id": np.arange(3)})))
     config = build_class_config(tmp_path, classes)
     for batch in (read_sample_files(config, [path])[0].batch, decode_samples(config, path.read_bytes())[1]):
         assert [classes[index] for index in batch.labels["kind"].argmax(axis=1)] == CLASSES
@@ -101,19 +101,16 @@ def test_export_keeps_its_classes_after_a_reordering(tmp_path, classes):
 @pytest.mark.parametrize("ids", [{}, {"id": np.arange(3)}], ids=["derived ids", "given ids"])
 @pytest.mark.parametrize("new_classes", [REORDERED_CLASSES, ["truck", *CLASSES]])
 def test_tombstone_of_an_earlier_release_holds_after_a_reordering(tmp_path, ids, new_classes):
-    sample_ids, batch = validate_samples(
+    sample_ids, batch = validate_old_samples(
         config := build_class_config(tmp_path, CLASSES), ARRAYS | ids | {"kind": np.array(CLASSES)}
     )
     with DiskStore(config) as store:
-        hashes = hash_bytes(sample_ids[0].encode()), hash_bytes(next(encode_samples(batch)))
-        store._connection.execute("INSERT INTO tombstones VALUES (?, ?, NULL)", hashes)
-        store._update_manifest(legacy_label_sizes={"kind": 3}, sample_layouts=[SampleLayout(batch.array_names)])
+        store.add_samples(sample_ids[1:2], batch.select_rows([1]))
+        convert_to_version_3(store, config, sample_ids[:1])
     for classes in (new_classes, new_classes, CLASSES):
-        with DiskStore(config := build_class_config(tmp_path, classes)) as store:
-            assert (
-                store.add_samples(*validate_samples(config, ARRAYS | ids | {"kind": np.array(CLASSES)})).sample_count
-                == 2
-            )
+        with open_store(config := build_class_config(tmp_path, classes)) as store:
+            samples = validate_repeated_samples(config, ARRAYS | ids | {"kind": np.array(CLASSES)})
+            assert store.add_samples(*samples).sample_count == 2
 
 
 def test_interrupted_reordering_is_not_read_and_ends_at_the_next_start(tmp_path, monkeypatch):
@@ -136,14 +133,10 @@ def test_interrupted_reordering_is_not_read_and_ends_at_the_next_start(tmp_path,
 def test_labels_of_an_earlier_release_have_the_classes_of_its_last_model(tmp_path):
     ingest_rows(config := build_class_config(tmp_path, CLASSES))
     with DiskStore(config) as store:
-        store.write_commit(Commit(0, encode_configuration(config, dict.fromkeys(config.sensors, "")), ()))
-        store._update_manifest(class_lists={})
-        store._connection.executescript(
-            "DROP TABLE histories; DROP TABLE reading_hashes; DROP INDEX tombstones_by_content; PRAGMA user_version = 3"
-        )
+        convert_to_version_3(store, config)
     config = build_class_config(tmp_path, REORDERED_CLASSES)
-    for open_store in (partial(open_reader, tmp_path), DiskStore):
-        with open_store(config) as store:
+    for open_database in (open_store_reader, open_store):
+        with open_database(config) as store:
             assert [REORDERED_CLASSES[index] for index in store.load_samples().labels["kind"].argmax(axis=1)] == CLASSES
 
 

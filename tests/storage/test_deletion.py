@@ -1,22 +1,24 @@
-import hashlib
 import sqlite3
-import zlib
 from contextlib import closing
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from sheafmesh.migrations.database import open_store
 from sheafmesh.runtime.ingestion import StoppedNode
 from sheafmesh.storage import sample_writer, schema
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import StorageError
 from sheafmesh.storage.ragged import build_ragged
 from sheafmesh.storage.reader import open_reader
-from sheafmesh.storage.sample_encoding import round_sample
-from sheafmesh.storage.sample_ids import derive_sample_ids
 from sheafmesh.storage.types import Commit, SampleBatch, SampleSelection
 from tests.data.support import build_batch, build_config
+from tests.storage.old_formats import (
+    SKIPPING_SOURCE,
+    derive_old_ids,
+    downgrade_database,
+)
 
 GENERATOR = np.random.default_rng(0)
 # Uneven sizes make SQLite rebuild pages, which leaves copies of rows that `secure_delete` does not erase.
@@ -47,7 +49,7 @@ def test_no_file_holds_a_deleted_reading(config, tmp_path):
     with DiskStore(config) as store:
         assert count_readings_on_disk(tmp_path, DELETED_INDICES) == 0
         remaining = BATCH.select_rows(np.setdiff1d(np.arange(3000), DELETED_INDICES))
-        assert derive_sample_ids(store.load_samples()) == derive_sample_ids(remaining)
+        assert derive_old_ids(store.load_samples()) == derive_old_ids(remaining)
 
 
 def test_sqlite_alone_leaves_copies_which_a_resumed_deletion_erases(config, tmp_path):
@@ -100,30 +102,24 @@ def test_commits_run_during_a_deletion_which_survives_a_restart(config, monkeypa
 
 def delete_as_format_version_2(store, path, row_count):
     """Leave the oldest samples in free pages, and the tables and the manifest as that version had them."""
+    store._connection.execute("PRAGMA secure_delete = OFF")
+    sample_ids = store.load_sample_ids()[:row_count]
+    store._update_manifest(sample_count=store.manifest.sample_count - row_count)
+    downgrade_database(store, 2, sample_ids)
     with closing(sqlite3.connect(path)) as connection, connection:
         connection.execute("PRAGMA secure_delete = OFF")
-        rows = connection.execute("SELECT id, value FROM samples ORDER BY sequence LIMIT ?", (row_count,)).fetchall()
-        for sample_id, value in rows:
-            id_hash = int.from_bytes(hashlib.blake2b(sample_id.encode(), digest_size=8).digest(), signed=True)
-            connection.execute("INSERT INTO tombstones VALUES (?, ?, NULL)", (id_hash, zlib.crc32(round_sample(value))))
-            connection.execute("DELETE FROM samples WHERE id = ?", (sample_id,))
-        connection.executescript("DROP TABLE histories; DROP TABLE reading_hashes; DROP INDEX tombstones_by_content")
-        connection.executescript("DROP TABLE pending_deletions; PRAGMA user_version = 2")
-    with store._begin_write() as manifest:
-        manifest.sample_count -= row_count
-        manifest.sample_bytes -= sum(len(value) for _, value in rows)
-        manifest.sample_layouts = []
+        connection.executemany("DELETE FROM samples WHERE id = ?", zip(sample_ids))
 
 
 @pytest.mark.parametrize("deleted_count", [2000, 3000])
 def test_deletions_of_format_version_2_are_erased_and_remembered(config, tmp_path, deleted_count):
     with DiskStore(config) as store:
-        store.add_samples(derive_sample_ids(BATCH), BATCH)
+        store.add_samples(derive_old_ids(BATCH), BATCH)
         delete_as_format_version_2(store, tmp_path / schema.DATABASE_FILENAME, deleted_count)
     assert count_readings_on_disk(tmp_path, range(deleted_count)) > deleted_count / 2
 
-    with DiskStore(config) as store:
+    with open_store(config) as store:
         assert count_readings_on_disk(tmp_path, range(deleted_count)) == 0
         batch = SampleBatch(BATCH.inputs, {**BATCH.labels, "speed": np.ones((3000, 1), np.float32)})
-        receipt = store.add_samples(derive_sample_ids(batch), batch)
+        receipt = store.add_samples(SKIPPING_SOURCE, batch)
     assert (receipt.previously_deleted_count, receipt.extended_count) == (deleted_count, 3000 - deleted_count)

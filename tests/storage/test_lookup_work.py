@@ -4,8 +4,7 @@ import numpy as np
 import pytest
 
 from sheafmesh.storage.memory import MemoryStore
-from sheafmesh.storage.sample_history import HistoryTable
-from sheafmesh.storage.sample_ids import derive_sample_ids
+from sheafmesh.storage.sources import Source
 from sheafmesh.storage.types import SampleBatch
 
 
@@ -13,22 +12,20 @@ def add_rows(store, class_count, radar, sensors=("position", "radar")):
     inputs = {"position": np.ones((len(radar), 2)), "radar": np.c_[radar]}
     labels = {"beam": np.eye(class_count, dtype="f4")[np.isnan(radar).astype(int)]}
     batch = SampleBatch({name: inputs[name] for name in sensors}, labels)
-    return store.add_samples(derive_sample_ids(batch), batch)
+    return store.add_samples(
+        Source(f"from {radar[0]}", True, equal_rows="store" if np.isnan(radar[0]) else "refuse"), batch
+    )
 
 
 @pytest.mark.parametrize("new_radar", [[-1.0], [-1.0] * 4, [np.nan]], ids=["one row", "held", "missing"])
 @pytest.mark.parametrize(
     ("class_count", "sensors"), [(3, ("position", "radar")), (4, ("position",))], ids=["added class", "added sensor"]
 )
-def test_new_rows_at_a_constant_position_load_few_histories(monkeypatch, class_count, sensors, new_radar):
-    store, radar, loaded_sequences = MemoryStore(), np.arange(300.0), []
+def test_new_rows_at_a_constant_position_take_few_statements(class_count, sensors, new_radar):
+    store, radar, statements = MemoryStore(), np.arange(300.0), []
     add_rows(store, class_count, radar, sensors)
     assert add_rows(store, 4, radar).extended_count == 300
 
-    def load_history(table, sequence, load_original=HistoryTable.load_history):
-        loaded_sequences.append(sequence)
-        return load_original(table, sequence)
-
-    monkeypatch.setattr(HistoryTable, "load_history", load_history)
+    store._connection.set_trace_callback(statements.append)
     assert len(add_rows(store, 4, new_radar).added) == len(new_radar)
-    assert len(loaded_sequences) <= 10
+    assert len(statements) <= 20 + 15 * len(new_radar)

@@ -1,11 +1,12 @@
-"""Positive powers in dB that were stored as linear ones are the same rows once `power_unit` is set."""
+"""Positive powers in dB that were stored as linear ones are corrected by a relabelling, never by an ingest."""
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from sheafmesh.config import TaskDefinition
-from sheafmesh.runtime.samples.batches import decode_samples, encode_samples, validate_samples
+from sheafmesh.runtime.samples.batches import validate_samples
+from sheafmesh.storage.errors import AmbiguousSampleError, SampleConflictError
 from sheafmesh.storage.memory import MemoryStore
 from tests.storage.test_repeated_ingest import OTHER_BEAM, delete_rows
 from tests.support import CONFIG
@@ -17,7 +18,7 @@ def build_unit_config(power_unit):
 
 
 @pytest.mark.parametrize("ids", [{}, {"id": np.arange(6)}], ids=["derived ids", "given ids"])
-def test_ingest_under_db_converts_the_stored_labels_and_undoes_no_correction(ids):
+def test_ingest_under_db_is_refused_and_undoes_no_correction(ids):
     rng, store = np.random.default_rng(0), MemoryStore()
     arrays = {"position": rng.random((6, 2)), "beam": rng.uniform(10, 30, (6, 4)), **ids}
     store.add_samples(*validate_samples(build_unit_config("linear"), arrays))
@@ -25,8 +26,9 @@ def test_ingest_under_db_converts_the_stored_labels_and_undoes_no_correction(ids
     store.relabel_samples(store.load_sample_ids()[:1], {"beam": OTHER_BEAM})
     config = build_unit_config("db")
     samples = validate_samples(config, arrays)
-    for request in (decode_samples(config, encode_samples(*samples)), samples):
-        assert store.add_samples(*request).previously_deleted_count == 3
-        np.testing.assert_array_equal(
-            store.load_samples().labels["beam"], [*OTHER_BEAM, *samples[1].labels["beam"][3:]]
-        )
+    expected = store.load_samples().labels["beam"]
+    with pytest.raises(SampleConflictError if ids else AmbiguousSampleError):
+        store.add_samples(*samples)
+    np.testing.assert_array_equal(store.load_samples().labels["beam"], expected)
+    store.relabel_samples(store.load_sample_ids()[1:], {"beam": samples[1].labels["beam"][3:]})
+    np.testing.assert_array_equal(store.load_samples().labels["beam"], [*OTHER_BEAM, *samples[1].labels["beam"][3:]])

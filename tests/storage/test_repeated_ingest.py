@@ -10,7 +10,8 @@ from sheafmesh.runtime.samples.batches import validate_samples
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import SampleConflictError, StorageFullError
 from sheafmesh.storage.memory import MemoryStore
-from sheafmesh.storage.sample_ids import derive_sample_ids
+from sheafmesh.storage.sample_encoding import encode_samples
+from sheafmesh.storage.sources import Source
 from sheafmesh.storage.types import SampleBatch, SampleSelection
 from tests.data.support import build_batch
 from tests.storage.test_sample_identity import FULL_BATCH, GIVEN_IDS, add_batch, select_arrays
@@ -36,7 +37,7 @@ def build_class_config(directory, classes):
 
 
 def describe_store(store):
-    return store.load_sample_ids(), derive_sample_ids(store.load_samples())
+    return store.load_sample_ids(), list(encode_samples(store.load_samples()))
 
 
 def test_file_from_before_a_late_label_changes_nothing():
@@ -81,13 +82,15 @@ def test_added_class_converts_the_stored_labels_and_accepts_corrected_rows(tmp_p
     arrays |= {"id": np.arange(6)} if has_ids else {}
     with DiskStore(config := build_class_config(tmp_path, ["bus", "car"])) as store:
         store.add_samples(*validate_samples(config, arrays))
+        sample_ids = np.array(store.load_sample_ids())
         delete_rows(store, slice(2))
     with DiskStore(config := build_class_config(tmp_path, classes)) as store:
         receipt = store.add_samples(*validate_samples(config, arrays))
         assert (receipt.sample_count, receipt.previously_deleted_count) == (4, 2)
         assert [classes[index] for index in store.load_samples().labels["kind"].argmax(axis=1)] == ["bus", "car"] * 2
         arrays["kind"][0] = "van"
-        assert store.add_samples(*validate_samples(config, arrays)).sample_count == 5
+        samples = validate_samples(config, arrays | {"id": sample_ids})
+        assert [store.add_samples(*samples, restores_deleted=flag).sample_count for flag in (False, True)] == [4, 6]
 
 
 @pytest.mark.parametrize("has_ids", [True, False])
@@ -132,7 +135,9 @@ def test_corrected_row_takes_the_position_of_its_deleted_sample():
     store = MemoryStore()
     store.add_samples(GIVEN_IDS, FULL_BATCH)
     delete_rows(store, slice(1))
-    store.add_samples(GIVEN_IDS[:1], SampleBatch(FULL_BATCH.select_rows([0]).inputs, {"beam": OTHER_BEAM}))
+    store.add_samples(
+        GIVEN_IDS[:1], SampleBatch(FULL_BATCH.select_rows([0]).inputs, {"beam": OTHER_BEAM}), restores_deleted=True
+    )
     store.add_samples(GIVEN_IDS, FULL_BATCH)
 
     assert store.load_sample_ids() == GIVEN_IDS
@@ -140,21 +145,22 @@ def test_corrected_row_takes_the_position_of_its_deleted_sample():
 
 
 @pytest.mark.parametrize("name", ["radar", "beam"])
-def test_value_that_a_deleted_sample_lacked_is_a_correction(name):
+def test_value_that_a_deleted_sample_lacked_does_not_restore_it(name):
     store = MemoryStore()
     store.add_samples(GIVEN_IDS, remove_values(FULL_BATCH, name, 0))
     store.delete_samples(SampleSelection())
     store.add_samples(GIVEN_IDS, FULL_BATCH)
-    assert store.load_sample_ids() == GIVEN_IDS[:1]
+    assert store.load_sample_ids() == []
 
 
-@pytest.mark.parametrize(("position_scale", "expected_count"), [(1, 6), (0, 12)])
-def test_files_with_different_sensors_are_joined_only_by_unique_readings(position_scale, expected_count):
+@pytest.mark.parametrize(("equal_rows", "expected_count"), [("skip", 6), ("store", 12)])
+def test_files_with_different_sensors_are_joined_only_on_request(equal_rows, expected_count):
     store = MemoryStore()
     for sensor in ("radar", "camera"):
-        inputs = {"position": position_scale * FULL_BATCH.inputs["position"], sensor: FULL_BATCH.inputs["radar"]}
-        store.add_samples(derive_sample_ids(batch := SampleBatch(inputs, FULL_BATCH.labels)), batch)
+        inputs = {"position": FULL_BATCH.inputs["position"], sensor: FULL_BATCH.inputs["radar"]}
+        store.add_samples(Source(sensor, True, equal_rows=equal_rows), SampleBatch(inputs, FULL_BATCH.labels))
     assert len(store.load_samples()) == expected_count
+    assert len(store.list_labelled_sequences("camera")) == 6
 
 
 def test_samples_that_are_restored_during_their_deletion_stay(add_batch, monkeypatch):
@@ -207,11 +213,8 @@ def test_stopped_node_evicts_the_first_rows_of_a_file_above_the_limit():
     assert store.load_sample_ids() == sample_ids[evicted_count:]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="without ids, the second file may be an edit of the first"
-)
 def test_equal_rows_of_two_files_keep_their_frequency():
     store = MemoryStore()
     for readings in ([[1.0], [1.0], [2.0]], [[1.0], [3.0], [4.0]]):
-        store.add_samples(derive_sample_ids(batch := build_batch(readings)), batch)
+        store.add_samples(Source(str(readings), True, equal_rows="store"), build_batch(readings))
     assert len(store.load_samples()) == 6

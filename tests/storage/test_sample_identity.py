@@ -5,7 +5,7 @@ import pytest
 
 from sheafmesh.storage.errors import SampleConflictError
 from sheafmesh.storage.memory import MemoryStore
-from sheafmesh.storage.sample_ids import derive_sample_ids
+from sheafmesh.storage.sources import Source
 from sheafmesh.storage.types import SampleBatch, SampleSelection
 from tests.data.support import build_batch
 from tests.support import create_samples
@@ -18,9 +18,9 @@ def select_arrays(*names):
     return SampleBatch(*({name: part[name] for name in names if name in part} for part in parts))
 
 
-@pytest.fixture(params=[derive_sample_ids, lambda _: GIVEN_IDS], ids=["derived ids", "given ids"])
+@pytest.fixture(params=[Source("file"), GIVEN_IDS], ids=["no ids", "given ids"])
 def add_batch(request):
-    return lambda store, batch, **options: store.add_samples(request.param(batch), batch, **options)
+    return lambda store, batch, **options: store.add_samples(request.param, batch, **options)
 
 
 def test_correction_below_the_resolution_of_float32_is_other_content():
@@ -30,7 +30,10 @@ def test_correction_below_the_resolution_of_float32_is_other_content():
         store.add_samples(["a"], build_batch(positions + 0.001))
     store.delete_samples(SampleSelection())
     assert store.add_samples(["a"], build_batch(positions)).previously_deleted_count == 1
-    assert store.add_samples(["a"], build_batch(positions + 0.001)).sample_count == 1
+    assert store.add_samples(["a"], build_batch(positions + 0.001)).previously_deleted_count == 1
+    assert store.add_samples(["a"], build_batch(positions.astype(np.float32))).previously_deleted_count == 1
+    assert store.add_samples(["a"], build_batch(positions + 0.001), restores_deleted=True).sample_count == 1
+    assert store.add_samples(["a"], build_batch(positions + 0.001)).duplicate_count == 1
 
 
 @pytest.mark.parametrize("new_names", [["blockage"], ["radar"], ["blockage", "radar"]])
@@ -55,13 +58,15 @@ def test_rows_with_more_arrays_extend_their_samples(add_batch, new_names):
     assert add_batch(store, new_batch, restores_deleted=True).sample_count == 6
 
 
-def test_corrected_label_of_the_new_task_is_stored_after_a_deletion(add_batch):
+def test_corrected_label_of_the_new_task_needs_restores_deleted():
     store = MemoryStore()
-    add_batch(store, select_arrays("position", "beam"))
-    add_batch(store, FULL_BATCH)
+    for batch in (select_arrays("position", "beam"), FULL_BATCH):
+        store.add_samples(GIVEN_IDS, batch)
     store.delete_samples(SampleSelection())
-    labels = {**FULL_BATCH.labels, "blockage": 1 - FULL_BATCH.labels["blockage"]}
-    assert add_batch(store, SampleBatch(FULL_BATCH.inputs, labels)).sample_count == 6
+    batch = SampleBatch(FULL_BATCH.inputs, {**FULL_BATCH.labels, "blockage": 1 - FULL_BATCH.labels["blockage"]})
+    assert store.add_samples(GIVEN_IDS, batch).previously_deleted_count == 6
+    store.add_samples(GIVEN_IDS, batch, restores_deleted=True)
+    np.testing.assert_array_equal(store.load_samples().labels["blockage"], batch.labels["blockage"])
 
 
 def test_removed_label_does_not_return(add_batch):

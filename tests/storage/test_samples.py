@@ -6,7 +6,7 @@ from sheafmesh.data.loading import load_training_samples
 from sheafmesh.storage import sample_writer
 from sheafmesh.storage.errors import SampleConflictError, SelectionSizeError, UnknownSampleError
 from sheafmesh.storage.memory import MemoryStore
-from sheafmesh.storage.sample_ids import derive_sample_ids
+from sheafmesh.storage.sources import Source
 from sheafmesh.storage.types import SampleBatch, SampleSelection
 from tests.data.support import build_batch, build_config
 from tests.support import create_samples
@@ -16,7 +16,7 @@ def store_readings(*arrays):
     store = MemoryStore()
     for readings in arrays:
         batch = build_batch(readings)
-        store.add_samples(derive_sample_ids(batch), batch)
+        store.add_samples(Source(), batch)
     return store
 
 
@@ -87,13 +87,13 @@ def test_deletion_removes_the_selected_samples(store, fields, expected_count):
     assert not set(selected_ids) & set(store.load_sample_ids())
 
 
-def test_deleted_samples_return_only_on_request_or_corrected(store):
+def test_deleted_samples_return_only_on_request(store):
     store.delete_samples(SampleSelection(until=15))
     sample_ids, batch = create_samples(4)
     assert store.add_samples(sample_ids, batch).previously_deleted_count == 4
     batch.labels["beam"][0] = 0.5
-    assert len(store.add_samples(sample_ids, batch).added) == 1
-    assert len(store.add_samples(sample_ids, batch, restores_deleted=True).added) == 3
+    assert store.add_samples(sample_ids, batch).previously_deleted_count == 4
+    assert len(store.add_samples(sample_ids, batch, restores_deleted=True).added) == 4
 
 
 def test_relabelling_survives_a_repeated_ingest(store):

@@ -10,8 +10,8 @@ import pytest
 
 from sheafmesh.storage import sample_writer
 from sheafmesh.storage.errors import StorageError
-from sheafmesh.storage.file_matching import match_file
-from sheafmesh.storage.sample_ids import derive_sample_ids
+from sheafmesh.storage.sample_ids import format_row_id
+from sheafmesh.storage.sources import Source, slice_keys
 from sheafmesh.storage.types import Commit, SampleBatch, SampleSelection
 from tests.storage.failing_disk import fail_commits
 from tests.storage.test_disk import open_store
@@ -27,7 +27,6 @@ class ModelSample:
     sensors: set = field(default_factory=set)
     labels: dict = field(default_factory=dict)
     replaced_tasks: set = field(default_factory=set)  # Those whose label in the file was replaced or removed.
-    has_label: dict = field(default_factory=dict)  # For each task of its batches, whether any had its label.
     is_deleted: bool = False
 
 
@@ -72,7 +71,7 @@ class StoreModel:
         if index % 2 == 0 and len(labels) == 2:
             labels["speed"][self.rng.random(FILE_ROW_COUNT) < 0.5] = np.nan
         batch = SampleBatch(dict.fromkeys(sensors, self.readings[index]), labels)
-        ids = derive_sample_ids(batch) if index % 2 else [f"{index}-{row}" for row in range(FILE_ROW_COUNT)]
+        ids = Source(f"file {index}") if index % 2 else [f"{index}-{row}" for row in range(FILE_ROW_COUNT)]
         parts = np.split(np.arange(FILE_ROW_COUNT), [self.rng.integers(1, FILE_ROW_COUNT)])
         self.requests.append((index, ids, batch, bool(self.rng.random() < 0.3), [], parts))
 
@@ -80,21 +79,18 @@ class StoreModel:
         self.requests = [request for request in self.requests if request[-1]]
         if not self.requests:
             return
-        index, ids, batch, restores_deleted, matches, parts = self.requests[self.rng.integers(len(self.requests))]
-        if parts[0][0] == 0:  # A client matches the whole file before its first request.
-            matches[:] = [match_file(ids, batch, self.store.find_histories, restores_deleted)]
-        match = matches[0] and matches[0].select_rows(slice(parts[0][0], parts[0][-1] + 1))
-        arguments = [ids[row] for row in parts[0]], batch.select_rows(parts[0]), None, self.step_index, restores_deleted
-        if not self.apply_write(lambda: self.store.add_samples(*arguments, file_match=match)):
+        index, keys, batch, restores_deleted, resolved, parts = self.requests[self.rng.integers(len(self.requests))]
+        if parts[0][0] == 0:  # A client compares the whole file before its first request.
+            resolved[:] = [self.store.resolve_source(keys, batch) if index % 2 else keys]
+        ids = [format_row_id(resolved[0].source_id, row) for row in range(FILE_ROW_COUNT)] if index % 2 else keys
+        part_keys = slice_keys(resolved[0], int(parts[0][0]), int(parts[0][-1]) + 1)
+        arguments = part_keys, batch.select_rows(parts[0]), None, self.step_index, restores_deleted
+        if not self.apply_write(lambda: self.store.add_samples(*arguments)):
             return
         for row in parts.pop(0):
             sample = self.samples.setdefault((index, row), ModelSample(ids[row], self.step_index))
             labels = {task: rows[row].tolist() for task, rows in batch.labels.items() if not np.isnan(rows[row]).any()}
-            is_corrected = False in map(sample.has_label.get, labels) and not sample.replaced_tasks & labels.keys()
-            sample.has_label |= {task: task in labels or sample.has_label.get(task, False) for task in batch.labels}
-            if sample.is_deleted and is_corrected:
-                sample.arrival_time = self.step_index
-            if sample.is_deleted and (restores_deleted or is_corrected):
+            if sample.is_deleted and restores_deleted:
                 sample.is_deleted, sample.sensors, sample.labels = False, set(), {}
                 sample.replaced_tasks -= labels.keys()
             sample.sensors |= batch.inputs.keys()

@@ -2,17 +2,25 @@
 
 import sys
 from collections import Counter
-from typing import Annotated
+from typing import Annotated, cast
 
 import typer
 
 from sheafmesh.cli.exits import exit_with_error, get_exit_status
-from sheafmesh.cli.parameters import ColumnsOption, ConfigArgument, SampleFilesArgument, UrlOption
+from sheafmesh.cli.parameters import (
+    ColumnsOption,
+    ConfigArgument,
+    IdColumnOption,
+    SampleFilesArgument,
+    UrlOption,
+    merge_column_options,
+)
 from sheafmesh.config import load_node_config
 
 _NOTES = {
     "unusable_count": "{} rows do not train: they have no label, or no reading without NaN and values beyond 1e12",
     "extended_count": "{} stored samples gained the readings or labels that they lacked",
+    "skipped_count": "{} rows were skipped, because they equal samples of another source",
     "evicted_count": "{} of the oldest samples were evicted",
     "previously_evicted_count": "{} rows were skipped, because they were stored and evicted before",
     "previously_deleted_count": "{} rows were skipped, because they were deleted or relabelled; see --restore-deleted",
@@ -23,6 +31,20 @@ def run_ingest_command(
     config_path: ConfigArgument,
     paths: SampleFilesArgument,
     columns: ColumnsOption = None,
+    id_column: IdColumnOption = None,
+    source_name: Annotated[
+        str | None,
+        typer.Option("--source", metavar="NAME", help="The recording of rows without ids; by default the file's path."),
+    ] = None,
+    first_row_index: Annotated[
+        int | None, typer.Option("--first-row-index", help="The index of the file's first row in its source, from 0.")
+    ] = None,
+    equal_rows: Annotated[
+        str,
+        typer.Option(
+            "--equal-rows", metavar="refuse|skip|store", help="For new rows with the readings of another source's."
+        ),
+    ] = "refuse",
     restore_deleted: Annotated[bool, typer.Option("--restore-deleted", help="Store deleted samples again.")] = False,
     is_growing: Annotated[bool, typer.Option("--growing", help="Skip a last CSV line without a line end.")] = False,
     url: UrlOption = None,
@@ -35,17 +57,20 @@ def run_ingest_command(
     from sheafmesh.runtime.ingestion import open_node, read_sample_files
     from sheafmesh.runtime.samples.conflicts import check_repeated_ids
     from sheafmesh.storage.errors import StorageError
+    from sheafmesh.storage.sources import EqualRows, Source
 
     config = load_node_config(config_path)
-    files = read_sample_files(config, paths, columns or (), is_growing)
+    name = str(paths[0]) if source_name is None else source_name
+    source = Source(name, source_name is not None, first_row_index, cast(EqualRows, equal_rows))
+    files = read_sample_files(config, paths, merge_column_options(columns, id_column), is_growing, source)
     check_repeated_ids(config, files)
     totals: Counter[str] = Counter()
     prefix = ""
     try:
         with open_node(config, url) as node:
-            for name, sample_ids, batch in files:
+            for name, keys, batch in files:
                 prefix = f"{name}: "
-                totals.update(node.add_samples(sample_ids, batch, restore_deleted))
+                totals.update(node.add_samples(keys, batch, restore_deleted))
     except (NodeRequestError, StorageError) as error:
         stored = f" ({totals['added_count']} samples of the files before it are stored)" * bool(totals["added_count"])
         exit_with_error(f"{prefix}{error}{stored}", get_exit_status(error))

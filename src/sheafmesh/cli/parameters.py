@@ -42,3 +42,11 @@ ColumnsOption = Annotated[
     ),
 ]
 UrlOption = Annotated[str | None, typer.Option("--url", help="The node's URL, if it runs on another machine.")]
+IdColumnOption = Annotated[
+    str | None, typer.Option("--id-column", metavar="COLUMN", help="The column or array that holds the samples' ids.")
+]
+
+
+def merge_column_options(columns: list[str] | None, id_column: str | None) -> list[str]:
+    """Return the values of `--columns`, with the one for which `--id-column` stands."""
+    return [*(columns or ()), *([] if id_column is None else [f"id={id_column}"])]

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated, Any
 import typer
 
 from sheafmesh.cli.exits import report_errors
-from sheafmesh.cli.parameters import ColumnsOption, ConfigArgument, UrlOption
+from sheafmesh.cli.parameters import ColumnsOption, ConfigArgument, IdColumnOption, UrlOption, merge_column_options
 from sheafmesh.config import InputError, NodeConfig, load_node_config, prefix_input_errors
 
 if TYPE_CHECKING:
@@ -39,11 +39,11 @@ def list_samples(
     as_json: Annotated[bool, typer.Option("--json", help="Print JSON, with all label values.")] = False,
 ) -> None:
     """Print the id, the time of arrival, the sensors and the labels of samples, oldest first."""
+    from sheafmesh.migrations.database import open_store_reader
     from sheafmesh.runtime.samples.batches import describe_samples
-    from sheafmesh.storage.reader import open_reader
 
     config = load_node_config(config_path)
-    with report_errors(), open_reader(config.data_directory, config) as reader:
+    with report_errors(), open_store_reader(config) as reader:
         samples = describe_samples(reader.list_samples(_build_selection(ids, since, until)))
     if as_json:
         print(json.dumps({"samples": samples}))
@@ -70,14 +70,14 @@ def export_samples(
     until: UntilOption = None,
 ) -> None:
     """Write samples to a file that ingest, evaluate and relabel read."""
+    from sheafmesh.migrations.database import open_store_reader
     from sheafmesh.runtime.samples.batches import encode_export
     from sheafmesh.storage.files import write_output_file
-    from sheafmesh.storage.reader import open_reader
 
     config = load_node_config(config_path)
     if output_path.suffix.lower() != ".npz":
         raise InputError(f"--output {output_path}: expected a name that ends in .npz")
-    with report_errors(), open_reader(config.data_directory, config) as reader:
+    with report_errors(), open_store_reader(config) as reader:
         names = (*config.sensors, *config.tasks)
         sample_ids, batch = reader.export_samples(_build_selection(ids, since, until), array_names=names)
         class_lists = reader.load_manifest().class_lists
@@ -119,6 +119,7 @@ def relabel_samples(
     since: SinceOption = None,
     until: UntilOption = None,
     columns: ColumnsOption = None,
+    id_column: IdColumnOption = None,
     url: UrlOption = None,
 ) -> None:
     """Replace labels with those of FILE, or give selected samples one --label. Other tasks keep their labels."""
@@ -134,7 +135,9 @@ def relabel_samples(
         if path is None:
             source, arrays = "--label", _build_label_arrays(config, labels or [], ids, since, until)
         else:
-            ((source, arrays),) = read_array_files([path], ArraySpecification.from_config(config, columns or ()))
+            ((source, arrays),) = read_array_files(
+                [path], ArraySpecification.from_config(config, merge_column_options(columns, id_column))
+            )
         with prefix_input_errors(source):
             sample_ids, label_arrays = validate_labels(config, arrays)
             if path is not None and path.suffix.lower() != ".npz" and len(label_arrays) > 1:
@@ -162,13 +165,13 @@ def _build_label_arrays(
     """A value is a number, `nan`, a class name, or numbers with commas between them."""
     import numpy as np
 
+    from sheafmesh.migrations.database import open_store_reader
     from sheafmesh.runtime.samples.files import ArraySpecification
     from sheafmesh.runtime.samples.files.cells import CellParser
-    from sheafmesh.storage.reader import open_reader
 
     types = ArraySpecification.from_config(config).types
     if since is not None or until is not None:
-        with open_reader(config.data_directory, config) as reader:
+        with open_store_reader(config) as reader:
             ids = reader.load_sample_ids(_build_selection(ids, since, until))
     if not ids:
         raise InputError("no stored sample is selected")

@@ -61,7 +61,10 @@ def load_samples_in_steps(config: NodeConfig, read_store: StoreAccess) -> Sample
         logger.warning(message, count, name, shape, expected_shape)
     batch = stack_samples([samples[sequence] for sequence in sorted(samples)], loader.dense_sensors)
     return replace(
-        batch, is_replacement=True, withdrawn_count=read_store(StoreReader.load_manifest).withdrawn_sample_count
+        batch,
+        sequences=np.array(sorted(samples), np.int64),
+        is_replacement=True,
+        withdrawn_count=read_store(StoreReader.load_manifest).withdrawn_sample_count,
     )
 
 

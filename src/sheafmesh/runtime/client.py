@@ -43,19 +43,17 @@ from sheafmesh.runtime.samples.arrays import (
 from sheafmesh.runtime.samples.batches import (
     MAX_SAMPLE_ROWS,
     build_selection,
+    check_source_options,
     convert_samples,
     encode_samples,
     get_batch_arrays,
-    validate_samples,
 )
 from sheafmesh.runtime.samples.class_order import encode_class_order
-from sheafmesh.runtime.samples.match_encoding import encode_file_match
 from sheafmesh.runtime.tls import create_pinned_context
 from sheafmesh.storage.errors import AmbiguousSampleError
-from sheafmesh.storage.file_matching import HistoryPage, match_file
 from sheafmesh.storage.ragged import get_lengths, is_ragged, iterate_dense_groups
 from sheafmesh.storage.reader import ALL_SAMPLES
-from sheafmesh.storage.sample_history import HistoryQuery
+from sheafmesh.storage.sources import EqualRows, RowComparison, SampleKeys, Source, resolve_source
 from sheafmesh.storage.types import FloatArray, Readings, SampleBatch, SampleSelection
 from sheafmesh.tasks import get_tasks
 from sheafmesh.tasks.base import Metrics, find_labelled_rows
@@ -145,32 +143,27 @@ class NodeClient:
         """Return the parsed body of `GET /v1/status`."""
         return self._request_json("GET", "/v1/status")
 
-    def ingest(self, arrays: Mapping[str, ArrayLike], restore_deleted: bool = False) -> dict[str, int]:
-        """Store samples durably, and return the node's counts. `arrays` are named by sensor and task, and `id`."""
-        converted = _convert_arrays(arrays)
-        if "id" not in arrays and self.config is not None:
-            # Rows are matched across the whole input, of which the node sees one request at a time.
-            with _convert_input_errors():
-                return self.add_samples(*validate_samples(self.config, converted), restore_deleted)
-        return self._post_samples(converted, derive_ids="id" not in arrays, restore_deleted=restore_deleted)
-
-    def add_samples(
-        self, sample_ids: Sequence[str], batch: SampleBatch, restore_deleted: bool = False
+    def ingest(
+        self,
+        arrays: Mapping[str, ArrayLike],
+        restore_deleted: bool = False,
+        *,
+        source: str | None = None,
+        first_row_index: int | None = None,
+        equal_rows: EqualRows = "refuse",
     ) -> dict[str, int]:
-        """Call `ingest` with the arrays of `batch`."""
-        try:
-            match = match_file(sample_ids, batch, self._find_histories, restore_deleted)
-        except AmbiguousSampleError as error:
-            raise NodeRequestError(str(error), http.client.CONFLICT) from error
-        except NodeRequestError as error:
-            if error.status != http.client.NOT_FOUND:
-                raise
-            match = None  # A node before 0.4.0 matches rows only by their ids.
-        if match is None:
-            return self.ingest({"id": sample_ids, **get_batch_arrays(batch)}, restore_deleted)
-        row_texts, file_text = encode_file_match(sample_ids, match)
-        arrays = _convert_arrays({"id": row_texts, **get_batch_arrays(batch)})
-        return self._post_samples(arrays, file_match=file_text, restore_deleted=restore_deleted)
+        """Store samples durably, and return the node's counts. `arrays` are named by sensor and task, and `id`.
+
+        The keyword parameters apply to rows without `id`, like the options of `sheafmesh ingest`.
+        """
+        row_source = Source(source or "", source is not None, first_row_index, equal_rows)
+        return self._post_samples(_convert_arrays(arrays), row_source, restore_deleted)
+
+    def add_samples(self, sample_ids: SampleKeys, batch: SampleBatch, restore_deleted: bool = False) -> dict[str, int]:
+        """Like `ingest`, for the arrays of `batch`."""
+        if isinstance(sample_ids, Source):
+            return self._post_samples(_convert_arrays(get_batch_arrays(batch)), sample_ids, restore_deleted)
+        return self.ingest({"id": sample_ids, **get_batch_arrays(batch)}, restore_deleted)
 
     def relabel_samples(self, sample_ids: Sequence[str], labels: Mapping[str, ArrayLike]) -> int:
         """Replace the labels of the tasks in `labels`, and return the number of samples that changed."""
@@ -285,24 +278,43 @@ class NodeClient:
         request = encode_inference_request({name: split_complex_values(rows) for name, rows in inputs.items()})
         return decode_inference_response(*self._send_request("POST", f"/v2/models/{task}/infer", *request))
 
-    def _find_histories(self, query: HistoryQuery) -> HistoryPage:
-        body = msgspec.json.encode(query._asdict())
-        return msgspec.convert(self._request_json("GET", "/v1/samples/hashes", body), HistoryPage, str_keys=True)
+    def _post_samples(
+        self, arrays: Mapping[str, NDArray[Any]], source: Source, restore_deleted: bool
+    ) -> dict[str, int]:
+        check_source_options(arrays, source)
+        query = urlencode({"restore_deleted": restore_deleted, **encode_class_order(self.config, arrays)})
+        resolved = None if "id" in arrays else self._resolve_source(f"/v1/samples/compare?{query}", arrays, source)
+        return self._send_rows("POST", f"/v1/samples?{query}", arrays, resolved)
 
-    def _post_samples(self, arrays: Mapping[str, NDArray[Any]], **parameters: object) -> dict[str, int]:
-        query = urlencode({**parameters, **encode_class_order(self.config, arrays)})
-        return self._send_rows("POST", f"/v1/samples?{query}", arrays)
+    def _resolve_source(self, path: str, arrays: Mapping[str, NDArray[Any]], source: Source) -> Source:
+        """Have the node compare all rows before it stores any, since it sees one request at a time."""
+        comparisons: dict[int, RowComparison] = {}
 
-    def _send_rows(self, method: str, path: str, arrays: Mapping[str, NDArray[Any]]) -> dict[str, int]:
+        def compare_part(start: int, part: Mapping[str, NDArray[Any]]) -> None:
+            query = _encode_source(replace(source, name=comparisons[0].name) if start else source, start)
+            comparisons[start] = RowComparison(**self._send_part("POST", path + query, start, part, is_stored=False))
+
+        _send_in_parts(compare_part, arrays, MAX_SAMPLE_ROWS)
+        try:
+            return resolve_source(source, _count_rows(arrays), comparisons)
+        except AmbiguousSampleError as error:
+            raise NodeRequestError(str(error), http.client.CONFLICT) from error
+
+    def _send_part(self, method: str, path: str, start: int, part: Mapping[str, NDArray[Any]], is_stored: bool) -> Any:
+        write_npz(body := io.BytesIO(), part, max_padding_bytes=0)
+        try:
+            return self._request_json(method, path, body.getvalue())
+        except NodeRequestError as error:
+            raise _renumber_row(error, start, is_stored) from error
+
+    def _send_rows(
+        self, method: str, path: str, arrays: Mapping[str, NDArray[Any]], source: Source | None = None
+    ) -> dict[str, int]:
         """Send the rows in as many requests as their size needs, and return the summed counts."""
 
         def send_part(start: int, part: Mapping[str, NDArray[Any]]) -> Any:
-            body = io.BytesIO()
-            write_npz(body, part, max_padding_bytes=0)
-            try:
-                return self._request_json(method, path, body.getvalue())
-            except NodeRequestError as error:
-                raise _renumber_row(error, start, is_stored="dry_run" not in path) from error
+            query = _encode_source(source, start) if source else ""
+            return self._send_part(method, path + query, start, part, is_stored="dry_run" not in path)
 
         totals: Counter[str] = Counter()
         for counts in _send_in_parts(send_part, arrays, MAX_SAMPLE_ROWS):
@@ -352,6 +364,16 @@ def _convert_input_errors() -> Iterator[None]:
         yield
     except InputError as error:
         raise NodeRequestError(str(error), http.client.BAD_REQUEST) from error
+
+
+def _encode_source(source: Source, start: int) -> str:
+    """Return the further query parameters of the part of a source's rows that begins at row `start`."""
+    parameters: dict[str, object] = {"equal_rows": source.equal_rows}
+    if source.name:
+        parameters |= {"source": source.name, "first_row_index": (source.first_row_index or 0) + start}
+    if source.source_id is not None:
+        parameters["source_id"] = source.source_id
+    return f"&{urlencode(parameters)}"
 
 
 def _convert_arrays(arrays: Mapping[str, ArrayLike]) -> dict[str, NDArray[Any]]:

@@ -8,6 +8,7 @@ import numpy as np
 from msgspec import Struct
 
 from sheafmesh.config import InputError, NodeConfig, prefix_input_errors
+from sheafmesh.migrations.database import open_store_reader
 from sheafmesh.migrations.models import upgrade_checkpoint
 from sheafmesh.model.ensemble import list_members
 from sheafmesh.model.kernel_head import has_kernel_head
@@ -15,8 +16,9 @@ from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.state import ModelState
 from sheafmesh.node.checkpoint import ServingState, decode_selection, decode_serving_state, restore_model
 from sheafmesh.runtime.ingestion import read_sample_files
-from sheafmesh.storage.reader import StoreReader, open_reader
+from sheafmesh.storage.reader import StoreReader
 from sheafmesh.storage.schema import DATABASE_FILENAME
+from sheafmesh.storage.sources import SampleKeys
 from sheafmesh.storage.types import Checkpoint, FloatArray, SampleBatch
 from sheafmesh.tasks import SCORE_METRIC, Metrics, find_labelled_rows, get_tasks
 
@@ -49,7 +51,7 @@ class Evaluation(Struct, frozen=True, kw_only=True):
 
 def load_durable_model(config: NodeConfig) -> tuple[int, ModelState]:
     """Return the latest durable round and its model. Raise `ValueError` if there is none. The node may be running."""
-    with open_reader(config.data_directory, config) as reader:
+    with open_store_reader(config) as reader:
         checkpoint = _load_checkpoint(config, reader)
     return _restore_durable_model(config, checkpoint)
 
@@ -71,7 +73,7 @@ def load_exportable_model(config: NodeConfig) -> tuple[int, ModelState]:
     """Return `load_durable_model`. Raise `ValueError` if it may hold sketches of deleted or relabelled samples."""
     # A node that has stopped cleanly will not refit its model. It deletes the log's index, which a reader creates.
     may_be_running = Path(config.data_directory, f"{DATABASE_FILENAME}-shm").exists()
-    with open_reader(config.data_directory, config) as reader:
+    with open_store_reader(config) as reader:
         withdrawn_count = reader.load_manifest().withdrawn_sample_count
         deadline = time.monotonic() + may_be_running * max(
             REFIT_TIMEOUT_ROUNDS * config.fleet.round_seconds, MIN_REFIT_TIMEOUT_SECONDS
@@ -102,19 +104,19 @@ def load_validation_samples(config: NodeConfig, path: str) -> SampleBatch:
     return files[0].batch
 
 
-def evaluate_node(config: NodeConfig, sample_sets: Sequence[tuple[list[str], SampleBatch]]) -> Evaluation:
+def evaluate_node(config: NodeConfig, sample_sets: Sequence[tuple[SampleKeys, SampleBatch]]) -> Evaluation:
     """Score the node's durable model on the ids and samples of each file, or raise `ValueError`."""
     round_number, model = load_durable_model(config)
     tasks = evaluate_model(config, model, [batch for _, batch in sample_sets])
-    with open_reader(config.data_directory, config) as reader:
-        stored_ids = set(reader.load_sample_ids())
+    with open_store_reader(config) as reader:
+        stored_row_count = sum(reader.count_known_rows(*samples) for samples in sample_sets)
     scores = [task.metrics[SCORE_METRIC] for task in tasks.values() if SCORE_METRIC in task.metrics]
     return Evaluation(
         id=config.id,
         round=round_number,
         score=sum(scores) / len(scores) if len(scores) == len(tasks) else None,
         tasks=tasks,
-        stored_row_count=sum(sample_id in stored_ids for sample_ids, _ in sample_sets for sample_id in sample_ids),
+        stored_row_count=stored_row_count,
     )
 
 

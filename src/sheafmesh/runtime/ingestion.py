@@ -6,6 +6,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
@@ -13,14 +14,15 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 import numpy as np
 
 from sheafmesh.config import InputError, NodeConfig, prefix_input_errors
+from sheafmesh.migrations.database import open_store
 from sheafmesh.runtime.client import NodeClient, create_client
 from sheafmesh.runtime.samples.batches import summarize_receipt, validate_samples
 from sheafmesh.runtime.samples.files import ArraySpecification, read_array_files
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import DatabaseGrowthError, DirectoryLockedError, StorageError
-from sheafmesh.storage.file_matching import match_file
 from sheafmesh.storage.ragged import is_ragged
 from sheafmesh.storage.sample_encoding import decode_sample, encode_samples
+from sheafmesh.storage.sources import SampleKeys, Source, slice_keys
 from sheafmesh.storage.types import FloatArray, Readings, SampleBatch, SampleSelection
 
 if TYPE_CHECKING:
@@ -35,18 +37,29 @@ class SampleFile(NamedTuple):
     """The validated samples of a file."""
 
     name: str
-    sample_ids: list[str]
+    sample_ids: SampleKeys
     batch: SampleBatch
 
 
 def read_sample_files(
-    config: NodeConfig, paths: Sequence[Path], columns: Sequence[str] = (), is_growing: bool = False
+    config: NodeConfig,
+    paths: Sequence[Path],
+    columns: Sequence[str] = (),
+    is_growing: bool = False,
+    source: Source | None = None,
 ) -> list[SampleFile]:
-    """Read and validate all files. The other parameters are the values of `--columns` and `--growing`."""
-    files = []
+    """Read and validate all files. The other parameters are the options of `sheafmesh ingest`."""
+    files: list[SampleFile] = []
+    source = source or Source()
     for name, arrays in read_array_files(paths, ArraySpecification.from_config(config, columns, is_growing)):
+        if files and (source.is_declared or source.first_row_index is not None):
+            raise InputError(f"--source and --first-row-index describe one file, but got {files[0].name} and {name}")
+        # `name` is one path, or lists all `.npy` files.
+        file_paths = [path for path in paths if str(path) == name] or [p for p in paths if p.suffix.lower() == ".npy"]
+        path_name = min(file_paths).resolve().as_uri()
+        file_source = source if source.is_declared else replace(source, name=path_name)
         with prefix_input_errors(name):
-            files.append(SampleFile(name, *validate_samples(config, arrays)))
+            files.append(SampleFile(name, *validate_samples(config, arrays, file_source)))
         _log_incomplete_values(name, arrays, files[-1].batch)
     return files
 
@@ -75,26 +88,21 @@ class StoppedNode:
         self._store = store
         self.location = config.data_directory
 
-    def add_samples(self, sample_ids: Sequence[str], batch: SampleBatch, restore_deleted: bool = False) -> Any:
+    def add_samples(self, keys: SampleKeys, batch: SampleBatch, restore_deleted: bool = False) -> Any:
         """Store samples, and return the counts of `POST /v1/samples`.
 
         A transaction needs twice its size free, so a batch that fits the disk only once is stored in parts.
         """
         settings, totals = self._config.settings.storage, Counter[str]()
-        file_match = match_file(sample_ids, batch, self._store.find_histories, restore_deleted)
+        if isinstance(keys, Source):
+            keys = self._store.resolve_source(keys, batch)
         start, row_count = 0, len(batch)
         while start < len(batch):
-            rows = slice(start, start + row_count)
-            part, part_match = batch.select_rows(rows), file_match.select_rows(rows) if file_match else None
+            stop = start + row_count
+            part, part_keys = batch.select_rows(slice(start, stop)), slice_keys(keys, start, stop)
             try:
                 receipt = self._store.add_samples(
-                    sample_ids[rows],
-                    part,
-                    settings,
-                    time.time(),
-                    restore_deleted,
-                    evicts_added=True,
-                    file_match=part_match,
+                    part_keys, part, settings, time.time(), restore_deleted, evicts_added=True
                 )
             except StorageError as error:
                 if isinstance(error, DatabaseGrowthError) and row_count > 1:
@@ -144,7 +152,7 @@ def _run_steps(run_step: Callable[[], float | None]) -> None:
 def open_node(config: NodeConfig, url: str | None = None) -> Iterator[StoppedNode | NodeClient]:
     """Yield the node's data directory if `url` is None and no process uses it, and otherwise a client."""
     try:
-        store = None if url else DiskStore(config)
+        store = None if url else open_store(config)
     except DirectoryLockedError:
         store = None
     if store is not None:

@@ -39,6 +39,7 @@ from sheafmesh.storage.reader import (
     connect_without_writes,
     describe_owner,
     read_format_version,
+    refuse_migration,
 )
 from sheafmesh.storage.reserve import STEP_BYTES, Reserve, ResultT
 from sheafmesh.storage.scrubbing import scrub_table
@@ -59,7 +60,7 @@ MIN_STEP_FRACTION = 1 / 64  # Of a deletion's step. It fits the smallest reserve
 class DiskStore(Store):
     """Lock `config.data_directory`, then open, check and migrate its database, or create one if it never had any."""
 
-    def __init__(self, config: NodeConfig) -> None:
+    def __init__(self, config: NodeConfig, migrate: schema.Migration = refuse_migration) -> None:
         self._path = Path(config.data_directory).resolve() / schema.DATABASE_FILENAME
         self._has_committed = self._has_failed_commit = self._uses_reserve = self._is_writable = False
         with ExitStack() as cleanup:
@@ -85,13 +86,10 @@ class DiskStore(Store):
                     raise CorruptStorageError(" ".join(problem.split()))
             self.check_manifest(watermark, config)
             self.manifest = self.load_manifest()
+            if self._stored_version != schema.FORMAT_VERSION:
+                self._write_with_reserve(partial(self._run_migration, migrate))
             if not self.manifest.owner:
                 self._write_with_reserve(partial(self._update_manifest, owner=describe_owner(config)))
-            if self._stored_version < schema.FORMAT_VERSION:
-                names = (*config.sensors, *config.tasks)
-                self._write_with_reserve(
-                    partial(self._migrate_tables, self._stored_version, names, get_class_names(config))
-                )
             with self._begin_transaction():
                 self._check_totals()
             self._write_with_reserve(partial(self._apply_class_names, get_class_names(config)))
@@ -245,8 +243,12 @@ class DiskStore(Store):
             cleanup.pop_all()
         return connection
 
+    def _run_migration(self, migrate: schema.Migration) -> None:
+        with self._begin_write() as manifest:
+            migrate(self._connection, manifest)
+
     def _vacuum_database(self) -> None:
-        """Erase the samples that earlier releases removed. A failure does not prevent a start."""
+        """Erase the removed samples in free pages. A failure does not prevent a start."""
         try:
             with schema.translate_errors(self._location):
                 try:

@@ -36,10 +36,10 @@ class SampleConflictError(StorageError):
 
 
 class AmbiguousSampleError(StorageError):
-    """A file without ids may be a new recording, or a changed copy of one with corrected samples."""
+    """Rows without ids may be new samples or copies of known ones. `reason` names the option that decides it."""
 
     def __init__(self, row_index: int, reason: str) -> None:
-        super().__init__(f"row {row_index}: {reason}; to store the rows anyway, give them ids or set restore_deleted")
+        super().__init__(f"row {row_index}: {reason}")
 
 
 class SelectionSizeError(StorageError):

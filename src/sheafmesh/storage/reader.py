@@ -4,20 +4,23 @@ import math
 import os
 import sqlite3
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, closing, contextmanager
+from functools import cache
 from pathlib import Path
 from typing import Self
 
 import msgspec
 
-from sheafmesh.config import NodeConfig, Peer, TaskDefinition
+from sheafmesh.config import NodeConfig, Peer
 from sheafmesh.storage import schema
 from sheafmesh.storage.class_changes import Permutations, permute_labels, update_class_lists
 from sheafmesh.storage.errors import CorruptStorageError, SelectionSizeError, StorageError, UnknownSampleError
-from sheafmesh.storage.fingerprints import get_class_names, list_class_names
+from sheafmesh.storage.fingerprints import Layout, get_class_names
 from sheafmesh.storage.ragged import pad_readings
-from sheafmesh.storage.sample_encoding import StackedSize, StoredSample, decode_sample, stack_samples
-from sheafmesh.storage.types import AppliedUpdate, Checkpoint, ClassList, SampleBatch, SampleSelection, SampleSummary
+from sheafmesh.storage.sample_encoding import StackedSize, StoredSample, decode_sample, encode_samples, stack_samples
+from sheafmesh.storage.sample_history import HistoryTable
+from sheafmesh.storage.sources import SampleKeys, Source
+from sheafmesh.storage.types import AppliedUpdate, Checkpoint, SampleBatch, SampleSelection, SampleSummary
 from sheafmesh.storage.watermark import read_watermark
 
 BUSY_TIMEOUT_SECONDS = 2.0
@@ -42,17 +45,10 @@ def connect_without_writes(path: Path) -> sqlite3.Connection:
     return connect_database(f"{path.as_uri()}?immutable=1")
 
 
-class _StoredDefinition(msgspec.Struct):
-    tasks: dict[str, TaskDefinition]
-
-
 class StoreReader:
     """Read access to a store. Each method sees one consistent, durable state and verifies what it returns."""
 
-    def __init__(
-        self, connection: sqlite3.Connection, location: str, format_version: int = schema.FORMAT_VERSION
-    ) -> None:
-        self._format_version = format_version
+    def __init__(self, connection: sqlite3.Connection, location: str) -> None:
         self._permutations: Permutations = {}
         self._connection = connection
         self._location = location
@@ -82,8 +78,7 @@ class StoreReader:
 
     def set_class_order(self, config: NodeConfig) -> None:
         """List and export labels in the order of the configured classes, which the store adopts at its next start."""
-        with self._begin_transaction() as manifest:
-            class_lists = manifest.class_lists or self._load_model_classes()
+        class_lists = self.load_manifest().class_lists
         self._permutations = {
             task: update_class_lists(class_lists.get(task, []), names)
             for task, names in get_class_names(config).items()
@@ -112,6 +107,17 @@ class StoreReader:
         """Return the ids of the selected samples, oldest first."""
         with self._begin_transaction():
             return [sample_id for (sample_id,) in self._select_samples("id", selection)]
+
+    def count_known_rows(self, keys: SampleKeys, batch: SampleBatch) -> int:
+        """Count the rows that have the id of a stored sample, or without ids the readings of one that was stored."""
+        if not isinstance(keys, Source):
+            return sum(map(set(self.load_sample_ids()).__contains__, keys))
+        table, layout, row_count = HistoryTable(self._connection), Layout(batch.inputs, {}, {}), 0
+        with self._begin_transaction() as manifest:
+            for sample in map(decode_sample, encode_samples(batch)):
+                rows = (layout.compute_fingerprint(sample, flag) for flag in {False, manifest.has_rounded_readings})
+                row_count += any(any(table.find_equal_samples(row, manifest.sensor_sets, None)) for row in rows)
+        return row_count
 
     def load_samples(self) -> SampleBatch:
         """Return all stored samples, oldest first and padded. A sensor or task that no sample has is absent."""
@@ -153,11 +159,12 @@ class StoreReader:
         return summaries
 
     def list_labelled_sequences(self, task: str) -> list[int]:
-        """Return the sequences of the samples with a label of `task`, oldest first. A few others may be among them."""
+        """Return the sequences of the samples with a label or a reading named `task`, oldest first."""
         with self._begin_transaction() as manifest:
             self._check_sample_count(manifest)
-            query = f"SELECT rowid FROM samples WHERE {schema.IS_STORED} AND instr(value, ?) ORDER BY rowid"
-            return [row[0] for row in self._connection.execute(query, (msgspec.msgpack.encode(task),))]
+            query = f"SELECT rowid, array_names FROM samples WHERE {schema.IS_STORED} ORDER BY rowid"
+            decode_names = cache(schema.decode_array_names)
+            return [sequence for sequence, names in self._connection.execute(query) if task in decode_names(names)]
 
     def load_stored_samples(self, sequences: Iterable[int]) -> list[StoredSample]:
         """Return the samples of `sequences`, which must be stored, in that order."""
@@ -171,16 +178,6 @@ class StoreReader:
             return configured_peers
         replaced_peers, peers = msgspec.msgpack.decode(override, type=tuple[tuple[Peer, ...], tuple[Peer, ...]])
         return peers if replaced_peers == configured_peers else configured_peers
-
-    def _load_model_classes(self) -> dict[str, list[ClassList]]:
-        """Return the classes of the last commit's model. Before format version 4, nothing else records their order."""
-        class_lists: dict[str, list[ClassList]] = {}
-        for row in self._connection.execute("SELECT key, checksum, value FROM records WHERE key = 'definition'"):
-            definition = msgspec.msgpack.decode(schema.verify_row("records", *row), type=_StoredDefinition)
-            for task, names in list_class_names(definition.tasks).items():
-                if names:
-                    update_class_lists(class_lists.setdefault(task, []), names)
-        return class_lists
 
     def _check_label_order(self, manifest: schema.Manifest) -> None:
         if manifest.pending_permutations:
@@ -219,22 +216,16 @@ class StoreReader:
 
     def _check_sample_count(self, manifest: schema.Manifest) -> None:
         row_count = self._connection.execute("SELECT count(*) FROM samples").fetchone()[0]
-        if self._format_version > 3:
-            row_count -= self._connection.execute("SELECT count(*) FROM pending_deletions").fetchone()[0]
+        row_count -= self._connection.execute("SELECT count(*) FROM pending_deletions").fetchone()[0]
         if row_count != manifest.sample_count:
             raise CorruptStorageError(f"table samples has {row_count} rows, expected {manifest.sample_count}")
 
     def _check_totals(self) -> None:
         """Verify the times of arrival and `pending_deletions`, which have no checksums of their own."""
-        if self._format_version > 3:
-            manifest = self._read_manifest()
-            totals = self._connection.execute(f"{schema.SELECT_TOTALS} WHERE {schema.IS_STORED}").fetchone()
-            if totals != (manifest.sample_count, manifest.sample_bytes, manifest.arrival_checksum_sum):
-                raise CorruptStorageError("table samples does not match the manifest")
-
-    def _read_manifest(self) -> schema.Manifest:
-        row = self._connection.execute("SELECT checksum, value FROM manifest").fetchone() or (None, None)
-        return msgspec.msgpack.decode(schema.verify_row("manifest", "", *row), type=schema.Manifest)
+        manifest = read_manifest(self._connection)
+        totals = self._connection.execute(f"{schema.SELECT_TOTALS} WHERE {schema.IS_STORED}").fetchone()
+        if totals != (manifest.sample_count, manifest.sample_bytes, manifest.arrival_checksum_sum):
+            raise CorruptStorageError("table samples does not match the manifest")
 
     @contextmanager
     def _begin_transaction(self, mode: str = "DEFERRED") -> Iterator[schema.Manifest]:
@@ -242,10 +233,28 @@ class StoreReader:
         with schema.translate_errors(self._location):
             self._connection.execute(f"BEGIN {mode}")
             try:
-                yield self._read_manifest()
+                yield read_manifest(self._connection)
                 self._connection.commit()
             finally:
                 self._connection.rollback()
+
+
+def read_manifest(connection: sqlite3.Connection) -> schema.Manifest:
+    """Return the verified manifest."""
+    row = connection.execute("SELECT checksum, value FROM manifest").fetchone() or (None, None)
+    return msgspec.msgpack.decode(schema.verify_row("manifest", "", *row), type=schema.Manifest)
+
+
+def write_manifest(connection: sqlite3.Connection, manifest: schema.Manifest) -> None:
+    """Replace the manifest."""
+    value = msgspec.msgpack.encode(manifest)
+    query = "REPLACE INTO manifest (rowid, checksum, value) VALUES (1, ?, ?)"
+    connection.execute(query, (schema.compute_checksum("", value), value))
+
+
+def refuse_migration(connection: sqlite3.Connection, manifest: schema.Manifest) -> None:
+    """The `Migration` of a caller that expects the current format."""
+    raise StorageError(f"the database of node {manifest.owner} needs a migration to format {schema.FORMAT_VERSION}")
 
 
 def describe_owner(config: NodeConfig) -> str:
@@ -263,10 +272,13 @@ def read_format_version(connection: sqlite3.Connection, location: str) -> int:
     return version
 
 
-def open_reader(data_directory: Path | str, config: NodeConfig | None = None) -> StoreReader:
+def open_reader(
+    data_directory: Path | str, config: NodeConfig | None = None, migrate: schema.Migration = refuse_migration
+) -> StoreReader:
     """Open a store read-only. Its node may be running, paused or stopped, and the directory need not be writable.
 
-    Raise `StorageError` if it has lost transactions, or belongs to another node than that of `config`.
+    Raise `StorageError` if it has lost transactions, or belongs to another node than that of `config`. A database of
+    another format stays unchanged: `migrate` converts a temporary copy.
     """
     path = Path(data_directory).resolve() / schema.DATABASE_FILENAME
     if not path.exists():
@@ -277,12 +289,15 @@ def open_reader(data_directory: Path | str, config: NodeConfig | None = None) ->
             connection = connect_database(f"{path.as_uri()}?mode=ro")
         else:
             connection = connect_without_writes(path)
-        format_version = read_format_version(connection, str(path))
-        for version, statement in schema.READ_ONLY_VIEWS.items():
-            if format_version <= version:
-                connection.execute(statement)
+        if read_format_version(connection, str(path)) != schema.FORMAT_VERSION:
+            with closing(connection) as original:
+                original.backup(connection := connect_database(""))
+            connection.execute("BEGIN")
+            migrate(connection, manifest := read_manifest(connection))
+            write_manifest(connection, manifest)
+            connection.commit()
     with ExitStack() as cleanup:
-        reader = cleanup.enter_context(StoreReader(connection, str(path), format_version))
+        reader = cleanup.enter_context(StoreReader(connection, str(path)))
         reader.check_manifest(watermark, config)
         if config is not None:
             reader.set_class_order(config)

@@ -1,22 +1,21 @@
-"""Decides whether each row of a batch is a new sample, or one that is or was stored, and stores what is new in it."""
+"""Stores what is new in rows whose keys are known: a whole sample, or the arrays that a stored one lacks.
+
+A deleted key stays deleted, whatever the row's content, unless the batch restores it. No row replaces a label.
+"""
 
 import sqlite3
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from enum import Enum, auto
-
-import msgspec
+from typing import NamedTuple
 
 from sheafmesh.storage import schema
-from sheafmesh.storage.class_changes import compute_permutation, permute_labels, resize_label
-from sheafmesh.storage.content_matching import ContentMatcher
+from sheafmesh.storage.class_changes import resize_label
 from sheafmesh.storage.errors import SampleConflictError
-from sheafmesh.storage.file_matching import SENT_ROW, UNIQUE_ROW, FileMatch
-from sheafmesh.storage.fingerprints import Fingerprint, Layout
-from sheafmesh.storage.legacy_classes import ClassMatcher
-from sheafmesh.storage.legacy_samples import TombstoneConverter
+from sheafmesh.storage.fingerprints import ClassNames, Fingerprint, Layout, hash_bytes
+from sheafmesh.storage.row_digests import find_digested_samples
 from sheafmesh.storage.sample_encoding import StoredArray, StoredSample, decode_sample, encode_samples
-from sheafmesh.storage.sample_history import Origin, SampleHistory, select_layout_hash
-from sheafmesh.storage.sample_ids import compute_digest, derive_alternative_id, list_decimal_spellings
+from sheafmesh.storage.sample_history import SampleHistory
+from sheafmesh.storage.sample_ids import list_spellings, parse_source_id
 from sheafmesh.storage.sample_writer import SampleWriter
 from sheafmesh.storage.types import SampleBatch
 
@@ -28,165 +27,131 @@ class Outcome(Enum):
     RESTORED = auto()  # At the position that it had before its deletion.
     EXTENDED = auto()
     DUPLICATE = auto()
+    SKIPPED = auto()  # Its key is new, and `equal_rows` declares it a copy.
     EVICTED_BEFORE = auto()
     DELETED_BEFORE = auto()
 
 
+class Row(NamedTuple):
+    """The row at index `number` of a batch. `fingerprints` are by the `is_rounded` of the history to compare with."""
+
+    number: int
+    value: bytes
+    sample: StoredSample
+    fingerprints: dict[bool, Fingerprint]
+
+    def is_repeat_of(self, history: SampleHistory) -> bool:
+        """Return whether the sample has had the row's content, in the arrays that both have."""
+        fingerprint = self.fingerprints[history.is_rounded]
+        return history.matches_readings(fingerprint) and not history.list_changed_tasks(fingerprint)
+
+
 class SampleInserter(SampleWriter):
-    """Inserts the rows of one batch, which has `layout`. `file_match` is that of a file without ids."""
+    """Inserts the rows of `batch`. `inserted_sequences` are those of the added and the restored samples, in order."""
 
     def __init__(
         self,
         connection: sqlite3.Connection,
         manifest: schema.Manifest,
-        layout: Layout,
-        arrival_time: float,
-        file_match: FileMatch | None,
+        batch: SampleBatch,
+        class_names: ClassNames,
+        arrival_time: float = 0.0,
+        restores_deleted: bool = False,
     ) -> None:
         super().__init__(connection, manifest)
-        self._layout = layout
+        self._batch = batch
+        self._layout = Layout(batch.inputs, {task: rows.shape[1] for task, rows in batch.labels.items()}, class_names)
         self._arrival_time = arrival_time
-        self._matcher = ContentMatcher(self._histories, layout, file_match.recording if file_match else None)
-        self._file_match = file_match
-        self._last_origin: Origin | None = None
-        self._first_orders = {
-            task: permutation
-            for task, (*_, classes) in manifest.class_lists.items()
-            if (permutation := compute_permutation(classes.keys, classes.first_keys))
-        }
-        first_keys = {task: manifest.class_lists[task][-1].first_keys for task in self._first_orders}
-        first_layout = Layout(layout.sensors, layout.label_sizes, {**layout.class_names, **first_keys})
-        self._converter = TombstoneConverter(connection, manifest, first_layout, arrival_time)
-        self._legacy_sequences: dict[int, int] = {}  # By row index.
+        self._restores_deleted = restores_deleted
+        # By a row's content, the equal samples that no row with that content has visited yet.
+        self._unpaired_samples: dict[int, Iterator[int]] = {}
+        self.inserted_sequences: list[int] = []
 
-    def match_legacy_classes(self, sample_ids: Sequence[str], batch: SampleBatch) -> None:
-        """Find the samples that an earlier release stored with unknown classes. It must precede `insert_sample`."""
-        matcher = ClassMatcher(self._histories, self._manifest, self._layout, self._converter)
-        self._legacy_sequences = matcher.match_rows(zip(sample_ids, encode_samples(batch), strict=True))
+    def iterate_rows(self) -> Iterator[Row]:
+        """Yield the rows of the batch."""
+        flags = sorted({False, self._manifest.has_rounded_readings})
+        for index, value in enumerate(encode_samples(self._batch)):
+            sample = decode_sample(value)
+            yield Row(index, value, sample, {flag: self._layout.compute_fingerprint(sample, flag) for flag in flags})
 
-    def insert_sample(
-        self, row_index: int, sample_id: str, value: bytes, restores_deleted: bool, earlier_value: bytes | None
-    ) -> Outcome:
-        """Add a sample unless it is or was stored. Raise `SampleConflictError` if `sample_id` names another one.
+    def insert_samples(self, sample_ids: Sequence[str]) -> Iterator[Outcome]:
+        """Insert each row under its id. Raise `SampleConflictError` if a stored sample has it with other content."""
+        for sample_id, row in zip(sample_ids, self.iterate_rows(), strict=True):
+            histories = self._histories.find_all(sample_id) or [
+                history
+                for spelling in list_spellings(sample_id, 1, self._manifest.id_formats)
+                for history in filter(row.is_repeat_of, self._histories.find_all(spelling))
+            ]
+            histories = histories or self._pair_with_unknown_id(sample_id, row)
+            yield self._insert_known_key(sample_id, row, histories) if histories else self._add_sample(sample_id, row)
 
-        `earlier_value` is the row with the batch's `earlier_labels`.
-        """
-        sample, layout_hash = decode_sample(value), select_layout_hash(sample_id, value, self._layout)
-        rows = {
-            flag: self._layout.compute_fingerprint(sample, flag) for flag in {False, self._manifest.has_rounded_ids}
-        }
-        sample_id, first_value = self._convert_tombstones(sample_id, value, layout_hash)
-        histories = self._histories.find_all(sample_id)
-        if row_index in self._legacy_sequences and not histories:
-            histories = [self._histories.load_history(self._legacy_sequences[row_index])]
-        elif self._file_match and layout_hash == self._layout.hash:
-            sample_id, histories = self._apply_match(self._file_match, row_index, sample_id, rows, histories)
-            if not histories and self._file_match.matches[row_index] == SENT_ROW:
-                return Outcome.DUPLICATE
-        elif not histories and layout_hash == self._layout.hash:
-            histories = list(filter(None, [self._matcher.find_history(sample_id, rows)]))
-        elif layout_hash is None and not any(
-            history.matches_readings(rows[history.is_rounded]) for history in histories
-        ):
-            candidates = self._converter.find_by_earlier_id(sample_id, first_value)
-            for spelling in list_decimal_spellings(sample_id, max_zero_count=1):
-                candidates += self._histories.find_all(spelling)
-            histories[:0] = [history for history in candidates if history.matches_row(rows[history.is_rounded])]
-        if earlier_value and not any(history.matches_row(rows[history.is_rounded]) for history in histories):
-            earlier_id, _ = self._convert_tombstones(sample_id, earlier_value, layout_hash)
-            histories = self._find_misread_samples(earlier_id, decode_sample(earlier_value), rows) or histories
-        is_id_taken = False
-        for history in histories:
-            self._remove_if_pending(history)
-            row = rows[history.is_rounded]
-            if history.id_hash is None:
-                if outcome := self._extend_sample(history, sample, row):
-                    return outcome
-                is_id_taken = True
-            elif history.matches_row(row):
-                if restores_deleted and not history.eviction_index and not is_id_taken:
-                    return self._restore_sample(history, sample_id, value, row)
-                self._remember_row(history, row)
-                return Outcome.EVICTED_BEFORE if history.eviction_index else Outcome.DELETED_BEFORE
-        if is_id_taken:
-            raise SampleConflictError(row_index, sample_id)
-        for history in histories:
-            if not history.eviction_index and history.matches_readings(rows[history.is_rounded]):
-                history.arrival_time = self._arrival_time  # Of the corrected content.
-                return self._restore_sample(history, sample_id, value, rows[history.is_rounded])
+    def _pair_with_unknown_id(self, sample_id: str, row: Row) -> list[SampleHistory]:
+        """Return a new alias of the first equal sample that has `has_unknown_id`, if there is one."""
+        if self._manifest.has_unknown_ids and sample_id.removeprefix("-").isdecimal():
+            sequences = find_digested_samples(self._histories, self._manifest, row.sample)
+            for sequence in self._unpaired_samples.setdefault(hash_bytes(row.value), sequences):
+                if (history := self._histories.load_history(sequence)).has_unknown_id and row.is_repeat_of(history):
+                    history.has_unknown_id = False
+                    self._histories.save_history(history)
+                    return [self._add_alias(sample_id, row, history)]
+        return []
+
+    def _add_alias(self, sample_id: str, row: Row, original: SampleHistory | None) -> SampleHistory:
+        alias = self._create_history(sample_id)
+        alias.is_alias, alias.original_sequence = True, original.sequence if original else None
+        alias.add_row(row.fingerprints[False])
+        alias.mark_removed(sample_id, self._manifest.evicted_sample_count + 1)  # It expires like the next eviction.
+        self._histories.save_history(alias)
+        return alias
+
+    def _insert_known_key(self, sample_id: str, row: Row, histories: Sequence[SampleHistory]) -> Outcome:
+        """`histories` are the samples that have had the key, the current one first."""
+        history = histories[0]
+        self._remove_if_pending(history)
+        fingerprint, is_repeat = row.fingerprints[history.is_rounded], row.is_repeat_of(history)
+        if history.id_hash is None:
+            if outcome := self._extend_sample(history, row.sample, fingerprint):
+                return outcome
+            if (earlier := next(filter(row.is_repeat_of, histories[1:]), None)) is None:
+                raise SampleConflictError(row.number, sample_id)
+            return Outcome.EVICTED_BEFORE if earlier.eviction_index else Outcome.DELETED_BEFORE
+        if not history.eviction_index and self._restores_deleted:
+            return self._restore_sample(history, sample_id, row.value, fingerprint)
+        if is_repeat:
+            self._remember_row(history, fingerprint)
+        if not history.eviction_index:
+            return Outcome.DELETED_BEFORE
+        if history.is_alias and is_repeat:
+            return self._follow_alias(history, sample_id, row)
+        # The id of an evicted sample is free for other content.
+        return Outcome.EVICTED_BEFORE if any(map(row.is_repeat_of, histories)) else self._add_sample(sample_id, row)
+
+    def _follow_alias(self, alias: SampleHistory, sample_id: str, row: Row) -> Outcome:
+        """Apply `row` to the sample of which it is a copy."""
+        if alias.original_sequence is None or not self._histories.has_history(alias.original_sequence):
+            return Outcome.DUPLICATE
+        original = self._histories.load_history(alias.original_sequence)
+        if not row.is_repeat_of(original):
+            return Outcome.DUPLICATE
+        self._remove_if_pending(original)
+        id_hash = original.id_hash
+        outcome = self._insert_known_key(sample_id, row, [original])
+        if outcome == Outcome.RESTORED:  # Only a hash remained of its id, so the sample and the alias swap theirs.
+            alias.id_hash, alias.eviction_index = id_hash, self._manifest.evicted_sample_count + 1
+            self._histories.save_history(alias)
+        return outcome
+
+    def _create_history(self, sample_id: str) -> SampleHistory:
         self._manifest.last_sequence += 1
-        history = SampleHistory(self._manifest.last_sequence, self._arrival_time, layout_hash)
-        history.add_row(rows[False])
-        if self._file_match and layout_hash == self._layout.hash:
-            self._append_to_recording(history, self._file_match, self._file_match.rows[row_index])
-        self._insert_row(history, sample_id, value)
+        return SampleHistory(self._manifest.last_sequence, self._arrival_time, parse_source_id(sample_id))
+
+    def _add_sample(self, sample_id: str, row: Row) -> Outcome:
+        history = self._create_history(sample_id)
+        history.add_row(row.fingerprints[False])
+        self._histories.index_readings(history, self._manifest.sensor_sets)
+        self._insert_row(history, sample_id, row.value)
+        self.inserted_sequences.append(history.sequence)
         return Outcome.ADDED
-
-    def _append_to_recording(self, history: SampleHistory, file: FileMatch, row: int) -> None:
-        """Set the origin of a new sample. An unused position precedes a file's first row, which continues no run."""
-        last = self._last_origin or self._histories.load_recording_end(file.recording)
-        position = last.position + 1 + (row == 0 and last.position >= 0)
-        segment_start = last.segment_start if row else position
-        history.origin = Origin(file.recording, position, file.file_hash, file.content_hash, row, segment_start)
-        self._last_origin = history.origin
-        self._histories.save_recording_end(file.recording, history.sequence)
-
-    def _convert_tombstones(self, sample_id: str, value: bytes, layout_hash: int | None) -> tuple[str, bytes]:
-        """Convert those of a row. Return its id and its value, both for the first order of each task's classes."""
-        if self._first_orders:
-            value = msgspec.msgpack.encode(permute_labels(decode_sample(value), self._first_orders))
-        if layout_hash == self._layout.hash:
-            sample_id = f"{compute_digest(value)}-{sample_id.partition('-')[2]}"
-        for converted in self._converter.convert_tombstones(sample_id, value):
-            self._matcher.update_history(converted)
-        return sample_id, value
-
-    def _find_misread_samples(
-        self, sample_id: str, earlier_sample: StoredSample, rows: dict[bool, Fingerprint]
-    ) -> list[SampleHistory]:
-        """Return the samples that arrived as `earlier_sample`, and record that the row's labels are theirs too."""
-        if earlier_sample.labels.keys() != {task for task, label in rows[False].labels.items() if label.size}:
-            return []
-        histories = [
-            history
-            for history in self._histories.find_all(sample_id)
-            if history.matches_row(self._layout.compute_fingerprint(earlier_sample, history.is_rounded))
-        ]
-        for history in histories:
-            self._remember_row(history, rows[history.is_rounded])
-        return histories
-
-    def _apply_match(
-        self,
-        file: FileMatch,
-        row_index: int,
-        sample_id: str,
-        rows: dict[bool, Fingerprint],
-        owners: list[SampleHistory],
-    ) -> tuple[str, list[SampleHistory]]:
-        """Return the id and the samples of a row. `owners` are those that have or had `sample_id`."""
-        match = file.matches[row_index]
-        if match > 0 and self._histories.has_history(match):
-            history = self._histories.load_history(match)
-            # `match_legacy_classes` may have found since that its class is another.
-            if not history.is_legacy or not history.list_changed_tasks(rows[history.is_rounded]):
-                return sample_id, [history]
-        if owners and match == UNIQUE_ROW:
-            return sample_id, owners
-
-        def is_unmatched_repeat(history: SampleHistory) -> bool:
-            """Return whether the sample is the row's, although `match_file` could not know that."""
-            is_new = history.sequence > file.last_sequence
-            if history.origin is None:
-                return is_new or history.is_corrected()
-            is_other_recording = bool(owners) and history.origin.recording != file.recording
-            return history.origin.file_hash == file.file_hash or (is_new and not is_other_recording)
-
-        candidates = owners or filter(None, [self._matcher.find_history(sample_id, rows)])
-        if (histories := list(filter(is_unmatched_repeat, candidates))) or not owners:
-            return sample_id, histories
-        alternative_id = derive_alternative_id(sample_id, file.file_hash)
-        return alternative_id, self._histories.find_all(alternative_id)
 
     def _extend_sample(self, history: SampleHistory, sample: StoredSample, row: Fingerprint) -> Outcome | None:
         """Add the arrays of `sample` that the stored one never had. Return None if it is another sample."""
@@ -194,6 +159,9 @@ class SampleInserter(SampleWriter):
         stored = decode_sample(stored_value)
         if not history.matches_readings(row) or not stored.labels.keys().isdisjoint(history.list_changed_tasks(row)):
             return None
+        sensors = {name for name, reading_hash in history.inputs.items() if reading_hash}
+        if not history.source_id and sensors and sample.inputs and sensors.isdisjoint(sample.inputs):
+            return None  # One equal label does not show that an id is not reused. All labels of a source do.
         inputs = {name: array for name, array in sample.inputs.items() if name not in stored.inputs}
         other_labels = {task: label for task, label in sample.labels.items() if label != stored.labels.get(task)}
         labels = {
@@ -229,10 +197,16 @@ class SampleInserter(SampleWriter):
         for task in {*history.list_changed_tasks(row), *(history.corrections.keys() & row.labels.keys())}:
             history.corrections.setdefault(task, []).append(row.labels[task])
         self._remember_row(history, row)
-        self._insert_row(history, history.derived_id or sample_id, value)
+        self._insert_row(history, sample_id, value)
+        self.inserted_sequences.append(history.sequence)
         return Outcome.RESTORED
 
     def _remember_row(self, history: SampleHistory, row: Fingerprint) -> None:
-        if history.add_row(row):
-            self._histories.save_history(history)
-            self._matcher.update_history(history)
+        old_inputs = dict(history.inputs)
+        if not history.add_row(row):
+            return
+        self._histories.save_history(history)
+        if history.inputs != old_inputs and not history.is_alias:
+            self._histories.unindex_readings(history, old_inputs)
+            self._histories.index_readings(history, self._manifest.sensor_sets)
+            self._manifest.unhashed_deletion_count -= not old_inputs and not history.eviction_index

@@ -100,11 +100,9 @@ class SampleWriter:
         return evicted_count
 
     def _insert_row(self, history: SampleHistory, sample_id: str, value: bytes) -> None:
-        self._execute(
-            "INSERT INTO samples (rowid, id, checksum, value, arrival_time) VALUES (?, ?, ?, ?, ?)",
-            (history.sequence, sample_id, schema.compute_checksum(sample_id, value), value, history.arrival_time),
-        )
-        history.id_hash = history.derived_id = None
+        names, checksum = schema.encode_array_names(decode_sample(value)), schema.compute_checksum(sample_id, value)
+        self._execute(schema.INSERT_SAMPLE, (history.sequence, sample_id, history.arrival_time, names, checksum, value))
+        history.id_hash = None
         self._histories.save_history(history)
         self._count_sample(history, len(value), sign=1)
         self._min_sequence = min(self._min_sequence, history.sequence)
@@ -112,8 +110,8 @@ class SampleWriter:
     def _replace_row(self, sequence: int, sample_id: str, old_value: bytes, sample: StoredSample) -> None:
         value = msgspec.msgpack.encode(sample)
         self._execute(
-            "UPDATE samples SET checksum = ?, value = ? WHERE rowid = ?",
-            (schema.compute_checksum(sample_id, value), value, sequence),
+            "UPDATE samples SET array_names = ?, checksum = ?, value = ? WHERE rowid = ?",
+            (schema.encode_array_names(sample), schema.compute_checksum(sample_id, value), value, sequence),
         )
         self._manifest.sample_bytes += len(value) - len(old_value)
 

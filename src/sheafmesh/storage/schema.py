@@ -1,61 +1,48 @@
-"""The database format: tables, migrations and checksums."""
+"""The database format: tables and checksums."""
 
 import sqlite3
 import zlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 import msgspec
 
 from sheafmesh.storage.errors import CorruptStorageError, StorageError, StorageFullError, select_error_type
-from sheafmesh.storage.types import ClassList, SampleLayout
+from sheafmesh.storage.sample_encoding import StoredSample
+from sheafmesh.storage.types import ClassList
 
 DATABASE_FILENAME = "node.sqlite"
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 APPLICATION_ID = 0x53484D31
 # Each transaction rewrites a few partly changed pages; this size writes 15% less than 4096 (journal/storage.md).
 PAGE_BYTES = 2048
 
-# A new database is created in version 1 and migrated, so that new and upgraded ones have the same tables.
 # Queries say `rowid`, which `sequence` names, because a damaged schema could silently make the two differ.
-# Checksums precede the large columns, so that summing them reads no overflow pages.
+# The large column of a table is its last, so that a query of the others reads no overflow pages.
+CREATE_SAMPLE_TABLES = """
+CREATE TABLE samples (sequence INTEGER PRIMARY KEY, id TEXT NOT NULL UNIQUE, arrival_time REAL NOT NULL,
+                      array_names BLOB NOT NULL, checksum INTEGER NOT NULL, value BLOB NOT NULL);
+CREATE TABLE pending_deletions (sequence INTEGER PRIMARY KEY);
+CREATE TABLE histories (sequence INTEGER PRIMARY KEY, id_hash INTEGER, eviction_index INTEGER,
+                        checksum INTEGER NOT NULL, value BLOB NOT NULL);
+CREATE INDEX histories_by_id ON histories (id_hash) WHERE id_hash IS NOT NULL;
+CREATE INDEX histories_by_age ON histories (eviction_index) WHERE eviction_index IS NOT NULL;
+CREATE TABLE readings (key INTEGER, source_id INTEGER, sequence INTEGER,
+                       PRIMARY KEY (key, source_id, sequence)) WITHOUT ROWID;
+CREATE TABLE sources (name_hash INTEGER PRIMARY KEY, last_sequence INTEGER NOT NULL, checksum INTEGER NOT NULL,
+                      value BLOB NOT NULL);
+CREATE INDEX sources_by_age ON sources (last_sequence);
+"""
 CREATE_TABLES = f"""
 PRAGMA page_size = {PAGE_BYTES};
 PRAGMA application_id = {APPLICATION_ID};
-PRAGMA user_version = 1;
+PRAGMA user_version = {FORMAT_VERSION};
 CREATE TABLE manifest (checksum INTEGER NOT NULL, value BLOB NOT NULL);
 CREATE TABLE records (key TEXT PRIMARY KEY, checksum INTEGER NOT NULL, value BLOB NOT NULL);
 CREATE TABLE applied_updates (commit_index INTEGER PRIMARY KEY, checksum INTEGER NOT NULL, value BLOB NOT NULL);
-CREATE TABLE samples (sequence INTEGER PRIMARY KEY, id TEXT NOT NULL UNIQUE, checksum INTEGER NOT NULL,
-                      value BLOB NOT NULL);
+{CREATE_SAMPLE_TABLES}
 """
-# By the version that they start from. All run in one transaction and rewrite no row: older samples remain valid.
-MIGRATIONS = {
-    1: (
-        "ALTER TABLE samples ADD COLUMN arrival_time REAL NOT NULL DEFAULT 0",
-        "CREATE TABLE tombstones (id_hash INTEGER, content_hash INTEGER, eviction_index INTEGER, "
-        "PRIMARY KEY (id_hash, content_hash)) WITHOUT ROWID",
-        "CREATE INDEX tombstones_by_age ON tombstones (eviction_index) WHERE eviction_index IS NOT NULL",
-    ),
-    2: ("CREATE TABLE pending_deletions (sequence INTEGER PRIMARY KEY)", "PRAGMA user_version = 3"),
-    # Every column that a lookup uses is also in an index, which `PRAGMA integrity_check` compares with its table.
-    3: (
-        "CREATE TABLE histories (sequence INTEGER PRIMARY KEY, id_hash INTEGER, eviction_index INTEGER, "
-        "checksum INTEGER NOT NULL, value BLOB NOT NULL)",
-        "CREATE INDEX histories_by_id ON histories (id_hash) WHERE id_hash IS NOT NULL",
-        "CREATE INDEX histories_by_age ON histories (eviction_index) WHERE eviction_index IS NOT NULL",
-        "CREATE TABLE reading_hashes (sequence INTEGER, reading_hash INTEGER, layout_hash INTEGER NOT NULL, "
-        "PRIMARY KEY (sequence, reading_hash)) WITHOUT ROWID",
-        "CREATE INDEX reading_hashes_by_hash ON reading_hashes (reading_hash, layout_hash)",
-        "CREATE INDEX tombstones_by_content ON tombstones (content_hash)",
-        "PRAGMA user_version = 4",
-    ),
-}
-# By the version that they start from, the views with which a read-only connection queries it as the next one.
-READ_ONLY_VIEWS = {
-    1: "CREATE TEMP VIEW samples AS SELECT rowid AS rowid, *, 0.0 AS arrival_time FROM main.samples",
-    2: "CREATE TEMP VIEW pending_deletions AS SELECT 0 AS rowid WHERE 0",
-}
+INSERT_SAMPLE = "INSERT INTO samples (rowid, id, arrival_time, array_names, checksum, value) VALUES (?, ?, ?, ?, ?, ?)"
 # The condition that a row of `samples` is not deleted.
 IS_STORED = "rowid NOT IN (SELECT rowid FROM pending_deletions)"
 _ARRIVAL_MODULUS = 2**31 - 1
@@ -78,13 +65,15 @@ class Manifest(msgspec.Struct):
     sample_bytes: int = 0
     evicted_sample_count: int = 0
     peer_override: bytes | None = None
-    has_rounded_ids: bool = False  # Version 1 stored samples here, and derived ids from their float32 values.
-    sample_layouts: list[SampleLayout] = []  # With `legacy_label_sizes`, of the samples of versions 1 to 3.
-    legacy_label_sizes: dict[str, int] = {}
-    other_legacy_label_sizes: list[dict[str, int]] = []  # Of samples from before a change of a task.
-    legacy_id_formats: tuple[str, ...] = ()  # As in `legacy_ids.py`.
-    legacy_array_names: tuple[str, ...] = ()  # Those that a row needs to reproduce the hash in a tombstone.
-    needs_vacuum: bool = False  # An earlier release has removed samples without `secure_delete`.
+    sensor_sets: list[tuple[str, ...]] = []  # Each combination of readings that a sample has had.
+    has_rounded_readings: bool = False  # Some histories have `is_rounded`.
+    has_unknown_ids: bool = False  # Some histories have `has_unknown_id`.
+    id_formats: tuple[str, ...] = ()  # Format strings that give other spellings under which ids are stored.
+    # For `row_digests.py`: the deleted samples without reading hashes, and the arrays that their ids may digest.
+    unhashed_deletion_count: int = 0
+    digest_layouts: list[tuple[str, ...]] = []
+    digest_label_sizes: dict[str, list[int]] = {}
+    needs_vacuum: bool = False  # Free pages may hold samples that were removed without `secure_delete`.
     withdrawn_sample_count: int = 0  # Of all deletions and relabellings so far. All reactions to them follow from it.
     erased_sample_count: int = 0  # Of the withdrawn samples, those of which the database's files hold no old copy.
     # Whether saved models may hold sketches of withdrawn samples. None if version 3 recorded that in a file.
@@ -121,6 +110,23 @@ class Manifest(msgspec.Struct):
                 self.pin_refitted_round = None
 
 
+# Converts a database of another format version, inside a transaction that then stores the manifest.
+Migration = Callable[[sqlite3.Connection, Manifest], None]
+
+
+def encode_array_names(sample: StoredSample) -> bytes:
+    """Return the column `array_names`: the sample's sensors and tasks, and a checksum of them."""
+    names = msgspec.msgpack.encode([*sample.inputs, *sample.labels])
+    return names + compute_checksum("", names).to_bytes(4)
+
+
+def decode_array_names(column: object) -> list[str]:
+    """Return the verified names in a result of `encode_array_names`."""
+    if not isinstance(column, bytes) or compute_checksum("", column[:-4]).to_bytes(4) != column[-4:]:
+        raise CorruptStorageError("checksum mismatch in table samples, column array_names")
+    return msgspec.msgpack.decode(column[:-4], type=list[str])
+
+
 def compute_arrival_checksum(sequence: int, arrival_time: float) -> int:
     """Return the checksum of a sample's rowid and time of arrival, which SQLite can also compute."""
     return (sequence + int(abs(arrival_time) * 1e6)) % _ARRIVAL_MODULUS
@@ -143,11 +149,6 @@ def load_sample_row(connection: sqlite3.Connection, sequence: int) -> tuple[str,
     row = connection.execute("SELECT id, checksum, value FROM samples WHERE rowid = ?", (int(sequence),)).fetchone()
     value = verify_row("samples", *(row or (sequence, None, None)))
     return row[0], value
-
-
-def has_tombstones(connection: sqlite3.Connection) -> bool:
-    """Return whether format version 2 or 3 has removed or relabelled a sample."""
-    return connection.execute("SELECT 1 FROM tombstones LIMIT 1").fetchone() is not None
 
 
 @contextmanager

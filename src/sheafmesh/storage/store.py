@@ -13,21 +13,22 @@ from dataclasses import replace
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
 from sheafmesh.config import Peer, StorageSettings
 from sheafmesh.storage import schema
 from sheafmesh.storage.class_changes import update_class_lists
 from sheafmesh.storage.errors import StorageError
-from sheafmesh.storage.file_matching import FileMatch, HistoryPage, match_file
-from sheafmesh.storage.fingerprints import ClassNames, Layout
-from sheafmesh.storage.legacy_samples import has_unconverted_deletions, migrate_samples
-from sheafmesh.storage.reader import StoreReader
+from sheafmesh.storage.fingerprints import ClassNames
+from sheafmesh.storage.reader import StoreReader, write_manifest
 from sheafmesh.storage.reserve import ResultT
-from sheafmesh.storage.sample_encoding import encode_labels, encode_samples
-from sheafmesh.storage.sample_history import HistoryQuery, HistoryTable
-from sheafmesh.storage.sample_inserter import Outcome, SampleInserter
+from sheafmesh.storage.sample_encoding import encode_labels
+from sheafmesh.storage.sample_history import HistoryTable
+from sheafmesh.storage.sample_inserter import Outcome
 from sheafmesh.storage.sample_writer import SampleWriter
-from sheafmesh.storage.types import Commit, FloatArray, SampleBatch, SampleLayout, SampleSelection
+from sheafmesh.storage.source_inserter import SourceInserter
+from sheafmesh.storage.sources import RowComparison, SampleKeys, Source, resolve_source
+from sheafmesh.storage.types import Commit, FloatArray, SampleBatch, SampleSelection
 
 RETAINED_COMMIT_COUNT = 1024
 
@@ -41,6 +42,7 @@ class SampleReceipt(NamedTuple):
     added: SampleBatch
     extended_count: int
     duplicate_count: int
+    skipped_count: int
     previously_evicted_count: int
     previously_deleted_count: int
     evicted_count: int
@@ -96,43 +98,40 @@ class Store(StoreReader):
 
     def add_samples(
         self,
-        sample_ids: Sequence[str],
+        keys: SampleKeys,
         batch: SampleBatch,
         settings: StorageSettings | None = None,
         arrival_time: float = 0.0,
         restores_deleted: bool = False,
         evicts_added: bool = False,
-        file_match: FileMatch | None = None,
     ) -> SampleReceipt:
         """Store all rows of `batch` or none. Rows that are stored, or were evicted or deleted, are skipped.
 
         A stored sample gains the arrays that it lacks. A batch whose new rows alone exceed the limit is refused, unless
-        `evicts_added` lets `evict_oldest` remove its first rows too. A part of a file without ids has its `file_match`.
+        `evicts_added` lets `evict_oldest` remove its first rows too. A part of a file needs a resolved source.
         """
-        if len(sample_ids) != len(batch):
-            raise ValueError(f"got {len(sample_ids)} sample ids for {len(batch)} rows")
+        if isinstance(keys, Source):
+            keys = self.resolve_source(keys, batch) if len(batch) else []
+        elif len(keys) != len(batch):
+            raise ValueError(f"got {len(keys)} sample ids for {len(batch)} rows")
         settings = settings or StorageSettings()
-        file_match = file_match or match_file(sample_ids, batch, self.find_histories, restores_deleted)
-        layout = Layout(batch.inputs, {task: rows.shape[1] for task, rows in batch.labels.items()}, self._class_names)
         with self._begin_write() as manifest:
-            inserter = SampleInserter(self._connection, manifest, layout, arrival_time, file_match)
-            inserter.match_legacy_classes(sample_ids, batch)
-            outcomes, added_rows, evicted_count = [], [], 0
-            earlier_values = encode_samples(SampleBatch(batch.inputs, {**batch.labels, **batch.earlier_labels}))
-            for row_index, (sample_id, value) in enumerate(zip(sample_ids, encode_samples(batch), strict=True)):
+            inserter = SourceInserter(
+                self._connection, manifest, batch, self._class_names, arrival_time, restores_deleted
+            )
+            outcomes, added_rows, evicted_count = list[Outcome](), [], 0
+            for outcome in inserter.insert_rows(keys) if isinstance(keys, Source) else inserter.insert_samples(keys):
                 if self._is_stopping:
                     raise StorageError("the node is stopping")
-                earlier_value = next(earlier_values) if batch.earlier_labels else None
-                outcomes.append(inserter.insert_sample(row_index, sample_id, value, restores_deleted, earlier_value))
-                if outcomes[-1] in (Outcome.ADDED, Outcome.RESTORED):
-                    added_rows.append(row_index)
-                if outcomes[-1] in (Outcome.ADDED, Outcome.RESTORED, Outcome.EXTENDED):
+                if outcome in (Outcome.ADDED, Outcome.RESTORED):
+                    added_rows.append(len(outcomes))
+                if outcome in (Outcome.ADDED, Outcome.RESTORED, Outcome.EXTENDED):
                     evicted_count += inserter.enforce_limit(settings, 1 if evicts_added else len(added_rows))
-            # The origin of an added last row records the same.
-            if file_match and file_match.row_count - 1 in file_match.rows and outcomes[-1] != Outcome.ADDED:
-                HistoryTable(self._connection).mark_file_sent(file_match.content_hash, manifest.last_sequence)
+                outcomes.append(outcome)
+        added = batch if len(added_rows) == len(batch) else batch.select_rows(added_rows)
         return SampleReceipt(
-            added=batch if len(added_rows) == len(batch) else batch.select_rows(added_rows),
+            added=replace(added, sequences=np.array(inserter.inserted_sequences, np.int64)),
+            skipped_count=outcomes.count(Outcome.SKIPPED),
             extended_count=outcomes.count(Outcome.EXTENDED),
             duplicate_count=outcomes.count(Outcome.DUPLICATE),
             previously_evicted_count=outcomes.count(Outcome.EVICTED_BEFORE),
@@ -142,23 +141,16 @@ class Store(StoreReader):
             needs_reload=Outcome.EXTENDED in outcomes or Outcome.RESTORED in outcomes,
         )
 
-    def find_histories(self, query: HistoryQuery) -> HistoryPage:
-        """Return a page of the samples that `query` selects, for `match_file`."""
+    def compare_rows(self, source: Source, batch: SampleBatch) -> RowComparison:
+        """Compare a part of a file without ids with the known samples, for `sources.resolve_source`."""
         with self._begin_transaction() as manifest:
-            table = HistoryTable(self._connection)
-            histories = table.find_page(query)
-            recordings = {history.origin.recording for history in histories if history.origin}
-            has_legacy = any(history.is_legacy for history in histories)
-            return HistoryPage(
-                histories,
-                list(map(table.count_samples, query.counted_keys)),
-                {recording: table.load_recording_end(recording).position + 1 for recording in recordings},
-                manifest.last_sequence,
-                dict(self._class_names),
-                manifest.has_rounded_ids,
-                schema.has_tombstones(self._connection),
-                manifest.legacy_array_names if has_legacy and has_unconverted_deletions(self._connection) else (),
-            )
+            return SourceInserter(self._connection, manifest, batch, self._class_names).compare_rows(source)
+
+    def resolve_source(self, source: Source, batch: SampleBatch) -> Source:
+        """Return the source of the whole file `batch` with its `source_id`, or raise `AmbiguousSampleError`."""
+        if source.source_id is not None:
+            return source
+        return resolve_source(source, len(batch), {0: self.compare_rows(source, batch)})
 
     def delete_samples(self, selection: SampleSelection) -> int:
         """Delete the selected samples, and return their number."""
@@ -255,50 +247,8 @@ class Store(StoreReader):
 
     def _create_tables(self) -> None:
         self._connection.executescript(schema.CREATE_TABLES)
-        self._write_manifest(schema.Manifest(owner=""))
-        self._migrate_tables(1, (), self._class_names)
-
-    def _migrate_tables(self, format_version: int, configured_names: Sequence[str], class_names: ClassNames) -> None:
-        """Bring a database to `FORMAT_VERSION`, in one transaction. `configured_names` are the sensors and tasks."""
-        with self._begin_write() as manifest:
-            for version in range(format_version, schema.FORMAT_VERSION):
-                for statement in schema.MIGRATIONS[version]:
-                    self._connection.execute(statement)
-            manifest.has_rounded_ids |= format_version == 1 and manifest.sample_count > 0
-            if format_version < 3:
-                has_tombstones = schema.has_tombstones(self._connection)
-                manifest.needs_vacuum = has_tombstones or manifest.evicted_sample_count > 0
-                # Removed samples no longer show their layout, which is most likely the configured one.
-                manifest.sample_layouts = [SampleLayout(tuple(sorted(configured_names)))] if has_tombstones else []
-            query = "SELECT count(*) FROM tombstones WHERE eviction_index IS NULL"
-            (tombstone_count,) = self._connection.execute(query).fetchone()
-            manifest.class_lists = self._load_model_classes()
-            class_keys: dict[str, tuple[str, ...]] = dict.fromkeys(class_names, ())
-            for task, (model_classes,) in manifest.class_lists.items():
-                if len(class_names.get(task, ())) not in (0, len(model_classes.keys)):  # Changed after the last commit.
-                    update_class_lists(class_lists := [model_classes], class_names[task])
-                    class_keys[task] = class_lists[-1].keys
-            migrate_samples(self._connection, manifest, format_version, class_keys)
-            totals = self._connection.execute(f"{schema.SELECT_TOTALS} WHERE {schema.IS_STORED}").fetchone()
-            # Version 3 counted the samples in `pending_deletions` as stored.
-            (pending_count,) = self._connection.execute("SELECT count(*) FROM pending_deletions").fetchone()
-            manifest.sample_count -= pending_count
-            self._check_sample_count(manifest)
-            _, manifest.sample_bytes, manifest.arrival_checksum_sum = totals
-            manifest.has_stale_sketches = None if manifest.withdrawn_sample_count else False
-            if manifest.withdrawn_sample_count:  # Any pinned model may be from before a withdrawal.
-                manifest.first_refitted_round = manifest.pin_refitted_round = None
-            else:  # Version 2 did not count them, and its models have no sketches.
-                manifest.withdrawn_sample_count = manifest.erased_sample_count = tombstone_count
-            manifest.fitted_withdrawn_count = manifest.withdrawn_sample_count
-            manifest.count_withdrawals(pending_count, min_sequence=0)
-
-    def _write_manifest(self, manifest: schema.Manifest) -> None:
-        value = msgspec.msgpack.encode(manifest)
-        self._connection.execute(
-            "REPLACE INTO manifest (rowid, checksum, value) VALUES (1, ?, ?)",
-            (schema.compute_checksum("", value), value),
-        )
+        self.manifest = schema.Manifest(owner="", transaction_count=1, has_stale_sketches=False)
+        write_manifest(self._connection, self.manifest)
 
     @contextmanager
     def _begin_write(self) -> Iterator[schema.Manifest]:
@@ -306,7 +256,7 @@ class Store(StoreReader):
         with self._begin_transaction("IMMEDIATE") as manifest:
             yield manifest
             manifest.transaction_count += 1
-            self._write_manifest(manifest)
+            write_manifest(self._connection, manifest)
             self._commit_write(manifest)
 
     def _commit_write(self, manifest: schema.Manifest) -> None:

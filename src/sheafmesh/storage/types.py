@@ -1,7 +1,7 @@
 """The values that a node stores."""
 
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -18,15 +18,16 @@ class SampleBatch:
 
     `inputs[sensor]` is (rows, *input_shape). `labels[task]` has the task's stored form. A batch with `is_replacement`
     holds all of a node's samples, and takes the place of those that it was given before. Its
-    `withdrawn_count` is the store's `withdrawn_sample_count`. `earlier_labels` are those that another setting of a task
-    gave the same rows, which may be stored with them.
+    `withdrawn_count` is the store's `withdrawn_sample_count`.
+
+    `sequences` are the rows' arrival numbers, if they come from a store. They ascend, and none is ever reused.
     """
 
     inputs: Mapping[str, Readings]
     labels: Mapping[str, FloatArray]
     is_replacement: bool = False
     withdrawn_count: int = 0
-    earlier_labels: Mapping[str, FloatArray] = field(default_factory=dict)
+    sequences: NDArray[np.int64] | None = None
 
     def __len__(self) -> int:
         return max((len(array) for array in self.inputs.values()), default=0)
@@ -41,15 +42,8 @@ class SampleBatch:
         return SampleBatch(
             {sensor: array[rows] for sensor, array in self.inputs.items()},
             {task: array[rows] for task, array in self.labels.items()},
-            earlier_labels={task: array[rows] for task, array in self.earlier_labels.items()},
+            sequences=None if self.sequences is None else self.sequences[rows],
         )
-
-
-class SampleLayout(NamedTuple):
-    """The arrays with which format versions 1 to 3 stored rows. Version 1 rounded them to float32."""
-
-    array_names: tuple[str, ...]
-    is_rounded: bool = False
 
 
 class ClassList(NamedTuple):
@@ -71,7 +65,7 @@ class SampleSelection:
 
 
 class SampleSummary(NamedTuple):
-    """A stored sample without its readings. `arrival_time` is 0 if format version 1 stored it."""
+    """A stored sample without its readings. `arrival_time` is 0 if it is unknown."""
 
     id: str
     arrival_time: float

@@ -17,13 +17,13 @@ from sheafmesh.config import InputError, NodeConfig, validate_node_config
 from sheafmesh.data.factories import import_user_modules
 from sheafmesh.mesh.identity import Identity
 from sheafmesh.mesh.paths import LINK_TIMEOUT_ROUNDS
+from sheafmesh.migrations.database import open_store
 from sheafmesh.runtime.daemon.descriptors import reserve_descriptors
 from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.daemon.udp import DatagramSocket
 from sheafmesh.runtime.http.listener import MAX_CONNECTIONS
 from sheafmesh.runtime.http.server import serve_http
 from sheafmesh.runtime.keys import load_identity, load_node_token
-from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import StorageError
 
 logger = logging.getLogger(__name__)
@@ -65,7 +65,7 @@ def _bound_exit_time() -> None:
 
 async def _serve_node(config: NodeConfig, identity: Identity, token: str | None) -> None:
     async with AsyncExitStack() as resources:
-        store = resources.enter_context(DiskStore(config))
+        store = resources.enter_context(open_store(config))
         link_timeout_seconds = LINK_TIMEOUT_ROUNDS * config.fleet.round_seconds
         udp_socket = resources.enter_context(closing(DatagramSocket(config.listen_address, link_timeout_seconds)))
         driver = resources.enter_context(closing(NodeDriver(config, identity, store, udp_socket)))

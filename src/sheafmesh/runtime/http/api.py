@@ -71,7 +71,7 @@ def build_application(driver: NodeDriver, service: PredictionService, guard: Req
             web.post("/v1/samples", samples.add_samples, name="samples"),
             web.get("/v1/samples", samples.list_samples, name="samples_read.list"),
             web.get("/v1/samples/export", samples.export_samples, name="samples_read.export"),
-            web.get("/v1/samples/hashes", samples.find_hashes, name="samples_read.hashes"),
+            web.post("/v1/samples/compare", samples.compare_rows, name="samples_read.compare"),
             web.delete("/v1/samples", samples.delete_samples, name="samples_edit.delete"),
             web.patch("/v1/samples", samples.relabel_samples, name="samples_edit.relabel"),
             web.get("/v1/models", models.list_models, name="models.list"),

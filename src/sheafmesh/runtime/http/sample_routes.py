@@ -3,13 +3,11 @@
 import asyncio
 import time
 from collections.abc import Callable, Coroutine
-from contextlib import nullcontext
 from dataclasses import replace
 from typing import Annotated, Any, TypeVar
 
 from aiohttp import web
 from msgspec import Meta
-from msgspec.structs import asdict
 
 from sheafmesh.config import InputError, Section, convert_table
 from sheafmesh.runtime.daemon.driver import NodeDriver
@@ -19,33 +17,27 @@ from sheafmesh.runtime.http.middleware import build_json_response
 from sheafmesh.runtime.http.tensors import parse_json
 from sheafmesh.runtime.samples import batches
 from sheafmesh.runtime.samples.class_order import check_class_order
-from sheafmesh.runtime.samples.match_encoding import decode_file_match
 from sheafmesh.storage.errors import StorageError
-from sheafmesh.storage.file_matching import HistoryPage, match_file
 from sheafmesh.storage.reader import NO_LIMIT
-from sheafmesh.storage.sample_history import HISTORY_PAGE_SIZE, HistoryQuery
+from sheafmesh.storage.sources import EqualRows, RowComparison, Source
 from sheafmesh.storage.store import Store
-from sheafmesh.storage.types import SampleBatch, SampleSelection
+from sheafmesh.storage.types import SampleSelection
 
 ResultT = TypeVar("ResultT")
 LAST_SEQUENCE_HEADER = "Sheafmesh-Last-Sequence"
-_Hash = Annotated[int, Meta(ge=-(2**63), le=2**63 - 1)]
-_IndexKeys = Annotated[tuple[_Hash, ...], Meta(max_length=HISTORY_PAGE_SIZE)]
 
 
 class _AdditionQuery(Section, frozen=True, kw_only=True):
+    source: str | None = None
+    first_row_index: int | None = None
+    equal_rows: EqualRows = "refuse"
+    source_id: Annotated[int, Meta(ge=1, le=2**63 - 1)] | None = None
     derive_ids: bool = False
     restore_deleted: bool = False
-    file_match: str = ""
     class_order: str = ""
 
-
-class _HashQuery(Section, frozen=True, kw_only=True):
-    keys: _IndexKeys = ()
-    counted_keys: _IndexKeys = ()
-    excluded_layout: _Hash | None = None
-    excluded_sensors: Annotated[tuple[str, ...], Meta(max_length=HISTORY_PAGE_SIZE)] = ()
-    after: Annotated[int, Meta(ge=0, lt=2**63 - 1)] = 0
+    def build_source(self) -> Source:
+        return Source(self.source or "", self.source is not None, self.first_row_index, self.equal_rows, self.source_id)
 
 
 class _RelabellingQuery(Section, frozen=True, kw_only=True):
@@ -94,42 +86,20 @@ class SampleRoutes:
         self._driver = driver
         self._config = driver.config
         self._get_write_slot = get_write_slot
-        self._matching_lock = asyncio.Lock()
 
     async def add_samples(self, request: web.Request) -> web.Response:
         query, body = await _read_query(request, _AdditionQuery, has_json_body=False), await read_body(request)
         check_class_order(self._config, query.class_order)
-        loop = asyncio.get_running_loop()
-
-        def find_histories(history_query: HistoryQuery) -> HistoryPage:
-            read = self._driver.read_store(lambda store: store.find_histories(history_query))
-            return asyncio.run_coroutine_threadsafe(self._driver.run_on_node_loop(read), loop).result()
-
-        def decode_body(_: Store) -> tuple[list[str], SampleBatch]:
-            return batches.decode_samples(self._config, body, query.derive_ids)
+        source = query.build_source()
 
         def store_samples(store: Store) -> tuple[dict[str, int], Any]:
-            sample_ids, batch = decoded or decode_body(store)
-            sample_ids, file_match = (
-                decode_file_match(sample_ids, query.file_match) if query.file_match else (list(sample_ids), match)
-            )
-            settings = self._config.settings.storage
-            receipt = store.add_samples(
-                sample_ids, batch, settings, time.time(), query.restore_deleted, file_match=file_match
-            )
+            has_source = query.derive_ids or source != Source()
+            keys, batch = batches.decode_samples(self._config, body, source if has_source else None)
+            receipt = store.add_samples(keys, batch, self._config.settings.storage, time.time(), query.restore_deleted)
             samples = None if receipt.needs_reload else receipt.added
             return batches.summarize_receipt(self._config, batch, receipt), samples
 
-        async with self._get_write_slot(), self._matching_lock if query.derive_ids else nullcontext():
-            decoded = (
-                await self._driver.run_on_node_loop(self._driver.read_store(decode_body)) if query.derive_ids else None
-            )
-            # Only each lookup takes the storage thread, so commits continue.
-            match = (
-                await asyncio.to_thread(match_file, *decoded, find_histories, query.restore_deleted)
-                if decoded
-                else None
-            )
+        async with self._get_write_slot():
             return build_json_response(await self._driver.run_on_node_loop(self._driver.add_samples(store_samples)))
 
     async def delete_samples(self, request: web.Request) -> web.Response:
@@ -172,9 +142,15 @@ class SampleRoutes:
         summaries = await self._read_store(lambda store: batches.describe_samples(store.list_samples(*page)))
         return build_json_response({"samples": summaries})
 
-    async def find_hashes(self, request: web.Request) -> web.Response:
-        query = HistoryQuery(**asdict(await _read_query(request, _HashQuery)))
-        return build_json_response(await self._read_store(lambda store: store.find_histories(query)))
+    async def compare_rows(self, request: web.Request) -> web.Response:
+        query, body = await _read_query(request, _AdditionQuery, has_json_body=False), await read_body(request)
+        check_class_order(self._config, query.class_order)
+        source = query.build_source()
+
+        def compare_part(store: Store) -> RowComparison:
+            return store.compare_rows(source, batches.decode_samples(self._config, body, source)[1])
+
+        return build_json_response((await self._read_store(compare_part))._asdict())
 
     async def export_samples(self, request: web.Request) -> web.Response:
         query = await _read_query(request, _PageQuery)

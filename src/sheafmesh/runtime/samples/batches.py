@@ -20,17 +20,15 @@ from sheafmesh.runtime.samples.class_order import apply_class_order, write_class
 from sheafmesh.storage.dtypes import narrow_readings
 from sheafmesh.storage.fingerprints import get_class_names
 from sheafmesh.storage.ragged import get_lengths, is_ragged
-from sheafmesh.storage.sample_ids import derive_sample_ids
+from sheafmesh.storage.sources import SampleKeys, Source
 from sheafmesh.storage.store import SampleReceipt
 from sheafmesh.storage.types import ClassList, FloatArray, SampleBatch, SampleSelection, SampleSummary
 from sheafmesh.tasks import Task, get_tasks
-from sheafmesh.tasks.beam.task import BeamTask
 from sheafmesh.tasks.classification import ClassificationTask
 
 MAX_BODY_BYTES = 16 * 2**20
 MAX_SAMPLE_ROWS = 20_000
 MAX_ID_LENGTH = 128
-EARLIER_LABELS_SUFFIX = ":earlier"
 _AGE_UNIT_SECONDS = {"s": 1, "m": 60, "h": 3600, "d": 86400}
 # `datetime.fromisoformat` takes any character between the date and the time, and reads 14.5 as 14:00:00.5.
 _ISO_TIME = re.compile(
@@ -40,8 +38,7 @@ _ISO_TIME = re.compile(
 
 def get_batch_arrays(batch: SampleBatch) -> dict[str, NDArray[Any]]:
     """Return the arrays from which `convert_samples` gives `batch`."""
-    earlier_labels = {task + EARLIER_LABELS_SUFFIX: array for task, array in batch.earlier_labels.items()}
-    return {**batch.inputs, **batch.labels, **earlier_labels}
+    return {**batch.inputs, **batch.labels}
 
 
 def encode_samples(sample_ids: Sequence[str], batch: SampleBatch) -> bytes:
@@ -71,12 +68,12 @@ def encode_export(
     return buffer.getvalue()
 
 
-def decode_samples(config: NodeConfig, body: bytes, derives_ids: bool = False) -> tuple[list[str], SampleBatch]:
-    """Parse and validate the body of a `POST /v1/samples` request, or raise `InputError`."""
+def decode_samples(config: NodeConfig, body: bytes, source: Source | None = None) -> tuple[SampleKeys, SampleBatch]:
+    """Parse and validate the body of a `POST /v1/samples` request, or raise `InputError`. It needs ids or `source`."""
     arrays = _decode_body(config, body)
-    if not derives_ids:
+    if source is None:
         _check_id_array(arrays)
-    return validate_samples(config, arrays)
+    return validate_samples(config, arrays, source)
 
 
 def decode_labels(config: NodeConfig, body: bytes) -> tuple[list[str], dict[str, FloatArray]]:
@@ -157,14 +154,21 @@ def _parse_time(name: str, value: float | str | None) -> float | None:
         ) from error
 
 
-def validate_samples(config: NodeConfig, arrays: Mapping[str, NDArray[Any]]) -> tuple[list[str], SampleBatch]:
-    """Convert named arrays to sample ids and a batch, or raise an `InputError` that names the first bad row.
+def validate_samples(
+    config: NodeConfig, arrays: Mapping[str, NDArray[Any]], source: Source | None = None
+) -> tuple[SampleKeys, SampleBatch]:
+    """Convert named arrays to keys and a batch, or raise an `InputError` that names the first bad row.
 
-    Without an `id` array, the ids are derived from the content.
+    The keys are the array `id`, or else `source`.
     """
-    sample_ids = _convert_ids(arrays["id"]) if "id" in arrays else None
-    batch = convert_samples(config, arrays)
-    return sample_ids or derive_sample_ids(batch), batch
+    check_source_options(arrays, source := source or Source())
+    return _convert_ids(arrays["id"]) if "id" in arrays else source, convert_samples(config, arrays)
+
+
+def check_source_options(arrays: Mapping[str, object], source: Source) -> None:
+    """Raise `InputError` if `source` has options, which the ids in `arrays` would override."""
+    if "id" in arrays and source != Source(source.name):
+        raise InputError("the rows have ids, so --source, --first-row-index and --equal-rows do not apply")
 
 
 def convert_samples(config: NodeConfig, arrays: Mapping[str, NDArray[Any]]) -> SampleBatch:
@@ -176,14 +180,7 @@ def convert_samples(config: NodeConfig, arrays: Mapping[str, NDArray[Any]]) -> S
     for sensor in filter(arrays.__contains__, config.sensors):
         readings = convert_readings(sensor, arrays[sensor], config.get_input_shape(sensor))
         inputs[sensor] = readings if is_ragged(readings) else narrow_readings(readings)
-    labels, earlier_labels = _convert_label_arrays(config, arrays), {}
-    for name, task in get_tasks(config).items():
-        if name in labels and (key := name + EARLIER_LABELS_SUFFIX) in arrays:
-            earlier_labels[name] = _convert_labels(key, task, arrays[key])
-        elif name in labels and isinstance(task, BeamTask):
-            misread_labels = task.convert_misread_labels(pad_missing_rows(name, arrays[name]))
-            earlier_labels |= {} if misread_labels is None else {name: misread_labels}
-    return SampleBatch(inputs, labels, earlier_labels=earlier_labels)
+    return SampleBatch(inputs, _convert_label_arrays(config, arrays))
 
 
 def validate_labels(config: NodeConfig, arrays: Mapping[str, NDArray[Any]]) -> tuple[list[str], dict[str, FloatArray]]:
@@ -205,7 +202,7 @@ def _check_arrays(config: NodeConfig, arrays: Mapping[str, NDArray[Any]]) -> Non
     known_names = ("id", *config.sensors, *config.tasks)
     row_count = next((len(arrays[name]) for name in known_names if name in arrays and arrays[name].ndim), 0)
     for name, array in arrays.items():
-        if name not in known_names and name.removesuffix(EARLIER_LABELS_SUFFIX) not in config.tasks:
+        if name not in known_names:
             raise InputError(f"array {name!r:.80} is not one of this node's: {', '.join(known_names)}")
         if array.shape[:1] != (row_count,):
             raise InputError(f"{name}: shape {array.shape}, expected {row_count} rows")

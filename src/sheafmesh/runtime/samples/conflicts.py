@@ -9,15 +9,17 @@ from msgspec.structs import replace
 from sheafmesh.config import InputError, NodeConfig
 from sheafmesh.storage.errors import SampleConflictError
 from sheafmesh.storage.memory import MemoryStore
+from sheafmesh.storage.sources import SampleKeys, Source
 from sheafmesh.storage.types import SampleBatch
 
 
-def check_repeated_ids(config: NodeConfig, files: Sequence[tuple[str, list[str], SampleBatch]]) -> None:
+def check_repeated_ids(config: NodeConfig, files: Sequence[tuple[str, SampleKeys, SampleBatch]]) -> None:
     """Raise `InputError` if an empty store would refuse a row of `files`, each of which has a name, ids and samples."""
-    counts = Counter(sample_id for _, sample_ids, _ in files for sample_id in sample_ids)
+    id_files = [(name, keys, batch) for name, keys, batch in files if not isinstance(keys, Source)]
+    counts = Counter(sample_id for _, sample_ids, _ in id_files for sample_id in sample_ids)
     settings = replace(config.settings.storage, sample_limit_bytes=sys.maxsize)
     with MemoryStore() as store:
-        for name, sample_ids, batch in files:
+        for name, sample_ids, batch in id_files:
             if not (indices := [index for index, sample_id in enumerate(sample_ids) if counts[sample_id] > 1]):
                 continue
             try:

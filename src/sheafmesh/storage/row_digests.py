@@ -1,0 +1,35 @@
+"""Finds the deleted samples of which the store has no reading hashes, but only an id that digests the whole row."""
+
+import hashlib
+from collections.abc import Iterator
+from itertools import count, product, takewhile
+
+import msgspec
+import numpy as np
+
+from sheafmesh.storage import schema
+from sheafmesh.storage.sample_encoding import StoredArray, StoredSample, round_sample
+from sheafmesh.storage.sample_history import HistoryTable
+
+
+def find_digested_samples(table: HistoryTable, manifest: schema.Manifest, sample: StoredSample) -> Iterator[int]:
+    """Yield the sequences of the samples whose id is `DIGEST-N`, for a digest of `sample` in a recorded layout."""
+    values = set[bytes]()
+    for labels in product(*(_list_label_variants(manifest, *item) for item in sample.labels.items())):
+        variant = StoredSample(sample.inputs, dict(zip(sample.labels, labels, strict=True)))
+        values.update(map(msgspec.msgpack.encode, [variant, *map(variant.select_arrays, manifest.digest_layouts)]))
+    if manifest.has_rounded_readings:
+        values.update(list(map(round_sample, values)))
+    for value in sorted(values):
+        digest = hashlib.blake2b(value, digest_size=16).hexdigest()
+        for histories in takewhile(bool, (table.find_all(f"{digest}-{number}") for number in count(1))):
+            yield histories[0].sequence
+
+
+def _list_label_variants(manifest: schema.Manifest, task: str, label: StoredArray) -> set[StoredArray]:
+    """Return `label` in each recorded size. A named class may have had any index."""
+    values, variants = label.decode_values(), {label}
+    for size in {len(values), *manifest.digest_label_sizes.get(task, ())}:
+        rows = np.eye(size, dtype="<f4") if task in manifest.class_lists else [np.pad(values, (0, size))[:size]]
+        variants.update(StoredArray((size,), row.tobytes()) for row in rows)
+    return variants

@@ -1,0 +1,141 @@
+"""Compares and stores rows without ids, by the rules of `sources.py`."""
+
+from collections.abc import Iterator
+from functools import cached_property
+from itertools import chain
+
+import msgspec
+
+from sheafmesh.storage import schema
+from sheafmesh.storage.errors import AmbiguousSampleError, SampleConflictError
+from sheafmesh.storage.fingerprints import hash_bytes, hash_values
+from sheafmesh.storage.row_digests import find_digested_samples
+from sheafmesh.storage.sample_history import SampleHistory
+from sheafmesh.storage.sample_ids import format_row_id
+from sheafmesh.storage.sample_inserter import Outcome, Row, SampleInserter
+from sheafmesh.storage.sources import EQUAL_ROW_REASON, RowComparison, Source
+
+
+def _compute_source_id(*values: object) -> int:
+    return hash_values(*values) % 2**63
+
+
+class SourceInserter(SampleInserter):
+    """Handles one batch, inside one transaction."""
+
+    def compare_rows(self, source: Source) -> RowComparison:
+        """Compare the batch with the latest source of that name and with all other samples. Nothing is written."""
+        name = source.name or f"{_compute_source_id(next(self.iterate_rows()).fingerprints[False].inputs):016x}"
+        source_id, known_row_count = self._load_source(name)
+        new_source_id = _compute_source_id(name, self._manifest.last_sequence)
+        different_row = appended_equal_row = equal_row = None
+        for row in self.iterate_rows():
+            histories = self._histories.find_all(format_row_id(source_id, (source.first_row_index or 0) + row.number))
+            if not any(map(row.is_repeat_of, histories)):
+                self._check_comparable(source, row)
+                if histories and different_row is None:
+                    different_row = row.number
+            if source.equal_rows == "refuse" and equal_row is None and self._has_equal_sample(row, new_source_id):
+                equal_row = row.number
+            is_candidate = not histories and equal_row is not None and appended_equal_row is None
+            if is_candidate and self._has_equal_sample(row, source_id):
+                appended_equal_row = row.number
+        return RowComparison(
+            name, source_id, known_row_count, new_source_id, different_row, appended_equal_row, equal_row
+        )
+
+    def insert_rows(self, source: Source) -> Iterator[Outcome]:
+        """Insert each row of a resolved `source`. The checks repeat, since another writer may have come between."""
+        assert source.source_id is not None
+        first_index, initial_sequence = source.first_row_index or 0, self._manifest.last_sequence
+        for row in self.iterate_rows():
+            sample_id = format_row_id(source.source_id, first_index + row.number)
+            if histories := self._histories.find_all(sample_id):
+                if not any(map(row.is_repeat_of, histories)):
+                    raise SampleConflictError(row.number, sample_id)
+                yield self._insert_known_key(sample_id, row, histories)
+            elif source.equal_rows == "skip" and (outcome := self._skip_if_equal(sample_id, row, source.source_id)):
+                yield outcome
+            elif source.equal_rows == "refuse" and self._has_equal_sample(row, source.source_id):
+                raise AmbiguousSampleError(row.number, EQUAL_ROW_REASON)
+            else:
+                yield self._add_sample(sample_id, row)
+        if self._manifest.last_sequence > initial_sequence:
+            self._save_source(source, first_index + len(self._batch))
+
+    def _load_source(self, name: str) -> tuple[int, int]:
+        """Return the id and the row count of the latest source of `name`."""
+        key = _compute_source_id(name)
+        row = self._execute("SELECT checksum, value FROM sources WHERE rowid = ?", (key,)).fetchone()
+        if row is None:
+            return key, 0
+        return msgspec.msgpack.decode(schema.verify_row("sources", key, *row), type=tuple[int, int])
+
+    def _save_source(self, source: Source, row_count: int) -> None:
+        key, (latest_id, known_row_count) = _compute_source_id(source.name), self._load_source(source.name)
+        if latest_id == source.source_id:
+            row_count = max(row_count, known_row_count)
+        value = msgspec.msgpack.encode((source.source_id, row_count))
+        self._execute(
+            "REPLACE INTO sources VALUES (?, ?, ?, ?)",
+            (key, self._manifest.last_sequence, schema.compute_checksum(str(key), value), value),
+        )
+
+    def _check_comparable(self, source: Source, row: Row) -> None:
+        """Refuse a new row that lacks an array without which a deleted sample cannot be recognised."""
+        if not self._manifest.unhashed_deletion_count or source.equal_rows == "store":
+            return
+        if names := sorted(set().union(*self._manifest.digest_layouts) - set(self._batch.array_names)):
+            raise AmbiguousSampleError(
+                row.number,
+                f"it may be a deleted sample that is recognisable only with {', '.join(names)}; ingest the original "
+                "files with those arrays and --equal-rows=skip, or pass --equal-rows=store with --source NAME if the "
+                "rows are new measurements",
+            )
+
+    @cached_property
+    def _equality_cache(self) -> dict[tuple[int, ...], bool]:
+        return {}
+
+    def _find_equal_samples(self, row: Row, source_id: int) -> Iterator[int]:
+        for fingerprint in row.fingerprints.values():
+            yield from self._histories.find_equal_samples(fingerprint, self._manifest.sensor_sets, source_id)
+
+    def _find_digested_samples(self, row: Row) -> Iterator[int]:
+        if self._manifest.digest_layouts:
+            yield from find_digested_samples(self._histories, self._manifest, row.sample)
+
+    def _has_equal_sample(self, row: Row, source_id: int) -> bool:
+        """Return whether `row` has a reading, and a sample outside the source has the same readings."""
+        if not row.sample.inputs:
+            return False
+        if (key := (source_id, *row.fingerprints[False].inputs.values())) not in self._equality_cache:
+            self._equality_cache[key] = any(self._find_equal_samples(row, source_id))
+        return self._equality_cache[key] or any(self._find_digested_samples(row))
+
+    def _pair_row(self, row: Row, source_id: int) -> SampleHistory | None:
+        """Return the first sample that `row` repeats and that is not paired with another row of the source."""
+        if (key := hash_bytes(row.value)) not in self._unpaired_samples:
+            self._unpaired_samples[key] = chain(
+                self._find_digested_samples(row), self._find_equal_samples(row, source_id)
+            )
+        for history in map(self._histories.load_history, self._unpaired_samples[key]):
+            if history.paired_source_id != source_id and row.is_repeat_of(history):
+                history.paired_source_id = source_id
+                self._histories.save_history(history)
+                return history
+        return None
+
+    def _is_surplus_copy(self, row: Row, source_id: int) -> bool:
+        """A row without any reading is a copy only of a sample with its labels."""
+        if row.sample.inputs:
+            return self._has_equal_sample(row, source_id)
+        return any(map(row.is_repeat_of, map(self._histories.load_history, self._find_equal_samples(row, source_id))))
+
+    def _skip_if_equal(self, sample_id: str, row: Row, source_id: int) -> Outcome | None:
+        """Make `sample_id` an alias if a sample of another source has the row's readings."""
+        original = self._pair_row(row, source_id)
+        if original is None and not self._is_surplus_copy(row, source_id):
+            return None
+        outcome = self._insert_known_key(sample_id, row, [self._add_alias(sample_id, row, original)])
+        return Outcome.SKIPPED if outcome == Outcome.DUPLICATE else outcome

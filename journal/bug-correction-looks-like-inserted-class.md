@@ -1,11 +1,16 @@
 # A label that is corrected to a class added before 0.4.0 can be taken for the old one
 
-- State: given up: If a class was added before 0.4.0, rows from before it that are corrected to a neighbouring class can count as unchanged, and their deleted originals then as corrected, so first repeat the original file, and use `samples relabel` for stored ones and `--restore-deleted` for deleted ones.
+- State: fixed
 - Rank: 3
 - Promises: P89
 - Scripts: none
 - Found by: an independent model that tested the fix for journal/bug-class-inserted-before-upgrade.md
-- Tests: `tests/storage/test_earlier_classes.py::test_deleted_row_of_a_whole_file_is_stored_with_the_appended_class`, `tests/storage/test_earlier_classes.py::test_deleted_row_is_stored_with_the_inserted_class`
+- Tests: `tests/storage/test_earlier_classes.py`
+
+## Resolution
+
+Files are no longer aligned. Such a file is refused whole, and the message names the option that resolves it
+([sample keys](sample-keys.md)).
 
 ## How it showed
 

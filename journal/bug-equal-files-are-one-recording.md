@@ -1,11 +1,16 @@
 # Without ids, a new file that could be a version of an earlier one loses its equal rows
 
-- State: given up: Without an `id` column, a new file loses the rows that it shares with an earlier one if it could be a copy, part, continuation or edit of it, as a short file of a discrete sensor or a rolling log of exact laps can.
+- State: fixed
 - Rank: 3
 - Promises: P103
 - Scripts: none
 - Found by: the journal
-- Tests: `tests/storage/test_repeated_ingest.py::test_equal_rows_of_two_files_keep_their_frequency`, `tests/storage/test_file_versions.py::test_rolling_log_of_exact_laps_adds_its_new_rows`
+- Tests: `tests/storage/test_sources.py`
+
+## Resolution
+
+Files are no longer aligned. Such a file is refused whole, and the message names the option that resolves it
+([sample keys](sample-keys.md)).
 
 ## How it showed
 

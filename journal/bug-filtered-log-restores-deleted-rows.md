@@ -1,11 +1,16 @@
 # A filtered log that grows brings its deleted rows back
 
-- State: open: Without an `id` column, a deleted log with few distinct rows can be stored again if it is filtered and then grows.
+- State: fixed
 - Rank: 3
 - Promises: P89, P91
 - Scripts: `filtered_log_grows_and_restores_deleted`
 - Found by: an independent model that tested the fixes of the file readers
-- Tests: `tests/storage/test_file_versions.py::test_filtered_log_that_grows_restores_no_deleted_row`
+- Tests: `tests/storage/test_sources.py`
+
+## Resolution
+
+Files are no longer aligned. Such a file is refused whole, and the message names the option that resolves it
+([sample keys](sample-keys.md)).
 
 ## How it showed
 

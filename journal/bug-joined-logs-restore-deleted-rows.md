@@ -1,11 +1,16 @@
 # A file that joins two growing logs can store rows of the second again
 
-- State: open: Without an `id` column, a file that joins several growing logs with held or discrete readings can store rows of the last one again, deleted ones included; ingest each log as its own file.
+- State: fixed
 - Rank: 2
 - Promises: P89, P91
 - Scripts: `joined_gps_logs_restore_deleted`
 - Found by: an independent model that tested storage
-- Tests: `tests/storage/test_replaced_rows.py::test_file_that_joins_two_logs_of_held_readings_restores_no_row`, `tests/storage/test_replaced_rows.py::test_file_that_joins_two_growing_logs_adds_only_their_new_rows`
+- Tests: `tests/storage/test_sources.py`
+
+## Resolution
+
+Files are no longer aligned. Such a file is refused whole, and the message names the option that resolves it
+([sample keys](sample-keys.md)).
 
 ## How it showed
 

@@ -1,11 +1,16 @@
 # Rows without ids that an earlier release deleted return after a task is removed
 
-- State: given up: A file without ids whose rows were all deleted before 0.4.0 returns if its first ingest after the upgrade has fewer arrays, and any row deleted then can return if it lacks a late label, so ingest such files once before changing the node.
+- State: fixed
 - Rank: 2
 - Promises: P89
 - Scripts: none
 - Found by: a compatibility test of format 4
-- Tests: `tests/compatibility/test_earlier_corrections.py::test_wholly_deleted_file_without_a_removed_task_stays_deleted`, `tests/compatibility/test_earlier_corrections.py::test_file_without_ids_is_refused_until_it_has_been_ingested_with_its_removed_task`, `tests/storage/test_class_changes.py::test_tombstone_of_an_earlier_release_holds_after_a_reordering`
+- Tests: `tests/compatibility/test_earlier_corrections.py`
+
+## Resolution
+
+Files are no longer aligned. Such a file is refused whole, and the message names the option that resolves it
+([sample keys](sample-keys.md)).
 
 ## How it showed
 

@@ -1,11 +1,16 @@
 # New rows that replace the end of a log are taken for the removed ones
 
-- State: open: Without an `id` column, if the last rows of a log that was trimmed, cut or edited before are cut off and new ones appended, the new rows that equal removed ones are not stored.
+- State: fixed
 - Rank: 3
 - Promises: P36, P103
 - Scripts: `truncated_log_drops_new_rows`, `joined_logs_store_second_twice`
 - Found by: an independent model that tested storage
-- Tests: `tests/storage/test_file_versions.py::test_rows_that_replace_the_end_of_a_log_are_new`, `tests/storage/test_replaced_rows.py`
+- Tests: `tests/storage/test_sources.py`
+
+## Resolution
+
+Files are no longer aligned. Such a file is refused whole, and the message names the option that resolves it
+([sample keys](sample-keys.md)).
 
 ## How it showed
 

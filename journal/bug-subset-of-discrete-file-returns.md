@@ -1,11 +1,16 @@
 # Without ids, deleted rows of a discrete sensor return in a file that is unlike their own
 
-- State: given up: Without an `id` column, deleted rows with few distinct values are stored again in a file that a new recording could equal by chance, such as a random subset or a rolling log whose overlap has few changes.
+- State: fixed
 - Rank: 3
 - Promises: P89
 - Scripts: none
 - Found by: a check of the fix for journal/bug-equal-rows-of-two-files.md
-- Tests: `tests/storage/test_ambiguous_rows.py::test_random_subset_of_a_deleted_discrete_file_stays_deleted`, `tests/storage/test_file_versions.py::test_selection_of_a_deleted_discrete_file_stays_deleted`
+- Tests: `tests/storage/test_sources.py`
+
+## Resolution
+
+Files are no longer aligned. Such a file is refused whole, and the message names the option that resolves it
+([sample keys](sample-keys.md)).
 
 ## How it showed
 

@@ -1,11 +1,16 @@
 # The thinned first laps of a log of exact laps are stored again
 
-- State: open: Without an `id` column, if the first laps of a log whose laps are exactly equal are thinned, those rows are stored again, deleted ones included.
+- State: fixed
 - Rank: 3
 - Promises: P89, P91
 - Scripts: `grown_route_log_after_thinned_copy`
 - Found by: an independent model that tested storage
-- Tests: `tests/storage/test_file_versions.py::test_log_of_exact_laps_with_a_thinned_start_adds_nothing`
+- Tests: `tests/storage/test_sources.py`
+
+## Resolution
+
+Files are no longer aligned. Such a file is refused whole, and the message names the option that resolves it
+([sample keys](sample-keys.md)).
 
 ## How it showed
 

@@ -1,11 +1,16 @@
 # A log whose thinned copy was ingested first stores those rows again
 
-- State: open: Without an `id` column, a log with recurring rows is stored whole after a thinned copy of it, so the rows of that copy are stored twice.
+- State: fixed
 - Rank: 3
 - Promises: P89, P91
 - Scripts: none
 - Found by: an independent model that tested storage
-- Tests: `tests/storage/test_file_versions.py::test_log_adds_only_the_rows_that_its_thinned_copy_lacked`, `tests/storage/test_file_versions.py::test_log_whose_thinned_copy_was_deleted_is_refused`
+- Tests: `tests/storage/test_sources.py`
+
+## Resolution
+
+Files are no longer aligned. Such a file is refused whole, and the message names the option that resolves it
+([sample keys](sample-keys.md)).
 
 ## How it showed
 

@@ -20,6 +20,7 @@ from sheafmesh.mesh.paths import LINK_TIMEOUT_ROUNDS
 from sheafmesh.migrations.database import open_store
 from sheafmesh.runtime.daemon.descriptors import reserve_descriptors
 from sheafmesh.runtime.daemon.driver import NodeDriver
+from sheafmesh.runtime.daemon.log_handler import NonBlockingHandler
 from sheafmesh.runtime.daemon.udp import DatagramSocket
 from sheafmesh.runtime.http.listener import MAX_CONNECTIONS
 from sheafmesh.runtime.http.server import serve_http
@@ -34,6 +35,8 @@ GIL_SWITCH_INTERVAL_SECONDS = 0.0002
 # For the threads that no request waits for: when cores are short, they get a third of the HTTP thread's share.
 BACKGROUND_NICENESS = 5
 EXIT_TIMEOUT_SECONDS = 1.0
+STDERR_DESCRIPTOR = 2
+LOG_FORMAT = "%(asctime)s %(levelname)s %(name)s: %(message)s"
 
 
 def run_node(config: NodeConfig, identity: Identity | None = None) -> None:
@@ -42,7 +45,8 @@ def run_node(config: NodeConfig, identity: Identity | None = None) -> None:
     `identity` defaults to the content of `config.identity_file`. Raises `InputError` if the node cannot start, or
     if its database turns out to be corrupt.
     """
-    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(name)s: %(message)s")
+    log_handler = NonBlockingHandler(STDERR_DESCRIPTOR)
+    logging.basicConfig(level=logging.INFO, format=LOG_FORMAT, handlers=[log_handler])
     validate_node_config(config)
     reserve_descriptors(MAX_CONNECTIONS)
     configure_allocator()
@@ -53,6 +57,8 @@ def run_node(config: NodeConfig, identity: Identity | None = None) -> None:
         uvloop.run(_serve_node(config, identity or load_identity(config.identity_file), load_node_token(config)))
     except StorageError as error:
         raise InputError(str(error)) from error
+    finally:
+        log_handler.flush()
     _bound_exit_time()
 
 

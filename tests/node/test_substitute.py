@@ -4,11 +4,13 @@ import pytest
 from msgspec.structs import replace
 
 from sheafmesh.node import candidates
-from sheafmesh.node.definition import get_layouts
+from sheafmesh.node.definition import compute_encoder_digests, get_layouts, get_log_ids
 from sheafmesh.node.selection import Comparison, Source
 from sheafmesh.node.stored_logs import StoredLogs
+from sheafmesh.node.substitute_model import ServedLogs, SubstituteFinder
 from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
 from sheafmesh.testbed.simulator.fault_search import run_seed
+from tests.node.lone_node import LoneNode, change_fleet
 from tests.node.test_rollout import Fleet, roll_out_larger_encoder
 from tests.sync.log.support import cut_link
 from tests.sync.log.test_forks import compute_distance
@@ -156,3 +158,17 @@ def test_wiped_node_without_the_earlier_definition_does_not_follow_a_trial_of_a_
 @pytest.mark.parametrize("seed", [131, 7538, 7673, 7819, 20309, 25587])
 def test_fault_schedule_with_an_empty_disk_in_a_rollout_has_no_failure(seed):
     assert run_seed(seed, "log").failures == []
+
+
+@pytest.mark.parametrize(
+    ("seeds", "is_substitute"), [((1, 0), True), ((0, 1, 0), False), ((0, 1, 0, 2), False), ((0, 1, 0, 1, 2), True)]
+)
+def test_withdrawn_definition_is_no_substitute_although_a_neighbour_serves_it(seeds, is_substitute):
+    initial_config = LoneNode().config
+    *earlier, config = (change_fleet(initial_config, seed=seed) for seed in seeds)
+    config = replace(config, earlier_fleets=tuple(item.fleet for item in earlier))
+    log_ids = get_log_ids(compute_encoder_digests(change_fleet(config, seed=1).fleet)).values()
+
+    found = SubstituteFinder(config, compute_encoder_digests(config.fleet)).find_model(ServedLogs(log_ids), 0)
+
+    assert (found is not None) == is_substitute

@@ -46,6 +46,20 @@ def test_node_that_was_promoted_on_trial_returns_to_the_earlier_encoders(lone):
     assert lone.run_rounds(3)[-1].sources == ("retained",)
 
 
+def test_rollback_withdraws_encoders_that_score_better_and_a_second_trial_is_compared(lone, monkeypatch):
+    config, trial_config = lone.config, change_fleet(lone.config, seed=5)
+    monkeypatch.setattr(candidates, "compare_candidates", lambda *_: Comparison(30, 5, 300, 50, 5))
+    lone.restart_node(trial_config)
+    assert lone.run_rounds(14)[-1].sources == ("shared",)
+
+    monkeypatch.setattr(candidates, "compare_candidates", lambda *_: Comparison(-30, 5, 300, -50, 5))
+    lone.restart_node(config)
+    assert lone.run_rounds(3)[-1].sources == ("shared",)
+
+    lone.restart_node(trial_config)
+    assert lone.run_rounds(3)[-1].sources == ("retained",)
+
+
 def test_third_definition_after_a_promotion_is_compared(lone):
     lone.restart_node(change_fleet(lone.config, seed=5))
     lone.run_rounds(3)

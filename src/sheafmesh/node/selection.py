@@ -114,9 +114,9 @@ class Selection(Struct, frozen=True, kw_only=True):
     `evidence` is that of each sensor's log, and during a rollout that of the log behind RETAINED.
     `has_served_retained` and `is_substitute` describe the open rollout.
     `has_finished_rollout` lasts until the encoders change again. `pre_trial_digests` are the encoders that the
-    node has left without proof, by a promotion or by declining a substitute. A further change moves them to
-    `older_pre_trial_digests`. `is_trial_undone` is set in a rollout back to any of these. A blend's RETAINED
-    has no heads for `unblended_tasks`.
+    node has left, by a rollout or by declining a substitute. A further change moves them to
+    `older_pre_trial_digests`. `is_trial_undone` is set in a rollout back to any of these, which withdraws the later
+    encoders whatever they score. A blend's RETAINED has no heads for `unblended_tasks`.
     """
 
     trained_source: Source = Source.SHARED
@@ -261,7 +261,6 @@ def select_candidate(previous: Selection, observation: Observation, mesh: MeshSt
         has_jumped |= retained.is_undone and retained.is_blend
     # A substitute may be needed again if the holders reject the log later.
     is_final = previous.is_rollout_open and (previous.is_promoted or not previous.is_substitute)
-    is_compared = previous.passed_round_count + 1 >= SELECTION.passed_round_count
     return Selection(
         trained_source=trained_source,
         pinned_round=previous.pinned_round,
@@ -270,7 +269,7 @@ def select_candidate(previous: Selection, observation: Observation, mesh: MeshSt
         evidence=dict(observation.evidence),
         has_finished_rollout=previous.has_finished_rollout or is_final,
         pre_trial_digests=previous.pre_trial_digests if previous.is_promoted or not is_final else {},
-        older_pre_trial_digests=() if is_final and is_compared else previous.older_pre_trial_digests,
+        older_pre_trial_digests=previous.older_pre_trial_digests,
     )
 
 
@@ -293,6 +292,8 @@ def change_encoders(previous: Selection, digests: dict[str, str]) -> Selection:
     latest, older = previous.pre_trial_digests, previous.older_pre_trial_digests
     if latest and latest != digests:
         latest, older = {}, (*older, latest)[-SELECTION.max_older_trial_count :]
+    if digests in older:  # A later change to a withdrawn definition is a new trial.
+        older = older[: older.index(digests) + 1]
     return replace(
         previous,
         is_promoted=False,
@@ -407,7 +408,7 @@ def _is_rollout_finished(
     # The earlier logs may be lost, or on holders that the node cannot reach. It has deleted those of older trials.
     is_trained = _has_evidence(rollout, observation, 0.5)
     is_trained &= bool(rollout.pre_trial_digests) or min(observation.evidence.values(), default=0) > 0
-    is_resumed |= rollout.is_trial_undone and is_trained and not is_worse
+    is_resumed |= rollout.is_trial_undone and is_trained
     is_outdated = mesh.has_missed_rollout and not rollout.has_served_retained
     is_superseded = is_outdated and _is_superseded(rollout, observation, mesh, gain)
     return rollout.is_promoted or has_proved or is_resumed or is_superseded

@@ -99,8 +99,9 @@ class Selector:
 
     @property
     def retained_log_ids(self) -> dict[str, int]:
-        """The log of each RETAINED encoder that an open rollout replaces. A substitute only follows other holders."""
-        log_ids = {} if self.selection.is_substitute else get_log_ids(self._retained_digests)
+        """The log of each RETAINED encoder that an open rollout replaces, unless it is a substitute or withdrawn."""
+        is_omitted = self.selection.is_substitute or self.selection.is_trial_undone
+        log_ids = {} if is_omitted else get_log_ids(self._retained_digests)
         return {sensor: log_ids[sensor] for sensor in self.rollout_evidence if sensor in log_ids}
 
     @property
@@ -161,6 +162,8 @@ class Selector:
             selection = structs.replace(selection, is_promoted=False, pre_trial_digests=digests)
         if compared and not selection.is_rollout_open:
             self.gain_pool.finish_rollout(mesh.pooled_gains, list_passed_gains(compared, mesh))
+            is_rollback = previous.is_trial_undone or compared.is_undone
+            selection = structs.replace(selection, pre_trial_digests={} if is_rollback else self._retained_digests)
         fitted = fitted.retain_substitute() if selection.is_rollout_open else fitted
         # The members are those of the candidate that `previous` names.
         if not (

@@ -3,6 +3,8 @@
 The other holders name the logs that they serve. If one of the node's `earlier_fleets` defines such an encoder, the node
 fetches a snapshot of that log. Until it has one with enough evidence, it trains the encoder alone. No definition comes
 from a peer. A node that reaches no holder tries the latest earlier definition.
+
+A definition is *withdrawn* once the fleet has returned to one that preceded it. It is never a substitute.
 """
 
 import math
@@ -171,6 +173,7 @@ class SubstituteFinder:
 
     def __init__(self, config: NodeConfig, digests: Mapping[str, str]) -> None:
         self._config, self._log_ids = config, set(get_log_ids(digests).values())
+        self._digests = {sensor: digests[sensor] for sensor in config.sensors}
         self.model: SubstituteModel | None = None
 
     def find_model(self, served: ServedLogs, round_number: int) -> tuple[SubstituteModel, bool] | None:
@@ -190,4 +193,8 @@ class SubstituteFinder:
 
     @cached_property
     def _earlier_definitions(self) -> list[ModelDefinition]:
-        return list_earlier_definitions(self._config)
+        """Those that are not withdrawn, latest first."""
+        definitions, history = list_earlier_definitions(self._config), list[dict[str, str]]()
+        for digests in (*(item.digests for item in reversed(definitions)), self._digests):
+            history = history[: history.index(digests) + 1] if digests in history else [*history, digests]
+        return [item for item in definitions if item.digests in history[:-1]]

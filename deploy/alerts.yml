@@ -61,6 +61,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is at {{ $value | humanizePercentage }} of storage.sample_limit_bytes."
+      - alert: SheafmeshAccuracyDropped
+        expr: sheafmesh_live_score_drop > 20
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} scores {{ $value | humanize }} points less on new labels. Check its sensors and its antenna."
       - alert: SheafmeshPredictionsFailing
         expr: >-
           sum without (status) (rate(sheafmesh_http_requests_total{route="infer", status=~"429|5.."}[3m]))

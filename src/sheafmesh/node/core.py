@@ -56,6 +56,7 @@ from sheafmesh.node.lateness import LatenessMonitor
 from sheafmesh.node.learner import JobInput, JobResult, Learner
 from sheafmesh.node.ledger import MARKS_RECORD, UpdateLedger, encode_time_base, select_marks
 from sheafmesh.node.limits import compute_max_link_count, verify_budget
+from sheafmesh.node.live_score import LIVE_SCORE_RECORD, LiveScores
 from sheafmesh.node.readiness import READINESS, Readiness
 from sheafmesh.node.reports import ReportTable
 from sheafmesh.node.rounds import RoundCounter, decode_confirmed_round, decode_mesh_round, encode_round_records
@@ -148,7 +149,8 @@ class Node:
         self._readiness = Readiness(
             config, stored, self._reports, self._engine, self._transport, self._clock, history, now
         )
-        self._learner = Learner(config, private, stored.get(SHEAF_RECORD), seed, scheduler)
+        self._live_score_record = stored.get(LIVE_SCORE_RECORD)
+        self._learner = Learner(config, private, stored.get(SHEAF_RECORD), seed, scheduler, self._live_score_record)
         self._frame_handlers: dict[FrameType, FrameHandler] = {
             FrameType.SYNC: self._engine.receive_payload,
             FrameType.SHEAF: self._receive_projection,
@@ -321,6 +323,7 @@ class Node:
             self._selector.prepare_training(served_logs),
             self._stored_logs.prepare_snapshots(self._snapshots.list_pending_log_ids()),
             self._are_logs_in_sync(now),
+            self.served.model if self.served else None,
         )
         return partial(self._learner.run_round, job)
 
@@ -371,6 +374,8 @@ class Node:
             self._uncommitted_records[get_engine_key(self._digests, key)] = value
         self._history.records = merge_exposure_records(self._history.records, self._uncommitted_records)
         self._uncommitted_records |= self._result.records
+        if (live_score_record := self._result.live_scores.record) != self._live_score_record:
+            self._uncommitted_records[LIVE_SCORE_RECORD] = self._live_score_record = live_score_record
         self._uncommitted_records[MARKS_RECORD] = self._ledger.encode_marks(current_round)
         self._uncommitted_records |= encode_round_records(mesh_round, self._clock)
         selection_changes = self._select_candidate(bool(is_fitted), now)
@@ -437,7 +442,10 @@ class Node:
         """Return what the node reports about itself."""
         result, table, outbox = self._committed_result, self._transport.link_table, self._transport.outbox
         link_weights = result.link_weights if result else {}
-        task_scores = dict(self._selector.get_task_scores())
+        live, estimates = result.live_scores if result else LiveScores(), self._selector.get_task_scores()
+        task_scores = live.select_consistent_scores(estimates)
+        is_consistent = len(task_scores) == len(estimates)
+        held_out_scores = task_scores.values() if is_consistent else ()
         private_sensors = self.served.private_sensors if self.served else ()
         served = self.served
         unavailable_tasks = tuple(task for task in self._config.tasks if not (served and served.has_task(task)))
@@ -452,8 +460,8 @@ class Node:
             sensors=self._config.sensors,
             tasks=self._config.tasks,
             sample_count=self._sample_count,
-            held_out_score=compute_mean_score(task_scores.values()),
-            held_out_score_margin=compute_mean_margin(task_scores.values(), len(self._config.tasks)),
+            held_out_score=compute_mean_score(held_out_scores),
+            held_out_score_margin=compute_mean_margin(held_out_scores, len(self._config.tasks)),
             task_scores=task_scores,
             budget_bytes=self._config.fleet.budget_bytes,
             window_bytes=outbox.window.used_bytes,
@@ -480,7 +488,11 @@ class Node:
             rollout=self._selector.get_rollout_status(),
             pinned_round=self._selector.selection.pinned_round,
             late_round_fraction=self._lateness.late_fraction,
-            mesh_gain=self._selector.get_mesh_gain(),
+            mesh_gain=self._selector.get_mesh_gain() if is_consistent else None,
+            live_score=compute_mean_score(live.scores.values()),
+            live_score_margin=compute_mean_margin(live.scores.values(), len(self._config.tasks)),
+            live_score_drop=live.compute_drop(estimates),
+            live_task_scores=dict(live.scores),
             refusals=dict(self._refusals.counts),
             counters={
                 **self._exchange.counters,

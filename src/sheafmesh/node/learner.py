@@ -5,12 +5,13 @@ from dataclasses import dataclass, field, replace
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.model.scheduling import Scheduler
-from sheafmesh.model.state import TrainingPlan, TrainingResult
+from sheafmesh.model.state import ModelState, TrainingPlan, TrainingResult
 from sheafmesh.model.trainer import Trainer
 from sheafmesh.node import checkpoint
 from sheafmesh.node.candidates import RoundCandidates, is_distant
 from sheafmesh.node.definition import compute_encoder_digests, get_log_ids
 from sheafmesh.node.engines import STALKS
+from sheafmesh.node.live_score import LiveScorer, LiveScores
 from sheafmesh.node.local_model import LabelCoupler, SharedRound
 from sheafmesh.node.saved_model import encode_arrays
 from sheafmesh.node.selection import Candidate, Source
@@ -36,6 +37,7 @@ class JobInput:
     train_candidates: Callable[[SharedRound], RoundCandidates] | None = None
     create_snapshots: Callable[[], Mapping[int, LogSnapshot | None]] = dict
     is_in_sync: bool = False
+    served_model: ModelState | None = None
 
 
 @dataclass(frozen=True)
@@ -49,6 +51,7 @@ class JobResult:
     link_weights: Mapping[str, float]
     fitted: RoundCandidates | None = None
     snapshots: Mapping[int, LogSnapshot | None] = field(default_factory=dict)
+    live_scores: LiveScores = field(default_factory=LiveScores)
 
     def get_candidates(self) -> RoundCandidates:
         """Return `fitted`, or SHARED alone if the job had no other candidates."""
@@ -65,7 +68,9 @@ class Learner:
         sheaf_state: bytes | None,
         seed: int,
         scheduler: Scheduler | None = None,
+        live_score_record: bytes | None = None,
     ) -> None:
+        self._live_scorer = LiveScorer(config, live_score_record)
         self._trainer = Trainer(config, seed, scheduler)
         self._sheaf = Sheaf(
             config, STALKS[config.settings.sheaf.mode], sheaf_state, seed, private, self._trainer.count_scenes
@@ -79,6 +84,7 @@ class Learner:
         """Train for one round."""
         for batch in job.new_samples:
             self._trainer.add_samples(batch)
+        live_scores = self._live_scorer.score_round(job.round, self._trainer.buffer.get_rows(), job.served_model)
         encoders = job.get_encoders()
         plan = job.get_training_plan()
         self._start_sheaf_round(job, encoders, plan)
@@ -111,8 +117,8 @@ class Learner:
                 for sensor, update in training.updates.items()
             }
             training = replace(training, updates=updates)
-        link_weights = self._sheaf.get_link_weights()
-        return JobResult(job.round, training, records, projections, link_weights, fitted, job.create_snapshots())
+        link_weights, snapshots = self._sheaf.get_link_weights(), job.create_snapshots()
+        return JobResult(job.round, training, records, projections, link_weights, fitted, snapshots, live_scores)
 
     def _start_sheaf_round(self, job: JobInput, encoders: Mapping[str, FloatArray], plan: TrainingPlan) -> None:
         """Head sections are in the space of their encoders, so those of another branch would misdirect the heads."""

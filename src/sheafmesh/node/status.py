@@ -111,3 +111,7 @@ class NodeStatus(Struct, frozen=True, kw_only=True):
     round_lead: int = 0
     late_round_fraction: float = 0.0
     mesh_gain: MeshGain | None = None
+    live_score: float | None = None
+    live_score_margin: float | None = None
+    live_score_drop: float | None = None
+    live_task_scores: dict[str, TaskScore] = {}

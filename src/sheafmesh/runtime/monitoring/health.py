@@ -89,8 +89,8 @@ class _FleetView:
         self._round_lags = {node_id: round(median_offset - offset) for node_id, offset in offsets.items()}
         scores = defaultdict(list)
         for status in statuses.values():
-            if status["held_out_score"] is not None:
-                scores[frozenset(status["tasks"])].append(_get_score_and_margin(status))
+            if estimate := _get_score_and_margin(status):
+                scores[frozenset(status["tasks"])].append(estimate)
         self._median_scores = {tasks: statistics.median_high(values) for tasks, values in scores.items()}
 
     def assess_silent_node(self, result: PollResult) -> NodeHealth:
@@ -107,7 +107,7 @@ class _FleetView:
             status["id"],
             problems,
             status["round"],
-            status["held_out_score"],
+            estimate[0] if (estimate := _get_score_and_margin(status)) else None,
             sum(links),
             len(links),
             status.get("mesh_gain"),
@@ -128,8 +128,10 @@ class _FleetView:
             yield "late", f"in {late_fraction:.0%} of its recent rounds"
         if sensors := [sensor for sensor, encoder in status["encoders"].items() if not encoder["is_in_sync"]]:
             yield "behind", "+".join(sensors)
-        if status["held_out_score"] is not None:
-            score, margin = _get_score_and_margin(status)
+        if (drop := status.get("live_score_drop") or 0) > limits.max_score_deficit_points:
+            yield "scoring badly", f"its live score dropped by {drop:.0f} points"
+        elif estimate := _get_score_and_margin(status):
+            score, margin = estimate
             median_score, median_margin = self._median_scores[frozenset(status["tasks"])]
             if median_score - score > max(limits.max_score_deficit_points, math.hypot(margin, median_margin)):
                 yield "scoring badly", f"the median for its tasks is {median_score:.0f}"
@@ -137,5 +139,7 @@ class _FleetView:
             yield "better alone", f"by {-gain['points']:.0f} points"
 
 
-def _get_score_and_margin(status: Status) -> tuple[float, float]:
-    return status["held_out_score"], status.get("held_out_score_margin") or 0.0
+def _get_score_and_margin(status: Status) -> tuple[float, float] | None:
+    """Return the live score, or the held-out score of a node without recent labels."""
+    name = "held_out_score" if status.get("live_score") is None else "live_score"
+    return None if status[name] is None else (status[name], status.get(f"{name}_margin") or 0.0)

@@ -1,0 +1,206 @@
+"""The live score: how well the served model predicted each new label before anything trained on it.
+
+A row is new if it follows every row that the training buffer had in the previous job. So rows that are loaded at a
+start, sent again, relabelled or reloaded are not predicted. A task's *window* has the keys and the predictions of its
+recent new rows. Their labels are read from the buffer, so a relabelling or a deletion corrects the score.
+
+If the newest rows of a window contradict its older ones, they alone are scored (Bifet and Gavalda's adaptive
+windowing). The margin counts the effective rows, of which a drive's consecutive frames have few.
+"""
+
+import math
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from sheafmesh.config import NodeConfig
+from sheafmesh.data.buffer import TrainingRows
+from sheafmesh.data.duplicates import Digests
+from sheafmesh.model.failures import EncoderError
+from sheafmesh.model.predictor import Predictor
+from sheafmesh.model.state import ModelState, RowIndices
+from sheafmesh.model.validation import ScoredRows, TaskScore, estimate_score
+from sheafmesh.storage.types import FloatArray
+from sheafmesh.tasks import SCORE_METRIC, Task, find_labelled_rows, get_tasks
+
+LIVE_SCORE_RECORD = "live_score"
+MAX_WINDOW_ROW_COUNT = 256
+MIN_WINDOW_ROW_COUNT = 8
+# More new rows are subsampled. It bounds the cost, and spreads a fast stream's window over 8 rounds.
+MAX_ROUND_ROW_COUNT = 32
+# A prediction expires after as many rounds as the node had served, within this range, since a young model changes fast.
+LIFETIME_ROUND_RANGE = (4, 360)
+REFERENCE_LIFETIME_ROUNDS = 8_640
+
+
+class LiveScores(NamedTuple):
+    """Each task's live score, and its best recent one. `record` is the value of `LIVE_SCORE_RECORD`."""
+
+    scores: Mapping[str, TaskScore] = {}
+    references: Mapping[str, TaskScore] = {}
+    record: bytes = b""
+
+    def select_consistent_scores(self, estimates: Mapping[str, TaskScore]) -> dict[str, TaskScore]:
+        """Return the `estimates` that their task's live score does not contradict."""
+        return {
+            task: estimate
+            for task, estimate in estimates.items()
+            if task not in self.scores or not compute_significant_difference(estimate, self.scores[task])
+        }
+
+    def compute_drop(self, estimates: Mapping[str, TaskScore]) -> float | None:
+        """Return the most points by which a live score is significantly below its reference or its `estimates`."""
+        differences = [
+            compute_significant_difference(expected.get(task, score), score)
+            for task, score in self.scores.items()
+            for expected in (self.references, estimates)
+        ]
+        return max(0.0, *differences) if differences else None
+
+
+class _Prediction(msgspec.Struct, array_like=True, frozen=True):
+    key: int
+    last_round: int
+    values: bytes
+
+
+class _Window(msgspec.Struct, frozen=True):
+    """`definition` is the task's, since predictions for other classes or beams cannot be scored."""
+
+    definition: bytes
+    first_round: int | None = None
+    predictions: tuple[_Prediction, ...] = ()
+    reference: TaskScore | None = None
+    reference_round: int = 0
+
+
+class LiveScorer:
+    """Only the worker thread calls it. `record` is the last durable `LiveScores.record`."""
+
+    def __init__(self, config: NodeConfig, record: bytes | None) -> None:
+        self._tasks, self._predictor = get_tasks(config), Predictor(config)
+        stored = msgspec.msgpack.decode(record, type=dict[str, _Window]) if record else {}
+        self._windows: dict[str, _Window] = {}
+        for name, task in self._tasks.items():
+            empty = _Window(msgspec.msgpack.encode((config.fleet.tasks[name], task.output_size), order="sorted"))
+            self._windows[name] = (
+                stored[name] if name in stored and stored[name].definition == empty.definition else empty
+            )
+        self._rows: TrainingRows | None = None
+        self._scores: dict[str, TaskScore | None] = {}
+
+    def score_round(self, round_number: int, rows: TrainingRows, model: ModelState | None) -> LiveScores:
+        """Predict the new ones of `rows` with `model`, which served before this job, and score the windows."""
+        for name, previous in self._windows.items():
+            window = previous
+            if model is not None and window.first_round is None:
+                window = replace(window, first_round=round_number)
+            lifetime = int(np.clip(round_number - (window.first_round or 0), *LIFETIME_ROUND_RANGE))
+            predictions = {
+                item.key: item
+                for item in (*window.predictions, *self._predict_new_rows(name, rows, model, round_number + lifetime))
+                if 0 <= item.last_round - round_number <= LIFETIME_ROUND_RANGE[1]
+            }
+            window = replace(window, predictions=tuple(predictions.values())[-MAX_WINDOW_ROW_COUNT:])
+            if rows is not self._rows or window != previous:
+                self._scores[name] = _score_window(self._tasks[name], window, rows.keys, rows.samples.labels[name])
+            self._windows[name] = _update_reference(window, self._scores[name], round_number)
+        self._rows = rows
+        return LiveScores(
+            {name: score for name, score in self._scores.items() if score},
+            {name: window.reference for name, window in self._windows.items() if window.reference},
+            msgspec.msgpack.encode(self._windows),
+        )
+
+    def _predict_new_rows(
+        self, task: str, rows: TrainingRows, model: ModelState | None, last_round: int
+    ) -> list[_Prediction]:
+        if model is None or self._rows is None or rows is self._rows:
+            return []
+        indices = _find_new_rows(task, self._rows, rows)
+        if not len(indices):
+            return []
+        indices = indices[:: math.ceil(len(indices) / MAX_ROUND_ROW_COUNT)]
+        try:
+            outputs = self._predictor.predict_rows(model, rows.samples.select_rows(indices).inputs).get(task, ())
+        except (EncoderError, ValueError):  # The model would not answer a request with these sensors either.
+            return []
+        return [
+            _Prediction(key, last_round, values.astype("<f4").tobytes())
+            for key, values in zip(rows.keys[indices].tolist(), outputs, strict=False)
+            if np.isfinite(values).all()
+        ]
+
+
+def compute_significant_difference(first: TaskScore, second: TaskScore) -> float:
+    """Return the points of `first` minus those of `second`, or 0 if their margins explain the difference."""
+    difference = first.metrics[SCORE_METRIC] - second.metrics[SCORE_METRIC]
+    return difference if abs(difference) > math.hypot(first.margin, second.margin) else 0.0
+
+
+def estimate_recent_score(
+    task: Task, predictions: FloatArray, labels: FloatArray, steps: FloatArray
+) -> TaskScore | None:
+    """Score the rows since the latest significant change. `steps` are the result of `compute_steps`."""
+
+    def score_rows(start: int, stop: int) -> TaskScore | None:
+        numbers = np.arange(start, stop)
+        lag = max(round(len(numbers) / (1 + float(steps[start : stop - 1].sum()))), 1)
+        return estimate_score(task, ScoredRows(numbers, predictions[numbers], labels[numbers], numbers >= 0, lag))
+
+    row_count, newest_count = len(labels), MIN_WINDOW_ROW_COUNT
+    while (start := row_count - newest_count) > 0:
+        newest, older = score_rows(start, row_count), score_rows(0, start)
+        # Each round tests several lengths, so the intervals must not even overlap.
+        if newest and older and abs(compute_significant_difference(newest, older)) > newest.margin + older.margin:
+            return newest
+        newest_count *= 2
+    return score_rows(0, row_count)
+
+
+def compute_steps(values: FloatArray, population: FloatArray) -> FloatArray:
+    """Return the effective rows that each row of `values` adds to its predecessor: on average 1 if independent.
+
+    That is their distance over the mean distance between random rows of `population`.
+    """
+    first, second = np.random.default_rng(0).integers(len(population), size=(2, MAX_WINDOW_ROW_COUNT))
+    unit = np.linalg.norm(np.nan_to_num(population[first]) - np.nan_to_num(population[second]), axis=1).mean()
+    return np.asarray(np.linalg.norm(np.diff(np.nan_to_num(values), axis=0), axis=1) / max(unit, 1e-12), np.float32)
+
+
+def _find_new_rows(task: str, previous: TrainingRows, rows: TrainingRows) -> RowIndices:
+    indices = np.flatnonzero(find_labelled_rows(rows.samples.labels[task]))
+    known_keys = previous.keys[find_labelled_rows(previous.samples.labels[task])]
+    known = indices[np.isin(rows.keys[indices], known_keys)]
+    if len(known):
+        return indices[indices > known[-1]]
+    return indices if rows.replaced_row_count == previous.replaced_row_count else known
+
+
+def _score_window(task: Task, window: _Window, keys: Digests, labels: FloatArray) -> TaskScore | None:
+    values = {item.key: item.values for item in window.predictions}
+    is_labelled = find_labelled_rows(labels)
+    indices = np.flatnonzero(is_labelled & np.isin(keys, np.array(list(values), np.uint64)))
+    if not len(indices):
+        return None
+    predictions = np.stack([np.frombuffer(values[key], "<f4") for key in keys[indices].tolist()])
+    steps = compute_steps(labels[indices].astype(np.float64), labels[is_labelled].astype(np.float64))
+    # Equal labels, as from a stuck receiver or of a frequent class, do not show whether the readings changed.
+    is_equal = steps == 0
+    steps[is_equal] = compute_steps(predictions, predictions)[is_equal]
+    return estimate_recent_score(task, predictions, labels[indices], steps)
+
+
+def _update_reference(window: _Window, score: TaskScore | None, round_number: int) -> _Window:
+    """The reference is the score with the highest lower bound, until it expires."""
+
+    def compute_lower_bound(item: TaskScore | None) -> float:
+        return item.metrics[SCORE_METRIC] - item.margin if item else -math.inf
+
+    has_expired = window.reference and abs(round_number - window.reference_round) > REFERENCE_LIFETIME_ROUNDS
+    if has_expired or compute_lower_bound(score) > compute_lower_bound(window.reference):
+        return replace(window, reference=score, reference_round=round_number)
+    return window

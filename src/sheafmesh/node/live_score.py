@@ -176,7 +176,7 @@ def _find_new_rows(task: str, previous: TrainingRows, rows: TrainingRows) -> Row
     known_keys = previous.keys[find_labelled_rows(previous.samples.labels[task])]
     known = indices[np.isin(rows.keys[indices], known_keys)]
     if len(known):
-        return indices[indices > known[-1]]
+        return np.asarray(indices[indices > known[-1]])
     return indices if rows.replaced_row_count == previous.replaced_row_count else known
 
 

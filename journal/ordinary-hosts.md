@@ -1,0 +1,12 @@
+# Ordinary hosts
+
+Each problem was reproduced on real processes at 20a7c9b, and its reproduction now passes. The rejected options were not built.
+
+| problem | decision | rejected |
+| --- | --- | --- |
+| A full log pipe blocks the HTTP thread and SIGTERM. | A daemon thread writes to the descriptor. Beyond 1,000 queued records, new ones are dropped and counted. | `QueueListener`: its handler blocks while it holds locks that the interpreter takes at exit. `O_NONBLOCK`: the flag is shared with the parent process. |
+| Replies leave from the primary address, and the peer's NAT drops them. | `IP_PKTINFO`: reply from the address to which that source last sent, until the link timeout or a failed send. | A socket for each address: floating addresses come and go. |
+| `fsGroup` gives secrets mode 660, which was refused. | Accept a group of the process in which the host lists no other account. | Any group of the process: it may be `users`. |
+
+A directory service that does not enumerate its accounts hides a group's members, so such a file is accepted.
+A `print` in users' code can still block its own thread.

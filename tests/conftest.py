@@ -12,7 +12,6 @@ PORTABLE_KERNEL_ENVIRONMENT = {
     "ATEN_CPU_CAPABILITY": "avx2",
     "ONEDNN_MAX_CPU_ISA": "AVX2",
     "OPENBLAS_CORETYPE": "Haswell",
-    "NPY_DISABLE_CPU_FEATURES": "X86_V4 AVX512_ICL AVX512_SPR",
 }
 
 os.environ.update(SINGLE_THREAD_ENVIRONMENT)  # Spinning BLAS threads starve parallel test workers.

@@ -38,6 +38,8 @@ def read_csv(tmp_path):
         ([f"site,{HEADER}", "north,1,2,3", "north Total,1,2,3", "south,1,2,3"], "line 3 starts with"),
         ([f",site,{HEADER}", ",a,1,2,3", ",Total,1,2,3", ",b,1,2,3"], "line 3 starts with"),
         ([f"{HEADER},site", "1,2,3,north", "1,2,3,north Total", "5,6,3,south"], "line 3 has the cell"),
+        ([f"traffic,{HEADER}", "low,1,2,3", "high,3,4,3", "average,9,1,3", "average,7,8,3"], "line 4 starts with"),
+        ([f"site,{HEADER}", "a,1,2,3", "b,3,4,3", "Total,9,1,3"], "line 4 starts with"),
         ([f"site,{HEADER}", "north Average,2,3,3", "north,1,2,3", "north,3,4,3"], "line 2 starts with"),
         ([f"{HEADER},note", "1,2,3,rain", '2,2,3,"', '3,2,3,"'], "line 3: the quote"),
         ([f"run,{HEADER}", "first,1,2,3", "# 2,1,2,3"], "line 3 starts with '# 2'"),

@@ -15,7 +15,7 @@ from sheafmesh.config import InputError
 from sheafmesh.runtime.samples.csv_tables import COMMENT_PREFIX, CsvTable, Row, read_csv_table
 from sheafmesh.runtime.samples.files.cells import CellParser
 from sheafmesh.runtime.samples.files.columns import ArraySpecification, ColumnKind, ColumnType
-from sheafmesh.runtime.samples.files.summaries import find_summary_labels
+from sheafmesh.runtime.samples.files.summaries import find_ambiguous_labels, find_summary_labels
 from sheafmesh.tasks.labels import BOOLEAN_WORDS, MISSING_WORDS
 
 logger = logging.getLogger(__name__)
@@ -72,7 +72,7 @@ def _select_sample_rows(table: CsvTable, types: Mapping[int, ColumnType]) -> lis
     while rows and (_is_footer(rows[-1][1]) or rows[-1][0] in summary_labels):
         summary_labels.pop(rows[-1][0], None)
         skipped_rows.append(rows.pop())
-    for line_number, label in summary_labels.items():
+    for line_number, label in (summary_labels | find_ambiguous_labels(rows, types)).items():
         verb = "starts with" if next(filter(None, dict(rows)[line_number])) == label else "has the cell"
         raise InputError(
             f"line {line_number} {verb} {label!r:.80}, so it may be a sample or a summary of other "

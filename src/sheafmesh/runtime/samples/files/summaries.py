@@ -13,7 +13,7 @@ import numpy as np
 from sheafmesh.runtime.samples.csv_tables import Row
 from sheafmesh.runtime.samples.files.columns import ColumnKind, ColumnType
 
-# As a row's first cell, these mark a summary whatever its values are.
+# As a row's first cell, these make it ambiguous unless its values are that statistic.
 _SUMMARY_WORDS = frozenset(("total", "totals", "subtotal", "grand total", "sum", "average", "mean"))
 _STATISTICS: Mapping[str, Callable[[Any], Any]] = {
     **dict.fromkeys(("total", "totals", "subtotal", "sub-total", "sum"), np.sum),
@@ -34,7 +34,7 @@ def find_summary_labels(rows: Sequence[Row], types: Mapping[int, ColumnType]) ->
 
     A text such as `north Total` or `Max` is a label only if each of its rows holds that statistic of the rows above.
     """
-    classes = {name.casefold() for column_type in types.values() for name in column_type.classes}
+    classes = _collect_class_names(types)
     value_indices = {index for index, item in types.items() if item.kind is not ColumnKind.ID and not item.classes}
     labels: dict[int, str] = {}
     verdicts: defaultdict[str, list[bool]] = defaultdict(list)
@@ -48,12 +48,21 @@ def find_summary_labels(rows: Sequence[Row], types: Mapping[int, ColumnType]) ->
                 group_start, group_stop = group_stop, len(samples)
             labels[line_number] = label
             verdicts[label].append(
-                cells[0].casefold().rstrip(":") in _SUMMARY_WORDS
-                or any(_holds_statistic(cells, label, group, types) for group in (samples[group_start:], samples))
+                any(_holds_statistic(cells, label, group, types) for group in (samples[group_start:], samples))
             )
         else:
             samples.append(cells)
     return {line_number: label for line_number, label in labels.items() if verdicts[label][-1]}
+
+
+def find_ambiguous_labels(rows: Sequence[Row], types: Mapping[int, ColumnType]) -> dict[int, str]:
+    """Return, by line number, each first cell that names a summary, whatever the values of its row are."""
+    words = _SUMMARY_WORDS - _collect_class_names(types)
+    return {line_number: cells[0] for line_number, cells in rows if cells[0].casefold().rstrip(":") in words}
+
+
+def _collect_class_names(types: Mapping[int, ColumnType]) -> set[str]:
+    return {name.casefold() for column_type in types.values() for name in column_type.classes}
 
 
 def _holds_statistic(cells: list[str], label: str, group: list[list[str]], types: Mapping[int, ColumnType]) -> bool:

@@ -283,11 +283,13 @@ class NodeClient:
     ) -> dict[str, int]:
         check_source_options(arrays, source)
         query = urlencode({"restore_deleted": restore_deleted, **encode_class_order(self.config, arrays)})
-        resolved = None if "id" in arrays else self._resolve_source(f"/v1/samples/compare?{query}", arrays, source)
-        return self._send_rows("POST", f"/v1/samples?{query}", arrays, resolved)
+        if "id" in arrays:
+            return self._send_rows("POST", f"/v1/samples?{query}", arrays)
+        source, max_row_count = self._resolve_source(f"/v1/samples/compare?{query}", arrays, source)
+        return self._send_rows("POST", f"/v1/samples?{query}", arrays, source, max_row_count)
 
-    def _resolve_source(self, path: str, arrays: Mapping[str, NDArray[Any]], source: Source) -> Source:
-        """Have the node compare all rows before it stores any, since it sees one request at a time."""
+    def _resolve_source(self, path: str, arrays: Mapping[str, NDArray[Any]], source: Source) -> tuple[Source, int]:
+        """Have the node compare all rows before it stores any. Also return the largest row count of a request."""
         comparisons: dict[int, RowComparison] = {}
 
         def compare_part(start: int, part: Mapping[str, NDArray[Any]]) -> None:
@@ -295,8 +297,9 @@ class NodeClient:
             comparisons[start] = RowComparison(**self._send_part("POST", path + query, start, part, is_stored=False))
 
         _send_in_parts(compare_part, arrays, MAX_SAMPLE_ROWS)
+        row_count = _count_rows(arrays)
         try:
-            return resolve_source(source, _count_rows(arrays), comparisons)
+            return resolve_source(source, row_count, comparisons), int(np.diff([*comparisons, row_count]).max())
         except AmbiguousSampleError as error:
             raise NodeRequestError(str(error), http.client.CONFLICT) from error
 
@@ -308,7 +311,12 @@ class NodeClient:
             raise _renumber_row(error, start, is_stored) from error
 
     def _send_rows(
-        self, method: str, path: str, arrays: Mapping[str, NDArray[Any]], source: Source | None = None
+        self,
+        method: str,
+        path: str,
+        arrays: Mapping[str, NDArray[Any]],
+        source: Source | None = None,
+        max_row_count: int | None = None,
     ) -> dict[str, int]:
         """Send the rows in as many requests as their size needs, and return the summed counts."""
 
@@ -317,7 +325,7 @@ class NodeClient:
             return self._send_part(method, path + query, start, part, is_stored="dry_run" not in path)
 
         totals: Counter[str] = Counter()
-        for counts in _send_in_parts(send_part, arrays, MAX_SAMPLE_ROWS):
+        for counts in _send_in_parts(send_part, arrays, max_row_count or MAX_SAMPLE_ROWS):
             del totals["sample_count"]
             if erasure_error := counts.pop("erasure_error", None):
                 logging.getLogger(__name__).warning("%s: %s", self.url, erasure_error)

@@ -22,10 +22,10 @@ CONFIGURATIONS = {
 }
 PAIR_IDS = ("west-roof", "west-pole")
 CHANGED_SENSOR = "camera"  # The first sensor of both nodes in PAIR_IDS.
-FIRST_WEIGHTS = {"pretrained_weights": "first.safetensors"}
+FIRST_WEIGHTS = {"pretrained_weights": "first.safetensors", "pretrained_modules": [""]}
 # Each differs from FIRST_WEIGHTS, but in no tensor's shape.
 OTHER_ENCODERS = {
-    "other weights": {"pretrained_weights": "second.safetensors"},
+    "other weights": {"pretrained_weights": "second.safetensors", "pretrained_modules": [""]},
     "other arguments": FIRST_WEIGHTS | {"arguments": {"pool_size": 1}},
 }
 

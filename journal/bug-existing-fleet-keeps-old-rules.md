@@ -7,6 +7,10 @@
 - Found by: an independent model that reviewed the tests
 - Tests: `tests/tasks/test_earlier_fleet_input.py::test_positive_decibels_are_not_read_as_linear_powers`
 
+## Resolution
+
+Every fleet refuses powers of unknown unit, and a zero output layer gets a new log. Other encoders keep their stored scaling until it is declared anew. See [the manifest](encoder-manifest.md).
+
 ## How it showed
 
 Without `strict_input`, positive dB values are still read as linear powers, and a default adapter still mixes columns.

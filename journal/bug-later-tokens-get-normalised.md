@@ -7,6 +7,10 @@
 - Found by: an independent model that tested the clients and connectors
 - Tests: `tests/model/test_logarithm_encoders.py::test_later_branch_that_needs_raw_readings_gets_them`
 
+## Resolution
+
+Such an encoder is refused until it declares `normalization` or `raw_columns`. See [the manifest](encoder-manifest.md).
+
 ## How it showed
 
 An encoder with a batch normalisation of two columns, and then an embedding of a clamped cell id, scored 13 in place of

@@ -7,6 +7,10 @@
 - Found by: an independent model that tested the clients and connectors
 - Tests: `tests/model/test_exported_sizes.py::test_encoder_that_needs_more_than_64_points_is_accepted`
 
+## Resolution
+
+`example_length` declares the length. See [the manifest](encoder-manifest.md).
+
 ## How it showed
 
 `enroll` refused an encoder with a kernel of 80, and a node did not start with an adapter that keeps the 16 highest

@@ -7,6 +7,10 @@
 - Found by: an independent model that tested the fixes for user code
 - Tests: `tests/model/test_moving_averages.py::test_later_training_does_not_change_a_stored_model`
 
+## Resolution
+
+`buffers` declares such state. An undeclared change is undone and logged after each series of steps. See [the manifest](encoder-manifest.md).
+
 ## How it showed
 
 An encoder initialised such a parameter from its first batch of 8 or more rows. The node served 95, and `evaluate` gave

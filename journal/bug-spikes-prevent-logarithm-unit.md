@@ -7,6 +7,10 @@
 - Found by: an independent model that tested the fixes for user code
 - Tests: `tests/model/test_logarithm_encoders.py::test_interference_spikes_do_not_prevent_centring`
 
+## Resolution
+
+The unit is the declared `input_scale`, whatever the readings are. See [the manifest](encoder-manifest.md).
+
 ## How it showed
 
 With spikes in 8 of 500 rows, an encoder that clamps its decibels scored 36 to 59, in place of 79.

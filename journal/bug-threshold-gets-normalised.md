@@ -7,6 +7,10 @@
 - Found by: an independent model that tested the clients and connectors
 - Tests: `tests/model/test_logarithm_encoders.py::test_later_branch_that_needs_raw_readings_gets_them`
 
+## Resolution
+
+Such an encoder is refused until it declares `normalization`. See [the manifest](encoder-manifest.md).
+
 ## How it showed
 
 A point encoder that masks the returns within 2.5 m scored 31 in place of 85, also under 0.3.0.

@@ -25,6 +25,7 @@ def add_backbone(fleet_directory: Path, backbone_path: Path | None, trainable: l
     camera["factory"] = "resnet_encoder:build_encoder"
     camera["arguments"] = {"trainable": trainable}
     camera["pretrained_weights"] = WEIGHTS_FILENAME
+    camera["pretrained_modules"] = ["0"]  # The backbone, but not the new projection.
     fleet_path.write_text(tomli_w.dumps(fleet))
 
 

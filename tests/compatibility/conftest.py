@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 
 from sheafmesh.config import load_node_config
+from sheafmesh.migrations.fleets import upgrade_config
 
 
 @pytest.fixture
@@ -19,7 +20,7 @@ def nodes(tmp_path, release):
         archive.extractall(tmp_path, filter="data")
     return {
         directory.name: (
-            load_node_config(directory / "node.toml"),
+            upgrade_config(load_node_config(directory / "node.toml")),
             json.loads((directory / "expected.json").read_text()),
         )
         for directory in (tmp_path / "nodes").iterdir()

@@ -7,8 +7,9 @@ from msgspec.structs import replace
 from torch import nn
 
 from sheafmesh.config import AdapterDefinition
-from sheafmesh.data.normalization import fit_input_states
+from sheafmesh.data.normalization import fit_input_state
 from sheafmesh.data.stage import InputStage, get_state_key
+from sheafmesh.migrations.fleets import upgrade_fleet
 from sheafmesh.testbed import scenes
 from tests.data.support import build_batch, build_config
 
@@ -16,19 +17,20 @@ KEY = get_state_key("sensor")
 DEGREES = np.array([33.4197, -111.9286])
 
 
-class PreprocessingEncoder(nn.Module):
-    def __init__(self, function=torch.clone, layer=None):
+class PreprocessingEncoder(torch.nn.Module):
+    def __init__(self, function, layer):
         super().__init__()
-        self.function, self.layer = function, layer or nn.PReLU()
+        self.function, self.layer = function, layer
 
     def forward(self, readings):
         return self.layer(self.function(readings))
 
 
-def fit_state(readings, state=None, encoder=None, config=None):
-    config, private = config or build_config(readings.shape[1:]), {} if state is None else {KEY: state}
-    return fit_input_states(config, build_batch(readings), private, {"sensor": encoder or PreprocessingEncoder()}).get(
-        KEY
+def fit_state(readings, state=None, config=None, is_rescaled=False):
+    config = config or build_config(readings.shape[1:])
+    is_rounded = config.fleet.format_version == 2
+    return fit_input_state(
+        config, "sensor", build_batch(readings), state, is_rounded=is_rounded, is_rescaled=is_rescaled
     )
 
 
@@ -160,22 +162,12 @@ def test_point_clouds_are_normalised_without_their_padding():
     assert_standardized(normalized, standard)
 
 
-@pytest.mark.parametrize(
-    "encoder",
-    [
-        PreprocessingEncoder(lambda readings: readings / 255),
-        PreprocessingEncoder(torch.log),
-        PreprocessingEncoder(torch.Tensor.long, nn.Embedding(256, 4)),
-    ],
-    ids=["scaling", "logarithm", "tokens"],
-)
-def test_encoder_that_needs_raw_readings_gets_them(encoder):
-    assert fit_state(np.random.default_rng(0).integers(1, 256, (50, 8), np.uint8), encoder=encoder) is None
-
-
 def test_weights_trained_on_raw_values_get_them_unless_the_fleet_asks():
     readings, config = -70 + 8 * draw_normal(50, 2), build_config((2,))
-    assert fit_state(readings, config=replace(config, fleet=replace(config.fleet, format_version=1))) is None
+    assert (
+        fit_state(readings, config=replace(config, fleet=upgrade_fleet(replace(config.fleet, format_version=1), {})))
+        is None
+    )
     assert fit_state(readings, config=build_config((2,), pretrained_weights="file")) is None
     assert fit_state(readings, config=build_config((2,), pretrained_weights="file", normalization="auto")) is not None
 
@@ -221,11 +213,10 @@ def test_sample_on_which_the_adapter_fails_is_left_out():
 
 def test_sparse_grid_gets_unit_rms_for_a_new_cnn_and_keeps_its_frame():
     readings = (np.random.default_rng(0).random((40, 20, 30)) < 0.04).astype(np.float32)
-    config, batch, encoders = build_config((20, 30)), build_batch(readings), {"sensor": PreprocessingEncoder()}
-    private = fit_input_states(config, batch, {}, encoders, ["sensor"])
-    normalized = InputStage(config, "sensor", private[KEY])(torch.from_numpy(readings)).numpy()
+    config, state = build_config((20, 30)), fit_state(readings, is_rescaled=True)
+    normalized = InputStage(config, "sensor", state)(torch.from_numpy(readings)).numpy()
 
     assert np.sqrt(np.mean(normalized**2)) == pytest.approx(1, abs=0.01)
     assert not normalized[readings == 0].any()
-    assert fit_input_states(config, batch, private, encoders, ["sensor"])[KEY] is private[KEY]
-    assert not fit_input_states(build_versioned_config((20, 30), 2), batch, {}, encoders, ["sensor"])
+    assert fit_state(readings, state, is_rescaled=True) is state
+    assert fit_state(readings, config=build_versioned_config((20, 30), 2), is_rescaled=True) is None

@@ -14,6 +14,7 @@ from torch.nn import functional
 from torch.utils.checkpoint import checkpoint
 
 from sheafmesh.config import AdapterDefinition, EncoderDefinition, FleetDefinition, NodeConfig, TaskDefinition
+from sheafmesh.migrations.fleets import upgrade_fleet
 from sheafmesh.storage.types import SampleBatch
 from sheafmesh.tasks import Task, get_tasks
 
@@ -423,9 +424,10 @@ def get_factory_name(factory):
     return f"{factory.__module__}:{factory.__name__}"
 
 
-def build_config(encoder=None, adapter=None, task=None, shape=SHAPE, version=3, normalization="none"):
+def build_config(encoder=None, adapter=None, task=None, shape=SHAPE, version=5, normalization="none", **declarations):
     """Return a node with the sensor `sensor` and the task `beam`. Each part is built in unless it is given."""
-    definition = EncoderDefinition(input_shape=shape, normalization=normalization)
+    declarations = getattr(encoder, "declarations", {}) | declarations
+    definition = EncoderDefinition(input_shape=shape, normalization=normalization, **declarations)
     fleet = FleetDefinition(
         name="test",
         authority_key="",
@@ -439,7 +441,12 @@ def build_config(encoder=None, adapter=None, task=None, shape=SHAPE, version=3, 
         adapter = AdapterDefinition(input_shape=shape, factory=get_factory_name(adapter))
     adapters = {"sensor": adapter} if adapter else {}
     return NodeConfig(
-        id="node", fleet=fleet, sensors=("sensor",), tasks=("beam",), beam_count=BEAM_COUNT, adapters=adapters
+        id="node",
+        fleet=upgrade_fleet(fleet, {}),
+        sensors=("sensor",),
+        tasks=("beam",),
+        beam_count=BEAM_COUNT,
+        adapters=adapters,
     )
 
 

@@ -66,10 +66,17 @@ def remove_kernel_heads(model):
     return ModelState(model.encoders, private)
 
 
-def build_position_config(factory, *, round_seconds=10.0, **arguments):
+def build_position_config(factory, *, round_seconds=10.0, pretrained_modules=None, buffers=None, **arguments):
     """Return a beam node whose only encoder is `factory`, on readings that are not normalised."""
     name = f"{factory.__module__}:{factory.__name__}"
-    definition = EncoderDefinition(input_shape=(3, 4), factory=name, arguments=arguments, normalization="none")
+    definition = EncoderDefinition(
+        input_shape=(3, 4),
+        factory=name,
+        arguments=arguments,
+        normalization="none",
+        pretrained_modules=pretrained_modules,
+        buffers=buffers,
+    )
     config = build_config(("position",), ("beam",), position=definition)
     return replace(config, fleet=replace(config.fleet, round_seconds=round_seconds))
 

@@ -60,9 +60,9 @@ CONFIGS = {
     "built-in CNN": build_config(shape=(24, 24), normalization="auto"),
     "built-in pooling": build_config(shape=(-1, 4), normalization="auto"),
     **{encoder.__name__: build_config(encoder) for encoder in ENCODERS},
-    "zero output layer": build_config(idioms.ZeroOutputLayer, version=4),
-    "running minimum": build_config(idioms.RunningMinimum, version=4),
-    "zero final norm": build_config(idioms.ZeroFinalNorm, version=4),
+    "zero output layer": build_config(idioms.ZeroOutputLayer),
+    "running minimum": build_config(idioms.RunningMinimum, buffers={"minimum": "reset"}),
+    "zero final norm": build_config(idioms.ZeroFinalNorm),
     "in-place encoder": build_config(idioms.InPlaceScaling, shape=(2,)),
     "recurrent": build_config(idioms.Recurrent, shape=(-1, 4)),
     "global pooling": build_config(idioms.GlobalPooling, shape=(-1, 4)),
@@ -84,7 +84,6 @@ VARIABLE_LENGTH_NAMES = [name for name, config in CONFIGS.items() if config.get_
 ROW_MIXING_CONFIGS = {
     "conditional scaling": build_config(idioms.ConditionalScaling),
     "encoder of version 2": build_config(idioms.RowMixing, version=2),
-    "adapter of version 2": build_config(adapter=idioms.RowMixingAdapter, version=2),
     "task": build_config(task=idioms.RowMixingTask),
 }
 TOLERANCE = 5e-4
@@ -164,7 +163,7 @@ class DoubleCnn(torch.nn.Sequential):
 @pytest.mark.parametrize(
     "config",
     [
-        build_config(idioms.SparseAttribute, version=4, normalization="auto"),
+        build_config(idioms.SparseAttribute, normalization="auto"),
         build_config(idioms.GlobalConstant),
         build_config(DoubleCnn, shape=(16, 16)),
     ],

@@ -83,8 +83,7 @@ def test_image_encoder_stays_small(shape):
 def test_only_an_image_with_the_default_encoder_gets_the_cnn():
     for shape in ((3, 64, 64), (45, 80, 3), (36, 64)):
         definition = EncoderDefinition(input_shape=shape)
-        assert select_factory(definition, 2) == IMAGE_FACTORY
-        assert select_factory(definition, 1) == definition.factory
-        assert select_factory(replace(definition, arguments={"pool_size": 2}), 2) == definition.factory
+        assert select_factory(definition) == IMAGE_FACTORY
+        assert select_factory(replace(definition, arguments={"pool_size": 2})) == definition.factory
     for shape in ((2, 5, 32), (8, 32), (-1, 64, 64), (-1, 64), (1000,)):
-        assert select_factory(EncoderDefinition(input_shape=shape), 2) != IMAGE_FACTORY
+        assert select_factory(EncoderDefinition(input_shape=shape)) != IMAGE_FACTORY

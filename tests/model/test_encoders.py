@@ -53,7 +53,9 @@ def test_pretrained_weights_reproduce_the_saved_module(tmp_path):
     module = build_cnn(CNN.input_shape, 48)
     module(3 * torch.from_numpy(readings) + 1)  # Moves the running statistics.
     safetensors.torch.save_file(module.state_dict(), tmp_path / "camera.safetensors")
-    definition = msgspec.structs.replace(CNN, pretrained_weights=str(tmp_path / "camera.safetensors"))
+    definition = msgspec.structs.replace(
+        CNN, pretrained_modules=("",), pretrained_weights=str(tmp_path / "camera.safetensors")
+    )
     fleet = build_config(camera=definition).fleet
 
     outputs = encode_readings(fleet, "camera", create_initial_weights(fleet, "camera"), readings)
@@ -105,7 +107,9 @@ def test_unusable_definition_names_the_field(fields, message):
 
 def test_pretrained_weights_of_another_architecture_are_refused(tmp_path):
     safetensors.torch.save_file(build_cnn(CNN.input_shape, 8).state_dict(), tmp_path / "camera.safetensors")
-    definition = msgspec.structs.replace(CNN, pretrained_weights=str(tmp_path / "camera.safetensors"))
+    definition = msgspec.structs.replace(
+        CNN, pretrained_modules=("",), pretrained_weights=str(tmp_path / "camera.safetensors")
+    )
 
     with pytest.raises(ValueError, match=r"size mismatch for 4\.weight"):
         create_initial_weights(build_config(camera=definition).fleet, "camera")

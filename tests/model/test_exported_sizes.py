@@ -96,7 +96,8 @@ def test_export_that_would_accept_only_one_length_is_refused(tmp_path):
     assert not (tmp_path / "model.pt2").exists()
 
 
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="journal/bug-minimum-length-refused.md")
 def test_encoder_that_needs_more_than_64_points_is_accepted():
-    config = build_config(AudioKernel, shape=VARIABLE_SHAPE)
+    with pytest.raises(ValueError, match="longer than 64, declare example_length"):
+        get_prototype(build_config(AudioKernel, shape=VARIABLE_SHAPE).fleet, "sensor")
+    config = build_config(AudioKernel, shape=VARIABLE_SHAPE, example_length=200)
     assert get_prototype(config.fleet, "sensor").is_user_code

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from torch import nn
 
 from sheafmesh.config import EncoderDefinition
+from sheafmesh.migrations.fleets import upgrade_fleet
 from sheafmesh.model.encoders import create_initial_weights, get_encoder, get_encoder_layout
 from tests.model.support import build_config
 
@@ -40,7 +41,10 @@ def test_flat_vector_has_two_factors_and_the_module_keeps_its_own_layers():
 
 def test_earlier_fleets_given_weights_and_small_feature_maps_keep_the_whole_matrix(tmp_path):
     safetensors.torch.save_file(build_pooled_cnn(INPUT_SHAPE, 16).state_dict(), tmp_path / "weights")
-    for fleet in (replace(create_fleet(), format_version=2), create_fleet(str(tmp_path / "weights"))):
+    for fleet in (
+        upgrade_fleet(replace(create_fleet(), format_version=2), {}),
+        create_fleet(str(tmp_path / "weights")),
+    ):
         assert get_encoder_layout(fleet, "camera") == ((8, 19), (16, 385))
     assert get_encoder_layout(create_fleet(pool_size=8), "camera") == ((8, 19), (16, 17))
 

@@ -43,7 +43,9 @@ def trained_state():
 def build_pretrained_config(state, directory):
     safetensors.torch.save_file(state, directory / "weights")
     config = build_position_config(build_encoder)
-    definition = replace(config.fleet.encoders["position"], pretrained_weights=str(directory / "weights"))
+    definition = replace(
+        config.fleet.encoders["position"], pretrained_modules=("",), pretrained_weights=str(directory / "weights")
+    )
     return replace(config, fleet=replace(config.fleet, encoders={"position": definition}))
 
 

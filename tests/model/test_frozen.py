@@ -4,6 +4,7 @@ import torch
 from msgspec.structs import replace
 from torch import nn
 
+from sheafmesh.migrations.fleets import upgrade_fleet
 from sheafmesh.model import rows
 from sheafmesh.model.encoders import get_encoder, get_encoder_layout, get_prototype
 from sheafmesh.model.parameters import WorkLimits
@@ -139,7 +140,7 @@ def test_rows_beyond_the_cache_limit_give_the_same_model(monkeypatch):
     ],
 )
 def test_frozen_running_statistics_never_change(config, format_version):
-    config = replace(config, fleet=replace(config.fleet, format_version=format_version))
+    config = replace(config, fleet=upgrade_fleet(replace(config.fleet, format_version=format_version), {}))
     samples = render_samples(config, 50)
     model = train_model(config, samples, 4)
 
@@ -156,4 +157,8 @@ def test_only_a_version_1_fleet_keeps_frozen_statistics_in_its_layout():
     fleet = build_position_config(Encoder, structure="chain").fleet
 
     assert get_encoder_layout(fleet, "position") == ((12, 13), (48, 13))
-    assert get_encoder_layout(replace(fleet, format_version=1), "position") == (*[(1, 12)] * 4, (12, 13), (48, 13))
+    assert get_encoder_layout(upgrade_fleet(replace(fleet, format_version=1), {}), "position") == (
+        *[(1, 12)] * 4,
+        (12, 13),
+        (48, 13),
+    )

@@ -26,6 +26,6 @@ class SideBranch(idioms.Plain):
 
 
 def test_zero_initialised_branch_from_a_hook_in_frozen_layers_trains():
-    config = idioms.build_config(SideBranch, version=4)
+    config = idioms.build_config(SideBranch)
     model = train_model(config, idioms.draw_samples(config, 100), 3)
     assert np.abs(copy_encoder(config, "sensor", model.encoders["sensor"]).side.weight.detach().numpy()).max() > 1e-4

@@ -53,7 +53,8 @@ def build_encoder(input_shape, embedding_size, layer):
 
 @pytest.mark.parametrize("layer", LAYERS)
 def test_layer_trains_serves_and_exports(layer, tmp_path):
-    config = build_position_config(build_encoder, layer=layer)
+    buffers = {f"0.parametrizations.weight.0._{name}": "shared" for name in "uv" if layer == "spectral norm"}
+    config = build_position_config(build_encoder, layer=layer, buffers=buffers)
     samples, test_samples = render_samples(config, 200), render_samples(config, 500, seed=1)
     results = run_rounds(create_trainer(config, samples), create_encoders(config), 12)
     model, inputs = results[-1].model, test_samples.inputs

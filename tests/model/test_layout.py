@@ -77,7 +77,7 @@ def test_steps_scale_with_the_weights_of_a_layer(gain):
 
 
 def test_pretrained_layers_are_the_origin_of_the_flat_vector_and_a_new_projection_is_not():
-    config = build_position_config(build_backbone_with_new_projection)
+    config = build_position_config(build_backbone_with_new_projection, pretrained_modules=("0", "1"))
     prototype = get_prototype(config.fleet, "position")
     expected = prototype.module.state_dict()
 
@@ -87,7 +87,7 @@ def test_pretrained_layers_are_the_origin_of_the_flat_vector_and_a_new_projectio
 
 
 def test_pretrained_layers_move_less_than_new_ones():
-    config = build_position_config(build_backbone_with_new_projection)
+    config = build_position_config(build_backbone_with_new_projection, pretrained_modules=("0", "1"))
 
     backbone_change = measure_relative_change(config, lambda module: module[0][-1].weight)
 
@@ -104,7 +104,7 @@ def test_flat_vector_of_the_default_encoder_holds_its_weights_as_they_are(hidden
 
 
 def test_buffer_that_training_changes_is_part_of_the_weights():
-    config = build_position_config(CenteringEncoder)
+    config = build_position_config(CenteringEncoder, buffers={"center": "shared"})
     samples = render_samples(config, 100)
     samples.inputs["position"][:] += 5
 

@@ -1,6 +1,7 @@
 """State that training keeps in a parameter without gradients belongs to the model, as a buffer does."""
 
 from copy import deepcopy
+from typing import ClassVar
 
 import numpy as np
 import pytest
@@ -16,6 +17,8 @@ from tests.model.support import train_model
 
 
 class MovingAverage(idioms.Plain):
+    declarations: ClassVar = {"buffers": {"mean": "shared"}}
+
     def __init__(self, *arguments):
         super().__init__(*arguments)
         self.mean = nn.Parameter(torch.full((4,), 2.0), requires_grad=False)
@@ -27,6 +30,7 @@ class MovingAverage(idioms.Plain):
 
 
 class MomentumCopy(idioms.Plain):
+    declarations: ClassVar = {"buffers": {"average.weight": "shared", "average.bias": "shared"}}
     rate = 0.1
 
     def __init__(self, *arguments):
@@ -69,9 +73,6 @@ class LargeBatchAverage(MovingAverage):
         return super().forward(readings) if len(readings) >= 16 else idioms.Plain.forward(self, readings - self.mean)
 
 
-MISSED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-probe-misses-frozen-state.md")
-
-
 class CachedDeviation(MovingAverage):
     def forward(self, readings):
         if self.training:
@@ -91,7 +92,7 @@ class ConstrainedBackbone(idioms.Plain):
 
 
 def test_momentum_copy_moves_with_training():
-    config = build_config(SeparateMomentumCopy, version=4)
+    config = build_config(SeparateMomentumCopy)
     model = train_model(config, draw_samples(config, 150), 10)
     modules = get_prototype(config.fleet, "sensor").module, copy_encoder(config, "sensor", model.encoders["sensor"])
     initial, trained = ((module.average.weight - module.first.weight).norm() for module in modules)
@@ -108,11 +109,11 @@ def test_momentum_copy_moves_with_training():
         RunningMaximum,
         MomentumCopy,
         SeparateMomentumCopy,
-        pytest.param(LargeBatchAverage, marks=MISSED),
+        LargeBatchAverage,
     ],
 )
 def test_later_training_does_not_change_a_stored_model(encoder):
-    config = build_config(encoder, version=4)
+    config = build_config(encoder)
     samples = draw_samples(config, 150)
     model = train_model(config, samples, 1)
     expected = Predictor(config).predict(model, "beam", samples.inputs)

@@ -7,6 +7,7 @@ import torch
 from msgspec.structs import replace
 
 from sheafmesh.config import AdapterDefinition, Peer, TaskDefinition
+from sheafmesh.migrations.fleets import upgrade_fleet
 from sheafmesh.model.mlp import build_mlp_encoder
 from sheafmesh.node import checkpoint as records
 from sheafmesh.node import selection
@@ -29,7 +30,7 @@ CHANGES = {
     "normalization": lambda config: change_encoder(config, "radar", normalization="none"),
     "seed": lambda config: change_fleet(config, seed=7),
     "embedding_size": lambda config: change_fleet(config, embedding_size=24),
-    "format_version": lambda config: change_fleet(config, format_version=2),
+    "format_version": lambda config: replace(config, fleet=upgrade_fleet(replace(config.fleet, format_version=2), {})),
     "input_shape": lambda config: replace(
         change_encoder(config, "radar", input_shape=(2 * INPUT_SIZE,)),
         adapters={"radar": AdapterDefinition(input_shape=(INPUT_SIZE,))},

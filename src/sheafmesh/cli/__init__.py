@@ -20,6 +20,7 @@ from sheafmesh.cli import (
     samples,
     simulate,
     status,
+    upgrade,
 )
 from sheafmesh.cli.exits import EXIT_BAD_INPUT, exit_with_error
 from sheafmesh.config import InputError
@@ -49,6 +50,7 @@ app.command("cluster")(cluster.run_cluster_command)
 app.command("simulate")(simulate.run_simulate_command)
 app.command("init")(init.run_init_command)
 app.command("enroll")(enroll.run_enroll_command)
+app.command("upgrade")(upgrade.run_upgrade_command)
 app.command("node")(node.run_node_command)
 app.command("report")(report.run_report_command)
 app.command("ingest")(ingest.run_ingest_command)

@@ -20,12 +20,12 @@ def run_evaluate_command(
     """Score the model of the node's latest durable round on labelled files. The node may keep running."""
     config = load_node_config(config_path)
 
-    from sheafmesh.data.factories import import_user_modules
+    from sheafmesh.migrations.fleets import upgrade_config
     from sheafmesh.runtime.evaluation import evaluate_node
     from sheafmesh.runtime.ingestion import read_sample_files
     from sheafmesh.storage.errors import StorageError
 
-    import_user_modules(config)
+    config = upgrade_config(config)
     sample_sets = [(file.sample_ids, file.batch) for file in read_sample_files(config, paths, columns or ())]
     try:
         evaluation = evaluate_node(config, sample_sets)

@@ -16,12 +16,12 @@ def run_export_command(
     """Write the model of the node's latest durable round for plain PyTorch. The node may keep running."""
     config = load_node_config(config_path)
 
-    from sheafmesh.data.factories import import_user_modules
+    from sheafmesh.migrations.fleets import upgrade_config
     from sheafmesh.model.export import export_model
     from sheafmesh.runtime.evaluation import load_exportable_model
     from sheafmesh.storage.errors import StorageError
 
-    import_user_modules(config)
+    config = upgrade_config(config)
     try:
         round_number, model = load_exportable_model(config)
         export_model(config, model, output_path)

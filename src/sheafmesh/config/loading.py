@@ -7,7 +7,15 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from sheafmesh.config.schema import EncoderDefinition, FleetDefinition, NodeConfig, Settings, TaskDefinition, TlsFiles
+from sheafmesh.config.schema import (
+    FLEET_FORMAT_VERSION,
+    EncoderDefinition,
+    FleetDefinition,
+    NodeConfig,
+    Settings,
+    TaskDefinition,
+    TlsFiles,
+)
 from sheafmesh.config.tables import InputError, convert_table, prefix_input_errors, read_toml
 from sheafmesh.config.validation import validate_fleet, validate_node_config
 
@@ -17,7 +25,7 @@ EARLIER_FLEET_FILENAME = "fleet.earlier-{}.toml"
 
 def load_fleet_definition(path: Path) -> FleetDefinition:
     """Read and validate a `fleet.toml`."""
-    return _convert_deployed_fleet(read_toml(path), path)
+    return convert_deployed_fleet(read_toml(path), path)
 
 
 def list_earlier_fleet_paths(*directories: Path) -> list[Path]:
@@ -34,7 +42,7 @@ def load_node_config(path: Path | str) -> NodeConfig:
     if isinstance(table.get("fleet"), str):
         table["fleet"] = load_fleet_definition(directory / table["fleet"])
     elif "fleet" in table:
-        table["fleet"] = _convert_deployed_fleet(table["fleet"], path)
+        table["fleet"] = convert_deployed_fleet(table["fleet"], path)
     config = convert_table(table, NodeConfig, path)
     task_names = {name.lower(): name for name in config.fleet.tasks}
     config = replace(config, tasks=tuple(task_names.get(name.lower(), name) for name in config.tasks))
@@ -85,7 +93,8 @@ def convert_fleet(table: Any, path: Path) -> FleetDefinition:
     return replace(fleet, encoders=fleet.encoders | encoders)
 
 
-def _convert_deployed_fleet(table: Any, path: Path) -> FleetDefinition:
-    """A definition without `format_version` or `strict_input` keeps the behaviour from before that key."""
-    defaults = {"format_version": 2, "strict_input": None}
-    return convert_fleet(defaults | table if isinstance(table, dict) else table, path)
+def convert_deployed_fleet(table: Any, path: Path) -> FleetDefinition:
+    """A file without `format_version` has version 2, and only earlier versions have `strict_input`."""
+    if isinstance(table, dict) and table.get("format_version") != FLEET_FORMAT_VERSION:
+        table = {"format_version": 2} | {key: value for key, value in table.items() if key != "strict_input"}
+    return convert_fleet(table, path)

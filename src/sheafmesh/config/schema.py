@@ -4,6 +4,7 @@ from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct, field
 
+FLEET_FORMAT_VERSION = 5
 # As the first size of an `input_shape`: each reading has its own number of points or time steps.
 VARIABLE_LENGTH = -1
 DEFAULT_GUEST_LINK_COUNT = 4
@@ -12,6 +13,9 @@ PROMOTION_WAIT_ROUNDS = 14
 
 PositiveInt = Annotated[int, Meta(gt=0)]
 PositiveFloat = Annotated[float, Meta(gt=0)]
+ExampleLength = Annotated[int, Meta(gt=0, le=2**20)]
+BufferStorage = Literal["shared", "shared_logarithm", "reset", "cache", "constant"]
+Digest = Annotated[str, Meta(pattern=r"^[0-9a-f]{16}\Z")]
 Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,47}\Z")]
 
 
@@ -19,14 +23,61 @@ class Section(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """An immutable configuration table that refuses unknown keys."""
 
 
+class EncodingRules(Section, frozen=True, kw_only=True, omit_defaults=True):
+    """How an encoder's module becomes a weight vector. Only `InheritedEncoder` has other values than these."""
+
+    has_portable_sampling: bool = True
+    # Whether NumPy's and Python's generators start each build from their state after the factory's import.
+    uses_import_seed: bool = False
+    initializes_zero_weight: bool = True
+    allows_factorization: bool = True
+    has_step_scales: bool = True
+    fine_tuning_scale: PositiveFloat | None = None  # None is that of `model/parameters.py`.
+    unused_slots: tuple[str, ...] = ()  # Shared buffers that no update changes.
+    rounds_frames: bool = False
+
+
+class InheritedEncoder(Section, frozen=True, kw_only=True, omit_defaults=True):
+    """Continues the log `log_digest` of an earlier release, for as long as the manifest has `manifest_digest`."""
+
+    log_digest: Digest
+    manifest_digest: Digest
+    rules: EncodingRules = EncodingRules()
+
+
+class InputScaling(Section, frozen=True, kw_only=True):
+    """What a node does to a sensor's readings before the encoder gets them."""
+
+    is_normalized: bool
+    raw_columns: tuple[int, ...]
+    scale: float
+
+
 class EncoderDefinition(Section, frozen=True, kw_only=True):
-    """One sensor's encoder: `factory(input_shape, embedding_size, **arguments)` returns an `nn.Module`."""
+    """One sensor's encoder: `factory(input_shape, embedding_size, **arguments)` returns an `nn.Module`.
+
+    A declaration that is None has its documented default, unless a probe of `model/declarations.py` refuses that.
+    """
 
     input_shape: tuple[int, ...]
     factory: str = "sheafmesh.model.encoders:build_mlp_encoder"
     arguments: dict[str, Any] = {}
     pretrained_weights: str | None = None
     normalization: Literal["auto", "none"] | None = None
+    raw_columns: tuple[Annotated[int, Meta(ge=0)], ...] | None = None
+    input_scale: Annotated[float, Meta(ge=1e-24, le=1e24)] | None = None
+    pretrained_modules: tuple[str, ...] | None = None
+    buffers: dict[str, BufferStorage] | None = None
+    example_length: ExampleLength | None = None
+    inherited: InheritedEncoder | None = None  # Only `sheafmesh upgrade` writes it.
+
+    def get_scaling(self) -> InputScaling:
+        """Return the declared scaling. Pretrained weights expect raw readings by default."""
+        return InputScaling(
+            is_normalized=self.normalization == "auto" if self.normalization else self.pretrained_weights is None,
+            raw_columns=tuple(sorted(self.raw_columns or ())),
+            scale=float(self.input_scale or 1),
+        )
 
 
 class AdapterDefinition(Section, frozen=True, kw_only=True):
@@ -35,6 +86,7 @@ class AdapterDefinition(Section, frozen=True, kw_only=True):
     input_shape: tuple[int, ...]
     factory: str = "sheafmesh.data.adapters:build_resizing_adapter"
     arguments: dict[str, Any] = {}
+    example_length: ExampleLength | None = None
 
 
 class TaskDefinition(Section, frozen=True, kw_only=True):
@@ -50,10 +102,8 @@ class TaskDefinition(Section, frozen=True, kw_only=True):
 class FleetDefinition(Section, frozen=True, kw_only=True):
     """What all nodes of a fleet have in common."""
 
-    format_version: Literal[1, 2, 3, 4] = 4
-    # Whether nodes refuse powers that may be in dB, and adapters that mix columns. It is None if a file lacks it, so
-    # that a fleet of an earlier release accepts what it did, and its files stay readable by that release.
-    strict_input: bool | None = True
+    # A definition of an earlier version builds no encoder until `migrations` has converted it.
+    format_version: Annotated[int, Meta(ge=1, le=FLEET_FORMAT_VERSION)] = FLEET_FORMAT_VERSION
     name: Name
     authority_key: str
     revoked_keys: tuple[str, ...] = ()
@@ -68,16 +118,6 @@ class FleetDefinition(Section, frozen=True, kw_only=True):
     tasks: dict[Name, TaskDefinition] = field(
         default_factory=lambda: {"beam": TaskDefinition(), "blockage": TaskDefinition()}
     )
-
-    def is_normalized(self, sensor: str) -> bool:
-        """Return whether nodes normalise the readings of `sensor`.
-
-        By default they do not for weights that were trained on raw values: pretrained ones, and those of version 1.
-        """
-        encoder = self.encoders[sensor]
-        if encoder.normalization is None:
-            return self.format_version > 1 and encoder.pretrained_weights is None
-        return encoder.normalization == "auto"
 
 
 class EncoderSettings(Section, frozen=True, kw_only=True):

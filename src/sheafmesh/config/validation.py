@@ -7,7 +7,7 @@ import time
 from collections import Counter
 from collections.abc import Iterable, Sequence
 
-from sheafmesh.config.schema import VARIABLE_LENGTH, FleetDefinition, NodeConfig, Peer
+from sheafmesh.config.schema import VARIABLE_LENGTH, EncoderDefinition, FleetDefinition, NodeConfig, Peer
 from sheafmesh.config.tables import InputError
 
 MAX_PEER_COUNT = 64
@@ -117,6 +117,20 @@ def validate_fleet(fleet: FleetDefinition) -> None:
         if sensor == "id" or sensor in fleet.tasks:
             raise InputError(f"encoders: the sensor name {sensor!r} is reserved for sample ids and labels")
         _validate_input_shape(f"encoders.{sensor}", encoder.input_shape)
+        _validate_raw_columns(f"encoders.{sensor}.raw_columns", encoder)
+
+
+def _validate_raw_columns(field_name: str, encoder: EncoderDefinition) -> None:
+    if not (columns := list(encoder.raw_columns or ())):
+        return
+    check_unique(field_name, map(str, columns))
+    if not encoder.get_scaling().is_normalized:
+        raise InputError(f'{field_name} = {columns}: it needs normalization = "auto"')
+    if max(*columns, len(columns)) >= encoder.input_shape[-1]:
+        raise InputError(
+            f"{field_name} = {columns}: expected some, but not all, of the indices along the last axis of "
+            f"input_shape {list(encoder.input_shape)}"
+        )
 
 
 def _validate_input_shape(table_name: str, shape: tuple[int, ...]) -> None:

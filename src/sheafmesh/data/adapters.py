@@ -1,9 +1,7 @@
 """Private adapters, which convert a node's own format of a sensor to the one that the fleet's encoder takes."""
 
 import functools
-import pkgutil
 from collections.abc import Sequence
-from contextlib import nullcontext
 from copy import deepcopy
 
 import msgspec
@@ -12,20 +10,29 @@ from torch import Tensor, nn
 
 from sheafmesh.config import VARIABLE_LENGTH, AdapterDefinition, NodeConfig
 from sheafmesh.data.factories import (
-    FIRST_REPRODUCIBLE_VERSION,
     import_factory,
+    restore_import_seeds,
     seed_global_generators,
     verify_equal_builds,
 )
-from sheafmesh.data.independence import FIRST_CHECKED_VERSION, RowDependenceError, verify_independent_rows
+from sheafmesh.data.independence import RowDependenceError, verify_independent_rows
 from sheafmesh.data.module_copy import copy_module
-from sheafmesh.data.readings import create_example_readings, matches_input_shape
-from sheafmesh.tasks.isolation import USER_ERRORS, is_user_factory
+from sheafmesh.data.readings import (
+    EXAMPLE_LENGTH,
+    create_example_readings,
+    describe_example_length,
+    matches_input_shape,
+)
+from sheafmesh.tasks.isolation import USER_ERRORS
 
 MAX_CACHED_ADAPTERS = 32
 # A last axis of up to this size in a vector or a table holds different quantities, such as x, y, z and intensity.
 MAX_COLUMN_COUNT = 7
 RGB_AND_RGBA_SIZES = {3, 4}
+
+
+class ColumnMixingError(ValueError):
+    """The default adapter would average different quantities."""
 
 
 class ResizingAdapter(nn.Module):
@@ -64,9 +71,9 @@ def build_resizing_adapter(
         sizes = {input_shape[axes[axis]], encoder_size}
         is_columns = axis == len(input_shape) - 1 <= 1 and 0 < min(sizes) < max(sizes) <= MAX_COLUMN_COUNT
         if not mixes_columns and (is_columns or sizes == RGB_AND_RGBA_SIZES):
-            raise ValueError(
+            raise ColumnMixingError(
                 f"resampling {input_shape[axes[axis]]} columns or channels to {encoder_size} would mix them; "
-                "send only those that the encoder takes, or select them in a factory of your own"
+                "send only those that the encoder takes, select them in your own factory, or set mixes_columns"
             )
     return ResizingAdapter(encoder_input_shape, axes, scale, offset)
 
@@ -75,39 +82,39 @@ def get_adapter(config: NodeConfig, sensor: str) -> nn.Module | None:
     """Return the node's float64 adapter for `sensor`, if it has one. Raise `ValueError` if it is unusable."""
     if sensor not in config.adapters:
         return None
-    definition = config.adapters[sensor]
-    if not config.fleet.strict_input and not is_user_factory(definition.factory):
-        definition = msgspec.structs.replace(definition, arguments={"mixes_columns": True} | definition.arguments)
-    fields = (sensor, definition, config.fleet.encoders[sensor].input_shape, config.fleet.format_version)
+    encoder = config.fleet.encoders[sensor]
+    uses_import_seed = encoder.inherited is not None and encoder.inherited.rules.uses_import_seed
+    fields = (sensor, config.adapters[sensor], encoder.input_shape, uses_import_seed)
     return _build_adapter(msgspec.msgpack.encode(fields))
 
 
 @functools.lru_cache(MAX_CACHED_ADAPTERS)
 def _build_adapter(cache_key: bytes) -> nn.Module:
-    sensor, definition, output_shape, version = msgspec.msgpack.decode(
-        cache_key, type=tuple[str, AdapterDefinition, tuple[int, ...], int]
+    sensor, definition, output_shape, uses_import_seed = msgspec.msgpack.decode(
+        cache_key, type=tuple[str, AdapterDefinition, tuple[int, ...], bool]
     )
     prefix = f"adapters.{sensor}.factory {definition.factory!r}"
+    example_length = definition.example_length or EXAMPLE_LENGTH
     try:
-        factory = (import_factory if version >= FIRST_REPRODUCIBLE_VERSION else pkgutil.resolve_name)(
-            definition.factory
-        )
+        factory = import_factory(definition.factory)
 
         def call_factory() -> nn.Module:
-            with seed_global_generators(sensor) if version >= FIRST_REPRODUCIBLE_VERSION else nullcontext():
+            with seed_global_generators(sensor):
+                if uses_import_seed:
+                    restore_import_seeds(definition.factory, includes_torch=True)
                 module: nn.Module = factory(definition.input_shape, output_shape, **deepcopy(definition.arguments))
             module.double().requires_grad_(False).eval()
             return module
 
         adapter = call_factory()
-        example = torch.from_numpy(create_example_readings(definition.input_shape, 2)).double()
-        if version >= FIRST_REPRODUCIBLE_VERSION:
-            verify_equal_builds(adapter, call_factory(), example)
+        example = torch.from_numpy(create_example_readings(definition.input_shape, 2, example_length)).double()
+        verify_equal_builds(adapter, call_factory(), example)
         shape = tuple(adapter(example.clone()).shape)
-        if version >= FIRST_CHECKED_VERSION and matches_input_shape(shape, (2, *output_shape)):
+        if matches_input_shape(shape, (2, *output_shape)):
             _verify_adapter_rows(adapter, example)
     except USER_ERRORS as error:  # The factory and the module are the user's code.
-        raise ValueError(f"{prefix} failed for input_shape {list(definition.input_shape)}: {error}") from error
+        hint = describe_example_length(definition.input_shape, example_length)
+        raise ValueError(f"{prefix} failed for input_shape {list(definition.input_shape)}: {error}{hint}") from error
     if not matches_input_shape(shape, (2, *output_shape)):
         raise ValueError(f"{prefix} maps 2 rows to shape {shape}, expected {(2, *output_shape)} for the encoder")
     return adapter

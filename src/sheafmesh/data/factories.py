@@ -1,6 +1,5 @@
 """Makes a user's factory build the same module in every process. Its constants are neither stored nor sent."""
 
-import pickle
 import pkgutil
 import random
 import threading
@@ -17,22 +16,18 @@ from sheafmesh.config import NodeConfig
 from sheafmesh.data.module_copy import copy_module
 from sheafmesh.tasks.isolation import USER_ERRORS
 
-# A fleet of an earlier `format_version` keeps the modules that it runs.
-FIRST_REPRODUCIBLE_VERSION = 4
-
 _generator_lock = threading.RLock()
+# By module: the states of the generators of PyTorch, NumPy and Python after its import.
+_import_states: dict[str, tuple[Any, Any, Any]] = {}
 
 
 @contextmanager
-def seed_global_generators(seed_text: str, is_torch_only: bool = False) -> Iterator[None]:
+def seed_global_generators(seed_text: str) -> Iterator[None]:
     """Seed the generators of PyTorch, NumPy and Python for one thread at a time, and restore them afterwards."""
     seed = zlib.crc32(seed_text.encode())
     with _generator_lock, torch.random.fork_rng(devices=[]):
-        torch.default_generator.manual_seed(seed)
-        if is_torch_only:
-            yield
-            return
         numpy_state, python_state = np.random.get_state(), random.getstate()
+        torch.default_generator.manual_seed(seed)
         np.random.seed(seed)
         random.seed(seed)
         try:
@@ -43,15 +38,22 @@ def seed_global_generators(seed_text: str, is_torch_only: bool = False) -> Itera
 
 
 def import_factory(name: str) -> Any:
-    """Return the factory `name`. Its module draws from seeded generators, and keeps the seeds that it sets itself."""
+    """Return the factory `name`. Its module draws from seeded generators."""
     with seed_global_generators("import"):
-        old_states = pickle.dumps((np.random.get_state(), random.getstate()))
         factory = pkgutil.resolve_name(name)
-        states = np.random.get_state(), random.getstate()
-    if pickle.dumps(states) != old_states:  # A retained encoder of an earlier `format_version` draws from them.
-        np.random.set_state(states[0])
-        random.setstate(states[1])
+        states = torch.get_rng_state(), np.random.get_state(), random.getstate()
+        _import_states.setdefault(name.partition(":")[0], states)
     return factory
+
+
+def restore_import_seeds(name: str, includes_torch: bool = False) -> None:
+    """Within `seed_global_generators`, continue from the seeds that the module of the factory `name` has set."""
+    import_factory(name)
+    torch_state, numpy_state, python_state = _import_states[name.partition(":")[0]]
+    np.random.set_state(numpy_state)
+    random.setstate(python_state)
+    if includes_torch:
+        torch.set_rng_state(torch_state)
 
 
 def import_user_modules(config: NodeConfig) -> None:
@@ -61,14 +63,13 @@ def import_user_modules(config: NodeConfig) -> None:
     reports its errors.
     """
     fleet = config.fleet
-    if fleet.format_version >= FIRST_REPRODUCIBLE_VERSION:
-        names = [fleet.encoders[sensor].factory for sensor in sorted(config.sensors)]
-        names += [adapter.factory for adapter in config.adapters.values()]
-        names += [fleet.tasks[task].factory or task for task in config.tasks]
-        for name in names:
-            if ":" in name:
-                with suppress(*USER_ERRORS):
-                    import_factory(name)
+    names = [fleet.encoders[sensor].factory for sensor in sorted(config.sensors)]
+    names += [adapter.factory for adapter in config.adapters.values()]
+    names += [fleet.tasks[task].factory or task for task in config.tasks]
+    for name in names:
+        if ":" in name:
+            with suppress(*USER_ERRORS):
+                import_factory(name)
 
 
 def verify_equal_builds(first: nn.Module, second: nn.Module, example: Tensor) -> None:

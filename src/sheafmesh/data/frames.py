@@ -8,7 +8,7 @@ has as few estimated values as the readings permit. It is the first of these in 
 3. an offset and a scale for each feature.
 
 A feature is an element of a vector, a column of a sequence or a point cloud, or a channel of an image.
-A trained encoder must keep its frames, so the rules follow the fleet's `format_version`. See journal/normalization.md.
+`is_rounded` is the manifest's rule `rounds_frames`. See journal/normalization.md.
 """
 
 import math
@@ -106,13 +106,13 @@ class Statistics(NamedTuple):
         scale = np.where(self.maximum > self.minimum, deviation, np.maximum(np.abs(self.mean), 1))
         return Frame(self.mean, np.maximum(scale, np.finfo(np.float32).tiny))
 
-    def build_frame(self, format_version: int) -> Frame:
+    def build_frame(self, is_rounded: bool) -> Frame:
         """Return `estimate_frame`, with a wider scale for world coordinates, so that a GPS error is a small change.
 
-        Before version 3, their scale is rounded up to a power of 2, and their offset to a multiple of twice that.
+        If `is_rounded`, their scale is rounded up to a power of 2, and their offset to a multiple of twice that.
         """
         (offset, scale), is_coordinate = self.estimate_frame(), self.find_world_coordinates()
-        if format_version >= 3:
+        if not is_rounded:
             return Frame(offset, np.where(is_coordinate, PARAMETERS.coordinate_scale_factor * scale, scale))
         scale = np.where(is_coordinate, np.exp2(np.ceil(np.log2(scale))), scale)
         return Frame(np.where(is_coordinate, 2 * scale * np.round(offset / (2 * scale)), offset), scale)
@@ -230,14 +230,14 @@ def is_well_scaled(statistics: Statistics) -> bool:
     return not statistics.pool_features().find_failed_features(IDENTITY, PARAMETERS.identity_test).any()
 
 
-def choose_frame(statistics: Statistics, format_version: int, is_rescaled: bool = False) -> Frame:
+def choose_frame(statistics: Statistics, is_rounded: bool, is_rescaled: bool = False) -> Frame:
     """Return the frame with the fewest estimated values in which the features are well scaled.
 
     If `is_rescaled`, the identity is divided by the values' RMS. A new CNN learns slowly from a sparse grid otherwise.
     """
-    own_frame, max_fraction = statistics.build_frame(format_version), PARAMETERS.max_failed_fraction
-    candidates = [(statistics.pool_features().build_frame(format_version), PARAMETERS.pooled_test, max_fraction)]
-    if is_well_scaled(statistics) and format_version >= 3:
+    own_frame, max_fraction = statistics.build_frame(is_rounded), PARAMETERS.max_failed_fraction
+    candidates = [(statistics.pool_features().build_frame(is_rounded), PARAMETERS.pooled_test, max_fraction)]
+    if is_well_scaled(statistics) and not is_rounded:
         frame = _build_rms_frame(statistics.pool_features()) if is_rescaled else IDENTITY
         candidates.insert(0, (frame, PARAMETERS.identity_feature_test, 1))
     elif is_well_scaled(statistics):
@@ -257,17 +257,17 @@ def _build_rms_frame(pooled: Statistics) -> Frame:
     return Frame(IDENTITY.offset, np.where(scale > 0, scale, 1))
 
 
-def is_frame_current(frame: Frame, statistics: Statistics, format_version: int, is_rescaled: bool = False) -> bool:
+def is_frame_current(frame: Frame, statistics: Statistics, is_rounded: bool, is_rescaled: bool = False) -> bool:
     """Return whether each feature of `frame` is near one of its estimates, so that noise causes no change of frame."""
     if frame.offset.shape != statistics.mean.shape:
         return False
     tolerance = PARAMETERS.hysteresis
-    estimate = statistics.build_frame(format_version) if format_version >= 3 else statistics.estimate_frame()
+    estimate = statistics.estimate_frame() if is_rounded else statistics.build_frame(is_rounded)
     is_near = [
         (np.abs(frame.offset - offset) <= tolerance * scale) & (np.abs(np.log(frame.scale / scale)) <= tolerance)
-        for offset, scale in (choose_frame(statistics, format_version, is_rescaled), estimate)
+        for offset, scale in (choose_frame(statistics, is_rounded, is_rescaled), estimate)
     ]
-    if format_version < 3:  # Any rounding of the estimate is current.
+    if is_rounded:  # Any rounding of the estimate is current.
         is_near.append(
             statistics.find_world_coordinates()
             & (np.abs(frame.offset - estimate.offset) <= (1 + tolerance) * frame.scale)

@@ -3,9 +3,6 @@
 import torch
 from torch import Tensor, nn
 
-# A fleet of an earlier `format_version` keeps the modules that it runs.
-FIRST_CHECKED_VERSION = 3
-
 
 class RowDependenceError(ValueError):
     """A module computes a row's outputs from other rows."""

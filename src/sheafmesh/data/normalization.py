@@ -1,16 +1,16 @@
 """Fits the private state of each sensor's input stage to a node's samples."""
 
 import math
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
-from torch import Tensor, nn
+from torch import Tensor
 
 from sheafmesh.config import VARIABLE_LENGTH, NodeConfig
-from sheafmesh.data import encoder_inputs, frames, legacy_encoder_inputs
+from sheafmesh.data import frames
 from sheafmesh.data.altitude import ignore_drifting_altitude
 from sheafmesh.data.frames import Float64Array, Statistics
 from sheafmesh.data.readings import find_usable_readings, has_variable_length
@@ -19,10 +19,8 @@ from sheafmesh.data.stage import (
     LINEAR_LIMIT,
     Frame,
     InputStage,
-    decode_unit,
-    encode_unit,
-    get_state_key,
-    normalize_values,
+    encode_scale,
+    list_normalized_columns,
 )
 from sheafmesh.storage.ragged import (
     MAX_PADDING_RATIO,
@@ -40,77 +38,53 @@ from sheafmesh.tasks.isolation import isolate_failures
 # The statistics come from evenly spaced rows with this many values in all, but from at least `MIN_STATISTICS_ROWS`.
 MAX_STATISTICS_VALUES = 2**16
 MIN_STATISTICS_ROWS = 16
-# A logarithm's unit must also suit the row whose peak has this quantile. A single outlier must not decide it.
-PEAK_QUANTILE = 0.99
 
 
-def fit_input_states(
-    config: NodeConfig,
-    samples: SampleBatch,
-    private: Mapping[str, FloatArray],
-    encoders: Mapping[str, nn.Module],
-    rescaled_sensors: Collection[str] = (),
-    rows: NDArray[np.intp] | None = None,
-    pretrained_sensors: Collection[str] = (),
-) -> dict[str, FloatArray]:
-    """Return `private` with each sensor's state fitted to `samples`. A state that needs no change is the same array.
-
-    A sensor has no state if its readings reach the encoder unchanged. `rescaled_sensors` get unit RMS anyway.
-    Only `rows` count, or all by default. Raw readings of `pretrained_sensors` keep their unit.
-    """
-    fitted, rows = dict(private), np.arange(len(samples)) if rows is None else rows
-    for sensor in config.sensors:
-        state = fitted.pop(get_state_key(sensor), None)
-        if config.fleet.is_normalized(sensor):
-            state = _fit_state(config, sensor, samples, rows, state, encoders[sensor], sensor in rescaled_sensors)
-            if state is not None and not (sensor in pretrained_sensors and decode_unit(state) != 1):
-                fitted[get_state_key(sensor)] = state
-    return fitted
-
-
-def _fit_state(
+def fit_input_state(
     config: NodeConfig,
     sensor: str,
     samples: SampleBatch,
-    rows: NDArray[np.intp],
-    state: FloatArray | None,
-    encoder: nn.Module,
-    is_rescaled: bool,
+    state: FloatArray | None = None,
+    rows: NDArray[np.intp] | None = None,
+    *,
+    is_rounded: bool = False,
+    is_rescaled: bool = False,
 ) -> FloatArray | None:
-    input_shape = config.fleet.encoders[sensor].input_shape
+    """Return the sensor's state for `samples`, or for their `rows`. If `state` needs no change, it is the result.
+
+    The state is None if the readings reach the encoder unchanged. The flags are those of `frames.choose_frame`.
+    """
+    definition = config.fleet.encoders[sensor]
+    scaling, input_shape = definition.get_scaling(), definition.input_shape
+    scale_state = None if scaling.scale == 1 else encode_scale(scaling.scale)
+    if state is not None and scale_state is not None and np.array_equal(state, scale_state):
+        scale_state = state
+    if not scaling.is_normalized:
+        return scale_state
     rows, inputs = _sample_inputs(
-        InputStage(config, sensor), samples.inputs[sensor], rows, has_variable_length(config, sensor), input_shape
+        InputStage(config, sensor),
+        samples.inputs[sensor],
+        np.arange(len(samples)) if rows is None else rows,
+        has_variable_length(config, sensor),
+        input_shape,
     )
-    feature_axes = frames.list_feature_axes(input_shape)
-    values = _thin_values(inputs.numpy(), feature_axes).astype(np.float64)
+    if scaling.raw_columns and len(rows):
+        inputs = inputs[..., list_normalized_columns(definition)]
+        input_shape = (*input_shape[:-1], inputs.shape[-1])
+    values = _thin_values(inputs.numpy(), frames.list_feature_axes(input_shape)).astype(np.float64)
     is_usable = find_usable_readings(values, input_shape[0] == VARIABLE_LENGTH)
     rows, values = rows[is_usable], values[is_usable]
     if not len(values):
         return state
     get_targets = partial(_compute_targets, config, samples.labels, rows)
     statistics = _refine_statistics(values, frames.choose_statistics(values, input_shape), get_targets, state)
-    version = config.fleet.format_version
-    if state is not None and frames.is_frame_current(Frame.decode_state(state), statistics, version, is_rescaled):
+    if state is not None and frames.is_frame_current(Frame.decode_state(state), statistics, is_rounded, is_rescaled):
         return state
-    frame = frames.choose_frame(statistics, version, is_rescaled)
+    frame = frames.choose_frame(statistics, is_rounded, is_rescaled)
     if (frame.scale == 1).all() and not frame.offset.any() and np.nanmax(np.abs(values)) <= LINEAR_LIMIT:
-        return None
-    current_state, state = state, frame.encode_state()
-    probe = inputs[:: max(len(inputs) // MIN_STATISTICS_ROWS, 1)]
-    normalized = normalize_values(probe, torch.tensor(state))
-    rule = encoder_inputs if version >= encoder_inputs.FIRST_FORMAT_VERSION else legacy_encoder_inputs
-    if rule.needs_raw_readings(encoder, probe, normalized.clone(), frames.is_well_scaled(statistics)):
-        current_unit = decode_unit(current_state)
-        order = inputs.reshape(len(inputs), -1).double().nan_to_num().abs().amax(1).argsort()
-        peak_row = inputs[order[int(PEAK_QUANTILE * len(order))]]
-        unit = (
-            encoder_inputs.choose_logarithm_unit(encoder, probe, peak_row, current_unit)
-            if rule is encoder_inputs
-            else 1.0
-        )
-        return None if unit == 1 else current_state if unit == current_unit else encode_unit(unit)
-    gain = encoder_inputs.compute_input_gain(encoder, normalized) if rule is encoder_inputs else 1.0
-    return state if gain == 1 else np.concatenate([state, np.full_like(state[:1], gain)])
+        return scale_state
+    state = frame.encode_state()
+    return state if scaling.scale == 1 else np.concatenate([state, np.full_like(state[:1], scaling.scale)])
 
 
 def _refine_statistics(

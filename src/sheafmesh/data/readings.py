@@ -53,6 +53,12 @@ def create_example_readings(input_shape: Sequence[int], row_count: int, length: 
     return np.zeros((row_count, *row_shape), np.float32)
 
 
+def describe_example_length(input_shape: Sequence[int], length: int) -> str:
+    """Return the end of the message for user code that has failed on example readings of `length`."""
+    hint = f"; if it needs readings longer than {length}, declare example_length"
+    return hint if input_shape[0] == VARIABLE_LENGTH else ""
+
+
 def find_usable_readings(readings: Readings, is_variable_length: bool = False) -> NDArray[np.bool_]:
     """Return whether each row is present and has no value beyond `MAX_READING_MAGNITUDE`."""
     if is_ragged(readings):

@@ -7,7 +7,7 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor, nn
 
-from sheafmesh.config import VARIABLE_LENGTH, NodeConfig
+from sheafmesh.config import VARIABLE_LENGTH, EncoderDefinition, NodeConfig
 from sheafmesh.data.adapters import get_adapter
 from sheafmesh.data.module_copy import copy_module
 from sheafmesh.data.readings import find_usable_readings, has_variable_length, matches_input_shape
@@ -38,14 +38,19 @@ class Frame(NamedTuple):
         return cls(state[0].astype(np.float64) + state[1], state[2].astype(np.float64))
 
 
-def encode_unit(unit: float) -> FloatArray:
-    """Return a state that only divides by `unit`. Its gain keeps all values within the linear range."""
-    return np.array([0, 0, unit * _UNIT_GAIN, _UNIT_GAIN], np.float32)
+def encode_scale(scale: float) -> FloatArray:
+    """Return a state that only multiplies by `scale`. Its gain keeps all values within the linear range."""
+    return np.array([0, 0, _UNIT_GAIN / scale, _UNIT_GAIN], np.float32)
 
 
-def decode_unit(state: FloatArray | None) -> float:
-    """Invert `encode_unit`, or return 1 for any other state."""
-    return float(state[2] / state[3]) if state is not None and state.ndim == 1 else 1.0
+def decode_scale(state: FloatArray) -> float:
+    """Return the `input_scale` of any state."""
+    return float(state[3] / state[2]) if state.ndim == 1 else float(state[3].flat[0]) if len(state) > 3 else 1.0
+
+
+def list_normalized_columns(definition: EncoderDefinition) -> list[int]:
+    """Return the indices along the last axis that are not `raw_columns`."""
+    return sorted(set(range(definition.input_shape[-1])) - set(definition.raw_columns or ()))
 
 
 def get_state_key(sensor: str) -> str:
@@ -65,7 +70,9 @@ class InputStage(nn.Module):
     def __init__(self, config: NodeConfig, sensor: str, state: FloatArray | None = None) -> None:
         super().__init__()
         self.adapter = None if (adapter := get_adapter(config, sensor)) is None else copy_module(adapter)
-        self._encoder_input_shape = config.fleet.encoders[sensor].input_shape
+        definition = config.fleet.encoders[sensor]
+        self._encoder_input_shape = definition.input_shape
+        self._normalized_columns = list_normalized_columns(definition) if definition.raw_columns else None
         self.may_pad = adapter is not None and self._encoder_input_shape[0] == VARIABLE_LENGTH
         self.register_buffer("state", None if state is None else torch.tensor(state))
 
@@ -83,7 +90,12 @@ class InputStage(nn.Module):
 
     def normalize_readings(self, adapted: Tensor) -> Tensor:
         """Return the encoder's input for a result of `adapt_readings`. It may be `adapted` itself."""
-        return adapted.float() if self.state is None else normalize_values(adapted, self.state)
+        if self.state is None:
+            return adapted.float()
+        if self._normalized_columns is None:
+            return normalize_values(adapted, self.state)
+        columns = torch.tensor(self._normalized_columns)
+        return adapted.float().index_copy(-1, columns, normalize_values(adapted.index_select(-1, columns), self.state))
 
     def forward(self, readings: Tensor) -> Tensor:
         return self.normalize_readings(self.adapt_readings(readings))

@@ -15,6 +15,7 @@ from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
 
 from sheafmesh.config import FleetDefinition, NodeConfig
+from sheafmesh.migrations.encoders import MLP_FACTORY
 from sheafmesh.node.definition import compute_encoder_digests, describe_model, get_layouts
 from sheafmesh.storage.types import FloatArray
 
@@ -87,7 +88,11 @@ def _add_definition(config: NodeConfig, records: Mapping[str, bytes]) -> dict[st
 
 def _compute_joint_digest(fleet: FleetDefinition) -> str:
     """Return the digest of all encoders together, which is all that release 0.1.0 stored about them."""
-    definitions = {sensor: (item.factory, item.input_shape, item.arguments) for sensor, item in fleet.encoders.items()}
+    default_factory = "sheafmesh.model.encoders:build_mlp_encoder"
+    definitions = {
+        sensor: (item.factory.replace(MLP_FACTORY, default_factory), item.input_shape, item.arguments)
+        for sensor, item in fleet.encoders.items()
+    }
     fields = (fleet.seed, fleet.embedding_size, definitions, get_layouts(fleet))
     digest = hashlib.blake2b(encode(fields, order="sorted"), digest_size=8)
     for sensor in sorted(fleet.encoders):

@@ -7,10 +7,14 @@ next commit, in one transaction. Each step returns records of a later form uncha
 from collections.abc import Callable, Mapping
 
 from sheafmesh.config import NodeConfig
+from sheafmesh.migrations.definitions import upgrade_definitions, upgrade_record
 from sheafmesh.migrations.early_records import move_private_encoders, upgrade_early_records
 from sheafmesh.storage.types import Checkpoint
 
-CHECKPOINT_STEPS: tuple[Callable[[NodeConfig, Mapping[str, bytes]], dict[str, bytes]], ...] = (upgrade_early_records,)
+CHECKPOINT_STEPS: tuple[Callable[[NodeConfig, Mapping[str, bytes]], dict[str, bytes]], ...] = (
+    upgrade_early_records,
+    upgrade_definitions,
+)
 
 
 def upgrade_checkpoint(config: NodeConfig, checkpoint: Checkpoint) -> Checkpoint:
@@ -23,4 +27,4 @@ def upgrade_checkpoint(config: NodeConfig, checkpoint: Checkpoint) -> Checkpoint
 
 def upgrade_saved_model(config: NodeConfig, record: bytes) -> bytes:
     """Return the content of a `round-N.model` file in the current format."""
-    return move_private_encoders(record)
+    return upgrade_record(config, move_private_encoders(record))

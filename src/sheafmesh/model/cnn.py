@@ -13,14 +13,11 @@ IMAGE_FACTORY = "sheafmesh.model.encoders:build_image_encoder"
 MAX_FEATURE_MAP_PIXELS = 64
 
 
-def select_factory(definition: EncoderDefinition, format_version: int) -> str:
-    """Return the factory to call. An image whose encoder is left at its defaults gets the CNN: an MLP cannot learn it.
-
-    Fleets of version 1 have trained an MLP.
-    """
-    is_image = is_image_shape(definition.input_shape)
-    defaults = EncoderDefinition(input_shape=definition.input_shape, normalization=definition.normalization)
-    return IMAGE_FACTORY if is_image and definition == defaults and format_version > 1 else definition.factory
+def select_factory(definition: EncoderDefinition) -> str:
+    """Return the factory to call. An image whose encoder has all defaults gets the CNN: an MLP cannot learn it."""
+    has_default_factory = definition.factory == EncoderDefinition(input_shape=()).factory
+    has_defaults = has_default_factory and not definition.arguments and definition.pretrained_weights is None
+    return IMAGE_FACTORY if has_defaults and is_image_shape(definition.input_shape) else definition.factory
 
 
 class ImageEncoder(nn.Module):

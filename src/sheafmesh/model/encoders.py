@@ -17,24 +17,25 @@ from torch import Tensor, nn
 from torch.utils.checkpoint import checkpoint
 
 from sheafmesh.config import FleetDefinition
-from sheafmesh.data.factories import (
-    FIRST_REPRODUCIBLE_VERSION,
-    import_factory,
-    seed_global_generators,
-    verify_equal_builds,
-)
+from sheafmesh.config.schema import FLEET_FORMAT_VERSION
 from sheafmesh.data.module_copy import copy_module, get_layer
-from sheafmesh.data.readings import create_example_readings
 from sheafmesh.data.stage import copy_tensor
 from sheafmesh.model.cnn import build_image_encoder
+from sheafmesh.model.declarations import has_changed
 from sheafmesh.model.dense import is_plain_mlp
-from sheafmesh.model.earlier_layouts import DEFINITION_TYPES
 from sheafmesh.model.layout import split_complex_tensor
+from sheafmesh.model.manifest import get_state_tensors
 from sheafmesh.model.mlp import build_mlp_encoder
-from sheafmesh.model.prototype import Prototype, build_prototype, set_training_mode
+from sheafmesh.model.prototype import (
+    EncoderSource,
+    Prototype,
+    build_prototype,
+    separate_frozen_parameters,
+    set_training_mode,
+    verify_prototype,
+)
 from sheafmesh.model.state import EncoderLayout
 from sheafmesh.storage.types import FloatArray
-from sheafmesh.tasks.isolation import USER_ERRORS, is_user_factory
 
 __all__ = [
     "Encoder",
@@ -71,6 +72,8 @@ class Encoder:
         self._bound_weights: FloatArray | None = None
         self._bound_views: list[Tensor] = []
         self._factors: tuple[Tensor, Tensor]
+        self._reset_names = [name for name, storage in prototype.buffers.items() if storage == "reset"]
+        self._has_trained = False
 
     def bind(self, weights: FloatArray, is_training: bool = False) -> None:
         """Give the module the tensors that `weights` stand for. The module never writes to `weights`."""
@@ -81,6 +84,9 @@ class Encoder:
         if self.prototype.is_user_code and not self.module.training:
             # A module may derive tensors from its weights in evaluation mode, since those change only in training.
             set_training_mode(self.module, self.prototype.frozen_layers)
+        if is_training and not self._has_trained:
+            separate_frozen_parameters(self.module)
+            self._has_trained = True
         array = np.require(weights, np.float32, ["C", "W"])
         views = self.prototype.weight_map.get_views(array)
         for slot, layer, view in zip(self._slots, self._layers, views, strict=True):
@@ -90,8 +96,8 @@ class Encoder:
                 tensor = slot.factorization.multiply_factors(*self._factors)
             is_read_only = slot.is_parameter and not self.prototype.is_user_code
             getattr(layer, slot.name).data = tensor if is_read_only else copy_tensor(tensor)
-        for name, values in self.prototype.counters.items():
-            attrgetter(name)(self.module).data = values.clone()
+        for name in self._reset_names:
+            attrgetter(name)(self.module).data = self.prototype.initial_state[name].clone()
         if is_training and not self.module.training:
             set_training_mode(self.module, self.prototype.frozen_layers)
         elif not is_training and self.module.training:
@@ -137,15 +143,29 @@ class Encoder:
                 view.sub_(view.mean(dim=tuple(range(1, view.ndim)), keepdim=True))
         return flat
 
+    def restore_constants(self) -> list[str]:
+        """Undo the changes of training passes to frozen parameters and constant buffers, and return their names."""
+        if not (self._has_trained and self.prototype.is_user_code and self.prototype.buffers):
+            return []
+        set_training_mode(self.module, self.prototype.frozen_layers)  # A layer may merge weights in evaluation mode.
+        initial_state, state, changed_names = self.prototype.initial_state, get_state_tensors(self.module), []
+        for name, tensor in state.items():
+            if self.prototype.buffers.get(name) == "constant" and not tensor.to_dense().equal(
+                initial_state[name].to_dense()
+            ):
+                changed_names += [name] * has_changed(tensor, initial_state[name])
+                tensor.data = initial_state[name].detach().clone()
+        return changed_names
+
     def read_buffer_changes(self) -> FloatArray:
         """Return how the training passes since `bind` have changed the flat vector."""
         changes = np.zeros_like(self.prototype.initial_weights)
         views = self.prototype.weight_map.get_views(changes)
         for slot, layer, view, bound_view in zip(self._slots, self._layers, views, self._bound_views, strict=True):
-            is_cache = f"{slot.layer}.{slot.name}".removeprefix(".") in self.prototype.cache_names
+            is_unused = slot.path in self.prototype.manifest.rules.unused_slots
             tensor = getattr(layer, slot.name)
             # A momentum copy is a frozen layer, whose parameters another layer changes.
-            if not slot.is_parameter and (layer.training or isinstance(tensor, nn.Parameter)) and not is_cache:
+            if not slot.is_parameter and (layer.training or isinstance(tensor, nn.Parameter)) and not is_unused:
                 torch.sub(slot.encode_tensor(tensor), bound_view, out=view)
         return changes
 
@@ -185,9 +205,9 @@ def create_initial_weights(fleet: FleetDefinition, sensor: str) -> FloatArray:
 def _encode_cache_key(fleet: FleetDefinition, sensor: str) -> bytes:
     if sensor not in fleet.encoders:
         raise ValueError(f"sensor {sensor!r} is not in the fleet's encoders: {', '.join(fleet.encoders)}")
-    type_index = DEFINITION_TYPES.index(type(fleet.encoders[sensor]))
-    fields = (sensor, fleet.encoders[sensor], type_index, fleet.embedding_size, fleet.seed, fleet.format_version)
-    return msgspec.msgpack.encode(fields)
+    if fleet.format_version != FLEET_FORMAT_VERSION:
+        raise ValueError(f"format_version = {fleet.format_version}: convert the fleet with `sheafmesh upgrade`")
+    return msgspec.msgpack.encode(EncoderSource(sensor, fleet.encoders[sensor], fleet.embedding_size, fleet.seed))
 
 
 @functools.lru_cache(MAX_CACHED_ENCODERS)
@@ -197,26 +217,11 @@ def _create_encoder(cache_key: bytes, thread_id: int) -> Encoder:
 
 @functools.lru_cache(MAX_CACHED_ENCODERS)
 def _build_prototype(cache_key: bytes) -> Prototype:
-    sensor, encoded_definition, type_index, embedding_size, seed, version = msgspec.msgpack.decode(
-        cache_key, type=tuple[str, msgspec.Raw, int, int, int, int]
-    )
-    definition = msgspec.msgpack.decode(encoded_definition, type=DEFINITION_TYPES[type_index])
-
-    def build_seeded_prototype() -> Prototype:
-        with (
-            seed_global_generators(f"{seed}/{sensor}", is_torch_only=version < FIRST_REPRODUCIBLE_VERSION),
-            torch.inference_mode(False),
-        ):
-            return build_prototype(f"encoders.{sensor}", definition, embedding_size, version)
-
-    if version < FIRST_REPRODUCIBLE_VERSION or not is_user_factory(definition.factory):
-        return build_seeded_prototype()
-    with suppress(*USER_ERRORS):
-        import_factory(definition.factory)  # An import runs only once, so it must not draw within a build.
-    prototype, other = build_seeded_prototype(), build_seeded_prototype()
-    try:
-        example = torch.from_numpy(create_example_readings(definition.input_shape, 2))
-        verify_equal_builds(prototype.module, other.module, example)
-    except ValueError as error:
-        raise ValueError(f"encoders.{sensor}.factory {definition.factory!r}: {error}") from error
+    source = msgspec.msgpack.decode(cache_key, type=EncoderSource)
+    if inherited := source.definition.inherited:
+        with suppress(ValueError):  # An edited definition is a new encoder, which inherits nothing.
+            prototype = build_prototype(msgspec.structs.replace(source, rules=inherited.rules))
+            if prototype.manifest.compute_digest() == inherited.manifest_digest:
+                return prototype
+    verify_prototype(source, prototype := build_prototype(source))
     return prototype

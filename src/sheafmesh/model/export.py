@@ -23,7 +23,7 @@ from sheafmesh.data.readings import EXAMPLE_LENGTH, create_example_readings
 from sheafmesh.data.stage import InputStage
 from sheafmesh.model.branches import trace_branches
 from sheafmesh.model.network import NodeModel, copy_encoder
-from sheafmesh.model.prototype import PROBE_LENGTH
+from sheafmesh.model.prototype import DEFAULT_EXAMPLE_LENGTH
 from sheafmesh.model.state import ModelState
 from sheafmesh.storage.files import write_output_file
 from sheafmesh.tasks.guard import GuardedTask
@@ -51,7 +51,7 @@ def export_model(config: NodeConfig, model: ModelState, output_path: Path) -> No
         for sensor in shapes
     }
     try:
-        example = _create_example(module, shapes)
+        example = _create_example(config, module, shapes)
         probes = [(example, module(example))]
         with suppress(*USER_ERRORS):  # A module may refuse random values as implausible.
             inputs = example | {
@@ -91,18 +91,25 @@ def export_model(config: NodeConfig, model: ModelState, output_path: Path) -> No
     write_output_file(output_path, content.getvalue())
 
 
-def _create_example(module: nn.Module, shapes: Mapping[str, Sequence[int]]) -> dict[str, Tensor]:
+def _create_example(config: NodeConfig, module: nn.Module, shapes: Mapping[str, Sequence[int]]) -> dict[str, Tensor]:
     """Return two rows that `module` accepts. The call also applies the weight constraints of its `forward`."""
 
+    def get_declared_length(sensor: str) -> int | None:
+        definitions = config.adapters.get(sensor), config.fleet.encoders.get(sensor)
+        return next((item.example_length for item in definitions if item and item.example_length), None)
+
     def run_example(length: int) -> dict[str, Tensor]:
-        arrays = {sensor: create_example_readings(shape, 2, length) for sensor, shape in shapes.items()}
+        arrays = {
+            sensor: create_example_readings(shape, 2, get_declared_length(sensor) or length)
+            for sensor, shape in shapes.items()
+        }
         module(example := {sensor: torch.from_numpy(array).double() for sensor, array in arrays.items()})
         return example
 
     try:
         return run_example(EXAMPLE_LENGTH)
-    except USER_ERRORS:  # Every encoder was verified with `PROBE_LENGTH`, and every adapter with the other.
-        return run_example(PROBE_LENGTH)
+    except USER_ERRORS:  # Every encoder was verified with this length, and every adapter with the other.
+        return run_example(DEFAULT_EXAMPLE_LENGTH)
 
 
 def _check_variable_lengths(

@@ -6,9 +6,10 @@ from collections.abc import Mapping
 import numpy as np
 
 from sheafmesh.config import NodeConfig
-from sheafmesh.data.normalization import fit_input_states
+from sheafmesh.data.normalization import fit_input_state
+from sheafmesh.data.stage import get_state_key
 from sheafmesh.model.embeddings import EmbeddingCache, select_head_rows
-from sheafmesh.model.encoders import get_encoder
+from sheafmesh.model.encoders import get_prototype
 from sheafmesh.model.rows import SensorRows
 from sheafmesh.model.scheduling import NominalScheduler
 from sheafmesh.model.state import RowIndices
@@ -25,13 +26,13 @@ def fit_input_stages(
     config: NodeConfig, samples: SampleBatch, private: Mapping[str, FloatArray], rows: RowIndices | None = None
 ) -> dict[str, FloatArray]:
     """Return `private` with the state of each input stage fitted to `samples`, or to their `rows`."""
-    encoders = {sensor: get_encoder(config.fleet, sensor) for sensor in config.sensors}
-    for encoder in encoders.values():
-        encoder.bind(encoder.prototype.initial_weights)  # Training must not change which inputs an encoder gets.
-    modules = {sensor: encoder.module for sensor, encoder in encoders.items()}
-    new_cnn_sensors = [sensor for sensor, encoder in encoders.items() if encoder.prototype.is_convolutional]
-    pretrained_sensors = [sensor for sensor, encoder in encoders.items() if encoder.prototype.is_fine_tuned]
-    return fit_input_states(config, samples, private, modules, new_cnn_sensors, rows, pretrained_sensors)
+    fitted = dict(private)
+    for sensor in config.sensors:
+        prototype, key = get_prototype(config.fleet, sensor), get_state_key(sensor)
+        flags = {"is_rounded": prototype.manifest.rules.rounds_frames, "is_rescaled": prototype.is_convolutional}
+        if (state := fit_input_state(config, sensor, samples, fitted.pop(key, None), rows, **flags)) is not None:
+            fitted[key] = state
+    return fitted
 
 
 def load_sensor_rows(config: NodeConfig, samples: SampleBatch) -> dict[str, SensorRows]:

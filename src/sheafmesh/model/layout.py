@@ -1,8 +1,8 @@
 """The mapping between a module's tensors and its flat vector of matrices.
 
 - A weight of two or more axes is the matrix (first axis, all other axes), with its layer's bias as a last column.
-- Any other parameter, and each buffer that training changes, is a matrix of one row.
-- A running variance is stored as its logarithm, so that no averaged or quantised update can make it negative.
+- Any other parameter, and each shared buffer, is a matrix of one row.
+- A `shared_logarithm` buffer is stored as its logarithm, so that no averaged or quantised update can make it negative.
 - Frozen parameters and constant buffers are not in the vector, and a tied parameter is in it once.
 - A factorised weight (`factorization.py`) is its reduced factor, and the mixing factor is the last matrix.
 
@@ -12,7 +12,7 @@ A tensor is `anchor + scale * values`. The optimizers take steps of a fixed size
 """
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass, replace
 from functools import cached_property
 
@@ -20,8 +20,10 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 
+from sheafmesh.config.schema import BufferStorage
 from sheafmesh.data.module_copy import get_layer
 from sheafmesh.model.factorization import Factorization
+from sheafmesh.model.manifest import is_within
 from sheafmesh.model.parameters import SCALES
 from sheafmesh.model.state import EncoderLayout, count_parameters, list_matrix_sizes, split_matrices
 from sheafmesh.storage.types import FloatArray
@@ -39,11 +41,16 @@ class Slot:
     matrix_index: int
     columns: slice
     is_parameter: bool
-    is_variance: bool
+    is_logarithm: bool
     dtype: torch.dtype = torch.float32  # The tensor's. A complex one has a last axis of 2 in `shape`.
     scale: float = 1.0
     anchor: Tensor | None = None
     factorization: Factorization | None = None  # If there is one, `shape` is that of the reduced factor.
+
+    @property
+    def path(self) -> str:
+        """The tensor's name in the whole module."""
+        return f"{self.layer}.{self.name}".removeprefix(".")
 
     def decode_values(self, values: Tensor) -> Tensor:
         """Return the module's tensor, or its reduced factor. It may be `values` itself."""
@@ -55,12 +62,12 @@ class Slot:
             return torch.complex(values[..., 0], values[..., 1]).to(self.dtype)
         if self.dtype == torch.float64:
             values = values.double()
-        return values.exp() if self.is_variance else values
+        return values.exp() if self.is_logarithm else values
 
     def encode_tensor(self, tensor: Tensor) -> Tensor:
         """Invert `decode_values`."""
         tensor = split_complex_tensor(tensor)
-        values = tensor.detach().clamp(min=_MIN_VARIANCE).log() if self.is_variance else tensor.detach()
+        values = tensor.detach().clamp(min=_MIN_VARIANCE).log() if self.is_logarithm else tensor.detach()
         return (values if self.anchor is None else values - self.anchor) / self.scale
 
 
@@ -131,12 +138,9 @@ def split_complex_tensor(tensor: Tensor) -> Tensor:
 
 
 def assign_slots(
-    module: nn.Module,
-    buffer_names: Collection[str],
-    factorization: Factorization | None = None,
-    has_empty_slots: bool = False,
+    module: nn.Module, buffers: Mapping[str, BufferStorage], factorization: Factorization | None = None
 ) -> WeightMap:
-    """Return the map, with no scales or anchors, of the trainable parameters and of the named buffers."""
+    """Return the map, with no scales or anchors, of the trainable parameters and of the shared `buffers`."""
     slots: dict[int, Slot] = {}  # By tensor identity.
     shapes: list[tuple[int, int]] = []
     for layer_name, layer in module.named_modules():
@@ -145,16 +149,16 @@ def assign_slots(
         }
         prefix = f"{layer_name}." if layer_name else ""
         state = [*layer.named_buffers(recurse=False), *layer.named_parameters(recurse=False)]
-        tensors |= {name: tensor for name, tensor in state if prefix + name in buffer_names}
+        tensors |= {name: tensor for name, tensor in state if buffers.get(prefix + name, "").startswith("shared")}
         for name, tensor in tensors.items():
-            if id(tensor) in slots or not (tensor.numel() or has_empty_slots):
-                continue
             is_parameter = isinstance(tensor, nn.Parameter) and tensor.requires_grad
-            is_variance = not is_parameter and "var" in name and bool((tensor >= 0).all())
+            if id(tensor) in slots or (is_parameter and not tensor.numel()):
+                continue
+            is_logarithm = buffers.get(prefix + name) == "shared_logarithm"
             row_count = len(tensor) if is_parameter and tensor.ndim >= 2 else 1
             shape, dtype = split_complex_tensor(tensor).shape, torch.promote_types(tensor.dtype, torch.float32)
             column_count = shape.numel() // row_count
-            slot = Slot(layer_name, name, shape, len(shapes), slice(column_count), is_parameter, is_variance, dtype)
+            slot = Slot(layer_name, name, shape, len(shapes), slice(column_count), is_parameter, is_logarithm, dtype)
             if factorization and (layer_name, name) == (factorization.layer, "weight"):
                 column_count = factorization.reduced_column_count
                 slot = replace(slot, shape=(row_count, column_count), columns=slice(column_count))
@@ -169,14 +173,15 @@ def assign_slots(
 
 
 def assign_scales(
-    module: nn.Module, weight_map: WeightMap, pretrained_layers: Collection[str], version: int
+    module: nn.Module, weight_map: WeightMap, pretrained_modules: Collection[str], fine_tuning_scale: float | None
 ) -> WeightMap:
     """Return `weight_map` with the scales and anchors that follow from the module's initial tensors."""
     slots: list[Slot] = []
-    is_cnn = version > 2 and any(len(slot.shape) > 2 for slot in weight_map.slots)
-    fine_tuning_scale = SCALES.cnn_fine_tuning_scale if is_cnn else SCALES.fine_tuning_scale
+    is_cnn = any(len(slot.shape) > 2 for slot in weight_map.slots)
+    fine_tuning_scale = fine_tuning_scale or (SCALES.cnn_fine_tuning_scale if is_cnn else SCALES.fine_tuning_scale)
     for slot in weight_map.slots:
-        tensor, is_pretrained = getattr(get_layer(module, slot.layer), slot.name), slot.layer in pretrained_layers
+        tensor = getattr(get_layer(module, slot.layer), slot.name)
+        is_pretrained = is_within(slot.path, pretrained_modules)
         if slots and slots[-1].matrix_index == slot.matrix_index:
             scale = slots[-1].scale
         elif not slot.is_parameter:

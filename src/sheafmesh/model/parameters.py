@@ -77,11 +77,8 @@ class ScaleParameters:
     row_norm_range: tuple[float, float] = (0.4, 1.5)
     # The unit of a pretrained tensor's change, relative to its row norm.
     fine_tuning_scale: float = 1 / 256
-    # That of a CNN from format version 3. A small MLP overfits with it (journal/fine-tuning.md).
+    # That of a CNN. A small MLP overfits with it (journal/fine-tuning.md).
     cnn_fine_tuning_scale: float = 1 / 64
-    # A random matrix's largest singular value exceeds sqrt(rows) + sqrt(columns) + t standard deviations with a
-    # probability below exp(-t^2 / 2), and in practice far below.
-    trained_spectrum_margin: float = 3.0
     # The distance, in standard deviations and log variances, at which a node pulls running statistics hardest.
     statistics_distance: float = 1.5
 

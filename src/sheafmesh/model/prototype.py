@@ -1,60 +1,108 @@
-"""Builds an encoder's module, and learns by probe passes how it may be trained and what it costs."""
+"""Builds an encoder's module and its manifest, and traces its structure and its cost."""
 
 import math
 import pkgutil
-from collections.abc import Mapping
-from contextlib import nullcontext, suppress
+from collections.abc import Collection, Iterator, Mapping
+from contextlib import contextmanager, nullcontext
 from copy import deepcopy
 from dataclasses import dataclass, replace
 from functools import partial
 
+import msgspec
 import safetensors.torch
 import torch
 from torch import Tensor, nn
 
 from sheafmesh.config import VARIABLE_LENGTH, EncoderDefinition
-from sheafmesh.data.independence import FIRST_CHECKED_VERSION, verify_independent_rows
+from sheafmesh.config.schema import BufferStorage, EncodingRules
+from sheafmesh.data.factories import import_factory, restore_import_seeds, seed_global_generators, verify_equal_builds
+from sheafmesh.data.independence import verify_independent_rows
 from sheafmesh.data.module_copy import copy_module, get_layer
+from sheafmesh.data.readings import describe_example_length
+from sheafmesh.model import declarations
 from sheafmesh.model.cnn import select_factory
 from sheafmesh.model.cost import Cost, measure_cost
-from sheafmesh.model.earlier_layouts import CachelessDefinition, EmptySlotDefinition
 from sheafmesh.model.factorization import find_factorization
 from sheafmesh.model.frozen import FrozenSplit, find_split, has_fixed_shapes, record_calls, verify_split
 from sheafmesh.model.layers import find_last_layer
 from sheafmesh.model.layout import WeightMap, assign_scales, assign_slots
-from sheafmesh.model.pretraining import find_pretrained_layers, has_trained_statistics, sample_matrices
+from sheafmesh.model.manifest import (
+    DeclarationError,
+    EncoderManifest,
+    SharedTensor,
+    get_state_tensors,
+    hash_weights_file,
+    is_within,
+    resolve_buffers,
+)
 from sheafmesh.model.seeding import PortableSampling
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks.isolation import USER_ERRORS, is_user_factory
 
-PROBE_LENGTH = 64  # Of a variable-length reading.
-_PROBE_ROW_COUNT = 2
-_VERSION_1_BUFFER_SUFFIXES = ("running_mean", "running_var")
+DEFAULT_EXAMPLE_LENGTH = 64
+_EXAMPLE_ROW_COUNT = 2
+
+
+class EncoderSource(msgspec.Struct, frozen=True, array_like=True):
+    """All from which a prototype is built."""
+
+    sensor: str
+    definition: EncoderDefinition
+    embedding_size: int
+    seed: int
+    rules: EncodingRules = EncodingRules()
+
+    @property
+    def example_length(self) -> int:
+        return self.definition.example_length or DEFAULT_EXAMPLE_LENGTH
+
+    def create_example(self, row_count: int = _EXAMPLE_ROW_COUNT, extra_length: int = 0) -> Tensor:
+        """Return distinct rows in [0, 1), which are also valid as indices."""
+        length, shape = self.example_length + extra_length, self.definition.input_shape
+        return torch.rand(row_count, *(length if size == VARIABLE_LENGTH else size for size in shape))
+
+    @contextmanager
+    def guard_build(self) -> Iterator[None]:
+        """Seed the global generators, and turn any error of the user's code into a `ValueError`."""
+        field_name, definition = f"encoders.{self.sensor}", self.definition
+        try:
+            import_factory(definition.factory)  # An import runs only once, so it must not draw within a build.
+            with seed_global_generators(f"{self.seed}/{self.sensor}"), torch.inference_mode(False):
+                if self.rules.uses_import_seed:
+                    restore_import_seeds(definition.factory)
+                yield
+        except DeclarationError as error:
+            raise ValueError(f"{field_name}.{error}") from error
+        except USER_ERRORS as error:
+            raise ValueError(
+                f"{field_name}.factory {definition.factory!r} failed for input_shape {definition.input_shape}: "
+                f"{error}{describe_example_length(definition.input_shape, self.example_length)}"
+            ) from error
 
 
 @dataclass(frozen=True)
 class Prototype:
     """What all copies of an encoder share. `module` is never run once this exists.
 
-    `frozen_layers` stay in evaluation mode. `counters` are the initial values of the buffers that training changes and
-    that are not in the flat vector. `split` ends the frozen layers, and `resumed_cost` is that of a pass from there.
+    `frozen_layers` stay in evaluation mode. `buffers` has the storage of each buffer and frozen parameter, and
+    `initial_state` their values. `split` ends the frozen layers, and `resumed_cost` is that of a pass from there.
     `last_layer` names the submodule whose input the kernel heads take. An encoder `needs_second_row` if it fails on a
-    batch of one row or gives it other outputs, as after `squeeze()`. `cache_names` are the buffers that training
-    reshapes. They never change the flat vector, but have slots, since an encoder's digest covers its layout.
+    batch of one row or gives it other outputs, as after `squeeze()`.
     """
 
+    manifest: EncoderManifest
     module: nn.Module
     weight_map: WeightMap
     initial_weights: FloatArray
     frozen_layers: tuple[str, ...]
-    counters: Mapping[str, Tensor]
+    buffers: Mapping[str, BufferStorage]
+    initial_state: Mapping[str, Tensor]
     cost: Cost
     resumed_cost: Cost
     split: FrozenSplit | None = None
     last_layer: str | None = None
     is_user_code: bool = True
     needs_second_row: bool = False
-    cache_names: frozenset[str] = frozenset()
 
     @property
     def is_fine_tuned(self) -> bool:
@@ -69,55 +117,148 @@ class Prototype:
         return is_new and any(len(slot.shape) > 2 for slot in slots)
 
 
-def build_prototype(field_name: str, definition: EncoderDefinition, embedding_size: int, version: int) -> Prototype:
-    """Return the prototype for a fleet of format `version`. Raise `ValueError` if the definition is unusable."""
-    factory_field = f"{field_name}.factory {definition.factory!r}"
-    failure = f"{factory_field} failed for input_shape {definition.input_shape}"
-    try:
-        factory = pkgutil.resolve_name(select_factory(definition, version))
-        # A log of version 1 may start from the weights that PyTorch's own kernels give.
-        with PortableSampling() if version > 1 else nullcontext():  # type: ignore[no-untyped-call]
-            module: nn.Module = factory(definition.input_shape, embedding_size, **deepcopy(definition.arguments))
-        _convert_sparse_buffers(module)
-        frozen_layers = _list_frozen_layers(module)
+def build_prototype(source: EncoderSource) -> Prototype:
+    """Return the prototype that `source` declares. Raise `ValueError` if it cannot be built."""
+    with source.guard_build():
+        module, frozen_layers, example = create_module(source)
+        load_weights(module, source.definition.pretrained_weights)
+        prototype = _map_weights(source, module, frozen_layers, example)
+        prototype = _add_split(prototype, example, source.create_example(_EXAMPLE_ROW_COUNT + 2, extra_length=1))
         with torch.no_grad():
-            inputs = _create_probe(definition, _PROBE_ROW_COUNT, PROBE_LENGTH)
-            module.eval()  # An override of `train` may return None.
-            output_shape = tuple(module(inputs.clone()).shape)
-            if version >= FIRST_CHECKED_VERSION and output_shape == (len(inputs), embedding_size):
-                verify_independent_rows(module, inputs)  # Stored layouts depend on the buffers that this leaves.
-    except USER_ERRORS as error:  # The factory and the module are the user's code.
-        raise ValueError(f"{failure}: {error}") from error
-    if output_shape != (len(inputs), embedding_size):
-        raise ValueError(
-            f"{factory_field} maps {len(inputs)} rows to shape {output_shape}, "
-            f"expected ({len(inputs)}, {embedding_size}) from embedding_size"
-        )
-    factory_values = sample_matrices(module)
-    if definition.pretrained_weights is not None:
-        _load_weights(module, definition.pretrained_weights, field_name)
-    if not any(parameter.requires_grad for parameter in module.parameters()) or not all(
-        parameter.isfinite().all() for parameter in module.parameters()
-    ):
-        raise ValueError(f"{field_name} must have trainable parameters, and all of them finite")
-    pretrained_layers = find_pretrained_layers(module, factory_values) if version > 1 else set()
-    # A stored log of an earlier version keeps its layout, and given weights are not a product of two factors.
-    is_factorized = version > 2 and not pretrained_layers and definition.pretrained_weights is None
-    is_factorized &= all(
-        item.dtype != torch.float64 and not item.is_complex() for item in module.parameters() if item.requires_grad
-    )
-    try:
-        if version > 3:
-            _initialize_zero_output_layer(module, inputs)
-        prototype = _probe_module(module, frozen_layers, pretrained_layers, inputs, version, is_factorized, definition)
-        prototype = _add_split(prototype, inputs, _create_probe(definition, _PROBE_ROW_COUNT + 2, PROBE_LENGTH + 1))
-        with torch.no_grad():
-            last_layer = find_last_layer(copy_module(module), inputs)
-            is_user_code = is_user_factory(definition.factory)
-            needs_second_row = is_user_code and not _accepts_single_row(copy_module(module), inputs)
+            last_layer = find_last_layer(copy_module(module), example)
+            is_user_code = is_user_factory(source.definition.factory)
+            needs_second_row = is_user_code and not _accepts_single_row(copy_module(module), example)
         return replace(prototype, last_layer=last_layer, is_user_code=is_user_code, needs_second_row=needs_second_row)
-    except USER_ERRORS as error:
-        raise ValueError(f"{failure} in training mode: {error}") from error
+
+
+def verify_prototype(source: EncoderSource, prototype: Prototype) -> None:
+    """Raise `ValueError` if the encoder breaks a rule for user code, or if a default does not suit it."""
+    definition, module = source.definition, prototype.module
+    other_module = build_prototype(source).module if prototype.is_user_code else None
+    with source.guard_build():
+        if definition.pretrained_modules is None and (prototype.is_user_code or definition.pretrained_weights):
+            declarations.verify_new_layers(module)
+        if other_module is None:
+            return
+        verify_independent_rows(copy_module(module), example := source.create_example())
+        verify_equal_builds(module, other_module, example)
+        if definition.normalization is None and prototype.manifest.scaling.is_normalized and not definition.raw_columns:
+            declarations.verify_normalization(module, example)
+        if names := list_undeclared_state(definition, prototype, example):
+            raise DeclarationError(declarations.describe_undeclared_state(names))
+
+
+def list_undeclared_state(definition: EncoderDefinition, prototype: Prototype, example: Tensor) -> list[str]:
+    """Return the buffers and frozen parameters that training on `example` changes, against their storage."""
+    create_copy = partial(copy_for_training, prototype.module, prototype.frozen_layers)
+    return declarations.find_undeclared_state(create_copy, prototype.buffers, definition.buffers or (), example)
+
+
+def create_module(source: EncoderSource) -> tuple[nn.Module, tuple[str, ...], Tensor]:
+    """Within `guard_build`, return the factory's module, its frozen layers and example readings."""
+    definition, embedding_size = source.definition, source.embedding_size
+    factory = pkgutil.resolve_name(select_factory(definition))
+    with PortableSampling() if source.rules.has_portable_sampling else nullcontext():  # type: ignore[no-untyped-call]
+        module: nn.Module = factory(definition.input_shape, embedding_size, **deepcopy(definition.arguments))
+    _convert_sparse_buffers(module)
+    frozen_layers, example = _list_frozen_layers(module), source.create_example()
+    with torch.no_grad():
+        module.eval()  # An override of `train` may return None.
+        output_shape = tuple(module(example.clone()).shape)
+    if output_shape != (len(example), embedding_size):
+        raise DeclarationError(
+            f"factory {definition.factory!r} maps {len(example)} rows to shape {output_shape}, "
+            f"expected ({len(example)}, {embedding_size}) from embedding_size"
+        )
+    return module, frozen_layers, example
+
+
+def add_pretrained_statistics(
+    module: nn.Module, frozen_layers: tuple[str, ...], pretrained_modules: Collection[str]
+) -> tuple[str, ...]:
+    """Return `frozen_layers` and the pretrained normalisation layers.
+
+    Each layer's statistics presume those of the layers before it, so a deep network fails while they are on their way
+    to new values: ResNet-18 fell from 65 to 26 points (journal/learning-core.md).
+    """
+    return frozen_layers + tuple(
+        name
+        for name, layer in module.named_modules()
+        if is_within(f"{name}.running_var".removeprefix("."), pretrained_modules)
+        if declarations.has_trained_statistics(layer)
+    )
+
+
+def _map_weights(
+    source: EncoderSource, module: nn.Module, frozen_layers: tuple[str, ...], example: Tensor
+) -> Prototype:
+    """Return the prototype without its traces. The initial weights depend on the order of the random draws here."""
+    definition, rules, pretrained_modules = source.definition, source.rules, source.definition.pretrained_modules or ()
+    trainable = [parameter for parameter in module.parameters() if parameter.requires_grad]
+    if not trainable or not all(parameter.isfinite().all() for parameter in module.parameters()):
+        raise DeclarationError("factory: the encoder must have trainable parameters, and all of them finite")
+    known_names = dict(module.named_modules()) | dict(module.named_parameters()) | dict(module.named_buffers())
+    for name in set(pretrained_modules) - known_names.keys():
+        raise DeclarationError(f"pretrained_modules: the encoder has no {name!r}, only {list(known_names)!r:.300}")
+    zero_weight = _initialize_zero_output_layer(module, example) if rules.initializes_zero_weight else None
+    frozen_layers = add_pretrained_statistics(module, frozen_layers, pretrained_modules)
+    buffers = resolve_buffers(module, definition.buffers or {}, frozen_layers, rules.unused_slots)
+    if next(module.buffers(), None) is not None:  # Running statistics may refuse a training batch.
+        separate_frozen_parameters(trained := copy_for_training(module, frozen_layers))
+        with torch.no_grad():
+            trained(example.clone())
+    # Given weights are not a product of two factors.
+    is_factorized = rules.allows_factorization and not pretrained_modules and definition.pretrained_weights is None
+    is_factorized &= all(item.dtype != torch.float64 and not item.is_complex() for item in trainable)
+    weight_map = assign_slots(module, buffers, find_factorization(module, example) if is_factorized else None)
+    if rules.has_step_scales:
+        weight_map = assign_scales(module, weight_map, pretrained_modules, rules.fine_tuning_scale)
+    cost = measure_cost(module, example.clone())
+    manifest, weights = _create_manifest(source, weight_map, zero_weight), weight_map.read_weights(module)
+    state = get_state_tensors(copy_for_training(module, frozen_layers)) if buffers else {}
+    return Prototype(manifest, module, weight_map, weights, frozen_layers, buffers, state, cost, cost)
+
+
+def _create_manifest(source: EncoderSource, weight_map: WeightMap, zero_weight: str | None) -> EncoderManifest:
+    definition = source.definition
+    tensors = tuple(
+        SharedTensor(
+            slot.path,
+            tuple(slot.shape),
+            "parameter" if slot.is_parameter else "shared_logarithm" if slot.is_logarithm else "shared",
+            slot.scale,
+            slot.anchor is not None,
+        )
+        for slot in weight_map.slots
+    )
+    return EncoderManifest(
+        sensor=source.sensor,
+        factory=select_factory(definition),
+        input_shape=definition.input_shape,
+        example_length=source.example_length if definition.input_shape[0] == VARIABLE_LENGTH else None,
+        arguments=definition.arguments,
+        embedding_size=source.embedding_size,
+        seed=source.seed,
+        weights_digest=hash_weights_file(definition.pretrained_weights),
+        scaling=definition.get_scaling(),
+        tensors=tensors,
+        layout=weight_map.layout,
+        zero_weight=zero_weight,
+        rules=source.rules,
+    )
+
+
+def copy_for_training(module: nn.Module, frozen_layers: tuple[str, ...]) -> nn.Module:
+    """Return `copy_module` in training mode."""
+    set_training_mode(copy := copy_module(module), frozen_layers)
+    return copy
+
+
+def separate_frozen_parameters(module: nn.Module) -> None:
+    """Give a copy's frozen parameters their own memory, so that a write to one reaches no other copy."""
+    for parameter in module.parameters():
+        if not parameter.requires_grad:
+            parameter.data = parameter.data.clone()
 
 
 def set_training_mode(module: nn.Module, frozen_layers: tuple[str, ...]) -> None:
@@ -125,11 +266,6 @@ def set_training_mode(module: nn.Module, frozen_layers: tuple[str, ...]) -> None
     module.train()
     for name in frozen_layers:
         get_layer(module, name).training = False
-
-
-def _create_probe(definition: EncoderDefinition, row_count: int, length: int) -> Tensor:
-    """Return distinct rows in [0, 1), which are also valid as indices."""
-    return torch.rand(row_count, *(length if size == VARIABLE_LENGTH else size for size in definition.input_shape))
 
 
 def _accepts_single_row(module: nn.Module, inputs: Tensor) -> bool:
@@ -141,44 +277,23 @@ def _accepts_single_row(module: nn.Module, inputs: Tensor) -> bool:
 
 
 @torch.no_grad()
-def _initialize_zero_output_layer(module: nn.Module, inputs: Tensor) -> None:
-    """Initialise a weight of zeros anew if it makes all embeddings equal, since the heads then give no gradient."""
-    weights = [item for name, item in module.named_parameters() if item.ndim > 1 or not name.endswith("bias")]
-    for matrix in reversed([item for item in weights if item.requires_grad and item.numel() and not item.any()]):
+def _initialize_zero_output_layer(module: nn.Module, inputs: Tensor) -> str | None:
+    """Initialise a weight of zeros anew if it makes all embeddings equal, and so has no gradient. Return its name."""
+    weights = [(name, item) for name, item in module.named_parameters() if item.ndim > 1 or not name.endswith("bias")]
+    for name, matrix in reversed(weights):
+        if not matrix.requires_grad or not matrix.numel() or matrix.any():
+            continue
         old_outputs = copy_module(module)(inputs.clone())
         if not old_outputs[0].equal(old_outputs[1]):
-            return
+            return None
         with PortableSampling():  # type: ignore[no-untyped-call]
             nn.init.kaiming_uniform_(matrix, math.sqrt(5)) if matrix.ndim > 1 else matrix.fill_(1)
         outputs = copy_module(module)(inputs.clone())
         # The probe's rows are equal for an encoder that rounds them to tokens.
         if not outputs[0].equal(outputs[1]) or (outputs.any() and not old_outputs.any()):
-            return
+            return name
         matrix.zero_()
-
-
-@torch.no_grad()
-def _find_changing_parameters(module: nn.Module, frozen_layers: tuple[str, ...], inputs: Tensor) -> dict[str, Tensor]:
-    """Return the parameters without gradients that a training pass changes, such as moving averages, by name."""
-    frozen = {name: parameter for name, parameter in module.named_parameters() if not parameter.requires_grad}
-    if not frozen:
-        return {}
-
-    def run_passes(*batches: Tensor) -> dict[str, Tensor]:
-        trained = copy_module(module)
-        set_training_mode(trained, frozen_layers)
-        copies, change = dict(trained.named_parameters()), 0.02 * len(batches)
-        for item in copies.values():  # An average of the trainable parameters changes only once they do.
-            item.data = (1 + change) * item.data.to_dense() + change if item.requires_grad else item.data.clone()
-        # The initial weights depend on the generator's later values. A module may refuse these parameters or inputs.
-        with torch.random.fork_rng(devices=[]), suppress(*USER_ERRORS):
-            for batch in batches:
-                trained(batch.clone())
-        return {name: copies[name].to_dense() for name in frozen}
-
-    # A weight constraint gives both the same result. The last batch changes a running minimum or maximum.
-    first, second = run_passes(inputs), run_passes(inputs / 2, inputs, 1000 * (inputs - 0.5))
-    return {name: item for name, item in frozen.items() if not first[name].allclose(second[name], equal_nan=True)}
+    return None
 
 
 def _convert_sparse_buffers(module: nn.Module) -> None:
@@ -189,15 +304,17 @@ def _convert_sparse_buffers(module: nn.Module) -> None:
                 setattr(layer, name, value.to_dense())
 
 
-def _load_weights(module: nn.Module, path: str, field_name: str) -> None:
+def load_weights(module: nn.Module, path: str | None) -> None:
     """A file may hold tied weights once, as `safetensors.torch.save_model` writes them, or under each name."""
+    if path is None:
+        return
     try:
         state = safetensors.torch.load_file(path)
         tensors = module.state_dict(keep_vars=True)
         loaded = {id(tensors[name]): values for name, values in state.items() if name in tensors}
         module.load_state_dict({name: loaded[id(t)] for name, t in tensors.items() if id(t) in loaded} | state)
     except (OSError, RuntimeError, safetensors.SafetensorError) as error:
-        raise ValueError(f"{field_name}.pretrained_weights {path!r}: {error}") from error
+        raise DeclarationError(f"pretrained_weights {path!r}: {error}") from error
 
 
 def _list_frozen_layers(module: nn.Module) -> tuple[str, ...]:
@@ -209,62 +326,6 @@ def _list_frozen_layers(module: nn.Module) -> tuple[str, ...]:
         elif module.training and not layer.training:
             frozen.add(layer)
     return tuple(name for name, layer in module.named_modules() if layer in frozen)
-
-
-def _probe_module(
-    module: nn.Module,
-    frozen_layers: tuple[str, ...],
-    pretrained_layers: set[str],
-    inputs: Tensor,
-    version: int,
-    is_factorized: bool,
-    definition: EncoderDefinition,
-) -> Prototype:
-    # Each layer's statistics presume those of the layers before it, so a deep network fails while they are on their way
-    # to new values: ResNet-18 fell from 65 to 26 points (journal/learning-core.md).
-    frozen_layers += tuple(name for name in pretrained_layers if has_trained_statistics(get_layer(module, name)))
-    buffers = dict(module.named_buffers())
-    changed_names, cache_names = _list_changing_buffers(module, frozen_layers, inputs) if buffers else (set(), set())
-    if version > 3:  # They are treated as buffers.
-        parameters = _find_changing_parameters(module, frozen_layers, inputs)
-        buffers, changed_names = buffers | parameters, changed_names | parameters.keys()
-    has_empty_slots = isinstance(definition, EmptySlotDefinition)
-    if version == 1:
-        shared_names = {name for name in buffers if name.rpartition(".")[2] in _VERSION_1_BUFFER_SUFFIXES}
-        weight_map = assign_slots(module, shared_names, None, has_empty_slots)
-    else:
-        shared_names = {name for name in changed_names if buffers[name].is_floating_point()}
-        if version > 3:  # No mean includes infinity, with which a running minimum starts.
-            shared_names = {name for name in shared_names if buffers[name].isfinite().all()}
-        if isinstance(definition, CachelessDefinition):
-            shared_names -= cache_names
-        factorization = find_factorization(module, inputs) if is_factorized else None
-        weight_map = assign_scales(
-            module, assign_slots(module, shared_names, factorization, has_empty_slots), pretrained_layers, version
-        )
-    counters = {name: buffers[name] for name in changed_names - shared_names}
-    cost = measure_cost(module, inputs.clone())
-    weights = weight_map.read_weights(module)
-    return Prototype(
-        module, weight_map, weights, frozen_layers, counters, cost, cost, cache_names=frozenset(cache_names)
-    )
-
-
-def _list_changing_buffers(
-    module: nn.Module, frozen_layers: tuple[str, ...], inputs: Tensor
-) -> tuple[set[str], set[str]]:
-    """Return the names of the buffers that training changes, and of those among them whose shape changes too."""
-    trained = copy_module(module)
-    set_training_mode(trained, frozen_layers)
-    with torch.no_grad():
-        trained(inputs.clone())
-        results = dict(trained.named_buffers())
-        shapes = {name: old.shape for name, old in module.named_buffers() if not old.equal(results.get(name, old))}
-        if shapes:
-            with torch.random.fork_rng(devices=[]):  # The initial weights depend on the generator's later values.
-                trained(torch.cat([inputs, inputs]))
-    fixed_names = {name for name, values in trained.named_buffers() if values.shape == shapes.get(name)}
-    return set(shapes), shapes.keys() - fixed_names
 
 
 def _add_split(prototype: Prototype, inputs: Tensor, other_inputs: Tensor) -> Prototype:

@@ -15,14 +15,13 @@ from sheafmesh.config import VARIABLE_LENGTH, NodeConfig
 from sheafmesh.data.adapters import MAX_CACHED_ADAPTERS, get_adapter
 from sheafmesh.data.duplicates import Digests
 from sheafmesh.data.readings import EXAMPLE_LENGTH, create_example_readings, find_usable_rows
-from sheafmesh.data.stage import InputStage, decode_unit, get_state_key
+from sheafmesh.data.stage import InputStage, get_state_key
 from sheafmesh.model.augmentation import is_color_image
 from sheafmesh.model.cost import BACKWARD_COST_RATIO, Cost, add_costs, measure_cost
 from sheafmesh.model.encoders import Encoder, get_encoder, get_prototype
 from sheafmesh.model.failures import FailedRows
 from sheafmesh.model.objective import TaskTargets, limit_targets, prepare_targets
 from sheafmesh.model.parameters import LIMITS, STEPS
-from sheafmesh.model.prototype import PROBE_LENGTH
 from sheafmesh.model.state import RowIndices
 from sheafmesh.storage.ragged import get_lengths, group_by_length, pad_readings
 from sheafmesh.storage.types import FloatArray, SampleBatch
@@ -77,7 +76,8 @@ class SensorRows:
         self.is_fine_tuned = self._prototype.is_fine_tuned
         # Pretrained layers know clean images, and an encoder that takes raw readings may need their exact values.
         is_new = self._prototype.split is None and not self.is_fine_tuned
-        is_normalized = self.state is not None and decode_unit(self.state) == 1
+        scaling = self._prototype.manifest.scaling
+        is_normalized = self.state is not None and scaling.is_normalized and not scaling.raw_columns
         self.has_pixel_noise = is_new and is_normalized and is_color_image(config.fleet.encoders[sensor].input_shape)
         self._features: dict[int, Tensor] = {}
         if previous and previous.state is self.state:
@@ -284,12 +284,13 @@ def _get_stage_cost(config: NodeConfig, sensor: str, length: float) -> tuple[Cos
     """Return the adapter's cost for a reading of `length`, and how many times as long as the encoder's probe it is."""
     cost, length, shape = Cost(0, 0), max(length, 1), config.get_input_shape(sensor)
     if (adapter := get_adapter(config, sensor)) is not None:
-        cost = _measure_adapter(adapter, shape).scale_rows(
-            length / EXAMPLE_LENGTH if shape[0] == VARIABLE_LENGTH else 1
+        example_length = config.adapters[sensor].example_length or EXAMPLE_LENGTH
+        cost = _measure_adapter(adapter, shape, example_length).scale_rows(
+            length / example_length if shape[0] == VARIABLE_LENGTH else 1
         )
-    return cost, length / PROBE_LENGTH if config.fleet.encoders[sensor].input_shape[0] == VARIABLE_LENGTH else 1.0
+    return cost, length / (get_prototype(config.fleet, sensor).manifest.example_length or length)
 
 
 @lru_cache(MAX_CACHED_ADAPTERS)
-def _measure_adapter(adapter: nn.Module, input_shape: tuple[int, ...]) -> Cost:
-    return measure_cost(adapter, torch.from_numpy(create_example_readings(input_shape, 2)).double())
+def _measure_adapter(adapter: nn.Module, input_shape: tuple[int, ...], length: int) -> Cost:
+    return measure_cost(adapter, torch.from_numpy(create_example_readings(input_shape, 2, length)).double())

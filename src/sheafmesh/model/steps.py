@@ -10,13 +10,14 @@ Invariants:
 import logging
 import math
 import threading
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from functools import partial
 
 import numpy as np
 
 from sheafmesh.model.cost import BACKWARD_COST_RATIO
-from sheafmesh.model.encoders import get_prototype
+from sheafmesh.model.declarations import describe_undeclared_state
+from sheafmesh.model.encoders import get_encoder, get_prototype
 from sheafmesh.model.failures import EncoderError, isolate_failures
 from sheafmesh.model.gradients import compute_gradients, run_training_pass
 from sheafmesh.model.parameters import STEPS
@@ -50,6 +51,7 @@ class LocalOptimizer:
         self._deltas: dict[str, FloatArray] = {}
         self._preconditioners: dict[str, Preconditioner] = {}
         self._last_error = ""
+        self._state_errors: set[str] = set()
 
     def start_round(
         self, weights: Mapping[str, FloatArray], fusion: FloatArray, samples: TrainingSet, step_count: int
@@ -82,6 +84,7 @@ class LocalOptimizer:
         except USER_ERRORS as error:  # Encoders and tasks are the user's code.
             steps, fusion_gradient = {}, None
             self._handle_failure(samples, indices, weights, error)
+        faulty_sensors = self._restore_constants(samples) if self._remaining_step_count == 1 else []
         with self._lock:
             self._remaining_step_count -= 1
             moved = {sensor: np.add(step, self._weights[sensor], out=step) for sensor, step in steps.items()}
@@ -89,7 +92,7 @@ class LocalOptimizer:
             if fusion_gradient is not None:
                 self.fusion = (1 - STEPS.fusion_decay) * self.fusion - STEPS.fusion_learning_rate * fusion_gradient
             if not self._remaining_step_count:
-                self._finish_series()
+                self._finish_series(faulty_sensors)
         return flops
 
     def take_deltas(self) -> dict[str, FloatArray]:
@@ -121,11 +124,22 @@ class LocalOptimizer:
             self._preconditioners[sensor] = Preconditioner(layout)
         self._preconditioners[sensor].transform_gradient(gradient, is_last_step=self._remaining_step_count == 1)
 
-    def _finish_series(self) -> None:
+    def _restore_constants(self, samples: TrainingSet) -> list[str]:
+        """Return the sensors whose encoders changed a constant in this series. No stored model has that change."""
+        faulty_sensors = []
+        for sensor in samples.sensors:
+            if names := get_encoder(samples.config.fleet, sensor).restore_constants():
+                faulty_sensors.append(sensor)
+                if (error := f"encoders.{sensor}.{describe_undeclared_state(names)}") not in self._state_errors:
+                    self._state_errors.add(error)
+                    _logger.error("node %s discards its training steps: %s", samples.config.id, error)
+        return faulty_sensors
+
+    def _finish_series(self, faulty_sensors: Collection[str]) -> None:
         for sensor, delta in self._subtract_start_weights().items():
             weight_map = get_prototype(self._samples.config.fleet, sensor).weight_map
             weight_map.limit_statistics(self._start_weights[sensor], delta)
-            if np.isfinite(delta).all():
+            if np.isfinite(delta).all() and sensor not in faulty_sensors:
                 self._deltas[sensor] = np.multiply(delta, STEPS.delta_scale, out=delta)
         self._start_weights, self._weights, self._full_batch = {}, {}, None
 

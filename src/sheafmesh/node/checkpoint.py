@@ -24,7 +24,6 @@ from sheafmesh.node.definition import (
     apply_definition,
     build_fleet,
     compute_encoder_digests,
-    compute_legacy_digest,
     describe_model,
     get_layouts,
     list_redefined_tasks,
@@ -38,13 +37,12 @@ from sheafmesh.node.saved_model import (
     decode_saved_model,
     encode_arrays,
     select_private,
-    split_legacy_copies,
 )
 from sheafmesh.node.selection import Selection, Source, blend_models, change_encoders
 from sheafmesh.node.status import EarlierModel
 from sheafmesh.sheaf.records import SHEAF_RECORD
 from sheafmesh.storage.types import Checkpoint, FloatArray
-from sheafmesh.sync.records import ENGINE_RECORD_PREFIX, get_engine_key, get_engine_records
+from sheafmesh.sync.records import ENGINE_RECORD_PREFIX, get_engine_records
 
 OWNER_RECORD = "owner"
 DEFINITION_RECORD = "definition"
@@ -69,7 +67,6 @@ PENDING_MEMBERS_RECORD = "ensemble/pending"
 GAINS_RECORD = "rollout_gains"
 SERVING_RECORD = "serving"
 _LOCAL_RECORD_PREFIX = "local/"
-_EMPTY_MAP = msgspec.msgpack.encode({})
 
 
 class ServingState(Enum):
@@ -119,15 +116,9 @@ def convert_records(config: NodeConfig, digests: Mapping[str, str], checkpoint: 
     """
     _verify_owner(config, checkpoint)
     records = dict(checkpoint.records)
-    if DEFINITION_RECORD not in records:
-        records = _convert_legacy_records(config, digests, records)
     stored = decode_definition(records)
-    if SELECTION_RECORD not in records:
-        records |= _convert_legacy_selection(stored, records)
     new_sensors = [sensor for sensor in config.sensors if stored.digests.get(sensor) != digests[sensor]]
     selection, is_compared = decode_selection(records), config.settings.encoder.rollout == "compared"
-    if "pre_trial_digests" not in msgspec.msgpack.decode(checkpoint.records.get(SELECTION_RECORD, _EMPTY_MAP)):
-        selection = replace(selection, pre_trial_digests=_infer_pre_trial_digests(stored, records))
     retained = decode_whole_retained_model(records).definition if selection.is_rollout_open else None
     if retained and not (is_compared and list_usable_sensors(config, retained)):
         retained = None
@@ -201,11 +192,8 @@ def decode_selection(records: Mapping[str, bytes]) -> Selection:
 
 
 def decode_serving_state(records: Mapping[str, bytes]) -> ServingState:
-    """Return the state of the last commit. Earlier releases stored only the states of the encoders."""
-    if SERVING_RECORD in records:
-        return ServingState(records[SERVING_RECORD])
-    is_waiting = "empty" in _decode_encoder_states(records).values() and not decode_selection(records).is_frozen
-    return ServingState.NEVER_SERVED if is_waiting or not records else ServingState.SERVING
+    """Return the state of the last commit, or that of an empty disk."""
+    return ServingState(records.get(SERVING_RECORD, ServingState.NEVER_SERVED.value))
 
 
 def select_selection_records(records: Mapping[str, bytes], digests: Mapping[str, str]) -> dict[str, bytes]:
@@ -455,35 +443,6 @@ def _decode_encoder_states(records: Mapping[str, bytes]) -> dict[str, str]:
     return msgspec.msgpack.decode(records[READINESS_RECORD], type=dict[str, str]) if READINESS_RECORD in records else {}
 
 
-def _convert_legacy_selection(definition: ModelDefinition, records: Mapping[str, bytes]) -> dict[str, bytes]:
-    """Earlier releases stored no choice, which followed from the records present, and kept copies among the heads."""
-    copies, private = split_legacy_copies(decode_arrays(records, PRIVATE_RECORD))
-    selection = Selection(
-        trained_source=Source.LOCAL if copies else Source.SHARED,
-        pinned_round=decode_saved_model(records[PINNED_RECORD]).round if PINNED_RECORD in records else None,
-        is_rollout_open=RETAINED_MODEL_RECORD in records,
-    )
-    changes = {SELECTION_RECORD: msgspec.msgpack.encode(selection), PRIVATE_RECORD: encode_arrays(private)}
-    for sensor, copy in copies.items():
-        changes[get_local_key(definition.digests[sensor])] = msgspec.msgpack.encode(LocalEncoder.create(*copy))
-        changes[LOCAL_STATE_RECORD] = msgspec.msgpack.encode(LocalState(encode_arrays(private)))
-    if selection.is_rollout_open:
-        saved = decode_retained_model(records)
-        copies, private = split_legacy_copies(safetensors.numpy.load(saved.private))
-        encoders = safetensors.numpy.load(saved.encoders) | {sensor: copy.weights for sensor, copy in copies.items()}
-        saved = SavedModel.create(saved.round, saved.definition, ModelState(encoders, private))
-        changes[RETAINED_MODEL_RECORD] = msgspec.msgpack.encode(saved)
-        changes[RETAINED_PRIVATE_RECORD] = msgspec.msgpack.encode((saved.definition, saved.private))
-    return changes
-
-
-def _infer_pre_trial_digests(definition: ModelDefinition, records: Mapping[str, bytes]) -> dict[str, str]:
-    """Earlier releases did not record promotions, so any rollout that they ended counts as one."""
-    logs = (key.split("/")[1:3] for key in records if key.startswith(ENGINE_RECORD_PREFIX))
-    replaced = {sensor: digest for digest, sensor in logs if definition.digests.get(sensor, digest) != digest}
-    return definition.digests | replaced if replaced and not decode_selection(records).is_rollout_open else {}
-
-
 def _describe_owner(config: NodeConfig) -> dict[str, str]:
     return {"id": config.id, "fleet.name": config.fleet.name, "encoder.sync": config.settings.encoder.sync}
 
@@ -496,21 +455,3 @@ def _verify_owner(config: NodeConfig, checkpoint: Checkpoint) -> None:
                 f"data_directory {config.data_directory!r} holds a checkpoint with {name} {stored[name]!r}, "
                 f"but the configuration has {value!r}; restore that value or use another data_directory"
             )
-
-
-def _convert_legacy_records(
-    config: NodeConfig, digests: Mapping[str, str], records: Mapping[str, bytes]
-) -> dict[str, bytes]:
-    """Release 0.1.0 stored no definitions, so its checkpoint opens only with the encoders that wrote it."""
-    if msgspec.json.decode(records[OWNER_RECORD])["model digest"] != compute_legacy_digest(config.fleet):
-        raise ValueError(
-            f"data_directory {config.data_directory!r} holds a checkpoint of release 0.1.0 with other encoders; "
-            "run the node for one round with the fleet.toml that wrote it, and then change the encoders"
-        )
-    prefix = ENGINE_RECORD_PREFIX
-    converted = {
-        get_engine_key(digests, key.removeprefix(prefix)) if key.startswith(prefix) else key: value
-        for key, value in records.items()
-    }
-    definition = describe_model(replace(config, sensors=decode_sensors(records)), digests)
-    return converted | {DEFINITION_RECORD: msgspec.msgpack.encode(definition)}

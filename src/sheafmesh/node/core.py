@@ -165,8 +165,6 @@ class Node:
         self._has_new_labels = False
         self._sample_count = self._fitted_sample_count = 0
         conversions = records.list_changes(checkpoint.records if checkpoint else {}, stored)
-        if checkpoint and records.SELECTION_RECORD not in checkpoint.records:  # The pin comes from a legacy file.
-            conversions[records.PINNED_RECORD] = stored.get(records.PINNED_RECORD)
         # Only a trained round stores the configuration. Until then, each start repeats the conversion.
         self._uncommitted_records = conversions | records.encode_configuration(config, digests)
         self._uncommitted_records |= encode_time_base(fleet)
@@ -194,7 +192,7 @@ class Node:
             self._rounds.resume_after(checkpoint.round)
             if model := self._restore_model(stored, encoders):
                 self.served = self._selector.create_served_model(checkpoint.round, model, is_log_in_sync=False)
-        elif checkpoint and records.SELECTION_RECORD in checkpoint.records and self._selector.selection.is_frozen:
+        elif checkpoint and self._selector.selection.is_frozen:
             self._resumed_model = self._restore_model(stored, {})
             self._phase = _Phase.TRAINED if self._resumed_model else _Phase.IDLE
 

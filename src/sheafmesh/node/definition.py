@@ -5,15 +5,14 @@ import logging
 import os
 from collections.abc import Mapping
 from pathlib import Path
-from typing import Literal
 
 import msgspec
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from sheafmesh.config import AdapterDefinition, EncoderDefinition, FleetDefinition, NodeConfig, TaskDefinition
 from sheafmesh.data.adapters import get_adapter
-from sheafmesh.model.earlier_layouts import DEFINITION_TYPES
-from sheafmesh.model.encoders import get_encoder_layout
+from sheafmesh.model.encoders import get_encoder_layout, get_prototype
+from sheafmesh.model.manifest import hash_weights_file
 from sheafmesh.model.state import EncoderLayout
 
 _DIGEST_BYTES = 8
@@ -31,7 +30,7 @@ class ModelDefinition(msgspec.Struct, frozen=True, kw_only=True):
     tasks: dict[str, TaskDefinition]
     embedding_size: int
     seed: int
-    format_version: Literal[1, 2, 3, 4]
+    format_version: int
 
 
 def get_layouts(fleet: FleetDefinition) -> dict[str, EncoderLayout]:
@@ -40,17 +39,12 @@ def get_layouts(fleet: FleetDefinition) -> dict[str, EncoderLayout]:
 
 
 def compute_encoder_digest(fleet: FleetDefinition, sensor: str) -> str:
-    """Return the version of the sensor's encoder. It depends on the pretrained weights, not on their path."""
+    """Return the name of the sensor's log. It depends on the pretrained weights, not on their path."""
     encoder = fleet.encoders[sensor]
-    fields = (
-        *(sensor, encoder.factory, encoder.input_shape, encoder.arguments, get_encoder_layout(fleet, sensor)),
-        *(fleet.is_normalized(sensor), fleet.seed, fleet.embedding_size, fleet.format_version),
-    )
-    digest = hashlib.blake2b(msgspec.msgpack.encode(fields, order="sorted"), digest_size=_DIGEST_BYTES)
-    if encoder.pretrained_weights is not None:
-        # The file also holds the frozen parameters, which no engine compares.
-        digest.update(Path(encoder.pretrained_weights).read_bytes())
-    return digest.hexdigest()
+    weights_digest = hash_weights_file(encoder.pretrained_weights)  # The file may have changed since the build.
+    digest = replace(get_prototype(fleet, sensor).manifest, weights_digest=weights_digest).compute_digest()
+    inherited = encoder.inherited
+    return inherited.log_digest if inherited and inherited.manifest_digest == digest else digest
 
 
 def compute_encoder_digests(fleet: FleetDefinition) -> dict[str, str]:
@@ -68,17 +62,6 @@ def compute_fleet_digest(config: NodeConfig, digests: Mapping[str, str]) -> byte
     fleet, engine = config.fleet, config.settings.encoder.sync
     fields = (fleet.epoch_unix_seconds, fleet.round_seconds, engine, digests if engine == "gossip" else None)
     return hashlib.blake2b(msgspec.json.encode(fields), digest_size=_DIGEST_BYTES).digest()
-
-
-def compute_legacy_digest(fleet: FleetDefinition) -> str:
-    """Return the digest of all encoders together, which is all that release 0.1.0 stored about them."""
-    definitions = {sensor: (item.factory, item.input_shape, item.arguments) for sensor, item in fleet.encoders.items()}
-    fields = (fleet.seed, fleet.embedding_size, definitions, get_layouts(fleet))
-    digest = hashlib.blake2b(msgspec.msgpack.encode(fields, order="sorted"), digest_size=_DIGEST_BYTES)
-    for sensor in sorted(fleet.encoders):
-        if (path := fleet.encoders[sensor].pretrained_weights) is not None:
-            digest.update(Path(path).read_bytes())
-    return digest.hexdigest()
 
 
 def describe_model(config: NodeConfig, digests: Mapping[str, str]) -> ModelDefinition:
@@ -149,7 +132,7 @@ def apply_definition(config: NodeConfig, definition: ModelDefinition) -> NodeCon
     sensors = list_usable_sensors(config, definition)
     if not sensors:
         raise ValueError(f"the node no longer has {' or '.join(definition.encoders)} with the same input_shape")
-    encoders = {sensor: _locate_weights(config, definition, sensor) for sensor in sensors}
+    encoders = {sensor: locate_weights(config, definition, sensor) for sensor in sensors}
     fleet = build_fleet(config.fleet, definition, encoders)
     adapters = {
         sensor: adapter
@@ -160,13 +143,14 @@ def apply_definition(config: NodeConfig, definition: ModelDefinition) -> NodeCon
     for sensor in sensors:
         try:
             get_adapter(applied, sensor)
-            encoders[sensor] = _find_stored_encoder(fleet, sensor, definition.digests[sensor])
+            if compute_encoder_digest(fleet, sensor) != definition.digests[sensor]:
+                raise ValueError("its factory or its pretrained weights have changed")
         except (OSError, ValueError) as error:
             raise ValueError(
                 f"cannot build the earlier {sensor} encoder: {error}; "
                 "restore its factory and its weights file, or end a rollout with the setting encoder.rollout=immediate"
             ) from error
-    return replace(applied, fleet=replace(fleet, encoders=encoders))
+    return applied
 
 
 def list_earlier_definitions(config: NodeConfig) -> list[ModelDefinition]:
@@ -183,16 +167,7 @@ def list_earlier_definitions(config: NodeConfig) -> list[ModelDefinition]:
     return definitions
 
 
-def _find_stored_encoder(fleet: FleetDefinition, sensor: str, digest: str) -> EncoderDefinition:
-    """Return the sensor's definition with the layout that gives `digest`."""
-    for definition_type in DEFINITION_TYPES:
-        encoder = definition_type(**asdict(fleet.encoders[sensor]))
-        if compute_encoder_digest(replace(fleet, encoders={sensor: encoder}), sensor) == digest:
-            return encoder
-    raise ValueError("its factory or its pretrained weights have changed")
-
-
-def _locate_weights(config: NodeConfig, definition: ModelDefinition, sensor: str) -> EncoderDefinition:
+def locate_weights(config: NodeConfig, definition: ModelDefinition, sensor: str) -> EncoderDefinition:
     """A stored path is absolute. Without a copy, the file may have moved with the node's directory."""
     encoder = definition.encoders[sensor]
     if encoder.pretrained_weights is None:

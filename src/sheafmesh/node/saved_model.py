@@ -63,8 +63,7 @@ class SavedModel(msgspec.Struct, frozen=True, kw_only=True):
     def restore_state(self, config: NodeConfig) -> ModelState:
         """Return the part of the model that a node with `config` can serve. Raise `ValueError` if there is none."""
         applied = apply_definition(config, self.definition)
-        copies, private = split_legacy_copies(safetensors.numpy.load(self.private))
-        encoders = safetensors.numpy.load(self.encoders) | {sensor: copy.weights for sensor, copy in copies.items()}
+        encoders, private = safetensors.numpy.load(self.encoders), safetensors.numpy.load(self.private)
         private = select_private(applied, list(self.definition.digests), private)
         for name in list_redefined_tasks(config, self.definition):
             private.pop(name, None)
@@ -122,29 +121,12 @@ class PinnedModel(NamedTuple):
         return cls(saved.round, saved.restore_fitted_state(config, allows_subset=True), record)
 
 
-class LegacyCopy(NamedTuple):
-    """A private encoder that an earlier release kept among the heads, and the evidence at which the log replaces it."""
-
-    weights: FloatArray
-    evidence: float
-
-
 def save_model(config: NodeConfig, served: ServedModel) -> SavedModel:
     """Return the durable form of the model that a node with `config` serves."""
     config = served.model.config or config
     digests = {sensor: compute_encoder_digest(config.fleet, sensor) for sensor in config.sensors}
     round_number = served.round if served.pinned_round is None else served.pinned_round
     return SavedModel.create(round_number, describe_model(config, digests), served.model, served.score)
-
-
-def split_legacy_copies(private: dict[str, FloatArray]) -> tuple[dict[str, LegacyCopy], dict[str, FloatArray]]:
-    """Return the private encoders in `private` by sensor, and the other arrays."""
-    copies = {
-        sensor: LegacyCopy(weights, float(private[f"schedule/{sensor}"][0]))
-        for key, weights in private.items()
-        if (sensor := key.removeprefix("copy/")) != key
-    }
-    return copies, {key: array for key, array in private.items() if not key.startswith(("copy/", "schedule/"))}
 
 
 def decode_saved_model(record: bytes) -> SavedModel:

@@ -159,7 +159,7 @@ class PlainModel(nn.Module):
 
     def _fit_standardizer(self, sensor: str, batches: Mapping[int, SampleBatch]) -> nn.Module:
         arrays = {node: batch.inputs[sensor] for node, batch in batches.items() if len(batch)}
-        if not arrays or not self.fleet.is_normalized(sensor):
+        if not arrays or not self.fleet.encoders[sensor].get_scaling().is_normalized:
             return nn.Identity()
         stride = math.ceil(sum(array.size for array in arrays.values()) / PARAMETERS.max_statistics_values)
         parts = [self._adapt_readings(node, sensor, array[::stride]) for node, array in arrays.items()]

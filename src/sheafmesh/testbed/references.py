@@ -295,7 +295,7 @@ def _train_product(job: _Job, selector: _Selector) -> None:
 def _compute_code_digest(trainer: str, configs: Sequence[NodeConfig], seed: int) -> bytes:
     """Return a digest of the model's definition, the trainer's source, and the user's factories and weights."""
     fleet, package = configs[0].fleet, Path(__file__).parents[1]
-    fields = (trainer, seed, fleet.seed, fleet.format_version, fleet.embedding_size, fleet.encoders, fleet.tasks)
+    fields = (trainer, seed, fleet.seed, fleet.embedding_size, fleet.encoders, fleet.tasks)
     digest = hashlib.sha256(msgspec.json.encode(fields))
     paths = {path for pattern in (*_COMMON_SOURCES, *_TRAINER_SOURCES[trainer]) for path in package.glob(pattern)}
     paths |= {Path(encoder.pretrained_weights) for encoder in fleet.encoders.values() if encoder.pretrained_weights}

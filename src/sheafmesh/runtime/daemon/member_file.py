@@ -2,7 +2,10 @@
 
 import logging
 
+import msgspec
+
 from sheafmesh.config import NodeConfig
+from sheafmesh.migrations.definitions import upgrade_record
 from sheafmesh.node.member_backup import decode_member_backup, encode_member_backup
 from sheafmesh.node.saved_model import SavedMember
 from sheafmesh.runtime.daemon.record_file import get_external_path
@@ -18,14 +21,15 @@ class MemberFile:
 
     def __init__(self, config: NodeConfig) -> None:
         self._node_id, self._path = config.id, get_external_path(config, _EXTENSION)
-        self._content = b""
+        self._config, self._content = config, b""
         self._has_write_failed = False
 
     def read_members(self) -> list[SavedMember]:
         """Return the stored members, or none if the file is missing or unreadable."""
         try:
             self._content = self._path.read_bytes() if self._path.exists() else encode_member_backup(b"")
-            return decode_member_backup(self._content)
+            record = upgrade_record(self._config, msgspec.msgpack.encode(decode_member_backup(self._content)))
+            return msgspec.msgpack.decode(record, type=list[SavedMember])
         except (OSError, ValueError) as error:
             _logger.warning("node %s ignores the earlier models in %s: %s", self._node_id, self._path, error)
             return []

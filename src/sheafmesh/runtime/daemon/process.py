@@ -14,10 +14,10 @@ import uvloop
 
 from sheafmesh.allocator import configure_allocator
 from sheafmesh.config import InputError, NodeConfig, validate_node_config
-from sheafmesh.data.factories import import_user_modules
 from sheafmesh.mesh.identity import Identity
 from sheafmesh.mesh.paths import LINK_TIMEOUT_ROUNDS
 from sheafmesh.migrations.database import open_store
+from sheafmesh.migrations.fleets import upgrade_config
 from sheafmesh.runtime.daemon.descriptors import reserve_descriptors
 from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.daemon.log_handler import NonBlockingHandler
@@ -52,7 +52,7 @@ def run_node(config: NodeConfig, identity: Identity | None = None) -> None:
     configure_allocator()
     torch.set_num_threads(1)
     sys.setswitchinterval(GIL_SWITCH_INTERVAL_SECONDS)
-    import_user_modules(config)
+    config = upgrade_config(config)
     try:
         uvloop.run(_serve_node(config, identity or load_identity(config.identity_file), load_node_token(config)))
     except StorageError as error:

@@ -9,7 +9,7 @@ from pathlib import Path
 from sheafmesh.config import FleetDefinition, NodeConfig, convert_table, load_fleet_definition, read_toml
 
 _LINK_FIELDS = ("epoch_unix_seconds", "round_seconds")
-_OTHER_FLEET_FIELDS = ("budget_bytes", "max_stale_rounds", "disagreement_threshold", "strict_input")
+_OTHER_FLEET_FIELDS = ("budget_bytes", "max_stale_rounds", "disagreement_threshold")
 _OTHER_NODE_FIELDS = ("peers", "candidates", "listen_address", "http_address", "uplink_kbps", "token_file", "tls")
 _ROLLOUT = "Each serves its present model until the new one scores at least as well."
 
@@ -44,7 +44,9 @@ def find_replaced_sensors(old: FleetDefinition, new: FleetDefinition) -> set[str
     def describe_encoder(fleet: FleetDefinition, sensor: str) -> object:
         encoder = fleet.encoders[sensor]
         fields = (encoder.factory, encoder.input_shape, encoder.arguments, hash_weights(encoder.pretrained_weights))
-        return fields, fleet.is_normalized(sensor), fleet.seed, fleet.embedding_size, fleet.format_version
+        shared_buffers = {name: storage for name, storage in (encoder.buffers or {}).items() if "shared" in storage}
+        declarations = encoder.get_scaling(), encoder.pretrained_modules or (), shared_buffers, encoder.example_length
+        return fields, declarations, encoder.inherited, fleet.seed, fleet.embedding_size, fleet.format_version
 
     sensors = old.encoders.keys() & new.encoders.keys()
     return {sensor for sensor in sensors if describe_encoder(old, sensor) != describe_encoder(new, sensor)}

@@ -302,6 +302,7 @@ def _get_default_http_address(address: str) -> str:
 
 
 def _validate_node_table(table: dict[str, Any], fleet: FleetDefinition, inventory: Inventory) -> NodeConfig:
+    from sheafmesh.migrations.fleets import upgrade_fleet
     from sheafmesh.node.limits import verify_peers  # Imports PyTorch, which `create_fleet` does not need.
     from sheafmesh.tasks import get_tasks
 
@@ -309,7 +310,7 @@ def _validate_node_table(table: dict[str, Any], fleet: FleetDefinition, inventor
         config = convert_table({**table, "fleet": fleet}, NodeConfig, NODE_FILENAME)
         configuration.validate_node_config(config)
         get_tasks(config)
-        verify_peers(config, config.peers)
+        verify_peers(replace(config, fleet=upgrade_fleet(fleet, {})), config.peers)
     except ValueError as error:
         raise InputError(f"node {table['id']} (line {inventory.nodes[table['id']].line_number}): {error}") from error
     return config

@@ -35,7 +35,7 @@ class BeamTask(Task):
     """Labels are linear powers with a row maximum of 1. An index is stored as a power of 1 on that beam alone.
 
     `beam_count` 0 stands for the node's own. With `power_unit` "sign", a row with no positive value is in dB.
-    "auto" also refuses positive rows that may be in either unit, if the fleet has `strict_input`.
+    "auto" also refuses positive rows that may be in either unit.
     """
 
     beam_count: Annotated[int, Meta(ge=0)] = 0
@@ -49,8 +49,7 @@ class BeamTask(Task):
         return self.beam_count
 
     def bind_node(self, config: NodeConfig) -> Self:
-        power_unit = "sign" if self.power_unit == "auto" and not config.fleet.strict_input else self.power_unit
-        return replace(self, beam_count=self.beam_count or config.beam_count, power_unit=power_unit)
+        return replace(self, beam_count=self.beam_count or config.beam_count)
 
     def convert_labels(self, array: NDArray[Any]) -> FloatArray:
         if array.shape[1:] != (self.beam_count,):

@@ -1,0 +1,199 @@
+"""Probes that refuse an encoder whose definition lacks a declaration that it needs. They never choose one.
+
+Each runs only while its key is absent, and raises a `DeclarationError` that names the line to add.
+"""
+
+import math
+from collections.abc import Callable, Collection, Mapping
+from contextlib import suppress
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+from torch.utils._python_dispatch import TorchDispatchMode
+
+from sheafmesh.config.schema import BufferStorage
+from sheafmesh.data.module_copy import copy_module
+from sheafmesh.data.tensors import get_address, index_tensors, list_dense_tensors, list_read_tensors
+from sheafmesh.model.manifest import DeclarationError, get_state_tensors
+from sheafmesh.tasks.isolation import USER_ERRORS
+
+# A layer's initial weights suit inputs of unit deviation. The frames of `data/frames.py` allow the same factor.
+MAX_SCALE_FACTOR = 16.0
+# A smaller bound of a clamp guards a division or a root.
+MIN_CLAMP_BOUND = 1e-3
+# A random matrix's largest singular value exceeds sqrt(rows) + sqrt(columns) + t standard deviations with a
+# probability below exp(-t^2 / 2), and in practice far below.
+TRAINED_SPECTRUM_MARGIN = 3.0
+_POWER_ITERATION_COUNT = 20
+_ARITHMETIC_NAMES = ("add", "sub", "mul", "div")
+_CLAMP_NAMES = ("clamp", "clamp_min", "clamp_max", "hardtanh", "minimum", "maximum")
+_COMPARISON_NAMES = ("lt", "le", "gt", "ge", "eq", "ne", "bucketize", "searchsorted")
+
+
+def verify_normalization(module: nn.Module, example: Tensor) -> None:
+    """Raise `DeclarationError` if the encoder seems written for readings in a particular unit."""
+    if reason := find_unit_dependence(module, example):
+        raise DeclarationError(
+            f'normalization: the encoder {reason}; declare normalization = "none" if it expects raw readings, '
+            'or normalization = "auto" if it expects normalised ones, with raw_columns for any exceptions'
+        )
+
+
+def find_unit_dependence(module: nn.Module, example: Tensor) -> str | None:
+    """Return what the encoder does to normalised readings, before any layer, that depends on their unit."""
+    generator, shape = torch.Generator().manual_seed(0), (2, *example.shape[1:])
+    # The offsets keep the deviation of a mean over a row, and the noise that of a difference within it.
+    offsets = torch.tensor([-0.5, 0.5]).reshape(-1, *[1] * (len(shape) - 1))
+    inputs = offsets + 3 * (torch.rand(shape, generator=generator) - 0.5)
+    tracker = _UnitTracker(module := copy_module(module), inputs)
+    try:
+        with torch.no_grad(), torch.random.fork_rng(devices=[]), tracker:
+            outputs = module(inputs)
+    except USER_ERRORS as error:
+        return tracker.reason or f"fails on normalised readings ({error})"
+    return tracker.reason or (None if outputs.isfinite().all() else "has no finite outputs for normalised readings")
+
+
+class _UnitTracker(TorchDispatchMode):  # type: ignore[no-untyped-call]
+    """Follows the readings by address up to the layers, which are the operators with weights, other than arithmetic."""
+
+    def __init__(self, module: nn.Module, inputs: Tensor) -> None:
+        super().__init__()  # type: ignore[no-untyped-call]
+        self.reason: str | None = None
+        self._weights, self._readings = index_tensors(list_dense_tensors([*module.parameters()])), index_tensors(inputs)
+        self._features: dict[int, Tensor] = {}  # Results of layers, masks and indices, which have no unit.
+
+    @classmethod
+    def _should_skip_dynamo(cls) -> bool:
+        return False
+
+    def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        name, tensors = func.overloadpacket.__name__.rstrip("_"), list_read_tensors(func, args)
+        readings, weights, features = (
+            [tensor for tensor in tensors if get_address(tensor) in table]
+            for table in (self._readings, self._weights, self._features)
+        )
+        is_layer = bool(readings and weights) and name not in (*_ARITHMETIC_NAMES, *_COMPARISON_NAMES, "cat")
+        if readings and not self.reason:
+            if is_layer:
+                self.reason = _describe_scale(max(readings, key=Tensor.numel))
+            elif not features:
+                constants = [item for item in args if not any(item is tensor for tensor in readings)]
+                self.reason = _describe_operator(name, constants, (kwargs or {}).get("dtype"))
+        results = list_dense_tensors(result := func(*args, **(kwargs or {})))
+        has_unit = readings and not is_layer and not any(item.is_floating_point() for item in features if name != "mul")
+        for tensor in results:
+            self._readings.pop(address := get_address(tensor), None)
+            if has_unit and (tensor.is_floating_point() or tensor.is_complex()):
+                self._readings[address] = tensor
+            elif readings or features or weights:
+                (self._features if readings or features else self._weights)[address] = tensor
+        return result
+
+
+def _describe_operator(name: str, constants: list[Any], dtype: torch.dtype | None) -> str | None:
+    if name in ("log", "log2", "log10"):
+        return "takes the logarithm of its readings"
+    if name == "_to_copy" and dtype and not (dtype.is_floating_point or dtype.is_complex or dtype == torch.bool):
+        return "converts its readings to integers"
+    if name in (*_CLAMP_NAMES, *_COMPARISON_NAMES):
+        bounds = [
+            torch.as_tensor(item).double().abs().max() for item in constants if isinstance(item, Tensor | float | int)
+        ]
+        if any(MIN_CLAMP_BOUND * (name in _CLAMP_NAMES) < bound < math.inf for bound in bounds):
+            return "compares its readings with a constant"
+    return None
+
+
+def _describe_scale(values: Tensor) -> str | None:
+    magnitude, deviation = float(values.abs().square().mean().sqrt()), float(values.std(correction=0))
+    if magnitude <= MAX_SCALE_FACTOR and deviation >= 1 / MAX_SCALE_FACTOR:
+        return None
+    return f"maps normalised readings to an RMS of {magnitude:.2g} and a deviation of {deviation:.2g} before a layer"
+
+
+def verify_new_layers(module: nn.Module) -> None:
+    """Raise `DeclarationError` if a layer that trains has been trained before."""
+    names = [
+        name
+        for name, layer in module.named_modules()
+        for parameter in layer.parameters(recurse=False)
+        if parameter.requires_grad and (has_trained_statistics(layer) or has_trained_spectrum(parameter))
+    ]
+    if names:
+        raise DeclarationError(
+            f"pretrained_modules: the weights of {list(dict.fromkeys(names))!r:.200} are not random; "
+            "declare pretrained_modules with the names of the pretrained submodules, or pretrained_modules = []"
+        )
+
+
+def has_trained_statistics(layer: nn.Module) -> bool:
+    """Return whether `layer` is a normalisation layer whose running variances have been estimated."""
+    variances = getattr(layer, "running_var", None)
+    return isinstance(variances, Tensor) and bool((variances != 1).any())
+
+
+def has_trained_spectrum(tensor: Tensor) -> bool:
+    """Return whether `tensor` is a matrix whose largest singular value is beyond that of independent random values."""
+    if tensor.ndim < 2 or not tensor.numel():
+        return False
+    matrix = tensor.detach().real.flatten(1).float()
+    matrix = matrix - matrix.mean()
+    vector = matrix[matrix.norm(dim=1).argmax()]
+    for _ in range(_POWER_ITERATION_COUNT):
+        vector = nn.functional.normalize(matrix @ vector @ matrix, dim=0, eps=1e-30)
+    limit = sum(map(math.sqrt, matrix.shape)) + TRAINED_SPECTRUM_MARGIN
+    return float((matrix @ vector).norm()) > limit * float(matrix.square().mean().sqrt())
+
+
+@torch.no_grad()
+def find_undeclared_state(
+    create_trained_copy: Callable[[], nn.Module],
+    buffers: Mapping[str, BufferStorage],
+    declared_names: Collection[str],
+    example: Tensor,
+) -> list[str]:
+    """Return the constants that training passes change, and the undeclared caches if they change the outputs."""
+    names = [name for name, storage in buffers.items() if storage in ("constant", "cache")]
+    if not names:
+        return []
+    trained = create_trained_copy()
+    initial = {name: tensor.detach().clone() for name, tensor in get_state_tensors(trained).items()}
+    for item in trained.parameters():  # An average of the trainable parameters changes only once they do.
+        item.data = 1.02 * item.data.to_dense() + 0.02 if item.requires_grad else item.data.clone()
+    with torch.random.fork_rng(devices=[]), suppress(*USER_ERRORS):  # A module may refuse these values.
+        for batch in (example, torch.cat([example, example / 2]), 1000 * (example - 0.5)):
+            trained(batch.clone())
+    state = get_state_tensors(trained)
+    changed_names = [name for name in names if has_changed(state.get(name), initial[name])]
+    cache_names = [name for name in changed_names if buffers[name] == "cache" and name not in declared_names]
+    with torch.random.fork_rng(devices=[]):
+        is_cache_state = bool(cache_names) and _affects_outputs(trained, {n: initial[n] for n in cache_names}, example)
+    return [name for name in changed_names if buffers[name] == "constant" or (is_cache_state and name in cache_names)]
+
+
+def _affects_outputs(module: nn.Module, replacements: Mapping[str, Tensor], example: Tensor) -> bool:
+    module.eval()
+    outputs = module(example.clone()).clone()
+    for name, tensor in get_state_tensors(module).items():
+        if name in replacements and tensor.shape == replacements[name].shape:
+            tensor.data = replacements[name]
+    return has_changed(module(example.clone()), outputs)
+
+
+def has_changed(tensor: Tensor | None, expected: Tensor) -> bool:
+    """Return whether the two differ by more than the rounding errors of merging and separating a low-rank update."""
+    if tensor is None or (tensor.shape, tensor.dtype) != (expected.shape, expected.dtype):
+        return True
+    tensor, expected = tensor.to_dense(), expected.to_dense()
+    return not tensor.equal(expected) and not tensor.allclose(expected, 1e-5, 1e-6, equal_nan=True)
+
+
+def describe_undeclared_state(names: Collection[str]) -> str:
+    """Return the message for the buffers or frozen parameters `names`, which training has changed."""
+    table = ", ".join(f'"{name}" = "shared"' for name in names)
+    return (
+        f"buffers: training changes {', '.join(names)}; declare "
+        f'buffers = {{ {table} }}, or "reset" to discard the changes, or "cache" if they never affect the outputs'
+    )

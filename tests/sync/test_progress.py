@@ -3,12 +3,12 @@ import random
 
 import pytest
 
-from sheafmesh.sync.progress import Progress
+from sheafmesh.sync.progress import Progress, compute_evidence_level
 
 
-def advance_steps(progress, step_count, label_count, holder_weight, stored_weight=None, withdrawn_weight=0):
+def advance_steps(progress, step_count, label_count, holder_weight, stored_weight=None):
     for _ in range(step_count):
-        progress = progress.record_step(holder_weight, holder_weight, stored_weight or holder_weight, withdrawn_weight)
+        progress = progress.record_step(holder_weight, holder_weight, stored_weight or holder_weight)
         progress = progress.record_labels(label_count)
     return progress
 
@@ -22,14 +22,18 @@ def test_evidence_approaches_the_label_count_and_time_cannot_raise_it_further():
 
 def test_young_branch_with_many_labels_overtakes_an_old_one_only_after_it_has_trained():
     young, older = (advance_steps(Progress(), step_count, 10**6, 10**4) for step_count in (5, 12))
-    assert young.evidence_level < TRAINED.evidence_level < older.evidence_level
+    assert (
+        compute_evidence_level(young.evidence)
+        < compute_evidence_level(TRAINED.evidence)
+        < compute_evidence_level(older.evidence)
+    )
 
 
 def test_one_more_step_at_a_fork_rarely_raises_the_evidence_level():
     progress, levels = TRAINED, set()
     for label_count in range(1000, 2000):
         progress = advance_steps(progress, 1, label_count, 100)
-        levels.add(progress.evidence_level)
+        levels.add(compute_evidence_level(progress.evidence))
     assert 5 <= len(levels) <= 12
 
 
@@ -97,16 +101,18 @@ def test_anchor_follows_a_gradual_loss_of_holders_but_not_a_flapping_link():
 
 @pytest.mark.parametrize("remaining_weight", [20, 100], ids=["deleted", "relabelled"])
 def test_withdrawn_labels_restart_the_schedule_once_and_anchor_nothing(remaining_weight):
-    corrected = advance_steps(TRAINED, 10, remaining_weight**2 // 10, remaining_weight, withdrawn_weight=80)
+    corrected = advance_steps(
+        TRAINED.start_retraining(1, 80, 0.8, remaining_weight, 0), 10, remaining_weight**2 // 10, remaining_weight
+    )
     assert corrected.training_fraction == 1
     assert corrected.step_count < 20
     assert corrected.evidence >= TRAINED.evidence
     after_lost_survey = advance_steps(corrected, 50, 40, remaining_weight)
-    assert advance_steps(after_lost_survey, 1, 40, remaining_weight, withdrawn_weight=80).step_count > 60
+    assert advance_steps(after_lost_survey, 1, 40, remaining_weight).step_count > 60
 
 
-def test_withdrawal_does_not_release_the_anchor_of_absent_holders():
-    assert advance_steps(TRAINED, 50, 20, 10, withdrawn_weight=30).training_fraction < 0.5
+def test_deletion_of_under_a_fifth_of_the_labels_does_not_release_the_anchor_of_absent_holders():
+    assert advance_steps(TRAINED.start_retraining(1, 30, 0.15, 10, 0), 50, 20, 10).training_fraction < 0.5
 
 
 def test_evidence_grows_without_steps_only_on_a_branch_that_has_trained():

@@ -84,12 +84,15 @@ class LogEvidence(NamedTuple):
     """The labels from which a shared encoder has learned, and from which it will.
 
     `expected` is infinite in a new log, and if no privacy budget limits the updates. `has_lost_fork` is set in the
-    round in which the weights move to another branch.
+    round in which the weights move to another branch or begin to retrain after a deletion. `unlearning_id` changes
+    with each such retraining, and `is_relearning` holds until that has learned this node's labels again.
     """
 
     learned: float
     expected: float
     has_lost_fork: bool = False
+    unlearning_id: int = 0
+    is_relearning: bool = False
 
 
 class LogPosition(NamedTuple):

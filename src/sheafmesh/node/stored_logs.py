@@ -79,7 +79,7 @@ class StoredLogs:
             if sensor in fleet.encoders and get_private_log_key(sensor) not in log_records:
                 codec, weights = create_codec(get_encoder_layout(fleet, sensor)), create_initial_weights(fleet, sensor)
                 replay = replay_chain(load_chain(sensor, log_records, codec, weights)[0], None, codec, weights)
-                evidence = round(replay.chain.tip.fields.progress.valid_evidence)
+                evidence = replay.chain.tip.fields.ledger.label_count
                 data = encode_snapshot(replay.replica, codec.layout, replay.chain.snapshot)
                 return LogSnapshot(msgspec.msgpack.encode((data, self._encode_sections(records, log_id))), evidence)
         self._unusable_log_ids.add(log_id)

@@ -3,8 +3,7 @@
 import pytest
 
 from sheafmesh.storage.types import SampleSelection
-from sheafmesh.sync.log.entry import Entry, EntryFields
-from sheafmesh.sync.progress import Progress
+from tests.sync.log.ledger_fleet import LedgerFleet
 from tests.sync.log.support import get_encoder_statuses, get_relay, run_round
 from tests.sync.log.test_forks import create_fleet
 
@@ -29,22 +28,17 @@ def test_labels_whose_budget_was_spent_on_a_lost_branch_are_no_evidence():
     assert progress.evidence < 1.1 * evidence
 
 
-def train_branch(progress, label_count, withdrawn_weight=0):
-    weight = int(label_count**0.5)
-    for _ in range(60):
-        progress = progress.record_step(weight, weight, weight, withdrawn_weight).record_labels(label_count)
-    return progress
-
-
-def get_evidence_level(progress):
-    return Entry.create(EntryFields(progress=progress)).order.evidence_level
+def compute_level(*phases):
+    """Each of `phases` is a step count, and the holder's label count and withdrawn count."""
+    fleet = LedgerFleet()
+    for step_count, *holder in phases:
+        fleet.run_steps(step_count, holder)
+    return fleet.compute_key(fleet.tip).evidence_level
 
 
 def test_branch_that_keeps_a_fifth_of_its_labels_outranks_a_smaller_one():
-    reduced = train_branch(Progress(), 5000).record_withdrawals(int(0.8 * 5000**0.5))
-    assert get_evidence_level(reduced) > get_evidence_level(train_branch(Progress(), 600))
+    assert compute_level((60, 5000, 0), (1, 1000, 4000)) > compute_level((60, 600, 0))
 
 
 def test_deleted_labels_are_no_evidence_after_steps_on_fewer_labels():
-    refilled = train_branch(train_branch(Progress(), 8000), 450, withdrawn_weight=int(8000**0.5))
-    assert get_evidence_level(refilled) < get_evidence_level(train_branch(Progress(), 2000))
+    assert compute_level((60, 8000, 0), (60, 450, 8000)) < compute_level((60, 2000, 0))

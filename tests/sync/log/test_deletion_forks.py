@@ -7,7 +7,8 @@ import pytest
 from sheafmesh.storage.types import SampleSelection
 from sheafmesh.sync.log.builder import EntryBuilder
 from sheafmesh.sync.log.entry import Entry, EntryFields
-from sheafmesh.sync.progress import UNITS, Progress
+from sheafmesh.sync.log.ledger import Credit, Ledger
+from sheafmesh.sync.log.order import BranchOrder
 from tests.sync.log.radar_fleet import create_samples, create_star, store_site_samples
 from tests.sync.log.support import cut_link, get_encoder_statuses, get_relay, run_round
 from tests.sync.log.test_forks import create_fleet
@@ -41,7 +42,7 @@ def test_node_that_has_replaced_many_samples_by_few_loses(cut_round):
     replace_samples(simulation, 1, 4000, 14)
     replace_samples(simulation, 1, 450, 42)
     assert find_winners(simulation, 70) == [0]
-    assert get_head(simulation, 0).fields.progress.known_withdrawn_weight == 0
+    assert get_head(simulation, 0).fields.progress.retraining_round == 0
 
 
 @pytest.mark.parametrize("fault", ["partition", "power_cut"])
@@ -50,7 +51,7 @@ def test_holder_that_missed_a_deletion_does_not_undo_the_retraining(fault):
     simulation = create_fleet(1, 20, *events, home_label_count=3000)
     replace_samples(simulation, 0, 450, 30)
     assert find_winners(simulation, 70) == [0]
-    assert get_head(simulation, 0).fields.progress.valid_evidence < 600
+    assert get_head(simulation, 0).fields.ledger.label_count < 600
 
 
 def test_entry_outranks_all_its_ancestors_through_deletions_and_elections(monkeypatch):
@@ -67,20 +68,24 @@ def test_entry_outranks_all_its_ancestors_through_deletions_and_elections(monkey
         run_round(simulation, round_number + generator.randrange(3))
         for host in simulation.hosts.values():
             host.restart_process()
-    assert len({entry.fields.deletion_round for entry in entries.values()}) > 2
+    assert len({entry.fields.progress.retraining_round for entry in entries.values()}) > 2
     for entry in entries.values():
-        ancestor = entry
-        while ancestor := entries.get(ancestor.fields.parent):
-            assert entry.order.outranks(ancestor.order)
-            assert not ancestor.order.outranks(entry.order)
+        ancestors, order = [entry], BranchOrder()
+        while parent := entries.get(ancestors[-1].fields.parent):
+            ancestors.append(parent)
+        order.deletions.add_records(credit.deletion for item in ancestors for credit in item.fields.ledger.credits)
+        for ancestor in ancestors[1:]:
+            assert order.is_preferred(entry.summary, ancestor.summary)
+            assert not order.is_preferred(ancestor.summary, entry.summary)
 
 
 @pytest.mark.parametrize(("present_count", "is_winner"), [(2500, True), (20, False)])
 def test_lead_over_a_rival_counts_only_while_its_labels_are_present(present_count, is_winner):
-    lead = {"min_evidence_level": 50 * UNITS, "present_label_count": present_count}
-    young = Entry.create(EntryFields(progress=Progress(3, 12 * UNITS), term=1, log_nonce=1, **lead))
-    trained = Entry.create(EntryFields(progress=Progress(50, 30 * UNITS), term=2, log_nonce=2))
-    assert young.order.outranks(trained.order) == is_winner
+    young = Entry.create(
+        EntryFields(term=1, ledger=Ledger(Credit(label_count=144, present_count=present_count), (), 2500))
+    )
+    trained = Entry.create(EntryFields(term=2, ledger=Ledger(Credit(label_count=900))))
+    assert BranchOrder().is_preferred(young.summary, trained.summary) == is_winner
 
 
 def test_budget_that_was_spent_after_a_fork_of_one_log_is_no_evidence_of_the_winner():

@@ -11,11 +11,6 @@ def get_head(simulation, host):
     return get_relay(simulation, host.index, "radar").state.position.head
 
 
-def mark_open_bug(name):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bug-{name}.md")
-
-
-@mark_open_bug("restart-in-partition-shares-deletion")
 def test_restart_on_a_cut_off_side_does_not_make_its_deletion_count_against_the_fleet():
     simulation = create_star(4, neighbors=[[1, 2], [0], [0, 3], [2]])
     pole, roof, *depots = simulation.hosts.values()
@@ -42,8 +37,8 @@ def test_restart_on_a_cut_off_side_does_not_make_its_deletion_count_against_the_
     ("is_cut_off", "has_second_deletion"),
     [
         (False, False),
-        pytest.param(True, False, marks=mark_open_bug("cut-off-backup-undoes-deletion")),
-        pytest.param(False, True, marks=mark_open_bug("second-deletion-lets-backup-win")),
+        (True, False),
+        (False, True),
     ],
 )
 def test_bystanders_backup_does_not_undo_a_deletion(is_cut_off, has_second_deletion):
@@ -75,4 +70,4 @@ def test_bystanders_backup_does_not_undo_a_deletion(is_cut_off, has_second_delet
     run_round(simulation, offset + 70)
     simulation.blocked_links.clear()
     run_round(simulation, offset + 75)
-    assert max(get_head(simulation, host).fields.progress.remaining_evidence for host in (pole, bystander)) < 600
+    assert max(get_head(simulation, host).fields.ledger.label_count for host in (pole, bystander)) < 600

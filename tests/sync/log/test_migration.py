@@ -13,6 +13,7 @@ from sheafmesh.sync.log.builder import FORCED_SNAPSHOT_INTERVAL
 from sheafmesh.sync.log.chain import replay_chain
 from sheafmesh.sync.log.entry import GENESIS, Entry, EntryFields
 from sheafmesh.sync.log.migration import load_chain
+from sheafmesh.sync.log.order import BranchOrder
 from sheafmesh.sync.lowrank import FactorCodec
 from sheafmesh.sync.quantization import generate_uniform_noise
 
@@ -49,7 +50,8 @@ def test_migration_keeps_the_served_weights_and_runs_once(index):
 def test_migrated_chain_outranks_a_long_log_without_labels():
     young, trained = (load_radar_chain(STORED_CHAINS[index].records)[0].tip for index in (4, 70))
     empty = Entry.create(EntryFields(index=10**6, origin=0, support=10**6, term=50))
-    assert GENESIS.order < empty.order < young.order < trained.order
+    keys = [BranchOrder().compute_key(entry.summary) for entry in (GENESIS, empty, young, trained)]
+    assert keys[0] < keys[1] < keys[2] < keys[3]
     assert trained.fields.progress.evidence == pytest.approx(900)
 
 

@@ -3,10 +3,8 @@ import pytest
 from tests.sync.log.radar_fleet import create_star, store_site_samples
 from tests.sync.log.support import cut_link, get_relay, run_round
 
-NEW_LOG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-new-log-loses-to-empty-log.md")
 
-
-@pytest.mark.parametrize("heal_round", [pytest.param(14, marks=NEW_LOG), 17])
+@pytest.mark.parametrize("heal_round", [14, 17])
 def test_trained_log_wins_against_an_older_log_without_labels(heal_round):
     simulation = create_star(2)
     labelled = simulation.hosts[1]

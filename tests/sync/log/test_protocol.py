@@ -7,6 +7,7 @@ from sheafmesh.node.definition import get_layouts
 from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
 from sheafmesh.sync.log import builder, chain, entry, rotation
 from sheafmesh.sync.log.entry import GENESIS, Entry, EntryFields
+from sheafmesh.sync.log.order import BranchOrder
 from sheafmesh.sync.outer import Replica
 from sheafmesh.testbed.simulator.simulation import create_simulation
 from tests.sync.log.support import (
@@ -174,9 +175,15 @@ def test_updates_from_before_the_first_entry_count_in_the_second(contributor_cou
 
 def test_oldest_new_log_wins_and_an_established_one_wins_by_weight():
     def get_order(origin, support):
-        return Entry.create(EntryFields(origin=origin, support=support)).order
+        return BranchOrder().compute_key(Entry.create(EntryFields(origin=origin, support=support)).summary)
 
-    assert GENESIS.order < get_order(900, 500) < get_order(100, 5) < get_order(0, 5) < get_order(0, 500)
+    assert (
+        get_order(GENESIS.fields.origin, 0)
+        < get_order(900, 500)
+        < get_order(100, 5)
+        < get_order(0, 5)
+        < get_order(0, 500)
+    )
 
 
 def test_distant_holders_stop_contributing_once_enough_are_on_time(monkeypatch, contributor_counts):

@@ -7,11 +7,13 @@ from math import ceil, floor
 import numpy as np
 from msgspec.structs import replace
 
+from sheafmesh.sync.log.deletions import Deletion
 from sheafmesh.sync.log.entry import FRACTION_UNITS, GENESIS, MAX_FRACTION, Entry, EntryFields, Term
-from sheafmesh.sync.log.labels import LabelSummary
 from sheafmesh.sync.log.lag import compute_fleet_lag
+from sheafmesh.sync.log.ledger import LOG_NONCE_COUNT, Credit, Ledger
 from sheafmesh.sync.log.messages import SubtreeStatistics
 from sheafmesh.sync.log.parameters import CATCH_UP, ENTRIES
+from sheafmesh.sync.log.retraining import advance_branch
 from sheafmesh.sync.log.rotation import is_handover_due
 from sheafmesh.sync.log.store import ObjectStore
 from sheafmesh.sync.log.sums import Part
@@ -22,7 +24,6 @@ from sheafmesh.sync.plan import compute_step_plan
 from sheafmesh.sync.progress import Progress
 
 _ORIGIN_DRAW_COUNT = 1000
-_LOG_NONCE_COUNT = 2**16
 # Even the first entry of a term is a snapshot entry if the last one is this far back.
 FORCED_SNAPSHOT_INTERVAL = CATCH_UP.max_snapshot_interval + 3
 
@@ -70,7 +71,8 @@ class EntryBuilder:
         mean_lag = compute_fleet_lag(parent, statistics)
         if total is not None:
             weight, contributor_count = total.weight, total.contributor_count
-        progress = statistics.labels.advance_progress(parent.progress, weight, self.is_outage)
+        deletions = self._store.order.deletions
+        progress, ledger = advance_branch(parent, statistics.labels, weight, deletions, floor(time), self.is_outage)
         checks = advance_checks(head, statistics.tally, progress.step_count)
         if total is not None and checks.trace_end_index:
             checks = replace(checks, total_norm=ceil(np.linalg.norm(total.values)))
@@ -81,10 +83,7 @@ class EntryBuilder:
             )
         support_growth = 1 + round(progress.training_fraction * statistics.labels.label_count)
         support = parent.support + (1 + self.lead_entry_count) * support_growth
-        min_evidence_level, expected_progress = parent.min_evidence_level, progress
-        for _ in range(self.lead_entry_count):
-            expected_progress = expected_progress.record_labels(statistics.labels.label_count)
-            min_evidence_level = max(min_evidence_level, expected_progress.evidence_level)
+        ledger = self._add_lead(ledger, progress, statistics.labels.label_count)
         plan = compute_step_plan(progress, mean_lag / FRACTION_UNITS, weight)
         if total is not None:
             basis = self._store.get_basis(head)
@@ -99,7 +98,8 @@ class EntryBuilder:
         )
         best_holder, origin = statistics.best_holder, self._choose_origin(head, time)
         term_nonce = self._generator.getrandbits(32) if is_new_term else parent.term_nonce
-        present_count = parent.present_label_count * ENTRIES.present_label_decay ** max(1, floor(time) - parent.round)
+        if head is GENESIS:
+            ledger = Ledger(Credit(Deletion(term_nonce % LOG_NONCE_COUNT)))
         is_stationary = progress.training_fraction < ENTRIES.max_stationary_fraction
         fields = EntryFields(
             index=index,
@@ -123,19 +123,14 @@ class EntryBuilder:
             mean_lag=mean_lag,
             factor=factor,
             term_nonce=term_nonce,
-            min_evidence_level=min_evidence_level,
-            log_nonce=term_nonce % _LOG_NONCE_COUNT if head is GENESIS else parent.log_nonce,
-            present_label_count=max(statistics.labels.label_count, int(present_count)),
-            term_start_round=floor(time) if is_new_term else parent.term_start_round,
-            deletion_round=parent.deletion_round,
+            ledger=ledger,
+            previous_term_id=head.term_id if is_new_term else parent.previous_term_id,
             recent_terms=self._get_terms()[-ENTRIES.snapshot_term_count :] if is_snapshot else (),
             holder_count=statistics.holder_count,
-            departure_index=head.index if statistics.holder_count < parent.holder_count else parent.departure_index,
             restores_anchor=is_snapshot and is_stationary and self.is_step_deferred(parent, statistics),
             is_resigning=self.is_resigning and not is_new_term,
-            unshared_start=parent.unshared_start,
         )
-        return Entry.create(self._record_deletions(fields, head, statistics.labels))
+        return Entry.create(fields)
 
     def is_step_deferred(self, parent: EntryFields, statistics: SubtreeStatistics) -> bool:
         """Return whether the entry after `parent` must be empty, to leave a relay's budget to its backlog.
@@ -147,25 +142,14 @@ class EntryBuilder:
         is_large = parent.next_factor_bytes > self._store.codec.minimum_bytes
         return is_large or parent.index % CATCH_UP.congested_interval > 0
 
-    def _record_deletions(self, fields: EntryFields, parent: Entry, labels: LabelSummary) -> EntryFields:
-        """Return `fields` with the `deletion_round` and the `unshared_count` for the evidence that it loses.
-
-        A holder that this survey is the first to lack may have missed a deletion in this entry, or in its parent.
-        """
-        old, new = parent.order.evidence, fields.compute_evidence()
-        unshared_count, is_departure = old.unshared_count, fields.departure_index == parent.index
-        is_parent_missed = is_departure and fields.term_start_index < fields.index
-        if is_parent_missed and (grandparent := self._store.get_header(parent.fields.parent)):
-            unshared_count = min(unshared_count, grandparent.fields.unshared_count)
-        if new.compute_remainder() >= old.compute_remainder():
-            return replace(fields, unshared_count=unshared_count)
-        unshared_weight = 0 if is_departure else labels.unshared_weight
-        shared_fraction = (1 - unshared_weight / max(1, unshared_weight, labels.recent_weight)) ** 2
-        added_count = int((1 - shared_fraction) * max(0, new.deleted_count - old.deleted_count))
-        if added_count:
-            start_round = max(0, fields.round - (parent.index - fields.departure_index))
-            fields = replace(fields, unshared_start=(parent.term_id, start_round))
-        return replace(fields, deletion_round=fields.round, unshared_count=unshared_count + added_count)
+    def _add_lead(self, ledger: Ledger, progress: Progress, label_count: int) -> Ledger:
+        """Return `ledger` with the evidence that `lead_entry_count` further entries on `label_count` labels give."""
+        expected = ledger
+        for _ in range(self.lead_entry_count):
+            previous, progress = progress, progress.record_labels(label_count)
+            expected = expected.grow_credits(label_count, int(previous.evidence), int(progress.evidence))
+            ledger = replace(ledger, lead_count=max(ledger.lead_count, expected.label_count))
+        return ledger
 
     def _choose_origin(self, head: Entry, time: float) -> int:
         """The random part orders logs that start in the same thousandth of a round."""

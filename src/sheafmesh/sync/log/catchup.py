@@ -57,7 +57,9 @@ class CatchUp:
         """Move the chain toward `head` over the cached objects, and return the objects to fetch."""
         plan = _Plan(0, [], []) if head == self.chain.tip else self._choose_plan(head)
         chain = self._build_chain(plan)
-        if chain is not None and (chain.tip == head or chain.tip.order.outranks(self.chain.tip.order)):
+        if chain is not None and (
+            chain.tip == head or self._store.order.is_preferred(chain.tip.summary, self.chain.tip.summary)
+        ):
             self.chain, self._is_rejected = chain, False
         if self.chain.tip == head:
             self.behind_since = inf

@@ -67,21 +67,23 @@ class Chain:
         """Return the record changes that turn the `stored` chain into this one."""
         changes: dict[str, bytes | None] = {}
         if self.base.hash != stored.base.hash or self.snapshot != stored.snapshot:
-            changes[f"{sensor}/log/base"] = msgspec.msgpack.encode((self.base.data, self.snapshot))
+            changes[f"{sensor}/chain/base"] = msgspec.msgpack.encode((self.base.data, self.snapshot))
         entries, stored_entries = ({entry.hash: entry for entry in chain.entries[1:]} for chain in (self, stored))
-        changes |= {f"{sensor}/log/{entry.index}": None for key, entry in stored_entries.items() if key not in entries}
         changes |= {
-            f"{sensor}/log/{entry.index}": entry.data for key, entry in entries.items() if key not in stored_entries
+            f"{sensor}/chain/{entry.index}": None for key, entry in stored_entries.items() if key not in entries
+        }
+        changes |= {
+            f"{sensor}/chain/{entry.index}": entry.data for key, entry in entries.items() if key not in stored_entries
         }
         return changes
 
     @classmethod
     def decode(cls, sensor: str, records: Mapping[str, bytes]) -> "Chain":
         """Return the chain that `records` hold for `sensor`."""
-        base_record = records.get(f"{sensor}/log/base")
+        base_record = records.get(f"{sensor}/chain/base")
         base_data, snapshot = _decode_base_record(base_record) if base_record else (GENESIS.data, b"")
         entries = [Entry.decode(base_data)]
-        while (data := records.get(f"{sensor}/log/{entries[-1].index + 1}")) is not None:
+        while (data := records.get(f"{sensor}/chain/{entries[-1].index + 1}")) is not None:
             entries.append(Entry.decode(data))
         return cls(tuple(entries), snapshot)
 
@@ -147,4 +149,4 @@ def replay_chain(
 def _starts_unlearning(entry: Entry, parent: Entry) -> bool:
     """Return whether `entry` restarts the schedule for a deletion. No revert may return to the weights before that."""
     old, new = parent.fields.progress, entry.fields.progress
-    return new.known_withdrawn_weight > old.known_withdrawn_weight and new.step_count < old.step_count
+    return new.retraining_round != old.retraining_round

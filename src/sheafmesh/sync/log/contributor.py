@@ -19,6 +19,7 @@ from sheafmesh.sync.feedback import ErrorFeedback
 from sheafmesh.sync.freshness import FreshnessTracker
 from sheafmesh.sync.log.chain import Chain
 from sheafmesh.sync.log.contributions import ContributionHistory
+from sheafmesh.sync.log.deletion_tracker import DeletionTracker
 from sheafmesh.sync.log.entry import GENESIS, Entry
 from sheafmesh.sync.log.labels import LabelSummary
 from sheafmesh.sync.log.masking import MaskedWeightCounter
@@ -27,7 +28,6 @@ from sheafmesh.sync.log.route import is_beyond_horizon
 from sheafmesh.sync.log.state import FloodPosition
 from sheafmesh.sync.log.store import ObjectStore
 from sheafmesh.sync.log.sums import Accumulator, Part
-from sheafmesh.sync.log.withdrawals import WithdrawalCounter
 from sheafmesh.sync.outer import weigh_update
 from sheafmesh.sync.privacy import compute_update_budget, discount_weight
 
@@ -58,7 +58,7 @@ class Contributor:
         self._has_had_peers = record is not None or context.port.has_peers()
         self._ledger = ExposureLedger(record)
         self._contributions = ContributionHistory(sensor, context.records, stored_tip, self._ledger.account.exposure)
-        self._withdrawals = WithdrawalCounter(sensor, context.records)
+        self.deletion_tracker = DeletionTracker(sensor, context.config.id, context.records, store.order.deletions)
         self._freshness = FreshnessTracker(sensor, context.records)
         self._masking = MaskedWeightCounter(sensor, context.records, stored_tip)
         self.private_log_key = get_private_log_key(sensor)
@@ -74,36 +74,36 @@ class Contributor:
         return self._ledger.account.compute_snr(update, self._store.get_basis(base))
 
     def summarize_labels(
-        self, update: EncoderUpdate, chain: Chain, has_lost_fork: bool, is_at_head: bool
+        self, update: EncoderUpdate, chain: Chain, has_lost_fork: bool, is_at_head: bool, time: float
     ) -> LabelSummary:
         """Return the holder's part of the survey. Call it once for each update, with the chain that it trained from."""
         if update.readings and self._ledger.select_readings(update.readings):
             self.feedback = ErrorFeedback(self._store.codec)  # Its residual is of the earlier readings.
             if not self._ledger.account.exposure:
                 self._contributions.clear_contributions()
-        snr, withdrawals = self.compute_snr(update, chain.tip), self._withdrawals
-        withdrawals.follow_chain(chain)
-        withdrawn_weight = withdrawals.record_update(update, snr > 0, chain.tip.fields.progress.known_withdrawn_weight)
+        snr = self.compute_snr(update, chain.tip)
+        if not snr:
+            self._contributions.forget_fraction(self.deletion_tracker.compute_replaced_fraction(update))
         # A wiped holder's labels may be those that the log has lost, so only unlearned ones count.
         masked_weight = self._masking.record_update(update.label_count, chain.tip, is_at_head) * update.is_unlearned
         is_masked = chain.tip.fields.progress.is_restart_weight(masked_weight)
-        is_fresh = self._freshness.record_update(update, has_lost_fork or is_masked)
+        is_retraining = self.deletion_tracker.is_retraining_new(chain.tip.fields)
+        is_fresh = self._freshness.record_update(update, has_lost_fork or is_masked or is_retraining)
         remaining_budget = compute_update_budget(update) - self._ledger.account.exposure if 0 < snr < inf else snr
         fraction = self._contributions.compute_label_fraction(chain, remaining_budget)
-        summary = LabelSummary.from_update(
-            update, snr, fraction > 0, withdrawn_weight, is_fresh, withdrawals.recent_weight, fraction
-        )
-        return replace(
+        summary = LabelSummary.from_update(update, snr, fraction > 0, is_fresh, fraction)
+        summary = replace(
             summary,
             masked_weight=min(masked_weight, summary.holder_weight),
-            spent_weight=0 if snr else int(sqrt(fraction) * withdrawals.contributed_weight),
-            unshared_weight=withdrawals.compute_unshared_weight(chain.tip.fields.departure_index),
-            brief_weight=withdrawals.compute_brief_weight(chain.tip.fields.departure_index),
+            spent_weight=0 if snr else int(sqrt(fraction * update.label_count)),
         )
+        return self.deletion_tracker.record_update(update, summary, chain.tip.fields, has_lost_fork, int(time))
 
     def take_records(self) -> dict[str, bytes | None]:
         """Return the changed records. The account's exists only if the node has ever had a peer."""
-        records = self._withdrawals.take_records() | self._freshness.take_records() | self._contributions.take_records()
+        records = (
+            self.deletion_tracker.take_records() | self._freshness.take_records() | self._contributions.take_records()
+        )
         records |= self._masking.take_records()
         if self.is_log_private and not self._is_private_record_stored:
             self._is_private_record_stored, records[self.private_log_key] = True, b"1"

@@ -99,7 +99,7 @@ class Downloader:
 
     def receive_announcement(self, peer_id: str, announcement: Announcement, time: float) -> None:
         """Note that a neighbour's link works, and wait for the chunks of a head that it pushes."""
-        is_greater = announcement.order.outranks(self._position.head.order)
+        is_greater = self._store.order.is_preferred(announcement.summary, self._position.head.summary)
         if is_greater and announcement.is_pushed:
             self._head_request, self._head_time = (peer_id, announcement.key), time + self._channel.compute_timeout()
             self._requested_keys.setdefault(peer_id, set()).add(announcement.key)
@@ -221,7 +221,9 @@ class Downloader:
         if not requests:
             self._head_request = None
             return inf
-        requests.sort(key=lambda request: announcements[request[0]].order, reverse=True)
+        requests.sort(
+            key=lambda request: self._store.order.compute_key(announcements[request[0]].summary), reverse=True
+        )
         parent_id = self._position.upstream[0] if self._position.upstream else None
         greatest_key = requests[0][1]
 

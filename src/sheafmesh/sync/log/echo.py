@@ -68,7 +68,7 @@ def _transfer_statistics(statistics: SubtreeStatistics, entry: Entry | None, hea
     """Return the `statistics` that were collected for `entry`, as far as they apply to the branch of `head`."""
     if entry is not None and entry.is_in_term_of(head):
         return statistics
-    return msgspec.structs.replace(statistics, labels=statistics.labels.remove_withdrawals())
+    return msgspec.structs.replace(statistics, labels=statistics.labels.remove_deletions())
 
 
 class Echo:

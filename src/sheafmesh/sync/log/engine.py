@@ -128,10 +128,14 @@ class LogEngine:
             progress = tip.fields.progress
             if self._had_peers and self._holders[sensor].is_log_private:
                 weights[sensor] = self._empty_context.initial_weights[sensor]
-                self._retired_logs[sensor] = RetiredLog(progress.remaining_evidence, weights[sensor])
+                self._retired_logs[sensor] = RetiredLog(tip.fields.ledger.label_count, weights[sensor])
             else:
-                learned, expected = progress.valid_evidence, _predict_evidence(tip) if is_limited else inf
-                evidence[sensor] = LogEvidence(learned, expected, self._holders[sensor].has_lost_fork(item))
+                learned, expected = tip.fields.ledger.label_count, _predict_evidence(tip) if is_limited else inf
+                holder = self._holders[sensor]
+                has_jumped = holder.has_lost_fork(item) or holder.is_retraining_new(item)
+                evidence[sensor] = LogEvidence(
+                    learned, expected, has_jumped, progress.retraining_round, holder.is_relearning(item)
+                )
                 positions[sensor] = LogPosition(tip.id, item.chain.has_ancestor)
         return TrainingPlan(
             weights,
@@ -200,4 +204,4 @@ def _predict_evidence(tip: Entry) -> float:
     if tip.index < _SURVEY_ENTRY_COUNT:
         return inf
     is_stalled = tip.index - progress.step_count >= _SURVEY_ENTRY_COUNT
-    return progress.valid_evidence if is_stalled else max(progress.remaining_evidence, progress.mean_label_count)
+    return max(tip.fields.ledger.label_count, 0 if is_stalled else progress.mean_label_count)

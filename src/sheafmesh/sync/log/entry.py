@@ -9,9 +9,10 @@ from typing import Annotated
 
 import msgspec
 
-from sheafmesh.sync.log.order import BranchEvidence, BranchOrder
-from sheafmesh.sync.log.parameters import ENTRIES, SUMS
-from sheafmesh.sync.progress import UNITS, Progress
+from sheafmesh.sync.log.ledger import Ledger
+from sheafmesh.sync.log.order import HeadSummary
+from sheafmesh.sync.log.parameters import SUMS
+from sheafmesh.sync.progress import Progress
 
 HASH_BYTES = 8
 # A `Fraction` is a duration in units of 1 / FRACTION_UNITS round.
@@ -78,18 +79,12 @@ class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
     mean_lag: Fraction = 0  # The recent peak of the average holder's lag; see `compute_fleet_lag`.
     factor: bytes = b""
     term_nonce: Count = 0  # Random, since a sequencer whose disk was restored can repeat a term's number.
-    min_evidence_level: Count = 0  # For the order only. It is the evidence of a lead over a rival (`rivals.py`).
-    log_nonce: Count = 0  # Drawn for a log's first entry. It is 0 in the logs of earlier releases.
-    present_label_count: Count = 0  # The recent peak of the surveys' label counts.
-    term_start_round: Count = 0
-    deletion_round: Count = 0  # Of the latest entry that has less remaining evidence than its parent.
+    ledger: Ledger = Ledger()
+    previous_term_id: Count = 0  # Of the entry before `term_start_index`.
     recent_terms: tuple[Term, ...] = ()  # Only in a snapshot entry, which replaces its ancestors.
     holder_count: Count = 0  # Of this entry's survey.
-    departure_index: Count = 0  # Of the latest entry after which the survey lacked a holder.
-    unshared_count: Count = 0  # Of the deleted labels, those that were learned after the departure before them.
     restores_anchor: bool = False  # Whether this snapshot entry omits the deviation from the anchor.
     is_resigning: bool = False  # Whether the sequencer asks for a successor, since a failing link has cut it off.
-    unshared_start: tuple[Count, Count] | None = None  # See `BranchEvidence`.
     checks: EntryChecks = EntryChecks()
 
     @property
@@ -97,28 +92,10 @@ class EntryFields(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
         """Whether recent entries had so many contributors that more add little and late ones do harm."""
         return self.mean_contributor_count >= SUMS.sufficient_contributor_count
 
-    def compute_evidence(self) -> BranchEvidence:
-        """Return what orders this entry. A lead over a rival counts only as far as its labels are still present."""
-        progress = self.progress
-        scaled_root = max(progress.scaled_evidence_root, self.min_evidence_level)
-        lead = min(self.min_evidence_level**2, self.present_label_count * UNITS**2)
-        remainder = max(progress.scaled_remaining_root**2, lead)
-        if progress.valid_percentage < ENTRIES.min_valid_percentage:
-            remainder = min(remainder, scaled_root**2 * progress.valid_percentage // 100)
-        deleted_count = max(0, scaled_root**2 - remainder) // UNITS**2
-        deletion_round = min(self.deletion_round, self.term_start_round) if deleted_count else 0
-        present_count = max(self.present_label_count, min(progress.scaled_root_deficit, 1))
-        return BranchEvidence(
-            scaled_root,
-            self.log_nonce,
-            present_count,
-            deleted_count,
-            min(self.unshared_count, deleted_count),
-            deletion_round,
-            self.round,
-            progress.displaced_weight,
-            self.unshared_start,
-        )
+    @property
+    def log_nonce(self) -> int:
+        """Drawn for a log's first entry. It is 0 in the logs of the first releases."""
+        return self.ledger.pool.holder_id
 
 
 _DECODER = msgspec.msgpack.Decoder(EntryFields)
@@ -165,9 +142,9 @@ class Entry:
         return self.fields.snapshot_index == self.fields.index
 
     @cached_property
-    def order(self) -> BranchOrder:
+    def summary(self) -> HeadSummary:
         fields = self.fields
-        return BranchOrder.create(fields.origin, fields.compute_evidence(), fields.support, fields.term, self.term_id)
+        return HeadSummary(fields.origin, fields.ledger, fields.support, fields.term, self.term_id, fields.round)
 
     @cached_property
     def term_id(self) -> int:

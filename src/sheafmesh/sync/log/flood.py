@@ -8,11 +8,12 @@ reserves a place, and the entry if a child asks for it. So the tree leads to hol
 """
 
 import random
+from collections.abc import Iterable
 from math import ceil, floor, inf
 
 from sheafmesh.sync.log.channel import Channel, estimate_message_bytes
 from sheafmesh.sync.log.entry import FRACTION_UNITS, MAX_FRACTION, Entry, Kind, ObjectKey
-from sheafmesh.sync.log.messages import Announcement, Request, SubtreeStatistics
+from sheafmesh.sync.log.messages import Announcement, DeletionReport, Request, SubtreeStatistics
 from sheafmesh.sync.log.parameters import ELECTION, FLOOD
 from sheafmesh.sync.log.state import FloodPosition, LogState, Role
 from sheafmesh.sync.log.store import ObjectStore, put_item
@@ -48,22 +49,42 @@ class Flood:
     def receive_announcement(self, peer_id: str, announcement: Announcement, time: float) -> None:
         """Remember a neighbour's head, unless a later announcement has overtaken this one."""
         known = self.announcements.get(peer_id)
-        if known is not None and known.order.outranks(announcement.order) and announcement.round == known.round:
+        if (
+            known is not None
+            and self._store.order.is_preferred(known.summary, announcement.summary)
+            and announcement.round == known.round
+        ):
             return
         put_item(self.announcements, peer_id, announcement, FLOOD.max_neighbor_count)
         position, head = self._state.position, self._state.position.head
         is_closer = announcement.key == head.key and announcement.path_delay < position.path_delay
         if is_closer and peer_id not in position.upstream:
             position.upstream += (peer_id,)
-        is_lesser = head.order.outranks(announcement.order)
+        is_lesser = self._store.order.is_preferred(head.summary, announcement.summary)
         if is_lesser and time > announcement.round > head.fields.round + ELECTION.min_partition_timeout_rounds:
             # A lesser branch is growing next to this node, so waiting for an outage to end delays their agreement.
             self.timeout.restore_minimum()
 
+    def send_deletions(self, peer_ids: Iterable[str], time: float) -> None:
+        """Send each neighbour the deletion records that the ledger of its announced head has not applied."""
+        for peer_id in peer_ids:
+            if records := self.announcements[peer_id].ledger.list_unapplied(self._store.order.deletions):
+                self._channel.send_message(peer_id, DeletionReport(self._modality, records), time)
+
+    def spread_deletions(self, time: float) -> None:
+        """Pass new deletion records to the live neighbours on other branches. This branch's entries carry them."""
+        term_id, live_ids = self._state.position.head.term_id, self._channel.port.get_live_peers()
+        peer_ids = (peer for peer, head in self.announcements.items() if head.term_id != term_id and peer in live_ids)
+        self.send_deletions(peer_ids, time)
+
     def list_greater_announcers(self, time: float) -> list[str]:
         """Return the neighbours that have announced an unexpired head above this node's."""
-        order, max_age = self._state.position.head.order, self.timeout.rounds + FLOOD.expiry_margin_rounds
-        greater = ((peer_id, head) for peer_id, head in self.announcements.items() if head.order.outranks(order))
+        own, max_age = self._state.position.head, self.timeout.rounds + FLOOD.expiry_margin_rounds
+        greater = (
+            (peer_id, head)
+            for peer_id, head in self.announcements.items()
+            if self._store.order.is_preferred(head.summary, own.summary)
+        )
         return [peer for peer, head in greater if abs(time - head.round) < max_age and head.key != self._expired_key]
 
     def list_announcers(self, key: ObjectKey) -> list[str]:
@@ -111,13 +132,12 @@ class Flood:
         """Describe the head to a neighbour."""
         position, head, upload = self._state.position, self._state.position.head, self.uploads.get(peer_id)
         request_round = floor(upload.request_time) if upload and head.key in upload.standing_keys else head.fields.round
-        evidence = head.order.evidence
         return Announcement(
             self._modality,
             head.term_id,
             head.index,
             head.fields.origin,
-            evidence.scaled_root,
+            head.fields.ledger,
             head.fields.support,
             head.fields.term,
             head.fields.round,
@@ -128,13 +148,6 @@ class Flood:
             self._state.is_at_head,
             is_pushed,
             max(position.one_way_rounds, head.fields.round - request_round),
-            evidence.log_nonce,
-            evidence.present_count,
-            evidence.deleted_count,
-            evidence.unshared_count,
-            evidence.deletion_round,
-            evidence.displaced_weight,
-            evidence.unshared_start,
         )
 
     def is_known_to(self, peer_id: str) -> bool:

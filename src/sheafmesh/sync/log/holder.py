@@ -80,7 +80,7 @@ class Holder(Participant):
             needs_snapshot=self._follower.needs_snapshot,
             best_holder=best_holder,
             tally=self.voter.create_tally(self._weights.points, time),
-            labels=labels if self._follower.chain.has_ancestor(self._labels_entry_id) else labels.remove_withdrawals(),
+            labels=labels if self._follower.chain.has_ancestor(self._labels_entry_id) else labels.remove_deletions(),
         )
         return statistics.merge(own_statistics)
 
@@ -120,6 +120,15 @@ class Holder(Participant):
         """Return whether the round's `weights` leave the last round's branch. Runs on the worker thread."""
         return self._weights.has_lost_fork(weights)
 
+    def is_relearning(self, weights: Replay) -> bool:
+        """Return whether `weights` are retraining and lack this holder's labels. Runs on the worker thread."""
+        return self._contributor.deletion_tracker.is_relearning(weights.chain.tip.fields)
+
+    def is_retraining_new(self, weights: Replay) -> bool:
+        """Return whether `weights` follow another retraining than the last round's. Runs on the worker thread."""
+        old, new = self._weights.served_chain.tip, weights.chain.tip
+        return old.fields.progress.retraining_round != new.fields.progress.retraining_round
+
     def finish_training(self, weights: Replay, update: EncoderUpdate | None, time: float) -> None:
         """Take the round's `weights`, and contribute its update."""
         previous = self._weights.trained
@@ -133,7 +142,7 @@ class Holder(Participant):
             self._sequencer.election.label_count = update.label_count
             is_at_head = self._state.is_at_head and self._state.position.is_flooded
             is_at_head &= self._state.position.head.index - base.index <= SUMS.max_sync_lag
-            self._labels = self._contributor.summarize_labels(update, weights.chain, has_lost_fork, is_at_head)
+            self._labels = self._contributor.summarize_labels(update, weights.chain, has_lost_fork, is_at_head, time)
             self._labels_entry_id, self._labels_expiry_time = base.id, time + SUMS.label_lifetime_rounds
         self._follower.take_replay(weights)
         if weights.rejected is not None:

@@ -1,12 +1,14 @@
 """The number of distinct labels in a subtree, in which a sample set that several holders store counts once."""
 
 import math
+from operator import attrgetter
 from typing import Annotated
 
 import msgspec
 
 from sheafmesh.model.state import EncoderUpdate
 from sheafmesh.sync.log.entry import Count
+from sheafmesh.sync.log.ledger import MAX_NAMED_COUNT, Credit
 from sheafmesh.sync.privacy import compute_present_fraction
 from sheafmesh.sync.progress import Progress
 
@@ -21,16 +23,33 @@ class SampleSet(msgspec.Struct, array_like=True, frozen=True):
     holder_count: Count
 
 
+class DeletedLabels(msgspec.Struct, array_like=True, frozen=True):
+    """The learned labels that holders have deleted or relabelled since their branch's `retraining_round`.
+
+    `pooled_count` is the part of `label_count` at holders that the ledger does not name.
+    """
+
+    retraining_round: Count = 0
+    weight: Count = 0
+    label_count: Count = 0
+    pooled_count: Count = 0
+
+    def merge(self, other: "DeletedLabels") -> "DeletedLabels":
+        """Return the deletions of both subtrees, without those that a later retraining has covered."""
+        if self.retraining_round != other.retraining_round:
+            return max(self, other, key=lambda item: item.retraining_round)
+        counts = self.label_count + other.label_count, self.pooled_count + other.pooled_count
+        return DeletedLabels(self.retraining_round, self.weight + other.weight, *counts)
+
+
 class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
     """`label_count` is exact without copies. Copies are detected among `largest_sets`, by labels times holders.
 
     A holder's weight is the square root of its label count. `label_count` covers the holders that contribute or have
     contributed, `holder_weight` those that contribute now, and `stored_weight` all, without any discount.
-    `withdrawn_weight` is of all labels that the holders have ever deleted or relabelled. `fresh_weight` is the part
-    of `holder_weight` whose labels are fresh (`freshness.py`), and `recent_weight` the new part of `withdrawn_weight`.
+    `fresh_weight` is the part of `holder_weight` whose labels are fresh (`freshness.py`).
     `spent_weight` is of the labels that have trained this branch, at holders whose privacy budgets are spent.
-    `unshared_weight` is the part of `recent_weight` that was contributed after the branch's `departure_index`.
-    `brief_weight` is the part that was contributed so shortly before it that the branch learned it only afterwards.
+    `reports` have the latest deletion record and the `present_count` of the largest holders (`ledger.py`).
     `masked_weight` is the part of `holder_weight` that is new, but has not raised the known weight (`masking.py`).
     """
 
@@ -38,13 +57,11 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
     holder_weight: Count = 0
     stored_weight: Count = 0
     largest_sets: Annotated[tuple[SampleSet, ...], msgspec.Meta(max_length=_MAX_TRACKED_SET_COUNT)] = ()
-    withdrawn_weight: Count = 0
     fresh_weight: Count = 0
-    recent_weight: Count = 0
     spent_weight: Count = 0
-    unshared_weight: Count = 0
-    brief_weight: Count = 0
     masked_weight: Count = 0
+    reports: Annotated[tuple[Credit, ...], msgspec.Meta(max_length=MAX_NAMED_COUNT)] = ()
+    deleted: DeletedLabels | None = None
 
     @classmethod
     def from_update(
@@ -52,9 +69,7 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
         update: EncoderUpdate,
         snr: float = math.inf,
         has_contributed: bool = False,
-        withdrawn_weight: int = 0,
         is_fresh: bool = False,
-        recent_weight: int = 0,
         label_fraction: float = 1.0,
     ) -> "LabelSummary":
         """Return the summary of a holder that may contribute at `snr`. Unpredictable labels count less.
@@ -66,9 +81,7 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
         label_count = math.ceil(label_fraction * label_count)
         sets = (SampleSet(update.sample_fingerprint, label_count, 1),) if update.sample_fingerprint else ()
         stored_weight = math.isqrt(update.label_count)
-        return cls(
-            label_count, holder_weight, stored_weight, sets, withdrawn_weight, holder_weight * is_fresh, recent_weight
-        )
+        return cls(label_count, holder_weight, stored_weight, sets, holder_weight * is_fresh)
 
     def advance_progress(self, progress: Progress, weight: int, is_outage: bool = False) -> Progress:
         """Return the progress after an entry with this survey, whose contributions have `weight` in all.
@@ -76,28 +89,15 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
         An entry that `is_outage` has discarded its contributions, so it adds no evidence.
         """
         if weight:
-            known_withdrawn_weight = progress.known_withdrawn_weight
-            progress = progress.record_step(
-                weight,
-                self.holder_weight,
-                self.stored_weight,
-                self.withdrawn_weight,
-                self.recent_weight,
-                self.spent_weight,
-            )
-            is_withdrawal = progress.known_withdrawn_weight > known_withdrawn_weight
-            progress = progress.record_displacement(self.brief_weight if is_withdrawal else 0, self.label_count)
+            progress = progress.record_step(weight, self.holder_weight, self.stored_weight)
             progress = progress.record_masked_weight(self.masked_weight)
             progress = progress.record_reliability(self.holder_weight, self.stored_weight)
             progress = progress.record_freshness(self.fresh_weight, self.holder_weight)
-        else:
-            progress = progress.record_withdrawals(self.withdrawn_weight, self.recent_weight)
-            progress = progress.record_departures(self.stored_weight, self.withdrawn_weight, self.recent_weight)
-        return progress if is_outage else progress.record_labels(self.label_count, is_step=weight > 0)
+        return progress if is_outage else progress.record_labels(self.label_count)
 
-    def remove_withdrawals(self) -> "LabelSummary":
-        """Return the summary for another branch than its own, which may not have learned from the withdrawn labels."""
-        return msgspec.structs.replace(self, withdrawn_weight=0, recent_weight=0, unshared_weight=0, brief_weight=0)
+    def remove_deletions(self) -> "LabelSummary":
+        """Return the summary for another branch than its own, which may not have learned from the deleted labels."""
+        return msgspec.structs.replace(self, deleted=None)
 
     def merge(self, other: "LabelSummary") -> "LabelSummary":
         """Return the summary of both subtrees."""
@@ -114,16 +114,16 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
             holder_count = known.holder_count + sample_set.holder_count
             sets[sample_set.fingerprint] = SampleSet(sample_set.fingerprint, larger_count, holder_count)
         largest_sets = sorted(sets.values(), key=lambda item: item.label_count * item.holder_count, reverse=True)
+        # A survey can count a subtree twice. The report with the later deletion record is the newer one.
+        reports = {item.holder_id: item for item in sorted(self.reports + other.reports, key=attrgetter("deletion"))}
         return LabelSummary(
             max(0, label_count),
             max(0, holder_weight),
             max(0, stored_weight),
             tuple(largest_sets[:_MAX_TRACKED_SET_COUNT]),
-            self.withdrawn_weight + other.withdrawn_weight,
             self.fresh_weight + other.fresh_weight,
-            self.recent_weight + other.recent_weight,
             self.spent_weight + other.spent_weight,
-            self.unshared_weight + other.unshared_weight,
-            self.brief_weight + other.brief_weight,
             self.masked_weight + other.masked_weight,
+            tuple(sorted(reports.values(), key=attrgetter("present_count"), reverse=True)[:MAX_NAMED_COUNT]),
+            self.deleted.merge(other.deleted) if self.deleted and other.deleted else self.deleted or other.deleted,
         )

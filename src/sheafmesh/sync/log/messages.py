@@ -11,9 +11,11 @@ from typing import Annotated, get_args
 import msgspec
 
 from sheafmesh.mesh.identity import SIGNATURE_BYTES
+from sheafmesh.sync.log.deletions import Deletion
 from sheafmesh.sync.log.entry import Count, EntryId, Fraction, Hash, Kind, ObjectKey
 from sheafmesh.sync.log.labels import LabelSummary
-from sheafmesh.sync.log.order import BranchEvidence, BranchOrder
+from sheafmesh.sync.log.ledger import Ledger
+from sheafmesh.sync.log.order import HeadSummary
 from sheafmesh.sync.log.parameters import CATCH_UP
 from sheafmesh.sync.log.tally import Tally
 
@@ -37,7 +39,7 @@ class Announcement(Message, tag=0, frozen=True, dict=True):
     term_id: Count
     entry_index: Count
     origin: Count
-    scaled_evidence_root: Count
+    ledger: Ledger
     support: Count
     term: Count
     round: Count
@@ -48,27 +50,10 @@ class Announcement(Message, tag=0, frozen=True, dict=True):
     is_at_head: bool = False  # The sender is a holder that needs no backlog.
     is_pushed: bool = False
     one_way_rounds: Count = 0
-    log_nonce: Count = 0  # `BranchEvidence` defines this field and the next six.
-    present_count: Count = 0
-    deleted_count: Count = 0
-    unshared_count: Count = 0
-    deletion_round: Count = 0
-    displaced_weight: Count = 0
-    unshared_start: tuple[Count, Count] | None = None
 
     @cached_property
-    def order(self) -> BranchOrder:
-        counts = self.present_count, self.deleted_count, self.unshared_count
-        evidence = BranchEvidence(
-            self.scaled_evidence_root,
-            self.log_nonce,
-            *counts,
-            self.deletion_round,
-            self.round,
-            self.displaced_weight,
-            self.unshared_start,
-        )
-        return BranchOrder.create(self.origin, evidence, self.support, self.term, self.term_id)
+    def summary(self) -> HeadSummary:
+        return HeadSummary(self.origin, self.ledger, self.support, self.term, self.term_id, self.round)
 
     @cached_property
     def key(self) -> ObjectKey:
@@ -197,6 +182,12 @@ class RevertOrder(Message, tag=17, frozen=True):
         return msgspec.msgpack.encode((self.modality, self.round, self.entry_id))
 
 
+class DeletionReport(Message, tag=16, frozen=True):
+    """The deletion records that the ledger of the receiver's head has not applied."""
+
+    records: tuple[Deletion, ...]
+
+
 class Sum(msgspec.Struct, array_like=True, frozen=True):
     """The object behind an offer. `oldest_round` is the earliest round of an entry that a contributor trained from."""
 
@@ -206,7 +197,18 @@ class Sum(msgspec.Struct, array_like=True, frozen=True):
     factor: bytes
 
 
-AnyMessage = Announcement | Request | SumRequest | Chunk | Offer | Rejection | RivalReport | Complaint | RevertOrder
+AnyMessage = (
+    Announcement
+    | Request
+    | SumRequest
+    | Chunk
+    | Offer
+    | Rejection
+    | RivalReport
+    | DeletionReport
+    | Complaint
+    | RevertOrder
+)
 
 
 class _MessagePrefix(msgspec.Struct, array_like=True):

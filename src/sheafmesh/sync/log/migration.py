@@ -18,6 +18,7 @@ from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.log.builder import FORCED_SNAPSHOT_INTERVAL
 from sheafmesh.sync.log.chain import Chain
 from sheafmesh.sync.log.entry import HASH_BYTES, Entry, EntryFields
+from sheafmesh.sync.log.ledger import Credit, Ledger
 from sheafmesh.sync.lowrank import FactorCodec, get_tag
 from sheafmesh.sync.outer import expand_factor
 from sheafmesh.sync.progress import PARAMETERS, UNITS, Progress
@@ -70,13 +71,15 @@ def load_chain(
         return Chain.decode(sensor, records), {}
     weights = decode_blocks(snapshot, list_matrix_sizes(codec.layout)) if snapshot else initial_weights
     tip = entries[-1]
+    progress = _estimate_progress(entries)
     fields = EntryFields(
         index=max(tip.entry_index, FORCED_SNAPSHOT_INTERVAL),
         origin=0,
         parent=hashlib.blake2b(msgspec.msgpack.encode(tip), digest_size=HASH_BYTES).digest(),
         round=tip.round,
         term=tip.term,
-        progress=_estimate_progress(entries),
+        progress=progress,
+        ledger=Ledger(Credit(label_count=int(progress.evidence))),
         mean_contributor_count=tip.mean_contributor_count,
         mean_holder_count=tip.mean_holder_count,
         next_factor_bytes=tip.next_factor_bytes,

@@ -172,10 +172,6 @@ class EntryParameters:
     # Each neighbour behind which a holder lags needs its own copy of the backlog, and leaves them this part of that.
     lagging_relay_fraction: float = 0.7
     new_log_entry_count: int = 6
-    # A branch whose `Progress.valid_percentage` is below this is ordered by the evidence that remains.
-    min_valid_percentage: int = 50
-    # A survey can miss holders, so the present labels are a peak that keeps this fraction with each round.
-    present_label_decay: float = 0.6
     min_snapshot_interval: int = 4
     # A fleet with lagging holders takes its periodic snapshot from this interval on, once a survey has this fraction.
     early_snapshot_interval: int = 40

@@ -1,6 +1,7 @@
 """What every node does for a modality, whether or not it has the sensor: flood entries, add sums, serve catch-up."""
 
 import random
+from collections.abc import Iterable
 from math import ceil, inf
 
 import numpy as np
@@ -8,6 +9,7 @@ from msgspec.structs import replace
 
 from sheafmesh.sync.engine import SyncContext
 from sheafmesh.sync.log.channel import Channel
+from sheafmesh.sync.log.deletions import Deletion
 from sheafmesh.sync.log.download import Downloader
 from sheafmesh.sync.log.echo import Echo
 from sheafmesh.sync.log.entry import Entry, Kind, get_hash_key
@@ -19,6 +21,7 @@ from sheafmesh.sync.log.messages import (
     AnyMessage,
     Chunk,
     Complaint,
+    DeletionReport,
     Offer,
     Rejection,
     Request,
@@ -115,6 +118,8 @@ class Relay:
                 self.echo.receive_request(peer_id, message, time)
             case Offer():
                 self.echo.receive_offer(peer_id, message, self.state.is_collecting, time)
+            case DeletionReport():
+                self._add_deletions(message.records, time)
             case RivalReport():
                 self.rivals.observe_head(message.head, time)
             case Rejection():
@@ -171,8 +176,15 @@ class Relay:
         """Let the requests and the uploads follow a change of the cached objects or of the neighbours' requests."""
         self.downloader.timer = self._uploader.timer = -inf
 
+    def _add_deletions(self, records: Iterable[Deletion], time: float) -> None:
+        if self.store.order.deletions.add_records(records):
+            self.flood.spread_deletions(time)
+            self.wake_transfers()
+
     def _receive_announcement(self, peer_id: str, announcement: Announcement, time: float) -> None:
+        self._add_deletions((credit.deletion for credit in announcement.ledger.credits), time)
         self.flood.receive_announcement(peer_id, announcement, time)
+        self.flood.send_deletions([peer_id], time)
         entry = self.store.find_entry(announcement.key)
         if entry is not None and peer_id in self.flood.list_greater_announcers(time):
             self._consider_head(entry, peer_id, time)
@@ -180,7 +192,7 @@ class Relay:
         self.rivals.observe_head(announcement, time)
 
     def _consider_head(self, entry: Entry, peer_id: str, time: float) -> None:
-        is_greater = entry.order.outranks(self.state.position.head.order)
+        is_greater = self.store.order.is_preferred(entry.summary, self.state.position.head.summary)
         if is_greater and (position := self.flood.create_position(entry, peer_id, time)):
             self.flood.timeout.record_arrival(position)
             self.state.set_flood_position(position)

@@ -30,7 +30,7 @@ class Rivals:
         position, head = self._state.position, self._state.position.head
         if (
             rival.term_id == head.term_id
-            or rival.order.outranks(head.order)
+            or self._store.order.is_preferred(rival.summary, head.summary)
             or time > rival.round + ELECTION.lead_entry_count
         ):
             return
@@ -49,7 +49,7 @@ class Rivals:
         if rival is None or rival.round <= self._lead_round:
             return 0
         entries = [entry for entry in self._list_recent_entries() if entry.fields.round <= rival.round]
-        lead_count = sum(entry.order.outranks(rival.order) for entry in entries)
+        lead_count = sum(self._store.order.is_preferred(entry.summary, rival.summary) for entry in entries)
         if not 0 < lead_count < ELECTION.lead_entry_count:
             return 0
         self._lead_round = self._state.position.head.fields.round

@@ -6,6 +6,7 @@ from typing import TypeVar
 from sheafmesh.sync.log.blob import Blob
 from sheafmesh.sync.log.entry import GENESIS, Entry, Kind, ObjectKey, get_hash_key
 from sheafmesh.sync.log.messages import Chunk
+from sheafmesh.sync.log.order import BranchOrder
 from sheafmesh.sync.log.parameters import CATCH_UP
 from sheafmesh.sync.lowrank import Basis, FactorCodec
 
@@ -39,6 +40,7 @@ class ObjectStore:
 
     def __init__(self, codec: FactorCodec) -> None:
         self.codec = codec
+        self.order = BranchOrder()
         self.snapshot_bytes = round(CATCH_UP.snapshot_bytes_per_parameter * codec.parameter_count)
         self.get_basis = partial(derive_basis, codec)
         self._entries: dict[bytes, Entry] = {}

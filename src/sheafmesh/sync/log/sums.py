@@ -44,7 +44,7 @@ def is_on_branch(entry: Entry, head: Entry) -> bool:
     """Return whether `entry` is in the term of `head` or in the term that it continued."""
     if entry.is_in_term_of(head):
         return True
-    return entry.fields.term == head.fields.term - 1 and entry.index <= head.fields.term_start_index
+    return entry.term_id == head.fields.previous_term_id and entry.index <= head.fields.term_start_index
 
 
 class Accumulator:

@@ -1,0 +1,123 @@
+"""Turns a holder's deletions and relabellings into deletion records and into its part of the survey.
+
+The store's count of withdrawn samples and this tracker's record are both durable, so a crash loses or repeats no
+deletion. An eviction does not raise that count, so it is no deletion.
+"""
+
+import math
+from collections.abc import Mapping
+
+import msgspec
+from msgspec.structs import replace
+
+from sheafmesh.model.state import EncoderUpdate
+from sheafmesh.sync.log.deletions import Deletion, DeletionSet
+from sheafmesh.sync.log.entry import EntryFields
+from sheafmesh.sync.log.labels import DeletedLabels, LabelSummary
+from sheafmesh.sync.log.ledger import NAMED_FRACTION, Credit, Ledger, compute_holder_id
+from sheafmesh.sync.progress import PARAMETERS
+
+
+class TrackerRecord(msgspec.Struct):
+    """The counts of the latest update, and what the holder has deleted and contributed since `retraining_round`."""
+
+    stored_count: int = 0
+    withdrawn_count: int = 0
+    surveyed_count: int = 0  # The part of `stored_count` that counts as evidence.
+    retraining_round: int = 0
+    contributed_update_count: int = 0
+    deleted_count: float = 0.0
+    deleted_weight: float = 0.0
+    # The most that the branch had learned at one time. A window of samples that turns over deletes no more than that.
+    peak_count: float = 0.0
+    peak_weight: float = 0.0
+    deletions: list[Deletion] = []  # Also those of other holders.
+
+
+def get_tracker_key(sensor: str) -> str:
+    """Return the key of the `TrackerRecord` of `sensor`."""
+    return f"{sensor}/deletions"
+
+
+class DeletionTracker:
+    """One holder's deletions. It also stores the node's `deletions`."""
+
+    def __init__(self, sensor: str, node_id: str, records: Mapping[str, bytes], deletions: DeletionSet) -> None:
+        self._key = get_tracker_key(sensor)
+        self._holder_id = compute_holder_id(node_id)
+        self._deletions = deletions
+        self._stored = records.get(self._key) or msgspec.msgpack.encode(TrackerRecord())
+        self._record = msgspec.msgpack.decode(self._stored, type=TrackerRecord)
+        deletions.add_records(self._record.deletions)
+
+    def is_relearning(self, tip: EntryFields) -> bool:
+        """Return whether the branch of `tip` has retrained, and has since had too few of this holder's updates."""
+        retraining_round = tip.progress.retraining_round
+        update_count = self._record.contributed_update_count * (retraining_round == self._record.retraining_round)
+        return retraining_round > 0 and update_count < PARAMETERS.settling_step_count
+
+    def is_retraining_new(self, tip: EntryFields) -> bool:
+        """Return whether `tip` follows another retraining than the latest update did."""
+        return tip.progress.retraining_round != self._record.retraining_round
+
+    def compute_replaced_fraction(self, update: EncoderUpdate) -> float:
+        """Return the fraction of the labels of `update` that replace labels withdrawn since the latest update."""
+        withdrawn_count = self._count_withdrawn_labels(update)
+        added_count = update.label_count - (self._record.stored_count - withdrawn_count)
+        return max(0, min(added_count, withdrawn_count)) / max(1, update.label_count)
+
+    def record_update(
+        self, update: EncoderUpdate, summary: LabelSummary, tip: EntryFields, has_lost_fork: bool, round_number: int
+    ) -> LabelSummary:
+        """Return the holder's `summary` of `update`, which trained from `tip`, with its deletions."""
+        record, ledger = self._record, tip.ledger
+        credit = ledger.get_credit(self._holder_id)
+        if self.is_retraining_new(tip):
+            record.retraining_round, record.contributed_update_count = tip.progress.retraining_round, 0
+            self._limit_deleted_count(0)
+        elif has_lost_fork:
+            self._limit_deleted_count(credit.label_count)
+        if withdrawn_count := self._count_withdrawn_labels(update):
+            self._add_deletion(withdrawn_count, credit.label_count, round_number)
+        record.stored_count, record.surveyed_count = update.label_count, summary.label_count
+        record.withdrawn_count = max(record.withdrawn_count, update.withdrawn_count)
+        record.contributed_update_count += self.is_relearning(tip) and summary.holder_weight > 0
+        count = round(record.deleted_count)
+        pooled_count = count if credit is ledger.pool else 0
+        deleted = DeletedLabels(record.retraining_round, round(record.deleted_weight), count, pooled_count)
+        return replace(summary, reports=self._create_reports(ledger), deleted=deleted if count else None)
+
+    def take_records(self) -> dict[str, bytes | None]:
+        """Return the record if it has changed."""
+        self._record.deletions = self._deletions.list_records()
+        stored, self._stored = self._stored, msgspec.msgpack.encode(self._record)
+        return {} if stored == self._stored else {self._key: self._stored}
+
+    def _count_withdrawn_labels(self, update: EncoderUpdate) -> int:
+        return max(0, min(update.withdrawn_count - self._record.withdrawn_count, self._record.stored_count))
+
+    def _limit_deleted_count(self, max_count: int) -> None:
+        record = self._record
+        scale = min(1.0, max_count / max(1.0, record.deleted_count))
+        record.deleted_count, record.peak_count = scale * record.deleted_count, scale * record.peak_count
+        scale = math.sqrt(scale)
+        record.deleted_weight, record.peak_weight = scale * record.deleted_weight, scale * record.peak_weight
+
+    def _add_deletion(self, withdrawn_count: int, credit_count: int, round_number: int) -> None:
+        record, latest = self._record, self._deletions.get_latest(self._holder_id)
+        fraction = withdrawn_count / record.stored_count
+        counts = round((1 - fraction) * record.surveyed_count), latest.total_count + withdrawn_count
+        self._deletions.add_records([Deletion(self._holder_id, max(round_number, latest.round + 1), *counts)])
+        learned_count = min(record.surveyed_count, credit_count)
+        learned_weight = math.sqrt(record.stored_count * learned_count / max(1, record.surveyed_count))
+        record.peak_count = max(record.peak_count, learned_count)
+        record.peak_weight = max(record.peak_weight, learned_weight)
+        record.deleted_count = min(record.deleted_count + fraction * learned_count, record.peak_count)
+        record.deleted_weight = min(record.deleted_weight + fraction * learned_weight, record.peak_weight)
+
+    def _create_reports(self, ledger: Ledger) -> tuple[Credit, ...]:
+        """Only a holder that is named, or large enough to be, adds its id to the survey."""
+        count = self._record.surveyed_count
+        is_large = count >= max(1, NAMED_FRACTION * max(ledger.label_count, ledger.present_count))
+        is_named = ledger.get_credit(self._holder_id) is not ledger.pool
+        return (Credit(self._deletions.get_latest(self._holder_id), 0, count),) if is_large or is_named else ()

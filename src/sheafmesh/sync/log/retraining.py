@@ -1,0 +1,64 @@
+"""How a sequencer derives an entry's progress and ledger from its parent's, a survey and the deletion records."""
+
+import math
+
+from msgspec.structs import replace
+
+from sheafmesh.sync.log.deletions import Deletion, DeletionSet
+from sheafmesh.sync.log.entry import EntryFields
+from sheafmesh.sync.log.labels import DeletedLabels, LabelSummary
+from sheafmesh.sync.log.ledger import Ledger
+from sheafmesh.sync.progress import PARAMETERS, Progress
+
+
+def advance_branch(
+    parent: EntryFields,
+    survey: LabelSummary,
+    weight: int,
+    deletions: DeletionSet,
+    entry_round: int,
+    is_outage: bool = False,
+) -> tuple[Progress, Ledger]:
+    """Return the state after an entry whose contributions have `weight`. Add the survey's records to `deletions`.
+
+    The survey accumulates the deletions of all present holders. Records add those of absent holders.
+    """
+    progress, deleted = parent.progress, survey.deleted
+    if deleted is None or deleted.retraining_round != progress.retraining_round:
+        deleted = DeletedLabels()
+    deletions.add_records(report.deletion for report in survey.reports)
+    if progress.is_retraining_weight(deleted.weight):
+        deletions.add_records(_list_pool_records(parent.ledger, deleted.pooled_count, entry_round))
+    ledger = parent.ledger.apply_deletions(deletions, parent.round)
+    deleted_weight = max(deleted.weight, _compute_removed_weight(parent.ledger, ledger, progress.known_stored_weight))
+    if progress.is_retraining_weight(deleted_weight):
+        deleted_count = max(1, deleted.label_count, parent.ledger.label_count - ledger.label_count)
+        fraction = deleted_count / max(deleted_count, parent.ledger.label_count)
+        progress = progress.start_retraining(
+            entry_round, deleted_weight, fraction, survey.stored_weight, survey.spent_weight
+        )
+    progress = survey.advance_progress(progress, weight, is_outage)
+    # A holder whose disk was restored or wiped reports an old record, but the labels that it has now.
+    reports = [replace(report, deletion=deletions.get_latest(report.holder_id)) for report in survey.reports]
+    ledger = ledger.discount_credits(parent.ledger, parent.round)
+    ledger = ledger.record_survey(reports, survey.label_count, entry_round - parent.round)
+    if not is_outage:
+        ledger = ledger.grow_credits(survey.label_count, int(parent.progress.evidence), int(progress.evidence))
+    return progress, ledger.pool_small_credits(entry_round)
+
+
+def _list_pool_records(ledger: Ledger, deleted_count: int, entry_round: int) -> list[Deletion]:
+    """Return one record for the pool's holders, if their `deleted_count` labels are a large deletion together."""
+    pool = ledger.pool
+    if deleted_count <= PARAMETERS.large_deletion_fraction * ledger.label_count:
+        return []
+    remaining_count = max(0, pool.label_count - deleted_count)
+    return [Deletion(pool.holder_id, entry_round, remaining_count, pool.deletion.total_count + deleted_count)]
+
+
+def _compute_removed_weight(previous: Ledger, ledger: Ledger, known_weight: int) -> int:
+    """A named credit's weight is the square root of its labels. The pool has the rest of `known_weight`."""
+    weights = [math.sqrt(credit.label_count) for credit in previous.named]
+    weights.insert(0, min(max(0.0, known_weight - sum(weights)), previous.pool.label_count))
+    items = zip(weights, previous.credits, ledger.credits, strict=True)
+    return int(sum(weight * (1 - new.label_count / old.label_count) for weight, old, new in items if old.label_count))

@@ -1,11 +1,15 @@
 # A backup that is restored while its node is cut off can bring the deleted labels' branch back
 
-- State: open: a node that is restored from before another's deletion, and starts cut off, can win with the encoder that learned the deleted labels, until the deleting node is up.
+- State: fixed
 - Rank: 2
 - Promises: P60, P63
 - Scripts: none
 - Found by: a model that tested [the fix for connected nodes](bug-backup-undoes-deletion.md), in the simulator
 - Tests: `tests/sync/log/test_departures.py::test_bystanders_backup_does_not_undo_a_deletion`
+
+## Resolution
+
+Each branch applies [deletion records](deletion-records.md) to its own ledger, and a branch with any evidence outranks one without.
 
 ## How it showed
 

@@ -1,11 +1,15 @@
 # A log of up to 6 entries loses to any older log, even one without labels
 
-- State: open: a log with at most 6 entries loses to an older one that has fewer labels, and its first steps are taken again.
+- State: fixed
 - Rank: 3
 - Promises: P60
 - Scripts: none
 - Found by: an independent model that tested the fixes of the mesh
 - Tests: `tests/sync/log/test_new_logs.py::test_trained_log_wins_against_an_older_log_without_labels`
+
+## Resolution
+
+Each branch applies [deletion records](deletion-records.md) to its own ledger, and a branch with any evidence outranks one without.
 
 ## How it showed
 

@@ -1,11 +1,15 @@
 # One restart on a cut-off side makes its own deletion count against the fleet
 
-- State: open: if a cut-off group ingests and deletes more labels than the fleet has, and one of its nodes restarts or pauses in between, it wins the fork while the fleet's main holder is down.
+- State: fixed
 - Rank: 2
 - Promises: P60, P63, P64
 - Scripts: `restart_in_partition_shares_deletion`
 - Found by: an independent model that tested the fixes of the mesh
 - Tests: `tests/sync/log/test_departures.py::test_restart_on_a_cut_off_side_does_not_make_its_deletion_count_against_the_fleet`
+
+## Resolution
+
+Each branch applies [deletion records](deletion-records.md) to its own ledger, and a branch with any evidence outranks one without.
 
 ## How it showed
 

@@ -1,11 +1,15 @@
 # After a second deletion, a backup from before the first brings the deleted labels' branch back
 
-- State: open: after two large deletions with a restart between them, another node's backup from before the first can win with the encoder that learned the deleted labels, until the deleting node is up.
+- State: fixed
 - Rank: 2
 - Promises: P60, P63, P109
 - Scripts: `second_deletion_lets_backup_win`
 - Found by: an independent model that tested [the fix for one deletion](bug-backup-undoes-deletion.md)
 - Tests: `tests/sync/log/test_departures.py::test_bystanders_backup_does_not_undo_a_deletion`
+
+## Resolution
+
+Each branch applies [deletion records](deletion-records.md) to its own ledger, and a branch with any evidence outranks one without.
 
 ## How it showed
 

@@ -182,7 +182,7 @@ class RevertOrder(Message, tag=17, frozen=True):
         return msgspec.msgpack.encode((self.modality, self.round, self.entry_id))
 
 
-class DeletionReport(Message, tag=16, frozen=True):
+class DeletionReport(Message, tag=7, frozen=True):
     """The deletion records that the ledger of the receiver's head has not applied."""
 
     records: tuple[Deletion, ...]

@@ -181,7 +181,8 @@ def record_sections(node: Node, sensor: str, messages: list[SectionMessage]) -> 
 
     def record_projections(round_number: int, payloads: dict[str, bytes]) -> None:
         for payload in payloads.values():
-            if projections := [item for item in decode_message(payload).projections if item.space != "labels"]:
+            projections = decode_message(payload).projections
+            if projections := [item for item in projections if item.space != "labels" and item.values.size]:
                 messages.append(SectionMessage(projections, node._result.training.model.encoders[sensor]))
         send_projections(round_number, payloads)
 

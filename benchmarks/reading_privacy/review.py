@@ -7,6 +7,7 @@ python -m benchmarks.reading_privacy.review --sections --hub-sample-count 0 --sa
 
 import argparse
 import sys
+from dataclasses import replace
 
 import numpy as np
 import torch
@@ -20,6 +21,7 @@ from benchmarks.reading_privacy.sections import invert_sections
 from benchmarks.reading_privacy.situations import SITUATIONS
 from benchmarks.reading_privacy.unmixing import Matrix, normalize_rows
 from benchmarks.reading_privacy.unrolling import invert_local_steps
+from sheafmesh.sheaf import quorum
 
 
 def estimate_by_unrolling(transcript: Transcript, iteration_count: int) -> Matrix:
@@ -50,6 +52,8 @@ def score_estimates(transcript: Transcript, estimates: dict[str, Matrix], known:
 def run_case(case: Case, options: argparse.Namespace) -> tuple[int, AttackResults]:
     """Return the number of updates or sections that the leaf released, and the attacks' results."""
     torch.set_num_threads(1)
+    if options.sections:  # The worst case: the attacker can subtract the other sites of the quorum.
+        quorum.PARAMETERS = replace(quorum.PARAMETERS, min_site_count=1)
     transcript, results = SITUATIONS[options.situation](case), AttackResults({}, 0.5)
     if options.sections:
         return len(transcript.sections), score_estimates(

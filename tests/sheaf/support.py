@@ -22,7 +22,7 @@ TASKS = {
 }
 
 
-def create_config(tasks=("beam",), beam_count=32, embedding_size=EMBEDDING_SIZE, **fields):
+def create_config(tasks=("beam",), beam_count=32, embedding_size=EMBEDDING_SIZE, node_id="node", **fields):
     fleet = FleetDefinition(
         name="fleet",
         authority_key="",
@@ -31,7 +31,7 @@ def create_config(tasks=("beam",), beam_count=32, embedding_size=EMBEDDING_SIZE,
         encoders={"position": EncoderDefinition(input_shape=(2,))},
         tasks=TASKS,
     )
-    return NodeConfig(id="node", fleet=fleet, sensors=("position",), tasks=tasks, beam_count=beam_count, **fields)
+    return NodeConfig(id=node_id, fleet=fleet, sensors=("position",), tasks=tasks, beam_count=beam_count, **fields)
 
 
 def compute_features(angles, embedding_size=EMBEDDING_SIZE):
@@ -52,7 +52,7 @@ class SheafNode:
 
     def __init__(self, label_count=200, yaw=0.0, codebook=None, mode="procrustes", seed=0, **options):
         self.gain_deviation = options.pop("gain_deviation", 0.0)
-        self.config, self.mode, self.yaw, self.seed = create_config(**options), mode, yaw, seed
+        self.config, self.mode, self.yaw, self.seed = create_config(node_id=f"node-{seed}", **options), mode, yaw, seed
         self.codebook = np.arange(self.config.beam_count) if codebook is None else codebook
         self.sheaf = Sheaf(self.config, STALKS[mode], None, seed, {})
         self.set_samples(np.random.default_rng(seed).permutation(np.linspace(-0.7, 0.7, label_count)))
@@ -90,7 +90,7 @@ class SheafNode:
         return self.compute_error(task, self.heads[task]) / self.compute_error(task, self.fits[task].head)
 
 
-def run_fleet(nodes, links=None, round_count=30):
+def run_fleet(nodes, links=None, round_count=30, budget_bytes=BUDGET_BYTES):
     """Run `nodes` in lockstep, by default with all links, and return each round's messages by sender and receiver."""
     links = list(itertools.combinations(range(len(nodes)), 2)) if links is None else links
     peers = [[str(sum(link) - index) for link in links if index in link] for index in range(len(nodes))]
@@ -100,7 +100,12 @@ def run_fleet(nodes, links=None, round_count=30):
             {peer: payload for peer in peers[index] if (payload := history[-1][int(peer)].get(str(index)))}
             for index in range(len(nodes))
         ]
-        history.append([node.run_round(round_number, *item) for node, *item in zip(nodes, peers, inboxes, strict=True)])
+        history.append(
+            [
+                node.run_round(round_number, *item, budget_bytes)
+                for node, *item in zip(nodes, peers, inboxes, strict=True)
+            ]
+        )
     return history[1:]
 
 

@@ -65,6 +65,7 @@ def test_sections_cross_five_hops_of_nodes_without_the_task_or_the_labels():
     assert poor.label_sections["beam"].shape == (3, 32)
 
 
+@pytest.mark.usefixtures("single_site_quorum")
 def test_data_rich_nodes_lose_nothing():
     nodes = [SheafNode(400, yaw=0.2), SheafNode(45), SheafNode(50, seed=1)]
     run_fleet(nodes)
@@ -115,6 +116,7 @@ def test_node_of_release_0_1_0_keeps_its_gain_until_its_neighbors_are_upgraded()
 
 @pytest.mark.parametrize("mode", MODES)
 @pytest.mark.parametrize("angles", [np.zeros(1), np.zeros(3), np.zeros(60), np.array([-0.5, 0.5] * 30)])
+@pytest.mark.usefixtures("single_site_quorum")
 def test_degenerate_samples_give_finite_heads(mode, angles):
     node = SheafNode(mode=mode, tasks=tuple(TASKS))
     node.set_samples(angles)
@@ -153,6 +155,7 @@ def test_rotation_report_arrives_without_projections_survives_a_restart_and_expi
     assert node.sheaf.get_rotation_reports() == []
 
 
+@pytest.mark.usefixtures("single_site_quorum")
 def test_small_budget_rotates_over_all_links_and_all_tasks():
     node, peer_ids, budget_bytes = SheafNode(tasks=tuple(TASKS), embedding_size=64), list("abcdef"), 2_500
     payloads = dict.fromkeys(peer_ids, b"")
@@ -163,6 +166,7 @@ def test_small_budget_rotates_over_all_links_and_all_tasks():
     assert all(task.encode() in payload for payload in payloads.values() for task in TASKS)
 
 
+@pytest.mark.usefixtures("single_site_quorum")
 def test_state_stays_bounded_while_links_change():
     node, payload, sizes = SheafNode(), SheafNode().run_round(0, ["node"])["node"], []
     for round_number in range(100, 200):
@@ -202,6 +206,7 @@ def test_wrongly_listed_antenna_earns_no_weight_from_a_data_rich_node():
     assert node.compute_error_ratio() < 1.05
 
 
+@pytest.mark.usefixtures("single_site_quorum")
 def test_node_that_is_catching_up_relays_but_does_not_contribute():
     node, payload = SheafNode(), SheafNode(seed=1).run_round(0, ["node"])["node"]
     assert node.run_round(0, ["peer"], is_serving=False) == {"peer": encode_message([])}
@@ -209,6 +214,7 @@ def test_node_that_is_catching_up_relays_but_does_not_contribute():
     assert relayed.mass < decode_message(payload).projections[0].mass
 
 
+@pytest.mark.usefixtures("single_site_quorum")
 def test_side_that_is_cut_off_from_the_rich_sites_keeps_their_section_also_across_a_restart():
     poor, partial = SheafNode(POOR_LABEL_COUNT), SheafNode(seed=9)
     partial.set_samples(np.random.default_rng(0).uniform(-0.7, -0.2, 40))
@@ -221,6 +227,7 @@ def test_side_that_is_cut_off_from_the_rich_sites_keeps_their_section_also_acros
     assert poor.compute_error_ratio() < ratio + 0.03
 
 
+@pytest.mark.usefixtures("single_site_quorum")
 def test_noise_does_not_accumulate_where_no_contributor_has_labels():
     poor, partial = SheafNode(POOR_LABEL_COUNT), SheafNode(seed=9)
     partial.set_samples(np.random.default_rng(0).uniform(-0.7, -0.2, 40))

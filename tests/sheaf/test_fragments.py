@@ -10,6 +10,7 @@ from tests.sheaf.support import SheafNode
 
 
 @pytest.mark.parametrize("budget_bytes", [250, 500, 700])
+@pytest.mark.usefixtures("single_site_quorum")
 def test_each_neighbour_gets_a_section_within_the_budget_although_a_fragment_is_lost(budget_bytes):
     sender, receivers, pulled_ids = (
         SheafNode(embedding_size=48),
@@ -34,6 +35,7 @@ def test_fragments_of_an_invalid_projection_are_dropped():
 
 
 @pytest.mark.parametrize("budget_bytes", [560, 630, 700])
+@pytest.mark.usefixtures("single_site_quorum")
 def test_eight_neighbours_get_equally_many_fragments(budget_bytes):
     sender, counts = SheafNode(embedding_size=48), dict.fromkeys("abcdefgh", 0)
     for round_number in range(64):

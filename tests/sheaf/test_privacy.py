@@ -9,6 +9,8 @@ from sheafmesh.sheaf.spaces import HarmonicSpace
 from sheafmesh.tasks.beam.stalk import BeamStalk
 from tests.sheaf.support import TASKS, TEST_ANGLES, SheafNode, compute_features, create_rich_nodes, run_fleet
 
+pytestmark = pytest.mark.usefixtures("single_site_quorum")
+
 
 def send_sections(node):
     return {item.space: item.values for item in decode_message(node.run_round(0, ["peer"])["peer"]).projections}

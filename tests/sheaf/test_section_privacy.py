@@ -39,6 +39,7 @@ def list_contributed_row_counts(scene_indices, monkeypatch):
     ],
     ids=["3 scenes", "20 scenes", "only the newest rows vary", "a batch of one scene", "distinct rows"],
 )
+@pytest.mark.usefixtures("single_site_quorum")
 def test_repeats_of_a_scene_count_once(scene_indices, expected, monkeypatch):
     row_counts, messages = list_contributed_row_counts(scene_indices, monkeypatch)
 
@@ -52,6 +53,7 @@ def measure_gain(situation, sample_count):
     return max(stored - control for stored, control in results.cosines.values())
 
 
+@pytest.mark.usefixtures("single_site_quorum")
 def test_attack_recovers_static_scenes_that_count_as_rows_but_not_the_fewest_distinct_rows(monkeypatch):
     assert measure_gain("small-readings", PARAMETERS.min_contribution_rows) < MAX_GAIN
 
@@ -59,7 +61,6 @@ def test_attack_recovers_static_scenes_that_count_as_rows_but_not_the_fewest_dis
     assert measure_gain("small-static-scenes", 3) > 2 * MAX_GAIN
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the common head of one contributor is that node's head")
 def test_sections_do_not_give_a_neighbour_the_head_of_the_only_contributor():
     sender, neighbour = SheafNode(), SheafNode(6, seed=5)
     run_fleet([sender, neighbour], round_count=60)

@@ -5,6 +5,7 @@ the worker thread.
 """
 
 import hashlib
+import zlib
 from collections.abc import Callable, Hashable, Iterable, Mapping
 from contextlib import suppress
 from functools import partial
@@ -88,6 +89,7 @@ class Sheaf:
             tasks = get_tasks(config)
             for name in config.fleet.tasks:
                 context = StalkContext(name, config.fleet.embedding_size, None, rng, _select_task(stored, name))
+                context = context._replace(site_tag=zlib.crc32(config.id.encode()) % 2**16)
                 if task := tasks.get(name):
                     peer_ids = config.shared_antenna_peer_ids if task.depends_on_antenna else ()
                     context = context._replace(label_stalk=task.create_label_stalk(), antenna_peer_ids=peer_ids)

@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 from msgspec import Meta, Struct
 
+from sheafmesh.sheaf.quorum import Site
 from sheafmesh.tasks.stalk import Matrix
 
 MAX_MAGNITUDE = 1e4
@@ -18,12 +19,16 @@ Space = Literal["features", "harmonics", "labels", "anchor"]  # An anchor is sto
 
 
 class Projection(NamedTuple):
-    """A matrix in one of a task's link spaces, and the number of labels that it stands for."""
+    """A matrix in one of a task's link spaces, and the number of labels that it stands for.
+
+    `sites` can contribute to it. Without a quorum of them, `values` is empty.
+    """
 
     task: str
     space: Space
     mass: float
     values: Matrix
+    sites: tuple[Site, ...] = ()
 
     @property
     def key(self) -> tuple[str, Space]:
@@ -46,14 +51,15 @@ class Message(NamedTuple):
     rotation_report: float
 
 
-class _EncodedProjection(Struct, array_like=True, frozen=True, forbid_unknown_fields=True):
+class _EncodedProjection(Struct, array_like=True, frozen=True):
     """`codes` is a row-major int8 matrix. In each row, `QUANTIZATION_LEVELS` stands for its float16 in `magnitudes`."""
 
     task: str
     space: Space
     mass: Annotated[float, Meta(gt=0, le=MAX_MASS)]
-    magnitudes: Annotated[bytes, Meta(min_length=2)]
-    codes: Annotated[bytes, Meta(min_length=1)]
+    magnitudes: bytes
+    codes: bytes
+    sites: tuple[Site, ...] = ()
 
 
 class _EncodedMessage(NamedTuple):
@@ -67,16 +73,18 @@ _DECODER = msgspec.msgpack.Decoder(_EncodedMessage)
 
 
 def is_encodable(projection: Projection) -> bool:
-    """Return whether the projection has 1 to `MAX_VALUE_COUNT` values, all finite and below `MAX_MAGNITUDE`."""
-    return 0 < projection.values.size <= MAX_VALUE_COUNT and bool(np.abs(projection.values).max() < MAX_MAGNITUDE)
+    """Return whether the projection has only `sites`, or 1 to `MAX_VALUE_COUNT` values below `MAX_MAGNITUDE`."""
+    if not projection.values.size:
+        return bool(projection.sites)
+    return projection.values.size <= MAX_VALUE_COUNT and bool(np.abs(projection.values).max() < MAX_MAGNITUDE)
 
 
 def encode_projection(projection: Projection) -> bytes:
     """Serialise a projection that satisfies `is_encodable`."""
-    magnitudes = np.abs(projection.values).max(axis=1, keepdims=True).clip(min=1e-4).astype("<f2")
+    magnitudes = np.abs(projection.values).max(axis=1, keepdims=True, initial=1e-4).astype("<f2")
     codes = np.rint(projection.values / magnitudes * QUANTIZATION_LEVELS).astype(np.int8)
     mass = min(float(projection.mass), MAX_MASS)
-    encoded = _EncodedProjection(projection.task, projection.space, mass, magnitudes.tobytes(), codes.tobytes())
+    encoded = _EncodedProjection(*projection.key, mass, magnitudes.tobytes(), codes.tobytes(), projection.sites)
     return msgspec.msgpack.encode(encoded)
 
 
@@ -115,16 +123,21 @@ def decode_log_nonces(payload: bytes) -> Mapping[int, int]:
 
 
 def decode_stored_projections(payload: bytes) -> list[Projection]:
-    """Decode a stored message. The space and the fields that only earlier versions had are dropped."""
+    """Decode a stored message. Its `sites` are outdated, and are dropped with any unknown space or field."""
     report_code, items = msgspec.msgpack.decode(payload)
-    items = [item[: len(_EncodedProjection.__struct_fields__)] for item in items if item[1] in get_args(Space)]
+    field_count = _EncodedProjection.__struct_fields__.index("sites")
+    items = [item[:field_count] for item in items if item[1] in get_args(Space)]
     return decode_message(msgspec.msgpack.encode((report_code, items))).projections
 
 
 def _decode_projection(item: _EncodedProjection) -> Projection:
+    if not (item.codes and item.magnitudes):
+        if item.codes or item.magnitudes or not item.sites:
+            raise ValueError(f"task {item.task!r:.80} has a projection with empty codes or magnitudes")
+        return Projection(item.task, item.space, item.mass, np.zeros((0, 0)), item.sites)
     magnitudes = np.frombuffer(item.magnitudes, "<f2")
     if not (np.isfinite(magnitudes).all() and np.abs(magnitudes).max() <= MAX_MAGNITUDE):
         raise ValueError(f"task {item.task!r:.80} has a magnitude that is NaN or above {MAX_MAGNITUDE:g}")
     codes = np.frombuffer(item.codes, np.int8).reshape(len(magnitudes), -1)
     scales = magnitudes.astype(np.float64)[:, None] / QUANTIZATION_LEVELS
-    return Projection(item.task, item.space, item.mass, codes * scales)
+    return Projection(item.task, item.space, item.mass, codes * scales, item.sites)

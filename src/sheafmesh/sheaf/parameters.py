@@ -27,6 +27,10 @@ class SheafParameters:
     anchor_mass_rate: float = 0.05  # Of the anchor's own rate.
     min_anchor_weight: float = 0.3
 
+    # A section of heads needs this many sites (`quorum.py`). A site's report ages by at least one round on each hop.
+    min_site_count: int = 3
+    max_site_age_rounds: int = 12
+
     # A contribution comes from the oldest rows only: this many, times a power of `contribution_growth`.
     min_contribution_rows: int = 40
     contribution_growth: float = 1.25

@@ -6,6 +6,8 @@ Invariants of the default stalk that keep a head private (docs/sheaf.md):
 - Every peer gets the same sections. `antenna_peer_ids` changes only how the node uses them.
 - A contribution needs `min_contribution_rows` labels and `min_scene_count` distinct scenes. It takes in new labels
   only in batches of several scenes.
+- A head is contributed, and a section of heads is sent, only with a quorum of sites (`quorum.py`). No contribution
+  weighs more than that of the quorum's smallest site.
 - The less of the section comes from other rounds and nodes, the more noise a head contribution carries.
 """
 
@@ -23,6 +25,7 @@ from sheafmesh.model.heads import HeadFit
 from sheafmesh.sheaf.messages import MAX_VALUE_COUNT, Projection, Space
 from sheafmesh.sheaf.parameters import PARAMETERS
 from sheafmesh.sheaf.pull import pull_head
+from sheafmesh.sheaf.quorum import Site, get_quorum_label_count, merge_sites
 from sheafmesh.sheaf.sections import (
     Aligner,
     Section,
@@ -49,6 +52,7 @@ class StalkContext(NamedTuple):
     state: Sequence[Projection]
     antenna_peer_ids: Collection[str] = ()
     count_scenes: Callable[[slice], float] = lambda rows: len(range(rows.stop)[rows])
+    site_tag: int = 0
 
 
 class Stalk(Protocol):
@@ -92,16 +96,23 @@ class SectionStalk:
         }
         self._anchor, self._is_anchor_useful = stored.get("anchor"), True
         self._has_links = False
+        self._sites: dict[Space, tuple[Site, ...]] = dict.fromkeys(self._spaces, ())
         self._peer_fractions: dict[Space, dict[str, float]] = {}
         self._link_weights: dict[str, float] = {}
         self._projections: list[Projection] | None = None
+        self._sent_projections: list[Projection] | None = None
 
     def start_round(self, link_seeds: Mapping[str, int], received: Mapping[str, Sequence[Projection]]) -> None:
         self._has_links, self._projections, self._link_weights = bool(link_seeds), None, {}
+        self._sent_projections = None
         sections: dict[Space, dict[str, Section]] = defaultdict(dict)
+        sites: dict[Space, list[Site]] = defaultdict(list)
         for peer_id, projections in received.items():
             for item in projections:
-                sections[item.space][peer_id] = Section(item.values, item.mass)
+                sites[item.space] += item.sites
+                if item.values.size:
+                    sections[item.space][peer_id] = Section(item.values, item.mass)
+        self._sites = {name: merge_sites([*known, *sites[name]], 1) for name, known in self._sites.items()}
         for name, align_values in self._aligners.items():
             self._sections[name], self._peer_fractions[name] = mix_sections(
                 self._sections[name], sections[name], align_values
@@ -122,7 +133,11 @@ class SectionStalk:
         coupled = pull_head(fit, prior, row_count)
         self._is_anchor_useful = coupled.weight >= PARAMETERS.min_anchor_weight
         # A head that predicts no better than the mean target, as on random labels, contributes nothing.
-        if row_count and (label_count := row_count * fit.compute_explained_variance()) > 0:
+        label_count = min(row_count * fit.compute_explained_variance(), PARAMETERS.max_mass) if row_count else 0
+        if label_count > 0:
+            own_site = Site(self._context.site_tag, math.ceil(label_count), 0)
+            self._sites[name] = merge_sites([*self._sites[name], own_site])
+        if (label_count := min(label_count, get_quorum_label_count(self._sites[name]))) > 0:
             head, frame = coupled.contributed_head[:, :-1], section.values if section else None
             values = space.project_head(head, basis, frame, self._create_noise(head, section, label_count))
             self._sections[name] = add_contribution(section, values, label_count)
@@ -144,7 +159,16 @@ class SectionStalk:
         return section.values if section else None
 
     def get_projections(self, peer_id: str) -> Sequence[Projection]:
-        return self._list_projections()
+        if self._sent_projections is None:
+            sections = {item.space: item for item in self._list_projections()}
+            self._sent_projections = []
+            for name, sites in self._sites.items():
+                if name in sections and get_quorum_label_count(sites):
+                    self._sent_projections.append(sections[name]._replace(sites=sites))
+                elif sites:
+                    self._sent_projections.append(Projection(self._context.task, name, 1.0, np.zeros((0, 0)), sites))
+            self._sent_projections += [item for name, item in sections.items() if name not in self._spaces]
+        return self._sent_projections
 
     def get_link_weights(self) -> Mapping[str, float]:
         return self._link_weights

@@ -1,11 +1,17 @@
 # Sections give away the head of a node that has all of an area's labels (K16)
 
-- State: given up: if one node has all of an area's labels, a neighbour with a few labels gets as good a head from its sections; `sheaf.mode=off` prevents that.
+- State: fixed
 - Rank: 2
 - Promises: P16, P55
 - Scripts: none
 - Found by: the journal
 - Tests: `tests/sheaf/test_section_privacy.py::test_sections_do_not_give_a_neighbour_the_head_of_the_only_contributor`
+
+## Resolution
+
+The promise outranks the gain. Nodes first gossip which sites can contribute (`sheaf/quorum.py`), and send no section of heads
+without three. So an area with one or two contributing sites loses the whole gain of those sections: 24 points in the case below.
+The cost of limiting each contribution to the third largest was not measured on whole scenarios or real recordings.
 
 ## How it showed
 
@@ -14,10 +20,6 @@ On the sheaf tests' features, a neighbour with 6 labels rises from 76 points to 
 ## Cause
 
 A section is the mean of the contributors' heads. With one contributor, what the neighbour gains is that head.
-
-## Fix
-
-None.
 
 ## Attempts
 

@@ -8,7 +8,8 @@ from msgspec.structs import replace
 
 from sheafmesh.node import learner
 from sheafmesh.node.limits import verify_budget
-from sheafmesh.sheaf import coupling, messages
+from sheafmesh.sheaf import coupling, messages, quorum
+from sheafmesh.sheaf.parameters import SheafParameters
 from sheafmesh.storage.types import SampleBatch
 from sheafmesh.testbed.simulator.simulation import create_simulation
 from tests.data.support import build_config
@@ -38,8 +39,9 @@ def test_accepted_budget_carries_beam_sections(monkeypatch, budget_bytes):
     config = build_config((2,))
     verify_budget(replace(config, fleet=replace(config.fleet, budget_bytes=budget_bytes)), peer_count=1)
     monkeypatch.setattr(learner, "SHEAF_BUDGET_SHARE", learner.SHEAF_BUDGET_SHARE * budget_bytes / 32_000)
+    monkeypatch.setattr(quorum, "PARAMETERS", SheafParameters(min_site_count=2))
     simulation = create_pair(200, budget_bytes=32_000, parameter_count=100_000)
     monkeypatch.setattr(coupling, "decode_message", decode_message := Mock(wraps=coupling.decode_message))
     simulation.run_until(20)
     received = [messages.decode_message(call.args[0]) for call in decode_message.call_args_list]
-    assert "harmonics" in {projection.space for message in received for projection in message.projections}
+    assert "harmonics" in {item.space for message in received for item in message.projections if item.values.size}

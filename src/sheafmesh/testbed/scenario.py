@@ -47,9 +47,10 @@ EventKind = Literal[
     "clock_step",
     "full_disk",
     "restore_disk",
+    "faulty_compute",
 ]
 _KINDS_WITHOUT_FRACTION = ("partition", "one_way", "join", "surge", "kill_sequencers")
-_KINDS_WITH_FACTOR = ("surge", "kill_sequencers", "clock_step")
+_KINDS_WITH_FACTOR = ("surge", "kill_sequencers", "clock_step", "faulty_compute")
 
 
 class Group(Section, frozen=True, kw_only=True):
@@ -96,11 +97,14 @@ class Event(Section, frozen=True, kw_only=True):
     targets: Annotated[tuple[str, ...], Meta(min_length=1)]
     fraction: Fraction = 1.0
     factor: Finite | None = None
+    role: Literal["holder", "relay", "sequencer"] | None = None
 
     def __post_init__(self) -> None:
         _validate_range("round_range", self.round_range)
         if self.kind in _KINDS_WITHOUT_FRACTION and self.fraction != 1:
             raise ValueError(f"kind = {self.kind!r} takes no fraction, but fraction = {self.fraction}")
+        if self.role is not None and self.kind != "faulty_compute":
+            raise ValueError(f"kind = {self.kind!r} takes no role, but role = {self.role!r}")
         if self.factor is None:
             if self.kind in _KINDS_WITH_FACTOR:
                 raise ValueError(f"kind = {self.kind!r} needs a factor")

@@ -10,11 +10,14 @@ import sys
 import time
 from collections.abc import Callable
 from functools import partial
+from typing import Any
 
 from sheafmesh.config import InputError, load_node_config
+from sheafmesh.node.core import Node
 from sheafmesh.runtime.daemon.process import run_node
 from sheafmesh.testbed.cluster.processes import fork_process
 from sheafmesh.testbed.cluster.shard import Shard
+from sheafmesh.testbed.faulty_compute import inject_faulty_compute
 
 LOG_FILENAME = "node.log"
 # Node index and wall clock offset in seconds.
@@ -58,6 +61,13 @@ def _run_child(shard: Shard, index: int, clock_offset_seconds: float) -> None:
     if clock_offset_seconds:
         read_wall_clock = time.time
         time.time = lambda: read_wall_clock() + clock_offset_seconds
+    initialize_node = Node.__init__
+
+    def initialize_with_faults(node: Node, *arguments: Any, **keywords: Any) -> None:
+        initialize_node(node, *arguments, **keywords)
+        inject_faulty_compute(node, shard.deployment.city, index)
+
+    Node.__init__ = initialize_with_faults  # type: ignore[assignment]
     try:
         run_node(load_node_config(shard.get_config_path(index)))
     except InputError as error:

@@ -12,6 +12,7 @@ from functools import partial
 from itertools import pairwise, product
 from typing import Any, NamedTuple, get_args
 
+from sheafmesh.sync.log.parameters import CHECKS
 from sheafmesh.testbed.checkers.run import Run
 from sheafmesh.testbed.city import City
 from sheafmesh.testbed.links import LinkModel
@@ -29,10 +30,11 @@ PARAMETER_COUNTS = (MIN_PARAMETER_COUNT, MIN_PARAMETER_COUNT, 6_000, 24_000)
 QUIET_ROUNDS = 20
 # A node with few labels sends no projection and no sum, and one with under about 430 stops sending sums.
 SAMPLE_COUNT_RANGES = ((8, 24), (16, 600), (450, 600), (24, 96))
+FAULTY_COMPUTE_PROBABILITY = 0.15
 CLOCK_STEPS_SECONDS = (-3600, 3600, -25, 25, -4, 4)
 
 _NETWORK_KINDS = ("partition", "one_way")
-_EVENT_KINDS = [kind for kind in get_args(EventKind) if kind not in ("drift", "surge")]
+_EVENT_KINDS = [kind for kind in get_args(EventKind) if kind not in ("drift", "surge", "faulty_compute")]
 
 
 class Fault(NamedTuple):
@@ -64,6 +66,7 @@ def draw_scenario(seed: int) -> Scenario:
         events.append(_draw_event(rng.choice(_NETWORK_KINDS), names, fault_rounds, rng))
         events[-1]["round_range"][1] = fault_rounds + QUIET_ROUNDS
         groups[-1] |= {"areas": ["main-area"], "move_interval_rounds": None}
+    events += _draw_faulty_compute(names, random.Random(derive_seed(seed, "faulty compute")))
     return parse_scenario(
         {
             "seed": seed,
@@ -103,6 +106,9 @@ def list_faults(run: Run) -> list[Fault]:
         intervals += run.deployment.plan.full_disk_intervals.get(node, ())
         faults += [Fault(start, end, frozenset({node})) for start, end in intervals]
     for event in run.scenario.events:
+        if event.kind == "faulty_compute":
+            nodes = frozenset(run.deployment.city.list_targets(event))
+            faults.append(Fault(event.start_time, event.end_time + CHECKS.min_quarantine_rounds, nodes))
         if event.kind in _NETWORK_KINDS:
             end_time = event.start_time if event.end_time > run.scenario.round_count else event.end_time
             targets = set(run.deployment.city.list_targets(event))
@@ -165,6 +171,16 @@ def _draw_group(name: str, sensors: list[str], sample_range: tuple[int, int], rn
         "sample_rate_per_round": rng.choice((0, 0.3)),
         "latency_ms": rng.choice((5, 20, 20, 100)),
     }
+
+
+def _draw_faulty_compute(names: list[str], rng: random.Random) -> list[dict[str, Any]]:
+    """Return at most one event, whose quarantine ends before the quiet rounds."""
+    if rng.random() >= FAULTY_COMPUTE_PROBABILITY:
+        return []
+    last_round = FAULT_ROUNDS - CHECKS.min_quarantine_rounds - 2
+    event = {"kind": "faulty_compute", "round_range": [rng.randint(2, last_round), last_round]}
+    role, factor = rng.choice(("holder", "relay", "sequencer")), rng.choice((-10, -1, 30))
+    return [event | {"targets": names if role == "sequencer" else rng.sample(names, 1), "role": role, "factor": factor}]
 
 
 def _draw_event(kind: str, names: list[str], fault_rounds: int, rng: random.Random) -> dict[str, Any]:

@@ -21,6 +21,7 @@ from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.storage.store import Store
 from sheafmesh.storage.types import Commit, SampleBatch
 from sheafmesh.testbed.deployment import Deployment
+from sheafmesh.testbed.faulty_compute import inject_faulty_compute
 from sheafmesh.testbed.seeding import derive_seed
 from sheafmesh.testbed.simulator.observer import Observer
 from sheafmesh.testbed.simulator.timing import Timing
@@ -130,6 +131,7 @@ class Host:
         boot_id, now = self._rng.randbytes(8), self._read_clock()
         self.node = Node(config, identity, checkpoint, boot_id, now, unix_time, None, self.external_record)
         self.node.restore_members(decode_member_backup(self.member_backup) if self.member_backup else ())
+        inject_faulty_compute(self.node, deployment.city, self.index)
         self.node.revocations.add_revocations(self._revocations, self._now)
         self._environment.observer.observe_process_event(self, time, "start")
         self.node.add_samples(load_training_samples(config, self.store), self.store.load_manifest().sample_count)

@@ -28,8 +28,11 @@ One run each, at 20a7c9b on the Xeon.
 
 ## Decision
 
-`tests/conftest.py` sets the last row, although it fails one more test and took 80 s against 62. `COMPATIBLE` is the only MKL branch that is
-meant to give equal results on both vendors' CPUs. No AMD machine was available to confirm that.
+The tests pin no kernel. We tried the last row in `tests/conftest.py`, and removed it again:
 
-This makes a seed reproducible, and fixes nothing in the product. A and B show that the rotation estimator and the end of a blend depend on
-thresholds that rounding can cross. Check their replacements under several kernels. E shows that seed 81018 alone proves no fix.
+- It hid A and B, which are defects of the product: the rotation estimator and the end of a blend depend on thresholds that rounding can cross.
+- The stored fleets of `tests/compatibility` hash results of NumPy's AVX-512 `exp`, so they failed with NumPy's kernels pinned.
+- It failed two other seeded tests, so it only moved the sensitivity.
+
+Marking D and E as non-strict expected failures was undone too, since the review judged it weaker. A test whose verdict depends on
+rounding needs more margin or more seeds. Check a seeded test with `ATEN_CPU_CAPABILITY=avx2 MKL_CBWR=COMPATIBLE` as well.

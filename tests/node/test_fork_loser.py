@@ -8,8 +8,7 @@ from tests.sync.log.support import cut_link, run_round
 MAX_DROP_POINTS = 2 + 100 / 700**0.5
 
 
-# Rounding decides whether the bug shows (journal/test-kernels.md).
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bug-fork-loser-discards-better-model.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-fork-loser-discards-better-model.md")
 def test_loser_keeps_its_accuracy():
     simulation = create_star(3, seed=7)
     hub, main, loser = simulation.hosts.values()

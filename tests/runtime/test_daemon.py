@@ -171,6 +171,10 @@ def test_samples_survive_another_beam_count_and_the_old_head_does_not_answer(tmp
         node.wait_until_ready()
         with pytest.raises(NodeRequestError, match="503"):
             node.client.predict("beam", batch.inputs)
-        node.client.ingest({"position": batch.inputs["position"], "beam": batch.labels["beam"].argmax(axis=1)})
+        node.client.ingest(
+            {"position": batch.inputs["position"], "beam": batch.labels["beam"].argmax(axis=1)},
+            source="eight-beams",
+            equal_rows="store",
+        )
         assert wait_until(lambda: node.client.predict("beam", batch.inputs))[1].shape == (200, 8)
         assert [sample["id"] for sample in node.client.list_samples()][:200] == sample_ids

@@ -92,8 +92,7 @@ def test_fault_schedule_with_operations_breaks_no_promise(seed):
     assert not result.failures, result.format_failures()
 
 
-# Rounding decides whether the bug shows (journal/test-kernels.md).
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/release-0.4.0.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/release-0.4.0.md")
 @pytest.mark.parametrize("seed", [90482, 90517], ids=["score_drop", "disagreement_at_the_bound"])
 def test_fault_schedule_of_an_open_bug_breaks_no_promise(seed):
     result = run_seed(seed, "log")

@@ -53,14 +53,12 @@ def test_small_node_keeps_its_score_through_a_wipe():
     assert run_eroding_fleet(30) == []
 
 
-# Rounding decides whether the bug shows (journal/test-kernels.md).
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the earlier models recover only a part of a loss")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the earlier models recover only a part of a loss")
 def test_no_node_falls_below_its_best_in_fault_free_fleets():
     for seed in (62033, 34):
         assert run_eroding_fleet(seed=seed) == []
 
 
-# Rounding decides whether the bug shows (journal/test-kernels.md).
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="45 held-out rows cannot show a loss of 5 points")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="45 held-out rows cannot show a loss of 5 points")
 def test_loser_of_a_fork_keeps_its_score_when_its_blend_ends():
     assert run_seed(81018, "log").failures == []

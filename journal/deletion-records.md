@@ -37,5 +37,4 @@ beat the fleet. Now only absent holders' credits are displaced.
 ## Open
 
 - `sync/log/contributions.py` remains. It tells on which branch a privacy budget was spent, which the pool cannot.
-- `sync/log/migration.py` still converts version 1, since that needs each encoder's layout. `migrations/logs.py` converts versions 2 to 4.
 - Not measured: `district`, the fault search, and real processes.

@@ -9,12 +9,14 @@ from collections.abc import Callable, Mapping
 from sheafmesh.config import NodeConfig
 from sheafmesh.migrations.definitions import upgrade_definitions, upgrade_record
 from sheafmesh.migrations.early_records import move_private_encoders, upgrade_early_records
+from sheafmesh.migrations.first_logs import upgrade_first_logs
 from sheafmesh.migrations.logs import upgrade_logs
 from sheafmesh.storage.types import Checkpoint
 
 CHECKPOINT_STEPS: tuple[Callable[[NodeConfig, Mapping[str, bytes]], dict[str, bytes]], ...] = (
     upgrade_early_records,
     upgrade_definitions,
+    upgrade_first_logs,
     upgrade_logs,
 )
 

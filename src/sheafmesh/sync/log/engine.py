@@ -8,12 +8,11 @@ from sheafmesh.model.state import EncoderLayout, EncoderUpdate, LogEvidence, Log
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.bound import compute_backlog_bytes
 from sheafmesh.sync.engine import EncoderStatus, SyncContext
-from sheafmesh.sync.log.chain import Replay, replay_chain
+from sheafmesh.sync.log.chain import Chain, Replay, replay_chain
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import Entry
 from sheafmesh.sync.log.holder import Holder
 from sheafmesh.sync.log.messages import decode_messages, encode_messages
-from sheafmesh.sync.log.migration import load_chain
 from sheafmesh.sync.log.parameters import CATCH_UP, FLOOD, SUMS
 from sheafmesh.sync.log.relay import Relay
 from sheafmesh.sync.log.store import create_codec, put_item
@@ -59,7 +58,7 @@ class LogEngine:
         restored = {}
         for sensor, weights in initial_weights.items():
             codec = create_codec(layouts[sensor])
-            replay = replay_chain(load_chain(sensor, records, codec, weights)[0], None, codec, weights)
+            replay = replay_chain(Chain.decode(sensor, records), None, codec, weights)
             restored[sensor] = replay.replica.served_weights
         return restored
 

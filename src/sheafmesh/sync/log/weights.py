@@ -5,7 +5,6 @@ from functools import partial
 
 from sheafmesh.sync.engine import SyncContext
 from sheafmesh.sync.log.chain import Chain, Replay, replay_chain
-from sheafmesh.sync.log.migration import load_chain
 from sheafmesh.sync.log.parameters import CHECKS
 from sheafmesh.sync.log.restore_points import RestorePoints, decode_points, encode_point_changes
 from sheafmesh.sync.lowrank import FactorCodec
@@ -19,7 +18,7 @@ class HolderWeights:
         self._sensor = sensor
         self._codec = codec
         self._initial_weights = context.initial_weights[sensor]
-        self._stored_chain, self._migration_changes = load_chain(sensor, context.records, codec, self._initial_weights)
+        self._stored_chain = Chain.decode(sensor, context.records)
         self._stored_points = decode_points(sensor, context.records)
 
     @property
@@ -47,10 +46,9 @@ class HolderWeights:
     def take_records(self) -> dict[str, bytes | None]:
         """Return the record changes for the served chain."""
         stored_chain, self._stored_chain = self._stored_chain, self.served_chain
-        migration_changes, self._migration_changes = self._migration_changes, {}
         stored_points, self._stored_points = self._stored_points, self.points
         point_changes = encode_point_changes(self._sensor, self.points, stored_points)
-        return migration_changes | point_changes | self._stored_chain.encode_changes(self._sensor, stored_chain)
+        return point_changes | self._stored_chain.encode_changes(self._sensor, stored_chain)
 
     def take_deletion_records(self) -> dict[str, bytes | None]:
         """Return the record changes that leave the genesis chain."""

@@ -5,6 +5,7 @@ Everything that is particular to version 1 is in this file: its record names, en
 
 import hashlib
 import math
+import re
 import statistics
 from collections.abc import Mapping, Sequence
 from itertools import pairwise
@@ -13,12 +14,16 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from sheafmesh.config import NodeConfig
+from sheafmesh.model.encoders import create_initial_weights, get_encoder_layout
 from sheafmesh.model.state import list_matrix_sizes, split_matrices
+from sheafmesh.node.definition import compute_encoder_digests
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.log.builder import FORCED_SNAPSHOT_INTERVAL
 from sheafmesh.sync.log.chain import Chain
 from sheafmesh.sync.log.entry import HASH_BYTES, Entry, EntryFields
 from sheafmesh.sync.log.ledger import Credit, Ledger
+from sheafmesh.sync.log.store import create_codec
 from sheafmesh.sync.lowrank import FactorCodec, get_tag
 from sheafmesh.sync.outer import expand_factor
 from sheafmesh.sync.progress import PARAMETERS, UNITS, Progress
@@ -49,26 +54,41 @@ class _LegacyEntry(NamedTuple):
     factor: bytes
 
 
+_LOG_KEY = re.compile(r"(encoder/[^/]+/[^/]+)/(?:base|\d+)")
 _LEGACY_GENESIS = _LegacyEntry(0, 0, b"", None, 0, 0, 0, "", None, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, b"")
 
 
-def load_chain(
-    sensor: str, records: Mapping[str, bytes], codec: FactorCodec, initial_weights: FloatArray
-) -> tuple[Chain, dict[str, bytes | None]]:
-    """Return the sensor's stored chain, and the record changes that replace its version 1 records, if it has any.
+def upgrade_first_logs(config: NodeConfig, records: Mapping[str, bytes]) -> dict[str, bytes]:
+    """Return `records` with each version 1 log of a current encoder in the current format.
+
+    A replay needs the encoder's layout, so another encoder's log stays as it is until that is configured again.
+    """
+    upgraded, fleet = dict(records), config.fleet
+    prefixes = {match[1] for match in map(_LOG_KEY.fullmatch, records) if match}
+    for sensor, digest in compute_encoder_digests(fleet).items() if prefixes else ():
+        if (prefix := f"encoder/{digest}/{sensor}") in prefixes:
+            codec = create_codec(get_encoder_layout(fleet, sensor))
+            upgraded = convert_log(prefix, upgraded, codec, create_initial_weights(fleet, sensor))
+    return upgraded
+
+
+def convert_log(
+    prefix: str, records: Mapping[str, bytes], codec: FactorCodec, initial_weights: FloatArray
+) -> dict[str, bytes]:
+    """Return `records` with a base in place of the version 1 records whose keys start with `prefix`.
 
     Holders that stored the same entry get the same base. That base is not a snapshot entry, so no peer asks for its
     unrounded weights, and its index is high enough that the next entry is one.
     """
     keys, entries, snapshot = [], [_LEGACY_GENESIS], b""
-    if (base_record := records.get(f"{sensor}/base")) is not None:
+    if (base_record := records.get(f"{prefix}/base")) is not None:
         base_data, snapshot = msgspec.msgpack.decode(base_record, type=tuple[bytes, bytes])
-        keys, entries = [f"{sensor}/base"], [msgspec.msgpack.decode(base_data, type=_LegacyEntry)]
-    while (key := f"{sensor}/{entries[-1].entry_index + 1}") in records:
+        keys, entries = [f"{prefix}/base"], [msgspec.msgpack.decode(base_data, type=_LegacyEntry)]
+    while (key := f"{prefix}/{entries[-1].entry_index + 1}") in records:
         keys.append(key)
         entries.append(msgspec.msgpack.decode(records[key], type=_LegacyEntry))
     if not keys:
-        return Chain.decode(sensor, records), {}
+        return dict(records)
     weights = decode_blocks(snapshot, list_matrix_sizes(codec.layout)) if snapshot else initial_weights
     tip = entries[-1]
     progress = _estimate_progress(entries)
@@ -85,7 +105,8 @@ def load_chain(
         next_factor_bytes=tip.next_factor_bytes,
     )
     chain = Chain((Entry.create(fields),), encode_exact_snapshot(_replay_entries(entries, weights, codec)))
-    return chain, dict.fromkeys(keys) | chain.encode_changes(sensor, Chain())
+    changes = dict.fromkeys(keys) | chain.encode_changes(prefix, Chain())
+    return {key: value for key, value in {**records, **changes}.items() if value is not None}
 
 
 def _replay_entries(entries: Sequence[_LegacyEntry], weights: FloatArray, codec: FactorCodec) -> FloatArray:

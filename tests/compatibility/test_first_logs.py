@@ -9,10 +9,10 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from sheafmesh.migrations.first_logs import convert_log
 from sheafmesh.sync.log.builder import FORCED_SNAPSHOT_INTERVAL
-from sheafmesh.sync.log.chain import replay_chain
+from sheafmesh.sync.log.chain import Chain, replay_chain
 from sheafmesh.sync.log.entry import GENESIS, Entry, EntryFields
-from sheafmesh.sync.log.migration import load_chain
 from sheafmesh.sync.log.order import BranchOrder
 from sheafmesh.sync.lowrank import FactorCodec
 from sheafmesh.sync.quantization import generate_uniform_noise
@@ -26,29 +26,26 @@ class StoredChain(msgspec.Struct):
 CODEC = FactorCodec(((12, 20), (1, 12), (3, 4)))
 INITIAL_WEIGHTS = generate_uniform_noise("initial", CODEC.parameter_count)
 STORED_CHAINS = msgspec.json.decode(
-    (Path(__file__).parent / "data" / "version_1_chains.json").read_bytes(), type=dict[int, StoredChain]
+    (Path(__file__).parent / "version_1_chains.json").read_bytes(), type=dict[int, StoredChain]
 )
 
 
 def load_radar_chain(records):
-    return load_chain("radar", records, CODEC, INITIAL_WEIGHTS)
+    return Chain.decode("radar", convert_log("radar", records, CODEC, INITIAL_WEIGHTS))
 
 
 @pytest.mark.parametrize("index", STORED_CHAINS)
 def test_migration_keeps_the_served_weights_and_runs_once(index):
     stored = STORED_CHAINS[index]
-    chain, changes = load_radar_chain(stored.records)
-    records = {key: value for key, value in (stored.records | changes).items() if value is not None}
-    reloaded_chain, further_changes = load_radar_chain(records)
-    assert not further_changes
+    records = convert_log("radar", stored.records, CODEC, INITIAL_WEIGHTS)
+    assert convert_log("radar", records, CODEC, INITIAL_WEIGHTS) == records
     assert not records.keys() & stored.records.keys()
-    for loaded_chain in (chain, reloaded_chain):
-        weights = replay_chain(loaded_chain, None, CODEC, INITIAL_WEIGHTS).replica.served_weights
-        assert hashlib.sha256(weights.tobytes()).hexdigest() == stored.served_weights_sha256
+    weights = replay_chain(Chain.decode("radar", records), None, CODEC, INITIAL_WEIGHTS).replica.served_weights
+    assert hashlib.sha256(weights.tobytes()).hexdigest() == stored.served_weights_sha256
 
 
 def test_migrated_chain_outranks_a_long_log_without_labels():
-    young, trained = (load_radar_chain(STORED_CHAINS[index].records)[0].tip for index in (4, 70))
+    young, trained = (load_radar_chain(STORED_CHAINS[index].records).tip for index in (4, 70))
     empty = Entry.create(EntryFields(index=10**6, origin=0, support=10**6, term=50))
     keys = [BranchOrder().compute_key(entry.summary) for entry in (GENESIS, empty, young, trained)]
     assert keys[0] < keys[1] < keys[2] < keys[3]
@@ -57,6 +54,6 @@ def test_migrated_chain_outranks_a_long_log_without_labels():
 
 @pytest.mark.parametrize("index", STORED_CHAINS)
 def test_first_entry_after_a_migration_is_due_for_a_snapshot(index):
-    base = load_radar_chain(STORED_CHAINS[index].records)[0].base
+    base = load_radar_chain(STORED_CHAINS[index].records).base
     assert not base.is_snapshot
     assert base.index + 1 - base.fields.snapshot_index >= FORCED_SNAPSHOT_INTERVAL

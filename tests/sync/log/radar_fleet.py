@@ -4,7 +4,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from sheafmesh.config import EncoderDefinition
-from sheafmesh.model.predictor import Predictor
+from sheafmesh.model.predictor import Predictor, encode_readings
 from sheafmesh.storage.types import SampleBatch
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.scenario import parse_scenario
@@ -47,3 +47,13 @@ def measure_accuracy(host, latent_index=0):
     samples = create_samples(1000, 999, latent_index)
     predictions = Predictor(host.config).predict_rows(host.node.served.model, samples.inputs)["beam"]
     return 100 * np.mean(predictions.argmax(axis=1) == samples.labels["beam"].argmax(axis=1))
+
+
+def probe_encoder(host, weights, latent_index):
+    """Return the accuracy of a ridge head on `weights` and 200 new labels of one site. Chance is 12.5."""
+    samples = create_samples(1200, 5, latent_index)
+    features, labels = encode_readings(host.config.fleet, "radar", weights, samples.inputs["radar"]), samples.labels
+    features = (features - features[:200].mean(axis=0)) / features[:200].std()
+    gram = features[:200].T @ features[:200] + 20 * np.eye(features.shape[1])
+    scores = features[200:] @ np.linalg.solve(gram, features[:200].T @ labels["beam"][:200])
+    return 100 * np.mean(scores.argmax(axis=1) == labels["beam"][200:].argmax(axis=1))

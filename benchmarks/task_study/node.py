@@ -9,6 +9,7 @@ import torch
 
 from sheafmesh.config import FleetDefinition, NodeConfig
 from sheafmesh.mesh.identity import Authority
+from sheafmesh.model.predictor import Predictor
 from sheafmesh.node.core import Node
 from sheafmesh.runtime.evaluation import evaluate_model
 from sheafmesh.runtime.samples.batches import validate_samples
@@ -32,6 +33,7 @@ class VirtualNode:
         self.config = NodeConfig(
             id="node", fleet=fleet, sensors=tuple(encoders), tasks=tuple(tasks), beam_count=beam_count
         )
+        self._predictor = Predictor(self.config)
         self._rng = np.random.default_rng(seed)
         self._now, self._checkpoint, self._batches = 0.0, None, []
         self.restart_node()
@@ -65,6 +67,14 @@ class VirtualNode:
         """Return what `sheafmesh evaluate` reports for the node's only task."""
         (evaluation,) = evaluate_model(self.config, self._node.served.model, [self._convert_arrays(arrays)]).values()
         return evaluation.metrics
+
+    def predict_rows(self, arrays):
+        """Return the predictions of the node's only task, or None if it serves no model."""
+        if self._node.served is None or self._node.served.model is None:
+            return None
+        inputs = self._convert_arrays(arrays).inputs
+        (predictions,) = self._predictor.predict_rows(self._node.served.model, inputs).values()
+        return predictions
 
     def _convert_arrays(self, arrays):
         return validate_samples(self.config, {"id": np.arange(count_rows(arrays)), **arrays})[1]

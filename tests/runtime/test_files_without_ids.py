@@ -30,7 +30,9 @@ def test_ingest_refuses_an_ambiguous_file_whole_and_names_the_option(config, tmp
     def ingest_file(name, numbers, *options):
         lines = [f"{number},{number / 7},0,{number % 4}\n" for number in numbers]
         (path := tmp_path / f"{name}.csv").write_text("".join(["frame,position_x,position_y,beam\n", *lines]))
-        return CliRunner().invoke(app, ["ingest", "node.toml", str(path), *options], catch_exceptions=False).output
+        result = CliRunner().invoke(app, ["ingest", "node.toml", str(path), *options], catch_exceptions=False)
+        assert result.exit_code == (0 if result.output.startswith("Stored") else 2)
+        return result.output
 
     monkeypatch.setattr(ingest, "load_node_config", lambda _: config)
     with NodeProcess(config) if is_running else nullcontext():

@@ -11,8 +11,8 @@ def test_values_that_are_discarded_with_a_nan_get_a_note(tmp_path, caplog):
     for array in arrays.values():
         array[0] = array[2:4, 0] = np.nan
     np.savez(path := tmp_path / "samples.npz", **arrays)
-    read_sample_files(CONFIG, [path])
+    (file,) = read_sample_files(CONFIG, [path])
     assert caplog.messages == [
-        f"note: {path}: {name} counts as missing in 2 rows, from row 2, because a part of it is NaN or empty"
-        for name in ("position", "beam")
+        f"note: {path}: position counts as missing in 2 rows, from row 2, because a part of it is NaN or empty"
     ]
+    np.testing.assert_array_equal(np.isnan(file.batch.labels["beam"]), np.isnan(arrays["beam"]))

@@ -154,7 +154,7 @@ def test_any_sample_body_is_a_valid_batch_or_an_input_error(edits):
     [
         ([3, -1], [[0, 0, 0, 1], [np.nan] * 4]),
         ([[1.0], [np.nan]], [[0, 1, 0, 0], [np.nan] * 4]),
-        ([[1e-9, 4e-9, 2e-9, 0], [np.nan, 1, 1, 1]], [[0.25, 1, 0.5, 0], [np.nan] * 4]),
+        ([[1e-9, 4e-9, 2e-9, 0], [np.nan, 1, 1, 1]], [[0.25, 1, 0.5, 0], [np.nan, 1, 1, 1]]),
     ],
 )
 def test_beam_labels_are_indices_or_powers(labels, expected):

@@ -7,8 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from sheafmesh.migrations.database import open_store
+from sheafmesh.runtime.samples.batches import validate_samples
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import SampleConflictError
+from sheafmesh.storage.sources import Source
 from sheafmesh.storage.types import SampleSelection
 from tests.storage.old_formats import (
     convert_to_version_3,
@@ -86,3 +88,15 @@ def test_deleted_rows_are_recognised_after_insertions_in_two_tasks(tmp_path, has
     with open_store(config) as store:
         samples = validate_repeated_samples(config, {name: array[:3] for name, array in arrays.items()})
         assert [store.add_samples(*samples).previously_deleted_count for _ in range(2)] == [3, 3]
+
+
+@id_modes
+def test_deleting_and_ingesting_again_converts_labels_of_unknown_classes(tmp_path, has_ids):
+    config = create_store(tmp_path, has_ids, NEW_CLASSES, NEW_CLASSES)
+    arrays = {name: array[3:] for name, array in create_file(has_ids).items()}
+    with open_store(config) as store:
+        store.delete_samples(SampleSelection(ids=store.load_sample_ids()[:12]))
+        keys, batch = validate_samples(config, arrays, None if has_ids else Source("first", True, equal_rows="store"))
+        store.add_samples(keys, batch, restores_deleted=has_ids)
+        assert list_class_names(store, NEW_CLASSES) == CLASSES * 9
+        assert {len(sample.labels["kind"]) for sample in store.list_samples(SampleSelection())} == {4}

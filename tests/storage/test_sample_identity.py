@@ -3,12 +3,13 @@
 import numpy as np
 import pytest
 
+from sheafmesh.runtime.samples.batches import validate_samples
 from sheafmesh.storage.errors import SampleConflictError
 from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.storage.sources import Source
 from sheafmesh.storage.types import SampleBatch, SampleSelection
 from tests.data.support import build_batch
-from tests.support import create_samples
+from tests.support import CONFIG, create_samples
 
 GIVEN_IDS, FULL_BATCH = create_samples(6)
 
@@ -91,3 +92,12 @@ def test_row_without_a_label_does_not_convert_an_index_of_an_earlier_codebook():
     store.add_samples(GIVEN_IDS, batch)
     store.add_samples(GIVEN_IDS, SampleBatch(batch.inputs, {"beam": np.full((6, 8), np.nan, np.float32)}))
     np.testing.assert_array_equal(store.load_samples().labels["beam"], batch.labels["beam"])
+
+
+def test_deleted_ids_do_not_return_in_another_precision():
+    store, positions = MemoryStore(), np.random.default_rng(0).random((50, 2))
+    arrays = {"id": np.arange(50), "position": positions, "beam": np.arange(50) % 4}
+    store.add_samples(*validate_samples(CONFIG, arrays))
+    store.delete_samples(SampleSelection())
+    receipt = store.add_samples(*validate_samples(CONFIG, arrays | {"position": positions.astype(np.float32)}))
+    assert (receipt.sample_count, receipt.previously_deleted_count) == (0, 50)

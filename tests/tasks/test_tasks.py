@@ -8,6 +8,7 @@ from sheafmesh.model.fusion import BIAS_FEATURE
 from sheafmesh.model.heads import calibrate_head, fit_task_head, predict_without_block
 from sheafmesh.model.objective import compute_head_loss, prepare_targets
 from sheafmesh.node.definition import compute_encoder_digests
+from sheafmesh.runtime.samples.normalized_powers import convert_beam_labels
 from sheafmesh.tasks import create_task, get_tasks
 from sheafmesh.tasks.beam.task import TARGET_WIDTH_BEAMS
 from tests.support import CONFIG
@@ -90,10 +91,10 @@ def test_bad_definition_names_the_field_and_the_value(factory, arguments, expect
 def test_beam_powers_in_any_unit_give_the_same_label(power_unit, row):
     task = build_task("beam", beam_count=4, power_unit=power_unit)
 
-    labels = task.convert_labels(np.array([row, [1, NAN, 1, 1]]))
+    labels = task.convert_labels(np.array([row, [NAN] * 4]))
 
     np.testing.assert_allclose(labels, [[0.1, 1, 0.01, 0], [NAN] * 4], rtol=1e-5)
-    np.testing.assert_array_equal(task.convert_labels(labels), labels)
+    np.testing.assert_array_equal(convert_beam_labels("beam", task, labels, np.ones(2, np.bool_)), labels)
 
 
 @pytest.mark.parametrize(

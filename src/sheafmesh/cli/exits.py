@@ -16,13 +16,15 @@ def exit_with_error(error: Exception | str, exit_status: int = EXIT_FAILURE) -> 
     sys.exit(exit_status)
 
 
-def get_exit_status(error: Exception) -> int:
+def get_exit_status(error: Exception, is_conflict_bad_input: bool = False) -> int:
     """Return the status for a failure of a node or a store. A request that a node refused is bad input."""
     from sheafmesh.runtime.client import NodeRequestError
-    from sheafmesh.storage.errors import UnknownSampleError
+    from sheafmesh.storage.errors import AmbiguousSampleError, SampleConflictError, UnknownSampleError
 
-    is_refused = isinstance(error, NodeRequestError) and error.status in (400, 404, 421)
-    return EXIT_BAD_INPUT if is_refused or isinstance(error, UnknownSampleError) else EXIT_FAILURE
+    statuses = (400, 404, 409, 421) if is_conflict_bad_input else (400, 404, 421)
+    is_refused = isinstance(error, NodeRequestError) and error.status in statuses
+    is_refused |= isinstance(error, AmbiguousSampleError | SampleConflictError | UnknownSampleError)
+    return EXIT_BAD_INPUT if is_refused else EXIT_FAILURE
 
 
 @contextmanager

@@ -73,7 +73,7 @@ def run_ingest_command(
                 totals.update(node.add_samples(keys, batch, restore_deleted))
     except (NodeRequestError, StorageError) as error:
         stored = f" ({totals['added_count']} samples of the files before it are stored)" * bool(totals["added_count"])
-        exit_with_error(f"{prefix}{error}{stored}", get_exit_status(error))
+        exit_with_error(f"{prefix}{error}{stored}", get_exit_status(error, is_conflict_bad_input=True))
     print(f"Stored {totals['added_count']} samples in {node.location}; {totals['duplicate_count']} were already there.")
     for key, note in _NOTES.items():
         if totals[key]:

@@ -126,6 +126,7 @@ def relabel_samples(
     from sheafmesh.runtime.ingestion import open_node
     from sheafmesh.runtime.samples.batches import validate_labels
     from sheafmesh.runtime.samples.files import ArraySpecification, read_array_files
+    from sheafmesh.runtime.samples.normalized_powers import mark_normalized_labels
 
     config = load_node_config(config_path)
     has_selection = any(value is not None for value in (ids or None, since, until))
@@ -143,7 +144,7 @@ def relabel_samples(
             if path is not None and path.suffix.lower() != ".npz" and len(label_arrays) > 1:
                 _check_labels_present(label_arrays)
         with open_node(config, url) as node:
-            changed_count = node.relabel_samples(sample_ids, label_arrays)
+            changed_count = node.relabel_samples(sample_ids, mark_normalized_labels(config, label_arrays))
     print(f"Changed the labels of {changed_count} of {len(sample_ids)} samples in {node.location}.")
 
 

@@ -160,10 +160,11 @@ class NodeClient:
         return self._post_samples(_convert_arrays(arrays), row_source, restore_deleted)
 
     def add_samples(self, sample_ids: SampleKeys, batch: SampleBatch, restore_deleted: bool = False) -> dict[str, int]:
-        """Like `ingest`, for the arrays of `batch`."""
+        """Like `ingest`, for a validated `batch`."""
+        arrays = get_batch_arrays(batch, self.config)
         if isinstance(sample_ids, Source):
-            return self._post_samples(_convert_arrays(get_batch_arrays(batch)), sample_ids, restore_deleted)
-        return self.ingest({"id": sample_ids, **get_batch_arrays(batch)}, restore_deleted)
+            return self._post_samples(_convert_arrays(arrays), sample_ids, restore_deleted)
+        return self.ingest({"id": sample_ids, **arrays}, restore_deleted)
 
     def relabel_samples(self, sample_ids: Sequence[str], labels: Mapping[str, ArrayLike]) -> int:
         """Replace the labels of the tasks in `labels`, and return the number of samples that changed."""

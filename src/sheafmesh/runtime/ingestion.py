@@ -16,7 +16,7 @@ import numpy as np
 from sheafmesh.config import InputError, NodeConfig, prefix_input_errors
 from sheafmesh.migrations.database import open_store
 from sheafmesh.runtime.client import NodeClient, create_client
-from sheafmesh.runtime.samples.batches import summarize_receipt, validate_samples
+from sheafmesh.runtime.samples.batches import summarize_receipt, validate_labels, validate_samples
 from sheafmesh.runtime.samples.files import ArraySpecification, read_array_files
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import DatabaseGrowthError, DirectoryLockedError, StorageError
@@ -123,7 +123,8 @@ class StoppedNode:
         return deleted_count
 
     def relabel_samples(self, sample_ids: Sequence[str], labels: Mapping[str, FloatArray]) -> int:
-        """Replace validated labels, and return the number of samples that changed."""
+        """Replace the labels of the tasks in `labels`, and return the number of samples that changed."""
+        _, labels = validate_labels(self._config, {"id": np.array(sample_ids, dtype=str), **labels})
         _run_steps(self._create_erasure().poll_readers)
         changed_count = self._store.relabel_samples(sample_ids, labels, self._config.settings.storage)
         try:

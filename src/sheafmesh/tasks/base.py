@@ -72,6 +72,7 @@ class Task(ABC):
         """Return (rows, label_size) labels to store. Raise a `ValueError` that names the first invalid row.
 
         A row's result must not depend on the other rows, and converting stored labels must not change them.
+        Only a beam task in dB is exempt from the latter, since `normalized_powers.py` marks its stored labels.
         """
         return convert_to_matrix(array, self.label_size).astype(np.float32)
 

@@ -52,7 +52,8 @@ class ClassificationTask(Task):
         if array.shape[1:] != (self.output_size,):
             return convert_indices(array, self.output_size, "class")
         probabilities = convert_to_matrix(array, self.output_size)
-        probabilities[np.isnan(probabilities).any(axis=1)] = np.nan
+        is_labelled = ~np.isnan(probabilities).all(axis=1)
+        probabilities[is_labelled] = np.nan_to_num(probabilities[is_labelled])  # The others must then sum to 1.
         check_values(probabilities, probabilities < 0, "a probability of at least 0")
         sums = probabilities.sum(axis=1)
         check_values(sums, np.abs(sums - 1) > PROBABILITY_SUM_TOLERANCE, "class probabilities with a sum of 1")

@@ -17,6 +17,12 @@ from sheafmesh.runtime.errors import SizeLimitError
 from sheafmesh.runtime.samples.archives import VALUES_SUFFIX, read_npz, unpack_arrays, write_npz
 from sheafmesh.runtime.samples.arrays import convert_readings, pad_missing_rows
 from sheafmesh.runtime.samples.class_order import apply_class_order, write_class_order
+from sheafmesh.runtime.samples.normalized_powers import (
+    NORMALIZED_SUFFIX,
+    convert_beam_labels,
+    list_beam_tasks,
+    mark_normalized_labels,
+)
 from sheafmesh.storage.dtypes import narrow_readings
 from sheafmesh.storage.fingerprints import get_class_names
 from sheafmesh.storage.ragged import get_lengths, is_ragged
@@ -24,6 +30,7 @@ from sheafmesh.storage.sources import SampleKeys, Source
 from sheafmesh.storage.store import SampleReceipt
 from sheafmesh.storage.types import ClassList, FloatArray, SampleBatch, SampleSelection, SampleSummary
 from sheafmesh.tasks import Task, get_tasks
+from sheafmesh.tasks.beam.task import BeamTask
 from sheafmesh.tasks.classification import ClassificationTask
 
 MAX_BODY_BYTES = 16 * 2**20
@@ -36,9 +43,9 @@ _ISO_TIME = re.compile(
 )
 
 
-def get_batch_arrays(batch: SampleBatch) -> dict[str, NDArray[Any]]:
-    """Return the arrays from which `convert_samples` gives `batch`."""
-    return {**batch.inputs, **batch.labels}
+def get_batch_arrays(batch: SampleBatch, config: NodeConfig | None = None) -> dict[str, NDArray[Any]]:
+    """Return the arrays from which `convert_samples` gives `batch`. Without `config`, labels are in the node's unit."""
+    return {**batch.inputs, **(mark_normalized_labels(config, batch.labels) if config else batch.labels)}
 
 
 def encode_samples(sample_ids: Sequence[str], batch: SampleBatch) -> bytes:
@@ -58,7 +65,8 @@ def encode_export(
     row_count, (name, task) = len(sample_ids), next(iter(get_tasks(config).items()))
     inputs = batch.inputs or {config.sensors[0]: np.full(row_count, np.nan, np.float32)}
     labels = batch.labels or {name: np.full((row_count, task.label_size), np.nan, np.float32)}
-    buffer = io.BytesIO(encode_samples(sample_ids, SampleBatch(inputs, labels)))
+    arrays = {**inputs, **mark_normalized_labels(config, labels, only_decibels=True)}
+    write_npz(buffer := io.BytesIO(), {"id": np.array(sample_ids, dtype=str), **arrays})
     class_names = dict(get_class_names(config))
     for name, rows in labels.items():
         if len(class_names.get(name, ())) not in (0, size := rows.shape[1]):  # Unknown classes get an empty name.
@@ -201,8 +209,9 @@ def _check_arrays(config: NodeConfig, arrays: Mapping[str, NDArray[Any]]) -> Non
     """Check the names and the row counts."""
     known_names = ("id", *config.sensors, *config.tasks)
     row_count = next((len(arrays[name]) for name in known_names if name in arrays and arrays[name].ndim), 0)
+    marker_names = [name + NORMALIZED_SUFFIX for name in list_beam_tasks(config)]
     for name, array in arrays.items():
-        if name not in known_names:
+        if name not in known_names and name not in marker_names:
             raise InputError(f"array {name!r:.80} is not one of this node's: {', '.join(known_names)}")
         if array.shape[:1] != (row_count,):
             raise InputError(f"{name}: shape {array.shape}, expected {row_count} rows")
@@ -212,7 +221,9 @@ def _check_arrays(config: NodeConfig, arrays: Mapping[str, NDArray[Any]]) -> Non
 
 def _convert_label_arrays(config: NodeConfig, arrays: Mapping[str, NDArray[Any]]) -> dict[str, FloatArray]:
     labels = {
-        name: _convert_labels(name, task, arrays[name]) for name, task in get_tasks(config).items() if name in arrays
+        name: _convert_labels(name, task, arrays[name], arrays.get(name + NORMALIZED_SUFFIX))
+        for name, task in get_tasks(config).items()
+        if name in arrays
     }
     if not labels:
         raise InputError(f"at least one label array is required: {', '.join(config.tasks)}")
@@ -240,7 +251,7 @@ def _convert_ids(array: NDArray[Any]) -> list[str]:
     return sample_ids
 
 
-def _convert_labels(name: str, task: Task, array: NDArray[Any]) -> FloatArray:
+def _convert_labels(name: str, task: Task, array: NDArray[Any], marker: NDArray[Any] | None) -> FloatArray:
     is_boolean = is_ragged(array) and all(row.dtype == bool and row.shape in ((0,), (1,)) for row in array)
     array = pad_missing_rows(name, array)
     if is_boolean:
@@ -248,6 +259,8 @@ def _convert_labels(name: str, task: Task, array: NDArray[Any]) -> FloatArray:
         if isinstance(task, ClassificationTask) and task.classes:  # A number would be an index, and not a name.
             array = np.where(np.isnan(array), "", (array == 1).astype(str))
     try:
+        if isinstance(task, BeamTask):
+            return convert_beam_labels(name, task, array, marker)
         labels = np.asarray(task.convert_labels(array), np.float32)
     except ValueError as error:
         raise InputError(f"{name}: {error}") from error

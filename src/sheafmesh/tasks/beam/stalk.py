@@ -131,8 +131,8 @@ class BeamStalk:
 
 @lru_cache(maxsize=4)
 def _compute_statistics(data: bytes, beam_count: int) -> _Statistics:
-    """Take the bytes of float32 labels, which stay the same over most rounds."""
-    powers = np.frombuffer(data, np.float32).reshape(-1, beam_count).astype(np.float64).clip(min=0)
+    """Take the bytes of float32 labels, which stay the same over most rounds. An unmeasured beam has no power."""
+    powers = np.fmax(np.frombuffer(data, np.float32).reshape(-1, beam_count).astype(np.float64), 0)
     is_measured = np.count_nonzero(powers, axis=1) > beam_count // 2
     order = np.arange(beam_count)
     if is_measured.any():

@@ -34,6 +34,8 @@ CHANGE_MODEL = ChangeModel(variance=1.2, effective_output_count=1.0)
 class BeamTask(Task):
     """Labels are linear powers with a row maximum of 1. An index is stored as a power of 1 on that beam alone.
 
+    NaN marks a beam that was not measured. journal/partial-sweeps.md compares the ways to train on such rows.
+
     `beam_count` 0 stands for the node's own. With `power_unit` "sign", a row with no positive value is in dB.
     "auto" also refuses positive rows that may be in either unit.
     """
@@ -56,11 +58,9 @@ class BeamTask(Task):
             return convert_indices(array, self.beam_count, "beam")
         with np.errstate(over="ignore"):  # Rounding first makes a label, and its sample's id, independent of the dtype.
             values = convert_to_matrix(array, self.beam_count, allow_infinite=True).astype(np.float32)
-        values[np.isnan(values).any(axis=1)] = np.nan
         check_values(values, values == np.inf, "a finite power; NaN marks missing data")
-        maxima = values.max(axis=1, keepdims=True)
-        minima = values.min(axis=1, keepdims=True)
-        is_decibel = (self.power_unit == "db") & ~((maxima == 1) & (minima >= 0))  # Stored labels stay as they are.
+        minima, maxima = (extremes[:, None] for extremes in _compute_extremes(values))
+        is_decibel = np.full(maxima.shape, self.power_unit == "db")
         if self.power_unit in ("auto", "sign"):
             is_decibel = (maxima <= 0) & (minima < 0)
         if self.power_unit == "auto":
@@ -69,27 +69,18 @@ class BeamTask(Task):
         expected = 'linear powers of at least 0; for powers in dB, set the task\'s argument power_unit = "db"'
         check_values(values, ~is_decibel & (values < 0), expected)
         check_values(maxima, maxima == np.where(is_decibel, -np.inf, 0), "a positive power on at least one beam")
-        with np.errstate(divide="ignore", invalid="ignore"):
+        with np.errstate(divide="ignore", invalid="ignore", over="ignore"):
             return np.asarray(np.where(is_decibel, 10 ** ((values - maxima) / 10), values / maxima), np.float32)
-
-    def convert_misread_labels(self, array: NDArray[Any]) -> FloatArray | None:
-        """Return the labels that positive powers in dB had without `power_unit`, or None if `array` has none."""
-        if self.power_unit != "db" or array.shape[1:] != (self.beam_count,):
-            return None
-        values = convert_to_matrix(array, self.beam_count, allow_infinite=True)
-        is_positive = (values.min(axis=1) >= 0) & (values.max(axis=1) > 1)
-        if not is_positive.any():
-            return None
-        return replace(self, power_unit="linear").convert_labels(np.where(is_positive[:, None], values, np.nan))
 
     def compute_targets(self, labels: FloatArray) -> FloatArray:
         """Raise the powers to `choose_exponent`: real adjacent beams differ too little for a squared error.
 
-        A row with one power on all beams, as in an outage, names no best beam and has no target.
+        An unmeasured beam has the target 0. A row with one power on all measured beams, as in an outage, names no best
+        beam and has no target.
         """
-        is_flat = _find_flat_rows(labels)
+        is_flat, labels = _find_flat_rows(labels), np.nan_to_num(labels)
         exponent = choose_exponent(labels[~is_flat])
-        labels = np.where(is_flat[:, None], np.nan, labels) if is_flat.any() else labels
+        labels[is_flat] = np.nan
         return labels if exponent == 1 else _normalize_powers(labels, exponent) ** np.float32(exponent)
 
     def get_feature_scales(self, embedding_size: int) -> FloatArray:
@@ -99,29 +90,34 @@ class BeamTask(Task):
         """Shift old powers along the beam axis after a rotation, and then remove any other change."""
         if not self.drift_correction:
             return CorrectedLabels(history.labels)
+        stored, history = history.labels, history._replace(labels=np.nan_to_num(history.labels))
         change_points = list_change_points(history.features, history.labels)
         aligned, rotation_probability = align_beam_powers(history.features, history.labels, change_points, prior)
         if aligned is not history.labels and is_refuted(history, aligned):
             aligned, rotation_probability = history.labels, 0.0
         corrected = remove_residual_change(CHANGE_MODEL, history._replace(labels=aligned), change_points)
+        corrected = stored if corrected is history.labels else corrected
         return CorrectedLabels(corrected, aligned is not history.labels, rotation_probability)
 
     def create_label_stalk(self) -> BeamStalk:
         return BeamStalk()
 
     def compute_metrics(self, predictions: FloatArray, labels: FloatArray) -> Metrics:
-        """The score is the percentage of picks within 1 dB of the best beam. Power loss needs measured powers."""
+        """The score is the percentage of picks within 1 dB of the best beam. Power loss needs measured powers.
+
+        In a partial sweep, the best beam is the best measured one, and an unmeasured pick is a miss of unknown loss.
+        """
         if (is_flat := _find_flat_rows(labels)).all():
             return {}
         predictions, labels = predictions[~is_flat], labels[~is_flat]
         picks = np.argsort(-predictions, axis=1, kind="stable")[:, :3]
-        power_ratios = np.take_along_axis(labels, picks, axis=1) / labels.max(axis=1, keepdims=True).clip(min=1e-30)
+        power_ratios = np.take_along_axis(labels, picks, axis=1) / np.nanmax(labels, 1, keepdims=True).clip(min=1e-30)
         metrics = {
             SCORE_METRIC: 100 * float(np.mean(power_ratios[:, 0] >= ONE_DECIBEL_POWER_RATIO)),
             "top_1": 100 * float(np.mean(power_ratios[:, 0] == 1)),
-            "top_3": 100 * float(np.mean(power_ratios.max(axis=1) == 1)),
+            "top_3": 100 * float(np.mean((power_ratios == 1).any(axis=1))),
         }
-        has_powers = np.count_nonzero(labels, axis=1) > 1
+        has_powers = (np.count_nonzero(np.nan_to_num(labels), axis=1) > 1) & ~np.isnan(power_ratios[:, 0])
         if has_powers.any():
             losses_db = -10 * np.log10(power_ratios[has_powers, 0].clip(min=MIN_POWER_RATIO))
             metrics["power_loss_db"] = float(losses_db.mean()) + 0.0  # The sum turns -0.0 into 0.0.
@@ -133,16 +129,22 @@ class BeamTask(Task):
 
 def _find_ambiguous_rows(powers: FloatArray) -> NDArray[np.bool_]:
     """Return which positive rows may be in dB. All have one unit, so there are none if the typical row is linear."""
-    maxima, (low, high) = powers.max(axis=1), DECIBEL_MAXIMUM_RANGE
-    is_positive = (powers.min(axis=1) >= 0) & ~_find_flat_rows(powers) & (maxima != 1)  # 1 is that of stored labels.
+    (minima, maxima), (low, high) = _compute_extremes(powers), DECIBEL_MAXIMUM_RANGE
+    is_positive = (minima >= 0) & (minima != maxima) & (maxima != 1)  # 1 is that of stored labels.
     if not is_positive.any() or not 1 < np.median(maxima[is_positive]) <= high:
         return np.zeros(len(powers), np.bool_)
-    is_wide = np.mean(powers > DECIBEL_MEDIAN_FRACTION * maxima[:, None], axis=1) > 0.5
+    is_wide = 2 * np.sum(powers > DECIBEL_MEDIAN_FRACTION * maxima[:, None], axis=1) > np.sum(~np.isnan(powers), axis=1)
     return np.asarray(is_positive & is_wide & (low <= maxima) & (maxima <= high))
 
 
+def _compute_extremes(powers: FloatArray) -> tuple[FloatArray, FloatArray]:
+    """Return each row's minimum and maximum over its measured beams, or NaN if it has none."""
+    return np.fmin.reduce(powers, axis=1), np.fmax.reduce(powers, axis=1)
+
+
 def _find_flat_rows(labels: FloatArray) -> NDArray[np.bool_]:
-    return np.asarray(labels.min(axis=1) == labels.max(axis=1))
+    minima, maxima = _compute_extremes(labels)
+    return np.asarray(~(minima < maxima))
 
 
 def choose_exponent(labels: FloatArray) -> float:

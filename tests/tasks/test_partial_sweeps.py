@@ -1,0 +1,90 @@
+"""Beam labels with the powers of only some beams are stored, train and are scored."""
+
+import numpy as np
+import pytest
+
+from sheafmesh.model.validation import ScoredRows, estimate_score
+from sheafmesh.node.live_score import compute_steps, estimate_recent_score
+from sheafmesh.runtime.samples.batches import summarize_receipt, validate_samples
+from sheafmesh.storage.memory import MemoryStore
+from sheafmesh.tasks.base import LabelHistory
+from sheafmesh.tasks.beam.task import BeamTask
+from sheafmesh.tasks.classification import ClassificationTask
+from sheafmesh.tasks.drift.reports import RotationPrior
+from tests.storage.old_formats import validate_repeated_samples
+from tests.support import CONFIG
+
+NAN = np.nan
+TASK = BeamTask(beam_count=32)
+
+
+def create_sweeps(row_count, measured_count, seed=0):
+    """Return positions, and the powers in dBm of their `measured_count` strongest beams."""
+    positions = np.random.default_rng(seed).uniform((-1, 0.5), (1, 1), (row_count, 2))
+    powers = -60 - 3 * np.abs(np.arange(32) - np.arctan2(positions[:, 1:], positions[:, :1]) / np.pi * 32)
+    return positions, np.where(np.argsort(np.argsort(-powers)) < measured_count, powers, NAN)
+
+
+@pytest.mark.parametrize(
+    ("power_unit", "row"),
+    [("auto", [-70, -60, NAN, -np.inf]), ("db", [20, 30, NAN, -np.inf]), ("linear", [2, 20, NAN, 0])],
+)
+def test_measured_powers_are_kept(power_unit, row):
+    labels = BeamTask(beam_count=4, power_unit=power_unit).convert_labels(np.array([row, [NAN] * 4]))
+    np.testing.assert_allclose(labels, [[0.1, 1, NAN, 0], [NAN] * 4], rtol=1e-5)
+
+
+@pytest.mark.parametrize(("row", "message"), [([20, 30, NAN, NAN], "power_unit"), ([-1, 1, NAN, NAN], "got -1")])
+def test_unit_checks_apply_to_the_measured_powers(row, message):
+    with pytest.raises(ValueError, match=message):
+        BeamTask(beam_count=4).convert_labels(np.array([row]))
+
+
+def test_row_without_two_different_powers_is_stored_but_has_no_target():
+    arrays = {
+        "position": np.eye(3, 2),
+        "beam": np.array([[-60, NAN, NAN, NAN], [-60, -60, NAN, NAN], [-6, -9, NAN, 0]]),
+    }
+    keys, batch = validate_samples(CONFIG, arrays)
+    assert summarize_receipt(CONFIG, batch, (store := MemoryStore()).add_samples(keys, batch))["added_count"] == 3
+    np.testing.assert_array_equal(np.isnan(labels := store.load_samples().labels["beam"]), np.isnan(arrays["beam"]))
+    assert np.isnan(BeamTask(beam_count=4).compute_targets(labels)).sum(axis=1).tolist() == [4, 4, 0]
+
+
+@pytest.mark.parametrize("ids", [{}, {"id": np.arange(2)}], ids=["no ids", "given ids"])
+def test_file_adds_the_sweeps_that_an_earlier_release_discarded(ids):
+    arrays, store = {"position": np.eye(2), "beam": np.array([[1, 0.5, NAN, 0], [1, 0.5, 0, 0]]), **ids}, MemoryStore()
+    store.add_samples(*validate_samples(CONFIG, arrays | {"beam": np.array([[NAN] * 4, arrays["beam"][1]])}))
+    assert store.add_samples(*validate_repeated_samples(CONFIG, arrays)).extended_count == 1
+    np.testing.assert_array_equal(store.load_samples().labels["beam"], arrays["beam"])
+
+
+def test_unmeasured_pick_is_a_miss_without_a_power_loss():
+    labels = np.array([[1, 0.1, NAN, NAN]] * 4, np.float32)
+    metrics = BeamTask(beam_count=4).compute_metrics(np.eye(4, dtype=np.float32)[[0, 0, 1, 2]], labels)
+    assert metrics == pytest.approx({"score": 50, "top_1": 50, "top_3": 100, "power_loss_db": 10 / 3})
+
+
+def test_held_out_and_live_scores_equal_those_of_full_sweeps():
+    partial, full = (TASK.convert_labels(create_sweeps(200, count)[1]) for count in (4, 32))
+    predictions, numbers = np.where(np.arange(200)[:, None] % 4, full, full[:, ::-1]), np.arange(200)
+    expected = TASK.compute_metrics(predictions, full)["score"]
+    held_out_score = estimate_score(TASK, ScoredRows(numbers, predictions, partial, numbers >= 0, 1))
+    live_score = estimate_recent_score(TASK, predictions, partial, compute_steps(partial, partial))
+    assert held_out_score.metrics["score"] == live_score.metrics["score"] == expected < 80
+
+
+def test_drift_correction_and_label_statistics_take_partial_sweeps():
+    positions, powers = create_sweeps(200, 4)
+    labels = TASK.convert_labels(powers)
+    history = LabelHistory(np.c_[positions, np.ones(200)].astype(np.float32), labels, np.zeros(200, np.bool_))
+    assert TASK.correct_labels(history, RotationPrior()).labels is labels
+    for code in TASK.create_label_stalk().encode_labels(labels, None):
+        assert np.abs(code.centres[np.nanargmax(labels, axis=1)] - code.codes).max() < 1.5
+
+
+def test_omitted_class_probabilities_are_zero_or_refused():
+    task = ClassificationTask(class_count=3)
+    np.testing.assert_array_equal(task.convert_labels(np.array([[NAN, 1, NAN], [NAN] * 3])), [[0, 1, 0], [NAN] * 3])
+    with pytest.raises(ValueError, match=r"row 0: got 0\.6, expected class probabilities with a sum of 1"):
+        task.convert_labels(np.array([[NAN, 0.6, 0]]))

@@ -7,6 +7,10 @@
 - Found by: an independent model that tested upgrades
 - Tests: `tests/storage/test_power_unit_change.py`
 
+## Resolution
+
+Since 0.5.0, such a file is refused, and only a relabelling or a deletion replaces the labels ([sample keys](sample-keys.md)).
+
 ## How it showed
 
 A file with positive powers in dB had been read as linear, and 100 of its 300 samples were deleted. After the upgrade

@@ -337,3 +337,10 @@ The documents now describe the behaviour, which is intended.
 | --- | --- |
 | A task without labels keeps its last head (P88's exception). | It answers 503, as P28 says. A real node of each release showed that. |
 | A blend lasts at least 10 rounds (P31). | There is none if the encoders hardly moved. It ends once the new model is significantly better, or has far more evidence and does not seem worse. |
+
+## 0.5.0, awaiting review
+
+| old test | new test | why |
+| --- | --- | --- |
+| `test_beam_powers_in_any_unit_give_the_same_label`, `test_beam_labels_are_indices_or_powers`, `test_values_that_are_discarded_with_a_nan_get_a_note`: one NaN erases a beam row | The same tests, and `test_partial_sweeps.py` | Measured powers are kept. Stored labels in a dB fleet are sent with their marker. |
+| `test_ingest_under_db_converts_the_stored_labels_and_undoes_no_correction`, `test_files_from_before_and_after_an_inserted_class_add_nothing` | `test_power_unit_change.py`, `test_earlier_classes.py` | Only `relabel` replaces a label. The tests require that nothing changes, and that the changelog's step then converts every label. |

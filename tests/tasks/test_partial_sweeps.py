@@ -5,7 +5,7 @@ import pytest
 
 from sheafmesh.model.validation import ScoredRows, estimate_score
 from sheafmesh.node.live_score import compute_steps, estimate_recent_score
-from sheafmesh.runtime.samples.batches import summarize_receipt, validate_samples
+from sheafmesh.runtime.samples.batches import validate_samples
 from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.tasks.base import LabelHistory
 from sheafmesh.tasks.beam.task import BeamTask
@@ -46,7 +46,7 @@ def test_row_without_two_different_powers_is_stored_but_has_no_target():
         "beam": np.array([[-60, NAN, NAN, NAN], [-60, -60, NAN, NAN], [-6, -9, NAN, 0]]),
     }
     keys, batch = validate_samples(CONFIG, arrays)
-    assert summarize_receipt(CONFIG, batch, (store := MemoryStore()).add_samples(keys, batch))["added_count"] == 3
+    (store := MemoryStore()).add_samples(keys, batch)
     np.testing.assert_array_equal(np.isnan(labels := store.load_samples().labels["beam"]), np.isnan(arrays["beam"]))
     assert np.isnan(BeamTask(beam_count=4).compute_targets(labels)).sum(axis=1).tolist() == [4, 4, 0]
 

@@ -1,7 +1,7 @@
 """Distinguishes stored beam labels, which are linear with a maximum of 1, from powers in the task's `power_unit`.
 
-The boolean array `TASK:is_normalized` marks the rows of stored labels in an export or a request. It is an array, and not
-metadata, so that it survives a script that selects rows with NumPy.
+The boolean array `TASK:is_normalized` marks the rows of stored labels in an export or a request. It is an array, and
+not metadata, so that it survives a script that selects rows with NumPy.
 """
 
 from collections.abc import Mapping

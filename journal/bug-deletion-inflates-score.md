@@ -17,8 +17,8 @@ The blocks followed from the rows' indices, and nothing recorded which rows had 
 
 ## Fix
 
-A row can become held out only when it is new (`model/row_history.py`). The model stores 96 markers, from which a start
-finds the blocks again. The script gives 74 ± 19 before and after.
+A row can become held out only when it is new (now [as ranges of sequences](held-out-state.md)). Release 0.4.0 stored 96 markers, from which a start
+found the blocks again. The script gives 74 ± 19 before and after.
 `mesh_gain` is computed on the same rows; it was not measured again.
 
 ## Cost

@@ -5,7 +5,7 @@
 - Promises: P112
 - Scripts: none
 - Found by: the journal
-- Tests: `tests/model/test_upgraded_scores.py`
+- Tests: `tests/migrations/test_held_out.py::test_only_later_samples_are_scored_if_the_history_is_unknown`
 
 ## How it showed
 

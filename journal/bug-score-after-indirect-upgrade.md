@@ -1,11 +1,15 @@
 # `held_out_score` stays too high after an upgrade from 0.1.0 through a later release
 
-- State: given up: On a node that was upgraded from 0.1.0 to 0.2.0 or 0.3.0, `held_out_score` is too high while the encoders remember the samples of 0.1.0.
+- State: fixed
 - Rank: 3
 - Promises: P112
 - Scripts: none
 - Found by: the work on bug-score-after-first-release.md
-- Tests: `tests/model/test_upgraded_scores.py::test_rows_that_trained_before_an_earlier_upgrade_are_not_scored`
+- Tests: `tests/migrations/test_held_out.py::test_only_later_samples_are_scored_if_the_history_is_unknown`
+
+## Resolution
+
+Samples of unknown history count as trained. See [the held-out state](held-out-state.md). The rest describes 0.4.0.
 
 ## How it showed
 

@@ -1,11 +1,15 @@
 # A node that deleted samples under an earlier release reports a false score after the upgrade
 
-- State: given up: A node that deleted samples under 0.2.0 or 0.3.0 still scores and compares rollouts on some trained rows, which only its wider margin shows; give it a `validation_file`.
+- State: fixed
 - Rank: 2
 - Promises: P112, P141
 - Scripts: `upgrade_keeps_inflated_score`, `upgrade_after_deletion_drops_local_encoders`
 - Found by: an independent model that tested upgrades
-- Tests: `tests/model/test_upgraded_held_out_rows.py::test_only_rows_that_were_always_held_out_are_scored`, `tests/model/test_upgraded_deletions.py`
+- Tests: `tests/migrations/test_held_out.py::test_only_later_samples_are_scored_if_the_history_is_unknown`
+
+## Resolution
+
+Samples of unknown history count as trained. See [the held-out state](held-out-state.md). The rest describes 0.4.0.
 
 **How it showed.** After a deletion of 10 of 350 samples under 0.3.0, the upgraded node reported 100 ± 14 for a true 65. The same rows decide rollouts.
 

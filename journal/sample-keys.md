@@ -34,9 +34,4 @@ class, equal indices are different classes, and a correction was undone. Such a 
 
 ## Not built
 
-Training still finds its held-out rows by hash (`model/row_history.py`). `SampleBatch.sequences` has the arrival numbers,
-but the buffer does not keep them. Once it does, `is_held_out` can be stored as ranges of arrival numbers, and a
-migration can count rows of unknown history as trained. The tests of bug-upgrade-keeps-inflated-score must then accept
-that a node has no score until new rows arrive.
-
 A start still runs `PRAGMA integrity_check`, and an erasure scans every leaf page of `samples`.

@@ -10,6 +10,8 @@ from typer.testing import CliRunner
 
 from sheafmesh.cli import app
 from sheafmesh.config import TaskDefinition
+from sheafmesh.data.held_out import HELD_OUT_RECORD, HeldOutState
+from sheafmesh.data.loading import load_training_samples
 from sheafmesh.migrations.database import open_store, open_store_reader
 from sheafmesh.migrations.models import upgrade_checkpoint
 from sheafmesh.model.predictor import Predictor
@@ -40,6 +42,18 @@ def test_samples_and_model_are_unchanged(nodes, node_id, open_database):
     for sensor, expected_scores in expected["first_scores"].items():
         scores = Predictor(config).predict(model, "beam", {sensor: TEST_INPUTS[sensor][:4]})
         np.testing.assert_allclose(scores, expected_scores, atol=1e-4)
+
+
+def test_only_samples_that_never_trained_stay_held_out(nodes, release):
+    config, _ = nodes["roof"]
+    with open_store_reader(config) as reader:
+        checkpoint, batch = reader.load_checkpoint(), load_training_samples(config, reader)
+
+    state = HeldOutState.decode_record(upgrade_checkpoint(config, checkpoint, batch).records[HELD_OUT_RECORD])
+
+    expected_rows = [] if release == "0.1.0" else [11, 17, 26, 39, 58, 59, 87, 88, 89]
+    assert np.flatnonzero(state.find_rows(batch.sequences)).tolist() == expected_rows
+    assert state.next_sequence == batch.sequences[-1] + 1
 
 
 @pytest.mark.parametrize("node_id", ["roof", "pole"], ids=["given ids", "derived ids"])

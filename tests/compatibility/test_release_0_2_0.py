@@ -3,12 +3,14 @@
 import pytest
 
 from tests.compatibility.test_release_0_1_0 import (
+    test_only_samples_that_never_trained_stay_held_out,
     test_repeated_ingest_adds_nothing,
     test_samples_and_model_are_unchanged,
     test_upgraded_fleet_and_a_wiped_node_keep_their_accuracy,
 )
 
 __all__ = [
+    "test_only_samples_that_never_trained_stay_held_out",
     "test_repeated_ingest_adds_nothing",
     "test_samples_and_model_are_unchanged",
     "test_upgraded_fleet_and_a_wiped_node_keep_their_accuracy",

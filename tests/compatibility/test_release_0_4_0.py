@@ -3,6 +3,7 @@
 import pytest
 
 from tests.compatibility.test_release_0_1_0 import (
+    test_only_samples_that_never_trained_stay_held_out,
     test_repeated_ingest_adds_nothing,
     test_rows_with_a_new_task_are_the_samples_of_that_release,
     test_samples_and_model_are_unchanged,
@@ -10,6 +11,7 @@ from tests.compatibility.test_release_0_1_0 import (
 )
 
 __all__ = [
+    "test_only_samples_that_never_trained_stay_held_out",
     "test_repeated_ingest_adds_nothing",
     "test_rows_with_a_new_task_are_the_samples_of_that_release",
     "test_samples_and_model_are_unchanged",

@@ -7,9 +7,11 @@ import numpy as np
 import pytest
 
 from sheafmesh.config import EncoderDefinition
+from sheafmesh.data.buffer import SampleBuffer
 from sheafmesh.model import embeddings
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.state import TrainingPlan
+from sheafmesh.model.trainer import Trainer
 from sheafmesh.storage.types import SampleBatch
 from sheafmesh.testbed.samples import concatenate_batches
 from tests.model.support import build_config, create_encoders, create_trainer, run_rounds
@@ -67,11 +69,11 @@ def test_fixed_stops_get_their_usual_beams_and_no_score(rare_fraction, is_shuffl
 
 @pytest.mark.parametrize("is_restarted", [False, True])
 def test_deletion_holds_out_no_row_that_has_trained(is_restarted):
-    samples = create_scattered_samples(300)
+    samples = replace(create_scattered_samples(300), sequences=np.arange(300))
     trainer = create_trainer(CONFIG, samples)
     before = run_rounds(trainer, create_encoders(CONFIG), 2)[-1]
 
-    trainer = create_trainer(CONFIG, samples) if is_restarted else trainer
+    trainer = Trainer(CONFIG, 0, buffer=SampleBuffer(CONFIG, trainer.buffer.held_out)) if is_restarted else trainer
     trainer.add_samples(replace(samples.select_rows(slice(10, None)), is_replacement=True))
     after = trainer.train_round(before.model.encoders, before.model.private, None)
 

@@ -5,9 +5,11 @@ import pytest
 from msgspec.structs import replace
 
 from sheafmesh.config import EncoderDefinition, TaskDefinition
+from sheafmesh.data.buffer import SampleBuffer
+from sheafmesh.data.held_out import HeldOutState
 from sheafmesh.model.state import ModelState
 from sheafmesh.model.trainer import Trainer
-from sheafmesh.model.validation import TaskScore, compute_mean_margin, find_held_out_rows
+from sheafmesh.model.validation import TaskScore, compute_mean_margin
 from sheafmesh.runtime.evaluation import evaluate_model
 from sheafmesh.storage.types import SampleBatch
 from tests import support
@@ -24,23 +26,24 @@ FLEET = replace(
 CONFIG = replace(support.CONFIG, fleet=FLEET, sensors=("radar",), tasks=("kind",))
 
 
-def create_samples(row_count, seed, signal=2.5, repeat_count=1):
+def create_samples(row_count, seed, signal=2.5, repeat_count=1, has_sequences=False):
     """Return samples that an encoder can memorise. Each is repeated `repeat_count` times with a little noise."""
     rng = np.random.default_rng(seed)
     labels = np.eye(4, dtype=np.float32)[rng.integers(4, size=row_count // repeat_count)]
     readings = rng.normal(size=(len(labels), READING_SIZE))
     readings[:, :4] += signal * labels
     readings = readings.repeat(repeat_count, axis=0) + rng.normal(scale=0.02, size=(row_count, READING_SIZE))
-    return SampleBatch({"radar": readings.astype(np.float32)}, {"kind": labels.repeat(repeat_count, axis=0)})
+    inputs, sequences = {"radar": readings.astype(np.float32)}, np.arange(row_count) if has_sequences else None
+    return SampleBatch(inputs, {"kind": labels.repeat(repeat_count, axis=0)}, sequences=sequences)
 
 
 class Learner:
     def __init__(self, samples):
         self.encoders, self.model = create_encoders(CONFIG), ModelState({}, {})
-        self.restart_trainer(samples)
+        self.restart_trainer(samples, HeldOutState())
 
-    def restart_trainer(self, samples):
-        self.trainer = Trainer(CONFIG, 0)
+    def restart_trainer(self, samples, held_out=None):
+        self.trainer = Trainer(CONFIG, 0, buffer=SampleBuffer(CONFIG, held_out or self.trainer.buffer.held_out))
         self.trainer.add_samples(samples)
 
     def train_rounds(self, round_count):
@@ -56,7 +59,7 @@ class Learner:
 
 @pytest.mark.parametrize("signal", [0.0, 2.5])
 def test_score_of_a_bulk_load_predicts_new_data_also_after_a_restart(signal):
-    samples = create_samples(3000, 0, signal)
+    samples = create_samples(3000, 0, signal, has_sequences=True)
     learner = Learner(samples)
 
     before_restart = learner.train_rounds(40).held_out_score
@@ -126,16 +129,3 @@ def test_wrong_labels_cause_one_warning(caplog):
         learner.train_rounds(5)
 
     assert ["the kind score fell from" in record.getMessage() for record in caplog.records] == [True]
-
-
-def test_row_that_has_trained_is_never_held_out():
-    digests = np.random.default_rng(0).integers(2**63, size=5000, dtype=np.uint64)
-    has_trained = np.zeros(len(digests), bool)
-
-    for stop in range(0, 5000, 7):
-        start = max(stop - 2000, 0)
-        is_held_out = find_held_out_rows(digests[start:stop], start)
-
-        assert not (is_held_out & has_trained[start:stop]).any()
-        assert stop < 20 or 0.03 < is_held_out.mean() < 0.25
-        has_trained[start:stop] |= ~is_held_out

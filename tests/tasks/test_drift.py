@@ -8,7 +8,7 @@ from sheafmesh.config import TaskDefinition
 from sheafmesh.data import buffer as sample_buffer
 from sheafmesh.model import embeddings
 from sheafmesh.model.fitting import compute_task_features, create_initial_fusion
-from sheafmesh.model.head_trainer import ARRIVALS_KEY, MIN_GROUPED_ROW_COUNT
+from sheafmesh.model.head_trainer import ARRIVALS_KEY, MIN_GROUPED_ROW_COUNT, SEQUENCES_KEY
 from sheafmesh.model.heads import fit_task_head
 from sheafmesh.model.state import ModelState, TrainingPlan
 from sheafmesh.model.trainer import Trainer
@@ -467,6 +467,7 @@ def score_after_exchange(model, neighbor_site, label_count, arrival_round, seed,
         render_history((SITE, 100), (neighbor_site, label_count), seed=2),
     ]
     private = {**model.private, ARRIVALS_KEY: np.full(2, 100, np.float32)}
+    del private[SEQUENCES_KEY]  # Those of the fixture's samples.
     learners = [Learner(CONFIG, private, None, seed=0) for _ in batches]
     messages = [{}, {}]
 

@@ -12,6 +12,7 @@ from sheafmesh.config import VARIABLE_LENGTH, NodeConfig
 from sheafmesh.data import retention
 from sheafmesh.data.column import Column
 from sheafmesh.data.duplicates import Digests, estimate_cluster_count, find_copied_rows, rank_rows
+from sheafmesh.data.held_out import HeldOutState, Sequences
 from sheafmesh.data.reading_sets import ReadingSet
 from sheafmesh.data.scenes import Indices, find_first_rows, find_scenes
 from sheafmesh.data.sketches import DIGEST_SKETCH_SIZE, compute_row_digests, compute_sketches
@@ -34,6 +35,7 @@ class TrainingRows(NamedTuple):
     `scenes` is the index of the first row of each row's scene, and `repeat_ranks` are for `select_newest_rows`.
     `added_row_count` rows have been added so far, `replaced_row_count` of them before the latest replacement.
     `evicted_row_count` have been evicted since. `copy_counts` has the number of each row's copies that do not train.
+    `sequences` are those of the store. No encoder may train on a row that `is_held_out`.
     """
 
     samples: SampleBatch
@@ -46,6 +48,8 @@ class TrainingRows(NamedTuple):
     evicted_row_count: int
     copy_counts: Indices
     withdrawn_row_count: int
+    sequences: Sequences
+    is_held_out: NDArray[np.bool_]
 
 
 class _SensorIndex:
@@ -64,11 +68,12 @@ class SampleBuffer:
     """Holds the trainable samples that `retention.py` selects for `MAX_BUFFERED_ROWS` and `storage.buffer_limit_bytes`.
 
     Of each scene, `MAX_SCENE_ROWS` with its label frequencies train. `withdrawn_row_count` is the latest replacement's
-    `withdrawn_count`.
+    `withdrawn_count`. `held_out` follows `get_rows`, and must be as durable as the encoders that train on those.
     """
 
-    def __init__(self, config: NodeConfig) -> None:
-        self._config = config
+    def __init__(self, config: NodeConfig, held_out: HeldOutState | None = None) -> None:
+        self._config, self.held_out = config, held_out or HeldOutState()
+        self._sequences, self._next_sequence = Column((), np.int64), 0
         self.added_row_count = self.withdrawn_row_count = self._replaced_row_count = 0
         self._columns = {name: Column((task.label_size,)) for name, task in get_tasks(config).items()}
         for sensor, shape in zip(config.sensors, map(config.get_input_shape, config.sensors), strict=True):
@@ -94,8 +99,14 @@ class SampleBuffer:
         return self._rows
 
     def add_samples(self, batch: SampleBatch) -> None:
-        """Append the trainable rows of `batch`. Raise `ValueError` for a wrong shape."""
-        _, samples = retention.select_trainable_samples(self._config, batch)
+        """Append the trainable rows of `batch`. Raise `ValueError` for a wrong shape.
+
+        A batch without `sequences` continues the numbering, which a replacement starts at 0.
+        """
+        rows, samples = retention.select_trainable_samples(self._config, batch)
+        first_sequence = 0 if batch.is_replacement else self._next_sequence
+        sequences = first_sequence + np.arange(len(batch)) if batch.sequences is None else batch.sequences
+        self._next_sequence = int(sequences.max(initial=first_sequence - 1)) + 1
         if batch.is_replacement:
             self.withdrawn_row_count, self._rows = batch.withdrawn_count, None
             self._replaced_row_count = self.added_row_count
@@ -103,7 +114,9 @@ class SampleBuffer:
         for start in range(0, len(samples), 2 * MAX_BUFFERED_ROWS):
             if len(self._reading_digests.values) >= 2 * MAX_BUFFERED_ROWS:
                 self._evict_rows()
-            self._append_rows(samples.select_rows(slice(start, start + 2 * MAX_BUFFERED_ROWS)))
+            chunk = slice(start, start + 2 * MAX_BUFFERED_ROWS)
+            self._append_rows(samples.select_rows(chunk))
+            self._sequences.append_rows(sequences[rows[chunk]])
 
     def count_distinct_samples(self, sensor: str) -> int:
         """Return the number of labelled readings of `sensor`, in which all repeats of a scene count once."""
@@ -150,7 +163,7 @@ class SampleBuffer:
         self.added_row_count, self._rows = self.added_row_count + len(batch), None
 
     def _keep_rows(self, rows: Indices) -> None:
-        columns = [self._reading_digests, self._label_digests, self._occurrences, self._label_sketches]
+        columns = [self._reading_digests, self._label_digests, self._occurrences, self._label_sketches, self._sequences]
         for index in self._indexes.values():
             index.uncounted_row_count += int(np.delete(index.find_present_rows(), rows).sum())
             columns += [index.sketches, index.digests]
@@ -214,6 +227,8 @@ class SampleBuffer:
         counts = self.added_row_count, self._replaced_row_count
         sketches = sketches if len(kept) == len(ranks) else [values[kept] for values in sketches]
         copy_counts = np.bincount(find_first_rows(self._reading_digests.values)[is_copy], minlength=len(keys))[kept]
+        sequences, evicted_row_count = self._sequences.values[kept], counts[0] - counts[1] - len(keys)
+        self.held_out = self.held_out.update_rows(sequences, keys[kept], evicted_row_count)
         return TrainingRows(
             samples,
             keys[kept],
@@ -221,7 +236,9 @@ class SampleBuffer:
             ranks[kept],
             sketches,
             *counts,
-            counts[0] - counts[1] - len(keys),
+            evicted_row_count,
             copy_counts,
             self.withdrawn_row_count,
+            sequences,
+            self.held_out.find_rows(sequences),
         )

@@ -190,3 +190,11 @@ def _find_isolated_clusters(distances: Matrix, min_distance: float) -> Iterator[
             edge = ordered[index, ranks[start] : next_ranks[stop - 1] + 1]
             radius = edge[np.argmax(np.diff(edge) / np.maximum(edge[1:], np.finfo(float).tiny))]
             yield index, np.flatnonzero(distances[index] <= radius)
+
+
+def locate_rows(earlier_keys: Digests, keys: Digests) -> NDArray[np.intp]:
+    """Return the index of each of `earlier_keys` among `keys`, or -1."""
+    indices = np.full(len(earlier_keys), -1)
+    _, earlier_rows, rows = np.intersect1d(earlier_keys, keys, return_indices=True)
+    indices[earlier_rows] = rows
+    return indices

@@ -10,20 +10,27 @@ from sheafmesh.config import NodeConfig
 from sheafmesh.migrations.definitions import upgrade_definitions, upgrade_record
 from sheafmesh.migrations.early_records import move_private_encoders, upgrade_early_records
 from sheafmesh.migrations.first_logs import upgrade_first_logs
+from sheafmesh.migrations.held_out import derive_held_out_record, remove_markers, remove_pinned_markers
 from sheafmesh.migrations.logs import upgrade_logs
-from sheafmesh.storage.types import Checkpoint
+from sheafmesh.storage.types import Checkpoint, SampleBatch
 
 CHECKPOINT_STEPS: tuple[Callable[[NodeConfig, Mapping[str, bytes]], dict[str, bytes]], ...] = (
     upgrade_early_records,
+    remove_pinned_markers,
     upgrade_definitions,
     upgrade_first_logs,
     upgrade_logs,
 )
 
 
-def upgrade_checkpoint(config: NodeConfig, checkpoint: Checkpoint) -> Checkpoint:
-    """Return `checkpoint` in the current format. Raise `ValueError` if it cannot be converted."""
+def upgrade_checkpoint(config: NodeConfig, checkpoint: Checkpoint, samples: SampleBatch | None = None) -> Checkpoint:
+    """Return `checkpoint` in the current format. Raise `ValueError` if it cannot be converted.
+
+    A caller that trains or commits must pass the `samples` of `load_training_samples`.
+    """
     records = checkpoint.records
+    if samples is not None:
+        records = {**records, **derive_held_out_record(config, records, samples)}
     for upgrade_records in CHECKPOINT_STEPS:
         records = upgrade_records(config, records)
     return Checkpoint(checkpoint.round, records)
@@ -31,4 +38,4 @@ def upgrade_checkpoint(config: NodeConfig, checkpoint: Checkpoint) -> Checkpoint
 
 def upgrade_saved_model(config: NodeConfig, record: bytes) -> bytes:
     """Return the content of a `round-N.model` file in the current format."""
-    return upgrade_record(config, move_private_encoders(record))
+    return upgrade_record(config, remove_markers(move_private_encoders(record)))

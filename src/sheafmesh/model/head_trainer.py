@@ -11,12 +11,12 @@ from numpy.typing import NDArray
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import TrainingRows
-from sheafmesh.data.duplicates import find_possible_stops
-from sheafmesh.model import row_history, validation
+from sheafmesh.data.duplicates import find_possible_stops, locate_rows
+from sheafmesh.data.held_out import Sequences
+from sheafmesh.model import validation
 from sheafmesh.model.heads import HeadCoupler
 from sheafmesh.model.kernel_head import READINGS, SHARED, STEPPED, KernelContext, KernelFit
 from sheafmesh.model.progress import PROGRESS_KEY, HeadProgress, advance_progress
-from sheafmesh.model.row_history import ROW_KEYS_KEY, EarlierRows
 from sheafmesh.model.served_head import ServedHead, fit_served_head
 from sheafmesh.model.subset_fitting import create_subset_rows, fit_subset_heads
 from sheafmesh.model.validation import FitErrors, ScoredRows, TaskScore, UnseenRows
@@ -34,6 +34,8 @@ MIN_GROUPED_ROW_COUNT = 256
 RELIABLE_EXPLAINED_VARIANCE = 0.4
 MIN_RELIABILITY = 0.05
 ARRIVALS_KEY = "drift/arrivals"  # In `ModelState.private`: the result of `tracking.encode_arrivals`.
+SEQUENCES_KEY = "drift/sequences"  # The result of `_encode_sequences`.
+_SEQUENCE_BASE = 2**24  # float32 holds each digit exactly.
 
 _logger = logging.getLogger(__name__)
 
@@ -52,7 +54,7 @@ class HeadResult(NamedTuple):
 
 
 class HeadTrainer:
-    """Call `start_round` and then `fit_heads` in each round that has samples. Only the three keys are durable."""
+    """Call `start_round` and then `fit_heads` in each round that has samples. Only the heads' arrays are durable."""
 
     def __init__(self, config: NodeConfig) -> None:
         self._config = config
@@ -60,11 +62,10 @@ class HeadTrainer:
         self._scorers = {name: _Scorer(config.id, name, task) for name, task in self._tasks.items()}
         self._drift = tracking.DriftState()
         self._samples = SampleBatch({}, {})
-        self._keys = np.zeros(0, np.uint64)
+        self._keys, self._sequences = np.zeros(0, np.uint64), np.zeros(0, np.int64)
         self._scenes = self._stops = np.zeros(0, np.intp)
         self._is_held_out = self._is_untrained = np.zeros(0, np.bool_)
         self._first_arrival = 0
-        self._moved_rows: FloatArray | None = None
         self._readings_fits: dict[str, tuple[list[FloatArray], KernelFit | None]] = {}  # With the arrays behind each.
         self.progress = HeadProgress()
 
@@ -102,10 +103,9 @@ class HeadTrainer:
     ) -> None:
         """Move what is known of the last round's rows, or of those in `private`, to their new numbers `rows`."""
         previous_rows = self._drift.rows
-        earlier = EarlierRows(row_history.locate_rows(self._keys, training_rows.keys), self._is_held_out)
-        if not previous_rows and ROW_KEYS_KEY in private:
-            earlier = row_history.decode_markers(private[ROW_KEYS_KEY], training_rows.keys)
-        indices = earlier.indices
+        indices = locate_rows(self._keys, training_rows.keys)
+        if not previous_rows and SEQUENCES_KEY in private:
+            indices = _locate_sequences(private[SEQUENCES_KEY], training_rows.sequences)
         if previous_rows:
             self._drift = tracking.renumber_rows(self._drift, indices, rows.start, is_replaced)
         elif (indices >= 0).any():
@@ -118,12 +118,8 @@ class HeadTrainer:
                 previous_rows.start, np.where(is_replaced | (indices < 0), -1, indices + rows.start)
             )
         if not is_replaced:
-            self._first_arrival = earlier.first_new_row
-        if not previous_rows and private and ARRIVALS_KEY not in private:  # Release 0.1.0 trained on every row.
-            earlier = EarlierRows(np.arange(len(rows)), np.zeros(len(rows), np.bool_))
-        else:
-            self._moved_rows = row_history.update_moved_rows(private, training_rows)
-        self._is_held_out = row_history.update_held_out_rows(earlier, training_rows)
+            self._first_arrival = int(indices.max(initial=-1)) + 1
+        self._is_held_out, self._sequences = training_rows.is_held_out, training_rows.sequences
         self._samples, self._keys, self._scenes, *_ = training_rows
         self._stops = find_possible_stops(self._samples, training_rows.sketches, training_rows.copy_counts)
 
@@ -173,9 +169,6 @@ class HeadTrainer:
             inputs = _ScoringInputs(head, rows + self._drift.rows.start, last_repeats[rows] - rows, features)
             scorer.predict_arrivals(inputs, int(rows.searchsorted(self._first_arrival)), self._drift.round_count)
             if scored := scorer.select_rows(inputs, self._is_held_out[rows], labels[name], self._drift.rows.start):
-                if self._moved_rows is not None:
-                    moved_fraction = float(self._moved_rows[0]) / max(int(self._is_held_out.sum()), 1)
-                    scored = scored._replace(max_bias_points=100 * min(moved_fraction, 1.0))
                 scored_rows[name] = scored
                 if score := scorer.estimate_score(scored):
                     scores[name] = score
@@ -186,12 +179,8 @@ class HeadTrainer:
             skills = [validation.estimate_skill(self._tasks[name], scored_rows[name], scores[name]) for name in scores]
             explained_fraction = max(explained_fraction, sum(skills) / len(fit_errors))
         progress = self.progress._replace(unexplained_fraction=unexplained_fraction).encode_array()
-        history = {
-            ARRIVALS_KEY: tracking.encode_arrivals(self._drift),
-            ROW_KEYS_KEY: row_history.encode_markers(self._keys, self._is_held_out),
-        }
-        if self._moved_rows is not None:
-            history[row_history.MOVED_ROWS_KEY] = self._moved_rows
+        arrivals = tracking.encode_arrivals(self._drift)
+        history = {ARRIVALS_KEY: arrivals, SEQUENCES_KEY: _encode_sequences(arrivals, self._sequences)}
         return HeadResult(
             heads | history | {PROGRESS_KEY: progress} if heads else heads,
             min(max(explained_fraction / RELIABLE_EXPLAINED_VARIANCE, MIN_RELIABILITY), 1.0),
@@ -217,6 +206,21 @@ class HeadTrainer:
         labels[features.rows.searchsorted(head_rows)] = head_labels
         rows = create_subset_rows(task, head, features, labels, head_rows, fusion)
         return fit_subset_heads(task, name, self._config.sensors, head, rows, fusion)
+
+
+def _encode_sequences(arrivals: FloatArray, sequences: Sequences) -> FloatArray:
+    """Return the index and the sequence, in two digits, of the last row and of each before an index in `arrivals`."""
+    stops = np.array([*arrivals[:2], *arrivals[3::2], len(sequences)], np.intp)
+    rows = (stops - 1).clip(0, len(sequences) - 1)
+    return np.array([rows, *np.divmod(np.maximum.accumulate(sequences)[rows], _SEQUENCE_BASE)], np.float32)
+
+
+def _locate_sequences(encoded: FloatArray, sequences: Sequences) -> NDArray[np.intp]:
+    """Return, for each row in `encoded`, the index of the last of `sequences` up to it. The other rows get -1."""
+    rows, high_digits, low_digits = encoded.astype(np.int64)
+    indices = np.full(rows.max() + 1, -1)
+    indices[rows] = (sequences <= (high_digits * _SEQUENCE_BASE + low_digits)[:, None]).sum(axis=1) - 1
+    return indices
 
 
 class _ScoringInputs(NamedTuple):

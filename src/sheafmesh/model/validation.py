@@ -1,8 +1,8 @@
 """Estimates a task's metrics on new data, from rows that neither the encoders nor the head had trained on.
 
 There are two kinds of such rows:
-- Held-out blocks, on which the encoders never train. They follow from the rows themselves when those arrive, and
-  `row_history.py` keeps them through edits and restarts. They are predicted again in every round.
+- Held-out blocks, on which the encoders never train. `data/held_out.py` chooses them when they arrive.
+  They are predicted again in every round.
 - New arrivals, which are predicted once, before they train. Those predictions expire as the model changes.
 
 Either is predicted by the head fitted without its block. A row that is so close in time to a trained row that their
@@ -17,7 +17,6 @@ from typing import NamedTuple
 
 import numpy as np
 from msgspec import Struct
-from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 from sheafmesh.storage.types import FloatArray
@@ -28,16 +27,6 @@ from sheafmesh.tasks import SCORE_METRIC, Metrics, Task
 class ValidationParameters:
     """The constants of the estimate, measured in journal/honest-scores.md."""
 
-    # A block follows each digest that is the least within this many rows on both sides, so one starts about every
-    # 2 * radius + 1 rows, and neither an eviction nor a distant deletion moves it.
-    anchor_radius_rows: int = 200
-    block_row_count: int = 72
-    # The first 2 * radius rows have no such block. They are cut into intervals that grow geometrically, and the end of
-    # each is held out, until the node has `max_early_row_count` rows.
-    early_fraction: float = 0.1
-    first_interval_rows: int = 12
-    interval_growth: float = 1.5
-    max_early_row_count: int = 1_200
     max_scored_row_count: int = 1_024
     # An arrival's prediction expires at this age, or when the node's rows or rounds have grown by this factor.
     max_arrival_age_rounds: int = 60
@@ -76,17 +65,13 @@ class UnseenRows(NamedTuple):
 
 
 class ScoredRows(NamedTuple):
-    """The rows behind a `TaskScore`, by ascending number. Rows that are `lag` apart are independent.
-
-    `max_bias_points` is what the rows that trained under an earlier release may add to the score.
-    """
+    """The rows behind a `TaskScore`, by ascending number. Rows that are `lag` apart are independent."""
 
     numbers: NDArray[np.intp]
     predictions: FloatArray
     labels: FloatArray
     is_arrival: NDArray[np.bool_]
     lag: int
-    max_bias_points: float = 0.0
 
 
 class FitErrors(NamedTuple):
@@ -99,26 +84,6 @@ class FitErrors(NamedTuple):
     served: float
     shared: float
     kernel_weight: float
-
-
-def has_early_blocks(row_count: int, first_row: int) -> bool:
-    """Return whether a node with `row_count` rows, after `first_row` evicted ones, holds out some of its first rows."""
-    return first_row == 0 and row_count <= PARAMETERS.max_early_row_count
-
-
-def find_held_out_rows(row_digests: NDArray[np.uint64], first_row: int) -> NDArray[np.bool_]:
-    """Return whether each row is in a held-out block. Later rows can release a row, but never hold it out."""
-    radius, is_held_out = PARAMETERS.anchor_radius_rows, np.zeros(len(row_digests), np.bool_)
-    if has_early_blocks(len(row_digests), first_row):
-        start, stop = 0, PARAMETERS.first_interval_rows
-        while start < 2 * radius:
-            is_held_out[stop - round(PARAMETERS.early_fraction * (stop - start)) : stop] = True
-            start, stop = stop, round(stop * PARAMETERS.interval_growth)
-    if len(row_digests) > 2 * radius:
-        is_anchor = sliding_window_view(row_digests, 2 * radius + 1).argmin(axis=1) == radius
-        for start in (np.flatnonzero(is_anchor) + 2 * radius).tolist():
-            is_held_out[start : start + PARAMETERS.block_row_count] = True
-    return is_held_out
 
 
 def list_blocks(is_selected: NDArray[np.bool_]) -> list[slice]:
@@ -183,7 +148,7 @@ def estimate_score(task: Task, rows: ScoredRows) -> TaskScore | None:
     jackknife_margin = PARAMETERS.margin_standard_errors * math.sqrt(_estimate_variance(task, predictions, labels, lag))
     trial_count = task.count_scored_rows(predictions, labels) / lag
     margin = max(jackknife_margin, _compute_binomial_margin(metrics[SCORE_METRIC], trial_count))
-    return TaskScore(metrics=metrics, row_count=row_count, margin=margin + rows.max_bias_points)
+    return TaskScore(metrics=metrics, row_count=row_count, margin=margin)
 
 
 def estimate_skill(task: Task, rows: ScoredRows, score: TaskScore) -> float:
@@ -191,7 +156,7 @@ def estimate_skill(task: Task, rows: ScoredRows, score: TaskScore) -> float:
     orders = (np.random.default_rng(seed).permutation(len(rows.labels)) for seed in range(_CHANCE_ORDER_COUNT))
     metrics = (task.compute_metrics(rows.predictions[order], rows.labels) for order in orders)
     chance = float(np.max([item.get(SCORE_METRIC, math.nan) for item in metrics]))
-    gain = score.metrics[SCORE_METRIC] - (score.margin - rows.max_bias_points) - chance
+    gain = score.metrics[SCORE_METRIC] - score.margin - chance
     return gain / (100 - chance) if gain > 0 else 0.0
 
 

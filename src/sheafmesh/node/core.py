@@ -30,6 +30,7 @@ from math import floor, inf
 from msgspec import structs
 
 from sheafmesh.config import NodeConfig, Peer
+from sheafmesh.data.held_out import HELD_OUT_RECORD
 from sheafmesh.data.readings import find_trainable_rows
 from sheafmesh.mesh.budget import Priority
 from sheafmesh.mesh.clock import MeshClock
@@ -150,7 +151,15 @@ class Node:
             config, stored, self._reports, self._engine, self._transport, self._clock, history, now
         )
         self._live_score_record = stored.get(LIVE_SCORE_RECORD)
-        self._learner = Learner(config, private, stored.get(SHEAF_RECORD), seed, scheduler, self._live_score_record)
+        self._learner = Learner(
+            config,
+            private,
+            stored.get(SHEAF_RECORD),
+            seed,
+            scheduler,
+            self._live_score_record,
+            stored.get(HELD_OUT_RECORD),
+        )
         self._frame_handlers: dict[FrameType, FrameHandler] = {
             FrameType.SYNC: self._engine.receive_payload,
             FrameType.SHEAF: self._receive_projection,

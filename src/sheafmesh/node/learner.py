@@ -4,6 +4,8 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 
 from sheafmesh.config import NodeConfig
+from sheafmesh.data.buffer import SampleBuffer
+from sheafmesh.data.held_out import HELD_OUT_RECORD, HeldOutState
 from sheafmesh.model.scheduling import Scheduler
 from sheafmesh.model.state import ModelState, TrainingPlan, TrainingResult
 from sheafmesh.model.trainer import Trainer
@@ -69,9 +71,12 @@ class Learner:
         seed: int,
         scheduler: Scheduler | None = None,
         live_score_record: bytes | None = None,
+        held_out_record: bytes | None = None,
     ) -> None:
         self._live_scorer = LiveScorer(config, live_score_record)
-        self._trainer = Trainer(config, seed, scheduler)
+        self._trainer = Trainer(
+            config, seed, scheduler, SampleBuffer(config, HeldOutState.decode_record(held_out_record))
+        )
         self._sheaf = Sheaf(
             config, STALKS[config.settings.sheaf.mode], sheaf_state, seed, private, self._trainer.count_scenes
         )
@@ -98,6 +103,7 @@ class Learner:
         sheaf_state, coupler = self._sheaf.encode_state(), LabelCoupler(self._sheaf.label_sections)
         records = {checkpoint.PRIVATE_RECORD: encode_arrays(self._private), SHEAF_RECORD: sheaf_state}
         buffer = self._trainer.buffer
+        records[HELD_OUT_RECORD] = buffer.held_out.encode_record()
         shared = SharedRound(
             job.round,
             training,

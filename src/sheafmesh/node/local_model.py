@@ -19,10 +19,9 @@ import msgspec
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import SampleBuffer
 from sheafmesh.model.encoders import get_prototype
-from sheafmesh.model.head_trainer import ARRIVALS_KEY
+from sheafmesh.model.head_trainer import ARRIVALS_KEY, SEQUENCES_KEY
 from sheafmesh.model.heads import HeadFit
 from sheafmesh.model.parameters import LIMITS
-from sheafmesh.model.row_history import MOVED_ROWS_KEY, ROW_KEYS_KEY
 from sheafmesh.model.state import TrainingPlan, TrainingResult
 from sheafmesh.model.trainer import Trainer
 from sheafmesh.node import checkpoint
@@ -66,7 +65,7 @@ def compute_sufficient_evidence(label_count: float) -> float:
 
 def select_row_history(private: Mapping[str, FloatArray]) -> dict[str, FloatArray]:
     """Return the entries of `private` that also apply to other encoders."""
-    return {key: private[key] for key in (ARRIVALS_KEY, ROW_KEYS_KEY, MOVED_ROWS_KEY) if key in private}
+    return {key: private[key] for key in (ARRIVALS_KEY, SEQUENCES_KEY) if key in private}
 
 
 class LabelCoupler:

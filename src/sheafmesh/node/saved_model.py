@@ -12,7 +12,6 @@ from sheafmesh.config import NodeConfig
 from sheafmesh.model.ensemble import MEMBER_KEY_PREFIX, list_members, remove_member_prefix
 from sheafmesh.model.fusion import FUSION_KEY
 from sheafmesh.model.kernel_head import KERNEL_KEY_PREFIX, has_kernel_head
-from sheafmesh.model.row_history import ROW_KEYS_KEY
 from sheafmesh.model.state import ModelState
 from sheafmesh.model.subset_heads import has_subset_heads
 from sheafmesh.node.definition import (
@@ -52,9 +51,9 @@ class SavedModel(msgspec.Struct, frozen=True, kw_only=True):
         )
 
     def remove_kernel_heads(self) -> "SavedModel":
-        """Return the model without its sketches and hashes of readings. Its linear heads then answer."""
+        """Return the model without its sketches of readings. Its linear heads then answer."""
         arrays = safetensors.numpy.load(self.private)
-        prefixes = KERNEL_KEY_PREFIX, ROW_KEYS_KEY, MEMBER_KEY_PREFIX
+        prefixes = KERNEL_KEY_PREFIX, MEMBER_KEY_PREFIX
         private = encode_arrays({key: array for key, array in arrays.items() if not key.startswith(prefixes)})
         blend = self.blend.remove_kernel_heads() if self.blend else None
         score = None if has_kernel_head(arrays) or list_members(arrays) else self.score

@@ -94,7 +94,7 @@ class NodeDriver:
         try:
             for sensor in config.adapters:
                 get_adapter(config, sensor)
-            checkpoint = stored and upgrade_checkpoint(config, stored)
+            checkpoint = stored and upgrade_checkpoint(config, stored, samples)
             # The first successful commit stores these.
             self._migrated_records = list_changes(stored.records, checkpoint.records) if stored and checkpoint else {}
             definitions = list_definitions(checkpoint.records) if checkpoint else []

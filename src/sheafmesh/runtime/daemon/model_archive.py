@@ -10,6 +10,7 @@ import msgspec
 
 from sheafmesh.config import InputError, NodeConfig
 from sheafmesh.migrations.early_records import PIN_FILENAME
+from sheafmesh.migrations.held_out import remove_markers
 from sheafmesh.migrations.models import upgrade_saved_model
 from sheafmesh.node.definition import ModelDefinition
 from sheafmesh.node.saved_model import PinnedModel, SavedModel, decode_saved_model, save_model
@@ -81,7 +82,9 @@ class ModelArchive:
             for path in map(self._get_path, self._list_rounds()):
                 if (record := _read_file(path)) is None:
                     path.unlink()
-                elif (erased := msgspec.msgpack.encode(decode_saved_model(record).remove_kernel_heads())) != record:
+                    continue
+                erased = msgspec.msgpack.encode(decode_saved_model(remove_markers(record)).remove_kernel_heads())
+                if erased != record:
                     status = path.stat()
                     self._write_file(path, erased)
                     os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))

@@ -1,11 +1,15 @@
 # A CSV row with a surplus cell is stored shifted if its last cell is empty
 
-- State: open: A CSV row with one cell too many, such as an R row name or a thousands separator, can be stored shifted if its last cell is empty or omitted.
+- State: fixed
 - Rank: 3
 - Promises: P93, P96
 - Scripts: `none_column_refuses_csv`
 - Found by: an independent model that tested files
 - Tests: `tests/runtime/test_ambiguous_layouts.py::test_surplus_cell_before_an_empty_one_shifts_no_value`
+
+## Resolution
+
+Every row must have as many cells as the header ([sample files](sample-files.md#ragged-rows-and-matlab-shapes)).
 
 ## How it showed
 

@@ -1,11 +1,15 @@
 # A MATLAB file of single points can become one sample
 
-- State: open: A MATLAB array of clouds with one point each is read as one sample if it has as many rows as the node has beams.
+- State: fixed
 - Rank: 3
 - Promises: P93, P96
 - Scripts: none
 - Found by: an independent model that tested files
 - Tests: `tests/runtime/test_ambiguous_layouts.py::test_matlab_file_with_as_many_single_points_as_beams`
+
+## Resolution
+
+The original shapes are matched with `input_shape` ([sample files](sample-files.md#ragged-rows-and-matlab-shapes)).
 
 ## How it showed
 

@@ -36,6 +36,19 @@ A last cell that is a real number is still refused.
 - A generator of file variants (separators, titles, totals, number formats) gave 184 variants of two sample files and an
   inventory. It found one silent misread, a row of units that held only dashes, and the refusal above.
 
+## Ragged rows and MATLAB shapes
+
+Release 0.4.0 accepted a row with a surplus or an absent cell unless its values suggested a shift. Five rounds of patches still left
+three layouts that were stored shifted, and one valid layout that was refused. Every row must now have the header's number of cells.
+The cost is that files which omit an empty last note, or end only their data rows with a delimiter, are refused with the remedy.
+The latter cannot be told from R's row names before an empty last column.
+
+`pyarrow.csv` with declared options was not adopted, because it would lose titles, totals and decimal commas, which work.
+
+The MATLAB reader removed all axes of size 1, and then guessed whether the file had one sample. Each variable's original shape now gives
+the sample counts that fit `input_shape`, and their intersection decides. If two remain, the file is refused until it has an `id`.
+Guessing from the labels alone would misread one cloud with a row of powers.
+
 ## Padding
 
 Rows of different lengths stay ragged from the file to the store, and an archive packs them. The export of 500 short clouds

@@ -60,7 +60,8 @@ def test_ambiguous_table_is_refused(read_csv, lines, expected_message):
         [f"device,{HEADER}", "iPhone 15 Pro Max,1,2,3", "iPhone 15 Pro Max,3,4,3"],
         [f"{HEADER},quality", "1,2,3,good", "3,4,3,average"],
         [f"{HEADER},gain", "1,2,3,min", "3,4,3,max"],
-        [f"{HEADER},", "1,2,3,", "3,4,3"],
+        [f"{HEADER},", "1,2,3,", "3,4,3,"],
+        [f"{HEADER},", "1,2,3", "3,4,3"],
         [f"# {HEADER}", "1,2,3", f"# {HEADER}", "# 5,6,3", "3,4,3"],
     ],
 )
@@ -173,28 +174,19 @@ def test_row_with_an_extra_cell_before_an_empty_column_is_refused(read_csv):
         ["sensor_0,sensor_1,beam,id,notes", "900,4,1,a", "1,200,3,2,b", "902,4,3,c"],
         ["sensor_0,sensor_1,beam,id,time,notes", "900,4,1,a,T1", "1,200,3,2,b,T2", "902,4,3,c,T3"],
         ["sensor_0,sensor_1,beam,obstacle,notes", "900,4,1,none", "1,200,3,2,bus", "902,4,3,none"],
+        ["sensor_0,sensor_1,beam", "900,4,1", "901,3,2,", "902,2,3"],
+        ["sensor_0,sensor_1,beam,notes", "900,4,1", "901,3,2,rain", "902,2,3"],
+        ["sensor_0,sensor_1,beam,rain,notes", "3,2,3,NA", "3,3,3,0.4,shower", "3,4,3,NA"],
+        ["sensor_0,sensor_1,beam,route,driver,notes", "3,2,3,N7,ann", "3,3,3,42,ann,late", "3,4,3,N8,ann"],
+        ["sensor_0,sensor_1,beam,", "1,2,3,", "3,4,3"],
+        ["sensor_0 sensor_1 beam note", "1 2 3 a ", "3 4 3 "],
     ],
-    ids=["only empty cell", "omitted column", "unique text", "two unique texts", "rare class"],
 )
-def test_long_row_whose_last_cell_fits_the_column_before_is_refused(read_csv, lines):
-    with pytest.raises(InputError, match="line 3: more cells"):
+def test_first_ragged_row_is_refused(read_csv, lines):
+    cell_counts = [len(line.split(",") if "," in line else line.split()) for line in lines]
+    line_number = 1 + [count == cell_counts[0] for count in cell_counts].index(False)
+    with pytest.raises(InputError, match=rf"line {line_number}: (more|\d) cells"):
         read_csv(*lines, config=build_config((2,)))
-
-
-def test_stray_delimiters_and_rare_notes_shift_no_cell(read_csv):
-    for heading, end in (("", ","), (",notes", ",rain")):
-        lines = f"sensor_0,sensor_1,beam{heading}", "900,4,1", f"901,3,2{end}", "902,2,3"
-        assert len(read_csv(*lines, config=build_config((2,))).batch) == 3
-
-
-def test_rare_note_may_follow_a_number_that_other_rows_lack(read_csv):
-    lines = "sensor_0,sensor_1,beam,rain,notes", "3,2,3,NA", "3,3,3,0.4,shower", "3,4,3,NA"
-    assert len(read_csv(*lines, config=build_config((2,))).batch) == 3
-
-
-def test_rare_note_may_follow_a_numeric_name_and_an_unshifted_text(read_csv):
-    lines = "sensor_0,sensor_1,beam,route,driver,notes", "3,2,3,N7,ann", "3,3,3,42,ann,late", "3,4,3,N8,ann"
-    assert len(read_csv(*lines, config=build_config((2,))).batch) == 3
 
 
 def test_numbered_lists_that_may_be_points_or_coordinates_are_refused(read_csv):

@@ -64,7 +64,7 @@ def write_matlab_7_3(path, variables):
         CSV.replace("\n8,", "\n\ufeffid,position_0,position_1,beam\n8,"),
         "# " + CSV + "# 10,1,2,3\n",
         "Beam position log\n# " + CSV.replace(",,,", ",nan,nan,").replace(",", "   ").replace("\n", " \n"),
-        CSV.replace("\n", ',"two\nlines"\n', 2).replace('"two\nlines"', "note", 1),
+        CSV.replace("\n", ',"two\nlines"\n').replace('"two\nlines"', "note", 1),
         CSV.replace("\n", ",beam_width\n").removesuffix("\n"),
     ],
     ids=[
@@ -113,7 +113,9 @@ def test_bad_csv_is_named(tmp_path, old_text, new_text, expected_message):
 
 
 def test_columns_option_maps_other_names(tmp_path, caplog):
-    (tmp_path / "samples.csv").write_text(CSV.replace("id,position_0,position_1,beam", "frame,p9,p10,best,extra"))
+    (tmp_path / "samples.csv").write_text(
+        CSV.replace("\n", ",extra\n").replace("id,position_0,position_1,beam", "frame,p9,p10,best")
+    )
     np.savez(tmp_path / "samples.npz", frame=[7, 8, 9], p=POSITIONS, best=BEAMS)
     for name in ("samples.csv", "samples.npz"):
         check_samples(read_file(tmp_path / name, columns=["id=frame", "position=p*", "beam=best"]))

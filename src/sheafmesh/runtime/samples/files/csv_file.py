@@ -2,10 +2,7 @@
 
 import logging
 import re
-import statistics
 from collections.abc import Mapping, Sequence
-from functools import cache
-from itertools import takewhile
 from pathlib import Path
 from typing import Any
 
@@ -20,9 +17,7 @@ from sheafmesh.tasks.labels import BOOLEAN_WORDS, MISSING_WORDS
 
 logger = logging.getLogger(__name__)
 
-_NUMBER = re.compile(r"[-+.,:/0-9eE]+")
 _NUMBER_START = re.compile(r"\W*\d")
-_MISSING_NUMBERS = MISSING_WORDS - {"none"}  # That is as often one of several names.
 _THOUSANDS_POINT = re.compile(r"[-+]?[1-9][0-9]{0,2}\.[0-9]{3}")
 _DELIMITED_NUMBER = re.compile(r"[,;\t|]\s*[-+.]?\d")
 
@@ -83,63 +78,36 @@ def _select_sample_rows(table: CsvTable, types: Mapping[int, ColumnType]) -> lis
         logger.warning("note: ignored, as units, totals, footers or comments: lines %.200s", sorted(dict(skipped_rows)))
     if not rows:
         raise InputError("there are no rows below the header")
-    # Between spaces an empty cell leaves no trace, so any absent cell may have shifted the others.
-    headings = [heading for heading in table.headings if heading] if table.delimiter == " " else table.headings
-    usual_count = max(statistics.multimode(len(cells) for _, cells in rows))
-    used_count = max(index for index, heading in enumerate(headings) if heading) + 1
-    # Rows may omit ignored notes at their end if most do. An omitted number may have moved to the column before it.
-    has_optional_number = any(_NUMBER.fullmatch(cell) for _, cells in rows for cell in cells[usual_count:])
-    if table.delimiter != " " and not has_optional_number:
-        used_count = max(min(usual_count, used_count), max(types, default=0) + 1)
+    heading_count = len(table.headings)
+    named_count = max(index for index, heading in enumerate(table.headings) if heading) + 1
+    if table.delimiter == " ":  # Spaces at the end of a line give an empty cell.
+        rows = [(line_number, cells if cells[-1] else cells[:-1]) for line_number, cells in rows]
+    if table.delimiter == " " or all(len(cells) == named_count for _, cells in rows):
+        heading_count = named_count
     line_number, cells = rows[-1]
-    is_open = not table.is_terminated and rows[-1] is table.rows[-1]
-    if is_open and (len(cells) < used_count or not _is_last_cell_complete(rows, types)):
+    is_open = not table.is_terminated and line_number == table.rows[-1][0]
+    if is_open and (len(cells) < heading_count or not _is_last_cell_complete(rows, types)):
         raise InputError(
             f"line {line_number} has no line end, so its last cell {cells[-1]!r:.80} may be incomplete; add a "
             "line end if the file is complete, or pass ingest --growing to skip that line"
         )
-    # Where last cells are empty, an empty surplus cell may have been shifted there.
-    has_empty_end = any(len(cells) == usual_count and not cells[-1] for _, cells in rows)
-    for line_number, cells in rows:
-        if len(cells) > len(headings) and (any(cells[len(headings) :]) or (has_empty_end and len(cells) > usual_count)):
-            raise InputError(f"line {line_number}: more cells than headings, at {cells[len(headings) :]!s:.80}")
-        # Where rows end in a delimiter, one that has lost a cell still has as many as there are headings.
-        if len(cells) < used_count or (len(cells) < usual_count and not cells[used_count - 1]):
-            raise InputError(f"line {line_number}: {len(cells)} cells for {len(headings)} headings: {cells!s:.80}")
-    _check_long_rows(rows, usual_count, len(headings))
+    _check_cell_counts(rows, heading_count)
     return rows
 
 
-def _check_long_rows(rows: Sequence[Row], usual_count: int, heading_count: int) -> None:
-    """Raise if a row has more than `usual_count` cells, and its last one fits only the column before its own."""
-
-    def classify_cell(cell: str) -> str:
-        return "0" if _NUMBER_START.match(cell) and _NUMBER.fullmatch(cell) else cell
-
-    @cache
-    def list_usual_values(index: int) -> set[str]:
-        return {classify_cell(cells[index]) for _, cells in rows if index < len(cells) == usual_count}
-
-    def has_displaced_number(cells: Sequence[str]) -> bool:
-        """Return whether one of the last columns of texts has a number. Ids never recur, so only that shows a shift."""
-        indices = takewhile(
-            lambda index: list_usual_values(index).isdisjoint(("0", cells[index] or "0")), reversed(range(len(cells)))
-        )
-        return any(
-            classify_cell(cells[index]) == "0"
-            and any(value.lower() not in _MISSING_NUMBERS for value in list_usual_values(index))
-            for index in indices
-        )
-
+def _check_cell_counts(rows: Sequence[Row], heading_count: int) -> None:
+    """Raise for a ragged row, whose cells do not show which of them is surplus or absent."""
     for line_number, cells in rows:
-        if len(cells) > usual_count and (index := min(len(cells), heading_count) - 1):
-            value = classify_cell(cells[index])
-            is_shifted = value in list_usual_values(index - 1) or has_displaced_number(cells[:index])
-            if value and is_shifted and value not in list_usual_values(index):
-                raise InputError(
-                    f"line {line_number}: more cells than most rows, and {cells[index]!r:.80} fits the column before "
-                    "its own; remove the extra delimiter"
-                )
+        if len(cells) > heading_count:
+            raise InputError(
+                f"line {line_number}: more cells than headings, at {cells[heading_count:]!s:.80}; quote a cell that "
+                "contains the delimiter, and give the header as many delimiters as the rows"
+            )
+        if len(cells) < heading_count:
+            raise InputError(
+                f"line {line_number}: {len(cells)} cells for {heading_count} headings: {cells!s:.80}; "
+                "write an absent value as an empty cell"
+            )
 
 
 def _list_commented_rows(table: CsvTable, types: Mapping[int, ColumnType]) -> list[Row]:

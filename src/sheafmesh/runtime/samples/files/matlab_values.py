@@ -1,6 +1,7 @@
 """The variables of a MATLAB file, in the same form for every version.
 
-A struct is a dictionary, several cells or structs are a list, and an array has no axis of size 1.
+A struct is a dictionary, and several cells or structs are a list. An array keeps its shape, except in such a list,
+where it has no axis of size 1.
 """
 
 import warnings
@@ -45,7 +46,7 @@ def _convert_scipy_value(value: Any) -> Any:
         return {name: _convert_scipy_value(value[name]) for name in value.dtype.names}
     if value.dtype.kind in "OU":
         return _convert_cells(value, str if value.dtype.kind == "U" else _convert_scipy_value)
-    return np.squeeze(value)
+    return value
 
 
 def _convert_hdf5_value(item: Any) -> Any:
@@ -64,14 +65,17 @@ def _convert_hdf5_value(item: Any) -> Any:
         return _convert_cells(np.array(["".join(map(chr, row.flat)) for row in np.atleast_2d(array)]), str)
     if array.dtype.names:
         array = array["real"] + np.complex64(1j) * array["imag"]
-    return np.squeeze(array.astype(bool) if class_name == b"logical" else array)
+    return array.astype(bool) if class_name == b"logical" else array
 
 
 def _convert_cells(cells: NDArray[Any], convert_cell: Callable[[Any], Any]) -> Any:
     if not cells.size:
         return np.empty(0)
     values = list(map(convert_cell, cells.flat))
+    if len(values) == 1:
+        return values[0]
+    values = [np.squeeze(value) if isinstance(value, np.ndarray) else value for value in values]
     if cells.squeeze().ndim > 1:
         are_numbers = all(isinstance(value, np.ndarray) and not value.ndim for value in values)
         return np.reshape(values, cells.squeeze().shape) if are_numbers else _MATRIX
-    return values[0] if len(values) == 1 else values
+    return values

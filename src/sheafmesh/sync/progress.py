@@ -80,6 +80,8 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
     fresh_percentage: Annotated[int, msgspec.Meta(ge=0, le=100)] | None = None
     reliable_percentage: _Count = 0  # The holders' weight over their stored weight, as the schedule has trained.
     retraining_round: _Count = 0  # Of the latest entry at which a deletion restarted the training.
+    # That entry moved the weights this far back to the initial ones.
+    erased_percentage: Annotated[int, msgspec.Meta(ge=0, le=100)] = 0
 
     @property
     def evidence(self) -> float:
@@ -111,18 +113,21 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
         """Return the state that unlearns `deleted_fraction` of the labels. The last two weights are the survey's.
 
         Steps without the anchor also unlearn the absent holders' labels, so only a large deletion releases it then.
-        Holders with spent privacy budgets could never teach theirs again, so their part of the coverage stays.
+        It also erases its fraction of the weights, since steps alone never reach what a new encoder would learn.
+        Holders with spent privacy budgets could never teach theirs again, so their part of both stays.
         """
         known_weight = max(1, self.known_stored_weight)
         kept_weight, present_weight = max(0, known_weight - deleted_weight), min(known_weight, stored_weight)
         is_large = deleted_fraction > PARAMETERS.large_deletion_fraction
         restart_step = self._compute_restart_step((spent_weight if is_large else kept_weight) / known_weight)
+        erased_fraction = min(deleted_fraction, max(0.0, 1 - spent_weight / known_weight)) if is_large else 0.0
         state = replace(
             self,
             step_count=min(self.step_count, restart_step),
             anchoring=self.anchoring.relax(deleted_fraction),
             reliable_percentage=0,
             retraining_round=entry_round,
+            erased_percentage=int(100 * erased_fraction),
         )
         if not is_large and kept_weight > (1 + PARAMETERS.restart_weight_fraction) * stored_weight:
             return state

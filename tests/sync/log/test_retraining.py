@@ -1,9 +1,21 @@
-from sheafmesh.model.predictor import Predictor
-from sheafmesh.model.state import TrainingPlan
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from sheafmesh.model.state import EncoderUpdate
 from sheafmesh.storage.types import SampleSelection
-from tests.model.support import create_trainer
+from sheafmesh.sync.log.chain import Chain, replay_chain
+from sheafmesh.sync.log.deletion_tracker import DeletionTracker
+from sheafmesh.sync.log.deletions import DeletionSet
+from sheafmesh.sync.log.entry import Entry, EntryChecks, EntryFields
+from sheafmesh.sync.log.labels import LabelSummary
+from sheafmesh.sync.log.restore_points import RestorePoint
+from sheafmesh.sync.lowrank import FactorCodec
+from sheafmesh.sync.progress import Progress
+from sheafmesh.sync.quantization import generate_uniform_noise
+from sheafmesh.sync.snapshot import encode_exact_snapshot
 from tests.sync.log.ledger_fleet import LedgerFleet
-from tests.sync.log.radar_fleet import create_samples, create_star, store_site_samples
+from tests.sync.log.radar_fleet import create_samples, create_star, probe_encoder, store_site_samples
 from tests.sync.log.support import run_round
 
 
@@ -33,19 +45,47 @@ def test_small_deletions_accumulate_until_they_start_one_retraining():
     assert rounds == [0, 0, 63, 63, 63]
 
 
-def probe_encoder(host, latent_index):
-    """Return the accuracy of a new head for one site on the shared encoder."""
+def test_deletion_erases_its_fraction_of_the_weights_but_not_that_of_spent_holders():
+    trained = LedgerFleet().run_steps(60, (2500, 0), (2500, 0))
+    cases = [(0.15, 0), (0.5, 0), (1.0, 0), (0.9, 75), (0.9, 100)]
+    percentages = [
+        trained.start_retraining(61, 50, fraction, 100, spent).erased_percentage for fraction, spent in cases
+    ]
+    assert percentages == [0, 50, 100, 25, 0]
+
+
+@pytest.mark.parametrize("kind", ["step", "snapshot", "revert"])
+def test_deletion_of_all_labels_returns_to_the_initial_weights_also_for_a_holder_that_takes_its_snapshot(kind):
+    codec = FactorCodec(((12, 20), (1, 12)))
+    initial, trained = (generate_uniform_noise(name, codec.parameter_count) for name in ("initial", "trained"))
+    base = Entry.create(EntryFields(index=1, snapshot_index=1, term_start_index=1))
+    snapshot = encode_exact_snapshot(trained)
+    changes = {"progress": Progress(retraining_round=9, erased_percentage=100), "snapshot_index": 1 + (kind != "step")}
+    changes["checks"] = EntryChecks(restored_index=int(kind == "revert"))
+    entry = Entry.create(replace(base.fields, index=2, parent=base.hash, **changes))
+    replay = replay_chain(Chain((base, entry), snapshot), None, codec, initial, (RestorePoint(base.id, 0, snapshot),))
+    assert (replay.chain.tip, replay.points) == (entry, ())
+    assert np.linalg.norm(replay.replica.served_weights - initial) < 0.2 * np.linalg.norm(trained - initial)
+    assert replay_chain(replay.chain, None, codec, initial).replica.digest == replay.replica.digest
+
+
+def test_relearning_ends_after_24_entries_also_on_a_holder_that_contributes_nothing():
+    tracker, update = DeletionTracker("radar", "a", {}, DeletionSet()), EncoderUpdate(np.zeros(1, np.float32), 60)
+    states = []
+    for entry_round in [*[10] * 30, *range(11, 40)]:
+        tip = EntryFields(round=entry_round, progress=Progress(retraining_round=10))
+        tracker.record_update(update, LabelSummary.from_update(update, snr=0), tip, False, entry_round)
+        states.append(tracker.is_relearning(tip))
+    assert states == [True] * 52 + [False] * 7
+
+
+def probe_sites(host, *latent_indices):
     weights = host.node._engine._holders["radar"]._weights.trained.replica.served_weights
-    trainer, samples = (
-        create_trainer(host.config, create_samples(300, 5, latent_index)),
-        create_samples(1000, 999, latent_index),
-    )
-    model = trainer.train_round({"radar": weights}, {}, None, TrainingPlan(is_frozen=True)).model
-    beams = Predictor(host.config).predict_rows(model, samples.inputs)["beam"].argmax(axis=1)
-    return 100 * (beams == samples.labels["beam"].argmax(axis=1)).mean()
+    return [probe_encoder(host, weights, latent_index) for latent_index in latent_indices]
 
 
 def test_encoder_unlearns_deleted_labels_and_learns_corrected_ones_while_another_large_holder_is_down():
+    """A site that was never learned scores 10 to 14, and 23 to 26 on the initial weights."""
     simulation = create_star(3)
     pole, roof, other_roof = simulation.hosts.values()
     for host, row_count, latent_index in ((pole, 20, 2), (roof, 3000, 0), (other_roof, 3000, 2)):
@@ -53,11 +93,14 @@ def test_encoder_unlearns_deleted_labels_and_learns_corrected_ones_while_another
     run_round(simulation, 25)
     other_roof.kill_process()
     run_round(simulation, 42)
-    assert probe_encoder(pole, 0) > 80 > 50 > probe_encoder(pole, 4)
+    deleted_score, corrected_score = probe_sites(pole, 0, 4)
+    assert deleted_score > 80 > 20 > corrected_score
     roof.edit_samples(lambda store: store.delete_samples(SampleSelection()))
     roof.store_samples(range(3000, 4000), create_samples(1000, 7, 4))
     run_round(simulation, 60)
-    assert probe_encoder(pole, 0) < 45 < 55 < probe_encoder(pole, 4)
+    deleted_score, corrected_score = probe_sites(pole, 0, 4)
+    assert deleted_score < 22 < 55 < corrected_score
     other_roof.start_process()
     run_round(simulation, 80)
-    assert probe_encoder(pole, 0) < 45 < 65 < probe_encoder(pole, 2)
+    deleted_score, returned_score = probe_sites(pole, 0, 2)
+    assert deleted_score < 20 < 65 < returned_score

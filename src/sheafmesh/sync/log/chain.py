@@ -13,6 +13,7 @@ import msgspec
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.log.entry import GENESIS, Entry, EntryId, Term
 from sheafmesh.sync.log.restore_points import RestorePoint, RestorePoints, add_point, find_point
+from sheafmesh.sync.log.retraining import erase_weights
 from sheafmesh.sync.log.store import derive_basis
 from sheafmesh.sync.lowrank import FactorCodec
 from sheafmesh.sync.outer import Replica, apply_entry
@@ -131,15 +132,16 @@ def replay_chain(
         except ValueError:
             return Replay(Chain(chain.entries[: chain.offsets[entry.hash]], chain.snapshot), replica, entry, points)
         if restored is not None:
+            replica = decode_snapshot(restored.snapshot, codec.layout)
+        if is_unlearning := _starts_unlearning(entry, parent):
+            replica, points = erase_weights(replica, initial_weights, entry.fields.progress.erased_percentage), ()
+        if restored is not None and not is_unlearning:
             chain = chain.replace_base(entry, restored.snapshot)
-            replica = decode_snapshot(chain.snapshot, codec.layout)
         elif entry.is_snapshot:
             if entry.fields.restores_anchor and replica.anchor is not None:
                 replica = Replica.create(replica.anchor, replica.anchor)
             chain = chain.replace_base(entry, encode_snapshot(replica, codec.layout, chain.snapshot))
             replica = decode_snapshot(chain.snapshot, codec.layout)
-        if _starts_unlearning(entry, parent):
-            points = ()
         if checks.point_index == entry.index:
             snapshot = chain.snapshot if entry.is_snapshot else encode_snapshot(replica, codec.layout, chain.snapshot)
             points = add_point(points, RestorePoint(entry.id, entry.fields.round, snapshot), checks.good_index)

@@ -25,13 +25,14 @@ class TrackerRecord(msgspec.Struct):
     withdrawn_count: int = 0
     surveyed_count: int = 0  # The part of `stored_count` that counts as evidence.
     retraining_round: int = 0
-    contributed_update_count: int = 0
+    trained_entry_count: int = 0  # It stops at `settling_step_count`.
     deleted_count: float = 0.0
     deleted_weight: float = 0.0
     # The most that the branch had learned at one time. A window of samples that turns over deletes no more than that.
     peak_count: float = 0.0
     peak_weight: float = 0.0
     deletions: list[Deletion] = []  # Also those of other holders.
+    trained_round: int = 0  # Of the last entry in `trained_entry_count`.
 
 
 def get_tracker_key(sensor: str) -> str:
@@ -51,10 +52,10 @@ class DeletionTracker:
         deletions.add_records(self._record.deletions)
 
     def is_relearning(self, tip: EntryFields) -> bool:
-        """Return whether the branch of `tip` has retrained, and has since had too few of this holder's updates."""
+        """Return whether the branch of `tip` has retrained, and this holder has trained from too few later entries."""
         retraining_round = tip.progress.retraining_round
-        update_count = self._record.contributed_update_count * (retraining_round == self._record.retraining_round)
-        return retraining_round > 0 and update_count < PARAMETERS.settling_step_count
+        entry_count = self._record.trained_entry_count * (retraining_round == self._record.retraining_round)
+        return retraining_round > 0 and entry_count < PARAMETERS.settling_step_count
 
     def is_retraining_new(self, tip: EntryFields) -> bool:
         """Return whether `tip` follows another retraining than the latest update did."""
@@ -73,7 +74,7 @@ class DeletionTracker:
         record, ledger = self._record, tip.ledger
         credit = ledger.get_credit(self._holder_id)
         if self.is_retraining_new(tip):
-            record.retraining_round, record.contributed_update_count = tip.progress.retraining_round, 0
+            record.retraining_round, record.trained_entry_count = tip.progress.retraining_round, 0
             self._limit_deleted_count(0)
         elif has_lost_fork:
             self._limit_deleted_count(credit.label_count)
@@ -81,7 +82,8 @@ class DeletionTracker:
             self._add_deletion(withdrawn_count, credit.label_count, round_number)
         record.stored_count, record.surveyed_count = update.label_count, summary.label_count
         record.withdrawn_count = max(record.withdrawn_count, update.withdrawn_count)
-        record.contributed_update_count += self.is_relearning(tip) and summary.holder_weight > 0
+        if self.is_relearning(tip) and tip.round != record.trained_round:
+            record.trained_entry_count, record.trained_round = record.trained_entry_count + 1, tip.round
         count = round(record.deleted_count)
         pooled_count = count if credit is ledger.pool else 0
         deleted = DeletedLabels(record.retraining_round, round(record.deleted_weight), count, pooled_count)

@@ -1,13 +1,16 @@
-"""How a sequencer derives an entry's progress and ledger from its parent's, a survey and the deletion records."""
+"""How a sequencer derives an entry's progress and ledger from the deletions, and what those do to the weights."""
 
 import math
 
+import numpy as np
 from msgspec.structs import replace
 
+from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.log.deletions import Deletion, DeletionSet
 from sheafmesh.sync.log.entry import EntryFields
 from sheafmesh.sync.log.labels import DeletedLabels, LabelSummary
 from sheafmesh.sync.log.ledger import Ledger
+from sheafmesh.sync.outer import Replica
 from sheafmesh.sync.progress import PARAMETERS, Progress
 
 
@@ -45,6 +48,20 @@ def advance_branch(
     if not is_outage:
         ledger = ledger.grow_credits(survey.label_count, int(parent.progress.evidence), int(progress.evidence))
     return progress, ledger.pool_small_credits(entry_round)
+
+
+def erase_weights(replica: Replica, initial_weights: FloatArray, percentage: int) -> Replica:
+    """Return `replica` with `percentage` less of its difference from `initial_weights`. It is the same on every CPU."""
+    if not percentage:
+        return replica
+    kept_fraction = np.float32((100 - percentage) / 100)
+
+    def erase_vector(weights: FloatArray) -> FloatArray:
+        return initial_weights + (weights - initial_weights) * kept_fraction
+
+    anchor = None if replica.anchor is None else erase_vector(replica.anchor)
+    momentum = replica.momentum * kept_fraction
+    return Replica(erase_vector(replica.weights), momentum, erase_vector(replica.served_weights), anchor)
 
 
 def _list_pool_records(ledger: Ledger, deleted_count: int, entry_round: int) -> list[Deletion]:

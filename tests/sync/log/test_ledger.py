@@ -2,8 +2,11 @@ import random
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from sheafmesh.sync.log.deletions import MAX_HOLDER_COUNT, MAX_RECORDS_PER_HOLDER, Deletion, DeletionSet
+from sheafmesh.sync.log.ledger import Credit, Ledger
+from sheafmesh.sync.progress import UNITS, Progress
 from tests.sync.log.ledger_fleet import LedgerFleet
 
 
@@ -11,6 +14,21 @@ def test_ledger_of_12000_holders_names_only_the_large_one():
     fleet = LedgerFleet()
     fleet.run_steps(2, *[(1, 0)] * 11_999, (8000, 0))
     assert [credit.present_count for credit in fleet.tip.ledger.credits] == [11_999, 8000]
+
+
+def test_survey_ledger_and_records_stay_bounded_while_thousands_of_12000_holders_delete():
+    generator, fleet, holders = random.Random(0), LedgerFleet(), [(30, 0)] * 12_000
+    fleet.tip = replace(fleet.tip, progress=Progress(100, 600 * UNITS), ledger=Ledger(Credit(label_count=360_000)))
+    for step_index in range(7):
+        for index in generator.sample(range(12_000), 2000 if step_index else 0):
+            holders[index] = 30, sum(holders[index])
+        holders[step_index] = 200_000, holders[step_index][1]
+        survey = fleet.survey_holders(*holders)
+        fleet.append_entry(survey, survey.holder_weight)
+        assert len(msgspec.msgpack.encode(survey)) <= 200
+        assert len(msgspec.msgpack.encode(fleet.tip.ledger)) <= 150
+    assert fleet.tip.progress.retraining_round
+    assert 0 < len(fleet.order.deletions.list_records()) <= 2 * MAX_RECORDS_PER_HOLDER
 
 
 @pytest.mark.parametrize("seed", range(3))

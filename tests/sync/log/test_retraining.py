@@ -2,7 +2,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from sheafmesh.model.state import EncoderUpdate
+from sheafmesh.model.predictor import Predictor
+from sheafmesh.model.state import EncoderUpdate, TrainingPlan
 from sheafmesh.storage.types import SampleSelection
 from sheafmesh.sync.log.chain import Chain, replay_chain
 from sheafmesh.sync.log.deletion_tracker import DeletionTracker
@@ -14,6 +15,7 @@ from sheafmesh.sync.lowrank import FactorCodec
 from sheafmesh.sync.progress import Progress
 from sheafmesh.sync.quantization import generate_uniform_noise
 from sheafmesh.sync.snapshot import encode_exact_snapshot
+from tests.model.support import create_trainer
 from tests.sync.log.ledger_fleet import LedgerFleet
 from tests.sync.log.radar_fleet import create_samples, create_star, probe_encoder, store_site_samples
 from tests.sync.log.support import run_round
@@ -79,13 +81,21 @@ def test_relearning_ends_after_24_entries_also_on_a_holder_that_contributes_noth
     assert states == [True] * 52 + [False] * 7
 
 
-def probe_sites(host, *latent_indices):
-    weights = host.node._engine._holders["radar"]._weights.trained.replica.served_weights
-    return [probe_encoder(host, weights, latent_index) for latent_index in latent_indices]
+def get_shared_weights(host):
+    return host.node._engine._holders["radar"]._weights.trained.replica.served_weights
+
+
+def score_new_heads(host, latent_index):
+    """Return the accuracy of a node's heads for one site on the shared encoder. Their kernel lifts any to about 38."""
+    trainer = create_trainer(host.config, create_samples(300, 5, latent_index))
+    samples = create_samples(1000, 999, latent_index)
+    model = trainer.train_round({"radar": get_shared_weights(host)}, {}, None, TrainingPlan(is_frozen=True)).model
+    beams = Predictor(host.config).predict_rows(model, samples.inputs)["beam"].argmax(axis=1)
+    return 100 * (beams == samples.labels["beam"].argmax(axis=1)).mean()
 
 
 def test_encoder_unlearns_deleted_labels_and_learns_corrected_ones_while_another_large_holder_is_down():
-    """A site that was never learned scores 10 to 14, and 23 to 26 on the initial weights."""
+    """In the linear probe, a site that was never learned scores 10 to 14, and 23 to 26 on the initial weights."""
     simulation = create_star(3)
     pole, roof, other_roof = simulation.hosts.values()
     for host, row_count, latent_index in ((pole, 20, 2), (roof, 3000, 0), (other_roof, 3000, 2)):
@@ -93,14 +103,13 @@ def test_encoder_unlearns_deleted_labels_and_learns_corrected_ones_while_another
     run_round(simulation, 25)
     other_roof.kill_process()
     run_round(simulation, 42)
-    deleted_score, corrected_score = probe_sites(pole, 0, 4)
-    assert deleted_score > 80 > 20 > corrected_score
+    assert score_new_heads(pole, 0) > 80 > 50 > score_new_heads(pole, 4)
     roof.edit_samples(lambda store: store.delete_samples(SampleSelection()))
     roof.store_samples(range(3000, 4000), create_samples(1000, 7, 4))
     run_round(simulation, 60)
-    deleted_score, corrected_score = probe_sites(pole, 0, 4)
-    assert deleted_score < 22 < 55 < corrected_score
+    assert score_new_heads(pole, 0) < 45 < 55 < score_new_heads(pole, 4)
+    assert probe_encoder(pole, get_shared_weights(pole), 0) < 22
     other_roof.start_process()
     run_round(simulation, 80)
-    deleted_score, returned_score = probe_sites(pole, 0, 2)
-    assert deleted_score < 20 < 65 < returned_score
+    assert score_new_heads(pole, 0) < 45 < 65 < score_new_heads(pole, 2)
+    assert probe_encoder(pole, get_shared_weights(pole), 0) < 20

@@ -6,13 +6,12 @@ from typing import NamedTuple
 import msgspec
 
 from sheafmesh.sync.log.chain import Chain
-from sheafmesh.sync.log.entry import GENESIS, MAX_COUNT, Entry, EntryId
+from sheafmesh.sync.log.entry import GENESIS, Entry, EntryId
 
 # Charges fall geometrically, so the largest ones of this many are nine tenths of a budget.
 MAX_CONTRIBUTION_COUNT = 32
 # All labels count on a branch that gets this fraction of the budget. A new fleet always discards some first entries.
 SUFFICIENT_BUDGET_FRACTION = 0.5
-_NO_ENTRY = (MAX_COUNT, 0, 0)  # No log has this nonce.
 
 
 class _Contribution(NamedTuple):
@@ -42,14 +41,6 @@ class ContributionHistory:
     def clear_contributions(self) -> None:
         """Note that new readings have replaced those of all contributions."""
         self._contributions = []
-
-    def forget_fraction(self, fraction: float) -> None:
-        """Note that no branch has learned `fraction` of the labels, since they replace withdrawn ones."""
-        if fraction and self._contributions:
-            total = sum(item.exposure for item in self._contributions)
-            known = (item for item in self._contributions if item.entry_id != _NO_ENTRY)
-            kept = [_Contribution((1 - fraction) * item.exposure, item.entry_id) for item in known]
-            self._contributions = [*kept, _Contribution(total - sum(item.exposure for item in kept), _NO_ENTRY)]
 
     def compute_label_fraction(self, chain: Chain, remaining_budget: float) -> float:
         """Return the fraction of the holder's labels that the branch of `chain` has learned from, or will."""

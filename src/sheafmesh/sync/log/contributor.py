@@ -82,8 +82,6 @@ class Contributor:
             if not self._ledger.account.exposure:
                 self._contributions.clear_contributions()
         snr = self.compute_snr(update, chain.tip)
-        if not snr:
-            self._contributions.forget_fraction(self.deletion_tracker.compute_replaced_fraction(update))
         # A wiped holder's labels may be those that the log has lost, so only unlearned ones count.
         masked_weight = self._masking.record_update(update.label_count, chain.tip, is_at_head) * update.is_unlearned
         is_masked = chain.tip.fields.progress.is_restart_weight(masked_weight)

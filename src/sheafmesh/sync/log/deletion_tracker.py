@@ -33,6 +33,7 @@ class TrackerRecord(msgspec.Struct):
     peak_weight: float = 0.0
     deletions: list[Deletion] = []  # Also those of other holders.
     trained_round: int = 0  # Of the last entry in `trained_entry_count`.
+    is_idle_since_deletion: bool = False  # Whether the holder could not contribute since its latest record.
 
 
 def get_tracker_key(sensor: str) -> str:
@@ -61,12 +62,6 @@ class DeletionTracker:
         """Return whether `tip` follows another retraining than the latest update did."""
         return tip.progress.retraining_round != self._record.retraining_round
 
-    def compute_replaced_fraction(self, update: EncoderUpdate) -> float:
-        """Return the fraction of the labels of `update` that replace labels withdrawn since the latest update."""
-        withdrawn_count = self._count_withdrawn_labels(update)
-        added_count = update.label_count - (self._record.stored_count - withdrawn_count)
-        return max(0, min(added_count, withdrawn_count)) / max(1, update.label_count)
-
     def record_update(
         self, update: EncoderUpdate, summary: LabelSummary, tip: EntryFields, has_lost_fork: bool, round_number: int
     ) -> LabelSummary:
@@ -80,6 +75,11 @@ class DeletionTracker:
             self._limit_deleted_count(credit.label_count)
         if withdrawn_count := self._count_withdrawn_labels(update):
             self._add_deletion(withdrawn_count, credit.label_count, round_number)
+        record.is_idle_since_deletion = not summary.holder_weight and (
+            record.is_idle_since_deletion or withdrawn_count > 0
+        )
+        if record.is_idle_since_deletion:  # No branch has learned the labels that replace the deleted ones.
+            summary = summary.limit_labels(self._deletions.get_latest(self._holder_id).remaining_count)
         record.stored_count, record.surveyed_count = update.label_count, summary.label_count
         record.withdrawn_count = max(record.withdrawn_count, update.withdrawn_count)
         if self.is_relearning(tip) and tip.round != record.trained_round:

@@ -95,6 +95,14 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
             progress = progress.record_freshness(self.fresh_weight, self.holder_weight)
         return progress if is_outage else progress.record_labels(self.label_count)
 
+    def limit_labels(self, max_count: int) -> "LabelSummary":
+        """Return one holder's summary with at most `max_count` labels as evidence."""
+        if self.label_count <= max_count:
+            return self
+        sets = tuple(msgspec.structs.replace(item, label_count=max_count) for item in self.largest_sets)
+        spent_weight = int(self.spent_weight * math.sqrt(max_count / self.label_count))
+        return msgspec.structs.replace(self, label_count=max_count, largest_sets=sets, spent_weight=spent_weight)
+
     def remove_deletions(self) -> "LabelSummary":
         """Return the summary for another branch than its own, which may not have learned from the deleted labels."""
         return msgspec.structs.replace(self, deleted=None)

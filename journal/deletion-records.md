@@ -20,6 +20,33 @@ was never learned scores 37 to 40. `tests/sync/log/test_retraining.py` has the p
 That gain comes from releasing the anchor. The records decide the forks. On seeds 101 and 103, the absent site was back at 74 within 20
 rounds of its holder's return. These runs preceded the correction of displacement below.
 
+A fall to 39 looked like incomplete unlearning, but it is that probe's floor: a node's kernel head scores 38 on any encoder. A ridge head on 200
+labels sees only the encoder. There the deleted site falls from 87 to 19 in 16 rounds and to 15 in 60, against 10 and 12 if it was never stored (seed 101).
+
+## Erasing weights
+
+`deletion_freezes_shared_encoder` still failed, with 80.8 against 95.6. One of two cameras deletes 3,000 transposed frames and stores 600 correct
+ones. The other has 60 labels and a spent privacy budget. These are its simulated accuracies 33 rounds later, for seeds 1 to 3.
+
+| change | accuracy |
+| --- | --- |
+| no mistake to delete | 92, 93, 93 |
+| the schedule restarts | 69, 68, 69 |
+| and the evidence falls to the ledger's, which stops the served average sooner | 63, 64, 45 |
+| the schedule restarts, and the weights lose the deleted fraction of their distance from the initial ones | 90, 88, 91 |
+| the same with the lower evidence | 91, 88, 90 |
+| **the same without it, and at most the fraction of the weight that is not spent** | 92, 92, 92 |
+
+We first blamed the evidence. The cause is that eight full steps and their decay do not undo 40 steps on other labels. A lockstep prototype had found
+no gain in halving the weights, but it measured only the deleted site. Erasing also lowers that sooner: 14, 12 and 16 after 16 rounds (seeds 101 to 103).
+The absent site is back at 70 to 73 within 20 rounds of its holder's return, against 70 without erasing. The last row's seeds 1 and 3 had a round
+between the deletion and the new samples.
+
+## The bound
+
+With 12,000 holders, of which 2,000 delete in every round and 7 grow large, a survey's labels take under 200 bytes and a ledger under 150
+(`tests/sync/log/test_ledger.py`). By construction a ledger has at most 6 credits, and a node keeps at most 128 records.
+
 ## What failed
 
 Scaling all credits down to the evidence also lowered a present holder's, from 1,094 to 746. A bus that had deleted a half-learned file then
@@ -34,7 +61,7 @@ beat the fleet. Now only absent holders' credits are displaced.
 | Ranges of arrival numbers in records | They would be exact, but training updates do not carry arrival numbers yet. |
 | Refusing a branch until it has retrained | It delays a heal beyond the reconvergence bound. |
 
-## Open
+## What remains of the old code
 
-- `sync/log/contributions.py` remains. It tells on which branch a privacy budget was spent, which the pool cannot.
-- Not measured: `district`, the fault search, and real processes.
+`sync/log/contributions.py` tells on which branch a privacy budget was spent, which the pool cannot. It has no part in deletions any more: a holder that
+cannot contribute reports at most the `remaining_count` of its latest record. The earlier fraction missed labels that arrived a round after the deletion.

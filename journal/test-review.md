@@ -345,3 +345,16 @@ The documents now describe the behaviour, which is intended.
 | `test_beam_powers_in_any_unit_give_the_same_label`, `test_beam_labels_are_indices_or_powers`, `test_values_that_are_discarded_with_a_nan_get_a_note`: one NaN erases a beam row | The same tests, and `test_partial_sweeps.py` | Measured powers are kept. Stored labels in a dB fleet are sent with their marker. |
 | `test_stray_delimiters_and_rare_notes_shift_no_cell`, two `test_rare_note_may_follow_...`, `test_long_row_whose_last_cell_fits_...`, `test_row_with_a_note_may_have_a_number_...`, and ragged fixtures of three other tests | `test_first_ragged_row_is_refused`, `test_omitted_notes_are_refused_and_empty_ones_are_read` | Every ragged row is refused with its line. The fixtures are now rectangular. |
 | `test_ingest_under_db_converts_the_stored_labels_and_undoes_no_correction`, `test_files_from_before_and_after_an_inserted_class_add_nothing` | `test_power_unit_change.py`, `test_earlier_classes.py` | Only `relabel` replaces a label. The tests require that nothing changes, and that the changelog's step then converts every label. |
+
+Deletions as records, in `tests/sync`:
+
+| old test | new test | why |
+| --- | --- | --- |
+| `test_counter_adds_each_withdrawal_once_and_ignores_evictions`, last step; `test_counter_survives_a_restart_...`, 500 withdrawn | the same tests with fewer labels, and `test_record_counts_deletions_beyond_the_learned_labels_but_the_survey_does_not` with the old counts | A survey reports at most the learned weight, 20. The record has the exact totals. |
+| `test_counter_reads_a_record_without_the_withdrawn_count`, `test_labels_that_an_earlier_release_contributed_may_be_on_any_branch_of_the_log` | `test_labels_that_an_earlier_release_contributed_can_be_deleted` | A migration converts both formats. The test also checks the ledger and the order. |
+| `test_withdrawn_labels_stop_counting_as_learned_until_steps_have_followed`, entries without steps | `test_entries_without_steps_or_surveys_restore_no_deleted_labels` | The ledger replaces `valid_evidence`. Relabelled labels return at the speed of new ones, so the test waits 30 steps, not 17. |
+| `test_withdrawn_labels_restart_the_schedule_once_and_anchor_nothing`, the repeated survey | `test_survey_that_is_lost_or_repeated_restarts_the_schedule_once` | `Progress` no longer reads surveys of deletions. |
+| `test_withdrawal_does_not_release_the_anchor_of_absent_holders` | `test_deletion_of_under_a_fifth_of_the_labels_does_not_release_...`, `test_large_deletion_releases_the_anchor_...` | The rule changed: a large deletion wins over absent holders. |
+| `test_entry_outranks_all_its_ancestors_through_deletions_and_elections` | the same, under the records of that entry's chain | An order now depends on the known records, and a chain's entries carry them. |
+| `test_relabelling_is_counted_once_...`, a weight within 5% | the same, with an exact count | Records have counts. |
+| `log/test_migration.py` | `tests/compatibility/test_first_logs.py` | The module moved. |

@@ -86,8 +86,8 @@ class EncoderLog:
     def build_contribution(self, index: int, update: EncoderUpdate) -> PartialSum | None:
         """Return the holder's factor, if its privacy budget allows one."""
         snr = math.inf if self.options.no_privacy else self.accounts[index].compute_snr(update, self.basis)
-        has_contributed, is_fresh = self.accounts[index].exposure > 0, self.freshness[index].record_update(update)
-        self.labels = self.labels.merge(LabelSummary.from_update(update, snr, has_contributed, is_fresh=is_fresh))
+        has_contributed, freshness = self.accounts[index].exposure > 0, self.freshness[index].record_update(update)
+        self.labels = self.labels.merge(LabelSummary.from_update(update, snr, has_contributed, freshness=freshness))
         if not snr or not update.label_count:
             return None
         self.accounts[index].charge_contribution(snr, self.basis)

@@ -2,18 +2,16 @@
 
 from functools import partial
 
-import msgspec
 import numpy as np
 import pytest
 
 from sheafmesh.config import EncoderDefinition
-from sheafmesh.model.state import EncoderUpdate, LogEvidence, TrainingPlan
+from sheafmesh.model.state import LogEvidence, TrainingPlan
 from sheafmesh.node.definition import compute_encoder_digests
 from sheafmesh.node.learner import JobInput, Learner
 from sheafmesh.node.selector import Selector
 from sheafmesh.node.substitute_model import ServedLogs
 from sheafmesh.storage.types import SampleBatch
-from sheafmesh.sync.freshness import FRESH_UPDATE_COUNT, FreshnessTracker
 from tests.model.support import build_config, train_model
 
 CONFIG = build_config(("radar",), ("beam",), beam_count=8, radar=EncoderDefinition(input_shape=(32,)))
@@ -40,32 +38,6 @@ def test_labels_get_their_weight_if_a_local_encoder_can_predict_them(is_shuffled
         update = learner.run_round(job).training.updates["radar"]
 
     assert update.reliability < 0.1 if is_shuffled else update.reliability > 0.8
-
-
-def test_labels_are_fresh_again_once_they_get_their_weight():
-    tracker = FreshnessTracker("radar", {})
-    reliabilities = [0.05] * 40 + [1.0] * 40
-
-    flags = [tracker.record_update(EncoderUpdate(np.zeros(1, np.float32), 100, value)) for value in reliabilities]
-
-    assert flags == 2 * ([True] * FRESH_UPDATE_COUNT + [False] * 8)
-
-
-def test_labels_are_fresh_again_after_a_restart_while_their_weight_rises():
-    tracker, update = FreshnessTracker("radar", {}), partial(EncoderUpdate, np.zeros(1, np.float32), 100)
-    flags = [tracker.record_update(update(value)) for value in [0.05] * 40 + [0.23, 0.47]]
-    assert not flags[-1]
-
-    restarted = FreshnessTracker("radar", tracker.take_records())
-
-    assert [restarted.record_update(update(value)) for value in (0.47, 0.63, 0.81)] == [False, True, True]
-
-
-def test_freshness_record_without_a_reliability_is_read():
-    update = EncoderUpdate(np.zeros(1, np.float32), 100)
-    record = msgspec.msgpack.encode(((100, update.sample_fingerprint, 0), 0))
-
-    assert not FreshnessTracker("radar", {"radar/freshness": record}).record_update(update)
 
 
 def test_local_encoder_that_has_finished_training_still_shows_unlearned_labels(monkeypatch):

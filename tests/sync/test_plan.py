@@ -1,7 +1,7 @@
 import pytest
 
-from sheafmesh.sync.plan import compute_step_plan
-from sheafmesh.sync.progress import UNITS, Progress
+from sheafmesh.sync.plan import compute_step_plan, limit_freshness
+from sheafmesh.sync.progress import FRESHNESS_UNITS, UNITS, Progress
 
 
 def create_plan(step_count, lag=0.0):
@@ -45,8 +45,8 @@ def test_average_follows_a_fleet_of_many_sites_whose_labels_are_not_predictable_
 
 def test_average_converges_without_fresh_labels_and_follows_their_fraction():
     def compute_rate(step_count, fresh_weight):
-        progress = Progress(step_count, 20 * UNITS, scaled_mean_weight=40 * UNITS).record_freshness(fresh_weight, 40)
-        return compute_step_plan(progress).averaging_rate
+        progress = Progress(step_count, 20 * UNITS, scaled_mean_weight=40 * UNITS)
+        return compute_step_plan(progress.record_freshness(fresh_weight * FRESHNESS_UNITS, 40)).averaging_rate
 
     assert sum(compute_rate(step_count, 0) for step_count in range(100, 8_640)) < 0.03
     assert compute_rate(1_000, 40) == pytest.approx(4 * compute_rate(1_000, 10))
@@ -55,3 +55,26 @@ def test_average_converges_without_fresh_labels_and_follows_their_fraction():
 def test_stored_entries_without_freshness_keep_their_averaging_rate():
     assert compute_averaging_rate(30, 100) == pytest.approx(2.38 / 30 * (15 / 30) ** 2)
     assert compute_averaging_rate(1_000, 100) == 0.01
+
+
+@pytest.mark.parametrize(("fresh_percentage", "expected_rate"), [(100, 0.01), (37, 0.37 * 0.01), (0, 2.38e-7)])
+def test_stored_entries_of_release_0_4_0_keep_their_averaging_rate(fresh_percentage, expected_rate):
+    progress = Progress(1_000, 10 * UNITS, scaled_mean_weight=40 * UNITS, fresh_percentage=fresh_percentage)
+
+    assert compute_step_plan(progress).averaging_rate == pytest.approx(expected_rate)
+
+
+@pytest.mark.parametrize("step_count", [100, 10**6])
+def test_fleet_of_any_age_learns_fresh_labels_like_a_young_one(step_count):
+    young = Progress(15, 40 * UNITS, scaled_mean_weight=100 * UNITS).record_freshness(0, 100)
+    old = Progress(step_count, 40 * UNITS, scaled_mean_weight=100 * UNITS).record_freshness(100 * FRESHNESS_UNITS, 100)
+
+    assert compute_step_plan(old).rate >= compute_step_plan(young).rate
+    assert compute_step_plan(old).averaging_rate >= compute_step_plan(young).averaging_rate
+
+
+def test_lag_limits_how_fast_the_served_weights_follow_fresh_labels():
+    progress = Progress(200, 20 * UNITS, scaled_mean_weight=40 * UNITS).record_freshness(40 * FRESHNESS_UNITS, 40)
+
+    assert limit_freshness(progress, lag=0.0) == progress
+    assert 0.01 <= compute_step_plan(limit_freshness(progress, lag=1.0)).averaging_rate <= 0.03

@@ -16,7 +16,7 @@ from sheafmesh.data.held_out import Sequences
 from sheafmesh.model import validation
 from sheafmesh.model.heads import HeadCoupler
 from sheafmesh.model.kernel_head import READINGS, SHARED, STEPPED, KernelContext, KernelFit
-from sheafmesh.model.progress import PROGRESS_KEY, HeadProgress, advance_progress
+from sheafmesh.model.progress import PROGRESS_KEY, HeadProgress, advance_progress, compute_novelty
 from sheafmesh.model.served_head import ServedHead, fit_served_head
 from sheafmesh.model.subset_fitting import create_subset_rows, fit_subset_heads
 from sheafmesh.model.validation import FitErrors, ScoredRows, TaskScore, UnseenRows
@@ -51,6 +51,7 @@ class HeadResult(NamedTuple):
     scored_rows: Mapping[str, ScoredRows]
     fit_errors: Mapping[str, FitErrors]
     drift: tracking.DriftState
+    novelty: float
 
 
 class HeadTrainer:
@@ -64,7 +65,7 @@ class HeadTrainer:
         self._samples = SampleBatch({}, {})
         self._keys, self._sequences = np.zeros(0, np.uint64), np.zeros(0, np.int64)
         self._scenes = self._stops = np.zeros(0, np.intp)
-        self._is_held_out = self._is_untrained = np.zeros(0, np.bool_)
+        self._is_held_out = self._is_untrained = self._is_new = np.zeros(0, np.bool_)
         self._first_arrival = 0
         self._readings_fits: dict[str, tuple[list[FloatArray], KernelFit | None]] = {}  # With the arrays behind each.
         self.progress = HeadProgress()
@@ -85,6 +86,7 @@ class HeadTrainer:
         rows = range(first_row, training_rows.added_row_count)
         # After a start or a replacement of all rows, none counts as an arrival.
         is_replaced, self._first_arrival = training_rows.replaced_row_count >= previous_rows.stop, len(samples)
+        self._is_new = np.zeros(len(samples), np.bool_)
         if rows != previous_rows:
             self._follow_rows(training_rows, rows, private, is_replaced)
         if not private:
@@ -106,6 +108,8 @@ class HeadTrainer:
         indices = locate_rows(self._keys, training_rows.keys)
         if not previous_rows and SEQUENCES_KEY in private:
             indices = _locate_sequences(private[SEQUENCES_KEY], training_rows.sequences)
+        first_new_row = int(indices.max(initial=-1)) + 1
+        self._is_new[first_new_row:] = first_new_row > 0  # Without an earlier row, the log may know them all.
         if previous_rows:
             self._drift = tracking.renumber_rows(self._drift, indices, rows.start, is_replaced)
         elif (indices >= 0).any():
@@ -118,7 +122,7 @@ class HeadTrainer:
                 previous_rows.start, np.where(is_replaced | (indices < 0), -1, indices + rows.start)
             )
         if not is_replaced:
-            self._first_arrival = int(indices.max(initial=-1)) + 1
+            self._first_arrival = first_new_row
         self._is_held_out, self._sequences = training_rows.is_held_out, training_rows.sequences
         self._samples, self._keys, self._scenes, *_ = training_rows
         self._stops = find_possible_stops(self._samples, training_rows.sketches, training_rows.copy_counts)
@@ -146,6 +150,7 @@ class HeadTrainer:
         heads: dict[str, FloatArray] = {}
         errors, scores, scored_rows, fit_errors = np.zeros(2), {}, {}, {}
         last_repeats = np.full(len(samples), -1)
+        row_errors = np.zeros(len(samples))
         np.maximum.at(last_repeats, self._scenes, np.arange(len(samples)))
         last_repeats[self._stops] = len(samples)  # Their omitted repeats lie outside every block.
         for name, features in task_features.items():
@@ -165,6 +170,7 @@ class HeadTrainer:
             self._readings_fits[name] = problem, head.kernels.get(READINGS)
             errors, heads = errors + head.fit.compute_errors(), heads | head.encode_arrays(name)
             heads |= self._fit_subset_heads(name, head, rows, labels[name][rows], subset_features[name], fusion)
+            row_errors[rows] += np.square(head.fit.held_out_outputs - head.fit.targets).sum(axis=1)
             fit_errors[name] = head.compute_fit_errors()
             inputs = _ScoringInputs(head, rows + self._drift.rows.start, last_repeats[rows] - rows, features)
             scorer.predict_arrivals(inputs, int(rows.searchsorted(self._first_arrival)), self._drift.round_count)
@@ -190,6 +196,7 @@ class HeadTrainer:
             scored_rows,
             fit_errors,
             self._drift,
+            compute_novelty(row_errors, self._is_new),
         )
 
     def _fit_subset_heads(

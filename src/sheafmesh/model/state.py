@@ -76,6 +76,7 @@ class EncoderUpdate:
     withdrawn_count: int = 0
     readings: ReadingSet | None = None
     is_unlearned: bool = False
+    novelty: float = 0.0  # Of the rows that have arrived since the previous update (`progress.py`).
     is_harmful: bool = False  # `verification.py` sets this field and the next.
     error_ratio: float | None = None
 

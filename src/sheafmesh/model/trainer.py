@@ -64,6 +64,7 @@ class Trainer:
         self._head_rows: dict[str, RowIndices] = {}
         self._loaded_samples: SampleBatch | None = None
         self._input_states: dict[str, FloatArray] = {}
+        self._novelty = 0.0  # Since the latest updates.
 
     def add_samples(self, batch: SampleBatch) -> None:
         """Add samples for the following rounds."""
@@ -138,6 +139,8 @@ class Trainer:
         for name, features in task_features.items():
             labels, counts = corrected.labels[name][features.rows], current_rows.copy_counts[features.rows]
             fitted_private |= fit_recall_head(get_tasks(config)[name], name, config.sensors, features, labels, counts)
+        novelty = self._novelty + fitted.novelty
+        self._novelty = 0.0 if deltas else novelty
         updates = {
             sensor: EncoderUpdate(
                 delta,
@@ -147,6 +150,7 @@ class Trainer:
                 training_set.compute_trained_fraction(sensor),
                 buffer.withdrawn_row_count,
                 buffer.get_reading_set(sensor),
+                novelty=novelty,
             )
             for sensor, delta in deltas.items()
         }

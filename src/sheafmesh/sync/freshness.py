@@ -1,54 +1,64 @@
-"""Whether a holder's labels are *fresh*: they have changed so recently that the served weights may not reflect them.
+"""A holder's *freshness*: the fraction of what its labels teach that the served weights may not reflect yet.
 
-Further steps on the same labels memorise them, and erode the features of holders whose privacy budgets are spent. So
-the served average converges unless some labels are fresh (journal/shared-encoder.md).
+Each update adds the novelty of the rows that have arrived (`model/progress.py`), and the sum decays. The fleet's mean
+sets the least rates of `plan.py`. Without new rows it reaches 0 and the served weights converge, since further steps on
+the same labels memorise them (journal/streams.md).
 """
 
 from collections.abc import Mapping
+from dataclasses import dataclass
 from typing import NamedTuple
 
 import msgspec
 
 from sheafmesh.model.state import EncoderUpdate
 
-FRESH_UPDATE_COUNT = 32
-MIN_RELIABILITY_RISE = 0.5  # After such a rise, labels that had hardly any weight are fresh again.
+
+@dataclass(frozen=True)
+class FreshnessParameters:
+    """Constants of the protocol. All holders of a fleet should use the same values."""
+
+    decay_update_count: int = 16  # The time constant of the decay.
+    min_freshness: float = 0.001  # A smaller value counts as 0.
+    # The least freshness after a change whose novelty is unknown: a new holder, a lost fork, or edited samples.
+    change_freshness: float = 0.08
+    min_reliability_rise: float = 0.5  # Such a rise gives weight to labels that had hardly any, which is a change too.
+
+
+PARAMETERS = FreshnessParameters()
 
 
 class _Record(NamedTuple):
-    """The labels' count, fingerprint and withdrawn count, and their lowest reliability since they were last fresh."""
+    """The labels' count, fingerprint and withdrawn count, and their lowest reliability since the latest change."""
 
     label_state: tuple[int, ...] = ()
-    remaining_update_count: int = 0
+    freshness: float | int = 0.0  # Release 0.4.0 stored an integer: the remaining count of fresh updates.
     lowest_reliability: float = 1.0
 
 
 class FreshnessTracker:
-    """Durable, so that a restart moves no weight. The labels of a holder that is new to the log are fresh."""
+    """Durable, so that a restart moves no weight."""
 
     def __init__(self, sensor: str, records: Mapping[str, bytes]) -> None:
         self._key = f"{sensor}/freshness"
         record = records.get(self._key)
         self._record = msgspec.msgpack.decode(record, type=_Record) if record else _Record()
         self._stored = self._record
+        if isinstance(self._record.freshness, int):
+            self._record = self._record._replace(freshness=PARAMETERS.change_freshness * (self._record.freshness > 0))
 
-    def record_update(self, update: EncoderUpdate, has_lost_fork: bool = False) -> bool:
-        """Return whether the labels behind `update` are fresh. They are new to the branch that has won a fork.
-
-        In a full buffer only `sample_fingerprint` changes, with a probability that follows the fraction of new rows.
-        """
+    def record_update(self, update: EncoderUpdate, has_lost_fork: bool = False, is_new: bool = False) -> float:
+        """Return the freshness after `update`, from 0 to 1. With `is_new`, the log has learned none of the labels."""
         label_state = update.label_count, update.sample_fingerprint, update.withdrawn_count
-        previous_state, remaining_count, lowest_reliability = self._record
-        is_unchanged = label_state == previous_state and not has_lost_fork
-        if update.reliability >= lowest_reliability + MIN_RELIABILITY_RISE and not remaining_count:
-            is_unchanged = False
-        is_fresh = remaining_count > 0 or not is_unchanged
-        self._record = _Record(
-            label_state,
-            max(0, remaining_count - 1) if is_unchanged else FRESH_UPDATE_COUNT,
-            min(float(update.reliability), 1.0 if is_fresh else lowest_reliability),
-        )
-        return self._record.remaining_update_count > 0
+        previous_state, freshness, lowest_reliability = self._record
+        freshness = min(1.0, freshness * (1 - 1 / PARAMETERS.decay_update_count) + update.novelty + is_new)
+        has_risen = update.reliability >= lowest_reliability + PARAMETERS.min_reliability_rise
+        if has_lost_fork or has_risen or (label_state != previous_state and not update.novelty):
+            freshness, lowest_reliability = max(freshness, PARAMETERS.change_freshness), 1.0
+        if freshness < PARAMETERS.min_freshness and not update.novelty:
+            freshness = 0.0
+        self._record = _Record(label_state, freshness, min(float(update.reliability), lowest_reliability))
+        return freshness
 
     def take_records(self) -> dict[str, bytes | None]:
         """Return the record if it has changed."""

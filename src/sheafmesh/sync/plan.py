@@ -1,14 +1,18 @@
 """The step plan: every size and rate of one entry, as a pure function of the log's progress.
 
-Steps have their full size for the first few entries, and then follow a power law down to a floor, since a fleet trains
-for ever. journal/outer-optimizer.md, journal/lagging-holders.md and journal/shared-encoder.md have the measurements.
+Steps have their full size for the first few entries, and then follow a power law down to a floor. The step and the
+served average each also have a least rate in proportion to the freshness of the labels (`freshness.py`), so a fleet of
+any age learns new labels like a young one. journal/outer-optimizer.md, journal/lagging-holders.md,
+journal/shared-encoder.md and journal/streams.md have the measurements.
 """
 
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from sheafmesh.model.parameters import STEPS
-from sheafmesh.sync.progress import Progress
+from sheafmesh.sync.progress import FRESHNESS_UNITS, Progress
 
 
 @dataclass(frozen=True)
@@ -18,11 +22,13 @@ class PlanParameters:
     full_rate_step_count: int = 8
     rate_exponent: float = 0.7
     min_rate: float = 0.1
+    fresh_rate: float = 0.7  # At a freshness of 1.
     # Most accuracy is gained in this many steps, so lag limits the rate only after them.
     learning_step_count: int = 40
     # Above this mean lag of the holders, in entries, the rate is limited by its inverse square: lags have a long tail.
     full_rate_lag: float = 0.02
     min_lagging_rate: float = 0.008
+    min_lagging_freshness: float = 0.1  # The limit applies to an entry's freshness too, down to this value.
 
     # At a rate of 1 in a fleet of `reference_weight`: the singular value of each side of a rank-1 step, and the decay.
     step_size: float = 0.58
@@ -35,14 +41,15 @@ class PlanParameters:
 
     # The served average spans the step count over a number in this range, which grows with the fleet's weight.
     averaging_count_range: tuple[float, float] = (2.2, 4.0)
-    # A fleet with few labels then memorises rows, so after this many steps the average nearly stops. The count and the
-    # minimum grow with the evidence or the squared weight of a larger fleet, and if entries are small for the encoder.
-    # The minimum is scaled by the fraction of the labels that are fresh, so without any the average converges.
+    # A fleet with few labels then memorises rows, so after this many steps the average nearly stops. The count grows
+    # with the evidence or the squared weight of a larger fleet, and if entries are small for the encoder.
     averaged_step_count: int = 10
-    legacy_averaged_step_count: int = 15  # For stored entries without `fresh_percentage`.
     small_fleet_label_count: int = 1000
     small_fleet_weight: int = 56
-    min_averaging_rate_range: tuple[float, float] = (0.01, 0.03)
+    fresh_averaging_rate: float = 0.25  # At a freshness of 1.
+    # For the stored entries of release 0.3.0 and earlier, and of 0.4.0 and earlier.
+    legacy_averaged_step_count: int = 15
+    legacy_min_averaging_rate_range: tuple[float, float] = (0.01, 0.03)
 
 
 PARAMETERS = PlanParameters()
@@ -68,8 +75,9 @@ def compute_step_plan(progress: Progress, lag: float = 0.0, weight: int = 0, ent
     """
     step_count, mean_weight = max(1, progress.step_count), progress.mean_weight or 1.0
     weight_fraction, fleet_size = weight / mean_weight or 1.0, mean_weight / PARAMETERS.reference_weight
-    max_rate = _compute_lag_limit(lag, step_count) if step_count > PARAMETERS.learning_step_count else 1.0
-    rate = min(_compute_scheduled_rate(step_count) * weight_fraction, max_rate)
+    max_rate = _compute_lag_limit(lag, step_count)
+    scheduled_rate = max(_compute_scheduled_rate(step_count), PARAMETERS.fresh_rate * progress.freshness)
+    rate = min(scheduled_rate * weight_fraction, max_rate)
     fleet_factor = min(fleet_size, PARAMETERS.max_weight_ratio) ** PARAMETERS.step_weight_exponent
     return StepPlan(
         rate=rate,
@@ -78,8 +86,16 @@ def compute_step_plan(progress: Progress, lag: float = 0.0, weight: int = 0, ent
         vector_rate=progress.training_fraction * min(1.0, weight_fraction),
         weight_decay=rate * PARAMETERS.weight_decay / fleet_size**PARAMETERS.decay_weight_exponent,
         averaging_rate=_compute_averaging_rate(progress, entry_capacity),
-        local_step_count=round(STEPS.step_count * _compute_scheduled_rate(step_count)),
+        local_step_count=round(STEPS.step_count * scheduled_rate),
     )
+
+
+def limit_freshness(progress: Progress, lag: float) -> Progress:
+    """Return the progress for an entry whose holders are `lag` entries behind, and must still agree with each other."""
+    max_freshness = max(_compute_lag_limit(lag, progress.step_count), PARAMETERS.min_lagging_freshness)
+    if progress.freshness <= max_freshness:
+        return progress
+    return replace(progress, scaled_freshness=round(FRESHNESS_UNITS * max_freshness))
 
 
 def _compute_scheduled_rate(step_count: int) -> float:
@@ -89,6 +105,8 @@ def _compute_scheduled_rate(step_count: int) -> float:
 
 def _compute_lag_limit(lag: float, step_count: int) -> float:
     """The lowest limit starts at the scheduled rate and falls steeply."""
+    if step_count <= PARAMETERS.learning_step_count:
+        return 1.0
     decline = (PARAMETERS.learning_step_count / step_count) ** 4
     lowest_limit = max(_compute_scheduled_rate(PARAMETERS.learning_step_count) * decline, PARAMETERS.min_lagging_rate)
     return max((PARAMETERS.full_rate_lag / max(lag, PARAMETERS.full_rate_lag)) ** 2, lowest_limit)
@@ -100,10 +118,13 @@ def _compute_averaging_rate(progress: Progress, entry_capacity: float) -> float:
     size = progress.fleet_weight / PARAMETERS.small_fleet_weight
     scale = max(1.0, progress.evidence / PARAMETERS.small_fleet_label_count, size * size) / entry_capacity
     step_count = max(progress.step_count, count)
-    if progress.fresh_percentage is None:
-        averaged_step_count, fresh_fraction = PARAMETERS.legacy_averaged_step_count, 1.0
-    else:
-        averaged_step_count, fresh_fraction = PARAMETERS.averaged_step_count, progress.fresh_percentage / 100
+    averaged_step_count, min_rate = PARAMETERS.averaged_step_count, PARAMETERS.fresh_averaging_rate * progress.freshness
+    if progress.scaled_freshness is None:
+        lowest_rate, highest_rate = PARAMETERS.legacy_min_averaging_rate_range
+        min_rate = min(scale * lowest_rate, highest_rate)
+        if progress.fresh_percentage is None:
+            averaged_step_count = PARAMETERS.legacy_averaged_step_count
+        else:
+            min_rate *= progress.fresh_percentage / 100
     decline = min(1.0, scale * averaged_step_count / step_count)
-    lowest_rate, highest_rate = PARAMETERS.min_averaging_rate_range
-    return max(count / step_count * decline * decline, fresh_fraction * min(scale * lowest_rate, highest_rate))
+    return max(count / step_count * decline * decline, min_rate)

@@ -19,6 +19,7 @@ from sheafmesh.sync.anchoring import Anchoring
 _Count = Annotated[int, msgspec.Meta(ge=0, lt=2**48)]
 # `Progress` holds fractional quantities as multiples of 1 / UNITS.
 UNITS = 100
+FRESHNESS_UNITS = 1000
 
 
 @dataclass(frozen=True)
@@ -76,12 +77,14 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
     known_stored_weight: _Count = 0  # The greatest with which the branch has trained.
     anchoring: Anchoring = Anchoring()
     fleet_weight: _Count = 0  # `known_stored_weight` for the step plan. It is 0 in the entries of release 0.2.0.
-    # Of the holders' weight (`freshness.py`). It is None in the entries of earlier releases.
+    # The weight of the holders with changed labels. It is read only to replay the entries of release 0.4.0.
     fresh_percentage: Annotated[int, msgspec.Meta(ge=0, le=100)] | None = None
     reliable_percentage: _Count = 0  # The holders' weight over their stored weight, as the schedule has trained.
     retraining_round: _Count = 0  # Of the latest entry at which a deletion restarted the training.
     # That entry moved the weights this far back to the initial ones.
     erased_percentage: Annotated[int, msgspec.Meta(ge=0, le=100)] = 0
+    # The holders' mean by weight (`freshness.py`). It is None in the entries of earlier releases.
+    scaled_freshness: Annotated[int, msgspec.Meta(ge=0, le=FRESHNESS_UNITS)] | None = None
 
     @property
     def evidence(self) -> float:
@@ -90,6 +93,10 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
     @property
     def mean_weight(self) -> float:
         return self.scaled_mean_weight / UNITS
+
+    @property
+    def freshness(self) -> float:
+        return (self.scaled_freshness or 0) / FRESHNESS_UNITS
 
     @property
     def training_fraction(self) -> float:
@@ -141,7 +148,8 @@ class Progress(msgspec.Struct, array_like=True, frozen=True):
 
     def record_freshness(self, fresh_weight: int, holder_weight: int) -> "Progress":
         """Return the state after a step whose survey has these weights."""
-        return replace(self, fresh_percentage=math.ceil(100 * fresh_weight / max(1, fresh_weight, holder_weight)))
+        scaled_freshness = min(FRESHNESS_UNITS, math.ceil(fresh_weight / max(1, holder_weight)))
+        return replace(self, fresh_percentage=None, scaled_freshness=scaled_freshness)
 
     def record_reliability(self, holder_weight: int, stored_weight: int) -> "Progress":
         """Return the state after a step whose survey has these weights. One that lacks many holders changes nothing."""

@@ -20,7 +20,7 @@ from sheafmesh.sync.log.sums import Part
 from sheafmesh.sync.log.tally import Revert, advance_checks, record_revert
 from sheafmesh.sync.outer import build_entry_factor
 from sheafmesh.sync.plan import PARAMETERS as PLAN
-from sheafmesh.sync.plan import compute_step_plan
+from sheafmesh.sync.plan import compute_step_plan, limit_freshness
 from sheafmesh.sync.progress import Progress
 
 _ORIGIN_DRAW_COUNT = 1000
@@ -84,6 +84,7 @@ class EntryBuilder:
         support_growth = 1 + round(progress.training_fraction * statistics.labels.label_count)
         support = parent.support + (1 + self.lead_entry_count) * support_growth
         ledger = self._add_lead(ledger, progress, statistics.labels.label_count)
+        progress = limit_freshness(progress, mean_lag / FRACTION_UNITS)
         plan = compute_step_plan(progress, mean_lag / FRACTION_UNITS, weight)
         if total is not None:
             basis = self._store.get_basis(head)

@@ -86,10 +86,10 @@ class Contributor:
         masked_weight = self._masking.record_update(update.label_count, chain.tip, is_at_head) * update.is_unlearned
         is_masked = chain.tip.fields.progress.is_restart_weight(masked_weight)
         is_retraining = self.deletion_tracker.is_retraining_new(chain.tip.fields)
-        is_fresh = self._freshness.record_update(update, has_lost_fork or is_masked or is_retraining)
+        freshness = self._freshness.record_update(update, has_lost_fork or is_retraining, is_masked)
         remaining_budget = compute_update_budget(update) - self._ledger.account.exposure if 0 < snr < inf else snr
         fraction = self._contributions.compute_label_fraction(chain, remaining_budget)
-        summary = LabelSummary.from_update(update, snr, fraction > 0, is_fresh, fraction)
+        summary = LabelSummary.from_update(update, snr, fraction > 0, freshness, fraction)
         summary = replace(
             summary,
             masked_weight=min(masked_weight, summary.holder_weight),

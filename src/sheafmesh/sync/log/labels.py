@@ -10,7 +10,7 @@ from sheafmesh.model.state import EncoderUpdate
 from sheafmesh.sync.log.entry import Count
 from sheafmesh.sync.log.ledger import MAX_NAMED_COUNT, Credit
 from sheafmesh.sync.privacy import compute_present_fraction
-from sheafmesh.sync.progress import Progress
+from sheafmesh.sync.progress import FRESHNESS_UNITS, Progress
 
 _MAX_TRACKED_SET_COUNT = 3
 
@@ -47,7 +47,7 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
 
     A holder's weight is the square root of its label count. `label_count` covers the holders that contribute or have
     contributed, `holder_weight` those that contribute now, and `stored_weight` all, without any discount.
-    `fresh_weight` is the part of `holder_weight` whose labels are fresh (`freshness.py`).
+    `fresh_weight` is `holder_weight` times the freshness (`freshness.py`), in units of 1 / `FRESHNESS_UNITS`.
     `spent_weight` is of the labels that have trained this branch, at holders whose privacy budgets are spent.
     `reports` have the latest deletion record and the `present_count` of the largest holders (`ledger.py`).
     `masked_weight` is the part of `holder_weight` that is new, but has not raised the known weight (`masking.py`).
@@ -69,7 +69,7 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
         update: EncoderUpdate,
         snr: float = math.inf,
         has_contributed: bool = False,
-        is_fresh: bool = False,
+        freshness: float = 0.0,
         label_fraction: float = 1.0,
     ) -> "LabelSummary":
         """Return the summary of a holder that may contribute at `snr`. Unpredictable labels count less.
@@ -81,7 +81,7 @@ class LabelSummary(msgspec.Struct, array_like=True, frozen=True):
         label_count = math.ceil(label_fraction * label_count)
         sets = (SampleSet(update.sample_fingerprint, label_count, 1),) if update.sample_fingerprint else ()
         stored_weight = math.isqrt(update.label_count)
-        return cls(label_count, holder_weight, stored_weight, sets, holder_weight * is_fresh)
+        return cls(label_count, holder_weight, stored_weight, sets, round(FRESHNESS_UNITS * freshness * holder_weight))
 
     def advance_progress(self, progress: Progress, weight: int, is_outage: bool = False) -> Progress:
         """Return the progress after an entry with this survey, whose contributions have `weight` in all.

@@ -130,6 +130,7 @@ class EntryBuilder:
             holder_count=statistics.holder_count,
             restores_anchor=is_snapshot and is_stationary and self.is_step_deferred(parent, statistics),
             is_resigning=self.is_resigning and not is_new_term,
+            checks=checks,
         )
         return Entry.create(fields)
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
+from enum import Enum, auto
 from typing import NamedTuple
 
 import numpy as np
@@ -56,6 +57,14 @@ class ModelState:
         return self.encoders[sensor]
 
 
+class UpdateVerdict(Enum):
+    """The result of a node's check of its own update."""
+
+    ACCEPTED = auto()
+    HARMFUL = auto()  # It raises the node's loss, which a correct update can do by overshooting.
+    FAULTY = auto()  # A correct machine cannot have computed it.
+
+
 @dataclass(frozen=True)
 class EncoderUpdate:
     """The finite change that one round of local training proposes for an encoder, and the labels behind it.
@@ -77,7 +86,7 @@ class EncoderUpdate:
     readings: ReadingSet | None = None
     is_unlearned: bool = False
     novelty: float = 0.0  # Of the rows that have arrived since the previous update (`progress.py`).
-    is_harmful: bool = False  # `verification.py` sets this field and the next.
+    verdict: UpdateVerdict = UpdateVerdict.ACCEPTED  # `verification.py` sets this field and the next.
     error_ratio: float | None = None
 
 

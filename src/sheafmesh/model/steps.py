@@ -37,10 +37,15 @@ def scale_step_count(step_count: int, row_count: int) -> int:
 
 
 class LocalOptimizer:
-    """One node's steps. `fusion` is its fusion parameters after the latest one."""
+    """One node's steps. `fusion` is its fusion parameters after the latest one.
+
+    `max_delta_norm` bounds the change of the parameters in any delta so far.
+    """
 
     def __init__(self, rng: np.random.Generator) -> None:
         self.fusion: FloatArray
+        self.max_delta_norm = 0.0
+        self._step_scales: Mapping[str, float] = {}
         self._rng = rng
         self._lock = threading.Lock()
         self._samples: TrainingSet
@@ -54,9 +59,17 @@ class LocalOptimizer:
         self._state_errors: set[str] = set()
 
     def start_round(
-        self, weights: Mapping[str, FloatArray], fusion: FloatArray, samples: TrainingSet, step_count: int
+        self,
+        weights: Mapping[str, FloatArray],
+        fusion: FloatArray,
+        samples: TrainingSet,
+        step_count: int,
+        step_scales: Mapping[str, float] | None = None,
     ) -> None:
-        """Continue the series of steps from `weights`, or start one of `step_count` steps if there is none."""
+        """Continue the series of steps from `weights`, or start one of `step_count` steps if there is none.
+
+        `step_scales` are factors on the norm of some sensors' steps in a new series.
+        """
         with self._lock:
             moved = {sensor: weights[sensor] + delta for sensor, delta in self._subtract_start_weights().items()}
             self._start_weights, self._weights = dict(weights), {**weights, **moved}
@@ -65,7 +78,10 @@ class LocalOptimizer:
             self._row_count = samples.choose_row_count(samples.get_cost())
             # A longer series than usual is not worth a later update.
             max_step_count = max(STEPS.step_count, int(samples.count_timely_rows(samples.get_cost()) / self._row_count))
-            self._remaining_step_count = self._remaining_step_count or min(step_count, max_step_count)
+            if not self._remaining_step_count:
+                self._remaining_step_count, self._step_scales = min(step_count, max_step_count), step_scales or {}
+                path_length = self._remaining_step_count * STEPS.step_norm
+                self.max_delta_norm = max(self.max_delta_norm, STEPS.delta_scale * path_length)
 
     def take_step(self) -> float | None:
         """Take a step and return its FLOPs, or return None if none is due."""
@@ -113,7 +129,7 @@ class LocalOptimizer:
             if norm > 0:
                 gradient /= norm
                 self._precondition_gradient(sensor, gradient)
-                gradient *= -STEPS.step_norm / np.linalg.norm(gradient)
+                gradient *= -STEPS.step_norm * self._step_scales.get(sensor, 1.0) / np.linalg.norm(gradient)
                 steps[sensor] = gradient if buffer_change is None else np.add(gradient, buffer_change, out=gradient)
         return steps, gradients.fusions[0]
 

@@ -110,7 +110,8 @@ class Trainer:
                 scale_step_count(plan.step_count, len(indices)) if plan.has_outer_optimizer else plan.step_count
             )
             step_count = self._scheduler.limit_step_count(step_count)
-            self._optimizer.start_round(start_weights, fusion, training_set, step_count)
+            step_scales = self._verifier.get_step_scales()
+            self._optimizer.start_round(start_weights, fusion, training_set, step_count, step_scales)
             self._scheduler.run_steps(self._optimizer.take_step)
             fusion = self._optimizer.fusion
         task_rows = select_head_rows(self._sensors, buffer.samples.labels, buffer.get_rows().repeat_ranks)
@@ -155,7 +156,9 @@ class Trainer:
             for sensor, delta in deltas.items()
         }
         for sensor in sorted(updates.keys() & plan.good_weights.keys()):
-            update = self._verifier.verify_update(updates[sensor], training_set, sensor, start_weights[sensor])
+            update = self._verifier.verify_update(
+                updates[sensor], training_set, sensor, start_weights[sensor], self._optimizer.max_delta_norm
+            )
             if (good_weights := plan.good_weights[sensor]) is not None:
                 update = self._verifier.compare_weights(update, training_set, sensor, encoders[sensor], good_weights)
             updates[sensor] = update

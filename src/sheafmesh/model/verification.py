@@ -1,18 +1,24 @@
 """Checks encoder weights on a node's own rows, with forward passes only.
 
-Two sets of weights are compared by the leave-one-out errors of ridge heads on the same rows. That tells whether the
+Sets of weights are compared by the leave-one-out errors of ridge heads on the same rows. That tells whether the
 node's own update lowers its loss, and whether the shared encoder has become worse than at the log's last good entry.
+
+A harmful update proves no fault: steps have a fixed norm, so correct ones overshoot near a minimum. The verifier
+therefore backtracks, as a line search does. Correct steps descend once they are short enough, and wrong ones never do.
 """
 
-from collections.abc import Sequence
+from collections import Counter
+from collections.abc import Callable, Sequence
 from dataclasses import replace
 
 import numpy as np
 import torch
 
+from sheafmesh.model.encoders import get_prototype
+from sheafmesh.model.gradients import run_training_pass
 from sheafmesh.model.objective import compute_row_errors
-from sheafmesh.model.rows import TrainingSet
-from sheafmesh.model.state import EncoderUpdate
+from sheafmesh.model.rows import SensorBatch, TrainingSet
+from sheafmesh.model.state import EncoderUpdate, UpdateVerdict
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks.isolation import USER_ERRORS
 
@@ -22,60 +28,107 @@ MAX_ROW_COUNT = 256
 VERIFICATION_INTERVAL = 4
 # An update is harmful if its negation has a lower error by this many standard errors.
 HARM_STANDARD_ERRORS = 2.0
+# Each harmful update scales the next steps by this factor, down to the minimum.
+BACKTRACKING_FACTOR = 1 / 4
+MIN_STEP_SCALE = 1 / 256
+# This many consecutive harmful updates prove a fault. Pure noise gives them with a probability of 1e-10.
+FAULTY_UPDATE_COUNT = 6
+_NORM_TOLERANCE = 1.05
 
-
-def compute_error_pair(
-    samples: TrainingSet, sensor: str, weight_pair: Sequence[FloatArray], rng: np.random.Generator
-) -> FloatArray | None:
-    """Return the (2, rows) errors of both weight vectors on one random batch, or None if it gives no comparison."""
-    rows, is_trainable = samples.sensors[sensor], samples.find_trainable_rows(sensor)[samples.indices]
-    if is_trainable.sum() < MIN_ROW_COUNT:
-        return None
-    samples = replace(samples, sensors={sensor: rows}, indices=samples.indices[is_trainable])
-    indices = samples.draw_indices(min(samples.choose_row_count(rows.cost), MAX_ROW_COUNT), rng)
-    errors, encoder = [], rows.get_encoder()
-    try:
-        if (batch := samples.load_batch(indices)) is None:
-            return None
-        for weights in weight_pair:
-            encoder.bind(weights)
-            with torch.no_grad():
-                outputs = encoder.resume_pass(batch.sensors[sensor].features.clone(), len(indices))
-            errors.append(compute_row_errors(outputs.numpy(), batch.targets))
-    except USER_ERRORS:  # The training steps report an encoder or a task that fails.
-        return None
-    return np.stack(errors) if np.isfinite(errors).all() and np.sum(errors, axis=1).all() else None
-
-
-def is_significantly_worse(errors: FloatArray) -> bool:
-    """Return whether the first row of the paired `errors` exceeds the second by `HARM_STANDARD_ERRORS`."""
-    differences = errors[0] - errors[1]
-    return bool(differences.mean() * np.sqrt(len(differences)) > HARM_STANDARD_ERRORS * differences.std())
+ForwardPass = Callable[[FloatArray, SensorBatch, int], FloatArray]
 
 
 class UpdateVerifier:
-    """Adds `is_harmful` and `error_ratio` to one node's updates."""
+    """Adds `verdict` and `error_ratio` to one node's updates."""
 
     def __init__(self, seed: int) -> None:
         self._rng = np.random.default_rng([seed, 1])
-        self._remaining_skip_counts: dict[str, int] = {}
+        self._remaining_skip_counts: Counter[str] = Counter()
+        self._failure_counts: Counter[str] = Counter()
+
+    def get_step_scales(self) -> dict[str, float]:
+        """Return the factor on the next local steps, for the sensors that have been verified."""
+        counts = self._failure_counts.items()
+        return {sensor: max(BACKTRACKING_FACTOR ** min(count, 16), MIN_STEP_SCALE) for sensor, count in counts}
 
     def verify_update(
-        self, update: EncoderUpdate, samples: TrainingSet, sensor: str, start_weights: FloatArray
+        self, update: EncoderUpdate, samples: TrainingSet, sensor: str, start_weights: FloatArray, max_norm: float
     ) -> EncoderUpdate:
-        """Set `is_harmful` if a check is due. The comparison with the negated delta cancels the loss's curvature."""
-        if skip_count := self._remaining_skip_counts.get(sensor):
-            self._remaining_skip_counts[sensor] = skip_count - 1
+        """Set `verdict`. Correct steps cannot have changed the parameters by more than `max_norm`."""
+        delta = _remove_buffer_changes(update.delta, samples, sensor)
+        if not np.linalg.norm(delta) <= _NORM_TOLERANCE * max_norm:
+            self._remaining_skip_counts[sensor] = 0
+            return replace(update, verdict=UpdateVerdict.FAULTY)
+        if self._remaining_skip_counts[sensor]:
+            self._remaining_skip_counts[sensor] -= 1
             return update
-        weight_pair = start_weights + update.delta, start_weights - update.delta
-        errors = compute_error_pair(samples, sensor, weight_pair, self._rng)
-        is_descent = errors is None or errors[0].sum() <= errors[1].sum()
-        self._remaining_skip_counts[sensor] = (VERIFICATION_INTERVAL - 1) * is_descent
-        return replace(update, is_harmful=errors is not None and is_significantly_worse(errors))
+        # The comparison with the negated delta cancels the loss's curvature.
+        errors = self._compute_errors(samples, sensor, (start_weights + delta, start_weights - delta), _run_training)
+        if errors is None or errors[0].sum() <= errors[1].sum():
+            self._remaining_skip_counts[sensor] = VERIFICATION_INTERVAL - 1
+        if errors is None or not _is_significantly_worse(errors):
+            self._failure_counts[sensor] = 0
+            return update
+        self._failure_counts[sensor] += 1
+        is_proven = self._failure_counts[sensor] >= FAULTY_UPDATE_COUNT
+        return replace(update, verdict=UpdateVerdict.FAULTY if is_proven else UpdateVerdict.HARMFUL)
 
     def compare_weights(
         self, update: EncoderUpdate, samples: TrainingSet, sensor: str, weights: FloatArray, good_weights: FloatArray
     ) -> EncoderUpdate:
         """Set `error_ratio` to the error of `weights` over that of `good_weights`."""
-        errors = compute_error_pair(samples, sensor, (weights, good_weights), self._rng)
+        errors = self._compute_errors(samples, sensor, (weights, good_weights), _run_evaluation)
         return update if errors is None else replace(update, error_ratio=float(errors[0].sum() / errors[1].sum()))
+
+    def _compute_errors(
+        self, samples: TrainingSet, sensor: str, weight_pair: Sequence[FloatArray], run_pass: ForwardPass
+    ) -> FloatArray | None:
+        """Return the (2, rows) errors of both weight vectors on one random batch, or None if they do not compare."""
+        rows, is_trainable = samples.sensors[sensor], samples.find_trainable_rows(sensor)[samples.indices]
+        if is_trainable.sum() < MIN_ROW_COUNT:
+            return None
+        samples = replace(samples, sensors={sensor: rows}, indices=samples.indices[is_trainable])
+        indices = samples.draw_indices(min(samples.choose_row_count(rows.cost), MAX_ROW_COUNT), self._rng)
+        seed, errors = int(self._rng.integers(2**63)), []
+        try:
+            if (batch := samples.load_batch(indices)) is None:
+                return None
+            for weights in weight_pair:
+                part = batch.sensors[sensor]
+                with torch.no_grad():
+                    outputs = run_pass(weights, part._replace(features=part.features.clone()), seed)
+                errors.append(compute_row_errors(outputs, batch.targets))
+        except USER_ERRORS:  # The training steps report an encoder or a task that fails.
+            return None
+        return np.stack(errors) if np.isfinite(errors).all() and np.sum(errors, axis=1).all() else None
+
+
+def _run_training(weights: FloatArray, part: SensorBatch, seed: int) -> FloatArray:
+    """Return the outputs whose loss the local steps lower. Passes with one `seed` share their dropout and noise."""
+    with torch.random.fork_rng(devices=()):
+        torch.default_generator.manual_seed(seed)
+        return run_training_pass(weights, [part]).outputs
+
+
+def _run_evaluation(weights: FloatArray, part: SensorBatch, seed: int) -> FloatArray:
+    encoder = part.source.get_encoder()
+    encoder.bind(weights)
+    return encoder.resume_pass(part.features, len(part.features)).numpy()
+
+
+def _remove_buffer_changes(delta: FloatArray, samples: TrainingSet, sensor: str) -> FloatArray:
+    """Return `delta` without running statistics, which follow the readings and not the gradient."""
+    weight_map = get_prototype(samples.config.fleet, sensor).weight_map
+    if all(slot.is_parameter for slot in weight_map.slots):
+        return delta
+    delta = delta.copy()
+    for slot, view in zip(weight_map.slots, weight_map.get_views(delta), strict=True):
+        if not slot.is_parameter:
+            view.zero_()
+    return delta
+
+
+def _is_significantly_worse(errors: FloatArray) -> bool:
+    """Return whether the first row of the paired `errors` exceeds the second by `HARM_STANDARD_ERRORS`."""
+    differences = errors[0] - errors[1]
+    return bool(differences.mean() * np.sqrt(len(differences)) > HARM_STANDARD_ERRORS * differences.std())

@@ -91,12 +91,19 @@ class Chain:
 
 @dataclass(frozen=True)
 class Replay:
-    """The state at the tip of `chain`. `rejected` is the entry at which the replay stopped, if one did not fit."""
+    """The state at the tip of `chain`. `rejected` is the entry at which the replay stopped, if one did not fit.
+
+    It `is_confirmed` once a quorum's digest has matched, so that no later difference is due to a downloaded snapshot.
+    `weights.py` sets the last two fields.
+    """
 
     chain: Chain
     replica: Replica
     rejected: Entry | None = None
     points: RestorePoints = ()
+    is_confirmed: bool = False
+    is_repaired: bool = False
+    is_miscomputed: bool = False
 
     @property
     def is_diverged(self) -> bool:
@@ -113,9 +120,9 @@ def replay_chain(
     """
     offset = chain.offsets.get(previous.chain.tip.hash) if previous and previous.rejected is None else None
     if previous is not None and offset is not None:
-        replica = previous.replica
+        replica, is_confirmed = previous.replica, previous.is_confirmed
     else:
-        offset = 0
+        offset, is_confirmed = 0, False
         replica = decode_snapshot(chain.snapshot, codec.layout) if chain.snapshot else Replica.create(initial_weights)
     points = tuple(point for point in points if chain.has_ancestor(point.entry_id))
     for parent, entry in zip(chain.entries[offset:], chain.entries[offset + 1 :], strict=False):
@@ -124,13 +131,15 @@ def replay_chain(
         try:
             if entry.fields.parent_digest not in (None, replica.digest):
                 raise ValueError("a quorum of holders computed other weights for the parent")
+            is_confirmed |= entry.fields.parent_digest is not None
             if checks.restored_index and restored is None:
                 raise ValueError(f"this holder lacks restore point {checks.restored_index}")
             replica = apply_entry(
                 replica, codec, entry.fields.factor, derive_basis(codec, parent), entry.fields.progress
             )
         except ValueError:
-            return Replay(Chain(chain.entries[: chain.offsets[entry.hash]], chain.snapshot), replica, entry, points)
+            chain = Chain(chain.entries[: chain.offsets[entry.hash]], chain.snapshot)
+            return Replay(chain, replica, entry, points, is_confirmed)
         if restored is not None:
             replica = decode_snapshot(restored.snapshot, codec.layout)
         if is_unlearning := _starts_unlearning(entry, parent):
@@ -145,7 +154,7 @@ def replay_chain(
         if checks.point_index == entry.index:
             snapshot = chain.snapshot if entry.is_snapshot else encode_snapshot(replica, codec.layout, chain.snapshot)
             points = add_point(points, RestorePoint(entry.id, entry.fields.round, snapshot), checks.good_index)
-    return Replay(chain, replica, None, points)
+    return Replay(chain, replica, None, points, is_confirmed)
 
 
 def _starts_unlearning(entry: Entry, parent: Entry) -> bool:

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Mapping
 from math import inf
 
-from sheafmesh.model.state import EncoderUpdate
+from sheafmesh.model.state import EncoderUpdate, UpdateVerdict
 from sheafmesh.sync.engine import EncoderStatus, Fault, SyncContext
 from sheafmesh.sync.log.catchup import CatchUp
 from sheafmesh.sync.log.chain import Replay
@@ -132,8 +132,9 @@ class Holder(Participant):
     def finish_training(self, weights: Replay, update: EncoderUpdate | None, time: float) -> None:
         """Take the round's `weights`, and contribute its update."""
         previous = self._weights.trained
-        if weights.is_diverged and (previous is None or previous.rejected != weights.rejected):
+        if weights.is_repaired or (weights.is_diverged and (previous is None or previous.rejected != weights.rejected)):
             self._relay.channel.port.count_event("replica_drifts")
+        if weights.is_miscomputed:
             self._relay.quarantine.record_failure(Fault.WRONG_WEIGHTS, time)
         self.voter.record_round(weights, update, time)
         has_lost_fork, self._weights.trained = self.has_lost_fork(weights), weights
@@ -149,7 +150,9 @@ class Holder(Participant):
             self._follow_head(time)
         self._relay.wake_transfers()
         if base.hash in self._follower.chain.offsets and self._state.is_at_head:
-            is_withheld = self._relay.quarantine.get_fault(time) or (update is not None and update.is_harmful)
+            is_withheld = self._relay.quarantine.get_fault(time) or (
+                update is not None and update.verdict is not UpdateVerdict.ACCEPTED
+            )
             self._contributor.add_update(base, None if is_withheld else update, self._state.position)
         self._relay.run_due_work(time)
 

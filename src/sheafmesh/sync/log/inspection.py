@@ -59,9 +59,7 @@ class Inspector:
 
     def admit_sum(self, peer_id: str, part: Part, time: float) -> bool:
         """Return whether a neighbour's sum is in range."""
-        counts, size_level = (part.weight, part.contributor_count), part.entry.fields.checks.size_level
-        size = compute_sum_size(self._store.codec, part.values, self._store.get_basis(part.entry), *counts)
-        if violation := find_sum_violation(size, *counts, size_level):
+        if violation := self._find_violation(part):
             self.record_refusal(peer_id, f"sum: {violation}", time)
         return violation is None
 
@@ -74,15 +72,18 @@ class Inspector:
         self._channel.send_message(peer_id, Complaint(self._modality, is_refusal=True), time)
 
     def verify_sum(self, body: Sum, entry: Entry, time: float) -> bool:
-        """Return whether the sum that the accumulator has just encoded on the basis of `entry` matches its inputs."""
+        """Return whether the sum that the accumulator has just encoded on the basis of `entry` may be sent."""
         try:
-            output = self._store.codec.decode_factor(body.factor, self._store.get_basis(entry))
-            is_altered = is_sum_altered(output, [factor for _, factor in self._accumulator.last_inputs])
+            part = self._accumulator.decode_part(body, entry)
         except ValueError:
-            is_altered = True
-        if is_altered:
+            part = None
+        if part is None or is_sum_altered(part.values, [factor for _, factor in self._accumulator.last_inputs]):
             self.quarantine.record_failure(Fault.WRONG_SUM, time)
-        return not is_altered
+        elif self._find_violation(part):
+            self.quarantine.record_failure(Fault.OUT_OF_RANGE, time)
+        else:
+            return True
+        return False
 
     def verify_step(self, entry: Entry, parent: Entry, time: float) -> bool:
         """Return whether the step of the `entry` that this node has just built follows the accumulator's inputs."""
@@ -111,12 +112,18 @@ class Inspector:
         self._opposed_senders, self._is_accused = None, False
 
     def receive_complaint(self, peer_id: str, complaint: Complaint, time: float) -> None:
-        """Count a neighbour's complaint against this node."""
+        """Count a neighbour's complaint against this node. One neighbour's refusals may be its own fault."""
         if complaint.is_refusal:
             put_item(self._complaint_times, peer_id, time, FLOOD.max_neighbor_count)
-            self.quarantine.record_failure(Fault.OUT_OF_RANGE, time)
+            if len(_list_recent_peers(self._complaint_times, time)) > 1:
+                self.quarantine.record_failure(Fault.OUT_OF_RANGE, time)
         else:
             self._is_accused = True
+
+    def _find_violation(self, part: Part) -> str | None:
+        counts = part.weight, part.contributor_count
+        size = compute_sum_size(self._store.codec, part.values, self._store.get_basis(part.entry), *counts)
+        return find_sum_violation(size, *counts, part.entry.fields.checks.size_level)
 
 
 def _list_recent_peers(times: dict[str, float], time: float) -> tuple[str, ...]:

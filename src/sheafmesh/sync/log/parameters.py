@@ -229,6 +229,8 @@ class CheckParameters:
 
     # A sum's size may be this multiple of the geometric mean of the updates' sizes, or of 1.
     max_size_ratio: float = 4.0
+    # A node scales its own contribution and its sums down to this multiple, which leaves room for their quantisation.
+    max_sent_size_ratio: float = 2.0
     max_size: float = 1e6
     # A sum's mean shrinks with this power of its contributors, until what they have in common remains.
     cancellation_exponent: float = 0.25

@@ -14,12 +14,12 @@ from sheafmesh.sync.log.parameters import CHECKS
 
 _logger = logging.getLogger(__name__)
 
-# How many failures within how many rounds prove each fault. A check that a healthy node can fail needs several.
+# How many failures within how many rounds prove each fault. The first two are proofs by themselves.
 _FAILURE_LIMITS = {
-    Fault.WRONG_WEIGHTS: (2, 24),
-    Fault.WRONG_STEP: (1, 0),
-    Fault.WRONG_SUM: (1, 0),
-    Fault.HARMFUL_UPDATE: (4, 6),
+    Fault.WRONG_WEIGHTS: (1, 0),
+    Fault.HARMFUL_UPDATE: (1, 0),
+    Fault.WRONG_STEP: (2, 8),
+    Fault.WRONG_SUM: (2, 8),
     Fault.OUT_OF_RANGE: (3, 6),
     Fault.OPPOSED_SUM: (6, 8),
 }

@@ -31,6 +31,12 @@ def compute_sum_size(codec: FactorCodec, factor: Factor, basis: Basis, weight: i
     return norm / max(weight, CHECKS.min_size_weight) * cancellation
 
 
+def compute_sending_scale(size: float, size_level: int | None) -> float:
+    """Return the factor of at most 1 with which a correct node's sum of `size` is in range at the next hop."""
+    max_size = math.inf if size_level is None else CHECKS.max_sent_size_ratio * decode_size(size_level)
+    return max_size / size if size > max_size else 1.0
+
+
 def find_sum_violation(size: float, weight: int, contributor_count: int, size_level: int | None) -> str | None:
     """Return why a sum is out of range in a fleet whose updates have `size_level`, or None."""
     if not 0 < contributor_count <= weight <= MAX_CONTRIBUTION_WEIGHT * contributor_count:

@@ -1,5 +1,6 @@
 """Appends a holder's entries: in every round while it is the sequencer, and otherwise when its election is due."""
 
+from functools import partial
 from math import inf
 
 from sheafmesh.config import NodeConfig
@@ -117,9 +118,10 @@ class Sequencer:
         self._builder.is_resigning = has_outage_ended and outage_entry_count > 1
         digest = statistics.tally.digests.find_majority(position.head)
         self._builder.lead_entry_count = relay.rivals.take_missing_lead()
-        entry = self._builder.build_entry(position.head, digest, role is not Role.SEQUENCER, total, statistics, time)
+        build_entry = partial(self._builder.build_entry, position.head, digest, role is not Role.SEQUENCER)
+        entry = build_entry(total, statistics, time)
         if entry.fields.factor and not relay.inspector.verify_step(entry, position.head, time):
-            return
+            entry = build_entry(None, statistics, time)
         if revert is not None:
             relay.channel.port.count_event("reverts")
             if not revert.order_round:  # Its own steps may have done the harm.

@@ -12,6 +12,7 @@ from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.log.entry import GENESIS, Entry
 from sheafmesh.sync.log.messages import Sum
 from sheafmesh.sync.log.parameters import SUMS
+from sheafmesh.sync.log.ranges import compute_sending_scale, compute_sum_size
 from sheafmesh.sync.log.store import ObjectStore
 from sheafmesh.sync.lowrank import Basis, Factor
 from sheafmesh.sync.privacy import add_noise
@@ -119,14 +120,12 @@ class Accumulator:
         self.last_inputs = [(part.sender_id, self._convert_part(part, entry)) for part in parts]
         if len(parts) == 1 and parts[0].encoded is not None and parts[0].entry.hash == entry.hash:
             return parts[0]
-        return Part(
-            entry,
-            np.sum([factor for _, factor in self.last_inputs], axis=0),
-            b"",
-            sum(part.weight for part in parts),
-            sum(part.contributor_count for part in parts),
-            min(part.oldest_round for part in parts),
-        )
+        weight, contributor_count = sum(part.weight for part in parts), sum(part.contributor_count for part in parts)
+        values = np.sum([factor for _, factor in self.last_inputs], axis=0)
+        if (scale := self._compute_scale(values, entry, weight, contributor_count)) < 1:
+            values *= scale
+            self.last_inputs = [(sender_id, factor * scale) for sender_id, factor in self.last_inputs]
+        return Part(entry, values, b"", weight, contributor_count, min(part.oldest_round for part in parts))
 
     def take_sum(self, entry: Entry, free_bytes: int) -> Sum | None:
         """Like `take_total`, but return the object for the parent. A single part is not quantised again."""
@@ -143,10 +142,15 @@ class Accumulator:
     def _convert_part(self, part: Part, entry: Entry) -> Factor:
         codec, basis = self._store.codec, self._get_whole_basis(entry)
         if part.encoded is None:
-            return add_noise(codec.project(part.values, basis), part.snr, codec, basis, self._noise_rng)
+            factor = add_noise(codec.project(part.values, basis), part.snr, codec, basis, self._noise_rng)
+            return factor * self._compute_scale(factor, entry, part.weight, part.contributor_count)
         if part.entry.hash == entry.hash:
             return part.values
         return codec.reproject(part.values, self._get_whole_basis(part.entry), basis)
+
+    def _compute_scale(self, factor: Factor, entry: Entry, weight: int, contributor_count: int) -> np.float32:
+        size = compute_sum_size(self._store.codec, factor, self._store.get_basis(entry), weight, contributor_count)
+        return np.float32(compute_sending_scale(size, entry.fields.checks.size_level))
 
     def _get_whole_basis(self, entry: Entry) -> Basis:
         return self._store.get_basis(self._store.get_entry(entry.hash) or entry)

@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 import msgspec
 
-from sheafmesh.model.state import EncoderUpdate
+from sheafmesh.model.state import EncoderUpdate, UpdateVerdict
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.engine import Fault
 from sheafmesh.sync.log.chain import Replay
@@ -45,7 +45,7 @@ class Voter:
         self._size_level = encode_size(size) if size else None
         if update.error_ratio is not None:
             self._votes = VoteTally.create(tip.index, update.error_ratio)
-        if update.is_harmful:
+        if update.verdict is UpdateVerdict.FAULTY:
             self._relay.quarantine.record_failure(Fault.HARMFUL_UPDATE, time)
 
     def create_tally(self, points: RestorePoints, time: float) -> Tally:

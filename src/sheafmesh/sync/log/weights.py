@@ -1,6 +1,7 @@
 """A holder's weights, and the chain that its disk holds."""
 
 from collections.abc import Callable
+from dataclasses import replace
 from functools import partial
 
 from sheafmesh.sync.engine import SyncContext
@@ -30,13 +31,8 @@ class HolderWeights:
         return self.trained.chain if self.trained else self._stored_chain
 
     def start_replay(self, chain: Chain) -> Callable[[], Replay]:
-        """Return the function, for the worker thread, that computes a round's weights from `chain`.
-
-        In a dispute no majority tells which holder is wrong, so each repeats its replay, which ends a transient fault.
-        """
-        is_repeated = chain.tip.fields.checks.is_disputed and chain.tip.index % CHECKS.vote_interval == 0
-        previous = None if is_repeated else self.trained
-        return partial(replay_chain, chain, previous, self._codec, self._initial_weights, self.points)
+        """Return the function, for the worker thread, that computes a round's weights from `chain`."""
+        return partial(self._replay_chain, chain, self.trained, self.points)
 
     def has_lost_fork(self, replay: Replay) -> bool:
         """Return whether `replay` is on another branch than the last round's."""
@@ -54,3 +50,24 @@ class HolderWeights:
         """Return the record changes that leave the genesis chain."""
         point_changes = encode_point_changes(self._sensor, (), self._stored_points)
         return Chain().encode_changes(self._sensor, self._stored_chain) | point_changes
+
+    def _replay_chain(self, chain: Chain, previous: Replay | None, points: RestorePoints) -> Replay:
+        """Repeat a replay from its snapshot if other holders differ from it, which repairs a transient fault.
+
+        A holder has miscomputed if it still differs from a quorum, or in a dispute, without one, from itself.
+        """
+        replay = replay_chain(chain, previous, self._codec, self._initial_weights, points)
+        tip = replay.chain.tip
+        is_disputed = tip.fields.checks.is_disputed and tip.index % CHECKS.vote_interval == 0
+        if not (replay.is_diverged or is_disputed):
+            return replay
+        repeated = replay_chain(chain, None, self._codec, self._initial_weights, points)
+        if repeated.is_diverged:
+            return replace(repeated, is_miscomputed=replay.is_confirmed or repeated.is_confirmed)
+        is_different = repeated.replica.digest != replay.replica.digest
+        return replace(
+            repeated,
+            is_confirmed=replay.is_confirmed or repeated.is_confirmed,
+            is_repaired=replay.is_diverged or is_different,
+            is_miscomputed=is_different and not replay.is_diverged,
+        )

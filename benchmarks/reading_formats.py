@@ -140,8 +140,8 @@ def measure_scores(case, format_name, seed, normalization, data_directory):
     """Return the mean score and top-1 of each group and of all nodes."""
     torch.set_num_threads(1)
 
-    def build_own_frame(statistics, format_version, is_rescaled):
-        return statistics.build_frame(format_version)
+    def build_own_frame(statistics, is_rounded, is_rescaled):
+        return statistics.build_frame(is_rounded)
 
     choose_frame = build_own_frame if normalization == "per-feature" else frames.choose_frame
     with tempfile.TemporaryDirectory() as directory, mock.patch.object(frames, "choose_frame", choose_frame):

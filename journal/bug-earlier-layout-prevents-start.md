@@ -5,7 +5,7 @@
 - Promises: P104, P152, P155
 - Scripts: `empty_buffer_stops_upgrade`
 - Found by: a comparison of the layouts of 13 kinds of buffer under the three releases, 3f129c4 and 22344a2, and an independent model that tested upgrades
-- Tests: `tests/node/test_earlier_layouts.py::test_stored_model_serves_until_a_rollout_replaces_its_layout`
+- Tests: `tests/migrations/test_encoders.py::test_stored_model_serves_until_a_rollout_replaces_its_layout`
 
 **How it showed.** After an upgrade from 0.2.0 or 0.3.0 with no file changed: "cannot build the earlier radar encoder".
 

@@ -5,7 +5,7 @@
 - Promises: P100, P104
 - Scripts: `positional_encoder_gets_raw_degrees`, `token_encoder_with_own_parameter_fails`, `centring_encoder_gets_raw_degrees`, `self_scaling_encoder_gets_normalised_readings`, `log_feature_selects_raw_readings`, `rms_norm_selects_raw_readings`, `median_signal_normalises_log_input`, `clamped_decibel_encoder_gets_normalised`
 - Found by: an independent model that tested the clients and connectors
-- Tests: `tests/data/test_encoder_inputs.py`, `tests/data/test_position_traces.py::test_long_drive_far_away_does_not_rescale_the_route`
+- Tests: `tests/model/test_declarations.py`, `tests/data/test_position_traces.py::test_long_drive_far_away_does_not_rescale_the_route`
 
 ## How it showed
 

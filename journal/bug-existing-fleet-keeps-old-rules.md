@@ -1,6 +1,6 @@
 # An upgraded fleet gets some fixes only when its operator turns them on
 
-- State: given up: An upgraded fleet still reads positive dB as linear powers, and mishandles some encoders, until it sets `strict_input` and `format_version = 4` as the changelog says.
+- State: fixed
 - Rank: 2
 - Promises: P100, P104, P111
 - Scripts: none

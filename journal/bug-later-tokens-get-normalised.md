@@ -1,11 +1,11 @@
 # Token ids are normalised if another branch has the first layer
 
-- State: given up: Clamped token ids are normalised if the encoder applies another layer first; give them their own sensor, or set `normalization = "none"`.
+- State: fixed
 - Rank: 2
 - Promises: P100, P104
 - Scripts: `thresholds_and_tokens_get_normalised`, `flag_embedding_selects_raw_degrees`
 - Found by: an independent model that tested the clients and connectors
-- Tests: `tests/model/test_logarithm_encoders.py::test_later_branch_that_needs_raw_readings_gets_them`
+- Tests: `tests/model/test_declarations.py::test_encoder_that_converts_its_input_is_recognised`, `tests/migrations/test_declarations.py::test_ambiguous_encoder_is_refused`
 
 ## Resolution
 

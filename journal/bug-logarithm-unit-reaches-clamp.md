@@ -5,7 +5,7 @@
 - Promises: P100, P104
 - Scripts: `logarithm_unit_saturates_clamp`, `unreached_clamp_disables_logarithm_unit`, `rare_peaks_reach_clamp`
 - Found by: an independent model that tested the clients and connectors
-- Tests: `tests/model/test_logarithm_encoders.py::test_unit_does_not_move_peaks_into_a_clamp`, `tests/model/test_logarithm_encoders.py::test_encoder_with_a_clamp_is_centred_below_it`
+- Tests: `tests/model/test_declarations.py::test_neither_zeros_nor_peaks_nor_earlier_readings_change_the_declared_scale`
 
 ## How it showed
 

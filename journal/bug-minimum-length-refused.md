@@ -1,6 +1,6 @@
 # User code that needs long readings of variable length is refused
 
-- State: given up: With a variable length, an encoder that fails on 64 points or an adapter that fails on 8 is refused with an error; pad or cut the readings inside it.
+- State: fixed
 - Rank: 3
 - Promises: P101, P104
 - Scripts: `minimum_length_fails_probes`

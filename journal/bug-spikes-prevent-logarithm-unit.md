@@ -1,11 +1,11 @@
 # Rare spikes keep a clamped logarithm from being centred
 
-- State: given up: An encoder that clamps an uncentred logarithm learns poorly if over 1% of its rows have high peaks, and loses the height of rarer peaks; centre the logarithm in the encoder.
+- State: fixed
 - Rank: 2
 - Promises: P100, P104
 - Scripts: `rare_spikes_disable_logarithm_unit`, `rare_peaks_reach_clamp`
 - Found by: an independent model that tested the fixes for user code
-- Tests: `tests/model/test_logarithm_encoders.py::test_interference_spikes_do_not_prevent_centring`
+- Tests: `tests/model/test_declarations.py::test_neither_zeros_nor_peaks_nor_earlier_readings_change_the_declared_scale`
 
 ## Resolution
 

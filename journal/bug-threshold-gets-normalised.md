@@ -1,11 +1,11 @@
 # An encoder's threshold in physical units is applied to normalised readings
 
-- State: given up: An encoder that compares its readings with a constant in physical units, such as a range in metres, can score far lower unless it sets `normalization = "none"`.
+- State: fixed
 - Rank: 2
 - Promises: P100, P104
 - Scripts: `thresholds_and_tokens_get_normalised`
 - Found by: an independent model that tested the clients and connectors
-- Tests: `tests/model/test_logarithm_encoders.py::test_later_branch_that_needs_raw_readings_gets_them`
+- Tests: `tests/model/test_declarations.py::test_encoder_that_converts_its_input_is_recognised`, `tests/migrations/test_declarations.py::test_ambiguous_encoder_is_refused`
 
 ## Resolution
 

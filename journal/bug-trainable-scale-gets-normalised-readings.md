@@ -5,7 +5,7 @@
 - Promises: P100, P104
 - Scripts: none
 - Found by: an independent model that reviewed the changed tests
-- Tests: `tests/data/test_encoder_inputs.py::test_trainable_scale_leaves_the_readings_at_unit_range`, `tests/model/test_logarithm_encoders.py::test_choice_of_raw_readings_does_not_depend_on_the_trained_weights`
+- Tests: `tests/model/test_declarations.py::test_encoder_that_converts_its_input_is_recognised`
 
 ## How it showed
 

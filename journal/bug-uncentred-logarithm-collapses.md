@@ -5,7 +5,7 @@
 - Promises: P100, P104, P112
 - Scripts: `logarithm_unit_breaks_frozen_backbone`, `logarithm_unit_flaps_on_rare_zeros`, `logarithm_unit_breaks_decibel_threshold`
 - Found by: the journal
-- Tests: `tests/model/test_logarithm_encoders.py`, `tests/data/test_encoder_inputs.py::test_logarithm_far_from_zero_gets_the_exact_readings_in_another_unit`
+- Tests: `tests/model/test_declarations.py::test_encoder_learns_from_powers_far_from_one`
 
 ## How it showed
 

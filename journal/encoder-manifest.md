@@ -1,19 +1,50 @@
 # Declared encoder properties
 
-Probes chose an encoder's inputs, pretrained layers and shared buffers, and its digest omitted their results.
+## Problem
+
+Probes chose an encoder's inputs, pretrained layers and shared buffers, partly from each node's readings, and the digest omitted
+their results. A frozen sinusoidal table made all earlier layers count as pretrained (22 points in place of 83), and a buffer
+named `running_covariance` was stored as a logarithm.
+
+## Options
 
 | option | outcome |
 | --- | --- |
 | Require `normalization` of every custom encoder | Not built: it would refuse the frozen datasets' `model.toml`. |
-| Defaults, with probes that only refuse | Chosen. |
+| Defaults, with probes that only refuse | Built, in `model/`. By itself it refused 2 of the 23 reproductions of 0.4.0's bugs in user code: one encoder divides by 100, and one checks the range of its input. |
+| A comparison that only an `if` reads is no threshold | Built. It admits the second. |
+| `migrations/declarations.py` supplies what 0.4.0's manual promised, where the module alone shows it | Built. It admits the first, and the manual's own example of `pretrained_weights`. |
 | New digests for upgraded encoders | Not built: every log, privacy account and saved model would need new keys. |
 | `inherited`: the earlier digest, while the manifest is unchanged | Chosen. Nodes convert independently and agree. |
+| A fixed rule for a zero output layer: the last weight, if it is zero | Not built: it also hits a residual branch that starts at zero. `reinitialized_weights` declares it. |
+
+The fourth row departs from "a probe may refuse, but never choose". Refusing `x / 255` breaks a documented program and gains its
+author nothing. The choice never depends on readings, is logged, is part of the hash, and yields to any declaration. Every case in
+which 0.4.0 was wrong is refused. Deleting that module and its call restores the strict rule.
+
+## Wrong guesses
+
+- The supplied `normalization = "none"` first followed from any layer. A masked second branch then gave raw readings to the first
+  layer too, which 0.4.0 had normalised. Only the first layer counts now.
+- A node without a stored model first refused to start if its encoder depended on a unit at all, so a wiped node of an earlier fleet
+  stayed down. Only a logarithm or a gain in format 4 depended on the readings.
+- A stored model without an input state was taken to have had raw readings. Its readings may also have needed no change, which the
+  stored samples show.
+
+## Checks
 
 64 definitions under versions 1 to 4 were compared with release 0.4.0, by digest, initial weights, scales and frozen layers.
 243 of 256 agreed, 24 of them as refusals. Six had a zero output layer, and get a new log on purpose. One had unseeded
 constants, which only a new definition is checked for. The other six led to two corrections: a cache's slot depended on the
 check of row independence, and versions 2 and 3 shared infinite buffers.
 
-Open: a checkpoint stores the definition and the manifest's digest, not the resolved manifest. A changed constant is logged,
-but not in the status. A zero output layer is still initialised anew without a declaration. An upgraded custom encoder whose
-readings needed no change keeps `normalization = "none"` on that node.
+## Open
+
+- The probe sees normalised inputs only, so it misses a division before a bounded function, such as Fourier features of `x / 500`,
+  and one by less than about 16. Release 0.4.0 gave those raw readings. They now get normalised ones unless `normalization` is declared.
+- An encoder that subtracts a trace's last point got a gain from each node's readings. It now needs `input_scale`, and nothing says so.
+- A node of an earlier fleet without a stored model infers the scaling from the module, and so has the same gaps. It refuses to start
+  with a logarithm or a gain in format 4. `sheafmesh upgrade` on a trained node's directory resolves both.
+- A changed constant is logged, but not in the status. The checkpoint has the manifests of the trained encoders, and only the digests of
+  pinned and retained ones.
+- The loader still drops `strict_input` from earlier files, and `sync/plan.py` keeps the averaging rates of earlier entries, which a replay needs.

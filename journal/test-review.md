@@ -359,3 +359,11 @@ Deletions as records, in `tests/sync`:
 | `test_entry_outranks_all_its_ancestors_through_deletions_and_elections` | the same, under the records of that entry's chain | An order now depends on the known records, and a chain's entries carry them. |
 | `test_relabelling_is_counted_once_...`, a weight within 5% | the same, with an exact count | Records have counts. |
 | `log/test_migration.py` | `tests/compatibility/test_first_logs.py` | The module moved. |
+| `test_upgraded_held_out_rows.py`, `test_upgraded_scores.py`, and two tests of `test_upgraded_deletions.py`: a wider margin covers trained rows; a node with 80 deletions keeps 144 scored rows | `tests/migrations/test_held_out.py` | No row that may have trained is scored at all, also in the two cases that were expected failures. A node with unknown history has no score until new rows arrive; one with known history keeps exactly its rows. |
+| `test_deletion_holds_out_no_row_that_has_trained`, `test_score_of_a_bulk_load_predicts_new_data_also_after_a_restart`, `score_after_exchange` | The same, with the store's `sequences` and the held-out record | Rows are identified by sequence, and the state has left the model's arrays. Limits and seeds are unchanged. |
+| `test_encoder_inputs.py`, `test_encoder_that_needs_raw_readings_gets_them`, `test_later_branch_that_needs_raw_readings_gets_them`: a probe chooses raw or normalised readings | `tests/model/test_declarations.py`, `tests/migrations/test_declarations.py`, `test_node_without_a_stored_model_gets_the_documented_readings` | The same encoders need no declaration, are recognised, or get their declaration supplied; the two expected failures now pass. Narrower: Fourier features of `x / 500` are an expected failure, `x + 10 x^3` and `diff / 50` count as dependent, the FFT case has no factor of 10, and no gain is chosen for a centred trace. |
+| `test_logarithm_encoders.py`: a node chooses and keeps a logarithm's unit | `test_encoder_learns_from_powers_far_from_one` with the same data and limit, `test_neither_zeros_nor_peaks_nor_earlier_readings_change_the_declared_scale` | The unit is declared. The encoder is refused without it, and gets exactly the scaled readings with it. |
+| `test_encoder_of_an_earlier_fleet_keeps_the_raw_readings_that_it_was_trained_on` | `tests/cli/test_upgrade.py` | The choice comes from the stored model, and is checked in memory and in the files. |
+| `test_reshaped_buffers.py`, `test_earlier_layouts.py` | `tests/migrations/test_encoders.py` | The same assertions, through the migration. The case of a layout that no release wrote is gone. |
+| `test_linear_powers_that_release_0_3_0_took_need_no_unit`, `test_rewritten_fleet_file_has_no_key_that_release_0_3_0_refuses` | `test_positive_decibels_are_not_read_as_linear_powers`, no longer an expected failure | Every fleet refuses powers of unknown unit, and format 5 is not meant for 0.3.0. |
+| `test_pin_from_a_legacy_file_is_stored_after_a_failed_first_commit` | `test_pin_from_a_file_is_stored_after_a_failed_first_commit` | The driver now stores converted records, so the test runs it, on a store of 0.2.0. |

@@ -51,11 +51,10 @@ def run_stage(config, samples):
 
 @pytest.mark.parametrize("kind", FUNCTIONS)
 def test_encoder_that_depends_on_the_unit_must_declare_its_normalization(kind):
-    with pytest.raises(ValueError, match='declare normalization = "none"'):
-        get_prototype(build_config(Preprocessing, normalization=None, arguments={"kind": kind}).fleet, "sensor")
-    with pytest.raises(ValueError, match="upgrade --normalization sensor="):
-        build_config(Preprocessing, version=4, normalization=None, arguments={"kind": kind})
     config = build_config(Preprocessing, arguments={"kind": kind}, input_scale=2.0**20)
+    undeclared = replace(config.fleet.encoders["sensor"], normalization=None)
+    with pytest.raises(ValueError, match='declare normalization = "none"'):
+        get_prototype(replace(config.fleet, encoders={"sensor": undeclared}), "sensor")
     samples = draw_samples(config, 50)
     samples.inputs["sensor"][5:] *= 1e-6
     np.testing.assert_array_equal(run_stage(config, samples), 2**20 * samples.inputs["sensor"])

@@ -29,7 +29,7 @@ class EncodingRules(Section, frozen=True, kw_only=True, omit_defaults=True):
     has_portable_sampling: bool = True
     # Whether NumPy's and Python's generators start each build from their state after the factory's import.
     uses_import_seed: bool = False
-    initializes_zero_weight: bool = True
+    discarded_draws: tuple[str, ...] = ()  # Zero weights for which values are drawn before `reinitialized_weights`.
     allows_factorization: bool = True
     has_step_scales: bool = True
     fine_tuning_scale: PositiveFloat | None = None  # None is that of `model/parameters.py`.
@@ -67,9 +67,14 @@ class EncoderDefinition(Section, frozen=True, kw_only=True):
     raw_columns: tuple[Annotated[int, Meta(ge=0)], ...] | None = None
     input_scale: Annotated[float, Meta(ge=1e-24, le=1e24)] | None = None
     pretrained_modules: tuple[str, ...] | None = None
+    reinitialized_weights: tuple[str, ...] | None = None
     buffers: dict[str, BufferStorage] | None = None
     example_length: ExampleLength | None = None
     inherited: InheritedEncoder | None = None  # Only `sheafmesh upgrade` writes it.
+
+    def has_default_normalization(self) -> bool:
+        """Return whether the readings are normalised although no key says so."""
+        return self.normalization is None and self.pretrained_weights is None and not self.raw_columns
 
     def get_scaling(self) -> InputScaling:
         """Return the declared scaling. Pretrained weights expect raw readings by default."""

@@ -31,10 +31,15 @@ def find_pretrained_modules(module: nn.Module, factory_values: Mapping[Tensor, T
     for name, layer in reversed(list(module.named_modules())):
         following_names.append(name)
         if matrices := [tensor for tensor in layer.parameters(recurse=False) if tensor in factory_values]:
-            if names or any(has_trained_spectrum(m) or _has_other_distribution(m, factory_values[m]) for m in matrices):
+            if names or any(is_trained_matrix(matrix, factory_values[matrix]) for matrix in matrices):
                 names.update(following_names)
             following_names.clear()
     return tuple(_list_covering_names(module, names.union(following_names))) if names else ()
+
+
+def is_trained_matrix(matrix: Tensor, factory_values: Tensor) -> bool:
+    """Return whether `matrix` has another spectrum or distribution than the factory's random values."""
+    return has_trained_spectrum(matrix) or _has_other_distribution(matrix, factory_values)
 
 
 def _list_covering_names(module: nn.Module, layer_names: Collection[str]) -> Iterator[str]:

@@ -17,7 +17,7 @@ from sheafmesh.data.stage import decode_scale
 from sheafmesh.migrations import encoder_probes
 from sheafmesh.model import prototype as prototypes
 from sheafmesh.model.cnn import select_factory
-from sheafmesh.model.declarations import find_unit_dependence
+from sheafmesh.model.declarations import Dependence, find_unit_dependences, find_zero_weight
 from sheafmesh.model.manifest import DIGEST_BYTES, EncoderManifest, hash_weights_file, resolve_buffers
 from sheafmesh.model.prototype import EncoderSource
 from sheafmesh.storage.types import FloatArray
@@ -28,13 +28,22 @@ _VERSION_2_FINE_TUNING_SCALE = 1 / 256
 
 
 class UpgradedEncoder(msgspec.Struct, frozen=True):
-    """If `has_chosen_scaling`, each node chose from its readings. `unit_dependence` is why that may have been raw."""
+    """If `has_chosen_scaling`, each node chose from its readings, and `dependences` are why that may have been raw.
+
+    `zero_weight` has kept the encoder from training.
+    """
 
     definition: EncoderDefinition
     manifest: EncoderManifest
     log_digest: str
     has_chosen_scaling: bool
-    unit_dependence: str | None
+    dependences: dict[Dependence, str] = {}
+    has_chosen_factor: bool = False  # The nodes may also have multiplied the readings.
+    zero_weight: str | None = None
+
+    def infer_scaling(self) -> dict[str, object]:
+        """Return the scaling that the earlier releases documented. They normalised the readings for a threshold."""
+        return {"normalization": "none" if self.dependences.keys() - {Dependence.THRESHOLD} else "auto"}
 
     def declare_scaling(self, **declarations: object) -> EncoderDefinition:
         """Return the definition of version 5, which continues the earlier log."""
@@ -69,7 +78,6 @@ def _upgrade_encoder(cache_key: bytes, version: int, has_empty_slots: bool, _: s
     rules = EncodingRules(
         has_portable_sampling=version > 1,
         uses_import_seed=version < 4,
-        initializes_zero_weight=version > 3,
         allows_factorization=version > 2,
         has_step_scales=version > 1,
         fine_tuning_scale=_VERSION_2_FINE_TUNING_SCALE if version == 2 else None,
@@ -87,6 +95,10 @@ def _upgrade_encoder(cache_key: bytes, version: int, has_empty_slots: bool, _: s
         buffers, unused_slots = encoder_probes.find_buffer_storage(
             module, frozen_layers, example, version, has_empty_slots
         )
+        zero_weight, discarded_draws = find_zero_weight(module, example)
+    if version > 3:
+        definition = replace(definition, reinitialized_weights=(zero_weight,) if zero_weight else None)
+        rules, zero_weight = replace(rules, discarded_draws=discarded_draws), None
     for name, storage in resolve_buffers(module, {}, frozen_layers, ()).items():
         if storage == buffers.get(name):
             del buffers[name]
@@ -100,7 +112,12 @@ def _upgrade_encoder(cache_key: bytes, version: int, has_empty_slots: bool, _: s
     with source.guard_build():
         # State that the probes missed was never stored.
         buffers |= dict.fromkeys(prototypes.list_undeclared_state(definition, prototype, example), "reset")
-        unit_dependence = find_unit_dependence(prototype.module, example) if is_user_code and is_normalized else None
+        # The earlier releases examined only the first layer.
+        dependences = find_unit_dependences(prototype.module, example, 1) if is_user_code and is_normalized else {}
+    keeps_unit = prototype.is_fine_tuned or any(
+        item.ndim > 1 and not item.requires_grad for item in module.parameters()
+    )
+    has_factor = not keeps_unit if Dependence.LOGARITHM in dependences else Dependence.GAIN in dependences
     fields = (source.sensor, old.factory, old.input_shape, old.arguments, prototype.manifest.layout, is_normalized)
     content = msgspec.msgpack.encode((*fields, source.seed, source.embedding_size, version), order="sorted")
     content += Path(old.pretrained_weights).read_bytes() if old.pretrained_weights else b""
@@ -109,5 +126,7 @@ def _upgrade_encoder(cache_key: bytes, version: int, has_empty_slots: bool, _: s
         prototype.manifest,
         hashlib.blake2b(content, digest_size=DIGEST_BYTES).hexdigest(),
         is_user_code and is_normalized,
-        unit_dependence,
+        dependences,
+        version > 3 and has_factor,
+        zero_weight,
     )

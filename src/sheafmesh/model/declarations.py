@@ -6,6 +6,7 @@ Each runs only while its key is absent, and raises a `DeclarationError` that nam
 import math
 from collections.abc import Callable, Collection, Mapping
 from contextlib import suppress
+from enum import Enum
 from typing import Any
 
 import torch
@@ -16,6 +17,7 @@ from sheafmesh.config.schema import BufferStorage
 from sheafmesh.data.module_copy import copy_module
 from sheafmesh.data.tensors import get_address, index_tensors, list_dense_tensors, list_read_tensors
 from sheafmesh.model.manifest import DeclarationError, get_state_tensors
+from sheafmesh.model.seeding import PortableSampling
 from sheafmesh.tasks.isolation import USER_ERRORS
 
 # A layer's initial weights suit inputs of unit deviation. The frames of `data/frames.py` allow the same factor.
@@ -31,36 +33,61 @@ _CLAMP_NAMES = ("clamp", "clamp_min", "clamp_max", "hardtanh", "minimum", "maxim
 _COMPARISON_NAMES = ("lt", "le", "gt", "ge", "eq", "ne", "bucketize", "searchsorted")
 
 
+class Dependence(Enum):
+    """What an encoder does to its readings, before any layer, that presumes their unit."""
+
+    LOGARITHM = "takes the logarithm of its readings"
+    INTEGERS = "converts its readings to integers"
+    THRESHOLD = "compares its readings with a constant"
+    SHIFT_OR_DIVISION = "shifts or shrinks normalised readings"
+    GAIN = "amplifies normalised readings"
+    FAILURE = "fails on normalised readings"
+
+
 def verify_normalization(module: nn.Module, example: Tensor) -> None:
     """Raise `DeclarationError` if the encoder seems written for readings in a particular unit."""
-    if reason := find_unit_dependence(module, example):
+    if dependences := find_unit_dependences(module, example):
+        advice = ", and an input_scale that brings them near 1" * (Dependence.LOGARITHM in dependences)
         raise DeclarationError(
-            f'normalization: the encoder {reason}; declare normalization = "none" if it expects raw readings, '
-            'or normalization = "auto" if it expects normalised ones, with raw_columns for any exceptions'
+            f'normalization: the encoder {describe_dependences(dependences)}; declare normalization = "none" if it '
+            f'expects raw readings{advice}, or normalization = "auto" if it expects normalised ones, with raw_columns '
+            "for any exceptions"
         )
 
 
-def find_unit_dependence(module: nn.Module, example: Tensor) -> str | None:
-    """Return what the encoder does to normalised readings, before any layer, that depends on their unit."""
+def describe_dependences(dependences: Mapping[Dependence, str]) -> str:
+    """Return the predicate of a sentence about the encoder, for a result of `find_unit_dependences`."""
+    return " and ".join(kind.value + detail for kind, detail in list(dependences.items())[:2])
+
+
+def find_unit_dependences(
+    module: nn.Module, example: Tensor, max_layer_count: float = math.inf
+) -> dict[Dependence, str]:
+    """Return each dependence that normalised readings show, in the order of the operators, with its details.
+
+    The operators after `max_layer_count` layers that take readings count only if they fail.
+    """
     generator, shape = torch.Generator().manual_seed(0), (2, *example.shape[1:])
     # The offsets keep the deviation of a mean over a row, and the noise that of a difference within it.
     offsets = torch.tensor([-0.5, 0.5]).reshape(-1, *[1] * (len(shape) - 1))
     inputs = offsets + 3 * (torch.rand(shape, generator=generator) - 0.5)
-    tracker = _UnitTracker(module := copy_module(module), inputs)
+    tracker = _UnitTracker(module := copy_module(module), inputs, max_layer_count)
     try:
         with torch.no_grad(), torch.random.fork_rng(devices=[]), tracker:
             outputs = module(inputs)
     except USER_ERRORS as error:
-        return tracker.reason or f"fails on normalised readings ({error})"
-    return tracker.reason or (None if outputs.isfinite().all() else "has no finite outputs for normalised readings")
+        return tracker.dependences | {Dependence.FAILURE: f" ({error})"}
+    return tracker.dependences | ({} if outputs.isfinite().all() else {Dependence.FAILURE: " (NaN or infinity)"})
 
 
 class _UnitTracker(TorchDispatchMode):  # type: ignore[no-untyped-call]
     """Follows the readings by address up to the layers, which are the operators with weights, other than arithmetic."""
 
-    def __init__(self, module: nn.Module, inputs: Tensor) -> None:
+    def __init__(self, module: nn.Module, inputs: Tensor, max_layer_count: float) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
-        self.reason: str | None = None
+        self.dependences: dict[Dependence, str] = {}
+        self._remaining_layer_count = max_layer_count
+        self._masks: dict[int, Tensor] = {}  # Results of thresholds. One that only an `if` reads checks the input.
         self._weights, self._readings = index_tensors(list_dense_tensors([*module.parameters()])), index_tensors(inputs)
         self._features: dict[int, Tensor] = {}  # Results of layers, masks and indices, which have no unit.
 
@@ -69,19 +96,27 @@ class _UnitTracker(TorchDispatchMode):  # type: ignore[no-untyped-call]
         return False
 
     def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        if not self._remaining_layer_count:
+            return func(*args, **(kwargs or {}))
         name, tensors = func.overloadpacket.__name__.rstrip("_"), list_read_tensors(func, args)
         readings, weights, features = (
             [tensor for tensor in tensors if get_address(tensor) in table]
             for table in (self._readings, self._weights, self._features)
         )
         is_layer = bool(readings and weights) and name not in (*_ARITHMETIC_NAMES, *_COMPARISON_NAMES, "cat")
-        if readings and not self.reason:
-            if is_layer:
-                self.reason = _describe_scale(max(readings, key=Tensor.numel))
-            elif not features:
-                constants = [item for item in args if not any(item is tensor for tensor in readings)]
-                self.reason = _describe_operator(name, constants, (kwargs or {}).get("dtype"))
+        kind, has_mask = None, any(get_address(tensor) in self._masks for tensor in tensors)
+        if is_layer:
+            self.dependences |= _check_scale(max(readings, key=Tensor.numel))
+            self._remaining_layer_count -= 1
+        elif readings and not features:
+            constants = [item for item in args if not any(item is tensor for tensor in readings)]
+            kind = _classify_operator(name, constants, (kwargs or {}).get("dtype"))
         results = list_dense_tensors(result := func(*args, **(kwargs or {})))
+        if has_mask or kind is Dependence.THRESHOLD:
+            self._masks |= index_tensors([item for item in results if item.dtype == torch.bool])
+            kind = Dependence.THRESHOLD if any(item.dtype != torch.bool for item in results) else None
+        if kind:
+            self.dependences[kind] = ""
         has_unit = readings and not is_layer and not any(item.is_floating_point() for item in features if name != "mul")
         for tensor in results:
             self._readings.pop(address := get_address(tensor), None)
@@ -92,25 +127,69 @@ class _UnitTracker(TorchDispatchMode):  # type: ignore[no-untyped-call]
         return result
 
 
-def _describe_operator(name: str, constants: list[Any], dtype: torch.dtype | None) -> str | None:
+def _classify_operator(name: str, constants: list[Any], dtype: torch.dtype | None) -> Dependence | None:
     if name in ("log", "log2", "log10"):
-        return "takes the logarithm of its readings"
+        return Dependence.LOGARITHM
     if name == "_to_copy" and dtype and not (dtype.is_floating_point or dtype.is_complex or dtype == torch.bool):
-        return "converts its readings to integers"
+        return Dependence.INTEGERS
     if name in (*_CLAMP_NAMES, *_COMPARISON_NAMES):
         bounds = [
             torch.as_tensor(item).double().abs().max() for item in constants if isinstance(item, Tensor | float | int)
         ]
         if any(MIN_CLAMP_BOUND * (name in _CLAMP_NAMES) < bound < math.inf for bound in bounds):
-            return "compares its readings with a constant"
+            return Dependence.THRESHOLD
     return None
 
 
-def _describe_scale(values: Tensor) -> str | None:
+def _check_scale(values: Tensor) -> dict[Dependence, str]:
     magnitude, deviation = float(values.abs().square().mean().sqrt()), float(values.std(correction=0))
     if magnitude <= MAX_SCALE_FACTOR and deviation >= 1 / MAX_SCALE_FACTOR:
-        return None
-    return f"maps normalised readings to an RMS of {magnitude:.2g} and a deviation of {deviation:.2g} before a layer"
+        return {}
+    detail = f" to an RMS of {magnitude:.2g} and a deviation of {deviation:.2g} before a layer"
+    if not math.isfinite(magnitude):
+        return {Dependence.FAILURE: " (NaN or infinity before a layer)"}
+    # Coordinates are often shifted by a large constant, and then amplified.
+    row_deviation = float(values.reshape(values.shape or 1).var(dim=0, correction=0).mean().sqrt())
+    is_gain = MAX_SCALE_FACTOR < magnitude < MAX_SCALE_FACTOR * row_deviation
+    return {Dependence.GAIN if is_gain else Dependence.SHIFT_OR_DIVISION: detail}
+
+
+def verify_output_layer(module: nn.Module, example: Tensor) -> None:
+    """Raise `DeclarationError` if a weight of zeros keeps the encoder from training."""
+    if name := find_zero_weight(module, example)[0]:
+        raise DeclarationError(
+            f"reinitialized_weights: {name} is zero, so all embeddings are equal and have no gradient; "
+            f'declare reinitialized_weights = ["{name}"], or give it other initial values'
+        )
+
+
+@torch.no_grad()
+def find_zero_weight(module: nn.Module, inputs: Tensor) -> tuple[str | None, tuple[str, ...]]:
+    """Return the last weight of zeros that makes all embeddings equal, and the later ones that were tried before."""
+    weights = [(name, item) for name, item in module.named_parameters() if item.ndim > 1 or not name.endswith("bias")]
+    tried_names = list[str]()
+    for name, weight in reversed(weights):
+        if not weight.requires_grad or not weight.numel() or weight.any():
+            continue
+        with torch.random.fork_rng(devices=[]):
+            old_outputs = copy_module(module)(inputs.clone())
+            if not old_outputs[0].equal(old_outputs[1]):
+                break
+            changed = copy_module(module)
+            dict(changed.named_parameters())[name].data = draw_initial_weight(weight)
+            outputs = changed(inputs.clone())
+        # The probe's rows are equal for an encoder that rounds them to tokens.
+        if not outputs[0].equal(outputs[1]) or (outputs.any() and not old_outputs.any()):
+            return name, tuple(tried_names)
+        tried_names.append(name)
+    return None, tuple(tried_names)
+
+
+def draw_initial_weight(weight: Tensor) -> Tensor:
+    """Return PyTorch's default values for a matrix like `weight`, or ones for a vector of factors."""
+    with PortableSampling():  # type: ignore[no-untyped-call]
+        values = torch.ones_like(weight)
+        return nn.init.kaiming_uniform_(values, math.sqrt(5)) if weight.ndim > 1 else values
 
 
 def verify_new_layers(module: nn.Module) -> None:

@@ -4,6 +4,7 @@ A module holds no weights of its own: `Encoder.bind` points it at a vector. So a
 per definition and thread.
 """
 
+import dataclasses
 import functools
 import threading
 from collections.abc import Callable, Iterator
@@ -222,6 +223,6 @@ def _build_prototype(cache_key: bytes) -> Prototype:
         with suppress(ValueError):  # An edited definition is a new encoder, which inherits nothing.
             prototype = build_prototype(msgspec.structs.replace(source, rules=inherited.rules))
             if prototype.manifest.compute_digest() == inherited.manifest_digest:
-                return prototype
+                return dataclasses.replace(prototype, is_inherited=True)
     verify_prototype(source, prototype := build_prototype(source))
     return prototype

@@ -36,7 +36,7 @@ class SharedTensor(msgspec.Struct, frozen=True, array_like=True):
 
 
 class EncoderManifest(msgspec.Struct, frozen=True, kw_only=True):
-    """`weights_digest` is that of the `pretrained_weights` file. `zero_weight` was initialised anew."""
+    """`weights_digest` is that of the `pretrained_weights` file. `reinitialized_indices` count the parameters."""
 
     sensor: str
     factory: str
@@ -49,14 +49,19 @@ class EncoderManifest(msgspec.Struct, frozen=True, kw_only=True):
     scaling: InputScaling
     tensors: tuple[SharedTensor, ...]
     layout: EncoderLayout
-    zero_weight: str | None
+    reinitialized_indices: tuple[int, ...]
     rules: EncodingRules
 
     def compute_digest(self) -> str:
         """Return a hash of all but the tensors' names, which a refactoring may change."""
         tensors = tuple(replace(tensor, name="") for tensor in self.tensors)
-        encoded = msgspec.msgpack.encode(replace(self, tensors=tensors, zero_weight=None), order="sorted")
+        encoded = msgspec.msgpack.encode(replace(self, tensors=tensors), order="sorted")
         return hashlib.blake2b(encoded, digest_size=DIGEST_BYTES).hexdigest()
+
+    def list_changed_fields(self, stored: Mapping[str, Any]) -> list[str]:
+        """Return the fields that differ from those of a manifest which was decoded without its type."""
+        fields = msgspec.msgpack.decode(msgspec.msgpack.encode(self))
+        return [name for name, value in fields.items() if stored.get(name) != value]
 
 
 def hash_weights_file(path: str | None) -> str | None:

@@ -1,6 +1,5 @@
 """Builds an encoder's module and its manifest, and traces its structure and its cost."""
 
-import math
 import pkgutil
 from collections.abc import Collection, Iterator, Mapping
 from contextlib import contextmanager, nullcontext
@@ -103,6 +102,7 @@ class Prototype:
     last_layer: str | None = None
     is_user_code: bool = True
     needs_second_row: bool = False
+    is_inherited: bool = False  # It has the rules of an earlier release.
 
     @property
     def is_fine_tuned(self) -> bool:
@@ -142,7 +142,9 @@ def verify_prototype(source: EncoderSource, prototype: Prototype) -> None:
             return
         verify_independent_rows(copy_module(module), example := source.create_example())
         verify_equal_builds(module, other_module, example)
-        if definition.normalization is None and prototype.manifest.scaling.is_normalized and not definition.raw_columns:
+        if definition.reinitialized_weights is None:
+            declarations.verify_output_layer(module, example)
+        if definition.has_default_normalization():
             declarations.verify_normalization(module, example)
         if names := list_undeclared_state(definition, prototype, example):
             raise DeclarationError(declarations.describe_undeclared_state(names))
@@ -200,7 +202,7 @@ def _map_weights(
     known_names = dict(module.named_modules()) | dict(module.named_parameters()) | dict(module.named_buffers())
     for name in set(pretrained_modules) - known_names.keys():
         raise DeclarationError(f"pretrained_modules: the encoder has no {name!r}, only {list(known_names)!r:.300}")
-    zero_weight = _initialize_zero_output_layer(module, example) if rules.initializes_zero_weight else None
+    indices = _reinitialize_weights(module, definition.reinitialized_weights or (), rules.discarded_draws)
     frozen_layers = add_pretrained_statistics(module, frozen_layers, pretrained_modules)
     buffers = resolve_buffers(module, definition.buffers or {}, frozen_layers, rules.unused_slots)
     if next(module.buffers(), None) is not None:  # Running statistics may refuse a training batch.
@@ -214,12 +216,12 @@ def _map_weights(
     if rules.has_step_scales:
         weight_map = assign_scales(module, weight_map, pretrained_modules, rules.fine_tuning_scale)
     cost = measure_cost(module, example.clone())
-    manifest, weights = _create_manifest(source, weight_map, zero_weight), weight_map.read_weights(module)
+    manifest, weights = _create_manifest(source, weight_map, indices), weight_map.read_weights(module)
     state = get_state_tensors(copy_for_training(module, frozen_layers)) if buffers else {}
     return Prototype(manifest, module, weight_map, weights, frozen_layers, buffers, state, cost, cost)
 
 
-def _create_manifest(source: EncoderSource, weight_map: WeightMap, zero_weight: str | None) -> EncoderManifest:
+def _create_manifest(source: EncoderSource, weight_map: WeightMap, indices: tuple[int, ...]) -> EncoderManifest:
     definition = source.definition
     tensors = tuple(
         SharedTensor(
@@ -243,7 +245,7 @@ def _create_manifest(source: EncoderSource, weight_map: WeightMap, zero_weight: 
         scaling=definition.get_scaling(),
         tensors=tensors,
         layout=weight_map.layout,
-        zero_weight=zero_weight,
+        reinitialized_indices=indices,
         rules=source.rules,
     )
 
@@ -277,23 +279,20 @@ def _accepts_single_row(module: nn.Module, inputs: Tensor) -> bool:
 
 
 @torch.no_grad()
-def _initialize_zero_output_layer(module: nn.Module, inputs: Tensor) -> str | None:
-    """Initialise a weight of zeros anew if it makes all embeddings equal, and so has no gradient. Return its name."""
-    weights = [(name, item) for name, item in module.named_parameters() if item.ndim > 1 or not name.endswith("bias")]
-    for name, matrix in reversed(weights):
-        if not matrix.requires_grad or not matrix.numel() or matrix.any():
-            continue
-        old_outputs = copy_module(module)(inputs.clone())
-        if not old_outputs[0].equal(old_outputs[1]):
-            return None
-        with PortableSampling():  # type: ignore[no-untyped-call]
-            nn.init.kaiming_uniform_(matrix, math.sqrt(5)) if matrix.ndim > 1 else matrix.fill_(1)
-        outputs = copy_module(module)(inputs.clone())
-        # The probe's rows are equal for an encoder that rounds them to tokens.
-        if not outputs[0].equal(outputs[1]) or (outputs.any() and not old_outputs.any()):
-            return name
-        matrix.zero_()
-    return None
+def _reinitialize_weights(
+    module: nn.Module, names: Collection[str], discarded_names: Collection[str]
+) -> tuple[int, ...]:
+    """Draw new values for the parameters `names`, after those for `discarded_names`. Return the former's indices."""
+    parameters = {name: parameter for name, parameter in module.named_parameters() if parameter.requires_grad}
+    for name in (*discarded_names, *names):
+        if name not in parameters:
+            raise DeclarationError(
+                f"reinitialized_weights: {name!r} is not among the trainable {list(parameters)!r:.300}"
+            )
+        values = declarations.draw_initial_weight(parameters[name])
+        if name in names:
+            parameters[name].copy_(values)
+    return tuple(map(list(parameters).index, names))
 
 
 def _convert_sparse_buffers(module: nn.Module) -> None:

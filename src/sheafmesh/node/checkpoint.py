@@ -30,6 +30,7 @@ from sheafmesh.node.definition import (
     list_usable_sensors,
 )
 from sheafmesh.node.engines import ENGINES
+from sheafmesh.node.manifests import MANIFESTS_RECORD, encode_manifests, log_manifest_changes
 from sheafmesh.node.saved_model import (
     PinnedModel,
     SavedMember,
@@ -118,6 +119,7 @@ def convert_records(config: NodeConfig, digests: Mapping[str, str], checkpoint: 
     records = dict(checkpoint.records)
     stored = decode_definition(records)
     new_sensors = [sensor for sensor in config.sensors if stored.digests.get(sensor) != digests[sensor]]
+    log_manifest_changes(config, records, new_sensors)
     selection, is_compared = decode_selection(records), config.settings.encoder.rollout == "compared"
     retained = decode_whole_retained_model(records).definition if selection.is_rollout_open else None
     if retained and not (is_compared and list_usable_sensors(config, retained)):
@@ -163,6 +165,7 @@ def encode_configuration(config: NodeConfig, digests: Mapping[str, str]) -> dict
     return {
         OWNER_RECORD: msgspec.json.encode(_describe_owner(config)),
         DEFINITION_RECORD: msgspec.msgpack.encode(describe_model(config, digests)),
+        MANIFESTS_RECORD: encode_manifests(config),
         SENSORS_RECORD: msgspec.json.encode(config.sensors),
     }
 

@@ -45,7 +45,13 @@ def find_replaced_sensors(old: FleetDefinition, new: FleetDefinition) -> set[str
         encoder = fleet.encoders[sensor]
         fields = (encoder.factory, encoder.input_shape, encoder.arguments, hash_weights(encoder.pretrained_weights))
         shared_buffers = {name: storage for name, storage in (encoder.buffers or {}).items() if "shared" in storage}
-        declarations = encoder.get_scaling(), encoder.pretrained_modules or (), shared_buffers, encoder.example_length
+        declarations: tuple[object, ...] = (
+            encoder.get_scaling(),
+            encoder.pretrained_modules or (),
+            shared_buffers,
+            encoder.example_length,
+        )
+        declarations += (encoder.reinitialized_weights or (),)
         return fields, declarations, encoder.inherited, fleet.seed, fleet.embedding_size, fleet.format_version
 
     sensors = old.encoders.keys() & new.encoders.keys()

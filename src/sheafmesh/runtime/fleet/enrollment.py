@@ -310,7 +310,7 @@ def _validate_node_table(table: dict[str, Any], fleet: FleetDefinition, inventor
         config = convert_table({**table, "fleet": fleet}, NodeConfig, NODE_FILENAME)
         configuration.validate_node_config(config)
         get_tasks(config)
-        verify_peers(replace(config, fleet=upgrade_fleet(fleet, {})), config.peers)
+        verify_peers(replace(config, fleet=upgrade_fleet(fleet, {key: {} for key in fleet.encoders})), config.peers)
     except ValueError as error:
         raise InputError(f"node {table['id']} (line {inventory.nodes[table['id']].line_number}): {error}") from error
     return config

@@ -1,19 +1,23 @@
 """Rewrites the fleet definitions of a fleet directory, or of a node's directory, in the current format.
 
+The input scalings that an earlier release chose come from the caller, or from the nodes' data directories.
+
 Invariant: nothing is written until every file has been converted. A definition names the same logs before and after,
 so the files may be replaced, and copied to the nodes, in any order.
 """
 
 import os
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
-from sheafmesh.config import InputError, format_toml, prefix_input_errors, read_toml
+from sheafmesh.config import InputError, format_toml, load_node_config, prefix_input_errors, read_toml
 from sheafmesh.config.loading import convert_deployed_fleet, list_earlier_fleet_paths
 from sheafmesh.config.schema import FLEET_FORMAT_VERSION
-from sheafmesh.migrations.fleets import Scalings, upgrade_fleet
+from sheafmesh.migrations.fleets import Scalings, read_stored_scalings, upgrade_fleet
 from sheafmesh.runtime.fleet.enrollment import FLEET_FILENAME, NODE_FILENAME
 from sheafmesh.storage.files import lock_directory, replace_file, sync_path
 
@@ -37,11 +41,11 @@ def _convert_files(directory: Path, scalings: Scalings) -> dict[Path, str]:
     paths = [item / name for item in directories for name in (NODE_FILENAME, FLEET_FILENAME) if (item / name).exists()]
     if not paths:
         raise InputError(f"{directory} has no {FLEET_FILENAME}")
-    contents, sensors = {}, set[str]()
+    contents, sensors, stored_scalings = {}, set[str](), _read_nodes_scalings(paths)
     for path in (*list_earlier_fleet_paths(*directories), *paths):
         table = read_toml(path)
         if isinstance(fleet_table := table.get("fleet") if path.name == NODE_FILENAME else table, dict):
-            if _convert_table(fleet_table, path, scalings):
+            if _convert_table(fleet_table, path, {**stored_scalings, **scalings}):
                 contents[path] = format_toml(table)
             sensors.update(fleet_table["encoders"])
     for sensor in scalings.keys() - sensors:
@@ -49,12 +53,25 @@ def _convert_files(directory: Path, scalings: Scalings) -> dict[Path, str]:
     return contents
 
 
+def _read_nodes_scalings(paths: Sequence[Path]) -> Scalings:
+    """Return, by digest, the most frequent scaling in the data directories of the nodes among `paths`."""
+    choices = defaultdict[str, list[Mapping[str, object]]](list)
+    for path in paths:
+        if path.name == NODE_FILENAME:
+            for digest, scaling in read_stored_scalings(load_node_config(path))[1].items():
+                choices[digest].append(scaling)
+    return {
+        digest: max(filter(None, items), key=items.count, default=dict[str, object]())
+        for digest, items in choices.items()
+    }
+
+
 def _convert_table(table: dict[str, Any], path: Path, scalings: Scalings) -> bool:
-    """Convert `table` in place, and return whether it had an earlier format."""
-    if (fleet := convert_deployed_fleet(table, path)).format_version == FLEET_FORMAT_VERSION:
-        return False
+    """Convert `table` in place, and return whether that has changed it."""
+    old_fleet = convert_deployed_fleet(table, path)
     with prefix_input_errors(path):
-        fleet = upgrade_fleet(fleet, scalings)
+        if (fleet := upgrade_fleet(old_fleet, scalings)) == old_fleet:
+            return False
     for sensor, encoder in fleet.encoders.items():
         relative_path = table["encoders"][sensor].get("pretrained_weights")
         table["encoders"][sensor] = msgspec.to_builtins(encoder) | {"pretrained_weights": relative_path}

@@ -1,0 +1,109 @@
+"""The encoders of `format_version` 1 to 4 keep their layouts, their logs and their readings."""
+
+import numpy as np
+import pytest
+import torch
+from msgspec.msgpack import decode, encode
+from msgspec.structs import replace
+from torch import nn
+
+from sheafmesh.config import EncoderDefinition, InputError
+from sheafmesh.migrations.encoders import upgrade_encoder
+from sheafmesh.migrations.fleets import upgrade_fleet
+from sheafmesh.migrations.models import upgrade_checkpoint
+from sheafmesh.model.encoders import Encoder, get_encoder_layout, get_prototype
+from sheafmesh.model.prototype import EncoderSource
+from sheafmesh.node.saved_model import save_model
+from sheafmesh.storage.types import Commit
+from tests.migrations.test_declarations import FirstStep
+from tests.model.idioms import ZeroOutputLayer, build_config
+from tests.model.test_manifest import Preprocessing
+from tests.node.lone_node import INPUT_SIZE, LONE_CONFIG, LoneNode, change_fleet
+
+PROBE_ROW_COUNT = 2  # Of the last pass before release 0.3.0 computed the layout.
+
+
+class CachingEncoder(nn.Linear):
+    def __init__(self, input_shape, embedding_size, buffer_size=1, has_cache=True):
+        super().__init__(input_shape[0], embedding_size)
+        self.has_cache = has_cache
+        self.register_buffer("readings", torch.zeros(buffer_size))
+
+    def forward(self, inputs):
+        if self.has_cache and (self.training or self.readings.numel()):
+            self.readings = inputs.detach().clone()
+        return super().forward(inputs)
+
+
+def build_earlier_fleet(**arguments):
+    encoder = EncoderDefinition(input_shape=(INPUT_SIZE,), factory=f"{__name__}:CachingEncoder", arguments=arguments)
+    return replace(LONE_CONFIG.fleet, encoders=LONE_CONFIG.fleet.encoders | {"radar": encoder}, format_version=3)
+
+
+def test_cache_has_a_slot_but_never_enters_an_update():
+    prototype, plain = (
+        get_prototype(upgrade_fleet(build_earlier_fleet(has_cache=value), {}), "radar") for value in (True, False)
+    )
+    assert len(prototype.initial_weights) - len(plain.initial_weights) == PROBE_ROW_COUNT * INPUT_SIZE
+
+    encoder = Encoder(prototype)
+    for row_count in (3, PROBE_ROW_COUNT):
+        encoder.bind(prototype.initial_weights, is_training=True)
+        encoder.module(torch.ones(row_count, INPUT_SIZE))
+        assert not np.any(encoder.read_buffer_changes())
+
+
+def test_stored_model_serves_until_a_rollout_replaces_its_layout():
+    old_fleet = build_earlier_fleet(buffer_size=0)
+    config = replace(LONE_CONFIG, fleet=upgrade_fleet(old_fleet, {}))
+    source = EncoderSource("radar", old_fleet.encoders["radar"], old_fleet.embedding_size, old_fleet.seed)
+    radar = upgrade_encoder(source, 3, has_empty_slots=True).declare_scaling()
+    lone = LoneNode(change_fleet(config, encoders=config.fleet.encoders | {"radar": radar}))
+    assert get_encoder_layout(lone.config.fleet, "radar")[1:] == ((1, 0),)
+    before = lone.run_rounds(2)[-1]
+    accuracy, stored = lone.measure_accuracy(before.model), lone.store.load_checkpoint()
+    encoders = {sensor: old_fleet.encoders[sensor] for sensor in config.sensors}
+    definition = encode(decode(stored.records["definition"]) | {"encoders": encoders, "format_version": 3})
+    lone.store.write_commit(Commit(stored.round, {"definition": definition}, ()))
+
+    lone.store.write_commit(Commit(stored.round, upgrade_checkpoint(config, lone.store.load_checkpoint()).records, ()))
+    lone.restart_node(config)
+    after = lone.run_rounds(3)[-1]
+
+    assert after.sources == ("retained",)
+    np.testing.assert_equal(dict(after.model.encoders), dict(before.model.encoders))
+    assert lone.measure_accuracy(after.model) >= accuracy - 2
+    restored = save_model(config, after).restore_fitted_state(config)
+    assert lone.measure_accuracy(restored) == lone.measure_accuracy(after.model)
+    lone.restart_node(config)
+    lone.node.finish_rollout()
+    assert "retained" not in lone.run_rounds(3)[-1].sources
+
+
+@pytest.mark.parametrize("version", [2, 3, 4])
+@pytest.mark.parametrize(
+    ("kind", "expected"), [("scale", "none"), ("tokens", "none"), ("logarithm", "none"), ("threshold", "auto")]
+)
+def test_node_without_a_stored_model_gets_the_documented_readings(kind, expected, version):
+    fields = {"version": version, "normalization": None, "arguments": {"kind": kind}}
+    if (kind, version) == ("logarithm", 4):  # Each node chose a unit from its readings.
+        with pytest.raises(InputError, match="upgrade --normalization sensor="):
+            build_config(FirstStep, **fields)
+    else:
+        fleet = build_config(FirstStep, **fields).fleet
+        assert fleet.encoders["sensor"].normalization == expected
+        assert get_prototype(fleet, "sensor").is_inherited
+
+
+def test_tokens_after_the_first_layer_stay_normalised_in_an_earlier_fleet():
+    fleet = build_config(Preprocessing, version=4, normalization=None, arguments={"kind": "tokens"}).fleet
+
+    assert fleet.encoders["sensor"].normalization == "auto"
+
+
+@pytest.mark.parametrize("version", [2, 3, 4])
+def test_zero_output_layer_keeps_its_log_only_if_that_has_trained(version):
+    prototype = get_prototype(build_config(ZeroOutputLayer, version=version).fleet, "sensor")
+
+    assert prototype.module.last.weight.all()
+    assert prototype.is_inherited == (version == 4)

@@ -12,7 +12,8 @@ import pytest
 
 from sheafmesh.config import InputError, Peer, parse_address
 from sheafmesh.runtime.client import NodeRequestError
-from sheafmesh.runtime.daemon.process import BACKGROUND_NICENESS, run_node
+from sheafmesh.runtime.daemon.lifecycle import BACKGROUND_NICENESS
+from sheafmesh.runtime.daemon.process import run_node
 from sheafmesh.runtime.http.listener import MAX_CONNECTIONS
 from sheafmesh.runtime.keys import load_token, write_private_file
 from sheafmesh.storage.reader import open_reader

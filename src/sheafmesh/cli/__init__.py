@@ -16,6 +16,7 @@ from sheafmesh.cli import (
     init,
     models,
     node,
+    publish,
     report,
     samples,
     simulate,
@@ -51,6 +52,8 @@ app.command("simulate")(simulate.run_simulate_command)
 app.command("init")(init.run_init_command)
 app.command("enroll")(enroll.run_enroll_command)
 app.command("upgrade")(upgrade.run_upgrade_command)
+app.command("publish")(publish.run_publish_command)
+app.add_typer(publish.rollout_app, name="rollout")
 app.command("node")(node.run_node_command)
 app.command("report")(report.run_report_command)
 app.command("ingest")(ingest.run_ingest_command)

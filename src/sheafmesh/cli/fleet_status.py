@@ -5,6 +5,8 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 from typing import TYPE_CHECKING
 
+from sheafmesh.cli.mesh_status import format_columns
+
 if TYPE_CHECKING:
     from sheafmesh.runtime.monitoring.health import NodeHealth
 
@@ -21,8 +23,7 @@ def format_fleet_table(nodes: Sequence["NodeHealth"], row_limit: int) -> str:
         ("node", "round", "score", "mesh gain", "links up", "model", "problems"),
         *map(_format_row, nodes[: row_limit or None]),
     ]
-    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
-    lines = ["  ".join(map(str.ljust, row, widths)).rstrip() for row in rows]
+    lines = [format_columns(rows)]
     if (omitted_count := len(nodes) - len(rows) + 1) > 0:
         lines.append(f"... and {omitted_count:,} more; --limit 0 shows all")
     heading = [f"{len(nodes):,} nodes: {summary}"]

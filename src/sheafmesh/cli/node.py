@@ -17,4 +17,4 @@ def run_node_command(config_path: ConfigArgument) -> None:
 
     from sheafmesh.runtime.daemon.process import run_node
 
-    run_node(config)
+    run_node(config, config_path=config_path)

@@ -14,6 +14,7 @@ import typer
 from sheafmesh.cli.evaluate import format_metrics
 from sheafmesh.cli.exits import exit_with_error, get_exit_status
 from sheafmesh.cli.fleet_status import format_fleet_table, format_gain
+from sheafmesh.cli.mesh_status import format_mesh_status
 from sheafmesh.config import InputError, load_node_config
 
 if TYPE_CHECKING:
@@ -33,6 +34,7 @@ def run_status_command(
         Path | None,
         typer.Option("--fleet", metavar="DIR", help="Show all nodes of a fleet directory or of a running cluster."),
     ] = None,
+    is_mesh: Annotated[bool, typer.Option("--mesh", help="Show the whole fleet, as NODE collects it.")] = False,
     row_limit: Annotated[int, typer.Option("--limit", min=0, help="Rows of the fleet's table; 0 for all.")] = 30,
     is_watching: Annotated[bool, typer.Option("--watch", help="Refresh every second until Ctrl-C.")] = False,
     is_json: Annotated[bool, typer.Option("--json", help="Print one JSON value per line.")] = False,
@@ -48,15 +50,15 @@ def run_status_command(
     if node is not None and fleet_directory is None:
         create_client = partial(_create_node_client, node, token_file, ca_file)
         create_client()  # Bad input ends the command, also in a watch.
-        fetch_status = partial(_fetch_status, create_client, is_watching)
-        render_status = _render_status
-    elif node is None and fleet_directory is not None:
+        fetch_status = partial(_fetch_status, create_client, is_mesh, is_watching)
+        render_status = format_mesh_status if is_mesh else _render_status
+    elif node is None and fleet_directory is not None and not is_mesh:
         from sheafmesh.runtime.monitoring.polling import list_endpoints
 
         fetch_status = partial(_fetch_fleet_health, list_endpoints(fleet_directory))
         render_status = partial(format_fleet_table, row_limit=row_limit)
     else:
-        raise InputError("expected either NODE or --fleet DIR")
+        raise InputError("expected either NODE or --fleet DIR" + "; --mesh needs NODE" * is_mesh)
     console = Console(markup=False, highlight=False, emoji=False)
     is_live = is_watching and not is_json and console.is_terminal
     with Live(console=console, auto_refresh=False) if is_live else nullcontext() as live:
@@ -67,7 +69,7 @@ def run_status_command(
             elif live is not None:
                 live.update(render_status(status), refresh=True)
             else:
-                console.print(render_status(status), soft_wrap=fleet_directory is not None)
+                console.print(render_status(status), soft_wrap=is_mesh or fleet_directory is not None)
             if not is_watching:
                 return
             time.sleep(WATCH_INTERVAL_SECONDS)
@@ -92,12 +94,14 @@ def _fetch_fleet_health(endpoints: Sequence["Endpoint"]) -> list["NodeHealth"]:
     return assess_fleet(poll_endpoints(endpoints, FLEET_TIMEOUT_SECONDS), HealthLimits(), links)
 
 
-def _fetch_status(create_client: Callable[[], "NodeClient"], is_watching: bool) -> Any:
+def _fetch_status(create_client: Callable[[], "NodeClient"], is_mesh: bool, is_watching: bool) -> Any:
     """Return the status. With `is_watching`, a failed request returns `{"error": message}` instead of exiting."""
     from sheafmesh.runtime.client import NodeRequestError
+    from sheafmesh.runtime.control_client import ControlClient
 
     try:
-        return create_client().get_status()  # The token or the certificate may have been renewed.
+        client = create_client()  # The token or the certificate may have been renewed.
+        return ControlClient(client).get_mesh_status() if is_mesh else client.get_status()
     except InputError as error:
         if is_watching:
             return {"error": str(error)}
@@ -127,6 +131,7 @@ def _render_status(status: dict[str, Any]) -> "RenderableType":
         ("serving", serving if status["is_ready"] else f"no: {reason}"),
         ("model", _describe_model(status)),
         *(("  averaged with", _describe_earlier_model(model)) for model in status.get("earlier_models", ())),
+        ("manifest", _describe_manifest(status.get("manifest"))),
         ("clock", "confirmed" if status["is_clock_confirmed"] else "not confirmed by a neighbour"),
         ("samples", f"{status['sample_count']:,}"),
         ("live score", _format_value(status.get("live_score"))),
@@ -148,6 +153,15 @@ def _render_status(status: dict[str, Any]) -> "RenderableType":
     for link in status["links"]:
         links.add_row(*(_format_value(link[key]) for key in ("peer_id", "address", "is_up", "sheaf_weight")))
     return Group(summary, "", encoders, "", links if status["links"] else "no peers")
+
+
+def _describe_manifest(manifest: dict[str, Any] | None) -> str:
+    if not manifest or not manifest["version"]:
+        return "none"
+    description = f"{manifest['version']}, {manifest['state']}"
+    if manifest["applied_version"] != manifest["version"]:
+        description += f" (runs {manifest['applied_version'] or 'its own files'})"
+    return f"{description}: {manifest['detail']}" if manifest["detail"] else description
 
 
 def _describe_model(status: dict[str, Any]) -> str:

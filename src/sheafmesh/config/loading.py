@@ -7,7 +7,9 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
+from sheafmesh.config.overlay import Overlay, get_overlay_path, read_overlay_state
 from sheafmesh.config.schema import (
+    DEFAULT_IDENTITY_FILE,
     FLEET_FORMAT_VERSION,
     EncoderDefinition,
     FleetDefinition,
@@ -35,14 +37,30 @@ def list_earlier_fleet_paths(*directories: Path) -> list[Path]:
 
 
 def load_node_config(path: Path | str) -> NodeConfig:
-    """Read and validate a `node.toml`, whose `fleet` is a table or a file's path. Paths are relative to the file."""
+    """Read and validate a `node.toml`, whose `fleet` is a table or a file's path. Paths are relative to the file.
+
+    A manifest that the node has applied replaces the fleet, and the keys that it has for this node.
+    """
     path = Path(path)
+    identity_file = str(read_toml(path).get("identity_file", DEFAULT_IDENTITY_FILE))
+    return load_with_overlay(path, read_overlay_state(path.absolute().parent / identity_file).applied)
+
+
+def load_with_overlay(path: Path, overlay: Overlay | None) -> NodeConfig:
+    """Return what `load_node_config` would, if the node had applied `overlay`."""
     directory = path.absolute().parent
     table = read_toml(path)
-    if isinstance(table.get("fleet"), str):
-        table["fleet"] = load_fleet_definition(directory / table["fleet"])
-    elif "fleet" in table:
-        table["fleet"] = convert_deployed_fleet(table["fleet"], path)
+    fleet_path, fleet_table = path, table.get("fleet")
+    if isinstance(fleet_table, str):
+        fleet_path = directory / fleet_table
+        fleet_table = read_toml(fleet_path)
+    if overlay and isinstance(fleet_table, dict) and fleet_table.get("authority_key") == overlay.authority_key:
+        fleet_path = get_overlay_path(directory / str(table.get("identity_file", DEFAULT_IDENTITY_FILE)))
+        fleet_table = overlay.fleet | {"revoked_keys": fleet_table.get("revoked_keys", ())}
+        table = {key: value for key, value in (table | overlay.node).items() if value is not None}
+    if fleet_table is not None:
+        table["fleet"] = convert_deployed_fleet(fleet_table, fleet_path)
+        table = add_fleet_settings(table, table["fleet"])
     config = convert_table(table, NodeConfig, path)
     task_names = {name.lower(): name for name in config.fleet.tasks}
     config = replace(config, tasks=tuple(task_names.get(name.lower(), name) for name in config.tasks))
@@ -60,6 +78,14 @@ def load_node_config(path: Path | str) -> NodeConfig:
         token_file=None if config.token_file is None else str(directory / config.token_file),
         validation_file=None if config.validation_file is None else str(directory / config.validation_file),
     )
+
+
+def add_fleet_settings(table: dict[str, Any], fleet: FleetDefinition) -> dict[str, Any]:
+    """Return the table of a `node.toml`, with the fleet's `settings` for the keys that it lacks."""
+    own = table.get("settings", {})
+    if not fleet.settings or not isinstance(own, dict) or not all(isinstance(item, dict) for item in own.values()):
+        return table  # The conversion refuses a value that is not a table.
+    return table | {"settings": own | {name: values | own.get(name, {}) for name, values in fleet.settings.items()}}
 
 
 def apply_overrides(settings: Settings, overrides: Iterable[str]) -> Settings:

@@ -8,6 +8,8 @@ FLEET_FORMAT_VERSION = 5
 # As the first size of an `input_shape`: each reading has its own number of points or time steps.
 VARIABLE_LENGTH = -1
 DEFAULT_GUEST_LINK_COUNT = 4
+DEFAULT_IDENTITY_FILE = "identity.key"
+MIN_FILE_BUDGET_BYTES = 4000
 # How long a promotion waits for the new encoders to catch up, before it is refused.
 PROMOTION_WAIT_ROUNDS = 14
 
@@ -104,6 +106,13 @@ class TaskDefinition(Section, frozen=True, kw_only=True):
     arguments: dict[str, Any] = {}
 
 
+class RelayedLog(Section, frozen=True, kw_only=True):
+    """All that a node must know of an encoder whose log it only relays: its digest, and the shapes of its matrices."""
+
+    digest: Digest
+    layout: tuple[tuple[PositiveInt, PositiveInt], ...]
+
+
 class FleetDefinition(Section, frozen=True, kw_only=True):
     """What all nodes of a fleet have in common."""
 
@@ -115,6 +124,8 @@ class FleetDefinition(Section, frozen=True, kw_only=True):
     epoch_unix_seconds: float
     round_seconds: PositiveFloat = 10.0
     budget_bytes: PositiveInt = 32_000
+    # Bytes per round for published weights files, beside `budget_bytes`. With None, they take what training leaves.
+    file_budget_bytes: Annotated[int, Meta(ge=MIN_FILE_BUDGET_BYTES)] | None = None
     max_stale_rounds: PositiveInt = 4
     disagreement_threshold: PositiveFloat = 0.05
     seed: Annotated[int, Meta(ge=0)] = 0
@@ -123,6 +134,10 @@ class FleetDefinition(Section, frozen=True, kw_only=True):
     tasks: dict[Name, TaskDefinition] = field(
         default_factory=lambda: {"beam": TaskDefinition(), "blockage": TaskDefinition()}
     )
+    # The default of each node's `settings`, key by key.
+    settings: dict[str, dict[str, Any]] | None = None
+    # Only a manifest sets it: the logs that the node relays without building their encoders.
+    relayed_logs: dict[str, RelayedLog] | None = None
 
 
 class EncoderSettings(Section, frozen=True, kw_only=True):
@@ -197,7 +212,7 @@ class NodeConfig(Section, frozen=True, kw_only=True):
     listen_address: str = "127.0.0.1:7400"
     http_address: str = "127.0.0.1:8000"
     data_directory: str = "data"
-    identity_file: str = "identity.key"
+    identity_file: str = DEFAULT_IDENTITY_FILE
     token_file: str | None = None
     # Labelled samples that never train. They give the status's scores and decide which model serves.
     validation_file: str | None = None

@@ -99,10 +99,15 @@ def _lower_literals(value: Any, info: Any, choices: list[tuple[object, ...]]) ->
 
 def format_toml(section: object) -> str:
     """Return a configuration as TOML, without its None values."""
+    return tomli_w.dumps(convert_to_table(section))
+
+
+def convert_to_table(section: object) -> Any:
+    """Return a configuration as the values that its TOML file would have."""
 
     def remove_none(value: Any) -> Any:
         if isinstance(value, dict):
             return {key: remove_none(item) for key, item in value.items() if item is not None}
         return [remove_none(item) for item in value] if isinstance(value, list | tuple) else value
 
-    return tomli_w.dumps(remove_none(msgspec.to_builtins(section)))
+    return remove_none(msgspec.to_builtins(section))

@@ -7,14 +7,26 @@ import time
 from collections import Counter
 from collections.abc import Iterable, Sequence
 
-from sheafmesh.config.schema import VARIABLE_LENGTH, EncoderDefinition, FleetDefinition, NodeConfig, Peer
-from sheafmesh.config.tables import InputError
+from sheafmesh.config.schema import (
+    VARIABLE_LENGTH,
+    EncoderDefinition,
+    FleetDefinition,
+    NodeConfig,
+    Peer,
+    Section,
+    Settings,
+)
+from sheafmesh.config.tables import InputError, convert_table
 
 MAX_PEER_COUNT = 64
 MAX_CANDIDATE_COUNT = 256
 MAX_EPOCH_UNIX_SECONDS = 1e11
 MAX_ELAPSED_ROUNDS = 4_000_000_000  # A round number takes 32 bits on the wire.
 RESERVED_TASK_NAMES = ("id", "fusion")  # The array of sample ids, and the private parameters beside the heads.
+
+
+class _SettingsTable(Section, frozen=True, kw_only=True):
+    settings: Settings
 
 
 def parse_address(address: str, field_name: str = "address") -> tuple[str, int]:
@@ -105,6 +117,7 @@ def validate_fleet(fleet: FleetDefinition) -> None:
             f"epoch_unix_seconds = {fleet.epoch_unix_seconds:.0f}: over {MAX_ELAPSED_ROUNDS} rounds of "
             f"{fleet.round_seconds:g} s have passed since then; use a later epoch"
         )
+    convert_table({"settings": fleet.settings or {}}, _SettingsTable, "")
     if not fleet.encoders:
         raise InputError("encoders: at least one is required")
     if not fleet.tasks:

@@ -14,6 +14,7 @@ SIGNATURE_BYTES = 64
 _IDENTITY_PREFIX = b"sheafmesh-identity-1\n"
 _REVOCATION_PREFIX = b"sheafmesh-revocation-1"
 _REVERT_PREFIX = b"sheafmesh-revert-1"
+_MANIFEST_PREFIX = b"sheafmesh-manifest-1"
 
 
 def _encode_claim(node_id: str, public_key: bytes) -> bytes:
@@ -89,6 +90,10 @@ class Authority:
         """Return the signature that makes the fleet's nodes revert a log as `claim` says."""
         return self._signing_key.sign(_REVERT_PREFIX + claim).signature
 
+    def sign_manifest(self, claim: bytes) -> bytes:
+        """Return the signature that makes the fleet's nodes apply the manifest that `claim` names."""
+        return self._signing_key.sign(_MANIFEST_PREFIX + claim).signature
+
 
 def is_certified(authority_key: str, node_id: str, public_key: bytes, signature: bytes) -> bool:
     """Return whether the authority signed `public_key` for `node_id`."""
@@ -103,6 +108,11 @@ def is_revocation_signed(authority_key: str, public_key: bytes, signature: bytes
 def is_revert_signed(authority_key: str, claim: bytes, signature: bytes) -> bool:
     """Return whether the authority signed the revert that `claim` describes."""
     return _is_signed(authority_key, _REVERT_PREFIX + claim, signature)
+
+
+def is_manifest_signed(authority_key: str, claim: bytes, signature: bytes) -> bool:
+    """Return whether the authority signed the manifest that `claim` names."""
+    return _is_signed(authority_key, _MANIFEST_PREFIX + claim, signature)
 
 
 def _is_signed(authority_key: str, message: bytes, signature: bytes) -> bool:

@@ -206,6 +206,7 @@ class LinkTable:
         clock_state: ClockState,
         has_introduction: bool,
         now: float,
+        is_file: bool = False,
     ) -> bytes:
         """Return a datagram for `link`: a bare introduction, without the frames, if the peer's key is unknown.
 
@@ -223,7 +224,7 @@ class LinkTable:
         packet = wire.Packet(
             link.boot_id[: wire.BOOT_PREFIX_BYTES], time, compute_tick(monotonic_rounds), echoed_tick, frames
         )
-        header = header._replace(is_acknowledging=self._is_recent(link.fresh_at, now))
+        header = header._replace(is_acknowledging=self._is_recent(link.fresh_at, now), is_file=is_file)
         return wire.seal_datagram(header, packet, link.keys.send_key)
 
     def open_datagram(
@@ -241,7 +242,7 @@ class LinkTable:
 
     def _add_guest(self, data: bytes, source_address: str | None, now: float) -> Link:
         """Put the certified sender of a link request on standby. Guests that await a response are evicted last."""
-        sender_tag, _, _, _, introduction, sender_id, _ = wire.parse_header(data)
+        sender_tag, _, _, _, introduction, sender_id, *_ = wire.parse_header(data)
         if introduction is None or sender_id is None or source_address is None or sender_tag == self._sender_tag:
             raise RefusalError("unknown_peer", f"sender tag {sender_tag.hex()} matches no configured peer")
         self._verify_introduction(sender_id, introduction)

@@ -2,7 +2,8 @@
 
 import logging
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from functools import partial
 from itertools import count
 from math import floor
 
@@ -25,6 +26,9 @@ _logger = logging.getLogger(__name__)
 _HELLO_PHASE = 0.5
 # An outbox destination is a peer id, or `id@address` for a datagram that does not go to the link's address.
 _ADDRESS_SEPARATOR = "@"
+# Files are paced at this multiple of their budget's mean rate, and take at most this share of the uplink.
+_FILE_RATE_FACTOR = 1.5
+_FILE_UPLINK_SHARE = 0.5
 
 
 class Transport:
@@ -46,6 +50,11 @@ class Transport:
         self.revocations = RevocationSet(config, link_table, self._send_revocation_payload)
         header_bytes = wire.get_network_header_bytes(config.listen_address)
         self.outbox = Outbox(config.fleet.budget_bytes, config.fleet.round_seconds, config.uplink_kbps, header_bytes)
+        self.file_outbox = self.outbox
+        if (file_bytes := config.fleet.file_budget_bytes) is not None:
+            mean_kbps = 8 * file_bytes / config.fleet.round_seconds / 1000
+            file_kbps = min(_FILE_RATE_FACTOR * mean_kbps, _FILE_UPLINK_SHARE * config.uplink_kbps)
+            self.file_outbox = Outbox(file_bytes, config.fleet.round_seconds, file_kbps, header_bytes)
         reply_bytes = header_bytes + wire.ENVELOPE_BYTES + wire.INTRODUCTION_BYTES + 2 * PATH_FRAME_BYTES
         reply_bytes += ROOT_FRAME_BYTES
         self._reply_limiter = ReplyLimiter(config.fleet, reply_bytes)
@@ -60,7 +69,7 @@ class Transport:
 
     def get_timer(self) -> float:
         """Return the monotonic second at which `take_datagrams` next has work."""
-        return min(self._hello_at, self.outbox.timer, self.revocations.timer)
+        return min(self._hello_at, self.outbox.timer, self.file_outbox.timer, self.revocations.timer)
 
     def request_hello(self, peer_id: str, now: float, is_introduction: bool = False) -> None:
         """Request a hello before the periodic one, at most `MAX_EXTRA_HELLOS_PER_ROUND` times per peer and round.
@@ -75,11 +84,20 @@ class Transport:
 
     def send_frame(self, peer_id: str, frame: wire.Frame, priority: Priority, expiry_time: float, now: float) -> None:
         """Queue a frame for one unreliable delivery before mesh time `expiry_time`."""
+        self._enqueue_frame(self.outbox, peer_id, frame, priority, expiry_time, now)
+
+    def send_file_frame(self, peer_id: str, frame: wire.Frame, expiry_time: float, now: float) -> None:
+        """Queue a frame under `file_budget_bytes`, or as backlog if the fleet has none."""
+        self._enqueue_frame(self.file_outbox, peer_id, frame, Priority.BULK, expiry_time, now)
+
+    def _enqueue_frame(
+        self, outbox: Outbox, peer_id: str, frame: wire.Frame, priority: Priority, expiry_time: float, now: float
+    ) -> None:
         if len(frame[1]) > wire.MAX_PAYLOAD_BYTES + wire.SHEAF_ROUND_BYTES:
             raise ValueError(f"a payload of {len(frame[1])} bytes exceeds {wire.MAX_PAYLOAD_BYTES}")
         link = self.link_table.links.get(peer_id)
         if link is not None and link.keys is not None and self.is_exchanging(now):
-            self.outbox.enqueue_item(Item(peer_id, (frame,), self._clock.get_seconds(expiry_time)), priority)
+            outbox.enqueue_item(Item(peer_id, (frame,), self._clock.get_seconds(expiry_time)), priority)
 
     def receive_frames(
         self, data: bytes, now: float, source_address: str | None = None
@@ -120,8 +138,10 @@ class Transport:
         """Return whether `queue_hellos` must be called."""
         return now >= self._hello_at or bool(self._requested_hellos)
 
-    def queue_hellos(self, get_beacon: Callable[[str], bytes], report: bytes, now: float) -> None:
-        """Queue the hellos that are due, with the encoder engine's beacon and the readiness `report`.
+    def queue_hellos(
+        self, get_beacon: Callable[[str], bytes], report: bytes, control: Mapping[wire.FrameType, bytes], now: float
+    ) -> None:
+        """Queue the hellos that are due, with the engine's beacon, the readiness `report` and the `control` payloads.
 
         The report goes only to a peer that this node hears, since catch-up needs both directions of a link.
         """
@@ -147,6 +167,7 @@ class Transport:
                     wire.FrameType.READINESS: report if self.link_table.is_up(link, now) else b"",
                     wire.FrameType.REVOCATION: self.revocations.digest_payload,
                     wire.FrameType.ROOT: root_payload if self.discovery.roots.is_announced(link) else b"",
+                    **control,
                 }
                 has_frames = (peer_id, False) in hellos and link.is_established and self.is_exchanging(now)
                 frames = [frame for frame in payloads.items() if frame[1] and has_frames]
@@ -162,19 +183,22 @@ class Transport:
         """Return the datagrams that the budget and the uplink allow now, with their addresses."""
 
         def seal_frames(
-            destination: str, frames: Sequence[wire.Frame], has_introduction: bool
+            destination: str, frames: Sequence[wire.Frame], has_introduction: bool, is_file: bool = False
         ) -> tuple[bytes, str] | None:
             peer_id, _, address = destination.partition(_ADDRESS_SEPARATOR)
             link = self.link_table.get_link(peer_id) if has_introduction else self.link_table.links.get(peer_id)
             if link is None or (link.keys is None and not has_introduction):
                 return None
             time, clock_state = self._clock.get_time(now), self._clock.get_announced_state(now)
-            datagram = self.link_table.seal_datagram(link, frames, time, clock_state, has_introduction, now)
+            datagram = self.link_table.seal_datagram(link, frames, time, clock_state, has_introduction, now, is_file)
             return datagram, address or link.path.address
 
         if now >= self.revocations.timer:
             self.revocations.send_answers(now)
-        return self.outbox.take_datagrams(now, seal_frames)
+        datagrams = self.outbox.take_datagrams(now, seal_frames)
+        if self.file_outbox is not self.outbox:
+            datagrams += self.file_outbox.take_datagrams(now, partial(seal_frames, is_file=True))
+        return datagrams
 
     def _send_revocation_payload(self, peer_id: str, payload: bytes, now: float) -> None:
         link = self.link_table.links.get(peer_id)

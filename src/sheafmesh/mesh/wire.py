@@ -54,6 +54,7 @@ _CLOCK_STATE_SHIFT = 1
 _CLOCK_STATE_MASK = 14
 _IS_LINK_REQUEST = 32
 _IS_ACKNOWLEDGING = 16
+_IS_FILE = 64
 
 ENVELOPE_BYTES = _HEADER.size + BOOT_PREFIX_BYTES + _TIME_BYTES + _TICKS.size + _AUTHENTICATION_TAG_BYTES
 INTRODUCTION_BYTES = _INTRODUCTION.size
@@ -73,6 +74,9 @@ class FrameType(IntEnum):
     REVOCATION = 5
     ROOT = 6
     SNAPSHOT = 7
+    MANIFEST = 8
+    BLOB = 9
+    SURVEY = 10
 
 
 Frame = tuple[FrameType, bytes]
@@ -93,6 +97,7 @@ class Header(NamedTuple):
     """The part of a datagram that is readable without a key. Only a link request has `sender_id`.
 
     `is_acknowledging` is whether the sender has recently received a datagram from the receiver that was not stale.
+    `is_file` is whether the datagram counts against `file_budget_bytes`, and not against `budget_bytes`.
     """
 
     sender_tag: bytes
@@ -102,6 +107,7 @@ class Header(NamedTuple):
     introduction: Introduction | None
     sender_id: str | None = None
     is_acknowledging: bool = False
+    is_file: bool = False
 
 
 class Packet(NamedTuple):
@@ -135,6 +141,7 @@ def encode_header(header: Header) -> bytes:
     """Encode the header and its introduction."""
     flags = _HAS_INTRODUCTION * (header.introduction is not None) | header.clock_state << _CLOCK_STATE_SHIFT
     flags |= _IS_LINK_REQUEST * (header.sender_id is not None) | _IS_ACKNOWLEDGING * header.is_acknowledging
+    flags |= _IS_FILE * header.is_file
     prefix = _HEADER.pack(PROTOCOL_VERSION, flags, header.sender_tag, header.boot_id, header.counter)
     if header.introduction is None:
         return prefix
@@ -181,8 +188,8 @@ def parse_header(data: bytes) -> Header:
     clock_state = (flags & _CLOCK_STATE_MASK) >> _CLOCK_STATE_SHIFT
     if clock_state >= len(ClockState):
         raise RefusalError("malformed", f"flags {flags:#04x} are invalid")
-    is_acknowledging = bool(flags & _IS_ACKNOWLEDGING)
-    return Header(sender_tag, boot_id, counter, ClockState(clock_state), introduction, sender_id, is_acknowledging)
+    marks = bool(flags & _IS_ACKNOWLEDGING), bool(flags & _IS_FILE)
+    return Header(sender_tag, boot_id, counter, ClockState(clock_state), introduction, sender_id, *marks)
 
 
 def is_bare_introduction(data: bytes, header: Header) -> bool:

@@ -30,6 +30,8 @@ from math import floor, inf
 from msgspec import structs
 
 from sheafmesh.config import NodeConfig, Peer
+from sheafmesh.control.blobs import BlobStore, MemoryBlobStore
+from sheafmesh.control.plane import CONTROL_FRAME_TYPES, ControlPlane
 from sheafmesh.data.held_out import HELD_OUT_RECORD
 from sheafmesh.data.readings import find_trainable_rows
 from sheafmesh.mesh.budget import Priority
@@ -46,6 +48,7 @@ from sheafmesh.node import checkpoint as records
 from sheafmesh.node.definition import (
     compute_encoder_digests,
     compute_fleet_digest,
+    compute_log_digests,
     describe_model,
     get_layouts,
     get_log_ids,
@@ -64,8 +67,9 @@ from sheafmesh.node.rounds import RoundCounter, decode_confirmed_round, decode_m
 from sheafmesh.node.saved_model import PinnedModel, SavedMember
 from sheafmesh.node.selector import Selector
 from sheafmesh.node.snapshot_transfer import SnapshotTransfer
-from sheafmesh.node.status import LinkStatus, NodeStatus, ServedModel
+from sheafmesh.node.status import LinkStatus, ManifestStatus, NodeStatus, ServedModel
 from sheafmesh.node.stored_logs import StoredLogs
+from sheafmesh.node.summary import summarize_status
 from sheafmesh.sheaf.records import SHEAF_RECORD
 from sheafmesh.storage.types import Checkpoint, Commit, FloatArray, SampleBatch
 from sheafmesh.sync.engine import SyncContext
@@ -105,6 +109,7 @@ class Node:
         unix_time: float,
         scheduler: Scheduler | None = None,
         external_record: bytes | None = None,
+        blob_store: BlobStore | None = None,
     ) -> None:
         fleet = config.fleet
         if identity.node_id != config.id:
@@ -141,7 +146,7 @@ class Node:
             seed,
             self._exchange,
             identity.derive_secret_seed(boot_id),
-            log_ids,
+            get_log_ids(compute_log_digests(fleet)),
         )
         self._engine = ENGINES[config.settings.encoder.sync](context, self._clock.get_time(now))
         self._stored_logs = logs = StoredLogs(config, digests, stored)
@@ -165,7 +170,16 @@ class Node:
             FrameType.SHEAF: self._receive_projection,
             FrameType.READINESS: self._reports.receive_report,
             FrameType.SNAPSHOT: self._snapshots.receive_payload,
+            **{kind: partial(self._receive_control_frame, kind) for kind in CONTROL_FRAME_TYPES},
         }
+        self.control = ControlPlane(
+            config,
+            self._transport,
+            self._clock,
+            blob_store or MemoryBlobStore(),
+            lambda now: summarize_status(self.get_status(now), config),
+        )
+        self.manifest_status = ManifestStatus()  # The driver keeps it current.
         self._announce_rollout()
         self._has_served = records.decode_serving_state(stored) is not records.ServingState.NEVER_SERVED
 
@@ -279,7 +293,7 @@ class Node:
     def get_timer(self) -> float:
         """Return the monotonic second at which the driver must call `handle_timer`."""
         mesh_timer = min(self._engine.get_timer(), self._snapshots.timer)
-        timer = min(self._transport.get_timer(), self._clock.get_seconds(mesh_timer))
+        timer = min(self._transport.get_timer(), self.control.get_timer(), self._clock.get_seconds(mesh_timer))
         if self._phase is _Phase.EARLY:
             return min(timer, self._rounds.next_round_seconds)
         if self._phase is _Phase.TRAINED:
@@ -299,6 +313,8 @@ class Node:
             self._engine.handle_timer(time)
         if time >= self._snapshots.timer:
             self._snapshots.handle_timer(time)
+        if now >= self.control.get_timer():
+            self.control.handle_timer(now)
         if self._phase is _Phase.EARLY:
             self.finish_job(self._result, now)
 
@@ -306,7 +322,8 @@ class Node:
         """Return datagrams and their addresses. After sending them, call again with a new `now`."""
         if self._transport.has_hellos_due(now):
             self._advance_time(now)
-            self._transport.queue_hellos(self._engine.get_beacon, self._encode_report(now), now)
+            control_payloads = self.control.get_hello_payloads()
+            self._transport.queue_hellos(self._engine.get_beacon, self._encode_report(now), control_payloads, now)
         return self._transport.take_datagrams(now)
 
     def take_job(self, now: float) -> Callable[[], JobResult] | None:
@@ -500,6 +517,7 @@ class Node:
             live_score_margin=compute_mean_margin(live.scores.values(), len(self._config.tasks)),
             live_score_drop=live.compute_drop(estimates),
             live_task_scores=dict(live.scores),
+            manifest=self.manifest_status,
             refusals=dict(self._refusals.counts),
             counters={
                 **self._exchange.counters,
@@ -507,6 +525,9 @@ class Node:
                 "dropped_frames": outbox.dropped_count,
             },
         )
+
+    def _receive_control_frame(self, frame_type: FrameType, peer_id: str, payload: bytes, time: float) -> None:
+        self.control.receive_frame(peer_id, (frame_type, payload), self._exchange.now)
 
     def _receive_projection(self, peer_id: str, payload: bytes, time: float) -> None:
         """Ignore a peer with another encoder, whose heads are in an unrelated space."""

@@ -34,12 +34,16 @@ class ModelDefinition(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def get_layouts(fleet: FleetDefinition) -> dict[str, EncoderLayout]:
-    """Return the layout of each of the fleet's encoders, sorted by sensor."""
-    return {sensor: get_encoder_layout(fleet, sensor) for sensor in sorted(fleet.encoders)}
+    """Return the layout of each of the fleet's logs, sorted by name."""
+    relayed = fleet.relayed_logs or {}
+    names = sorted({*fleet.encoders, *relayed})
+    return {name: relayed[name].layout if name in relayed else get_encoder_layout(fleet, name) for name in names}
 
 
 def compute_encoder_digest(fleet: FleetDefinition, sensor: str) -> str:
     """Return the name of the sensor's log. It depends on the pretrained weights, not on their path."""
+    if fleet.relayed_logs and sensor in fleet.relayed_logs:
+        return fleet.relayed_logs[sensor].digest
     encoder = fleet.encoders[sensor]
     weights_digest = hash_weights_file(encoder.pretrained_weights)  # The file may have changed since the build.
     digest = replace(get_prototype(fleet, sensor).manifest, weights_digest=weights_digest).compute_digest()
@@ -50,6 +54,11 @@ def compute_encoder_digest(fleet: FleetDefinition, sensor: str) -> str:
 def compute_encoder_digests(fleet: FleetDefinition) -> dict[str, str]:
     """Return the digest of each of the fleet's encoders, sorted by sensor."""
     return {sensor: compute_encoder_digest(fleet, sensor) for sensor in sorted(fleet.encoders)}
+
+
+def compute_log_digests(fleet: FleetDefinition) -> dict[str, str]:
+    """Return the digest for each name of `get_layouts`. Beside the encoders' logs, a node may relay a canary's."""
+    return {name: compute_encoder_digest(fleet, name) for name in get_layouts(fleet)}
 
 
 def get_log_ids(digests: Mapping[str, str]) -> dict[str, int]:
@@ -118,6 +127,7 @@ def build_fleet(
     return replace(
         fleet,
         encoders=encoders,
+        relayed_logs=None,
         embedding_size=definition.embedding_size,
         seed=definition.seed,
         format_version=definition.format_version,

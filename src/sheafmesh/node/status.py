@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 from math import inf
+from typing import Literal
 
 from msgspec import Struct
 
@@ -82,6 +83,15 @@ class MeshGain(Struct, frozen=True, kw_only=True):
     margin: float
 
 
+class ManifestStatus(Struct, frozen=True, kw_only=True):
+    """The latest manifest that the node has and the one that it runs; 0 for none. `detail` explains `state`."""
+
+    version: int = 0
+    applied_version: int = 0
+    state: Literal["applied", "pending", "trial", "rejected"] = "applied"
+    detail: str | None = None
+
+
 class NodeStatus(Struct, frozen=True, kw_only=True):
     """The body of `GET /v1/status`. `round` is durable, and None until this incarnation commits or serves one."""
 
@@ -108,6 +118,7 @@ class NodeStatus(Struct, frozen=True, kw_only=True):
     earlier_models: tuple[EarlierModel, ...] = ()
     rollout: RolloutStatus | None = None
     pinned_round: int | None = None
+    manifest: ManifestStatus = ManifestStatus()
     round_lead: int = 0
     late_round_fraction: float = 0.0
     mesh_gain: MeshGain | None = None

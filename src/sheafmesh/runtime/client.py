@@ -141,7 +141,7 @@ class NodeClient:
 
     def get_status(self) -> Any:
         """Return the parsed body of `GET /v1/status`."""
-        return self._request_json("GET", "/v1/status")
+        return self.request_json("GET", "/v1/status")
 
     def ingest(
         self,
@@ -181,39 +181,39 @@ class NodeClient:
         """Delete the selected samples, and return their number."""
         parts = _split_selection(selection)
         for part in parts[1:]:  # Raises for an unknown id, before anything is deleted.
-            self._request_json("GET", "/v1/samples", _encode_selection(part, limit=1))
+            self.request_json("GET", "/v1/samples", _encode_selection(part, limit=1))
         bodies = (_encode_selection(part, all=part == ALL_SAMPLES) for part in parts)
-        return sum(self._request_json("DELETE", "/v1/samples", body)["deleted_count"] for body in bodies)
+        return sum(self.request_json("DELETE", "/v1/samples", body)["deleted_count"] for body in bodies)
 
     def list_samples(self, selection: SampleSelection = ALL_SAMPLES) -> list[dict[str, Any]]:
         """Return the id, the time of arrival, the sensors and the labels of the selected samples, oldest first."""
         samples: list[dict[str, Any]] = []
         for part in _split_selection(selection):
-            while page := self._request_json("GET", "/v1/samples", _encode_selection(part))["samples"]:
+            while page := self.request_json("GET", "/v1/samples", _encode_selection(part))["samples"]:
                 samples += page
                 part = replace(part, after_sequence=page[-1]["sequence"])
         return sorted(samples, key=itemgetter("sequence"))
 
     def list_models(self) -> Any:
         """Return the parsed body of `GET /v1/models`."""
-        return self._request_json("GET", "/v1/models")
+        return self.request_json("GET", "/v1/models")
 
     def pin_model(self, round_number: int | None = None) -> int:
         """Pin the saved model of `round_number`, or the served model, durably. Return the model's round."""
         body = msgspec.json.encode({"round": round_number})
-        return int(self._request_json("PUT", "/v1/models/pin", body)["pinned_round"])
+        return int(self.request_json("PUT", "/v1/models/pin", body)["pinned_round"])
 
     def remove_pin(self) -> None:
         """Let the node serve its latest model again."""
-        self._request_json("DELETE", "/v1/models/pin")
+        self.request_json("DELETE", "/v1/models/pin")
 
     def finish_rollout(self) -> None:
         """Let the node serve its new encoders, whatever they score."""
-        self._request_json("POST", "/v1/models/promote")
+        self.request_json("POST", "/v1/models/promote")
 
     def set_peers(self, peers: Sequence[Peer]) -> None:
         """Replace the node's peers durably."""
-        self._request_json("PUT", "/v1/peers", msgspec.json.encode({"peers": peers}))
+        self.request_json("PUT", "/v1/peers", msgspec.json.encode({"peers": peers}))
 
     def predict(self, task: str, inputs: Mapping[str, ArrayLike]) -> tuple[int, FloatArray]:
         """Return the last durable round that answered, and the (rows, outputs) values."""
@@ -237,7 +237,7 @@ class NodeClient:
         for name, labels in batch.labels.items():
             if (is_labelled := find_labelled_rows(labels)).any():
                 if class_order := encode_class_order(self.config, {name: labels}):
-                    self._request_json("GET", f"/v2/models/{name}?{urlencode(class_order)}")
+                    self.request_json("GET", f"/v2/models/{name}?{urlencode(class_order)}")
                 indices, predictions = self._predict_rows(name, batch.inputs, np.flatnonzero(is_labelled))
                 if class_order and predictions.shape[1] != labels.shape[1]:
                     raise NodeRequestError(f"{name}: the node runs with more classes than the client; connect again")
@@ -270,7 +270,7 @@ class NodeClient:
         if self.config is not None:
             shapes = {sensor: self.config.get_input_shape(sensor) for sensor in self.config.sensors}
         elif is_ragged(array) or array.dtype.kind == "c" or array.ndim == 1:  # Their tensors depend on the shape.
-            tensors = self._request_json("GET", f"/v2/models/{task}")["inputs"]
+            tensors = self.request_json("GET", f"/v2/models/{task}")["inputs"]
             shapes = {tensor["name"]: tuple(tensor["shape"][1:]) for tensor in tensors}
         array = convert_readings(name, array, shapes[name]) if name in shapes else array
         return array.astype(array.dtype.newbyteorder("="), copy=False)
@@ -307,7 +307,7 @@ class NodeClient:
     def _send_part(self, method: str, path: str, start: int, part: Mapping[str, NDArray[Any]], is_stored: bool) -> Any:
         write_npz(body := io.BytesIO(), part, max_padding_bytes=0)
         try:
-            return self._request_json(method, path, body.getvalue())
+            return self.request_json(method, path, body.getvalue())
         except NodeRequestError as error:
             raise _renumber_row(error, start, is_stored) from error
 
@@ -333,7 +333,8 @@ class NodeClient:
             totals.update(counts)
         return dict(totals)
 
-    def _request_json(self, method: str, path: str, body: bytes | None = None) -> Any:
+    def request_json(self, method: str, path: str, body: bytes | None = None) -> Any:
+        """Return the parsed body of the answer to any request."""
         try:
             return json.loads(self._send_request(method, path, body, {})[0])
         except ValueError as error:

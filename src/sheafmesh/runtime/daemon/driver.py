@@ -35,6 +35,7 @@ from sheafmesh.runtime.daemon.erasure import Erasure, build_erasure_error
 from sheafmesh.runtime.daemon.member_file import MemberFile
 from sheafmesh.runtime.daemon.model_archive import ModelArchive
 from sheafmesh.runtime.daemon.node_clock import read_node_seconds
+from sheafmesh.runtime.daemon.published_files import PublishedFiles
 from sheafmesh.runtime.daemon.record_file import RecordFile
 from sheafmesh.runtime.daemon.replaced_definition import keep_replaced_definition
 from sheafmesh.runtime.daemon.udp import DatagramSocket
@@ -111,6 +112,7 @@ class NodeDriver:
                 time.time(),
                 self._scheduler,
                 self._record_file.record,
+                PublishedFiles(config),
             )
             self.node.restore_members(self._member_file.read_members())
             keep_replaced_definition(config, checkpoint.records if checkpoint else {})
@@ -133,8 +135,8 @@ class NodeDriver:
     async def run_until_stopped(self) -> None:
         """Drive the node until `request_stop`, then commit the round in progress if its training ends in time."""
         resolver = asyncio.create_task(self.udp_socket.resolve_host_names())
-        self._loop.add_reader(self.udp_socket.fileno(), self._update_node, self._receive_datagrams)
-        self._update_node()
+        self._loop.add_reader(self.udp_socket.fileno(), self.update_node, self._receive_datagrams)
+        self.update_node()
         self._resume_erasure()
         try:
             await self.stopped
@@ -171,7 +173,7 @@ class NodeDriver:
             sample_count = self._store.manifest.sample_count
         if len(batch) or batch.is_replacement:
             self._withdrawn_count = max(self._withdrawn_count, batch.withdrawn_count)
-            self._update_node(lambda: self.node.add_samples(batch, sample_count))
+            self.update_node(lambda: self.node.add_samples(batch, sample_count))
         return result
 
     async def correct_samples(self, write: Callable[[Store], int]) -> int:
@@ -217,9 +219,13 @@ class NodeDriver:
             return await self._read_running_store(read)
 
     async def _read_running_store(self, read: Callable[[Store], ResultT]) -> ResultT:
-        if self.stopped.done():
-            raise _StoppingError("the node is stopping")
+        self.verify_running()
         return await self.run_on_storage_thread(read, self._store)
+
+    def verify_running(self) -> None:
+        """Raise `StorageError` if the node is stopping."""
+        if self.stopped.done():
+            raise _StoppingError("the node is stopping or reloading its configuration")
 
     async def set_peers(self, peers: tuple[Peer, ...]) -> None:
         """Store the peers durably, then use them. Raise `InputError`, with nothing changed, if they are unusable."""
@@ -229,7 +235,7 @@ class NodeDriver:
         except ValueError as error:
             raise InputError(f"peers: {error}") from error
         await self.run_on_storage_thread(self._store.save_peers, self.config.peers, peers)
-        self._update_node(lambda: self._apply_peers(peers))
+        self.update_node(lambda: self._apply_peers(peers))
 
     async def add_revocations(self, revocations: list[Revocation]) -> tuple[int, int]:
         """Enforce, spread and store `revocations`. Return the number of new ones, and of all that are stored."""
@@ -237,7 +243,7 @@ class NodeDriver:
             added_count = self.node.revocations.add_revocations(revocations, read_node_seconds())
         except ValueError as error:
             raise InputError(f"revocations: {error}") from error
-        self._update_node()
+        self.update_node()
         await self._store_revocations()
         return added_count, self._stored_revocation_count
 
@@ -289,6 +295,8 @@ class NodeDriver:
 
     async def run_on_storage_thread(self, function: Callable[..., ResultT], *arguments: object) -> ResultT:
         """Call `function` off the event loop, in order with the writes. Corruption stops the node."""
+        if self._commits_ended.done():  # The HTTP server outlives a driver that stops for a new configuration.
+            self.verify_running()
         try:
             return await self._loop.run_in_executor(self._storage_executor, function, *arguments)
         except CorruptStorageError as error:
@@ -365,7 +373,7 @@ class NodeDriver:
         else:
             self.stopped.set_exception(error)
 
-    def _update_node(self, function: Callable[[], None] = lambda: None) -> None:
+    def update_node(self, function: Callable[[], object] = lambda: None) -> None:
         """Call `function`, which gives the node an input, and act on the outputs. An exception stops the node."""
         try:
             function()
@@ -420,7 +428,7 @@ class NodeDriver:
         if deadline < math.inf:
             # uvloop rounds a delay to the nearest millisecond; a timer that fires early would spin.
             delay_seconds = deadline - read_node_seconds() + TIMER_RESOLUTION_SECONDS
-            self._timer = self._loop.call_later(max(delay_seconds, 0), self._update_node, self._handle_timer)
+            self._timer = self._loop.call_later(max(delay_seconds, 0), self.update_node, self._handle_timer)
 
     async def _run_job(self, job: Callable[[], JobResult]) -> None:
         result = await self._loop.run_in_executor(self._training_executor, self._train_on_leased_core, job)

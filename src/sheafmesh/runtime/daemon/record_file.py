@@ -19,10 +19,14 @@ _CHECKSUM_BYTES = 4
 _HEADER = struct.Struct("<QI")
 
 
+def get_identity_path(config: NodeConfig) -> Path:
+    """`load_node_config` makes `identity_file` absolute. A relative one is taken as a sibling of the data directory."""
+    return Path(config.data_directory).parent / config.identity_file
+
+
 def get_external_path(config: NodeConfig, extension: str) -> Path:
     """Return the path of `identity_file` with a further `extension`."""
-    # `load_node_config` makes `identity_file` absolute. A relative one is taken as a sibling of the data directory.
-    return Path(config.data_directory).parent / f"{config.identity_file}.{extension}"
+    return Path(f"{get_identity_path(config)}.{extension}")
 
 
 class RecordFile:

@@ -9,7 +9,7 @@ from pathlib import Path
 from sheafmesh.config import FleetDefinition, NodeConfig, convert_table, load_fleet_definition, read_toml
 
 _LINK_FIELDS = ("epoch_unix_seconds", "round_seconds")
-_OTHER_FLEET_FIELDS = ("budget_bytes", "max_stale_rounds", "disagreement_threshold")
+_OTHER_FLEET_FIELDS = ("budget_bytes", "file_budget_bytes", "max_stale_rounds", "disagreement_threshold", "settings")
 _OTHER_NODE_FIELDS = ("peers", "candidates", "listen_address", "http_address", "uplink_kbps", "token_file", "tls")
 _ROLLOUT = "Each serves its present model until the new one scores at least as well."
 

@@ -18,9 +18,11 @@ from msgspec.structs import replace
 
 from sheafmesh import config as configuration
 from sheafmesh.config import FleetDefinition, InputError, NodeConfig, TlsFiles, convert_table, format_toml, read_toml
+from sheafmesh.config.loading import add_fleet_settings
 from sheafmesh.config.schema import DEFAULT_GUEST_LINK_COUNT
 from sheafmesh.mesh.identity import KEY_BYTES, Authority
 from sheafmesh.mesh.revocation import Revocation
+from sheafmesh.runtime.fleet.baselines import keep_baselines
 from sheafmesh.runtime.fleet.certificates import CertificateAuthority
 from sheafmesh.runtime.fleet.changes import describe_changes
 from sheafmesh.runtime.fleet.earlier_fleets import keep_earlier_fleets
@@ -67,6 +69,7 @@ class EnrolledCells(msgspec.Struct, kw_only=True):
     beam_count: int | None = None
     uplink_kbps: float | None = None
     http_address: str | None = None
+    group: str | None = None
     public_key: str | None = None  # For a registry that is restored from before its issue.
 
 
@@ -126,7 +129,7 @@ def _enroll_nodes(
     is_dry_run: bool,
 ) -> EnrollmentResult:
     fleet = configuration.load_fleet_definition(directory / FLEET_FILENAME)
-    authority = _load_authority(directory, fleet)
+    authority = load_authority(directory, fleet)
     registry = _load_registry(directory, fleet, authority, [*revoked_ids, *reissued_ids])
     for node_id in reissued_ids:
         if node_id not in inventory.nodes or node_id in revoked_ids:
@@ -165,6 +168,7 @@ def _enroll_nodes(
     sync_path(directory)
     fleet_table = read_toml(directory / FLEET_FILENAME) | {"revoked_keys": fleet.revoked_keys}
     keep_earlier_fleets([directory / "nodes" / node_id / FLEET_FILENAME for node_id in node_ids], fleet)
+    keep_baselines(directory, {table["id"]: table for table in tables}, NODE_FILENAME)
     for table, config in zip(tables, configs, strict=True):
         node_directory = directory / "nodes" / config.id
         if config.id in reissued_ids:  # Before the key, so that an interrupted run leaves the node revoked.
@@ -196,7 +200,7 @@ def read_registry(directory: Path) -> Registry:
     return convert_table(read_toml(path), Registry, path) if path.exists() else Registry()
 
 
-def _load_authority(directory: Path, fleet: FleetDefinition) -> Authority:
+def load_authority(directory: Path, fleet: FleetDefinition) -> Authority:
     authority = Authority(read_private_file(directory / AUTHORITY_FILENAME))
     if len(authority.seed) != KEY_BYTES or authority.public_key != fleet.authority_key:
         raise InputError(f"{directory / AUTHORITY_FILENAME} does not match authority_key in {FLEET_FILENAME}")
@@ -307,7 +311,7 @@ def _validate_node_table(table: dict[str, Any], fleet: FleetDefinition, inventor
     from sheafmesh.tasks import get_tasks
 
     try:
-        config = convert_table({**table, "fleet": fleet}, NodeConfig, NODE_FILENAME)
+        config = convert_table(add_fleet_settings({**table, "fleet": fleet}, fleet), NodeConfig, NODE_FILENAME)
         configuration.validate_node_config(config)
         get_tasks(config)
         verify_peers(replace(config, fleet=upgrade_fleet(fleet, {key: {} for key in fleet.encoders})), config.peers)

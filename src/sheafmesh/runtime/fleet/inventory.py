@@ -14,7 +14,7 @@ from sheafmesh.runtime.samples.csv_tables import read_csv_table
 DEFAULT_PORT = 7400
 _WILDCARD_HOSTS = ("0.0.0.0", "::")  # Nodes with candidates need no address of their own.
 REQUIRED_COLUMNS = ("id", "address", "sensors", "tasks", "neighbours")
-OPTIONAL_COLUMNS = ("candidates", "beam_count", "uplink_kbps", "http_address")
+OPTIONAL_COLUMNS = ("candidates", "beam_count", "uplink_kbps", "http_address", "group")
 # By heading in lower case, without spaces and punctuation.
 _COLUMNS_BY_HEADING = {
     **{column.replace("_", ""): column for column in (*REQUIRED_COLUMNS, *OPTIONAL_COLUMNS)},
@@ -37,6 +37,7 @@ class InventoryNode(msgspec.Struct, kw_only=True):
     beam_count: Annotated[int, msgspec.Meta(gt=1)] | None = None
     uplink_kbps: Annotated[float, msgspec.Meta(gt=0)] | None = None
     http_address: str | None = None
+    group: str | None = None
 
     @property
     def is_ipv6(self) -> bool:

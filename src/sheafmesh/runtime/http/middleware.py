@@ -14,7 +14,7 @@ from aiohttp.typedefs import Handler, Middleware
 
 from sheafmesh.config import InputError, is_loopback_host
 from sheafmesh.model.failures import EncoderError
-from sheafmesh.runtime.errors import MisdirectedRequestError, OverloadError, SizeLimitError
+from sheafmesh.runtime.errors import ConflictError, MisdirectedRequestError, OverloadError, SizeLimitError
 from sheafmesh.runtime.http.bodies import RESERVE_LARGE_BODY, check_body_size
 from sheafmesh.runtime.http.metrics import NodeMetrics
 from sheafmesh.runtime.http.tensors import JSON_HEADERS, NODE_HEADER, Headers
@@ -37,6 +37,7 @@ RESPONSE_ENCODINGS = ("gzip", "deflate")
 
 # The first matching type decides.
 _ERROR_STATUSES: Mapping[type[Exception], int] = {
+    ConflictError: 409,
     SizeLimitError: 413,
     SelectionSizeError: 413,
     MisdirectedRequestError: 421,

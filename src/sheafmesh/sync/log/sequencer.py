@@ -23,7 +23,9 @@ class Sequencer:
         self._remaining_poll_count = self._deferred_count = 0
         self._known_statistics, self._outage_entry_count = SubtreeStatistics(), 0
         self.election = Election(config.id, len(config.peers), relay.channel, relay.flood.timeout, relay.generator)
-        modality_budget_bytes = config.fleet.budget_bytes / len(config.fleet.encoders)
+        modality_budget_bytes = config.fleet.budget_bytes / len(
+            {*config.fleet.encoders, *(config.fleet.relayed_logs or ())}
+        )
         self._builder = EntryBuilder(
             config.id,
             relay.store,

@@ -69,7 +69,7 @@ def _run_child(shard: Shard, index: int, clock_offset_seconds: float) -> None:
 
     Node.__init__ = initialize_with_faults  # type: ignore[assignment]
     try:
-        run_node(load_node_config(shard.get_config_path(index)))
+        run_node(load_node_config(config_path := shard.get_config_path(index)), config_path=config_path)
     except InputError as error:
         print(f"error: {error}", file=sys.stderr, flush=True)
         os._exit(2)

@@ -1,0 +1,137 @@
+"""A fleet manifest: the configuration that the authority publishes, and its signed encoding.
+
+    document    header | content
+    header      version (4) | blob id of the content (16) | length of the content (4) | signature (64)
+    content     zlib of the MessagePack of a `FleetManifest`, whose unknown fields are skipped
+
+Manifests are ordered by their headers' bytes, so two with one version have an order too.
+"""
+
+import struct
+import zlib
+from typing import Any, NamedTuple
+
+import msgspec
+
+from sheafmesh.config import InputError
+from sheafmesh.config.schema import RelayedLog
+from sheafmesh.control.blobs import BLOCK_CONTENT_BYTES, HASH_BYTES, BlobInfo, encode_blocks
+from sheafmesh.mesh.identity import SIGNATURE_BYTES, Authority, is_manifest_signed
+
+MAX_CONTENT_BYTES = 256 * 2**10
+MAX_DECOMPRESSED_BYTES = 16 * 2**20
+MAX_FILE_BYTES = 2**30
+MAX_FILE_COUNT = 32
+assert MAX_FILE_BYTES // BLOCK_CONTENT_BYTES < 2**16 - 1  # A block index takes 16 bits on the wire.
+_CLAIM = struct.Struct(f"!I{HASH_BYTES}sI")
+HEADER_BYTES = _CLAIM.size + SIGNATURE_BYTES
+
+
+class FleetRevision(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """A `fleet.toml` without `revoked_keys` and `pretrained_weights`. Each sensor has its log, and may have a file."""
+
+    table: dict[str, Any]
+    logs: dict[str, RelayedLog]
+    files: dict[str, BlobInfo] = {}
+
+    def list_new_logs(self, other: "FleetRevision") -> dict[str, RelayedLog]:
+        """Return the logs that `other` lacks, by sensor."""
+        return {sensor: log for sensor, log in self.logs.items() if log != other.logs.get(sensor)}
+
+
+class FleetManifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """`canary_ids`, the nodes of `canary_groups`, run `canary`, and all others `stable`.
+
+    `nodes` has the keys of `node.toml` that have changed since a node's enrolment. None removes a key.
+    With `is_promoted`, a node ends its rollout to `stable` whatever that scores. `aborted_digests` name the logs of
+    the latest canary, if that was aborted.
+    """
+
+    stable: FleetRevision
+    canary: FleetRevision | None = None
+    canary_groups: tuple[str, ...] = ()
+    canary_ids: tuple[str, ...] = ()
+    nodes: dict[str, dict[str, Any]] = {}
+    is_promoted: bool = False
+    aborted_digests: tuple[str, ...] = ()
+
+    def list_revisions(self) -> list[FleetRevision]:
+        return [self.stable] if self.canary is None else [self.stable, self.canary]
+
+    def get_revision(self, node_id: str) -> FleetRevision:
+        """Return the revision that a node runs."""
+        return self.canary if self.canary and node_id in self.canary_ids else self.stable
+
+    def list_files(self) -> list[BlobInfo]:
+        return list(dict.fromkeys(info for revision in self.list_revisions() for info in revision.files.values()))
+
+
+class ManifestHeader(NamedTuple):
+    """The signed part of a manifest."""
+
+    version: int
+    blob: BlobInfo
+    signature: bytes
+
+    def encode_bytes(self) -> bytes:
+        return _CLAIM.pack(self.version, *self.blob) + self.signature
+
+    def encode_id(self) -> str:
+        """Return a name that no other manifest has."""
+        return f"{self.version}-{self.blob.id.hex()}"
+
+
+class SignedManifest(NamedTuple):
+    """A manifest whose signature and content have been verified."""
+
+    header: ManifestHeader
+    content: bytes
+
+    def encode_document(self) -> bytes:
+        return self.header.encode_bytes() + self.content
+
+    def decode_content(self) -> FleetManifest:
+        """Raise `InputError` if this release cannot read the content."""
+        decompressor = zlib.decompressobj()
+        try:
+            data = decompressor.decompress(self.content, MAX_DECOMPRESSED_BYTES)
+            return msgspec.msgpack.decode(data, type=FleetManifest)
+        except (zlib.error, msgspec.DecodeError) as error:
+            raise InputError(f"the content of manifest {self.header.version} is unreadable: {error}") from error
+
+
+def sign_manifest(manifest: FleetManifest, version: int, authority: Authority) -> SignedManifest:
+    """Raise `InputError` if the manifest exceeds a limit."""
+    data = msgspec.msgpack.encode(manifest)
+    content = zlib.compress(data, 9)
+    for name, value, limit in (
+        ("bytes of the compressed manifest", len(content), MAX_CONTENT_BYTES),
+        ("bytes of the manifest", len(data), MAX_DECOMPRESSED_BYTES),
+        ("weights files", len(manifest.list_files()), MAX_FILE_COUNT),
+        *(("bytes of a weights file", info.size_bytes, MAX_FILE_BYTES) for info in manifest.list_files()),
+    ):
+        if value > limit:
+            raise InputError(f"{value} {name} exceed the limit of {limit}")
+    info, _ = encode_blocks(content)
+    return SignedManifest(ManifestHeader(version, info, authority.sign_manifest(_CLAIM.pack(version, *info))), content)
+
+
+def verify_header(data: bytes, authority_key: str) -> ManifestHeader:
+    """Parse the start of `data`. Raise `InputError` for a forged or an oversized manifest."""
+    if len(data) < HEADER_BYTES:
+        raise InputError(f"a manifest of {len(data)} bytes is shorter than its header of {HEADER_BYTES} bytes")
+    version, blob_id, size_bytes = _CLAIM.unpack_from(data)
+    signature = data[_CLAIM.size : HEADER_BYTES]
+    if not is_manifest_signed(authority_key, data[: _CLAIM.size], signature):
+        raise InputError("this fleet's authority_key did not sign the manifest")
+    if size_bytes > MAX_CONTENT_BYTES:
+        raise InputError(f"manifest {version} has {size_bytes} bytes, above the limit of {MAX_CONTENT_BYTES}")
+    return ManifestHeader(version, BlobInfo(blob_id, size_bytes), signature)
+
+
+def verify_document(document: bytes, authority_key: str) -> SignedManifest:
+    """Parse a document. Raise `InputError` if it is forged, oversized or incomplete."""
+    header, content = verify_header(document, authority_key), document[HEADER_BYTES:]
+    if len(content) != header.blob.size_bytes or encode_blocks(content)[0] != header.blob:
+        raise InputError(f"the content of manifest {header.version} does not have the signed hash")
+    return SignedManifest(header, content)

@@ -1,0 +1,114 @@
+"""Connects the manifest's distribution and the survey to a node's transport."""
+
+from collections.abc import Callable
+from math import inf
+
+from sheafmesh.config import NodeConfig
+from sheafmesh.control.blobs import BlobStore
+from sheafmesh.control.distribution import ManifestDistributor
+from sheafmesh.control.manifest import SignedManifest
+from sheafmesh.control.port import Lane
+from sheafmesh.control.summary import FleetSummary
+from sheafmesh.control.survey import Survey
+from sheafmesh.mesh.budget import BudgetWindow, Priority
+from sheafmesh.mesh.clock import MeshClock
+from sheafmesh.mesh.transport import Transport
+from sheafmesh.mesh.wire import MAX_DATAGRAM_BYTES, PAYLOAD_OVERHEAD_BYTES, Frame, FrameType
+
+# The most that manifests and surveys take from training, whatever the peers send.
+_URGENT_BUDGET_FRACTION = 0.4
+CONTROL_FRAME_TYPES = (FrameType.MANIFEST, FrameType.BLOB, FrameType.SURVEY)
+
+
+class ControlPlane:
+    """Implements `ControlPort`. Its own methods take monotonic seconds, as `Node` does."""
+
+    def __init__(
+        self,
+        config: NodeConfig,
+        transport: Transport,
+        clock: MeshClock,
+        store: BlobStore,
+        summarize_node: Callable[[float], FleetSummary],
+    ) -> None:
+        self._transport = transport
+        self._clock = clock
+        self._round_seconds = config.fleet.round_seconds
+        urgent_bytes = max(int(_URGENT_BUDGET_FRACTION * config.fleet.budget_bytes), 2 * MAX_DATAGRAM_BYTES)
+        self._urgent_window = BudgetWindow(urgent_bytes, self._round_seconds)
+        self._now = -inf
+        self.distributor = ManifestDistributor(config.fleet.authority_key, self, store)
+        self._survey = Survey(config.id, self, lambda: summarize_node(self._now), lambda: clock.get_time(self._now))
+
+    def get_timer(self) -> float:
+        """Return when `handle_timer` next has work."""
+        rounds = min(self.distributor.timer, self.distributor.transfer.get_timer(), self._survey.timer)
+        return rounds * self._round_seconds + 1e-6  # The division in `_advance_time` may round down.
+
+    def handle_timer(self, now: float) -> None:
+        time = self._advance_time(now)
+        if time >= self.distributor.timer:
+            self.distributor.handle_timer(time)
+        if time >= self._survey.timer:
+            self._survey.handle_timer(time)
+        self.distributor.transfer.handle_timer(time)
+
+    def receive_frame(self, peer_id: str, frame: Frame, now: float) -> None:
+        """Handle a frame of `CONTROL_FRAME_TYPES`, or raise `ValueError`."""
+        handler = {
+            FrameType.MANIFEST: self.distributor.receive_payload,
+            FrameType.BLOB: self.distributor.transfer.receive_payload,
+            FrameType.SURVEY: self._survey.receive_payload,
+        }[frame[0]]
+        handler(peer_id, frame[1], self._advance_time(now))
+
+    def get_hello_payloads(self) -> dict[FrameType, bytes]:
+        """Return what each hello carries. The payloads are empty without a manifest."""
+        progress = self.distributor.transfer.encode_progress()
+        return {FrameType.MANIFEST: self.distributor.encode_version(), FrameType.BLOB: progress}
+
+    def add_manifest(self, manifest: SignedManifest, now: float) -> bool:
+        """Adopt and announce `manifest` if it is the latest. Return whether it was."""
+        return self.distributor.add_manifest(manifest, self._advance_time(now))
+
+    def has_live_peers(self, now: float) -> bool:
+        return bool(self._transport.get_live_peers(now))
+
+    def has_lagging_peers(self, now: float) -> bool:
+        """Return whether a live peer has yet to confirm this node's manifest."""
+        self._advance_time(now)
+        return bool(self.distributor.list_lagging_peers())
+
+    def request_summary(self, now: float) -> tuple[FleetSummary, float] | None:
+        """Start or follow a survey. Return the latest summary and its age in rounds, if there is one."""
+        self._survey.request_summary(time := self._advance_time(now))
+        return (result.summary, max(0.0, time - result.start_time)) if (result := self._survey.result) else None
+
+    def get_live_peers(self) -> list[str]:
+        return self._transport.get_live_peers(self._now)
+
+    def send_payload(self, peer_id: str, frame_type: FrameType, payload: bytes, lane: Lane = Lane.URGENT) -> None:
+        frame, expiry_time = (frame_type, payload), self._clock.get_time(self._now) + 1
+        if lane is Lane.FILES:
+            self._transport.send_file_frame(peer_id, frame, expiry_time, self._now)
+        elif (byte_count := PAYLOAD_OVERHEAD_BYTES + len(payload)) <= self._urgent_window.get_free_bytes(
+            Priority.CONTROL
+        ):
+            self._urgent_window.charge_bytes(byte_count)
+            self._urgent_window.advance_time(self._now)
+            self._transport.send_frame(peer_id, frame, Priority.CONTROL, expiry_time, self._now)
+
+    def get_send_time(self, lane: Lane, payload_bytes: int) -> float:
+        if lane is Lane.FILES:
+            seconds = self._transport.file_outbox.get_send_time(Priority.BULK, payload_bytes, self._now)
+        else:
+            seconds = max(
+                self._urgent_window.get_release_time(Priority.BULK, PAYLOAD_OVERHEAD_BYTES + payload_bytes),
+                self._transport.outbox.get_send_time(Priority.CONTROL, payload_bytes, self._now),
+            )
+        return seconds / self._round_seconds
+
+    def _advance_time(self, now: float) -> float:
+        self._now = now
+        self._urgent_window.advance_time(now)
+        return now / self._round_seconds

@@ -1,0 +1,47 @@
+"""The client side of the routes through which one node operates the fleet."""
+
+import base64
+from typing import Any
+
+import msgspec
+
+from sheafmesh.control.blobs import encode_blocks
+from sheafmesh.control.manifest import FleetRevision
+from sheafmesh.runtime.client import NodeClient
+
+BLOCKS_PER_REQUEST = 128
+
+
+class ControlClient:
+    """Its methods raise `NodeRequestError`."""
+
+    def __init__(self, client: NodeClient) -> None:
+        self._client = client
+
+    def get_mesh_status(self) -> Any:
+        """Return the parsed body of `GET /v1/mesh`."""
+        return self._client.request_json("GET", "/v1/mesh")
+
+    def get_document(self) -> bytes | None:
+        """Return the node's latest manifest, which is not verified."""
+        document = self._client.request_json("GET", "/v1/manifest")["document"]
+        return base64.b64decode(document) if document else None
+
+    def get_revision(self) -> FleetRevision:
+        """Return the fleet definition that the node runs."""
+        return msgspec.convert(self._client.request_json("GET", "/v1/manifest/revision"), FleetRevision)
+
+    def put_document(self, document: bytes) -> None:
+        self._client.request_json("PUT", "/v1/manifest", document)
+
+    def put_file(self, content: bytes) -> None:
+        """Send what the node lacks of a file that its manifest names."""
+        info, blocks = encode_blocks(content)
+        progress = self._client.request_json("GET", "/v1/manifest")["files"].get(info.id.hex(), {})
+        for start in range(progress.get("stored_block_count", 0), len(blocks), BLOCKS_PER_REQUEST):
+            path = f"/v1/manifest/files/{info.id.hex()}?first_block={start}"
+            self._client.request_json("PUT", path, b"".join(blocks[start : start + BLOCKS_PER_REQUEST]))
+
+    def post_revocations(self, content: bytes) -> None:
+        """Send the content of `revocations.json`."""
+        self._client.request_json("POST", "/v1/revocations", content)

@@ -1,0 +1,123 @@
+"""Runs one driver after another in a process: a new one for each published change of the configuration.
+
+The HTTP server answers predictions from the stopped driver's model until its successor has one.
+"""
+
+import asyncio
+import gc
+import logging
+import os
+import signal
+from contextlib import AsyncExitStack, ExitStack, closing
+from functools import partial
+from pathlib import Path
+
+from sheafmesh.config import NodeConfig
+from sheafmesh.mesh.identity import Identity
+from sheafmesh.mesh.paths import LINK_TIMEOUT_ROUNDS
+from sheafmesh.migrations.database import open_store
+from sheafmesh.migrations.fleets import upgrade_config
+from sheafmesh.runtime.daemon.driver import POLL_INTERVAL_SECONDS, NodeDriver
+from sheafmesh.runtime.daemon.manifest_agent import ManifestAgent
+from sheafmesh.runtime.daemon.node_clock import read_node_seconds
+from sheafmesh.runtime.daemon.overlay_trials import OverlayTrials
+from sheafmesh.runtime.daemon.udp import DatagramSocket
+from sheafmesh.runtime.http.server import DriverSwitch, serve_http
+
+logger = logging.getLogger(__name__)
+
+# For the threads that no request waits for: when cores are short, they get a third of the HTTP thread's share.
+BACKGROUND_NICENESS = 5
+# The stopped driver stores no samples, so it answers for no longer than this.
+MAX_OVERLAP_ROUNDS = 10
+
+
+def _stop_on_error(driver: NodeDriver, task: asyncio.Task[None]) -> None:
+    if not task.cancelled() and task.exception():
+        driver.request_stop()
+
+
+class NodeLifecycle:
+    """An error under an overlay that is on trial reverts it. Any other ends the process."""
+
+    def __init__(self, config: NodeConfig, config_path: Path | None, identity: Identity, token: str | None) -> None:
+        self._config = config
+        self._identity = identity
+        self._token = token
+        self._trials = OverlayTrials(config, config_path)
+        self._http_resources = AsyncExitStack()
+        self._switch_driver: DriverSwitch | None = None
+        self._driver: NodeDriver | None = None
+        self._answering_driver: NodeDriver | None = None
+        self._is_terminating = False
+
+    async def run_until_stopped(self) -> None:
+        """Return after SIGTERM or SIGINT."""
+        needs_reload = self._trials.count_process_start()
+        async with self._http_resources:
+            while not self._is_terminating:
+                try:
+                    config = self._trials.load_config(self._trials.state.applied) if needs_reload else self._config
+                    if not await self._run_driver(upgrade_config(config)):
+                        return
+                except Exception as error:
+                    if self._trials.state.trial is None:
+                        raise
+                    logger.exception("node %s failed under a new manifest", self._config.id)
+                    self._trials.revert_trial(str(error) or type(error).__name__)
+                needs_reload = True
+
+    async def _run_driver(self, config: NodeConfig) -> bool:
+        """Return whether another driver must follow."""
+        with ExitStack() as resources:
+            store = resources.enter_context(open_store(config))
+            link_timeout_seconds = LINK_TIMEOUT_ROUNDS * config.fleet.round_seconds
+            udp_socket = resources.enter_context(closing(DatagramSocket(config.listen_address, link_timeout_seconds)))
+            self._driver = resources.enter_context(closing(NodeDriver(config, self._identity, store, udp_socket)))
+            driver, agent = self._driver, ManifestAgent(self._driver, self._trials)
+            if self._switch_driver is None:
+                await self._start_serving(driver, agent)
+            logger.info(
+                "node %s started: durable round %s, %d samples, UDP %s, HTTP %s",
+                *(config.id, driver.manifest.round, driver.manifest.sample_count),
+                *(config.listen_address, config.http_address),
+            )
+            tasks = [asyncio.create_task(item) for item in (agent.run_until_stopped(), self._hand_over(driver, agent))]
+            for task in tasks:
+                task.add_done_callback(partial(_stop_on_error, driver))
+            try:
+                await driver.run_until_stopped()
+            finally:
+                await asyncio.gather(*tasks)
+        logger.info("node %s stopped at durable round %s", config.id, driver.manifest.round)
+        return agent.needs_restart
+
+    async def _start_serving(self, driver: NodeDriver, agent: ManifestAgent) -> None:
+        for signal_number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(signal_number, self._request_termination)
+        self._switch_driver = await self._http_resources.enter_async_context(serve_http(driver, self._token, agent))
+        self._answering_driver = driver
+        os.nice(BACKGROUND_NICENESS)  # Linux applies it to this thread and to those that it starts later.
+        # A full collection that traverses PyTorch's import-time objects would stop the event loop for about 100 ms.
+        gc.freeze()
+
+    async def _hand_over(self, driver: NodeDriver, agent: ManifestAgent) -> None:
+        """Give the HTTP server to `driver` once it serves, or at once if its predecessor did not."""
+        assert self._switch_driver and self._answering_driver
+        if self._answering_driver is driver:
+            return
+        deadline = read_node_seconds() + MAX_OVERLAP_ROUNDS * driver.config.fleet.round_seconds
+        while self._answering_driver.node.served and not driver.node.served and read_node_seconds() < deadline:
+            await asyncio.wait([driver.stopped], timeout=POLL_INTERVAL_SECONDS)
+            if driver.stopped.done():
+                return
+        await self._switch_driver(driver, agent)
+        self._answering_driver = driver
+        gc.unfreeze()  # The predecessor's objects are frozen.
+        gc.collect()
+        gc.freeze()
+
+    def _request_termination(self) -> None:
+        self._is_terminating = True
+        assert self._driver is not None
+        self._driver.request_stop()

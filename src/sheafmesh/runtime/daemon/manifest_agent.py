@@ -1,0 +1,238 @@
+"""Stores and applies the manifests that a running node receives. It is called only on the node's event loop."""
+
+import asyncio
+import importlib
+import logging
+import random
+from dataclasses import dataclass
+from math import inf
+from pathlib import Path
+
+from sheafmesh.config import InputError
+from sheafmesh.control.blobs import BLOCK_BYTES, Blob
+from sheafmesh.control.manifest import SignedManifest, verify_document
+from sheafmesh.node.status import ManifestStatus
+from sheafmesh.runtime.daemon.driver import NodeDriver
+from sheafmesh.runtime.daemon.node_clock import read_node_seconds
+from sheafmesh.runtime.daemon.overlay_trials import OverlayTrials
+from sheafmesh.runtime.errors import ConflictError
+from sheafmesh.runtime.fleet.revisions import build_overlay
+from sheafmesh.storage.errors import select_error_type
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class AgentParameters:
+    """In rounds. journal/control-plane.md gives the reasons for the values."""
+
+    poll_interval_rounds: float = 0.25
+    handover_timeout_rounds: float = 3.0
+    """How long a restart waits for the live peers to confirm the manifest."""
+    max_stagger_rounds: float = 2.0
+    trial_timeout_rounds: float = 12.0
+    """A node that had links, and has none this long after its restart, reverts."""
+    relink_rounds: float = 5.0
+    """If a link is up this soon after that revert, the manifest was the cause."""
+    retry_interval_rounds: float = 12.0
+    """It doubles with each reverted trial."""
+
+
+AGENT = AgentParameters()
+
+
+class ManifestAgent:
+    """Belongs to one driver. After it has stopped that with `needs_restart`, the next one gets another overlay."""
+
+    def __init__(self, driver: NodeDriver, trials: OverlayTrials) -> None:
+        self._driver = driver
+        self._trials = trials
+        self._control = driver.node.control
+        self._distributor = self._control.distributor
+        self._start_seconds = read_node_seconds()
+        self._first_link_rounds = inf
+        self._stored_manifest = trials.files.read_manifest()
+        self._seen_manifest: SignedManifest | None = None
+        self._handover_deadline = self._apply_rounds = 0.0
+        self._failure: str | None = None
+        self._progress: str | None = None
+        self._store_lock = asyncio.Lock()
+        self.needs_restart = False
+        if self._stored_manifest:
+            self._control.add_manifest(self._stored_manifest, self._start_seconds)
+        self._update_status()
+
+    async def run_until_stopped(self) -> None:
+        """Follow the node's latest manifest."""
+        while not self._driver.stopped.done():
+            try:
+                await self._follow_manifest()
+            except OSError as error:
+                self._record_failure(f"cannot write the published files: {error}")
+            self._update_status()
+            if self.needs_restart:
+                self._driver.request_stop()
+            interval_seconds = AGENT.poll_interval_rounds * self._driver.config.fleet.round_seconds
+            await asyncio.wait([self._driver.stopped], timeout=interval_seconds)
+
+    async def add_document(self, document: bytes) -> None:
+        """Store and spread a manifest. Raise `InputError` if it is forged, and `ConflictError` if it is older."""
+        manifest = verify_document(document, self._driver.config.fleet.authority_key)
+        if (latest := self._distributor.manifest) and manifest.header < latest.header:
+            raise ConflictError(f"manifest {manifest.header.version} is older than {latest.header.version}")
+        try:
+            await self._store_manifest(manifest)
+        except OSError as error:
+            raise select_error_type(error)(f"cannot store the manifest: {error}") from error
+        self._driver.verify_running()
+        self._driver.update_node(lambda: self._control.add_manifest(manifest, read_node_seconds()))
+        self._update_status()
+
+    def list_files(self) -> list[Blob]:
+        """Return the files of the latest manifest."""
+        return [self._distributor.transfer.get_blob(info) for info in self._distributor.files]
+
+    async def add_blocks(self, file_id: str, first_index: int, data: bytes) -> None:
+        """Store consecutive blocks of one of `list_files` durably. Raise `InputError` for any others."""
+        self._driver.verify_running()
+        if (blob := next((item for item in self.list_files() if item.info.id.hex() == file_id), None)) is None:
+            raise InputError(f"the node's manifest names no file {file_id!a:.80}")
+        try:
+            for index, start in enumerate(range(0, len(data), BLOCK_BYTES), first_index):
+                if index >= blob.stored_count:
+                    blob.append_block(data[start : start + BLOCK_BYTES])
+            await asyncio.to_thread(self._trials.files.sync_blob, blob.info)
+        except ValueError as error:
+            raise InputError(str(error)) from error
+        except OSError as error:
+            raise select_error_type(error)(f"cannot store file {file_id}: {error}") from error
+
+    def _get_age_rounds(self) -> float:
+        return (read_node_seconds() - self._start_seconds) / self._driver.config.fleet.round_seconds
+
+    async def _follow_manifest(self) -> None:
+        state, manifest = self._trials.state, self._distributor.manifest
+        if self._first_link_rounds == inf and self._control.has_live_peers(read_node_seconds()):
+            self._first_link_rounds = self._get_age_rounds()
+        if manifest and manifest is not self._seen_manifest:
+            await self._prepare_manifest(manifest)
+        if state.trial:
+            await self._judge_trial(state.trial.had_links)
+        elif manifest and self._is_unapplied(manifest) and await self._is_attempt_due(manifest):
+            try:
+                await self._apply_manifest(manifest)
+            except ValueError as error:
+                self._record_failure(str(error))
+        elif state.applied and state.applied.is_promoted and self._driver.node.get_status(read_node_seconds()).rollout:
+            self._driver.update_node(self._driver.node.finish_rollout)
+
+    def _is_unapplied(self, manifest: SignedManifest) -> bool:
+        """The overlay can be ahead if the stored manifest was lost."""
+        applied = self._trials.state.applied
+        return not applied or (
+            applied.manifest_id != manifest.header.encode_id() and applied.version <= manifest.header.version
+        )
+
+    async def _store_manifest(self, manifest: SignedManifest) -> None:
+        async with self._store_lock:
+            if self._stored_manifest is None or self._stored_manifest.header < manifest.header:
+                await asyncio.to_thread(self._trials.files.write_manifest, manifest)
+                self._stored_manifest = manifest
+
+    async def _prepare_manifest(self, manifest: SignedManifest) -> None:
+        await self._store_manifest(manifest)
+        if missing := [blob for blob in self.list_files() if not blob.is_complete]:
+            infos = [blob.info for blob in missing]
+            await asyncio.to_thread(self._trials.files.import_files, infos, self._list_weights_paths())
+            for blob in missing:
+                blob.verify_blocks()
+        if self._trials.state.trial is None:
+            self._trials.files.delete_unused_files(self._distributor.list_blobs(), self._list_weights_paths())
+        self._seen_manifest, self._failure, self._progress = manifest, None, None
+        self._handover_deadline = self._get_age_rounds() + AGENT.handover_timeout_rounds
+        self._apply_rounds = self._get_age_rounds() + random.uniform(0, AGENT.max_stagger_rounds)
+
+    def _list_weights_paths(self) -> list[Path]:
+        config, applied = self._driver.config, self._trials.state.applied
+        names = [
+            item.pretrained_weights
+            for fleet in (config.fleet, *config.earlier_fleets)
+            for item in fleet.encoders.values()
+        ]
+        names += [table.get("pretrained_weights") for table in applied.fleet["encoders"].values()] if applied else []
+        return [Path(name) for name in names if name]
+
+    async def _judge_trial(self, had_links: bool) -> None:
+        applied, has_links = self._trials.state.applied, self._first_link_rounds < inf
+        assert applied is not None
+        if (has_links or not had_links) and self._driver.node.get_status(read_node_seconds()).counters.get("commits"):
+            await asyncio.to_thread(self._trials.accept_overlay, applied)
+        elif had_links and not has_links and self._get_age_rounds() > AGENT.trial_timeout_rounds:
+            reason = f"no link was up for {AGENT.trial_timeout_rounds:g} rounds under it"
+            await asyncio.to_thread(self._trials.revert_trial, reason, True)
+            self.needs_restart = True
+
+    async def _is_attempt_due(self, manifest: SignedManifest) -> bool:
+        age_rounds, rejection = self._get_age_rounds(), self._trials.state.rejection
+        if rejection and rejection.manifest_id == manifest.header.encode_id():
+            if rejection.is_cut_off and not rejection.is_final and self._is_relinked(rejection.attempt_count):
+                await asyncio.to_thread(self._trials.finalize_rejection)
+                return False
+            if rejection.is_final or age_rounds < AGENT.retry_interval_rounds * 2 ** (rejection.attempt_count - 1):
+                return False
+        is_handed_over = age_rounds >= self._handover_deadline or not self._control.has_lagging_peers(
+            read_node_seconds()
+        )
+        return age_rounds >= self._apply_rounds and is_handed_over
+
+    def _is_relinked(self, attempt_count: int) -> bool:
+        """A partition may heal just after one revert, so it takes two."""
+        return attempt_count > 1 and self._first_link_rounds <= AGENT.relink_rounds
+
+    async def _apply_manifest(self, manifest: SignedManifest) -> None:
+        trials, config = self._trials, self._driver.config
+        overlay, infos = build_overlay(manifest, await asyncio.to_thread(trials.load_config, None))
+        if manifest is not self._distributor.manifest:
+            return
+        blobs = [self._distributor.transfer.get_blob(info) for info in infos]
+        if not all(blob.is_complete for blob in blobs):
+            fraction = sum(blob.stored_count for blob in blobs) / sum(info.block_count for info in infos)
+            self._progress = self._distributor.transfer.write_error or f"{fraction:.0%} of the weights have arrived"
+            self._apply_rounds = self._get_age_rounds() + random.uniform(0, AGENT.max_stagger_rounds)
+            return
+        for blob in blobs:
+            await asyncio.to_thread(trials.files.write_weights_file, blob.info, blob.iterate_content())
+        importlib.invalidate_caches()  # A missing factory may have been installed since the last attempt.
+        revision = manifest.decode_content().get_revision(config.id)
+        if not await asyncio.to_thread(trials.verify_overlay, overlay, revision, config):
+            await asyncio.to_thread(trials.accept_overlay, overlay)
+        elif not self._driver.stopped.done():
+            rejection = trials.state.rejection
+            had_links = self._first_link_rounds < inf or bool(rejection and rejection.is_cut_off)
+            await asyncio.to_thread(trials.begin_trial, overlay, had_links)
+            logger.info("node %s reloads its configuration for manifest %d", config.id, overlay.version)
+            self.needs_restart = True
+        self._failure = self._progress = None
+
+    def _record_failure(self, reason: str) -> None:
+        if reason != self._failure:
+            logger.error("node %s cannot apply its latest manifest: %s", self._driver.config.id, reason)
+        self._failure, self._apply_rounds = reason, self._get_age_rounds() + AGENT.retry_interval_rounds
+
+    def _update_status(self) -> None:
+        state, manifest = self._trials.state, self._distributor.manifest
+        version = manifest.header.version if manifest else 0
+        running = state.trial.previous if state.trial and self.needs_restart else state.applied
+        versions = {"version": version, "applied_version": running.version if running else 0}
+        rejection, reason = state.rejection, self._failure if manifest is self._seen_manifest else None
+        if manifest and rejection and rejection.manifest_id == manifest.header.encode_id():
+            reason = reason or rejection.reason
+        if state.trial and not self.needs_restart:
+            status = ManifestStatus(state="trial", detail=None, **versions)
+        elif manifest is None or not (self.needs_restart or self._is_unapplied(manifest)):
+            status = ManifestStatus(state="applied", detail=None, **versions)
+        elif reason:
+            status = ManifestStatus(state="rejected", detail=reason, **versions)
+        else:
+            status = ManifestStatus(state="pending", detail=self._progress, **versions)
+        self._driver.node.manifest_status = status

@@ -1,0 +1,109 @@
+"""A node's durable decisions on overlays: each one is on trial until the node has worked under it."""
+
+import logging
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from sheafmesh.config import FleetDefinition, InputError, NodeConfig
+from sheafmesh.config.loading import load_with_overlay
+from sheafmesh.config.overlay import Overlay, OverlayState, Rejection, Trial
+from sheafmesh.control.manifest import FleetRevision
+from sheafmesh.data.adapters import get_adapter
+from sheafmesh.migrations.fleets import upgrade_config
+from sheafmesh.node.definition import compute_encoder_digests, compute_log_digests
+from sheafmesh.node.limits import verify_peers
+from sheafmesh.runtime.daemon.published_files import PublishedFiles
+from sheafmesh.runtime.fleet.revisions import FIXED_FLEET_KEYS
+from sheafmesh.tasks import get_tasks
+
+logger = logging.getLogger(__name__)
+
+# A process that starts more often during one trial may be crashing in the new configuration.
+MAX_TRIAL_START_COUNT = 3
+
+
+class OverlayTrials:
+    """`state` changes only once it is durable; a failed write raises `OSError`. `path` is that of `node.toml`."""
+
+    def __init__(self, config: NodeConfig, path: Path | None) -> None:
+        self.files = PublishedFiles(config)
+        self.state = self.files.read_state() if path else OverlayState()
+        self._path = path
+
+    def load_config(self, overlay: Overlay | None) -> NodeConfig:
+        """Return the node's configuration under `overlay`, or raise `InputError`."""
+        if self._path is None:
+            raise InputError("the node was not started from a node.toml")
+        return load_with_overlay(self._path, overlay)
+
+    def verify_overlay(self, overlay: Overlay, revision: FleetRevision, running: NodeConfig) -> bool:
+        """Return whether `overlay` differs from what is `running`. Raise `ValueError` if the node cannot use it."""
+        config = upgrade_config(self.load_config(overlay))
+        verify_fixed_values(running, config.fleet)
+        if config.settings.encoder.sync != running.settings.encoder.sync:
+            raise InputError("settings.encoder.sync cannot be published, since neighbours must agree on it")
+        get_tasks(config)
+        verify_peers(config, config.peers)
+        for sensor in config.adapters:
+            get_adapter(config, sensor)
+        digests = compute_encoder_digests(config.fleet)
+        for sensor in config.sensors:
+            if digests[sensor] != revision.logs[sensor].digest and not config.fleet.encoders[sensor].inherited:
+                factory = config.fleet.encoders[sensor].factory
+                raise InputError(f"encoders.{sensor}: {factory} builds another encoder here than for the operator")
+        return _describe_behaviour(config) != _describe_behaviour(running)
+
+    def accept_overlay(self, overlay: Overlay) -> None:
+        """Record `overlay` as applied, without a trial."""
+        self._store_state(OverlayState(applied=overlay))
+        logger.info("manifest %d is applied", overlay.version)
+
+    def begin_trial(self, overlay: Overlay, had_links: bool) -> None:
+        trial = Trial(previous=self.state.applied, had_links=had_links)
+        self._store_state(replace(self.state, applied=overlay, trial=trial))
+
+    def count_process_start(self) -> bool:
+        """Return whether this start has ended a trial, so that the configuration must be loaded again."""
+        if (trial := self.state.trial) is None:
+            return False
+        if trial.start_count >= MAX_TRIAL_START_COUNT:
+            self.revert_trial(f"the process ended {trial.start_count + 1} times under it")
+            return True
+        self._store_state(replace(self.state, trial=replace(trial, start_count=trial.start_count + 1)))
+        return False
+
+    def revert_trial(self, reason: str, is_cut_off: bool = False) -> None:
+        """Return to the overlay from before the trial."""
+        applied, trial, earlier = self.state.applied, self.state.trial, self.state.rejection
+        assert applied and trial
+        count = earlier.attempt_count + 1 if earlier and earlier.manifest_id == applied.manifest_id else 1
+        rejection = Rejection(
+            manifest_id=applied.manifest_id, reason=reason, attempt_count=count, is_cut_off=is_cut_off
+        )
+        self._store_state(OverlayState(applied=trial.previous, rejection=rejection))
+        logger.error("manifest %d is reverted: %s", applied.version, reason)
+
+    def finalize_rejection(self) -> None:
+        """Never try the rejected manifest again."""
+        assert self.state.rejection
+        self._store_state(replace(self.state, rejection=replace(self.state.rejection, is_final=True)))
+
+    def _store_state(self, state: OverlayState) -> None:
+        self.files.write_state(state)
+        self.state = state
+
+
+def verify_fixed_values(running: NodeConfig, fleet: FleetDefinition) -> None:
+    """Raise `InputError` if `fleet` changes what no manifest may change."""
+    for key in FIXED_FLEET_KEYS:
+        if (value := getattr(fleet, key)) != (running_value := getattr(running.fleet, key)):
+            raise InputError(f"{key} = {value!r} cannot be published; node {running.id} runs with {running_value!r}")
+
+
+def _describe_behaviour(config: NodeConfig) -> object:
+    """Leave out where the weights are, and which logs are built and which only relayed."""
+    fleet = config.fleet
+    encoders = {sensor: replace(fleet.encoders[sensor], pretrained_weights=None) for sensor in config.sensors}
+    plain_fleet = replace(fleet, encoders=encoders, relayed_logs=None, settings=None, revoked_keys=())
+    return replace(config, fleet=plain_fleet, earlier_fleets=()), compute_log_digests(fleet)

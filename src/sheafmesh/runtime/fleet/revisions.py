@@ -1,0 +1,71 @@
+"""Converts a fleet definition to a manifest's revision, and a manifest to one node's overlay."""
+
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from sheafmesh.config import FleetDefinition, InputError, NodeConfig
+from sheafmesh.config.overlay import Overlay
+from sheafmesh.config.schema import RelayedLog
+from sheafmesh.config.tables import convert_to_table
+from sheafmesh.control.blobs import BlobInfo, encode_blocks
+from sheafmesh.control.manifest import FleetRevision, SignedManifest
+from sheafmesh.node.definition import compute_encoder_digests, get_layouts
+
+# Neighbours must agree on the last two, so a node that missed their change could never receive it.
+FIXED_FLEET_KEYS = ("name", "authority_key", "epoch_unix_seconds", "round_seconds")
+# The other keys of `node.toml` describe the node's host.
+PUBLISHED_NODE_KEYS = (
+    *("sensors", "tasks", "beam_count", "adapters", "settings", "uplink_kbps", "listen_address"),
+    *("peers", "candidates", "max_candidate_links", "max_guest_links", "shared_antenna_peer_ids"),
+)
+
+
+def describe_revision(fleet: FleetDefinition) -> FleetRevision:
+    """Build the fleet's encoders, and return its revision. Raise `InputError` if one cannot be built."""
+    try:
+        digests, layouts = compute_encoder_digests(fleet), get_layouts(fleet)
+    except ValueError as error:
+        raise InputError(str(error)) from error
+    encoders = {sensor: replace(encoder, pretrained_weights=None) for sensor, encoder in fleet.encoders.items()}
+    return FleetRevision(
+        table=convert_to_table(replace(fleet, encoders=encoders, revoked_keys=(), relayed_logs=None)),
+        logs={sensor: RelayedLog(digest=digests[sensor], layout=layouts[sensor]) for sensor in fleet.encoders},
+        files={
+            sensor: encode_blocks(Path(encoder.pretrained_weights).read_bytes())[0]
+            for sensor, encoder in fleet.encoders.items()
+            if encoder.pretrained_weights is not None
+        },
+    )
+
+
+def get_weights_filename(info: BlobInfo) -> str:
+    """Return the name of a published weights file, in the directory of the node's overlay."""
+    return f"{info.id.hex()}.safetensors"
+
+
+def build_overlay(signed: SignedManifest, base: NodeConfig) -> tuple[Overlay, list[BlobInfo]]:
+    """Return what a manifest means for the node whose own files give `base`, and the files that this needs.
+
+    The node builds only its own sensors' encoders. It relays the other logs, among them those of the other revision.
+    """
+    manifest = signed.decode_content()
+    revision = manifest.get_revision(base.id)
+    node = {key: value for key, value in manifest.nodes.get(base.id, {}).items() if key in PUBLISHED_NODE_KEYS}
+    sensors = node.get("sensors") or base.sensors
+    relayed_logs = {sensor: log for sensor, log in revision.logs.items() if sensor not in sensors}
+    for other in manifest.list_revisions():
+        relayed_logs |= {f"{sensor}@{log.digest}": log for sensor, log in other.list_new_logs(revision).items()}
+    files = {sensor: info for sensor, info in revision.files.items() if sensor in sensors}
+    encoders = dict(revision.table["encoders"])
+    for sensor, info in files.items():
+        encoders[sensor] = encoders[sensor] | {"pretrained_weights": get_weights_filename(info)}
+    fleet = revision.table | {"encoders": encoders, "relayed_logs": convert_to_table(relayed_logs)}
+    overlay = Overlay(
+        version=signed.header.version,
+        manifest_id=signed.header.encode_id(),
+        fleet=fleet,
+        node=node,
+        is_promoted=manifest.is_promoted and revision is manifest.stable,
+    )
+    return overlay, list(files.values())

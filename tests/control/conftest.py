@@ -1,0 +1,12 @@
+import pytest
+
+from tests.control.fleet import RunningFleet
+
+
+@pytest.fixture
+def fleet(tmp_path, monkeypatch, capsys):
+    monkeypatch.chdir(tmp_path)
+    running = RunningFleet(monkeypatch, capsys)
+    yield running
+    for node_id in list(running.processes):
+        running.kill_node(node_id)

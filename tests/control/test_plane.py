@@ -1,0 +1,36 @@
+"""The control plane inside whole nodes, with their links and budgets."""
+
+import random
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from sheafmesh.control.blobs import store_content
+from sheafmesh.control.manifest import FleetManifest, FleetRevision, sign_manifest
+from sheafmesh.mesh import wire
+from tests.mesh.network import FLEET, STEP_SECONDS, Network
+from tests.mesh.support import AUTHORITY
+
+
+@pytest.mark.parametrize("file_budget_bytes", [None, 60_000])
+def test_files_keep_to_their_budget_and_all_else_to_the_other(file_budget_bytes):
+    network, fleet = Network(), replace(FLEET, file_budget_bytes=file_budget_bytes)
+    network.start_node("hub", "abc", fleet=fleet)
+    for node_id in "abc":
+        network.start_node(node_id, ["hub"], fleet=fleet)
+    network.run_rounds(4)
+    control = network.nodes["hub"].control
+    info = store_content(random.Random(0).randbytes(100_000), control.distributor._store)
+    revision = FleetRevision(table={"large": random.Random(1).randbytes(20_000)}, logs={}, files={"camera": info})
+    control.add_manifest(sign_manifest(FleetManifest(stable=revision), 1, AUTHORITY), network.now)
+    step_bytes = np.zeros((round(25 / STEP_SECONDS), 2))
+    for row in step_bytes:
+        network.history.clear()
+        network.run_rounds(STEP_SECONDS)
+        for data in (data for sender, data, _ in network.history if sender == "hub"):
+            row[int(wire.parse_header(data).is_file)] += len(data) + wire.IP_UDP_HEADER_BYTES
+    round_bytes = np.lib.stride_tricks.sliding_window_view(step_bytes, round(1 / STEP_SECONDS), axis=0).sum(axis=2)
+    assert (round_bytes.max(axis=0) <= [fleet.budget_bytes, file_budget_bytes or 0]).all()
+    assert round_bytes[:, 1].max() >= 0.8 * (file_budget_bytes or 0)
+    assert all(network.nodes[node_id].control.distributor.transfer.get_blob(info).is_complete for node_id in "abc")

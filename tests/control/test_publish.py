@@ -1,0 +1,202 @@
+"""`publish`, `rollout` and `status --mesh` on real processes."""
+
+import json
+import shutil
+import threading
+from pathlib import Path
+
+import numpy as np
+import pytest
+import safetensors.torch
+
+from sheafmesh.config import load_fleet_definition, load_node_config
+from sheafmesh.control.manifest import FleetManifest, sign_manifest, verify_document
+from sheafmesh.mesh.identity import Authority
+from sheafmesh.model.encoders import build_mlp_encoder
+from sheafmesh.node.definition import compute_encoder_digest
+from sheafmesh.runtime.client import NodeRequestError
+from sheafmesh.runtime.control_client import ControlClient
+from tests.runtime.support import find_free_address, wait_until
+
+FACTORY = """
+from torch import nn
+
+def build_encoder(input_shape, embedding_size, **arguments):
+    return nn.Sequential(nn.Flatten(), nn.Linear(6, 24), nn.ReLU(), nn.Linear(24, embedding_size))
+"""
+
+
+def get_digest(sensor):
+    return compute_encoder_digest(load_fleet_definition(Path("fleet/fleet.toml")), sensor)
+
+
+def test_change_reaches_running_stopped_and_wiped_nodes_while_they_answer(fleet):
+    fleet.start_line(dict.fromkeys("abcd", "position"))
+    process_ids = {node_id: fleet.processes[node_id].pid for node_id in "abc"}
+    fleet.kill_node("d")
+    client, outcomes, is_done = fleet.connect("b"), [], threading.Event()
+
+    def send_predictions():
+        while not is_done.wait(0.01):
+            try:
+                outcomes.append(client.predict("beam", {"position": [[0.5, 0.5]]})[0])
+            except NodeRequestError as error:
+                outcomes.append(error)
+
+    (thread := threading.Thread(target=send_predictions)).start()
+    try:
+        fleet.edit_fleet(budget_bytes=40_000, settings={"sheaf": {"mode": "off"}})
+        assert "Published manifest 1" in fleet.run_command("publish fleet --via a/node.toml")
+        fleet.wait_for_manifest(1)
+    finally:
+        is_done.set()
+        thread.join()
+    assert [outcome for outcome in outcomes if not isinstance(outcome, int)] == []
+    assert outcomes == sorted(outcomes)
+    assert process_ids == {node_id: fleet.processes[node_id].pid for node_id in "abc"}
+    fleet.kill_node("c")
+    shutil.rmtree("c/data")
+    shutil.rmtree("c/identity.key.published")
+    for node_id in "cd":
+        fleet.start_node(node_id)
+    fleet.wait_for_manifest(1)
+    assert [fleet.get_status(node_id)["budget_bytes"] for node_id in "abcd"] == [40_000] * 4
+    assert load_node_config("d/node.toml").settings.sheaf.mode == "off"
+    expected = {"node_count": 4, "manifest_versions": {"1": 4}}.items()
+    wait_until(lambda: expected <= fleet.get_mesh_status("d").items())
+
+
+def test_added_node_is_linked_and_a_stopped_one_is_named(fleet):
+    fleet.start_line(dict.fromkeys("ab", "position"))
+    fleet.add_row("new", neighbours="b")
+    fleet.enroll_nodes()
+    fleet.deploy_node("new")
+    fleet.run_command("publish fleet --via a/node.toml")
+    wait_until(lambda: fleet.get_mesh_status("a")["node_count"] == 3)
+    assert "new" in [node["id"] for node in fleet.get_mesh_status("a")["worst_nodes"] if "not ready" in node["problem"]]
+    fleet.kill_node("new")
+    wait_until(lambda: fleet.get_mesh_status("a")["unreachable_ids"] == ["new"])
+    assert "links down to  new" in fleet.run_command("status a/node.toml --mesh")
+    del fleet.rows["new"]
+    fleet.enroll_nodes()
+    fleet.run_command("publish fleet --via b/node.toml")
+    fleet.wait_for_manifest(2)
+    assert [link["peer_id"] for link in fleet.get_status("b")["links"]] == ["a"]
+
+
+def test_forged_older_and_oversized_manifests_are_refused(fleet):
+    fleet.start_line({"a": "position"})
+    documents = []
+    for _ in range(2):
+        fleet.run_command("publish fleet --via a/node.toml")
+        documents.append(Path("fleet/published.manifest").read_bytes())
+    client = ControlClient(fleet.connect("a"))
+    manifest = verify_document(documents[1], fleet.connect("a").config.fleet.authority_key).decode_content()
+    for document, message in (
+        (documents[0], "409: manifest 1 is older than 2"),
+        (sign_manifest(manifest, 3, Authority.generate()).encode_document(), "400: .* did not sign"),
+        (documents[1][:-1] + bytes([documents[1][-1] ^ 1]), "400: .* does not have the signed hash"),
+        (documents[1] + bytes(2**18), "413: "),
+    ):
+        with pytest.raises(NodeRequestError, match=message):
+            client.put_document(document)
+    fleet.wait_for_manifest(2)
+    fleet.edit_fleet(round_seconds=2.0)
+    assert "round_seconds = 2.0 cannot be published" in fleet.run_command("publish fleet --via a/node.toml", 2)
+    fleet.edit_fleet(round_seconds=0.5, budget_bytes=100)
+    assert "node a: budget_bytes is 100" in fleet.run_command("publish fleet --via a/node.toml", 2)
+    assert client.get_document() == documents[1]
+    with pytest.raises(ValueError, match="compressed manifest exceed the limit"):
+        nodes = {"a": {"peers": np.random.default_rng(0).bytes(2**18)}}
+        sign_manifest(FleetManifest(stable=manifest.stable, nodes=nodes), 3, Authority.generate())
+
+
+def test_change_that_cuts_a_node_off_reverts(fleet):
+    fleet.start_line(dict.fromkeys("ab", "position"))
+    path = Path("fleet/nodes/b/node.toml")
+    address = load_node_config(path).listen_address
+    text = path.read_text().replace(f'listen_address = "{address}"', f'listen_address = "{find_free_address()}"')
+    path.write_text(text.replace(load_node_config("a/node.toml").listen_address, find_free_address()))
+    fleet.run_command("publish fleet --via a/node.toml")
+    fleet.wait_for_manifest(1, "b", "rejected")
+    assert "no link was up" in fleet.get_status("b")["manifest"]["detail"]
+    wait_until(lambda: fleet.get_mesh_status("a")["problems"].get("manifest rejected") == 1)
+
+
+def test_address_that_cannot_be_bound_reverts(fleet):
+    fleet.start_line(dict.fromkeys("ab", "position"))
+    path = Path("fleet/nodes/b/node.toml")
+    address, used_address = (load_node_config(f"{node_id}/node.toml").listen_address for node_id in "ba")
+    path.write_text(path.read_text().replace(f'listen_address = "{address}"', f'listen_address = "{used_address}"'))
+    fleet.run_command("publish fleet --via a/node.toml")
+    fleet.wait_for_manifest(1, "b", "rejected")
+    assert used_address in fleet.get_status("b")["manifest"]["detail"]
+    wait_until(lambda: fleet.is_linked("b") and fleet.get_status("b")["is_ready"])
+
+
+def test_only_holders_need_the_factory_and_a_missing_one_is_reported(fleet, monkeypatch):
+    fleet.start_line({"a": "radar", "relay": "position", "c": "radar"})
+    for directory in ("a", "."):
+        Path(directory, "published_encoder.py").write_text(FACTORY)
+    monkeypatch.syspath_prepend(Path.cwd())
+    fleet.edit_encoder("radar", factory="published_encoder:build_encoder")
+    fleet.run_command("publish fleet --via relay/node.toml")
+    fleet.wait_for_manifest(1, ["a", "relay"])
+    fleet.wait_for_manifest(1, "c", "rejected")
+    status = fleet.get_status("c")
+    assert status["is_ready"] and "published_encoder" in status["manifest"]["detail"]
+    Path("c/published_encoder.py").write_text(FACTORY)
+    fleet.wait_for_manifest(1)
+    assert {fleet.get_status(node_id)["encoder_digests"]["radar"] for node_id in fleet.processes} == {
+        get_digest("radar")
+    }
+    wait_until(lambda: fleet.get_status("c")["encoders"]["radar"]["holder_count"] == 2)
+
+
+def test_weights_file_spreads_by_hash_and_resumes_after_a_kill(fleet):
+    fleet.start_line({"a": "position", "b": "position", "c": "radar"})
+    arguments = {"hidden_sizes": [256, 256]}
+    safetensors.torch.save_file(build_mlp_encoder((2, 3), 48, **arguments).state_dict(), "fleet/radar.safetensors")
+    fleet.edit_encoder("radar", arguments=arguments, pretrained_weights="radar.safetensors")
+    fleet.edit_fleet(file_budget_bytes=60_000)
+    fleet.run_command("publish fleet --via a/node.toml")
+    wait_until(lambda: (fleet.get_status("c")["manifest"]["detail"] or "0")[0] != "0")
+    fleet.kill_node("c")
+    fleet.start_node("c")
+    fleet.wait_for_manifest(1)
+    published_path = Path(load_node_config("c/node.toml").fleet.encoders["radar"].pretrained_weights)
+    assert published_path.read_bytes() == Path("fleet/radar.safetensors").read_bytes()
+    assert fleet.get_status("c")["encoder_digests"]["radar"] == get_digest("radar")
+
+
+@pytest.mark.parametrize("command", ["abort", "promote"])
+def test_canary_runs_beside_the_stable_log_until_it_ends(fleet, command):
+    fleet.start_line(dict.fromkeys("abcd", "position"), canary_ids="bd")
+    stable_digest = get_digest("position")
+    fleet.edit_encoder("position", arguments={"hidden_sizes": [32]})
+    assert "the enrolled groups are canary" in fleet.run_command("publish fleet --via a/node.toml --group x", 2)
+    fleet.run_command("publish fleet --via a/node.toml --group Canary")
+    fleet.wait_for_manifest(1)
+
+    def get_sequencers(node_ids):
+        return {fleet.get_status(node_id)["encoders"]["position"]["sequencer"] for node_id in node_ids}
+
+    # Each pair is linked only through a node of the other.
+    wait_until(lambda: get_sequencers("ac") in ({"a"}, {"c"}) and get_sequencers("bd") in ({"b"}, {"d"}))
+    digests = [fleet.get_status(node_id)["encoder_digests"]["position"] for node_id in "abcd"]
+    assert digests == [stable_digest, get_digest("position")] * 2
+
+    def count_roles():
+        encoders = json.loads(fleet.run_command("rollout status fleet --via c/node.toml --json"))["encoders"].values()
+        return {encoder["role"]: encoder["node_count"] for encoder in encoders}
+
+    wait_until(lambda: count_roles() in ({"stable": 2, "canary": 2}, {"stable": 2, "changing": 2}))
+    assert "a rollout is open" in fleet.run_command("publish fleet --via a/node.toml", 2)
+    fleet.run_command(f"rollout {command} fleet --via d/node.toml")
+    fleet.wait_for_manifest(2)
+    wait_until(lambda: count_roles() == {"stable": 4})
+    expected_digest = stable_digest if command == "abort" else get_digest("position")
+    assert {fleet.get_status(node_id)["encoder_digests"]["position"] for node_id in "abcd"} == {expected_digest}
+    if command == "abort":
+        assert "of the aborted rollout" in fleet.run_command("publish fleet --via a/node.toml", 2)
+    assert "no rollout to a group is open" in fleet.run_command("rollout abort fleet --via a/node.toml", 2)

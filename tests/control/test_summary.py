@@ -1,0 +1,56 @@
+import random
+import zlib
+from functools import reduce
+
+import msgspec
+import pytest
+
+from sheafmesh.control.summary import (
+    MAX_ENCODED_BYTES,
+    FleetSummary,
+    RankedNode,
+    decode_summary,
+    encode_summary,
+    merge_summaries,
+)
+
+
+def summarize_node(rng, name_length):
+    node_id, score = rng.randbytes(name_length // 2).hex(), rng.randrange(101)
+    encoder = f"camera {rng.randbytes(name_length // 12).hex()}"
+    return FleetSummary(
+        1,
+        encoders={encoder: 1},
+        scored_encoders={encoder: 1},
+        encoder_points={encoder: score},
+        worst_nodes=(RankedNode(rng.randrange(3), score, node_id, node_id * 2),),
+        quarantined_ids=(node_id,),
+        unreachable_ids=(node_id[::-1],),
+    )
+
+
+def test_merge_does_not_depend_on_the_order():
+    rng = random.Random(0)
+    parts = [summarize_node(rng, 8) for _ in range(50)]
+    total = reduce(merge_summaries, parts)
+    assert total == reduce(merge_summaries, parts[::-1]) == decode_summary(encode_summary(total))
+    assert list(total.worst_nodes) == sorted(part.worst_nodes[0] for part in parts)[:8]
+
+
+def test_summary_of_unlike_nodes_fits_a_datagram_with_its_totals():
+    rng = random.Random(1)
+    total = reduce(merge_summaries, [summarize_node(rng, 48) for _ in range(500)])
+    data = encode_summary(total)
+    assert len(data) <= MAX_ENCODED_BYTES
+    decoded = decode_summary(data)
+    assert decoded.node_count == sum(decoded.encoders.values()) == 500
+    assert sum(decoded.encoder_points.values()) == sum(total.encoder_points.values())
+    assert decoded.worst_nodes[0] == total.worst_nodes[0]
+
+
+def test_later_fields_are_skipped_and_invalid_data_is_refused():
+    fields = msgspec.to_builtins(FleetSummary(3))
+    assert decode_summary(zlib.compress(msgspec.msgpack.encode([*fields, "later"]), wbits=-15)).node_count == 3
+    for data in (b"\xff", zlib.compress(msgspec.msgpack.encode([-1]), wbits=-15)):
+        with pytest.raises(ValueError, match="the summary is invalid"):
+            decode_summary(data)

@@ -225,7 +225,7 @@ class NodeDriver:
     def verify_running(self) -> None:
         """Raise `StorageError` if the node is stopping."""
         if self.stopped.done():
-            raise _StoppingError("the node is stopping or reloading its configuration")
+            raise _StoppingError("the node is stopping")
 
     async def set_peers(self, peers: tuple[Peer, ...]) -> None:
         """Store the peers durably, then use them. Raise `InputError`, with nothing changed, if they are unusable."""

@@ -1,6 +1,6 @@
 # A change that leaves one best beam for all users is not corrected
 
-- State: given up: If an obstacle leaves one best beam for all users, the old labels are not corrected, and the node follows only once the new ones outweigh them or they are deleted.
+- State: fixed
 - Rank: 2
 - Promises: P113
 - Scripts: `single_reflector_change_not_corrected`
@@ -19,3 +19,9 @@ New labels that do not follow from the readings count as noise.
 
 Without the tests for noise, this case is corrected. But a receiver that is stuck on beam 0 gives the same input: 20 such
 labels then replaced half of 1,000 good ones, and 50 replaced all. The safe choice stays.
+
+## Fix
+
+Equal labels from different places are a stuck receiver below 20 observations, and an obstacle from 56 on. In between, no label changes.
+A longer fault does replace the old labels, until the receiver works again. `docs/drift.md` states that limit.
+See [the filter](drift-filter.md).

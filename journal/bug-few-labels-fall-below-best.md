@@ -1,6 +1,6 @@
 # A node with few labels falls below its best score
 
-- State: open: in 3 of 100 small fleets, a node still falls 2 to 4 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits; one of 1,000 fault schedules costs a node 19.
+- State: open: in 3 of 100 small fleets, a node still falls 2 to 4 points below its best score without a fault, and nodes with about 500 labels lost up to 4.6 in audits.
 - Rank: 2
 - Promises: P63, P65
 - Scripts: none

@@ -1,6 +1,6 @@
 # A few random labels can agree on a turn
 
-- State: given up: In about 2% of cases, 4 to 8 random new labels agree on a turn by chance, which turns the older labels until later ones refute it.
+- State: fixed
 - Rank: 2
 - Promises: P114
 - Scripts: none
@@ -18,3 +18,9 @@ Four labels must suffice for a turn and its report. Random ones that are displac
 ## Attempts that failed
 
 A prior of random labels 100 times as high left 1 of 60 such turns, and lowered a true turn's report from 0.95 to 0.81.
+
+## Fix
+
+A rotation without a report needs 5 labels, and must predict them clearly better than the hypothesis of random labels.
+Of 120 histories each with 4, 5, 6 and 8 random labels, none rotates.
+See [the filter](drift-filter.md).

@@ -1,6 +1,6 @@
 # Up to three beam indices do not correct a reported turn
 
-- State: given up: If the labels are beam indices, a turned antenna is corrected only after 6 or more new ones, even with a neighbour's report.
+- State: a limit, stated in docs/drift.md: If the labels are beam indices, a turned antenna is corrected only after 6 or more new ones, even with a neighbour's report.
 - Rank: 3
 - Promises: P113
 - Scripts: none

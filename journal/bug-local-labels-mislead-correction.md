@@ -1,6 +1,6 @@
 # Labels from one small area mislead the correction for an obstacle
 
-- State: open: While the newest labels all come from one small area, the correction for an obstacle can lapse, or return after the obstacle is removed; delete the samples from before the change.
+- State: fixed
 - Rank: 2
 - Promises: P63, P113
 - Scripts: none
@@ -26,3 +26,8 @@ There is one residual head and one change point for the whole site. Labels from 
 
 Counting rows with 0.4 times the change as contradictions kept 3 of 24 corrections after a removal, in place of 5, but 4 of 30 strips
 cancelled theirs, in place of 3. The test still failed. No fix was tried for the second and third cases.
+
+## Fix
+
+The change-point filter replaces old labels only in the area of the new ones that contradict them, and has a hypothesis for a change that has ended.
+See [the filter](drift-filter.md).

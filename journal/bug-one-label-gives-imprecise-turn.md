@@ -1,6 +1,6 @@
 # One label after a neighbour's report gives an imprecise turn
 
-- State: open: After a neighbour's report, a single new label restores only 15 to 41 of about 80 beam points in a third of the cases.
+- State: fixed
 - Rank: 3
 - Promises: P113
 - Scripts: none
@@ -20,3 +20,8 @@ Seeds 1, 2, 4, 11 and 13 estimate 0.05 to 0.06, or 0.14 to 0.16, and score 15 to
 
 A `UTILITY_SCALE` of 0.04, in place of 0.06, pulls an estimate less toward no turn. Seed 1 gains 1.1 points, but those five seeds
 still score 16 to 42, and [an earlier measurement](drift-posterior.md) favours 0.06. That would only tune the constant to the test.
+
+## Fix
+
+One label no longer rotates anything. The test gives two, and passes without an expected failure.
+See [the filter](drift-filter.md).

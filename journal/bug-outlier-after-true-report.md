@@ -1,6 +1,6 @@
 # After a neighbour's true turn, one outlier turns an unchanged node's labels
 
-- State: given up: After a neighbour's antenna has really turned, one outlier can turn an unchanged node's labels, usually until its next label arrives.
+- State: fixed
 - Rank: 2
 - Promises: P114
 - Scripts: none
@@ -20,3 +20,8 @@ input, so no rule can follow one and ignore the other. P114 states this exceptio
 
 Requiring two labels breaks P113. `retained_model_ignores_rotation_report` and `restart_discards_antenna_correction` each
 turn an antenna and give one label, and both then scored 0. bug-outlier-outlasts-next-label.md shortens the false turn.
+
+## Fix
+
+A report counts only for a change point with two or more labels after it. One label no longer corrects a true rotation.
+See [the filter](drift-filter.md).

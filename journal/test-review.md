@@ -367,3 +367,14 @@ Deletions as records, in `tests/sync`:
 | `test_reshaped_buffers.py`, `test_earlier_layouts.py` | `tests/migrations/test_encoders.py` | The same assertions, through the migration. The case of a layout that no release wrote is gone. |
 | `test_linear_powers_that_release_0_3_0_took_need_no_unit`, `test_rewritten_fleet_file_has_no_key_that_release_0_3_0_refuses` | `test_positive_decibels_are_not_read_as_linear_powers`, no longer an expected failure | Every fleet refuses powers of unknown unit, and format 5 is not meant for 0.3.0. |
 | `test_pin_from_a_legacy_file_is_stored_after_a_failed_first_commit` | `test_pin_from_a_file_is_stored_after_a_failed_first_commit` | The driver now stores converted records, so the test runs it, on a store of 0.2.0. |
+
+The change-point filter, in `tests/tasks`:
+
+| old test | new test | why |
+| --- | --- | --- |
+| `test_one_new_label_is_enough_only_with_a_report_...`, `test_neighbor_with_a_rotation_corroborates_one_new_label`, `test_three_of_the_first_five_seeds_...`, `test_three_outliers_of_a_neighbor_and_one_own_...`, `test_next_label_undoes_the_turn_...`; the scripts `restart_discards_antenna_correction` and `retained_model_ignores_rotation_report` | The same tests with two labels and the same limits; `test_reported_turn_outlasts_a_restart`; the second script with `--label-count 2` | The rule changed: one label after a report must rotate nothing. `test_outlier_after_a_neighbors_true_turn_moves_no_label` now passes and has more cases. |
+| `test_random_new_labels_do_not_replace_the_older_ones`, `count_corrections_of_random_labels`: no label changes | The older labels stay, except within 20 or 10 rows of the random ones. The first test also bounds the score. | Random labels are now replaced, and an outlier just before them cannot be told from them. |
+| `test_four_random_arrivals_are_never_a_turn`, an expected failure of the estimator | The same seeds through `correct_labels`, passing | The task has two stages. |
+| `measure_correction` and `test_change_of_another_kind_...`, on regression targets; `test_readings_tell_random_labels_...` | The same phases and limits on beam labels. No label outside the obstacle may move. | The residual head and `randomness.py` are deleted. |
+| `test_held_out_rows_that_the_encoder_fits_worse_...`: the control that such rows are a change if they have trained | Removed; the assertion for held-out rows stays | Labels that only the features fail to predict are never replaced. |
+| `test_reported_turn_outlasts_a_restart` | Its samples have `sequences` | Rows are found by their sequence after a restart, as a store provides it. |

@@ -92,8 +92,13 @@ def test_fault_schedule_with_operations_breaks_no_promise(seed):
     assert not result.failures, result.format_failures()
 
 
+def test_errors_on_rows_that_the_encoder_has_not_memorised_are_no_rotation():
+    result = run_seed(90482, "log")
+    assert not result.failures, result.format_failures()
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/release-0.4.0.md")
-@pytest.mark.parametrize("seed", [90482, 90517], ids=["score_drop", "disagreement_at_the_bound"])
+@pytest.mark.parametrize("seed", [90517], ids=["disagreement_at_the_bound"])
 def test_fault_schedule_of_an_open_bug_breaks_no_promise(seed):
     result = run_seed(seed, "log")
     assert not result.failures, result.format_failures()

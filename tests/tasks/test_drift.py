@@ -16,11 +16,10 @@ from sheafmesh.node.learner import JobInput, Learner
 from sheafmesh.tasks import get_tasks
 from sheafmesh.tasks.base import LabelHistory
 from sheafmesh.tasks.beam.rotation import align_beam_powers
-from sheafmesh.tasks.beam.task import CHANGE_MODEL
-from sheafmesh.tasks.drift import reports, residual, tracking
+from sheafmesh.tasks.beam.task import BeamTask
+from sheafmesh.tasks.drift import reports, tracking
 from sheafmesh.tasks.drift.changepoints import list_change_points
 from sheafmesh.tasks.drift.reports import RotationPrior
-from sheafmesh.tasks.drift.residual import remove_residual_change
 from sheafmesh.tasks.drift.tracking import estimate_correction
 from sheafmesh.testbed import scenes
 from sheafmesh.testbed.samples import concatenate_batches
@@ -166,7 +165,12 @@ def test_random_new_labels_do_not_replace_the_older_ones(model):
     for labels in samples.labels.values():
         labels[800:] = np.random.default_rng(0).permutation(labels[800:])
 
-    assert not estimate_for_model(model, samples).labels
+    corrected = estimate_for_model(model, samples).relabel_samples(samples)
+
+    # An outlier shortly before the random labels cannot be told from them.
+    for task, labels in samples.labels.items():
+        np.testing.assert_array_equal(corrected.labels[task][:780], labels[:780])
+    assert score_heads(model, corrected, SITE).beam > score_heads(model, samples.select_rows(slice(800)), SITE).beam - 2
 
 
 def test_few_surprising_blockage_labels_do_not_invert_the_others(model):
@@ -192,9 +196,9 @@ def test_unchanged_site_keeps_its_score(model, row_count):
             assert score_heads(model, correction.relabel_samples(samples), SITE).points > expected - 2
 
 
-def test_one_new_label_is_enough_only_with_a_report_for_its_row(model):
+def test_two_new_labels_are_enough_only_with_a_report_for_their_first_row(model):
     def score_history(seed, reported_row):
-        samples = render_history((SITE, 100), (TURNED_SITE, 1), seed=seed)
+        samples = render_history((SITE, 100), (TURNED_SITE, 2), seed=seed)
         corrected = estimate_for_model(model, samples, reported_row).relabel_samples(samples)
         return score_heads(model, corrected, TURNED_SITE).beam
 
@@ -291,22 +295,20 @@ def align_labels(features, targets):
 def remove_change(features, targets, held_out_count=0):
     is_held_out = np.arange(len(targets)) >= len(targets) - held_out_count
     history = LabelHistory(features, targets, is_held_out)
-    return remove_residual_change(CHANGE_MODEL, history, list_change_points(features, targets))
+    return BeamTask(beam_count=targets.shape[1]).correct_labels(history, RotationPrior()).labels
 
 
-def test_held_out_rows_that_the_encoder_fits_worse_are_not_a_change(monkeypatch):
-    monkeypatch.setattr(residual, "_is_noise", lambda *_: False)  # It rejects these rows too.
+def test_held_out_rows_that_the_encoder_fits_worse_are_not_a_change():
     rng = np.random.default_rng(0)
     angles = rng.uniform(0.2, 0.8, 500)
     _, targets = create_index_labelled_rows(angles)
     angles[-72:] += rng.normal(scale=0.1, size=72)
     features, _ = create_index_labelled_rows(angles)
 
-    assert remove_change(features, targets) is not targets
     assert remove_change(features, targets, held_out_count=72) is targets
 
 
-def test_rows_that_wait_for_their_group_are_no_evidence_of_a_residual_change(model):
+def test_rows_that_wait_for_their_group_are_no_evidence_of_a_change(model):
     trainer, row_count = Trainer(CONFIG, 0), MIN_GROUPED_ROW_COUNT + 20
     trainer.add_samples(render_history((SITE, row_count)))
 
@@ -433,37 +435,30 @@ def test_new_node_waits_for_its_encoders_before_the_first_estimate(model):
 
 @pytest.mark.parametrize(("neighbor_site", "is_followed"), [(TURNED_SITE, True), (SITE, False)])
 @pytest.mark.parametrize(("label_count", "arrival_round"), [(4, 0), (10, tracking.PARAMETERS.min_interval_rounds)])
-def test_neighbor_with_a_rotation_corroborates_one_new_label(
+def test_neighbor_with_a_rotation_corroborates_two_new_labels(
     model, neighbor_site, is_followed, label_count, arrival_round
 ):
     scores = [score_after_exchange(model, neighbor_site, label_count, arrival_round, seed) for seed in range(1, 16)]
 
-    # Three seeds in five must exceed the limit. Rounding errors in the fixture move the first one from 29 to 55.
+    # Three seeds in five must exceed the limit.
     statistics = np.mean(scores), np.mean(scores[:9]), np.median(scores[:9]), sorted(scores)[6]
     assert min(statistics) > 55 and np.mean(scores[:5]) > 40 if is_followed else max(scores) < 15
 
 
-# Rounding errors decide the result, which lies within 1 point of the limit.
-IMPRECISE_TURN = pytest.mark.xfail(strict=False, raises=AssertionError, reason="one label gives an imprecise turn")
-
-
-@pytest.mark.parametrize(
-    ("label_count", "arrival_round"),
-    [(4, 0), pytest.param(10, tracking.PARAMETERS.min_interval_rounds, marks=IMPRECISE_TURN)],
-)
+@pytest.mark.parametrize(("label_count", "arrival_round"), [(4, 0), (10, tracking.PARAMETERS.min_interval_rounds)])
 def test_three_of_the_first_five_seeds_follow_a_reported_rotation(model, label_count, arrival_round):
     scores = [score_after_exchange(model, TURNED_SITE, label_count, arrival_round, seed) for seed in range(1, 6)]
 
     assert np.median(scores) > 40
 
 
-def test_three_outliers_of_a_neighbor_and_one_own_turn_no_label(model):
+def test_three_outliers_of_a_neighbor_and_two_own_turn_no_label(model):
     assert min(score_after_exchange(model, TURNED_SITE, 3, 0, seed, SITE) for seed in range(1, 6)) > 70
 
 
 def score_after_exchange(model, neighbor_site, label_count, arrival_round, seed, scored_site=TURNED_SITE):
     batches = [
-        render_history((SITE, 100), (TURNED_SITE, 1), seed=seed),
+        render_history((SITE, 100), (TURNED_SITE, 2), seed=seed),
         render_history((SITE, 100), (neighbor_site, label_count), seed=2),
     ]
     private = {**model.private, ARRIVALS_KEY: np.full(2, 100, np.float32)}

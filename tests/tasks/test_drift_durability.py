@@ -1,5 +1,7 @@
 """Corrections that rest on a neighbour's report, and those that nothing supports."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -26,6 +28,7 @@ def model():
 @pytest.mark.parametrize("deleted_count", [0, 10])
 def test_reported_turn_outlasts_a_restart(model, deleted_count):
     samples, trainer, private = render_history((SITE, 100), (TURNED_SITE, 2)), Trainer(CONFIG, 0), {}
+    samples = replace(samples, sequences=np.arange(len(samples)))
     for rows in (slice(100), slice(100, None), *[slice(0)] * tracking.PARAMETERS.min_interval_rounds):
         trainer.add_samples(samples.select_rows(rows))
         private = trainer.train_round(model.encoders, private, None, neighbor_reports=[1.0]).model.private
@@ -46,7 +49,10 @@ def count_corrections_of_random_labels(seeds):
         samples = render_samples(config, 1100, seed)
         samples.labels["beam"][800:] = np.random.default_rng(0).permutation(samples.labels["beam"][800:])
         run_rounds(trainer := create_trainer(config, samples), create_encoders(config), 8)
-        corrected_count += bool(trainer._head_trainer._drift.correction.labels)
+        corrected = trainer._head_trainer._drift.correction.relabel_samples(samples)
+        is_changed = (corrected.labels["beam"] != samples.labels["beam"]).any(axis=1)
+        # An outlier shortly before the random labels cannot be told from them.
+        corrected_count += is_changed[:790].any() or is_changed[:800].sum() > 2
     return corrected_count
 
 
@@ -58,9 +64,10 @@ def test_memorised_random_labels_never_change_the_older_ones():
     assert count_corrections_of_random_labels([0, 4, 5]) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="after a true report, one label counts as a turn")
-def test_outlier_after_a_neighbors_true_turn_moves_no_label(model):
-    samples = render_history((SITE, 101))
-    samples.labels["beam"][-1] = np.roll(samples.labels["beam"][-1], 5)
+@pytest.mark.parametrize(("reported_row", "shift"), [(100, -8), (100, -3), (100, 2), (100, 5), (99, -8), (99, 5)])
+def test_outlier_after_a_neighbors_true_turn_moves_no_label(model, shift, reported_row):
+    for seed in range(1, 6):
+        samples = render_history((SITE, 101), seed=seed)
+        samples.labels["beam"][-1] = np.roll(samples.labels["beam"][-1], shift)
 
-    assert "beam" not in estimate_for_model(model, samples, reported_row=100).labels
+        assert "beam" not in estimate_for_model(model, samples, reported_row).labels

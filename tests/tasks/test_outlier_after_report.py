@@ -1,4 +1,4 @@
-"""An outlier after a neighbour's report turns the labels only until the next label arrives."""
+"""Two equal outliers after a neighbour's report rotate the labels only until further labels arrive."""
 
 import numpy as np
 import pytest
@@ -14,11 +14,11 @@ def model():
     return train_averaged_model(CONFIG, render_samples(CONFIG, 1000), 30)
 
 
-def test_next_label_undoes_the_turn_in_the_round_of_its_arrival(model):
-    samples, trainer, private = render_history((SITE, 102)), Trainer(CONFIG, 0), {}
-    samples.labels["beam"][100] = np.roll(samples.labels["beam"][100], 6)
+def test_next_labels_undo_the_rotation_in_the_round_of_their_arrival(model):
+    samples, trainer, private = render_history((SITE, 104)), Trainer(CONFIG, 0), {}
+    samples.labels["beam"][100:102] = np.roll(samples.labels["beam"][100:102], 6, axis=1)
     scores = []
-    for rows in (slice(100), slice(100, 101), *[slice(0)] * tracking.PARAMETERS.min_interval_rounds, slice(101, None)):
+    for rows in (slice(100), slice(100, 102), *[slice(0)] * tracking.PARAMETERS.min_interval_rounds, slice(102, None)):
         trainer.add_samples(samples.select_rows(rows))
         trained = trainer.train_round(model.encoders, private, None, neighbor_reports=[1.0]).model
         private = trained.private

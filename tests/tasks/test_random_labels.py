@@ -6,18 +6,22 @@ import pytest
 from sheafmesh.tasks.base import LabelHistory
 from sheafmesh.tasks.beam import orientation
 from sheafmesh.tasks.beam.rotation import align_beam_powers
+from sheafmesh.tasks.beam.task import BeamTask
 from sheafmesh.tasks.drift.changepoints import list_change_points
-from sheafmesh.tasks.drift.randomness import has_random_labels
 from sheafmesh.tasks.drift.reports import PARAMETERS, RotationPrior
 from tests.tasks.test_beam_powers import TASK, create_powers
 
 
-def align_random_arrivals(random_count, seed):
+def create_random_arrivals(random_count, seed):
     rng = np.random.default_rng(seed)
     centres = rng.uniform(4, 28, 200 + random_count)
     features = create_powers(rng.normal(centres, 0.3))
     features /= np.linalg.norm(features, axis=1, keepdims=True)
-    powers = create_powers(np.append(centres[:200], rng.uniform(4, 28, random_count)))
+    return features, create_powers(np.append(centres[:200], rng.uniform(4, 28, random_count)))
+
+
+def align_random_arrivals(random_count, seed):
+    features, powers = create_random_arrivals(random_count, seed)
     return powers, align_beam_powers(features, powers, list_change_points(features, powers), RotationPrior())
 
 
@@ -35,8 +39,14 @@ def test_readings_tell_random_labels_from_permuted_classes():
     sketches = rng.random((400, 2), np.float32)
     labels = np.eye(8, dtype=np.float32)[(8 * sketches[:, 0]).astype(int)]
 
-    assert has_random_labels(sketches, np.vstack([labels[:350], rng.permutation(labels[350:])]), 350)
-    assert not has_random_labels(sketches, np.vstack([labels[:350], labels[350:, ::-1]]), 350)
+    def correct_old_labels(new_labels):
+        """The features have memorised all labels."""
+        values = np.vstack([labels[:350], new_labels])
+        history = LabelHistory(values, values, np.zeros(400, bool), sketches)
+        return BeamTask(beam_count=8).correct_labels(history, RotationPrior()).labels[:350]
+
+    np.testing.assert_array_equal(correct_old_labels(rng.permutation(labels[350:])), labels[:350])
+    assert np.mean(correct_old_labels(labels[350:, ::-1]).argmax(axis=1) == 7 - labels[:350].argmax(axis=1)) > 1 / 3
 
 
 def test_backward_step_with_the_random_mode_is_the_transpose_of_the_forward_step():
@@ -48,7 +58,6 @@ def test_backward_step_with_the_random_mode_is_the_transpose_of_the_forward_step
     assert np.vdot(forward, column) == pytest.approx(np.vdot(row, backward), rel=1e-12)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="equal labels are also those of a stuck receiver")
 def test_one_best_beam_for_all_new_rows_corrects_the_older_ones():
     rng = np.random.default_rng(0)
     centres = rng.uniform(4, 24, 1200)
@@ -61,9 +70,10 @@ def test_one_best_beam_for_all_new_rows_corrects_the_older_ones():
     assert np.mean(corrected.labels[:1000].argmax(axis=1) == 29) > 0.6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="four random labels can be displaced alike")
 def test_four_random_arrivals_are_never_a_turn():
     for seed in range(120):
-        powers, alignment = align_random_arrivals(4, seed)
+        features, powers = create_random_arrivals(4, seed)
 
-        assert alignment.powers is powers
+        corrected = TASK.correct_labels(LabelHistory(features, powers, np.zeros(204, bool)), RotationPrior())
+
+        np.testing.assert_array_equal(corrected.labels[:200], powers[:200])

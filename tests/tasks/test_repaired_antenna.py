@@ -8,10 +8,9 @@ from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.trainer import Trainer
 from sheafmesh.storage.types import SampleBatch
 from sheafmesh.tasks.base import LabelHistory
-from sheafmesh.tasks.beam.task import CHANGE_MODEL
-from sheafmesh.tasks.drift.changepoints import list_change_points
-from sheafmesh.tasks.drift.residual import remove_residual_change
+from sheafmesh.tasks.drift.reports import RotationPrior
 from tests.model.support import build_config, create_encoders
+from tests.tasks.test_beam_powers import TASK, create_powers
 
 CONFIG = build_config(("position",), ("beam",), position=EncoderDefinition(input_shape=(2,)))
 
@@ -55,27 +54,27 @@ def test_antenna_that_is_turned_back_keeps_its_score(seed):
 
 @pytest.mark.parametrize("newest_count", [0, 10, 40])
 def test_change_of_another_kind_is_not_corrected_once_it_has_been_undone(newest_count):
-    rng = np.random.default_rng(0)
-    features = rng.normal(0, 0.3, (500 + newest_count, 8)).astype(np.float32)
-    labels = (features @ rng.normal(size=(8, 4)) + rng.normal(0, 0.1, (len(features), 4))).astype(np.float32)
-    labels[400:500] += features[400:500] @ rng.normal(size=(8, 4))
-    history = LabelHistory(features, labels, np.zeros(len(labels), np.bool_))
+    corrected_fraction = measure_correction(-1, [(-1, 1, 500, 0), (-1, 1, 100, 1), (-1, 1, newest_count, 0)])
 
-    corrected = remove_residual_change(CHANGE_MODEL, history, list_change_points(features, labels))
-
-    assert (corrected is labels) == bool(newest_count)
+    assert corrected_fraction == 0 if newest_count else corrected_fraction > 0.7
 
 
 def measure_correction(edge, phases, has_sketches=False):
-    """Return the mean correction beyond `edge`. A phase is a range of positions, a row count and the change there."""
+    """Return the fraction of the old labels beyond `edge` whose best beam has moved by over 2. None before it may.
+
+    A phase is a range of positions, a row count and whether an obstacle reflects the paths beyond `edge`.
+    """
     rng = np.random.default_rng(0)
-    positions = np.concatenate([rng.uniform(*phase[:3]) for phase in phases])[:, None]
-    features = np.exp(-np.square(positions - np.linspace(-1, 1, 8)) / 0.1).astype(np.float32)
-    labels = (features @ rng.normal(size=(8, 4)) + rng.normal(0, 0.01, (len(features), 4))).astype(np.float32)
-    labels += np.concatenate([np.full((count, 1), change) for *_, count, change in phases]) * (positions > edge)
-    history = LabelHistory(features, labels, np.zeros(len(labels), np.bool_), positions if has_sketches else None)
-    corrected = remove_residual_change(CHANGE_MODEL, history, list_change_points(features, labels))
-    return (corrected - labels)[:500][positions[:500, 0] > edge].mean()
+    positions = np.concatenate([rng.uniform(*phase[:3]) for phase in phases])
+    features = np.exp(-np.square(positions[:, None] - np.linspace(-1, 1, 8)) / 0.1).astype(np.float32)
+    is_reflected = np.concatenate([np.full(count, change) for *_, count, change in phases]) * (positions > edge)
+    labels = create_powers(rng.normal(np.where(is_reflected, 6 - 4 * positions, 21 + 8 * positions), 0.2))
+    sketches = positions[:, None].astype(np.float32) if has_sketches else None
+    history = LabelHistory(features, labels, np.zeros(len(labels), np.bool_), sketches)
+    corrected = TASK.correct_labels(history, RotationPrior()).labels
+    has_moved = np.abs(corrected.argmax(axis=1) - labels.argmax(axis=1))[:500] > 2
+    assert not has_moved[positions[:500] < edge - 0.15].any()
+    return has_moved[positions[:500] > edge].mean()
 
 
 def test_rows_from_the_unchanged_part_of_a_site_cancel_no_correction():
@@ -104,6 +103,5 @@ def test_rows_from_a_part_of_a_removed_small_obstacle_cancel_its_correction(newe
     assert measure_correction(0.7, [(-1, 1, 600, 0), (0.7, 1, 150, 1), *newest_phases], has_sketches=True) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the residual head adapts to many rows of one spot")
 def test_further_rows_from_one_spot_of_a_removed_obstacle_restore_no_correction():
     assert measure_correction(0.3, [(-1, 1, 600, 0), (-1, 1, 200, 1), (0.6, 0.62, 100, 0)], has_sketches=True) == 0

@@ -44,6 +44,15 @@ class LabelHistory(NamedTuple):
     is_held_out: NDArray[np.bool_]
     sketches: FloatArray | None = None
 
+    def select_rows(self, rows: NDArray[np.intp]) -> "LabelHistory":
+        """Return the history of the ascending indices `rows`."""
+        sketches = None if self.sketches is None else self.sketches[rows]
+        return LabelHistory(self.features[rows], self.labels[rows], self.is_held_out[rows], sketches)
+
+    def find_calibration_rows(self) -> NDArray[np.intp]:
+        """Return the held-out rows before the newest trained one. They show the error on unseen rows of the site."""
+        return np.flatnonzero(self.is_held_out[: np.flatnonzero(~self.is_held_out).max(initial=0)])
+
 
 class CorrectedLabels(NamedTuple):
     """Labels as they would be now, whether the antenna rotated among them, and the probability of a recent rotation."""

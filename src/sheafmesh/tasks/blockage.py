@@ -10,9 +10,8 @@ from numpy.typing import NDArray
 
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks.base import SCORE_METRIC, Calibration, CorrectedLabels, LabelHistory, Metrics, Task
-from sheafmesh.tasks.drift.changepoints import list_change_points
+from sheafmesh.tasks.drift.filter import OutcomeModel, filter_labels
 from sheafmesh.tasks.drift.reports import RotationPrior
-from sheafmesh.tasks.drift.residual import ChangeModel, remove_residual_change
 from sheafmesh.tasks.features import partition_features
 from sheafmesh.tasks.labels import MISSING_INDEX, check_values, convert_to_matrix
 
@@ -26,7 +25,8 @@ OUTPUT_THRESHOLD = 0.37  # The probability crosses 0.5 at this calibrated output
 PRIOR_FREQUENCY = 0.1
 PRIOR_ROW_COUNT = 100
 LOGIT_SCALE = 6.0
-CHANGE_MODEL = ChangeModel(variance=5.0, effective_output_count=2.0)
+# The change-point filter's outcome is the number of blocked horizons. It varies by one of these among similar rows.
+OUTCOME_SPREADS = np.array([0.3, 0.6, 1.2, 2.5])
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -35,8 +35,8 @@ class BlockageTask(Task):
 
     horizons_seconds: Annotated[tuple[float, ...], Meta(min_length=1)] = DEFAULT_HORIZONS_SECONDS
     scored_horizon_seconds: float = 0.5
-    # It gains 7 points after an obstacle has moved, given hundreds of new labels. It is off because it costs up to 10
-    # points on a real site that did not change; turn it on where obstacles move for good. See journal/drift.md.
+    # It gains 3 to 10 points after an obstacle has moved, given 150 new labels. It is off because few sites have that
+    # many; turn it on where obstacles move for good. See journal/drift-filter.md.
     drift_correction: bool = False
     output_name = "probabilities"
 
@@ -88,11 +88,14 @@ class BlockageTask(Task):
         return partition_features(embedding_size, favors_first_quarter=True)
 
     def correct_labels(self, history: LabelHistory, prior: RotationPrior) -> CorrectedLabels:
-        """Remove a change such as a moved obstacle. Labels with missing horizons are not corrected."""
+        """Follow a change such as a moved obstacle. Labels with missing horizons are not corrected."""
         if not self.drift_correction or np.isnan(history.labels).any():
             return CorrectedLabels(history.labels)
-        change_points = list_change_points(history.features, history.labels)
-        return CorrectedLabels(remove_residual_change(CHANGE_MODEL, history, change_points))
+        counts = np.arange(self.output_size + 1)
+        densities = np.exp(-np.abs(counts[:, None] - counts) / OUTCOME_SPREADS[:, None, None]) + 1e-6
+        confusions = (densities / densities.sum(axis=2, keepdims=True)).astype(np.float32)
+        model = OutcomeModel(lambda labels: labels.sum(axis=1).round().astype(np.intp), confusions)
+        return CorrectedLabels(filter_labels(model, history).labels)
 
     def compute_metrics(self, predictions: FloatArray, labels: FloatArray) -> Metrics:
         """The score is F1 of the blocked class. F1 is undefined if no blockage is labelled or predicted."""

@@ -21,6 +21,9 @@ VARIANCE_EXPONENT = 0.3
 CALIBRATION_QUANTILE = 0.85
 QUANTILE_IN_SCALES = 1.6
 MIN_SCALE = 0.014  # Encoders have trained on the calibration rows, which understate the error on new ones.
+# The errors of rows that the encoders have not trained on raise all scales, against this many rows that confirm them.
+PRIOR_CALIBRATION_ROW_COUNT = 3
+MAX_CALIBRATION_SCALES = 3.0  # It bounds the effect of an outlier.
 
 Spectra = NDArray[np.complex64]
 
@@ -55,13 +58,23 @@ def find_peaks(values: FloatArray) -> FloatArray:
 
 
 def measure_displacements(
-    features: FloatArray, spectra: Spectra, fitted_rows: range, measured_rows: NDArray[np.intp]
+    features: FloatArray,
+    spectra: Spectra,
+    fitted_rows: range,
+    measured_rows: NDArray[np.intp],
+    calibration_rows: NDArray[np.intp],
 ) -> Displacements:
     """Compare `measured_rows` with a ridge head for `fitted_rows`. A row that is in both is left out of its own fit.
 
     A row's scale grows with the mismatch that remains after its displacement, and with the head's predictive variance.
-    The factor is calibrated on the rows that are in both, of which there must be one.
+    The factor is calibrated on the rows that are in both, of which there must be one. It rises if the fitted ones of
+    `calibration_rows` have larger errors, as they do if the encoders have memorised the other rows.
     """
+    count, is_calibrated = (
+        len(measured_rows),
+        (calibration_rows >= fitted_rows.start) & (calibration_rows < fitted_rows.stop),
+    )
+    measured_rows = np.append(measured_rows, calibration_rows[is_calibrated])
     fitted = slice(fitted_rows.start, fitted_rows.stop)
     is_fitted = (measured_rows >= fitted.start) & (measured_rows < fitted.stop)
     inverse = np.linalg.inv(features[fitted].T @ features[fitted] + RIDGE * np.eye(features.shape[1], dtype=np.float32))
@@ -73,10 +86,15 @@ def measure_displacements(
     displacements, mismatches = _match_spectra(targets, predictions)
     spreads = (mismatches + np.median(mismatches[is_fitted]) + 1e-9) ** MISMATCH_EXPONENT
     spreads *= (variances * inflations + 1e-9) ** VARIANCE_EXPONENT
-    ratios = np.abs(displacements[is_fitted]) / spreads[is_fitted]
+    indices = np.flatnonzero(is_fitted[:count])
+    ratios = np.abs(displacements[indices]) / spreads[indices]
     factor = np.quantile(ratios, CALIBRATION_QUANTILE, method="nearest") / QUANTILE_IN_SCALES
     scales = np.hypot(factor * spreads, MIN_SCALE)
-    return Displacements(displacements, scales, float(scales[is_fitted].mean()))
+    squares = np.square(displacements[count:] / scales[count:]).clip(max=MAX_CALIBRATION_SCALES**2)
+    scales *= (
+        max((squares.sum() + PRIOR_CALIBRATION_ROW_COUNT) / (len(squares) + PRIOR_CALIBRATION_ROW_COUNT), 1) ** 0.5
+    )
+    return Displacements(displacements[:count], scales[:count], float(scales[indices].mean()))
 
 
 def _match_spectra(spectra: Spectra, predictions: Spectra) -> tuple[FloatArray, FloatArray]:

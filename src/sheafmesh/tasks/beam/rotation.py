@@ -10,8 +10,8 @@ where z_j is the best beam's position on the axis, from -1 to 1. Each row is shi
 own. The first pass predicts from the more consistent half of the rows, since a single change lies in only one half.
 The second predicts from all rows, shifted by the first.
 
-A few rows can show a turn only if they arrived after the node had a model, and the labels confirm the beam order. Up to
-three also need a neighbour's report. Any other turn needs a significant gain in `confirmation.py`.
+A few rows can show a turn only if they arrived after the node had a model, and the labels confirm the beam order. Two
+to four also need a neighbour's report. Any other turn needs a significant gain in `confirmation.py`.
 """
 
 import math
@@ -49,15 +49,21 @@ DEGREES_OF_FREEDOM = 16
 OUTLIER_DENSITY = 0.001  # Relative to the mode. It keeps one row from overcoming UNREPORTED_ODDS.
 MAX_RELIABLE_SCALE = 0.045  # Beyond it, as on an untrained encoder, the errors are not t-distributed.
 CURVATURE = 0.55  # Beams are spaced evenly in the sine of the angle, so the outer ones move less.
+FLAT_CURVATURES = (0.25, 0.0)  # The last is that of beams that are spaced evenly in the angle.
+CURVATURE_ERROR_SCALE = 0.02
+MIN_CURVATURE_GAIN = 0.5
 MIN_SHIFT = 0.005
 MIN_CONFIRMING_ROWS = 6  # After a turn among the initial rows.
-MIN_UNREPORTED_ROWS = 4  # For a turn without a report, and for a report. Fewer may be outliers.
+MIN_REPORTING_ROWS = 4  # For the node's own report. Fewer may be outliers.
+MIN_UNREPORTED_ROWS = 5  # For a turn without a report. In 1% of cases, 4 random labels are displaced alike.
+MIN_REPORTED_ROWS = 2  # The first label after a rotation equals an outlier.
 MIN_GAIN_STATISTIC = 1.5
 MIN_UNORDERED_GAIN_STATISTIC = 2.4  # Without a confirmed order, the gain is the only evidence. It takes 6 rows.
 MAX_UNCONFIRMED_ROWS = 32  # More rows after a turn must confirm it, as in a batch that was loaded late.
 # A row supports a turn within this many scales of its error, or this fraction of the turn.
 MAX_SUPPORTING_SCALES = 3.0
 MAX_SUPPORTING_FRACTION = 0.3
+NO_ROWS = np.zeros(0, np.intp)
 
 
 class Alignment(NamedTuple):
@@ -74,12 +80,21 @@ class _History(NamedTuple):
     peaks: FloatArray
     measured_rows: NDArray[np.intp]
     independences: FloatArray
+    calibration_rows: NDArray[np.intp] = NO_ROWS
+    curvature: float = CURVATURE
 
 
 def align_beam_powers(
-    features: FloatArray, powers: FloatArray, change_points: Sequence[ChangePoint], prior: RotationPrior
+    features: FloatArray,
+    powers: FloatArray,
+    change_points: Sequence[ChangePoint],
+    prior: RotationPrior,
+    calibration_rows: NDArray[np.intp] = NO_ROWS,
 ) -> Alignment:
-    """Return `powers` (rows, beams) as the antenna would measure them now. Without a rotation it is the same array."""
+    """Return `powers` (rows, beams) as the antenna would measure them now. Without a rotation it is the same array.
+
+    The encoders have not trained on `calibration_rows`.
+    """
     last_initial_turn = len(powers) - MIN_CONFIRMING_ROWS
     change_points = [
         point
@@ -95,14 +110,16 @@ def align_beam_powers(
         order = estimate_beam_order(powers.astype(np.float64), order)
     ordered_powers = powers[:, order]
     indices = np.array([point.new.rows.start for point in change_points])
-    history = _build_history(ordered_powers, change_points, indices)
+    history = _build_history(ordered_powers, change_points, indices)._replace(calibration_rows=calibration_rows)
     hazards = _compute_hazards(indices, prior, len(powers))
     shifts, log_likelihoods = _estimate_shifts(features, ordered_powers, history, hazards)
-    is_reportable = (indices >= prior.first_recent_row) & (indices <= len(powers) - MIN_UNREPORTED_ROWS)
+    is_reportable = (indices >= prior.first_recent_row) & (indices <= len(powers) - MIN_REPORTING_ROWS)
     probability = _compute_own_probability(log_likelihoods, is_reportable)
     is_ordered, max_shift = has_angular_order(ordered_powers), np.abs(shifts).max()
     if max_shift < MIN_SHIFT:
         return Alignment(powers, probability * is_ordered)
+    shifts = _select_curvature(features, ordered_powers, history, hazards, shifts)
+    max_shift = np.abs(shifts).max()
     spectra = shift_spectra(np.fft.rfft(ordered_powers).astype(np.complex64), shifts)
     aligned = np.fft.irfft(spectra, len(order)).astype(np.float32)
     shifted_rows = np.flatnonzero(np.abs(shifts) >= max_shift / 2)
@@ -113,12 +130,31 @@ def align_beam_powers(
         statistic = compute_gain_statistic(features, ordered_powers, aligned, shifted_rows) * math.sqrt(independence)
         if statistic < (MIN_GAIN_STATISTIC if is_ordered else MIN_UNORDERED_GAIN_STATISTIC):
             return Alignment(powers, 0.0)
-    if len(powers) - first_new_row < MIN_UNREPORTED_ROWS and hazards[point_index] < UNREPORTED_ODDS:
-        return Alignment(powers, 0.0)
     is_recent = 1 < len(powers) - first_new_row <= MAX_UNCONFIRMED_ROWS
     if is_recent and not _has_majority(features, ordered_powers, history, shifts, first_new_row):
         return Alignment(powers, 0.0)
+    if len(powers) - first_new_row < MIN_UNREPORTED_ROWS and hazards[point_index] < UNREPORTED_ODDS:
+        return Alignment(powers, probability * (len(powers) - first_new_row >= MIN_REPORTING_ROWS))
     return Alignment(aligned[:, np.argsort(order)], probability)
+
+
+def _select_curvature(
+    features: FloatArray, powers: FloatArray, history: _History, hazards: Matrix, shifts: FloatArray
+) -> FloatArray:
+    """Return `shifts`, or those for a flatter codebook if they leave clearly smaller displacements."""
+    spectra, rows = compute_spectra(powers), history.measured_rows
+
+    def compute_cost(values: FloatArray) -> float:
+        errors = measure_displacements(
+            features, shift_spectra(spectra, values), range(len(powers)), rows, NO_ROWS
+        ).values
+        return float(history.independences @ np.log1p(np.square(errors / CURVATURE_ERROR_SCALE)))
+
+    others = [
+        _estimate_shifts(features, powers, history._replace(curvature=item), hazards)[0] for item in FLAT_CURVATURES
+    ]
+    best = min((item for item in others if np.abs(item).max() >= MIN_SHIFT), key=compute_cost, default=shifts)
+    return best if compute_cost(best) < compute_cost(shifts) - MIN_CURVATURE_GAIN else shifts
 
 
 def _has_majority(
@@ -126,7 +162,7 @@ def _has_majority(
 ) -> bool:
     """Return whether most rows after a turn fit it, and better than no turn. After a report, one outweighs several."""
     rows, spectra = history.measured_rows, shift_spectra(compute_spectra(powers), shifts)
-    errors, scales, _ = measure_displacements(features, spectra, range(first_new_row), rows)
+    errors, scales, _ = measure_displacements(features, spectra, range(first_new_row), rows, NO_ROWS)
     turn = np.median(shifts[:first_new_row][np.abs(shifts[:first_new_row]) >= np.abs(shifts).max() / 2])
     is_near = np.abs(errors) < np.maximum(MAX_SUPPORTING_SCALES * scales, MAX_SUPPORTING_FRACTION * abs(turn))
     is_supporting = is_near & (np.abs(errors) < np.abs(errors + turn - shifts[rows]))
@@ -165,7 +201,7 @@ def _compute_hazards(indices: NDArray[np.intp], prior: RotationPrior, row_count:
     """Return the prior probability of a turn at each of `indices`. A report counts for the nearest one."""
     odds = np.full(len(indices), UNREPORTED_ODDS)
     for row, weight in prior.report_weights.items():
-        if indices[0] <= row < row_count:
+        if indices[0] <= row <= row_count - MIN_REPORTED_ROWS:
             odds[np.abs(indices - row).argmin()] += REPORTED_ODDS * weight
     return np.asarray(odds / (1 + odds))
 
@@ -185,16 +221,17 @@ def _estimate_shifts(
     """Return every row's shift, and the log likelihoods (2, segments, offsets) of measured and of random labels."""
     spectra, rows, row_count = compute_spectra(powers), history.measured_rows, len(powers)
     halves = range(row_count // 2), range(row_count // 2, row_count)
-    measurements = (measure_displacements(features, spectra, half, rows) for half in halves)
+    measurements = (measure_displacements(features, spectra, half, rows, history.calibration_rows) for half in halves)
     shifts, _ = _fit_shifts(min(measurements, key=lambda item: item.fitted_scale), history, hazards)
-    remaining = measure_displacements(features, shift_spectra(spectra, shifts), range(row_count), rows)
+    spectra = shift_spectra(spectra, shifts)
+    remaining = measure_displacements(features, spectra, range(row_count), rows, history.calibration_rows)
     return _fit_shifts(remaining._replace(values=remaining.values - shifts[rows]), history, hazards)
 
 
 def _fit_shifts(displacements: Displacements, history: _History, hazards: Matrix) -> tuple[FloatArray, FloatArray]:
     """Infer the offsets. Return every row's shift, and the log likelihoods."""
     segments = history.segments[history.measured_rows]
-    gains = _compute_gains(history.peaks[history.measured_rows] - displacements.values / 2)
+    gains = _compute_gains(history.peaks[history.measured_rows] - displacements.values / 2, history.curvature)
     weights = history.independences * min(MAX_RELIABLE_SCALE / float(displacements.scales.mean()), 1.0) ** 2
     errors = displacements.values[:, None] - gains[:, None] * OFFSETS
     # A random label's peak is as far from its prediction as those of two unrelated rows are from each other.
@@ -204,8 +241,8 @@ def _fit_shifts(displacements: Displacements, history: _History, hazards: Matrix
     log_likelihoods = np.add.reduceat(log_densities, segments.searchsorted(np.arange(len(hazards) + 1)), axis=1)
     offsets = infer_orientation(log_likelihoods[0], hazards, log_likelihoods[1]).offsets
     distances = (offsets[-1] - offsets)[history.segments]
-    halfway_peaks = history.peaks + (1 - CURVATURE / 3) * distances / 2
-    return (distances * _compute_gains(halfway_peaks)).astype(np.float32), log_likelihoods
+    halfway_peaks = history.peaks + (1 - history.curvature / 3) * distances / 2
+    return (distances * _compute_gains(halfway_peaks, history.curvature)).astype(np.float32), log_likelihoods
 
 
 def _compute_log_densities(errors: FloatArray) -> FloatArray:
@@ -213,6 +250,6 @@ def _compute_log_densities(errors: FloatArray) -> FloatArray:
     return np.asarray(np.log(densities + OUTLIER_DENSITY))
 
 
-def _compute_gains(peaks: NDArray[np.floating]) -> FloatArray:
+def _compute_gains(peaks: NDArray[np.floating], curvature: float) -> FloatArray:
     """Return the displacement per unit of offset of the beams at `peaks`, which are fractions of the cyclic axis."""
-    return np.asarray(1 - CURVATURE * (2 * (peaks % 1) - 1) ** 2, np.float32)
+    return np.asarray(1 - curvature * (2 * (peaks % 1) - 1) ** 2, np.float32)

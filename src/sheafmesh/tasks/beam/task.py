@@ -10,11 +10,9 @@ from numpy.typing import NDArray
 from sheafmesh.config import NodeConfig
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks.base import SCORE_METRIC, CorrectedLabels, LabelHistory, Metrics, Task
-from sheafmesh.tasks.beam.rotation import align_beam_powers
+from sheafmesh.tasks.beam.correction import correct_beam_labels
 from sheafmesh.tasks.beam.stalk import BeamStalk
-from sheafmesh.tasks.drift.changepoints import list_change_points
 from sheafmesh.tasks.drift.reports import RotationPrior
-from sheafmesh.tasks.drift.residual import ChangeModel, is_refuted, remove_residual_change
 from sheafmesh.tasks.features import partition_features
 from sheafmesh.tasks.labels import check_values, convert_indices, convert_to_matrix
 
@@ -27,7 +25,6 @@ MAX_WIDTH_RATIO = 4  # To the median row. Rows of noise would otherwise set the 
 # A row may be a signal-to-noise ratio in dB if its maximum is in this range, and its median above this fraction of it.
 DECIBEL_MAXIMUM_RANGE = (6, 150)
 DECIBEL_MEDIAN_FRACTION = 1 / 8
-CHANGE_MODEL = ChangeModel(variance=1.2, effective_output_count=1.0)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -87,17 +84,8 @@ class BeamTask(Task):
         return partition_features(embedding_size, favors_first_quarter=False)
 
     def correct_labels(self, history: LabelHistory, prior: RotationPrior) -> CorrectedLabels:
-        """Shift old powers along the beam axis after a rotation, and then remove any other change."""
-        if not self.drift_correction:
-            return CorrectedLabels(history.labels)
-        stored, history = history.labels, history._replace(labels=np.nan_to_num(history.labels))
-        change_points = list_change_points(history.features, history.labels)
-        aligned, rotation_probability = align_beam_powers(history.features, history.labels, change_points, prior)
-        if aligned is not history.labels and is_refuted(history, aligned):
-            aligned, rotation_probability = history.labels, 0.0
-        corrected = remove_residual_change(CHANGE_MODEL, history._replace(labels=aligned), change_points)
-        corrected = stored if corrected is history.labels else corrected
-        return CorrectedLabels(corrected, aligned is not history.labels, rotation_probability)
+        """Follow a rotation or an obstacle, and replace faulty labels."""
+        return correct_beam_labels(history, prior) if self.drift_correction else CorrectedLabels(history.labels)
 
     def create_label_stalk(self) -> BeamStalk:
         return BeamStalk()

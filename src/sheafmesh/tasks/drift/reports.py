@@ -10,10 +10,13 @@ those rounds, and credited to the first row that arrived after each. A report ne
 Rows are numbered in order of arrival, including those that the sample buffer has dropped.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
 
 
 @dataclass(frozen=True)
@@ -43,6 +46,13 @@ class RotationPrior(NamedTuple):
     report_weights: Mapping[int, float] = {}
     first_recent_row: int = 0
     initial_row_count: int = 0
+
+    def select_rows(self, rows: NDArray[np.intp]) -> "RotationPrior":
+        """Return the prior for the ascending indices `rows`. A row that is not among them counts as the next one."""
+        weights: defaultdict[int, float] = defaultdict(float)
+        for row, weight in self.report_weights.items():
+            weights[int(rows.searchsorted(row))] += weight
+        return RotationPrior(weights, *rows.searchsorted([self.first_recent_row, self.initial_row_count]).tolist())
 
 
 @dataclass(frozen=True)

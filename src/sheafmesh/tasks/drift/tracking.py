@@ -187,7 +187,7 @@ def estimate_correction(
         task, original = tasks[name], samples.labels[name][rows]
         sketches = layers[:, :, -1].flatten(1).numpy()
         history = LabelHistory(scale_task_features(task, features).numpy(), original, is_held_out[rows], sketches)
-        result = task.correct_labels(history, task_prior := _reindex_prior(prior, rows))
+        result = task.correct_labels(history, task_prior := prior.select_rows(rows))
         rotation_probability = max(rotation_probability, result.rotation_probability)
         if result.labels is not original:
             labels[name] = samples.labels[name].copy()
@@ -197,11 +197,3 @@ def estimate_correction(
                 newest_rows = range(len(rows))[-PARAMETERS.max_tentative_row_count :]
                 is_tentative |= any(row in newest_rows for row in task_prior.report_weights)
     return Correction(labels, rotation_probability, is_tentative)
-
-
-def _reindex_prior(prior: RotationPrior, rows: NDArray[np.intp]) -> RotationPrior:
-    """Convert indices of samples to indices of `rows`. A sample that is not among them counts as the next one."""
-    weights: defaultdict[int, float] = defaultdict(float)
-    for row, weight in prior.report_weights.items():
-        weights[int(rows.searchsorted(row))] += weight
-    return RotationPrior(weights, *rows.searchsorted([prior.first_recent_row, prior.initial_row_count]).tolist())

@@ -1,0 +1,76 @@
+"""Corrects beam labels for drift: the rotation estimator, followed by the change-point filter.
+
+The estimator reads all powers, so it needs the fewest labels and follows gradual rotations. The filter reads only the
+best beams. It finds the other changes, and the rotations that the estimator misses or fits badly, as on a few drives.
+Only full sweeps with a best beam are evidence, since a partial sweep may have missed the best beam.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from sheafmesh.storage.types import FloatArray
+from sheafmesh.tasks.base import CorrectedLabels, LabelHistory
+from sheafmesh.tasks.beam import outcomes
+from sheafmesh.tasks.beam.confirmation import has_angular_order
+from sheafmesh.tasks.beam.ordering import estimate_beam_order
+from sheafmesh.tasks.beam.rotation import Alignment, align_beam_powers
+from sheafmesh.tasks.drift.changepoints import MIN_OLD_ROWS, list_change_points
+from sheafmesh.tasks.drift.filter import FilteredLabels, OutcomeModel, RotationModel, filter_labels
+from sheafmesh.tasks.drift.neighbors import compute_squared_distances
+from sheafmesh.tasks.drift.reports import RotationPrior
+
+DONOR_ROW_COUNT = 64  # A partial sweep follows the most similar of this many full sweeps before it.
+
+
+def correct_beam_labels(history: LabelHistory, prior: RotationPrior) -> CorrectedLabels:
+    """Correct `history.labels`, in which NaN marks an unmeasured beam. Without a change, return the same array."""
+    labels = history.labels
+    rows = np.flatnonzero(np.ptp(labels, axis=1) > 0)
+    if len(rows) <= MIN_OLD_ROWS:
+        return CorrectedLabels(labels)
+    sweeps = history.select_rows(rows)
+    result = _correct_full_sweeps(sweeps, prior.select_rows(rows))
+    if result.labels is not sweeps.labels:
+        labels = labels.copy()
+        labels[rows] = result.labels
+        _shift_partial_sweeps(history, rows[~result.is_invalid], labels)
+    return CorrectedLabels(labels, result.is_rotated, result.rotation_probability)
+
+
+def _correct_full_sweeps(history: LabelHistory, prior: RotationPrior) -> FilteredLabels:
+    features, labels, beam_count = history.features, history.labels, history.labels.shape[1]
+    order, is_index = np.arange(beam_count), np.count_nonzero(labels, axis=1) == 1
+    order = order if is_index.all() else estimate_beam_order(labels.astype(np.float64), order)
+    ordered = labels[:, order]
+
+    def round_indices(powers: FloatArray) -> FloatArray:
+        """The task would take a mixture of beam indices for measured powers."""
+        return np.where(is_index[:, None], np.arange(beam_count) == powers.argmax(axis=1, keepdims=True), powers)
+
+    def estimate_rotation(powers: FloatArray) -> Alignment:
+        values = powers if powers is ordered or not is_index.any() else round_indices(powers)
+        change_points = list_change_points(features, values)
+        alignment = align_beam_powers(features, values, change_points, prior, history.find_calibration_rows())
+        return alignment._replace(powers=powers) if alignment.powers is values else alignment
+
+    # A report concerns an axis of angles, which beam indices and a flattened grid of beams do not confirm.
+    filter_prior = prior if has_angular_order(ordered) else RotationPrior()
+    transitions = outcomes.build_rotation_transitions(beam_count)
+    rotation = RotationModel(transitions, outcomes.rotate_powers, estimate_rotation, filter_prior)
+    model = OutcomeModel(outcomes.find_best_sectors, outcomes.build_confusions(beam_count), rotation)
+    result = filter_labels(model, history._replace(labels=ordered))
+    is_unchanged = result.labels is ordered
+    return result._replace(labels=labels if is_unchanged else round_indices(result.labels)[:, order.argsort()])
+
+
+def _shift_partial_sweeps(history: LabelHistory, full_rows: NDArray[np.intp], corrected: FloatArray) -> None:
+    """Shift each partial sweep of `corrected` as far as the best beam of a similar one of `full_rows` has moved."""
+    shifts = corrected[full_rows].argmax(axis=1) - history.labels[full_rows].argmax(axis=1)
+    # The change precedes the full sweep after the last one that has moved.
+    stop = np.append(full_rows, len(corrected))[np.flatnonzero(shifts).max(initial=-1) + 1]
+    rows = np.flatnonzero(np.isnan(history.labels[:stop]).any(axis=1))
+    ages = full_rows.searchsorted(rows).clip(min=1)[:, None] - np.arange(len(full_rows))
+    distances = compute_squared_distances(history.features[rows], history.features[full_rows])
+    donors = np.where((ages > 0) & (ages <= DONOR_ROW_COUNT), distances, np.inf).argmin(axis=1)
+    beams = (np.arange(corrected.shape[1]) - shifts[donors, None]) % corrected.shape[1]
+    corrected[rows] = np.take_along_axis(corrected[rows], beams, axis=1)

@@ -1,0 +1,232 @@
+"""Bayesian change-point detection: a function from a node's stored labels to what they would be now.
+
+The most probable hypothesis of `hypotheses.py` is applied, and the search is repeated on the result.
+
+| hypothesis                                      | correction                                                |
+| ----------------------------------------------- | --------------------------------------------------------- |
+| a rotation                                      | The earlier labels are shifted.                           |
+| a local change                                  | The later labels replace the earlier ones in its area.    |
+| random or stuck labels, or a change that ended  | The other labels replace these, where they cover them.    |
+
+A task's own estimate of a rotation is applied first, unless a probable hypothesis predicts the labels better.
+No state is kept, so a restart or an edit of the samples gives the same result.
+journal/drift-filter.md has the measurements.
+"""
+
+import math
+from collections.abc import Callable
+from enum import Enum, auto
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from sheafmesh.storage.types import FloatArray
+from sheafmesh.tasks.base import LabelHistory
+from sheafmesh.tasks.drift.changepoints import MIN_OLD_ROWS, SEGMENT_GROWTH
+from sheafmesh.tasks.drift.hypotheses import Hypothesis, HypothesisSearch, Kind
+from sheafmesh.tasks.drift.neighbors import Indices, NeighborModel, compute_log_ratios, fit_neighbor_model
+from sheafmesh.tasks.drift.reports import RotationPrior
+
+# Prior odds at one change point, against no change. A false rotation moves every label, and other changes only some.
+CHANGE_ODDS = 1e-3
+ROTATION_ODDS = 3e-5
+REPORTED_ROTATION_ODDS = 0.01  # For a report weight of 1.
+# Fewer blocks may be outliers. A drive has about 4, and its position error looks like a rotation.
+MIN_BLOCK_COUNT = 4
+MIN_OLD_BLOCK_COUNT = 16  # Before a change. Fewer, as of the first drives, do not yet predict the next ones.
+MIN_UNREPORTED_ROTATION_BLOCK_COUNT = 8
+# The evidence by which a task's estimate of a rotation must exceed a probable hypothesis. It was fitted to the labels,
+# so it must clearly beat faulty ones. It reads whole labels, so a rotation of outcomes must clearly beat it.
+ESTIMATE_EVIDENCE_MARGINS = {Kind.ROTATION: -2.0, Kind.LOCAL: 0.0, Kind.RANDOM: 3.0, Kind.STUCK: 3.0}
+# A stuck receiver and an obstacle that leaves one beam give equal labels. They count as the first below this range of
+# blocks, and as the second above it. Within it, they stay as they are and correct nothing.
+DOUBTFUL_STUCK_BLOCK_COUNTS = range(20, 56)
+MAX_CHANGE_COUNT = 4
+REFINED_POINT_COUNT = 13
+MIN_CONTRADICTION_LOG_RATIO = math.log(3)
+# A row is covered by others if their kernel mass at it is this fraction of a low quantile of that among themselves.
+COVERAGE_FRACTION = 0.1
+COVERAGE_QUANTILE = 0.1
+
+
+class RotationModel(NamedTuple):
+    """`transitions` are (rotations, outcomes, outcomes). `rotate_labels` takes each rotation's probability.
+
+    `estimate_rotation` returns aligned labels, or its argument, and the probability of a recent rotation.
+    """
+
+    transitions: FloatArray
+    rotate_labels: Callable[[FloatArray, FloatArray], FloatArray]
+    estimate_rotation: Callable[[FloatArray], tuple[FloatArray, float]]
+    prior: RotationPrior
+
+
+class OutcomeModel(NamedTuple):
+    """How a task's labels become outcomes, and the candidates for `NeighborModel.confusion`, narrowest first."""
+
+    find_outcomes: Callable[[FloatArray], Indices]
+    confusions: FloatArray
+    rotation: RotationModel | None = None
+
+
+class FilteredLabels(NamedTuple):
+    """The fields of `CorrectedLabels`, and whether each row lies in an interval of invalid labels."""
+
+    labels: FloatArray
+    is_rotated: bool
+    rotation_probability: float
+    is_invalid: NDArray[np.bool_]
+
+
+class _Verdict(Enum):
+    CURRENT = auto()  # The labels show the site as it is now.
+    INVALID = auto()
+    DOUBTFUL = auto()  # They are replaced only for the search of further changes, and then restored.
+
+
+def filter_labels(model: OutcomeModel, history: LabelHistory) -> FilteredLabels:
+    """Correct the complete `history.labels`. If no change is probable, return the same array."""
+    labels, is_rotated, rotation_probability = history.labels, False, 0.0
+    is_invalid = np.zeros(len(labels), np.bool_)
+    provisional: list[tuple[FloatArray, FloatArray]] = []  # The labels before and after each doubtful replacement.
+    for _ in range(MAX_CHANGE_COUNT if len(labels) > MIN_OLD_ROWS else 0):
+        previous = aligned = labels
+        if model.rotation and not is_rotated:
+            aligned, rotation_probability = model.rotation.estimate_rotation(labels)
+        neighbors = fit_neighbor_model(history, model.find_outcomes(labels), model.confusions, ~is_invalid)
+        search, best = _find_best_hypothesis(model, neighbors, is_rotated, is_estimated=aligned is not labels)
+        if aligned is not labels and not _refutes_estimate(search, best, model.find_outcomes(aligned)):
+            labels, is_rotated = aligned, True
+        elif best.log_odds <= 0:
+            break
+        elif model.rotation and best.rotation_probabilities is not None:
+            rotated = model.rotation.rotate_labels(labels[: best.start], best.rotation_probabilities)
+            labels, is_rotated = np.vstack([rotated, labels[best.start :]]), True
+        elif (verdict := _judge_labels(best, neighbors)) is _Verdict.CURRENT:
+            labels = _replace_outdated_labels(search, best.start, labels)
+        else:
+            labels = _replace_invalid_labels(search, best.start, best.stop, labels)
+            is_invalid[best.start : best.stop] = True
+            if verdict is _Verdict.DOUBTFUL:
+                provisional.append((previous, labels))
+        if np.array_equal(labels, previous):
+            break
+    for before, after in reversed(provisional):
+        is_restored = (before != after).any(axis=1) & (model.find_outcomes(labels) == model.find_outcomes(after))
+        labels = np.where(is_restored[:, None], before, labels)
+    labels = history.labels if np.array_equal(labels, history.labels) else labels
+    return FilteredLabels(labels, is_rotated, rotation_probability, is_invalid)
+
+
+def _judge_labels(change: Hypothesis, neighbors: NeighborModel) -> _Verdict:
+    """Return the verdict on the rows of a probable `change` that is no rotation."""
+    blocks = neighbors.blocks
+    is_lasting = change.stop == len(blocks)
+    if change.kind is Kind.STUCK:
+        # Equal labels do not show how long their blocks are, so those count as at least as long as the earlier ones.
+        old_count = blocks[change.start]
+        block_count = min(blocks[-1] + 1 - old_count, (len(blocks) - change.start) * old_count // change.start)
+        if not is_lasting or block_count < DOUBTFUL_STUCK_BLOCK_COUNTS.start:
+            return _Verdict.INVALID
+        return _Verdict.DOUBTFUL if block_count < DOUBTFUL_STUCK_BLOCK_COUNTS.stop else _Verdict.CURRENT
+    if change.kind is Kind.LOCAL and is_lasting:
+        return _Verdict.CURRENT
+    # If features predict labels badly, the encoders may be at fault, and they need those labels to learn.
+    return _Verdict.DOUBTFUL if neighbors.kernel.has_features else _Verdict.INVALID
+
+
+def _find_best_hypothesis(
+    model: OutcomeModel, neighbors: NeighborModel, is_rotated: bool, is_estimated: bool
+) -> tuple[HypothesisSearch, Hypothesis]:
+    """Search change points that are spaced geometrically in age, and then densely around those of a probable change."""
+
+    first_row = neighbors.blocks.searchsorted(MIN_BLOCK_COUNT)
+
+    def search_points(points: Indices) -> tuple[HypothesisSearch, Hypothesis]:
+        search = HypothesisSearch(neighbors, np.unique(points.clip(first_row, len(neighbors.blocks) - 1)))
+        old_counts = neighbors.blocks[search.points]
+        is_calibrated = old_counts >= MIN_OLD_BLOCK_COUNT
+        odds = dict.fromkeys((Kind.LOCAL, Kind.RANDOM), CHANGE_ODDS * is_calibrated)
+        odds[Kind.STUCK] = CHANGE_ODDS * (old_counts >= MIN_BLOCK_COUNT)
+        hypotheses = search.find_changes(model.confusions[0], odds, MIN_BLOCK_COUNT)
+        if model.rotation:
+            prior = RotationPrior() if is_rotated else model.rotation.prior
+            rotation_odds = _compute_rotation_odds(search, prior, is_estimated) * is_calibrated
+            hypotheses.append(search.find_rotation(model.rotation.transitions, rotation_odds))
+        return search, max(hypotheses, key=lambda item: item.log_odds)
+
+    ages = [1]
+    while ages[-1] <= neighbors.blocks[-1]:
+        ages.append(max(ages[-1] + 1, round(ages[-1] * SEGMENT_GROWTH)))
+    search, best = search_points(neighbors.blocks.searchsorted(neighbors.blocks[-1] + 1 - np.array(ages)))
+    if best.log_odds <= 0:
+        return search, best
+    bounds = np.concatenate([search.points[:1], search.points, [len(neighbors.blocks)]])
+    indices = search.points.searchsorted([row for row in (best.start, best.stop) if row < bounds[-1]])
+    dense = np.linspace(bounds[indices], bounds[indices + 2], REFINED_POINT_COUNT).round().astype(np.intp)
+    return search_points(np.append(search.points, dense))
+
+
+def _compute_rotation_odds(search: HypothesisSearch, prior: RotationPrior, is_estimated: bool) -> FloatArray:
+    """Return each change point's prior odds. With an estimate, only the rotation's size and start are uncertain."""
+    points, block_counts = search.points, search.block_counts[:, -1]
+    if is_estimated:
+        return np.asarray(CHANGE_ODDS * (block_counts >= MIN_BLOCK_COUNT), np.float32)
+    odds = ROTATION_ODDS * (block_counts >= MIN_UNREPORTED_ROTATION_BLOCK_COUNT)
+    for row, weight in prior.report_weights.items():
+        if points[0] <= row <= points[-1]:
+            odds[np.abs(points - row).argmin()] += REPORTED_ROTATION_ODDS * weight
+    return np.asarray(odds * (block_counts >= MIN_BLOCK_COUNT), np.float32)
+
+
+def _refutes_estimate(search: HypothesisSearch, best: Hypothesis, aligned_outcomes: Indices) -> bool:
+    """Return whether `best` is probable, and predicts the labels better than an estimated rotation does."""
+    min_evidence = best.evidence + ESTIMATE_EVIDENCE_MARGINS[best.kind]
+    return best.log_odds > 0 and search.score_outcomes(aligned_outcomes, best.start) < min_evidence
+
+
+def _replace_outdated_labels(search: HypothesisSearch, start: int, labels: FloatArray) -> FloatArray:
+    """Replace each label before `start` whose later neighbours mostly contradict the earlier rows, by their mean."""
+    model, rows, is_new = search.model, search.rows, (search.rows >= start) & (search.model.shares[search.rows] > 0)
+    votes, weights = _compute_votes(search, np.arange(start), is_new)
+    outcomes, prior_mass = model.outcomes[rows], model.kernel.prior_mass
+    hits, base = weights * model.confusion.T[outcomes[is_new]][:, outcomes], model.base[outcomes[is_new]]
+    new_ratios, old_ratios = (
+        compute_log_ratios((hits @ mask + prior_mass * base) / (weights @ mask + prior_mass), base)
+        for mask in (is_new, rows < start)
+    )
+    votes *= new_ratios - old_ratios > MIN_CONTRADICTION_LOG_RATIO
+    indices, result = np.flatnonzero(votes.sum(axis=1) > 0.5), labels.copy()
+    result[indices] = votes[indices] @ labels[rows[is_new]] / votes[indices].sum(axis=1, keepdims=True)
+    return result
+
+
+def _replace_invalid_labels(search: HypothesisSearch, start: int, stop: int, labels: FloatArray) -> FloatArray:
+    """Replace each label from `start` to `stop` that its neighbours among the other rows contradict, by their mean."""
+    model, is_valid = (
+        search.model,
+        ((search.rows < start) | (search.rows >= stop)) & (search.model.shares[search.rows] > 0),
+    )
+    votes, _ = _compute_votes(search, np.arange(start, stop), is_valid)
+    outcomes, valid_rows = model.outcomes[start:stop], search.rows[is_valid]
+    probabilities = np.vecdot(votes, model.confusion.T[outcomes][:, model.outcomes[valid_rows]])
+    indices, result = np.flatnonzero(votes.any(axis=1) & (probabilities < model.base[outcomes])), labels.copy()
+    result[start + indices] = votes[indices] @ labels[valid_rows]
+    return result
+
+
+def _compute_votes(
+    search: HypothesisSearch, rows: Indices, is_source: NDArray[np.bool_]
+) -> tuple[FloatArray, FloatArray]:
+    """Return the (rows, sources) weights, which sum to 1 for a row that the sources cover and to 0 for any other.
+
+    The sources are those of `search.rows` at `is_source`. The second result is their weights of all `search.rows`.
+    """
+    kernel, sources, blocks = search.model.kernel, search.rows[is_source], search.model.blocks
+    weights = kernel.compute_weights(sources, search.rows) * search.strides
+    weights *= blocks[sources, None] != blocks[search.rows]
+    min_mass = COVERAGE_FRACTION * np.quantile(weights @ is_source, COVERAGE_QUANTILE) + kernel.prior_mass
+    votes = kernel.compute_weights(rows, sources) * search.strides[is_source]
+    mass = votes.sum(axis=1, keepdims=True)
+    return votes * (mass >= min_mass) / mass, weights

@@ -1,0 +1,163 @@
+"""Predicts a label from the rows with similar readings, by kernel regression. It is the likelihood of `hypotheses.py`.
+
+A label is reduced to its *outcome*, such as the best beam. A *block* is a run of consecutive rows with similar
+readings, such as a part of one drive. Its rows share their errors, so they never predict each other.
+"""
+
+from dataclasses import dataclass, replace
+from typing import NamedTuple
+
+import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
+from numpy.typing import NDArray
+
+from sheafmesh.storage.types import FloatArray
+from sheafmesh.tasks.base import LabelHistory
+
+Indices = NDArray[np.intp]
+
+# A block ends at this step or path length, over the typical distance between two random rows.
+MAX_BLOCK_STEP = 0.3
+MAX_BLOCK_PATH_LENGTH = 1.0
+STEP_WINDOW_SIZE = 7  # A step counts as at least the median of these, since independent rows can be near by chance.
+# The kernels' widths, over the root mean square distance between two rows, and their exponents.
+KERNEL_SHAPES = ((0.025, 1.5), (0.08, 1.5), (0.08, 3.0), (0.25, 3.0), (0.25, 6.0), (0.8, 12.0))
+OUTLIER_PROBABILITY = 0.05
+SELECTION_ROW_COUNT = 96
+# These rows together weigh as much as `PRIOR_ROW_COUNT` held-out rows, which the encoders cannot have memorised.
+PRIOR_ROW_COUNT = 8
+MAX_HELD_OUT_ROW_COUNT = 48
+# The encoders have trained on the labels, which inflates the information that their features have about them.
+FEATURE_INFORMATION_DISCOUNT = 0.3
+# Readings are dissimilar beyond this multiple of the lower quartile of a row's squared distances.
+MAX_SKETCH_DISTANCE_RATIO = 2.0
+
+
+@dataclass(frozen=True)
+class Kernel:
+    """k(d) = (1 + (d / width)^2)^-exponent, for the distance d between two of `points`.
+
+    An encoder can map unfamiliar readings, such as night frames, onto the features of familiar ones. So if `points`
+    are features, the `sketches` of the readings keep such rows apart.
+    """
+
+    points: FloatArray
+    sketches: FloatArray | None = None
+    width: float = 1.0
+    exponent: float = 1.0
+
+    @property
+    def has_features(self) -> bool:
+        """Whether `points` are features, and not sketches."""
+        return self.sketches is not None
+
+    @property
+    def prior_mass(self) -> float:
+        """The weight of an unrelated row."""
+        return float((1 + self.width**-2) ** -self.exponent)
+
+    def compute_distances(self, rows: Indices, columns: Indices) -> FloatArray:
+        """Return the (rows, columns) squared distances."""
+        distances = compute_squared_distances(self.points[rows], self.points[columns])
+        if self.sketches is not None:
+            probes = self.sketches[:: max(len(self.sketches) // SELECTION_ROW_COUNT, 1)]
+            scales = [
+                np.sort(compute_squared_distances(self.sketches[indices], probes))[:, len(probes) // 4] + 1e-6
+                for indices in (rows, columns)
+            ]
+            ratios = compute_squared_distances(self.sketches[rows], self.sketches[columns]) / np.minimum.outer(*scales)
+            distances += (ratios - MAX_SKETCH_DISTANCE_RATIO).clip(min=0)
+        return distances
+
+    def convert_distances(self, distances: FloatArray) -> FloatArray:
+        """Return the weights for squared `distances`. The floor avoids subnormal numbers, which are slow."""
+        logarithms = -self.exponent * np.log(1 + distances / self.width**2)
+        return np.asarray(np.exp(logarithms.clip(min=-50)), np.float32)
+
+    def compute_weights(self, rows: Indices, columns: Indices) -> FloatArray:
+        """Return the (rows, columns) weights."""
+        return self.convert_distances(self.compute_distances(rows, columns))
+
+
+class NeighborModel(NamedTuple):
+    """`confusion[a, b]` is the probability of the outcome b beside a row with a, and `base` that without a neighbour.
+
+    `outcomes`, `blocks` and `shares` have a value for each row. A block's shares sum to 1, less its invalid rows'.
+    """
+
+    kernel: Kernel
+    confusion: FloatArray
+    base: FloatArray
+    outcomes: Indices
+    blocks: Indices
+    shares: FloatArray
+
+
+def fit_neighbor_model(
+    history: LabelHistory, outcomes: Indices, confusions: FloatArray, is_valid: NDArray[np.bool_]
+) -> NeighborModel:
+    """Select the kernel, and one of `confusions`, under which earlier blocks best predict the valid `outcomes`."""
+    features = _normalize_points(history.features)
+    sketches = _normalize_points(history.features[:, :0] if history.sketches is None else history.sketches)
+    spaces = [(Kernel(features, sketches), FEATURE_INFORMATION_DISCOUNT)] + [(Kernel(sketches), 1.0)] * bool(
+        sketches.size
+    )
+    blocks = _assign_blocks([kernel.points for kernel, _ in spaces], outcomes)
+    outcome_count, shares = confusions.shape[1], (is_valid / np.bincount(blocks)[blocks]).astype(np.float32)
+    indicators = np.eye(outcome_count, dtype=np.float32)[outcomes]
+    bases = (indicators.mean(axis=0) @ confusions + 1 / outcome_count) / 2
+    rows = np.unique(np.linspace(len(outcomes) // 4, len(outcomes) - 1, SELECTION_ROW_COUNT).astype(np.intp))
+    held_out = history.find_calibration_rows()
+    held_out = held_out[held_out >= len(outcomes) // 4]
+    held_out = held_out[:: len(held_out) // MAX_HELD_OUT_ROW_COUNT + 1]
+    row_weights = np.append(np.full(len(rows), PRIOR_ROW_COUNT / len(rows)), np.ones(len(held_out)))
+    rows = np.append(rows, held_out)
+    base, earlier_shares, candidates = bases[:, outcomes[rows]], shares * (blocks < blocks[rows, None]), []
+    for space, discount in spaces:
+        distances = space.compute_distances(rows, np.arange(len(outcomes)))
+        for width, exponent in KERNEL_SHAPES:
+            kernel = replace(space, width=width, exponent=exponent)
+            votes = (kernel.convert_distances(distances) * earlier_shares) @ indicators
+            hits = np.einsum("ia,cai->ci", votes, confusions[:, :, outcomes[rows]]) + kernel.prior_mass * base
+            information = compute_log_ratios(hits / (votes.sum(axis=1) + kernel.prior_mass), base) @ (
+                row_weights * is_valid[rows]
+            )
+            candidates.append((discount * information.max(), kernel, information.argmax()))
+    _, kernel, index = max(candidates, key=lambda item: item[0])
+    return NeighborModel(kernel, confusions[index], bases[index], outcomes, blocks, shares)
+
+
+def compute_log_ratios(probabilities: FloatArray, base: FloatArray) -> FloatArray:
+    """Return the log likelihood ratios of predicted `probabilities` to `base`, which outliers follow."""
+    return np.log(OUTLIER_PROBABILITY + (1 - OUTLIER_PROBABILITY) * probabilities / base, dtype=np.float32)
+
+
+def compute_squared_distances(first: FloatArray, second: FloatArray) -> FloatArray:
+    """Return the squared Euclidean distance of each row of `first` from each row of `second`."""
+    return np.asarray((np.vecdot(first, first)[:, None] + np.vecdot(second, second) - 2 * first @ second.T).clip(min=0))
+
+
+def _assign_blocks(spaces: list[FloatArray], outcomes: Indices) -> Indices:
+    """Return each row's block number. Rows move as slowly as in the slowest of `spaces`, or as their `outcomes`."""
+    steps = np.stack([_compute_steps(points) for points in (outcomes[:, None].astype(np.float32), *spaces)])
+    padded = np.pad(steps, ((0, 0), (STEP_WINDOW_SIZE // 2,) * 2), mode="reflect")
+    windows = sliding_window_view(padded, STEP_WINDOW_SIZE, axis=1)
+    speeds, jumps = windows.clip(max=1).mean(axis=-1), np.maximum(steps, np.median(windows, axis=-1))
+    is_constant = ~windows[0].any(axis=-1)  # As from a stuck receiver. It does not show whether the readings changed.
+    speeds[0, is_constant] = jumps[0, is_constant] = np.inf
+    is_start = jumps.min(axis=0) >= MAX_BLOCK_STEP
+    is_start |= np.diff(speeds.min(axis=0).cumsum() // MAX_BLOCK_PATH_LENGTH, prepend=0) > 0
+    return np.append(0, is_start.cumsum())
+
+
+def _compute_steps(points: FloatArray) -> FloatArray:
+    """Return the distances of consecutive rows in two principal components. Noise would lengthen a path in more."""
+    components = points @ np.linalg.eigh(points.T @ points).eigenvectors[:, -2:]
+    shuffled = np.random.default_rng(0).permutation(components)
+    steps, random_steps = (np.linalg.norm(np.diff(item, axis=0), axis=1) for item in (components, shuffled))
+    return np.asarray(steps / max(np.median(random_steps), random_steps.mean() / 2, 1e-12))
+
+
+def _normalize_points(values: FloatArray) -> FloatArray:
+    varying = values[:, np.ptp(values, axis=0) > 0].astype(np.float64)
+    return np.asarray((varying - varying.mean(axis=0)) / np.sqrt(2 * varying.var(axis=0).sum()), np.float32)

@@ -27,7 +27,7 @@ VALID_PAYLOADS = [
     encode_messages([message])
     for message in (
         Announcement(LOG_ID, 7, 1, 0, 0, 0, 0, 0, 0, 0),
-        Request(LOG_ID, (Span((Kind.SNAPSHOT, 7, 4), 1, 2, 5), Span((Kind.ENTRY, 7, 5), 8)), 1),
+        Request(LOG_ID, (Span((Kind.SNAPSHOT, 7, 4), 1, (0, 3, 1, 1)), Span((Kind.ENTRY, 7, 5), 8)), 1),
         Chunk(LOG_ID, (Kind.ENTRY, 7, 5), 0, 0, 1, 1, b"data"),
         Offer(LOG_ID, 7, 5, 0, NAME, 1, False, SubtreeStatistics()),
         SumRequest(LOG_ID, Span((Kind.SUM, 7, 5))),

@@ -1,16 +1,26 @@
 import dataclasses
+import random
 
 import pytest
 from msgspec.structs import replace
 
 from sheafmesh.mesh.budget import Priority
+from sheafmesh.mesh.wire import MAX_PAYLOAD_BYTES
 from sheafmesh.sync.log import builder, store
 from sheafmesh.sync.log.blob import Blob
 from sheafmesh.sync.log.catchup import CatchUp
 from sheafmesh.sync.log.chain import Chain
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import GENESIS, Entry, EntryFields, Kind
-from sheafmesh.sync.log.messages import Chunk, Request, create_spans, expand_spans
+from sheafmesh.sync.log.messages import (
+    Chunk,
+    Request,
+    Span,
+    create_spans,
+    decode_messages,
+    encode_messages,
+    expand_spans,
+)
 from sheafmesh.sync.log.parameters import CATCH_UP
 from sheafmesh.sync.lowrank import FactorCodec
 from tests.sync.log.support import (
@@ -60,6 +70,35 @@ def test_spans_name_the_same_chunks_as_their_masks():
     masks = {(Kind.SNAPSHOT, 7, 8): ~0b1011 << 300, **{(Kind.ENTRY, 7, index): -1 for index in (8, 9, 10, 12)}}
     assert len(create_spans(masks)) == 3
     assert expand_spans(create_spans(masks)) == masks
+
+
+@pytest.mark.parametrize("missing_indices", [[0], [0, 479], [3, 40, 41, 300]])
+def test_request_names_only_the_missing_chunks_of_a_large_snapshot(missing_indices):
+    key, missing_mask = (Kind.SNAPSHOT, 7, 8), sum(1 << index for index in missing_indices)
+    assert expand_spans(create_spans({key: missing_mask | -1 << 480}))[key] % 2**480 == missing_mask
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_request_for_scattered_chunks_fits_a_datagram_and_names_none_that_has_arrived(seed):
+    generator = random.Random(seed)
+    masks = {(Kind.ENTRY, 2**32 - 1, 2**20 + index): ~generator.getrandbits(2000) for index in range(48)}
+    payload = encode_messages([Request(2**32 - 1, create_spans(masks), 9, Span((Kind.ENTRY, 2**32 - 1, 2**20), 8))])
+    assert len(payload) <= MAX_PAYLOAD_BYTES
+    requested = expand_spans(decode_messages(payload)[0].spans)
+    assert len(requested) == 32
+    assert all(mask and not mask & ~masks[key] for key, mask in requested.items())
+
+
+@pytest.mark.parametrize(("snapshot_rounds", "stalled_head_count"), [(0, 4), (15.6, 15)])
+def test_stalled_replay_is_kept_for_as_long_as_a_snapshot_would_take(snapshot_rounds, stalled_head_count):
+    entries = create_entries(50, snapshot_indices=(28,))
+    object_store = create_store()
+    catch_up, plans = CatchUp(Chain(tuple(entries[:26])), object_store, snapshot_rounds), []
+    for head in entries[30 : 31 + stalled_head_count]:
+        object_store.add_entry(head)
+        catch_up.record_head(head)
+        plans.append((catch_up.follow_head(head, 0)[-1][0], catch_up.needs_snapshot))
+    assert plans == [(Kind.ENTRY, False)] * stalled_head_count + [(Kind.SNAPSHOT, True)]
 
 
 def test_repeated_term_of_a_restored_sequencer_has_other_keys():

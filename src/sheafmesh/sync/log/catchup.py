@@ -26,13 +26,14 @@ class _Plan(NamedTuple):
 
 
 class CatchUp:
-    """Owns a holder's chain on the event loop."""
+    """Owns a holder's chain on the event loop. `snapshot_rounds` is the time that it takes to replace a plan."""
 
-    def __init__(self, chain: Chain, store: ObjectStore) -> None:
+    def __init__(self, chain: Chain, store: ObjectStore, snapshot_rounds: float = 0.0) -> None:
         self.chain = chain
         self.needs_snapshot = False
         self.behind_since = inf
         self._store = store
+        self._max_stalled_head_count = max(CATCH_UP.min_stalled_head_count, snapshot_rounds)
         self._stalled_head_count = self._waiting_head_count = 0
         # No plan starts below this index, after a replay has rejected an entry or older objects were not to be had.
         self._min_start_index = 0
@@ -50,7 +51,7 @@ class CatchUp:
         """Count a stall in heads, not in time, so that a link outage is not taken for one."""
         self._stalled_head_count += 1
         self._waiting_head_count += 1
-        if self._stalled_head_count > CATCH_UP.max_stalled_head_count and not self._is_rejected:
+        if self._stalled_head_count > self._max_stalled_head_count and not self._is_rejected:
             self._min_start_index = head.fields.snapshot_index
 
     def follow_head(self, head: Entry, time: float) -> list[ObjectKey]:
@@ -69,7 +70,7 @@ class CatchUp:
         self.behind_since = min(self.behind_since, time)
         is_long = len(plan.keys) > CATCH_UP.always_replayed_count
         is_large = plan.missing_bytes > CATCH_UP.snapshot_request_ratio * self._store.snapshot_bytes
-        is_stalled = self._stalled_head_count > CATCH_UP.max_stalled_head_count
+        is_stalled = self._stalled_head_count > self._max_stalled_head_count
         self.needs_snapshot = (is_long and is_large) or is_stalled or not plan.keys
         # While a new snapshot is on its way, a long replay would only take its budget.
         self._waiting_head_count *= is_long and is_large

@@ -4,6 +4,7 @@ from collections.abc import Callable, Mapping
 from math import inf
 
 from sheafmesh.model.state import EncoderUpdate, UpdateVerdict
+from sheafmesh.sync.bound import compute_least_transfer_rounds
 from sheafmesh.sync.engine import EncoderStatus, Fault, SyncContext
 from sheafmesh.sync.log.catchup import CatchUp
 from sheafmesh.sync.log.chain import Replay
@@ -32,7 +33,8 @@ class Holder(Participant):
         self._relay = relay
         self._state = relay.state
         self._weights = HolderWeights(sensor, context, relay.store.codec)
-        self._follower = CatchUp(self._weights.served_chain, relay.store)
+        snapshot_rounds = compute_least_transfer_rounds(context.config.fleet, context.layouts)
+        self._follower = CatchUp(self._weights.served_chain, relay.store, snapshot_rounds)
         pretrained_fraction = compute_pretrained_fraction(context.initial_weights[sensor])
         self._sequencer = Sequencer(context.config, relay, self._follower, pretrained_fraction)
         self._contributor = Contributor(sensor, context, relay.store, relay.accumulator, self._follower.chain.tip)

@@ -5,7 +5,7 @@ A receiver skips messages of an unknown kind and unknown trailing fields, so a l
 
 from collections.abc import Iterable, Mapping
 from functools import cached_property
-from itertools import islice
+from itertools import accumulate, islice
 from typing import Annotated, get_args
 
 import msgspec
@@ -20,11 +20,14 @@ from sheafmesh.sync.log.parameters import CATCH_UP
 from sheafmesh.sync.log.tally import Tally
 
 CHUNK_BYTES = 1095
-MASK_BITS = 32
+# With these limits, a request fits in one datagram.
+MAX_SPAN_COUNT = 32
+MAX_RUN_COUNT = 96
+_CHUNK_INDEX_COUNT = 2**16
 # How many sums a node may send for one entry.
 MAX_SUM_COUNT = 4
 
-ChunkIndex = Annotated[int, msgspec.Meta(ge=0, lt=2**16)]
+ChunkIndex = Annotated[int, msgspec.Meta(ge=0, lt=_CHUNK_INDEX_COUNT)]
 
 
 class Message(msgspec.Struct, array_like=True, frozen=True):
@@ -61,12 +64,14 @@ class Announcement(Message, tag=0, frozen=True, dict=True):
 
 
 class Span(msgspec.Struct, array_like=True, frozen=True):
-    """`object_count` objects with consecutive indices: all chunks from `first_index` on, but for `skipped_mask`."""
+    """`object_count` objects with consecutive indices, and the chunks that are requested of each.
+
+    `run_lengths` count requested and skipped chunks in turn, from chunk 0. The unlisted last run has all the rest.
+    """
 
     key: ObjectKey
     object_count: Count = 1
-    first_index: ChunkIndex = 0
-    skipped_mask: Annotated[int, msgspec.Meta(ge=0, lt=2**MASK_BITS)] = 0
+    run_lengths: Annotated[tuple[ChunkIndex, ...], msgspec.Meta(max_length=MAX_RUN_COUNT + 1)] = ()
 
 
 class Request(Message, tag=1, frozen=True):
@@ -229,23 +234,43 @@ def decode_messages(payload: bytes) -> list[AnyMessage]:
 
 
 def create_spans(masks: Mapping[ObjectKey, int]) -> tuple[Span, ...]:
-    """Return the spans for the chunk mask of each object, as many as fit in a request."""
+    """Return the spans for the chunk mask of each object, as many as fit in a request. They name no other chunk."""
     spans: list[Span] = []
+    run_count = 0
     for key, mask in masks.items():
-        first_index = (mask & -mask).bit_length() - 1
-        last = spans[-1] if spans and mask == -1 and not (spans[-1].first_index or spans[-1].skipped_mask) else None
+        last = spans[-1] if spans and mask == -1 and not spans[-1].run_lengths else None
         if last is not None and key == (*last.key[:2], last.key[2] + last.object_count):
             spans[-1] = Span(last.key, last.object_count + 1)
         else:
-            spans.append(Span(key, 1, first_index, ~mask >> first_index & 2**MASK_BITS - 1))
-    return tuple(spans[:MASK_BITS])
+            spans.append(Span(key, 1, _encode_runs(mask, max(3, MAX_RUN_COUNT - run_count))))
+            run_count += len(spans[-1].run_lengths)
+    return tuple(spans[:MAX_SPAN_COUNT])
 
 
 def expand_spans(spans: Iterable[Span]) -> dict[ObjectKey, int]:
     """Return the chunk mask of each object in `spans`, up to a limit."""
     items = (
-        ((span.key[0], span.key[1], span.key[2] + offset), ~span.skipped_mask << span.first_index)
-        for span in spans
+        ((span.key[0], span.key[1], span.key[2] + offset), mask)
+        for span in islice(spans, MAX_SPAN_COUNT)
+        for mask in [_decode_runs(span.run_lengths)]
         for offset in range(span.object_count)
     )
     return dict(islice(items, 2 * CATCH_UP.max_object_count))
+
+
+def _encode_runs(mask: int, max_run_count: int) -> tuple[int, ...]:
+    """If `mask` has more runs, the result ends with a requested one, and skips the rest."""
+    run_lengths: list[int] = []
+    while mask != -1:
+        if len(run_lengths) >= max_run_count and len(run_lengths) % 2:
+            break
+        run_lengths.append((~mask & (mask + 1)).bit_length() - 1)
+        mask = ~(mask >> run_lengths[-1])
+    return tuple(run_lengths)
+
+
+def _decode_runs(run_lengths: Iterable[int]) -> int:
+    mask = -1
+    for end_index in accumulate(run_lengths):
+        mask ^= -1 << min(end_index, _CHUNK_INDEX_COUNT)
+    return mask

@@ -202,11 +202,13 @@ class CatchUpParameters:
     # A backlog below this many budgets has left before smaller entries would help, and they regrow slowly.
     min_congested_rounds: float = 4.0
     max_object_count: int = 48
+    max_in_flight_count: int = 32
     # A source that has sent nothing for this long is replaced, and after that long its encoding of a snapshot too.
     source_timeout_rounds: float = 0.25
     stall_rounds: float = 1.0
     max_waiting_head_count: int = 6
-    max_stalled_head_count: int = 4
+    # A stalled plan is given up after this many heads, or after as many as a new snapshot of all encoders would take.
+    min_stalled_head_count: int = 4
 
     # A holder asks for a snapshot if it lacks this multiple of a snapshot's size, in more than this many objects.
     snapshot_request_ratio: float = 1.5

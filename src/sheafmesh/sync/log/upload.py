@@ -14,7 +14,7 @@ from sheafmesh.sync.bound import SPARE_BUDGET_SHARE
 from sheafmesh.sync.log.blob import Blob, get_first_index
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import Kind, ObjectKey
-from sheafmesh.sync.log.messages import CHUNK_BYTES, MASK_BITS, Announcement, Chunk, Request, expand_spans
+from sheafmesh.sync.log.messages import CHUNK_BYTES, Announcement, Chunk, Request, expand_spans
 from sheafmesh.sync.log.parameters import CATCH_UP, ENTRIES, FLOOD, SUMS
 from sheafmesh.sync.log.store import ObjectStore
 
@@ -34,7 +34,9 @@ class Upload:
     backlog_time: float = -inf  # Of the last chunk of backlog.
     overload_end_time: float = -inf
     announcement: Announcement | None = None
-    in_flight: deque[tuple[float, ObjectKey, int]] = field(default_factory=lambda: deque(maxlen=MASK_BITS))
+    in_flight: deque[tuple[float, ObjectKey, int]] = field(
+        default_factory=lambda: deque(maxlen=CATCH_UP.max_in_flight_count)
+    )
 
     def replace_request(self, request: Request, channel: Channel, time: float) -> None:
         """Take the neighbour's latest request, less the chunks that it cannot have received when it asked."""

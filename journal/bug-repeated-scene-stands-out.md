@@ -36,4 +36,4 @@ A sensor with repeats takes up to 80 ms more for 3,000 rows, in each round with 
 ## Attempts that failed
 
 Thinning every cluster left 28 of 840 rows of a real blockage recording, and counting near-duplicates removed half of real positions.
-So only isolated scenes are thinned, and only if 128 rows and the labels' variety remain. [The other cases](bug-unrecognised-static-scenes.md) are given up.
+So only isolated scenes are thinned. Release 0.4.0 also required that 128 rows and the labels' variety remain, [which leaked](bug-unrecognised-static-scenes.md).

@@ -1,11 +1,16 @@
 # Noisy repeats of many static scenes earn a privacy budget (K14)
 
-- State: given up: A neighbour may rebuild static scenes if there are 15 or more with noise as large as their differences, and a repeated scene that the encoder needs, such as the only idle one beside events.
+- State: fixed
 - Rank: 2
 - Promises: P15, P54
 - Scripts: `benchmarks.reading_privacy.review`
 - Found by: the journal
 - Tests: `tests/data/test_noisy_scene_count.py`, `tests/model/test_scene_weights.py::test_idle_scenes_beside_events_weigh_like_a_few_rows`
+
+## Resolution
+
+Rows that may be either repeats or samples of one class count as repeats, and an idle scene is always thinned.
+[The scene count](scene-count.md) has the rule, its cost and its limits.
 
 ## How it showed
 

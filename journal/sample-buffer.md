@@ -49,6 +49,8 @@ therefore a hash of the 32 digests up to it.
 
 ## What is distinct
 
+This is the rule of releases up to 0.4.0. [The scene count](scene-count.md) replaced its clusters.
+
 The count behind the evidence and the privacy budget is the sum over rows of 1 / (rows of the same scene), from 256
 probe rows. Rows are one scene if they are within 3% of the spread, or if they form an isolated cluster. Distances come
 from a count sketch of each reading, or from quantiles for a point cloud, whose point order means nothing.

@@ -37,6 +37,7 @@ class Case:
     """One run. The leaf restarts every `restart_interval` rounds, and stores each sample `copy_count` times.
 
     With `arrival_interval`, one more sample arrives every so many rounds, and only the arrivals are scored.
+    `stream_rate` and `frame_noise` are for the situations of `situations.py`.
     """
 
     sensor: str
@@ -49,6 +50,8 @@ class Case:
     copy_count: int = 1
     arrival_interval: int = 0
     privacy: str = "budget"
+    stream_rate: float = 5.0  # Samples a round.
+    frame_noise: float = 0.05  # A fifth of the synthetic camera's and radar's own noise.
 
 
 @dataclass(frozen=True)
@@ -74,6 +77,7 @@ class Transcript:
     """`public` and `control` are independent samples of the leaf's own site. The attacks may use `public`.
 
     `arrival_indices` has the number of observations before each arrival. The arrivals are the last rows of `stored`.
+    The attacks estimate all of `stored`, and are scored on its `scored_rows`.
     """
 
     config: NodeConfig
@@ -83,6 +87,7 @@ class Transcript:
     control: SampleBatch
     arrival_indices: list[int]
     sections: list[SectionMessage] = field(default_factory=list)
+    scored_rows: slice = field(default_factory=lambda: slice(None))
 
 
 class VirtualMesh:

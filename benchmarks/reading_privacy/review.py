@@ -37,7 +37,8 @@ def score_estimates(transcript: Transcript, estimates: dict[str, Matrix], known:
     public = flatten_readings(transcript.public)
     mean, (variances, vectors) = public.mean(axis=0), np.linalg.eigh(np.cov(public.T))
     whitening = vectors / np.sqrt(variances + 0.01 * variances.mean())
-    candidates = [flatten_readings(batch) - mean for batch in (transcript.stored, transcript.control)]
+    stored = transcript.stored.select_rows(transcript.scored_rows)
+    candidates = [flatten_readings(batch) - mean for batch in (stored, transcript.control)]
     cosines, auc = dict(known.cosines), known.membership_auc
     for attack, rows in estimates.items():
         plain, whitened = (

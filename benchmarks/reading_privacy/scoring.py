@@ -42,6 +42,7 @@ def run_attacks(transcript: Transcript, iteration_count: int) -> AttackResults:
     estimates["projection"] = unmixing.project_on_rows(estimates["mixture"], covariance, public)
     if iteration_count:
         estimates["inversion"] = invert_updates(transcript, estimates["mixture"], labels, iteration_count)[0]
+    stored = stored[transcript.scored_rows]
     if indices := transcript.arrival_indices:
         # The newest rows do not train the encoder yet, so they would only lower the median.
         observations = transcript.observations

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
+from itertools import pairwise
 
 import msgspec
 import numpy as np
@@ -33,8 +34,6 @@ IMAGE_SHAPE = (32, 32)
 LARGE_SAMPLE_COUNT = 500
 DISTINCT_COUNT = 450
 SMALL_READING_SIZE = 12
-# A fifth of the synthetic camera's and radar's own noise.
-FRAME_NOISE = 0.05
 
 
 def create_mesh(case: Case, empty: Transcript) -> VirtualMesh:
@@ -95,11 +94,30 @@ def capture_wipes(case: Case) -> Transcript:
     return record_leaf(case, empty, empty.stored, WIPE_INTERVAL_ROUNDS)
 
 
+def capture_stream(case: Case) -> Transcript:
+    """Samples arrive at `case.stream_rate` after the first `case.sample_count`. Those, or the oldest third, are scored.
+
+    They have been in the most updates, including the ones in which they were among the fewest rows.
+    """
+    stops = [case.sample_count + int(case.stream_rate * index) for index in range(case.round_count)]
+    empty = prepare_transcript(replace(case, sample_count=stops[-1]))
+    mesh, observations = create_mesh(case, empty), []
+    mesh.start_node("hub", empty.public.select_rows(np.arange(case.hub_sample_count)))
+    mesh.start_node("leaf", empty.stored.select_rows(slice(stops[0])))
+    record_contributions(mesh.nodes["leaf"], case.sensor, observations)
+    for round_number, (start, stop) in enumerate(pairwise(stops), 1):
+        mesh.run_until(round_number * ROUND_SECONDS)
+        if start < stop:
+            mesh.nodes["leaf"].add_samples(empty.stored.select_rows(slice(start, stop)))
+    mesh.run_until(case.round_count * ROUND_SECONDS)
+    return replace(empty, observations=observations, scored_rows=slice(max(stops[-1] // 3, case.sample_count)))
+
+
 def create_frames(case: Case, empty: Transcript) -> SampleBatch:
     """Return `LARGE_SAMPLE_COUNT` frames of `case.sample_count` scenes, which differ by sensor noise."""
     frames = empty.stored.select_rows(np.arange(LARGE_SAMPLE_COUNT) % case.sample_count)
     readings = frames.inputs[case.sensor]
-    noise = FRAME_NOISE * np.random.default_rng(case.seed).standard_normal(readings.shape, np.float32)
+    noise = case.frame_noise * np.random.default_rng(case.seed).standard_normal(readings.shape, np.float32)
     return SampleBatch({case.sensor: readings + noise}, frames.labels)
 
 
@@ -172,7 +190,7 @@ def capture_images(case: Case) -> Transcript:
         readings = torch.from_numpy(batch.inputs[case.sensor]).reshape(len(batch), 1, -1, IMAGE_SHAPE[1])
         images = functional.interpolate(readings, IMAGE_SHAPE, mode="bilinear")[:, 0].numpy()
         return SampleBatch(
-            {case.sensor: images + FRAME_NOISE * rng.standard_normal(images.shape, np.float32)}, batch.labels
+            {case.sensor: images + case.frame_noise * rng.standard_normal(images.shape, np.float32)}, batch.labels
         )
 
     empty = convert_transcript(empty, IMAGE_SHAPE, stretch_readings)
@@ -181,6 +199,7 @@ def capture_images(case: Case) -> Transcript:
 
 SITUATIONS: dict[str, Callable[[Case], Transcript]] = {
     "plain": capture_transcript,
+    "stream": capture_stream,
     "wipes": capture_wipes,
     "static-scenes": capture_static_scenes,
     "mixed-scenes": capture_mixed_scenes,

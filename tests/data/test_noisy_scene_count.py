@@ -3,12 +3,43 @@ import pytest
 
 from sheafmesh.sync.privacy import PARAMETERS
 from tests.data.test_duplicates import count_distinct_samples
+from tests.model.support import build_config, create_trainer, render_samples
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="many noisy scenes look like a continuous distribution")
 def test_noisy_frames_of_forty_static_scenes_earn_no_unlimited_privacy_budget():
     generator = np.random.default_rng(0)
     scenes = generator.integers(40, size=1200)
     frames = generator.standard_normal((40, 256))[scenes] + 2**0.5 * generator.standard_normal((1200, 256))
 
     assert count_distinct_samples(frames, scenes) < PARAMETERS.unlimited_sample_count
+
+
+@pytest.mark.parametrize("has_random_labels", [False, True])
+@pytest.mark.parametrize(
+    ("scene_count", "value_count", "noise", "gain_range"),
+    [(25, 256, 1.5, 0), (100, 256, 1, 0), (40, 16, 0.4, 0), (5, 256, 0.3, 0.2), (30, 1024, 0.7, 0.2)],
+)
+def test_count_of_noisy_scenes_is_near_their_number(scene_count, value_count, noise, gain_range, has_random_labels):
+    rng = np.random.default_rng(1)
+    scenes, gains = rng.integers(scene_count, size=1500), rng.uniform(1 - gain_range, 1 + gain_range, (1500, 1))
+    frames = gains * rng.standard_normal((scene_count, value_count))[scenes] + rng.normal(0, noise, (1500, value_count))
+    beams = rng.integers(32, size=1500) if has_random_labels else scenes
+
+    assert 0.9 * scene_count <= count_distinct_samples(frames, beams, (value_count,)) <= 1.5 * scene_count
+
+
+def test_frames_beyond_the_clustered_rows_join_their_scenes():
+    rng = np.random.default_rng(2)
+    scenes = rng.integers(50, size=5000)
+    frames = rng.standard_normal((50, 256))[scenes] + rng.standard_normal((5000, 256))
+
+    assert count_distinct_samples(frames, scenes) <= 55
+
+
+@pytest.mark.parametrize("row_count", [30, 150, 600])
+@pytest.mark.parametrize("sensor", ["camera", "lidar", "radar", "position"])
+def test_independent_samples_keep_their_count(sensor, row_count):
+    config = build_config((sensor,), ("blockage",))
+    buffer = create_trainer(config, render_samples(config, row_count)).buffer
+
+    assert buffer.count_distinct_samples(sensor) >= 0.93 * row_count

@@ -3,7 +3,6 @@
 from unittest import mock
 
 import numpy as np
-import pytest
 
 from sheafmesh.config import EncoderDefinition
 from sheafmesh.data.scene_weights import find_surplus_readings
@@ -16,7 +15,7 @@ from tests.model.support import build_config, create_encoders, create_trainer, r
 SCENE_COUNT = 3
 
 
-def train_on_repeats(task, edit_labels=None, sensors=("radar",), has_outer_optimizer=True):
+def train_on_repeats(task, edit_labels=None, sensors=("radar",), **plan_fields):
     """Return the repeated scenes' share of each sensor's readings in the steps, and the radar's update."""
     config, rng = build_config(sensors, (task,)), np.random.default_rng(0)
     sources = rng.permutation(np.append(np.arange(500) % SCENE_COUNT, np.arange(SCENE_COUNT, 600)))
@@ -26,7 +25,7 @@ def train_on_repeats(task, edit_labels=None, sensors=("radar",), has_outer_optim
     if edit_labels:
         samples.labels[task][:] = edit_labels(sources)[:, None]
     with mock.patch.object(TrainingSet, "load_batch", autospec=True, side_effect=TrainingSet.load_batch) as load_batch:
-        plan = TrainingPlan(has_outer_optimizer=has_outer_optimizer)
+        plan = TrainingPlan(**{"has_outer_optimizer": True, **plan_fields})
         result = create_trainer(config, samples).train_round(create_encoders(config), {}, None, plan)
     indices = np.concatenate([call.args[1] for call in load_batch.call_args_list])
     is_present = load_batch.call_args.args[0].load_batch(indices).is_present.numpy()
@@ -51,13 +50,26 @@ def test_private_encoder_trains_on_all_repeats():
     assert train_on_repeats("beam", has_outer_optimizer=False)[0][0] > 0.4
 
 
-def test_idle_scenes_beside_events_keep_the_budget():
-    assert compute_update_budget(train_on_repeats("blockage", lambda sources: sources >= SCENE_COUNT)[1]) == np.inf
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the encoder needs the only rows without an event")
 def test_idle_scenes_beside_events_weigh_like_a_few_rows():
     assert train_on_repeats("blockage", lambda sources: sources >= SCENE_COUNT)[0][0] < 0.03
+
+
+def test_idle_scenes_that_hold_all_label_variance_earn_no_budget():
+    assert compute_update_budget(train_on_repeats("blockage", lambda sources: sources >= SCENE_COUNT)[1]) == 0
+
+
+def test_idle_scenes_beside_rows_with_varied_labels_keep_the_budget():
+    (share,), update = train_on_repeats("blockage", lambda sources: (sources >= SCENE_COUNT) * (sources % 2))
+
+    assert share < 0.03
+    assert compute_update_budget(update) == np.inf
+
+
+def test_node_without_peers_trains_on_all_repeats_and_earns_no_budget():
+    (share,), update = train_on_repeats("beam", has_peers=False)
+
+    assert share > 0.4
+    assert compute_update_budget(update) == 0
 
 
 def test_scene_beside_isotropic_rows_weighs_like_a_few_rows():
@@ -72,7 +84,7 @@ def test_scene_beside_isotropic_rows_weighs_like_a_few_rows():
         config, SampleBatch({"radar": readings}, {"beam": np.eye(32, dtype=np.float32)[beams]})
     ).buffer
 
-    is_surplus = find_surplus_readings(buffer.get_rows(), "radar")
+    is_surplus = find_surplus_readings(buffer, "radar")
 
     assert buffer.count_distinct_samples("radar") > 400
     assert not is_surplus[:450].any()

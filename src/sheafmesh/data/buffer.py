@@ -10,8 +10,9 @@ from numpy.typing import NDArray
 
 from sheafmesh.config import VARIABLE_LENGTH, NodeConfig
 from sheafmesh.data import retention
+from sheafmesh.data.clusters import SceneClusters, estimate_scene_count, find_scene_clusters
 from sheafmesh.data.column import Column
-from sheafmesh.data.duplicates import Digests, estimate_cluster_count, find_copied_rows, rank_rows
+from sheafmesh.data.duplicates import Digests, find_copied_rows, rank_rows
 from sheafmesh.data.held_out import HeldOutState, Sequences
 from sheafmesh.data.reading_sets import ReadingSet
 from sheafmesh.data.scenes import Indices, find_first_rows, find_scenes
@@ -58,6 +59,7 @@ class _SensorIndex:
     def __init__(self) -> None:
         self.sketches, self.digests = Column((0,), np.float64), Column((), np.uint64)
         self.distinct_count = self.uncounted_row_count = 0
+        self.clusters = SceneClusters()
         self.reading_set: ReadingSet | None = None
 
     def find_present_rows(self) -> NDArray[np.bool_]:
@@ -124,10 +126,16 @@ class SampleBuffer:
         index = self._indexes[sensor]
         rows = np.flatnonzero(index.find_present_rows())
         if index.uncounted_row_count > RECOUNT_FRACTION * len(rows):
-            sketches, labels = index.sketches.values[rows], self._label_sketches.values[rows]
-            index.distinct_count = min(estimate_cluster_count(sketches, labels), len(np.unique(self._scenes[rows])))
-            index.uncounted_row_count = 0
+            sketches = index.sketches.values[rows]
+            index.clusters = find_scene_clusters(sketches, self._label_sketches.values[rows])
+            count = estimate_scene_count(sketches, index.clusters)
+            index.distinct_count, index.uncounted_row_count = min(count, len(np.unique(self._scenes[rows]))), 0
         return index.distinct_count
+
+    def get_scene_clusters(self, sensor: str) -> SceneClusters:
+        """Return the scenes behind `count_distinct_samples`."""
+        self.count_distinct_samples(sensor)
+        return self._indexes[sensor].clusters
 
     def get_reading_set(self, sensor: str) -> ReadingSet:
         """Return the readings of `sensor` in `get_rows`. It is the same object until samples are added."""

@@ -5,7 +5,7 @@ import hashlib
 import numpy as np
 
 from sheafmesh.data.buffer import TrainingRows
-from sheafmesh.data.duplicates import estimate_cluster_count
+from sheafmesh.data.clusters import estimate_scene_count, find_scene_clusters
 from sheafmesh.data.scenes import Indices
 from sheafmesh.data.sketches import compute_sketches
 
@@ -25,8 +25,8 @@ class SceneCounter:
             fraction = 1.0
             for sketches in (values[indices] for values in rows.sketches):
                 if row_count := int((is_present := ~np.isnan(sketches[:, 0])).sum()):
-                    count = estimate_cluster_count(sketches[is_present], compute_sketches(labels[is_present]))
-                    fraction = min(fraction, count / row_count)
+                    clusters = find_scene_clusters(sketches[is_present], compute_sketches(labels[is_present]))
+                    fraction = min(fraction, estimate_scene_count(sketches[is_present], clusters) / row_count)
             if len(self._counts) >= _MAX_CACHED_COUNTS:
                 self._counts.clear()
             self._counts[key] = fraction * len(indices)

@@ -30,9 +30,6 @@ from sheafmesh.tasks.isolation import has_user_code
 
 # The participation ratio of the rows' squared errors is a third of the rows for one Gaussian target.
 _MIN_PARTICIPATION_FRACTION = 1 / 3
-# Surplus readings are removed only if this many rows remain behind the gradient, and this part of the trained fraction.
-MIN_THINNED_ROW_COUNT = 128
-_MIN_THINNED_FRACTION = 0.8
 
 
 class SensorRows:
@@ -184,16 +181,9 @@ class TrainingSet:
         return self.sensors[sensor].find_trainable_rows() & ~self.surplus.get(sensor, np.False_)
 
     def remove_readings(self, sensor: str, is_surplus: NDArray[np.bool_]) -> "TrainingSet":
-        """Return the set without those readings, unless the encoder needs them, like an idle scene beside events."""
+        """Return the set without those readings. A row that has no other reading does not train."""
         thinned = replace(self, surplus={**self.surplus, sensor: is_surplus})
         has_reading = np.any(list(map(thinned.find_trainable_rows, self.sensors)), axis=0)
-        fraction = thinned.compute_trained_fraction(sensor)
-        if (
-            not is_surplus.any()
-            or fraction * thinned.find_trainable_rows(sensor).sum() < MIN_THINNED_ROW_COUNT
-            or fraction < _MIN_THINNED_FRACTION * self.compute_trained_fraction(sensor)
-        ):
-            return self
         return replace(thinned, indices=self.indices[has_reading[self.indices]])
 
     def get_cost(self) -> Cost:

@@ -136,6 +136,7 @@ class TrainingPlan:
     positions: Mapping[str, LogPosition] = field(default_factory=dict)
     retired_logs: Mapping[str, RetiredLog] = field(default_factory=dict)
     drift: DriftState | None = None
+    has_peers: bool = True  # Whether the node has ever had a peer.
     # The sensors whose updates are verified, each with the weights to compare the served ones with, if a vote is due.
     good_weights: Mapping[str, FloatArray | None] = field(default_factory=dict)
 

@@ -18,7 +18,7 @@ from sheafmesh.model.head_trainer import HeadTrainer
 from sheafmesh.model.heads import HeadCoupler
 from sheafmesh.model.kernel_head import STEPPED, KernelContext, get_kernel_prefix, list_kernel_sensors
 from sheafmesh.model.recall_head import fit_recall_head
-from sheafmesh.model.rows import MIN_THINNED_ROW_COUNT, SensorRows, TrainingSet
+from sheafmesh.model.rows import SensorRows, TrainingSet
 from sheafmesh.model.scheduling import NominalScheduler, Scheduler
 from sheafmesh.model.state import EncoderUpdate, ModelState, RowIndices, TrainingPlan, TrainingResult
 from sheafmesh.model.stepped import SteppedEmbeddings, average_steps, measure_movement
@@ -102,7 +102,7 @@ class Trainer:
         progress = self._head_trainer.progress
         if has_new_withdrawals(private, buffer):  # The next round may withdraw more, so this one's scale must be right.
             progress = progress.restore_unexplained_fraction(private)
-        training_set = self._create_training_set(corrected, indices, plan)
+        training_set, unthinned_sensors = self._create_training_set(corrected, indices, plan)
         start_weights = {**encoders, **plan.encoders}
         fusion = private.get(FUSION_KEY, create_initial_fusion(config))
         if not plan.is_frozen:
@@ -148,7 +148,7 @@ class Trainer:
                 buffer.count_distinct_samples(sensor),
                 fitted.reliability,
                 buffer.compute_fingerprint(sensor),
-                training_set.compute_trained_fraction(sensor),
+                0.0 if sensor in unthinned_sensors else training_set.compute_trained_fraction(sensor),
                 buffer.withdrawn_row_count,
                 buffer.get_reading_set(sensor),
                 novelty=novelty,
@@ -175,16 +175,25 @@ class Trainer:
             reliability=fitted.reliability,
         )
 
-    def _create_training_set(self, samples: SampleBatch, indices: RowIndices, plan: TrainingPlan) -> TrainingSet:
-        """Leave the surplus repeats of a scene out of steps whose result may reach a peer."""
-        training_set = TrainingSet(self._config, self._sensors, samples.labels, indices)
+    def _create_training_set(
+        self, samples: SampleBatch, indices: RowIndices, plan: TrainingPlan
+    ) -> tuple[TrainingSet, list[str]]:
+        """Leave the surplus repeats of a scene out of steps whose result may reach a peer.
+
+        A node without peers trains on them. Also return the sensors that have any, whose updates earn no budget.
+        """
+        training_set, unthinned_sensors = TrainingSet(self._config, self._sensors, samples.labels, indices), []
         if plan.has_outer_optimizer and self._config.settings.encoder.privacy != "off":
-            for sensor, rows in self._sensors.items():
-                if MIN_THINNED_ROW_COUNT <= self.buffer.count_distinct_samples(sensor) < rows.is_usable.sum():
-                    if sensor not in self._surplus:
-                        self._surplus[sensor] = find_surplus_readings(self.buffer.get_rows(), sensor)
+            for sensor in self._sensors:
+                if sensor not in self._surplus:
+                    self._surplus[sensor] = find_surplus_readings(self.buffer, sensor)
+                if not self._surplus[sensor].any():
+                    continue
+                if plan.has_peers:
                     training_set = training_set.remove_readings(sensor, self._surplus[sensor])
-        return training_set
+                else:
+                    unthinned_sensors.append(sensor)
+        return training_set, unthinned_sensors
 
     def _create_empty_updates(self, encoders: Mapping[str, FloatArray]) -> dict[str, EncoderUpdate]:
         """Return updates without labels, which report that all samples were deleted."""

@@ -144,6 +144,7 @@ class LogEngine:
             positions=positions,
             good_weights={name: self._holders[name].voter.load_good_weights(self._weights[name]) for name in evidence},
             retired_logs=dict(self._retired_logs),
+            has_peers=self._had_peers,
         )
 
     def finish_training(self, updates: Mapping[str, EncoderUpdate], time: float) -> None:

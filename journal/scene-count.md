@@ -1,0 +1,69 @@
+# Counting scenes conservatively
+
+## Problem
+
+The privacy budget grows with a holder's distinct samples. Release 0.4.0 counted 1,200 noisy frames of 40 static scenes as 1,200, which
+earns an unlimited budget ([the bug](bug-unrecognised-static-scenes.md)). It had two rules for clusters: a gap in one row's sorted distances,
+with equal labels; and a gap among the denoised principal components, if most other rows were in clusters too. A gap between single rows closes
+when the noise nears the scenes' difference.
+
+## Decision
+
+`data/clusters.py` has one rule: an isolated cluster whose readings do not explain its labels is one scene. Isolation is measured between
+cluster *means*, with the noise subtracted, in units of the cluster's largest standard deviation. Noise in 128 dimensions is far wider in total
+than along any one of them, so this separates scenes whose rows overlap in distance. The candidates are the parts of Ward's dendrogram, refined by k-means.
+The near-duplicate radius stays, as do the runs of a parked vehicle in `data/scenes.py`, which also steer retention.
+
+The exceptions in `TrainingSet.remove_readings` are gone too. A repeated scene is thinned in every update that can reach a peer.
+
+Counts on seeds 201 to 203; the constants were tuned on others. Readings have 256 values, and noise is relative to the scenes' deviation.
+
+| readings | rows | 0.4.0 | now |
+| --- | --- | --- | --- |
+| 40 scenes, noise 1.41 | 1,200 | 1,200 | 41, 40, 40 |
+| the same with random labels | 1,200 | 1,200 | 40 |
+| 100 scenes, noise 1.41 | 1,200 | 1,200 | 107, 104, 98 |
+| **200 scenes, noise 1** | 4,000 | 4,000 | 352, 322, 284 |
+| 40 scenes, noise 1, gain from 0.6 to 1.4 | 1,200 | 1,200 | 42, 63, 56 |
+| 5 scenes with varying gain and random labels | 600 | 600 | 5 |
+| 40 synthetic lidar scenes, noise of 0.3 a value | 600 | 212, 138, 151 | 40 |
+| **20 scenes of 5 frames, noise 1** | 100 | 100 | 47, 51, 46 |
+| 40 scenes, noise 2 | 1,200 | 1,200 | 42, 39, 40 |
+| **40 scenes, noise 3** | 1,200 | 1,200 | 1,200, 358, 35 |
+| independent synthetic camera, lidar, radar, position | 600 | 598 to 600 | 598 to 600 |
+| DeepSense 6G scenario 5, camera | 800 | 800 | 796, 800, 796 |
+| its positions | 800 | 171, 148, 164 | 172, 148, 165 |
+| scenario 3, masks | 800 | 726, 745, 749 | 773, 774, 754 |
+| scenario 17, powers | 800 | 742, 773, 673 | 715, 703, **2** |
+| scenarios 19 and 20, boxes | 800 | 187, 153, 153 | 159, 200, 208 |
+| Raymobtime lidar | 800 | 800 | 800 |
+
+The bold rows are the limits. A missed scene adds all its rows, so the error is upward. At noise 3 the scenes' eigenvalues are at the edge of
+the noise's spectrum in the sketch.
+
+## Cost
+
+Sums over the nodes of three seeds (`district`: the first 40 nodes). Budgets that do not change cost no accuracy, so these fleets were not trained again.
+
+| scenario | rows | distinct, 0.4.0 / now | rows that train, 0.4.0 / now |
+| --- | --- | --- | --- |
+| `district` | 94,620 | 94,574 / 94,599 | 94,608 / 94,616 |
+| real cameras | 4,752 | 4,752 / 4,752 | 4,752 / 4,752 |
+| real lidar | 4,800 | 4,800 / 4,800 | 4,800 / 4,800 |
+| real sites | 5,406 | 3,756 / 4,068 | 4,956 / 5,307 |
+
+A stretch of the blockage recording that has only an idle and a blocked state now counts 2, and such a node sends no update. Neither does one whose only rows
+without an event are idle scenes. A count takes 10 ms at 100 rows, 50 ms at 600 and 0.4 s from 2,048 on, several times as long as before.
+It is repeated only when a sixteenth of the rows is new, and thinning reuses its clusters.
+
+## What failed
+
+| attempt | result |
+| --- | --- |
+| A boundary around each cluster of an average-linkage dendrogram | 100 scenes at noise 1.41 counted 321, and scenario 3's masks 295 of 800. |
+| Separation only along the line to each other cluster | In many dimensions every cluster is isolated: 60 independent lidar rows counted 2 to 18. |
+| Separation only by the covariance's deviation from white | A moving object's 600 frames counted 426 to 462. Both measures are needed. |
+| Merging the split halves of a scene within one partition | 40 scenes at noise 1.41 counted up to 208. Partitioning the remaining rows again is simpler, and better. |
+| Assigning each row to the nearest scene or unclustered row | A few stragglers attracted a third of the rows: 40 scenes at noise 2 counted 344 to 479. Scenes now have a radius. |
+| Weighting the principal components before clustering | The same purity. |
+| A `chance_row_count` of 1.4 | 25 independent positions counted 16 to 25. |

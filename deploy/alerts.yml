@@ -43,6 +43,29 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The {{ $labels.sensor }} encoder of {{ $labels.instance }} is not catching up."
+      - alert: SheafmeshNodeFaulty
+        # A lasting fault is found again a few rounds after each quarantine ends.
+        expr: max_over_time(sheafmesh_quarantined[5m]) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} miscomputes ({{ $labels.fault }}), and has left the {{ $labels.sensor }} log. Replace or revoke it."
+      - alert: SheafmeshSumsRefused
+        expr: sheafmesh_peer_sums_refused == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses the {{ $labels.sensor }} sums of {{ $labels.peer }}. One of the two miscomputes."
+      - alert: SheafmeshEncoderDisputed
+        expr: max_over_time(sheafmesh_encoder_disputed[1m]) == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "No other holder computes the {{ $labels.sensor }} weights of {{ $labels.instance }}. Compare the holders' scores."
+      - alert: SheafmeshEncoderReverted
+        expr: increase(sheafmesh_events_total{event="reverts"}[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The holders have voted to revert an encoder of which {{ $labels.instance }} was the sequencer. Look for a faulty node."
       - alert: SheafmeshPeerRefused
         # The excluded reasons are normal on a lossy link.
         expr: >-

@@ -106,3 +106,21 @@ def test_link_between_two_unreachable_apis_does_not_cut_the_fleet():
 def test_node_is_not_late_because_the_round_numbers_of_the_others_lead_mesh_time():
     results = [create_result(node_id, ["c"], round=115, round_lead=15) for node_id in "ab"]
     assert not any(node.problems for node in assess_fleet([*results, create_result("c", ["a", "b"])], HealthLimits()))
+
+
+def test_quarantined_refused_and_disputed_nodes_are_named():
+    def create_faults(**fields):
+        return {"radar": {"quarantine": None, "refused_peers": [], "is_disputed": False} | fields}
+
+    results = [
+        create_result("hub", ["broken", "refused", "disputed"], faults=create_faults(refused_peers=["refused"])),
+        create_result("broken", ["hub"], faults=create_faults(quarantine="wrong_sum")),
+        create_result("refused", ["hub"]),
+        create_result("disputed", ["hub"], faults=create_faults(is_disputed=True)),
+    ]
+    assert [(node.id, node.problems) for node in assess_fleet(results, HealthLimits())] == [
+        ("broken", {"faulty": "radar: wrong_sum"}),
+        ("disputed", {"suspect": "no other holder computes its radar weights"}),
+        ("refused", {"suspect": "its sums are refused by hub"}),
+        ("hub", {}),
+    ]

@@ -2,7 +2,7 @@
 
 import json
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import nullcontext
 from dataclasses import asdict
 from functools import partial
@@ -143,6 +143,7 @@ def _render_status(status: dict[str, Any]) -> "RenderableType":
         ("gain over training alone", format_gain(status.get("mesh_gain"))),
         ("budget use", f"{status['window_bytes']:,} of {status['budget_bytes']:,} bytes ({budget_share:.0%})"),
         ("refusals", ", ".join(f"{reason} {count}" for reason, count in status["refusals"].items()) or "none"),
+        ("faults", "; ".join(_describe_faults(status.get("faults", {}))) or "none"),
     ):
         summary.add_row(name, value)
     encoders = Table("encoder", "in sync", "sequencer", "term", "entry", "depth", box=None, pad_edge=False)
@@ -178,6 +179,16 @@ def _describe_model(status: dict[str, Any]) -> str:
     if "local" in sources:
         return "trained alone, since the shared encoders are worse on this node"
     return "latest, blended with the one from before a switch" if "retained" in sources else "latest"
+
+
+def _describe_faults(faults: dict[str, Any]) -> Iterator[str]:
+    for sensor, finding in faults.items():
+        if finding["quarantine"]:
+            yield f"in quarantine from the {sensor} log ({finding['quarantine']})"
+        if finding["refused_peers"]:
+            yield f"refuses the {sensor} sums of {', '.join(finding['refused_peers'])}"
+        if finding["is_disputed"]:
+            yield f"no two holders agree on the {sensor} weights"
 
 
 def _describe_earlier_model(model: dict[str, Any]) -> str:

@@ -2,6 +2,7 @@
 
 import hashlib
 import secrets
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from functools import cached_property, lru_cache
 
@@ -103,6 +104,11 @@ def is_certified(authority_key: str, node_id: str, public_key: bytes, signature:
 def is_revocation_signed(authority_key: str, public_key: bytes, signature: bytes) -> bool:
     """Return whether the authority signed the revocation of `public_key`."""
     return _is_signed(authority_key, _REVOCATION_PREFIX + public_key, signature)
+
+
+def encode_revert_claim(log_id: int, order_round: int, entry_id: Sequence[int]) -> bytes:
+    """Return what the authority signs in an order of `order_round`, to return a log to the entry `entry_id`."""
+    return b"".join(value.to_bytes(8, "big") for value in (log_id, order_round, *entry_id))
 
 
 def is_revert_signed(authority_key: str, claim: bytes, signature: bytes) -> bool:

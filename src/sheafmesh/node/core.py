@@ -74,6 +74,7 @@ from sheafmesh.sheaf.records import SHEAF_RECORD
 from sheafmesh.storage.types import Checkpoint, Commit, FloatArray, SampleBatch
 from sheafmesh.sync.engine import SyncContext
 from sheafmesh.sync.exposure import merge_exposure_records
+from sheafmesh.sync.log.engine import LogEngine
 from sheafmesh.sync.records import get_engine_key, get_engine_records
 
 __all__ = ["JobResult", "Node"]
@@ -218,6 +219,11 @@ class Node:
         elif checkpoint and self._selector.selection.is_frozen:
             self._resumed_model = self._restore_model(stored, {})
             self._phase = _Phase.TRAINED if self._resumed_model else _Phase.IDLE
+
+    @property
+    def log_engine(self) -> LogEngine | None:
+        """The engine, under `encoder.sync = "log"`."""
+        return self._engine if isinstance(self._engine, LogEngine) else None
 
     def add_samples(self, batch: SampleBatch, stored_count: int | None = None) -> None:
         """Use durable samples from the next round on. A node's first samples are trained on at once.
@@ -506,6 +512,7 @@ class Node:
                 )
                 for sensor, status in self._readiness.get_encoder_statuses(now).items()
             },
+            faults=self.log_engine.list_faults() if self.log_engine else {},
             encoder_digests=self._digests,
             served_sources=self.served.sources if self.served else (),
             earlier_models=self.served.earlier_models if self.served else (),

@@ -9,7 +9,7 @@ from msgspec import Struct
 from sheafmesh.model.state import ModelState
 from sheafmesh.model.validation import TaskScore
 from sheafmesh.node.selection import Source
-from sheafmesh.sync.engine import EncoderStatus
+from sheafmesh.sync.engine import EncoderStatus, FaultStatus
 
 
 class EarlierModel(Struct, frozen=True, kw_only=True):
@@ -113,6 +113,7 @@ class NodeStatus(Struct, frozen=True, kw_only=True):
     counters: dict[str, int]
     held_out_score_margin: float | None = None
     task_scores: dict[str, TaskScore] = {}
+    faults: dict[str, FaultStatus] = {}
     encoder_digests: dict[str, str] = {}
     served_sources: tuple[Source, ...] = ()
     earlier_models: tuple[EarlierModel, ...] = ()

@@ -70,6 +70,14 @@ class Fault(StrEnum):
     OPPOSED_SUM = "opposed_sum"
 
 
+class FaultStatus(Struct, frozen=True, kw_only=True):
+    """What the checks of one log have found at a node, which may hold the sensor or only relay."""
+
+    quarantine: Fault | None = None  # Why the node has stopped working on the log.
+    refused_peers: tuple[str, ...] = ()  # The neighbours whose sums or surveys it has recently refused.
+    is_disputed: bool = False  # It is one of the holders, which compute different weights of which no two agree.
+
+
 class EncoderStatus(Struct, frozen=True, kw_only=True):
     """The agreement state of one encoder. The log fields are None under other engines."""
 
@@ -83,9 +91,6 @@ class EncoderStatus(Struct, frozen=True, kw_only=True):
     holder_count: int | None = None  # The recent mean on the branch that the node follows.
     head_index: int | None = None  # Of a recent head, if the node has every entry from the served one up to it.
     is_behind: bool = False  # The node follows a head for which it lacks entries.
-    fault: Fault | None = None  # Why the node is in quarantine.
-    refused_peers: tuple[str, ...] = ()  # The neighbours whose sums or surveys it has recently refused.
-    is_disputed: bool = False  # The holders compute different weights, and no two of them agree.
 
 
 class SyncEngine(Protocol):

@@ -2,7 +2,7 @@
 
 holder     its updates are multiplied by the event's `factor`
 relay      so are the sums that it adds for its parent
-sequencer  so are the totals behind its steps, if it is a sequencer in the event's first round
+sequencer  so are the totals behind its steps, if it is a sequencer in one of the event's first two rounds
 """
 
 from collections.abc import Callable
@@ -24,11 +24,11 @@ def inject_faulty_compute(node: Node, city: City, node_index: int) -> None:
     """Make a new `node` miscompute during each `faulty_compute` event that targets it."""
     for event_index, event in enumerate(city.scenario.events):
         is_target = event.kind == "faulty_compute" and node_index in city.draw_targets(event_index)
-        if is_target and isinstance(engine := node._engine, LogEngine):
+        if is_target and (engine := node.log_engine):
             if event.role in (None, "holder"):
                 _corrupt_updates(node, engine, event)
             if event.role != "holder":
-                for _, relay, _ in engine.get_logs().values():
+                for relay in engine._relays:
                     _corrupt_totals(relay, engine, event)
 
 
@@ -48,7 +48,7 @@ def _corrupt_totals(relay: Relay, engine: LogEngine, event: Event) -> None:
         if total is None or not event.start_time <= engine._time < event.end_time:
             return total
         is_root = relay.state.is_collecting
-        is_faulty_sequencer |= event.role == "sequencer" and is_root and engine._time < event.start_time + 1
+        is_faulty_sequencer |= event.role == "sequencer" and is_root and engine._time < event.start_time + 2
         is_faulty = is_faulty_sequencer if is_root else event.role != "sequencer"
         return replace(total, values=total.values * np.float32(event.factor), encoded=b"") if is_faulty else total
 

@@ -1,42 +1,22 @@
 import dataclasses
-from functools import partial
 
-import numpy as np
 import pytest
 
 from sheafmesh.sync import outer
 from sheafmesh.sync.engine import Fault
-from sheafmesh.testbed.simulator.simulation import create_simulation
-from tests.sync.log.support import count_events, get_encoder_statuses, get_relay, run_round
-
-
-def get_faults(simulation):
-    return {index: status.fault for index, status in get_encoder_statuses(simulation).items() if status.fault}
-
-
-def get_sequencer_index(simulation):
-    return next(index for index, status in get_encoder_statuses(simulation).items() if status.depth == 0)
-
-
-def create_fleet(holder_count, topology="geometric", **keys):
-    """Return holders that contribute in every round, with few enough rows for quick rounds."""
-    group = {"name": "n", "node_count": holder_count, "sensor_sets": ["camera"], "packet_loss": 0}
-    group |= {"sample_count_range": [48, 48]}
-    return create_simulation(["encoder.privacy=off"], group=[group], topologies={"main-area": topology}, **keys)
-
-
-def corrupt_replay(simulation, index, monkeypatch):
-    """Make one node's expansion of entries wrong, and return the function that repairs it."""
-    weights = simulation.hosts[index].node._engine._holders["camera"]._weights
-    start_replay, expand_factor = weights.start_replay, outer.expand_factor
-
-    def replay_with_wrong_product(replay_chain):
-        with monkeypatch.context() as context:
-            context.setattr(outer, "expand_factor", lambda *arguments: expand_factor(*arguments) + np.float32(0.1))
-            return replay_chain()
-
-    weights.start_replay = lambda chain: partial(replay_with_wrong_product, start_replay(chain))
-    return partial(delattr, weights, "start_replay")
+from sheafmesh.sync.log.messages import Complaint
+from sheafmesh.sync.log.parameters import CHECKS
+from sheafmesh.sync.log.tally import Revert
+from tests.sync.log.faulty_fleet import (
+    corrupt_replay,
+    create_fleet,
+    get_digests,
+    get_faults,
+    get_findings,
+    get_holder,
+    get_sequencer_index,
+)
+from tests.sync.log.support import count_events, create_line, get_encoder_statuses, get_relay, run_round
 
 
 def test_sequencer_with_wrong_weights_is_replaced_and_changes_no_other_holder(monkeypatch):
@@ -85,7 +65,7 @@ def test_overstated_weight_reaches_no_entry_and_its_sender_is_named(has_own_chec
     if has_own_check:
         assert list(get_faults(simulation)) == [faulty_index]
     else:
-        assert get_encoder_statuses(simulation)[1].refused_peers == (simulation.hosts[faulty_index].id,)
+        assert get_findings(simulation, 1).refused_peers == (simulation.hosts[faulty_index].id,)
 
 
 def test_votes_revert_and_replace_a_sequencer_whose_own_check_misses_its_wrong_steps():
@@ -100,3 +80,84 @@ def test_votes_revert_and_replace_a_sequencer_whose_own_check_misses_its_wrong_s
     assert get_sequencer_index(simulation) != faulty_index
     assert all(status.is_in_sync for status in get_encoder_statuses(simulation).values())
     assert count_events(simulation, "replica_drifts") == 0
+
+
+def test_holder_that_miscomputes_one_entry_repairs_its_weights_without_a_snapshot(monkeypatch):
+    simulation = create_fleet(4)
+    run_round(simulation, 8)
+    repair_node = corrupt_replay(simulation, (get_sequencer_index(simulation) + 1) % 4, monkeypatch)
+    run_round(simulation, 9)
+    repair_node()
+    assert len(set(get_digests(simulation).values())) == 2
+    run_round(simulation, 11)
+    assert len(set(get_digests(simulation).values())) == 1
+    counts = [count_events(simulation, name) for name in ("replica_drifts", "quarantines", "snapshot_downloads")]
+    assert counts == [1, 0, 0]
+
+
+def test_wrong_snapshot_does_not_quarantine_the_holder_that_loaded_it():
+    simulation = create_fleet(4)
+    run_round(simulation, 8)
+    index = (get_sequencer_index(simulation) + 1) % 4
+    weights = get_holder(simulation, index)._weights
+    weights.trained, weights._initial_weights = None, 2 * weights._initial_weights
+    run_round(simulation, 26)
+    assert count_events(simulation, "replica_drifts") > 0
+    assert count_events(simulation, "quarantines") == 0
+    assert len(set(get_digests(simulation).values())) == 1
+
+
+@pytest.mark.parametrize("is_sequencer_faulty", [True, False])
+def test_of_two_holders_the_one_that_contradicts_itself_is_named(monkeypatch, is_sequencer_faulty):
+    simulation = create_fleet(2, "line")
+    run_round(simulation, 8)
+    faulty_index = get_sequencer_index(simulation) ^ (not is_sequencer_faulty)
+    corrupt_replay(simulation, faulty_index, monkeypatch)
+    run_round(simulation, 16)
+    assert get_faults(simulation) == {faulty_index: Fault.WRONG_WEIGHTS}
+    run_round(simulation, 16 + CHECKS.min_quarantine_rounds)
+    assert get_findings(simulation, 1 - faulty_index).is_disputed
+    assert "replica_drifts" not in simulation.hosts[1 - faulty_index].get_status().counters
+
+
+def test_relay_without_the_sensor_reports_its_wrong_sums():
+    simulation = create_line(["camera", "radar", "camera"])
+    run_round(simulation, 4)
+    accumulator = get_relay(simulation, 1).accumulator
+    take_total = accumulator.take_total
+
+    def take_negated_total(entry):
+        total = take_total(entry)
+        return total and dataclasses.replace(total, values=-total.values, encoded=b"")
+
+    accumulator.take_total = take_negated_total
+    run_round(simulation, 8)
+    assert get_faults(simulation) == {1: Fault.WRONG_SUM}
+
+
+def test_only_the_refusals_of_several_neighbours_quarantine_a_node():
+    simulation = create_fleet(3, "line")
+    run_round(simulation, 3)
+    inspector, complaint = get_relay(simulation, 1).inspector, Complaint(0, is_refusal=True)
+    for peer_id in ["n-0"] * 6:
+        inspector.receive_complaint(peer_id, complaint, simulation.time)
+    assert not get_faults(simulation)
+    for peer_id in ["n-2"] * 3:
+        inspector.receive_complaint(peer_id, complaint, simulation.time)
+    assert get_faults(simulation) == {1: Fault.OUT_OF_RANGE}
+
+
+def test_trace_names_the_holder_whose_own_check_misses_its_negated_updates():
+    event = {"kind": "faulty_compute", "round_range": [4, 60], "targets": ["n"], "factor": -1, "role": "holder"}
+    simulation = create_fleet(8, event=[event | {"fraction": 1 / 8}])
+    run_round(simulation, 3)
+    (faulty_index,) = simulation.deployment.city.draw_targets(0)
+    verifier = simulation.hosts[faulty_index].node._learner._trainer._verifier
+    verifier.verify_update = lambda update, *_: update
+    run_round(simulation, 5)
+    sequencer = get_holder(simulation, get_sequencer_index(simulation))._sequencer
+    sequencer._choose_revert = lambda *_: Revert(CHECKS.vote_interval)
+    run_round(simulation, 6)
+    del sequencer._choose_revert
+    run_round(simulation, 22)
+    assert get_faults(simulation) == {faulty_index: Fault.OPPOSED_SUM}

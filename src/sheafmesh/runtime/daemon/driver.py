@@ -38,6 +38,7 @@ from sheafmesh.runtime.daemon.node_clock import read_node_seconds
 from sheafmesh.runtime.daemon.published_files import PublishedFiles
 from sheafmesh.runtime.daemon.record_file import RecordFile
 from sheafmesh.runtime.daemon.replaced_definition import keep_replaced_definition
+from sheafmesh.runtime.daemon.reverts import RevertRequest, add_revert_order, list_restore_points
 from sheafmesh.runtime.daemon.udp import DatagramSocket
 from sheafmesh.runtime.daemon.weights_copies import update_weights_copies
 from sheafmesh.runtime.evaluation import load_validation_samples
@@ -263,6 +264,26 @@ class NodeDriver:
         """Return to the selected model, durably."""
         self.node.set_pinned_model(None)
         await self._wait_for_request_commit()
+
+    async def list_restore_points(self) -> dict[str, object]:
+        """Return the restore points of the node's encoders, or raise `InputError`."""
+        return list_restore_points(self.node)
+
+    async def add_revert_order(self, request: RevertRequest) -> None:
+        """Spread the order and wait for a commit that stores it. Raise `InputError` if it is invalid."""
+
+        def count_events(name: str) -> int:
+            return self.node.get_status(read_node_seconds()).counters.get(name, 0)
+
+        add_revert_order(self.node, request)
+        self._update_node()
+        # A commit that is being written now lacks the order.
+        commit_count, failure_count = count_events("commits") + 2, count_events("failed_commits")
+        await self._poll_until(
+            lambda: count_events("commits") >= commit_count or count_events("failed_commits") > failure_count
+        )
+        if count_events("commits") < commit_count:
+            raise StorageError("the node spreads the order, but cannot store it; send it through another node too")
 
     async def wait_until_promotable(self) -> str | None:
         """Return what still prevents a promotion after `PROMOTION_WAIT_ROUNDS` and two further commits.

@@ -78,6 +78,8 @@ def build_application(driver: NodeDriver, service: PredictionService, guard: Req
             web.put("/v1/models/pin", models.pin_model, name="models.pin"),
             web.delete("/v1/models/pin", models.remove_pin, name="models.unpin"),
             web.post("/v1/models/promote", models.finish_rollout, name="models.promote"),
+            web.get("/v1/models/restore-points", models.list_restore_points, name="models.restore_points"),
+            web.post("/v1/models/revert", models.add_revert_order, name="models.revert"),
             web.get("/v1/peers", management.get_peers, name="peers.get"),
             web.put("/v1/peers", management.set_peers, name="peers.put"),
             web.get("/v1/revocations", management.get_revocations, name="revocations.get"),

@@ -13,9 +13,11 @@ from prometheus_client.utils import floatToGoString
 
 from sheafmesh.node.status import NodeStatus
 from sheafmesh.runtime.daemon.driver import NodeDriver
+from sheafmesh.sync.engine import FaultStatus
 
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 LATENCY_BUCKETS_SECONDS = (0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.1, 1.0, math.inf)
+_ALERTED_COUNTS = {"failed_commits": 0, "reverts": 0}
 
 
 class NodeMetrics(Collector):
@@ -69,6 +71,7 @@ class NodeMetrics(Collector):
             ("encoder_entry_index", "Last applied log entry.", "sensor", {s: e.entry_index for s, e in encoders}),
         ):
             yield _build_family(GaugeMetricFamily, name, description, label, values)
+        yield from _list_fault_metrics(status.faults)
         task_metrics = GaugeMetricFamily("sheafmesh_task_metric", "Held-out metrics.", labels=["task", "metric"])
         for task, score in status.task_scores.items():
             for name, value in score.metrics.items():
@@ -77,7 +80,7 @@ class NodeMetrics(Collector):
         unsent_counts = dict(self._driver.udp_socket.dropped_counts)
         for name, description, label, counts in (
             ("refusals", "Refused datagrams and updates.", "reason", status.refusals),
-            ("events", "The counters of the node's status.", "event", {"failed_commits": 0} | status.counters),
+            ("events", "The counters of the node's status.", "event", _ALERTED_COUNTS | status.counters),
             ("unsent_datagrams", "Datagrams that failed to leave.", "reason", unsent_counts),
         ):
             yield _build_family(CounterMetricFamily, name, description, label, counts)
@@ -110,6 +113,21 @@ class NodeMetrics(Collector):
             ("sample_limit_bytes", "Limit on sheafmesh_sample_bytes.", storage.sample_limit_bytes),
             ("sample_eviction_enabled", "1 under evict_oldest.", storage.sample_overflow == "evict_oldest"),
         ]
+
+
+def _list_fault_metrics(faults: Mapping[str, FaultStatus]) -> list[Metric]:
+    """A series exists only while its finding does."""
+    quarantined = GaugeMetricFamily("sheafmesh_quarantined", "1 while in quarantine.", labels=["sensor", "fault"])
+    refused = GaugeMetricFamily("sheafmesh_peer_sums_refused", "1 after a refused sum.", labels=["sensor", "peer"])
+    disputed = GaugeMetricFamily("sheafmesh_encoder_disputed", "1 if no two holders agree.", labels=["sensor"])
+    for sensor, status in faults.items():
+        if status.quarantine:
+            quarantined.add_metric([sensor, status.quarantine.value], 1)
+        for peer_id in status.refused_peers:
+            refused.add_metric([sensor, peer_id], 1)
+        if status.is_disputed:
+            disputed.add_metric([sensor], 1)
+    return [quarantined, refused, disputed]
 
 
 def _build_family(

@@ -10,6 +10,7 @@ from msgspec import Meta
 
 from sheafmesh.config import Section, convert_table
 from sheafmesh.runtime.daemon.driver import NodeDriver
+from sheafmesh.runtime.daemon.reverts import RevertRequest
 from sheafmesh.runtime.http import tensors
 from sheafmesh.runtime.http.bodies import read_body
 from sheafmesh.runtime.http.keep_alive import ResultT, get_open_transport, wait_with_keep_alive
@@ -51,6 +52,14 @@ class ModelRoutes:
             raise web.HTTPConflict(text="the node was not promoted: the client has disconnected")
         if refusal := await self._apply_change(request, driver.finish_rollout):
             raise web.HTTPConflict(text=refusal)
+        return build_json_response({})
+
+    async def list_restore_points(self, request: web.Request) -> web.Response:
+        return build_json_response(await self._driver.run_on_node_loop(self._driver.list_restore_points()))
+
+    async def add_revert_order(self, request: web.Request) -> web.Response:
+        order = convert_table(tensors.parse_json(await read_body(request)), RevertRequest, "request")
+        await self._apply_change(request, partial(self._driver.add_revert_order, order))
         return build_json_response({})
 
     async def _apply_change(

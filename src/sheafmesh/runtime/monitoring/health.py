@@ -13,7 +13,18 @@ from sheafmesh.node.lateness import MAX_LATE_FRACTION
 from sheafmesh.runtime.monitoring.polling import PollResult
 
 # From the most severe to the least.
-PROBLEMS = ("down", "not ready", "cut off", "late", "behind", "scoring badly", "better alone", "no answer")
+PROBLEMS = (
+    "faulty",
+    "down",
+    "not ready",
+    "cut off",
+    "late",
+    "suspect",
+    "behind",
+    "scoring badly",
+    "better alone",
+    "no answer",
+)
 
 Status = Mapping[str, Any]
 Link = tuple[str, str]
@@ -87,6 +98,11 @@ class _FleetView:
         }
         median_offset = statistics.median_high(offsets.values() or [0])
         self._round_lags = {node_id: round(median_offset - offset) for node_id, offset in offsets.items()}
+        self._refusing_ids = defaultdict[str, set[str]](set)
+        for node_id, status in statuses.items():
+            for finding in status.get("faults", {}).values():
+                for peer_id in finding["refused_peers"]:
+                    self._refusing_ids[peer_id].add(node_id)
         scores = defaultdict(list)
         for status in statuses.values():
             if estimate := _get_score_and_margin(status):
@@ -115,6 +131,9 @@ class _FleetView:
         )
 
     def _find_problems(self, status: Status, is_ready: bool, limits: HealthLimits) -> Iterator[tuple[str, str]]:
+        faults = status.get("faults", {}).items()
+        if quarantines := [f"{sensor}: {item['quarantine']}" for sensor, item in faults if item["quarantine"]]:
+            yield "faulty", ", ".join(quarantines)
         if not status["is_ready"]:
             yield "not ready", "catching up" if status.get("is_catching_up") else "no model yet"
         elif not is_ready:
@@ -126,6 +145,10 @@ class _FleetView:
             yield "late", f"{lag} rounds behind the fleet"
         elif (late_fraction := status.get("late_round_fraction", 0)) > limits.max_late_round_fraction:
             yield "late", f"in {late_fraction:.0%} of its recent rounds"
+        if refusing_ids := self._refusing_ids.get(status["id"]):
+            yield "suspect", f"its sums are refused by {', '.join(sorted(refusing_ids))}"
+        elif sensors := [sensor for sensor, item in faults if item["is_disputed"]]:
+            yield "suspect", f"no other holder computes its {'+'.join(sensors)} weights"
         if sensors := [sensor for sensor, encoder in status["encoders"].items() if not encoder["is_in_sync"]]:
             yield "behind", "+".join(sensors)
         if (drop := status.get("live_score_drop") or 0) > limits.max_score_deficit_points:

@@ -168,7 +168,7 @@ class Echo:
         is_open = is_open or self._is_worth_sending(offer.contributor_count, time)
         is_accepted = is_root or offer.is_repeated or (is_open and self._route.has_upstream())
         is_accepted &= is_root or not is_beyond_horizon(self._position)
-        is_accepted &= self._inspector.quarantine.get_fault(time) is None
+        is_accepted &= not self._inspector.quarantine.is_summing_suspended(time)
         if basis_entry is None or not is_on_branch(basis_entry, self._position.head) or not is_accepted:
             self._channel.send_message(peer_id, Rejection(self._modality, offer.sum_name), time)
         elif offer.key not in self._incoming:

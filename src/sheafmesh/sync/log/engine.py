@@ -7,14 +7,15 @@ from math import inf
 from sheafmesh.model.state import EncoderLayout, EncoderUpdate, LogEvidence, LogPosition, RetiredLog, TrainingPlan
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.sync.bound import compute_backlog_bytes
-from sheafmesh.sync.engine import EncoderStatus, SyncContext
+from sheafmesh.sync.engine import EncoderStatus, FaultStatus, SyncContext
 from sheafmesh.sync.log.chain import Chain, Replay, replay_chain
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.entry import Entry
 from sheafmesh.sync.log.holder import Holder
-from sheafmesh.sync.log.messages import decode_messages, encode_messages
+from sheafmesh.sync.log.messages import RevertOrder, decode_messages, encode_messages
 from sheafmesh.sync.log.parameters import CATCH_UP, FLOOD, SUMS
 from sheafmesh.sync.log.relay import Relay
+from sheafmesh.sync.log.restore_points import RevertState
 from sheafmesh.sync.log.store import create_codec, put_item
 from sheafmesh.sync.log.upload import Uploader
 from sheafmesh.sync.plan import compute_step_plan
@@ -172,10 +173,20 @@ class LogEngine:
     def get_status(self) -> dict[str, EncoderStatus]:
         return {sensor: holder.get_status(self._time) for sensor, holder in self._holders.items()}
 
-    def get_logs(self) -> dict[str, tuple[int, Relay, Holder | None]]:
-        """Return the id, the relay and any holder of each sensor's log."""
+    def list_faults(self) -> dict[str, FaultStatus]:
+        """Return the findings by sensor, for the logs that have any."""
         log_ids = self._empty_context.log_ids.items()
-        return {sensor: (log_id, self._relays_by_id[log_id], self._holders.get(sensor)) for sensor, log_id in log_ids}
+        statuses = {sensor: self._relays_by_id[log_id].get_fault_status(self._time) for sensor, log_id in log_ids}
+        return {sensor: status for sensor, status in statuses.items() if status != FaultStatus()}
+
+    def describe_restore_points(self) -> dict[str, RevertState]:
+        """Return the restore points of each encoder that the node holds."""
+        log_ids, holders = self._empty_context.log_ids, self._holders.items()
+        return {sensor: holder.describe_restore_points(log_ids[sensor], self._time) for sensor, holder in holders}
+
+    def add_revert_order(self, order: RevertOrder) -> None:
+        """Keep and spread an operator's order, or raise `ValueError`. The next commit stores it."""
+        self._relays_by_id[order.modality].revert_orders.issue_order(order, self._time)
 
     def _is_muted(self) -> bool:
         """Return whether a peer could fetch a private log. The next round of training replaces that log."""

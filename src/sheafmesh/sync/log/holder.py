@@ -15,7 +15,7 @@ from sheafmesh.sync.log.lag import LagMeter
 from sheafmesh.sync.log.messages import SubtreeStatistics
 from sheafmesh.sync.log.parameters import SUMS
 from sheafmesh.sync.log.relay import Participant, Relay
-from sheafmesh.sync.log.restore_points import RestorePoints
+from sheafmesh.sync.log.restore_points import PointSummary, RevertState
 from sheafmesh.sync.log.rotation import compute_successor_score, is_handover_due
 from sheafmesh.sync.log.route import is_beyond_horizon
 from sheafmesh.sync.log.sequencer import Sequencer
@@ -166,9 +166,14 @@ class Holder(Participant):
         """Note that all results of `take_records` are durable."""
         self._contributor.confirm_records()
 
-    @property
-    def restore_points(self) -> RestorePoints:
-        return self._weights.points
+    def describe_restore_points(self, log_id: int, time: float) -> RevertState:
+        """Return the points of the served chain."""
+        checks = self._weights.served_chain.tip.fields.checks
+        points = tuple(
+            PointSummary(point.round, point.entry_id, point.entry_index == checks.good_index)
+            for point in self._weights.points
+        )
+        return RevertState(log_id, self._relay.revert_orders.get_next_round(time), checks.order_round, points)
 
     @property
     def is_log_private(self) -> bool:
@@ -198,9 +203,6 @@ class Holder(Participant):
             entry_hash=served.hash.hex(),
             depth=position.depth,
             holder_count=position.head.fields.mean_holder_count,
-            fault=self._relay.quarantine.get_fault(time),
-            refused_peers=self._relay.inspector.list_refused_peers(time),
-            is_disputed=position.head.fields.checks.is_disputed,
         )
 
     def _follow_head(self, time: float) -> None:

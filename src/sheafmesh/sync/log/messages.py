@@ -182,10 +182,6 @@ class RevertOrder(Message, tag=17, frozen=True):
     entry_id: EntryId
     signature: Annotated[bytes, msgspec.Meta(min_length=SIGNATURE_BYTES, max_length=SIGNATURE_BYTES)]
 
-    def encode_claim(self) -> bytes:
-        """Return what the fleet authority signs."""
-        return msgspec.msgpack.encode((self.modality, self.round, self.entry_id))
-
 
 class DeletionReport(Message, tag=7, frozen=True):
     """The deletion records that the ledger of the receiver's head has not applied."""

@@ -1,7 +1,8 @@
 """When a node stops working on a log, because its own results have failed a check.
 
 Invariants:
-- A quarantined node sends no contribution and no vote, takes no sum, and appends no entry. It still relays entries.
+- A quarantined node sends no contribution and no vote, and appends no entry. It still relays entries, and sums
+  unless those are what failed.
 - A quarantine ends by itself. One that follows soon after another is twice as long, so a lasting fault costs little.
 """
 
@@ -39,6 +40,10 @@ class Quarantine:
     def get_fault(self, time: float) -> Fault | None:
         """Return the fault for which the node is in quarantine at `time`, if it is."""
         return self._fault if time < self.end_time else None
+
+    def is_summing_suspended(self, time: float) -> bool:
+        """Return whether the node's sums are suspect. With another fault, the holders below it still need it."""
+        return self.get_fault(time) in (Fault.WRONG_SUM, Fault.OUT_OF_RANGE, Fault.OPPOSED_SUM)
 
     def record_failure(self, fault: Fault, time: float) -> None:
         """Count a failed check. During a quarantine, it only postpones the end."""

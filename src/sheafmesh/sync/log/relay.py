@@ -7,7 +7,7 @@ from math import ceil, inf
 import numpy as np
 from msgspec.structs import replace
 
-from sheafmesh.sync.engine import SyncContext
+from sheafmesh.sync.engine import FaultStatus, SyncContext
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.deletions import Deletion
 from sheafmesh.sync.log.download import Downloader
@@ -98,6 +98,14 @@ class Relay:
     def advance_timer(self, time: float) -> None:
         """Let `timer` be at most `time`."""
         self.timer = min(self.timer, time)
+
+    def get_fault_status(self, time: float) -> FaultStatus:
+        """Return what this node's checks have found."""
+        return FaultStatus(
+            quarantine=self.quarantine.get_fault(time),
+            refused_peers=self.inspector.list_refused_peers(time),
+            is_disputed=self.state.role is not Role.RELAY and self.state.position.head.fields.checks.is_disputed,
+        )
 
     def get_announcement(self, peer_id: str) -> Announcement | None:
         """Describe the head, unless the neighbour has it, or it comes from this node's disk and may be out of date."""

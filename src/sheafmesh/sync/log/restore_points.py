@@ -28,6 +28,23 @@ class RestorePoint(NamedTuple):
 RestorePoints = tuple[RestorePoint, ...]
 
 
+class PointSummary(msgspec.Struct, frozen=True):
+    """A restore point as the operator sees it. The one that `is_approved` is the target of a voted revert."""
+
+    round: int
+    entry_id: EntryId
+    is_approved: bool
+
+
+class RevertState(msgspec.Struct, frozen=True):
+    """What the operator needs to sign an order for one log, and the last order that the holder's weights follow."""
+
+    log_id: int
+    next_order_round: int
+    applied_order_round: int
+    points: tuple[PointSummary, ...]
+
+
 def find_point(points: RestorePoints, entry_index: int) -> RestorePoint | None:
     """Return the point with `entry_index`, if there is one."""
     return next((point for point in points if point.entry_index == entry_index), None)

@@ -4,7 +4,9 @@ A node keeps only the latest order. It sends it to all neighbours with each new 
 the order also reaches a sequencer that was cut off, and the winner of a later fork.
 """
 
-from sheafmesh.mesh.identity import is_revert_signed
+from math import floor
+
+from sheafmesh.mesh.identity import encode_revert_claim, is_revert_signed
 from sheafmesh.mesh.refusals import RefusalError
 from sheafmesh.sync.log.channel import Channel
 from sheafmesh.sync.log.messages import RevertOrder
@@ -27,11 +29,25 @@ class RevertOrders:
         min_round = max(self._state.position.head.fields.checks.order_round, time - CHECKS.order_lifetime_rounds)
         return order if order is not None and order.round > min_round else None
 
+    def get_next_round(self, time: float) -> int:
+        """Return the round for a new order, which must follow every order that this node knows of."""
+        applied_round = self._state.position.head.fields.checks.order_round
+        return max(floor(time), applied_round + 1, self.latest.round + 1 if self.latest else 0)
+
+    def issue_order(self, order: RevertOrder, time: float) -> None:
+        """Like `add_order` for the operator, who gets a `ValueError` for an order that would have no effect."""
+        known_round = self.get_next_round(0) - 1
+        min_round, max_round = max(known_round, floor(time) - CHECKS.order_lifetime_rounds), self.get_next_round(time)
+        if order != self.latest and not min_round < order.round <= max_round:
+            raise ValueError(f"order_round = {order.round} is outside {min_round + 1} to {max_round}")
+        self.add_order(order, time)
+
     def add_order(self, order: RevertOrder, time: float) -> None:
         """Keep and spread `order` if it is the latest. Raise `RefusalError` if the authority did not sign it."""
         if order == self.latest:
             return
-        if not is_revert_signed(self._authority_key, order.encode_claim(), order.signature):
+        claim = encode_revert_claim(order.modality, order.round, order.entry_id)
+        if not is_revert_signed(self._authority_key, claim, order.signature):
             raise RefusalError(
                 "certificate", f"this fleet's authority_key did not sign the revert of round {order.round}"
             )

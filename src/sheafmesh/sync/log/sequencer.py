@@ -125,7 +125,7 @@ class Sequencer:
         if entry.fields.factor and not relay.inspector.verify_step(entry, position.head, time):
             entry = build_entry(None, statistics, time)
         if revert is not None:
-            relay.channel.port.count_event("reverts")
+            relay.channel.port.count_event("ordered_reverts" if revert.order_round else "reverts")
             if not revert.order_round:  # Its own steps may have done the harm.
                 self._replaced_until = time + CHECKS.trace_entry_count
         relay.store.add_entry(entry)

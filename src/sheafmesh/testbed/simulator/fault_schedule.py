@@ -30,7 +30,8 @@ PARAMETER_COUNTS = (MIN_PARAMETER_COUNT, MIN_PARAMETER_COUNT, 6_000, 24_000)
 QUIET_ROUNDS = 20
 # A node with few labels sends no projection and no sum, and one with under about 430 stops sending sums.
 SAMPLE_COUNT_RANGES = ((8, 24), (16, 600), (450, 600), (24, 96))
-FAULTY_COMPUTE_PROBABILITY = 0.15
+# One seed in this many has a `faulty_compute` event. The others keep the schedules that regression tests name.
+FAULTY_COMPUTE_INTERVAL = 9
 CLOCK_STEPS_SECONDS = (-3600, 3600, -25, 25, -4, 4)
 
 _NETWORK_KINDS = ("partition", "one_way")
@@ -66,7 +67,8 @@ def draw_scenario(seed: int) -> Scenario:
         events.append(_draw_event(rng.choice(_NETWORK_KINDS), names, fault_rounds, rng))
         events[-1]["round_range"][1] = fault_rounds + QUIET_ROUNDS
         groups[-1] |= {"areas": ["main-area"], "move_interval_rounds": None}
-    events += _draw_faulty_compute(names, random.Random(derive_seed(seed, "faulty compute")))
+    if (seed + 1) % FAULTY_COMPUTE_INTERVAL == 0:
+        events.append(_draw_faulty_compute(names, fault_rounds, random.Random(derive_seed(seed, "faulty compute"))))
     return parse_scenario(
         {
             "seed": seed,
@@ -173,14 +175,12 @@ def _draw_group(name: str, sensors: list[str], sample_range: tuple[int, int], rn
     }
 
 
-def _draw_faulty_compute(names: list[str], rng: random.Random) -> list[dict[str, Any]]:
-    """Return at most one event, whose quarantine ends before the quiet rounds."""
-    if rng.random() >= FAULTY_COMPUTE_PROBABILITY:
-        return []
-    last_round = FAULT_ROUNDS - CHECKS.min_quarantine_rounds - 2
-    event = {"kind": "faulty_compute", "round_range": [rng.randint(2, last_round), last_round]}
+def _draw_faulty_compute(names: list[str], fault_rounds: int, rng: random.Random) -> dict[str, Any]:
+    """Return an event of one faulty node. Its quarantine may last into the quiet rounds."""
+    first_round = rng.randint(2, fault_rounds // 2)
+    event = {"kind": "faulty_compute", "round_range": [first_round, min(first_round + 10, fault_rounds - 2)]}
     role, factor = rng.choice(("holder", "relay", "sequencer")), rng.choice((-10, -1, 30))
-    return [event | {"targets": names if role == "sequencer" else rng.sample(names, 1), "role": role, "factor": factor}]
+    return event | {"targets": names if role == "sequencer" else rng.sample(names, 1), "role": role, "factor": factor}
 
 
 def _draw_event(kind: str, names: list[str], fault_rounds: int, rng: random.Random) -> dict[str, Any]:

@@ -1,0 +1,75 @@
+import pytest
+
+from sheafmesh.mesh.identity import Authority, encode_revert_claim
+from sheafmesh.sync.log.messages import RevertOrder
+from sheafmesh.sync.log.parameters import CHECKS
+from sheafmesh.sync.snapshot import decode_snapshot
+from tests.sync.log.faulty_fleet import create_fleet, get_digests, get_holder, get_sequencer_index
+from tests.sync.log.support import count_events, get_relay, run_round
+
+
+def create_order(simulation, index, authority=None, round_offset=0):
+    """Return an order for the oldest restore point of node `index`."""
+    log = simulation.hosts[index].node.log_engine.describe_restore_points()["camera"]
+    fields = log.log_id, log.next_order_round + round_offset, log.points[0].entry_id
+    authority = authority or simulation.deployment._authority
+    return RevertOrder(*fields, authority.sign_revert(encode_revert_claim(*fields)))
+
+
+def list_applied_rounds(simulation):
+    engines = [host.node.log_engine for host in simulation.hosts.values()]
+    return [engine.describe_restore_points()["camera"].applied_order_round for engine in engines]
+
+
+def test_order_through_one_node_restores_every_holder_once():
+    simulation = create_fleet(4, "line")
+    run_round(simulation, 10)
+    index = 0 if get_sequencer_index(simulation) > 1 else 3
+    order, point = create_order(simulation, index), get_holder(simulation, index)._weights.points[0]
+    expected_digest = decode_snapshot(point.snapshot, get_relay(simulation, index).store.codec.layout).digest
+    simulation.hosts[index].node.log_engine.add_revert_order(order)
+    digest_sets = []
+    for round_number in range(11, 20):
+        run_round(simulation, round_number)
+        digest_sets.append(set(get_digests(simulation).values()))
+        simulation.hosts[index].node.log_engine.add_revert_order(order)
+    assert digest_sets.count({expected_digest}) == 1
+    assert all(len(digests) == 1 for digests in digest_sets)
+    assert list_applied_rounds(simulation) == [order.round] * 4
+    assert [count_events(simulation, name) for name in ("ordered_reverts", "reverts", "quarantines")] == [1, 0, 0]
+
+
+def test_order_outlasts_a_restart_in_a_partition_and_reaches_a_holder_without_the_point():
+    simulation = create_fleet(4, "line")
+    run_round(simulation, 10)
+    index = 0 if get_sequencer_index(simulation) > 1 else 3
+    others = sorted(simulation.hosts.keys() - {index})
+    simulation.blocked_links |= {link for other in others for link in ((index, other), (other, index))}
+    simulation.hosts[index].node.log_engine.add_revert_order(order := create_order(simulation, index))
+    run_round(simulation, 11)
+    simulation.hosts[index].restart_process()
+    weights = get_holder(simulation, next(i for i in others if i != get_sequencer_index(simulation)))._weights
+    object.__setattr__(weights.trained, "points", ())
+    run_round(simulation, 14)
+    simulation.blocked_links.clear()
+    run_round(simulation, 26)
+    assert list_applied_rounds(simulation) == [order.round] * 4
+    assert len(set(get_digests(simulation).values())) == 1
+    assert count_events(simulation, "quarantines") == 0
+
+
+def test_forged_future_and_expired_orders_change_nothing():
+    simulation = create_fleet(2, "line")
+    run_round(simulation, CHECKS.vote_interval + 2)
+    forged_order = create_order(simulation, 0, Authority(bytes(range(32))))
+    engine = simulation.hosts[0].node.log_engine
+    with pytest.raises(ValueError, match="authority_key did not sign"):
+        engine.add_revert_order(forged_order)
+    with pytest.raises(ValueError, match="authority_key did not sign"):
+        get_relay(simulation, 0).receive_message("n-1", forged_order, simulation.time)
+    with pytest.raises(ValueError, match="order_round = 7 is outside 1 to 6"):
+        engine.add_revert_order(create_order(simulation, 0, round_offset=1))
+    orders = get_relay(simulation, 0).revert_orders
+    with pytest.raises(ValueError, match="order_round = 6 is outside"):
+        orders.issue_order(create_order(simulation, 0), simulation.time + CHECKS.order_lifetime_rounds)
+    assert orders.latest is None

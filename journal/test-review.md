@@ -347,6 +347,14 @@ The documents now describe the behaviour, which is intended.
 | `test_stray_delimiters_and_rare_notes_shift_no_cell`, two `test_rare_note_may_follow_...`, `test_long_row_whose_last_cell_fits_...`, `test_row_with_a_note_may_have_a_number_...`, and ragged fixtures of three other tests | `test_first_ragged_row_is_refused`, `test_omitted_notes_are_refused_and_empty_ones_are_read` | Every ragged row is refused with its line. The fixtures are now rectangular. |
 | `test_ingest_under_db_converts_the_stored_labels_and_undoes_no_correction`, `test_files_from_before_and_after_an_inserted_class_add_nothing` | `test_power_unit_change.py`, `test_earlier_classes.py` | Only `relabel` replaces a label. The tests require that nothing changes, and that the changelog's step then converts every label. |
 
+Faulty nodes, in `tests/sync/log`:
+
+| old test | new test | why |
+| --- | --- | --- |
+| `test_invalid_sum_is_refused_and_reaches_no_model` | The same, with the sender's `verify_sum` disabled | The sender now drops its own corrupt sum, so the receiver's refusal would go untested. Every assertion is unchanged. |
+| `test_overstated_weight_is_refused_and_both_ends_name_the_sender` (unreleased) | `test_overstated_weight_reaches_no_entry_and_its_sender_is_named`, with and without the sender's own check | One neighbour's refusals no longer quarantine a node, since that neighbour may be the faulty one. |
+| `test_sequencer_with_wrong_weights_...` (unreleased, failing) | The same, with the fault in `expand_factor` | The smallest model never calls `expand_exactly`, so the test injected nothing. The file's fleets now have 48 rows a node and no privacy budget, for speed. |
+
 Deletions as records, in `tests/sync`:
 
 | old test | new test | why |

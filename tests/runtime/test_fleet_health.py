@@ -119,7 +119,7 @@ def test_quarantined_refused_and_disputed_nodes_are_named():
         create_result("disputed", ["hub"], faults=create_faults(is_disputed=True)),
     ]
     assert [(node.id, node.problems) for node in assess_fleet(results, HealthLimits())] == [
-        ("broken", {"faulty": "radar: wrong_sum"}),
+        ("broken", {"quarantined": "radar: wrong_sum"}),
         ("disputed", {"suspect": "no other holder computes its radar weights"}),
         ("refused", {"suspect": "its sums are refused by hub"}),
         ("hub", {}),

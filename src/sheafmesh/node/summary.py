@@ -26,7 +26,7 @@ _MAX_DETAIL_LENGTH = 100
 
 def find_own_problems(status: NodeStatus) -> Iterator[tuple[str, str]]:
     """Yield members of `OWN_PROBLEMS`, in that order, with their details."""
-    if faults := [f"{sensor}: {encoder.fault}" for sensor, encoder in status.encoders.items() if encoder.fault]:
+    if faults := [f"{sensor}: {item.quarantine}" for sensor, item in status.faults.items() if item.quarantine]:
         yield "quarantined", ", ".join(faults)
     if not status.is_ready:
         yield "not ready", "catching up" if status.is_catching_up else "no model yet"

@@ -213,12 +213,12 @@ class NodeClient:
 
     def list_restore_points(self) -> Any:
         """Return `encoders` of `GET /v1/models/restore-points`."""
-        return self._request_json("GET", "/v1/models/restore-points")["encoders"]
+        return self.request_json("GET", "/v1/models/restore-points")["encoders"]
 
     def add_revert_order(self, sensor: str, order_round: int, entry_id: Sequence[int], signature: bytes) -> None:
         """Hand the node an order that the fleet's authority has signed, and wait until it is durable."""
         body = {"sensor": sensor, "order_round": order_round, "entry_id": entry_id, "signature": signature.hex()}
-        self._request_json("POST", "/v1/models/revert", msgspec.json.encode(body))
+        self.request_json("POST", "/v1/models/revert", msgspec.json.encode(body))
 
     def set_peers(self, peers: Sequence[Peer]) -> None:
         """Replace the node's peers durably."""

@@ -82,7 +82,6 @@ def test_invalid_sum_is_refused_and_reaches_no_model(monkeypatch, caplog, corrup
 
     monkeypatch.setattr(accumulator, "take_sum", take_corrupt_sum)
     monkeypatch.setattr(bad_holder._relay.inspector, "verify_sum", lambda *_: True)
-    monkeypatch.setattr(bad_holder._relay.inspector, "receive_complaint", lambda *_: None)
     run_round(simulation, 10)
     parent = simulation.hosts[1 if bad_index == 0 else 2]
     assert parent.get_status().refusals["invalid_payload"] >= 3

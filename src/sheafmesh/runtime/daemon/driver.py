@@ -276,7 +276,7 @@ class NodeDriver:
             return self.node.get_status(read_node_seconds()).counters.get(name, 0)
 
         add_revert_order(self.node, request)
-        self._update_node()
+        self.update_node()
         # A commit that is being written now lacks the order.
         commit_count, failure_count = count_events("commits") + 2, count_events("failed_commits")
         await self._poll_until(

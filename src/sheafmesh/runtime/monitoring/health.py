@@ -14,7 +14,7 @@ from sheafmesh.runtime.monitoring.polling import PollResult
 
 # From the most severe to the least.
 PROBLEMS = (
-    "faulty",
+    "quarantined",
     "down",
     "not ready",
     "cut off",
@@ -133,7 +133,7 @@ class _FleetView:
     def _find_problems(self, status: Status, is_ready: bool, limits: HealthLimits) -> Iterator[tuple[str, str]]:
         faults = status.get("faults", {}).items()
         if quarantines := [f"{sensor}: {item['quarantine']}" for sensor, item in faults if item["quarantine"]]:
-            yield "faulty", ", ".join(quarantines)
+            yield "quarantined", ", ".join(quarantines)
         if not status["is_ready"]:
             yield "not ready", "catching up" if status.get("is_catching_up") else "no model yet"
         elif not is_ready:

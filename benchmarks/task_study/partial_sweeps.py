@@ -7,8 +7,8 @@ A lone node receives the training drives in recorded order, in equal parts over 
 - full: all.
 - strongest: the strongest, as in a report of the top beams.
 - random: drawn anew for each row.
-- chosen: those that the served model scores highest. A node without a model sweeps all beams.
-- chosen+5%: the same, but a random twentieth of the rows are full sweeps.
+- top_scores: those that the served model scores highest. A node without a model sweeps all beams.
+- sweep_beams: those of the node's output of that name, again with full sweeps until it has a model.
 
 Each cell has the score and top-1 accuracy in percent, and the mean power loss in dB, on full sweeps of other drives.
 """
@@ -17,9 +17,10 @@ import numpy as np
 
 from benchmarks.task_study.node import count_rows, parse_options, run_cases, select_rows
 from benchmarks.task_study.recordings import BEAM_CASES, load_recording
+from sheafmesh.serving.sweeps import choose_sweep_beams
 
 MEASURED_BEAM_COUNT = 8
-POLICIES = ("full", "strongest", "random", "chosen", "chosen+5%")
+POLICIES = ("full", "strongest", "random", "top_scores", "sweep_beams")
 FINAL_ROUND_COUNT = 5
 
 
@@ -30,9 +31,12 @@ def measure_beams(policy, node, arrays, rng):
     scores = priorities[policy] if policy in priorities else node.predict_rows(arrays)
     if scores is None:
         return powers
-    is_measured = np.argsort(np.argsort(-scores)) < MEASURED_BEAM_COUNT
-    is_measured |= rng.random((len(powers), 1)) < 0.05 * policy.endswith("5%")
-    return np.where(is_measured, powers, np.nan)
+    beams = np.argsort(-scores)[:, :MEASURED_BEAM_COUNT]
+    if policy == "sweep_beams":
+        beams = choose_sweep_beams(scores, MEASURED_BEAM_COUNT, rng)
+    measured = np.full_like(powers, np.nan)
+    np.put_along_axis(measured, beams, np.take_along_axis(powers, beams, axis=1), axis=1)
+    return measured
 
 
 def measure_policy(recording, policy, seed, round_count):

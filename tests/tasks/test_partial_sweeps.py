@@ -8,6 +8,7 @@ from sheafmesh.node.live_score import compute_steps, estimate_recent_score
 from sheafmesh.runtime.samples.batches import validate_samples
 from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.tasks.base import LabelHistory
+from sheafmesh.tasks.beam.completion import complete_powers
 from sheafmesh.tasks.beam.task import BeamTask
 from sheafmesh.tasks.classification import ClassificationTask
 from sheafmesh.tasks.drift.reports import RotationPrior
@@ -88,3 +89,17 @@ def test_omitted_class_probabilities_are_zero_or_refused():
     np.testing.assert_array_equal(task.convert_labels(np.array([[NAN, 1, NAN], [NAN] * 3])), [[0, 1, 0], [NAN] * 3])
     with pytest.raises(ValueError, match=r"row 0: got 0\.6, expected class probabilities with a sum of 1"):
         task.convert_labels(np.array([[NAN, 0.6, 0]]))
+
+
+@pytest.mark.parametrize("is_numbered_by_angle", [True, False])
+def test_unmeasured_powers_are_interpolated_only_in_angular_order(is_numbered_by_angle):
+    rng = np.random.default_rng(0)
+    powers = (0.2 + 0.8 * np.exp(-np.square(np.arange(64) - rng.integers(8, 56, (100, 1))) / 50)).astype(np.float32)
+    powers = powers if is_numbered_by_angle else powers[:, rng.permutation(64)]
+    is_measured = (np.arange(64) + rng.integers(4, size=(100, 1))) % 4 == 0
+    is_measured[0], is_measured[1] = True, False
+    completed = complete_powers(np.where(is_measured, powers, NAN))
+    np.testing.assert_array_equal(completed[is_measured], powers[is_measured])
+    assert np.isnan(completed[1]).all()
+    expected = powers if is_numbered_by_angle else np.where(is_measured, powers, 0.2)
+    np.testing.assert_allclose(completed[2:], expected[2:], atol=0.1)

@@ -3,6 +3,7 @@
 import hashlib
 import math
 from collections.abc import Iterable
+from functools import lru_cache
 
 import numpy as np
 from numpy.typing import NDArray
@@ -53,6 +54,7 @@ def compute_row_digests(arrays: Iterable[Readings]) -> NDArray[np.uint64]:
     return np.frombuffer(b"".join(hashlib.blake2b(row.tobytes(), digest_size=8).digest() for row in rows), "<u8")
 
 
+@lru_cache(4)  # Drawing them costs more than one request's sketch.
 def _draw_weights(value_count: int) -> NDArray[np.float64]:
     return np.random.default_rng(0).standard_normal(value_count)
 

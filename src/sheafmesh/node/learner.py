@@ -3,6 +3,9 @@
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 
+import numpy as np
+from numpy.typing import NDArray
+
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import SampleBuffer
 from sheafmesh.data.held_out import HELD_OUT_RECORD, HeldOutState
@@ -54,6 +57,7 @@ class JobResult:
     fitted: RoundCandidates | None = None
     snapshots: Mapping[int, LogSnapshot | None] = field(default_factory=dict)
     live_scores: LiveScores = field(default_factory=LiveScores)
+    reading_sketches: Sequence[NDArray[np.float64]] = ()  # `TrainingRows.sketches`
 
     def get_candidates(self) -> RoundCandidates:
         """Return `fitted`, or SHARED alone if the job had no other candidates."""
@@ -124,7 +128,10 @@ class Learner:
             }
             training = replace(training, updates=updates)
         link_weights, snapshots = self._sheaf.get_link_weights(), job.create_snapshots()
-        return JobResult(job.round, training, records, projections, link_weights, fitted, snapshots, live_scores)
+        sketches = buffer.get_rows().sketches
+        return JobResult(
+            job.round, training, records, projections, link_weights, fitted, snapshots, live_scores, sketches
+        )
 
     def _start_sheaf_round(self, job: JobInput, encoders: Mapping[str, FloatArray], plan: TrainingPlan) -> None:
         """Head sections are in the space of their encoders, so those of another branch would misdirect the heads."""

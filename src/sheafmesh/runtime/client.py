@@ -14,7 +14,7 @@ from dataclasses import replace
 from functools import partial
 from operator import itemgetter
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 from urllib.parse import urlencode, urlsplit
 
 import msgspec
@@ -35,10 +35,10 @@ from sheafmesh.runtime.http.tensors import (
 from sheafmesh.runtime.keys import load_node_token
 from sheafmesh.runtime.samples.archives import unpack_arrays, write_npz
 from sheafmesh.runtime.samples.arrays import (
+    convert_column,
     convert_readings,
     convert_to_array,
     split_complex_values,
-    unpack_rows,
 )
 from sheafmesh.runtime.samples.batches import (
     MAX_SAMPLE_ROWS,
@@ -50,8 +50,9 @@ from sheafmesh.runtime.samples.batches import (
 )
 from sheafmesh.runtime.samples.class_order import encode_class_order
 from sheafmesh.runtime.tls import create_pinned_context
+from sheafmesh.serving import advice
 from sheafmesh.storage.errors import AmbiguousSampleError
-from sheafmesh.storage.ragged import get_lengths, is_ragged, iterate_dense_groups
+from sheafmesh.storage.ragged import get_lengths, is_ragged, iterate_dense_groups, pad_readings
 from sheafmesh.storage.reader import ALL_SAMPLES
 from sheafmesh.storage.sources import EqualRows, RowComparison, SampleKeys, Source, resolve_source
 from sheafmesh.storage.types import FloatArray, Readings, SampleBatch, SampleSelection
@@ -60,6 +61,7 @@ from sheafmesh.tasks.base import Metrics, find_labelled_rows
 from sheafmesh.tasks.isolation import RowIndices
 
 __all__ = [
+    "BeamAdvice",
     "NodeClient",
     "NodeRequestError",
     "SampleSelection",
@@ -87,17 +89,34 @@ class NodeRequestError(Exception):
         self.status = status
 
 
-def encode_inference_request(inputs: Mapping[str, Readings]) -> tuple[bytes, dict[str, str]]:
+class BeamAdvice(NamedTuple):
+    """The durable round that answered, and a beam task's outputs, each with one entry for each row of the request."""
+
+    round: int
+    scores: FloatArray
+    beam_set: NDArray[np.bool_]  # (rows, beams)
+    sweep_beams: NDArray[np.int32]  # (rows, sweep_size)
+    is_out_of_distribution: NDArray[np.bool_]  # (rows,)
+
+
+def encode_inference_request(
+    inputs: Mapping[str, Readings],
+    request_id: str | None = None,
+    output_names: Sequence[str] = (),
+    parameters: Mapping[str, float] | None = None,
+) -> tuple[bytes, dict[str, str]]:
     """Return the body and the headers of an inference request with binary tensors, each in its array's dtype."""
     tensors = []
     for name, array in inputs.items():
         if array.dtype not in _DATATYPES:
             raise InputError(f"{name}: expected numbers, got values of type {array.dtype}")
-        parameters = {"binary_data_size": array.nbytes}
-        tensors.append(
-            {"name": name, "shape": array.shape, "datatype": _DATATYPES[array.dtype], "parameters": parameters}
-        )
-    header = msgspec.json.encode({"inputs": tensors, "parameters": {"binary_data_output": True}})
+        size = {"binary_data_size": array.nbytes}
+        tensors.append({"name": name, "shape": array.shape, "datatype": _DATATYPES[array.dtype], "parameters": size})
+    table: dict[str, Any] = {} if request_id is None else {"id": request_id}
+    table |= {"inputs": tensors, "parameters": {"binary_data_output": True, **(parameters or {})}}
+    if output_names:
+        table["outputs"] = [{"name": name} for name in output_names]
+    header = msgspec.json.encode(table, enc_hook=_convert_numpy_value)
     return b"".join([header, *(array.tobytes() for array in inputs.values())]), {JSON_LENGTH_HEADER: str(len(header))}
 
 
@@ -107,6 +126,31 @@ def decode_inference_response(body: bytes, headers: Mapping[str, str]) -> tuple[
     header = msgspec.json.decode(body[:json_length])
     values = np.frombuffer(body[json_length:], "<f4").reshape(header["outputs"][0]["shape"])
     return int(header["model_version"]), values
+
+
+def _decode_outputs(body: bytes, headers: Mapping[str, str]) -> tuple[int, list[NDArray[Any]]]:
+    offset = int(headers[JSON_LENGTH_HEADER])
+    header, outputs = msgspec.json.decode(body[:offset]), []
+    for output in header["outputs"]:
+        data = body[offset : (offset := offset + output["parameters"]["binary_data_size"])]
+        dtype = np.dtype(bool if output["datatype"] == "BOOL" else NUMPY_TYPES[output["datatype"]])
+        outputs.append(np.frombuffer(data, dtype).reshape(output["shape"]))
+    return int(header["model_version"]), outputs
+
+
+def _convert_numpy_value(value: Any) -> Any:
+    if not isinstance(value, np.ndarray | np.generic):
+        raise InputError(f"got {value!r:.80}, expected numbers, strings, lists or dictionaries")
+    return value.tolist()
+
+
+def _convert_label(value: Any) -> Any:
+    """Return plain values, whose keys `json` accepts. It writes -inf, which msgspec would turn into null."""
+    if isinstance(value, Mapping):
+        return {str(key): _convert_label(item) for key, item in value.items()}
+    if isinstance(value, list | tuple):
+        return list(map(_convert_label, value))
+    return value if value is None or type(value) in (bool, int, float, str) else _convert_numpy_value(value)
 
 
 class NodeClient:
@@ -224,8 +268,15 @@ class NodeClient:
         """Replace the node's peers durably."""
         self.request_json("PUT", "/v1/peers", msgspec.json.encode({"peers": peers}))
 
-    def predict(self, task: str, inputs: Mapping[str, ArrayLike]) -> tuple[int, FloatArray]:
-        """Return the last durable round that answered, and the (rows, outputs) values."""
+    def predict(
+        self, task: str, inputs: Mapping[str, ArrayLike], request_id: str | None = None
+    ) -> tuple[int, FloatArray]:
+        """Return the last durable round that answered, and the (rows, outputs) values.
+
+        With a unique `request_id`, the rows form one request, which `send_feedback` can label.
+        """
+        if request_id is not None:
+            return decode_inference_response(*self._send_whole_request(task, inputs, request_id))
         arrays = {name: self._convert_readings(task, name, values) for name, values in inputs.items()}
         _count_rows(arrays)
         row_indices, answers = [], []
@@ -233,6 +284,32 @@ class NodeClient:
             row_indices.append(indices)
             answers += _send_in_parts(partial(self._send_prediction, task), group, MAX_BATCH_ROWS)
         return answers[-1][0], np.concatenate([values for _, values in answers])[np.concatenate(row_indices).argsort()]
+
+    def advise_beams(
+        self,
+        task: str,
+        inputs: Mapping[str, ArrayLike],
+        request_id: str | None = None,
+        *,
+        coverage: float = advice.DEFAULT_COVERAGE,
+        tolerance_db: float = advice.DEFAULT_TOLERANCE_DB,
+        sweep_size: int = advice.DEFAULT_SWEEP_SIZE,
+    ) -> BeamAdvice:
+        """Return all outputs of a beam task for one request. docs/radio.md describes them."""
+        parameters = {"coverage": coverage, "tolerance_db": tolerance_db, "sweep_size": sweep_size}
+        response = self._send_whole_request(task, inputs, request_id, BeamAdvice._fields[1:], parameters)
+        round_number, (scores, beam_set, sweep_beams, is_outlier) = _decode_outputs(*response)
+        return BeamAdvice(round_number, scores, beam_set, sweep_beams, is_outlier[:, 0])
+
+    def send_feedback(self, request_id: str, labels: Mapping[str, Any], includes_best_beam: bool = False) -> Any:
+        """Store labels for a recent request durably, and return the counts of `ingest` and the `sample_ids`.
+
+        `labels` has, by task, one item for each row: a label, a dictionary of the measured values by index, or None.
+        An expired `request_id` raises `NodeRequestError` with the status 404.
+        """
+        body = {"id": request_id, "labels": _convert_label(labels), "includes_best_beam": bool(includes_best_beam)}
+        query = urlencode(encode_class_order(self.config, dict.fromkeys(labels, np.empty(0))))
+        return self.request_json("POST", f"/v1/feedback?{query}".removesuffix("?"), json.dumps(body).encode())
 
     def evaluate(self, arrays: Mapping[str, ArrayLike]) -> dict[str, Metrics]:
         """Return each labelled task's metrics on `arrays`, which are as for `ingest`. They are not stored.
@@ -283,6 +360,15 @@ class NodeClient:
             shapes = {tensor["name"]: tuple(tensor["shape"][1:]) for tensor in tensors}
         array = convert_readings(name, array, shapes[name]) if name in shapes else array
         return array.astype(array.dtype.newbyteorder("="), copy=False)
+
+    def _send_whole_request(
+        self, task: str, inputs: Mapping[str, ArrayLike], *options: Any
+    ) -> tuple[bytes, dict[str, str]]:
+        """`options` are the further arguments of `encode_inference_request`."""
+        arrays = {name: self._convert_readings(task, name, values) for name, values in inputs.items()}
+        _count_rows(arrays)
+        dense_arrays = {name: split_complex_values(pad_readings(rows)) for name, rows in arrays.items()}
+        return self._send_request("POST", f"/v2/models/{task}/infer", *encode_inference_request(dense_arrays, *options))
 
     def _send_prediction(self, task: str, start: int, inputs: Mapping[str, Readings]) -> tuple[int, FloatArray]:
         request = encode_inference_request({name: split_complex_values(rows) for name, rows in inputs.items()})
@@ -396,31 +482,7 @@ def _encode_source(source: Source, start: int) -> str:
 
 
 def _convert_arrays(arrays: Mapping[str, ArrayLike]) -> dict[str, NDArray[Any]]:
-    return unpack_arrays({name: _convert_column(name, values) for name, values in arrays.items()})
-
-
-def _convert_integer_ids(values: Any) -> Any:
-    """Return integers and strings as strings, since NumPy would round an integer that does not fit 64 bits."""
-    items = values.tolist() if isinstance(values, np.ndarray) else list(values)
-    if isinstance(items, list) and all(type(item) in (int, str) or isinstance(item, np.integer) for item in items):
-        return list(map(str, items))
-    return values
-
-
-def _convert_column(name: str, values: Any) -> NDArray[Any]:
-    """Booleans with missing rows become a ragged array, which keeps their type."""
-    if name == "id" and isinstance(values, list | tuple | np.ndarray):
-        values = _convert_integer_ids(values)
-    array = convert_to_array(name, values)
-    is_plain_array = type(values) is np.ndarray and values.dtype != object
-    if is_plain_array or array.dtype.kind not in "if" or array.shape not in ((array.size,), (array.size, 1)):
-        return array
-    cells = np.array(values.tolist() if isinstance(values, np.ndarray) else values, object).ravel()
-    is_boolean = np.array([isinstance(cell, bool | np.bool_) for cell in cells], np.bool_)
-    others = array.ravel()[~is_boolean]
-    if is_boolean.any() and (np.isnan(others) | (others == -1)).all():
-        return unpack_rows(array.ravel()[is_boolean] == 1, is_boolean.astype(np.intp))
-    return array
+    return unpack_arrays({name: convert_column(name, values) for name, values in arrays.items()})
 
 
 def _count_rows(arrays: Mapping[str, NDArray[Any]]) -> int:

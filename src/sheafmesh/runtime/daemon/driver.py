@@ -11,7 +11,7 @@ import logging
 import math
 import os
 import time
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import TypeVar
@@ -43,6 +43,7 @@ from sheafmesh.runtime.daemon.udp import DatagramSocket
 from sheafmesh.runtime.daemon.weights_copies import update_weights_copies
 from sheafmesh.runtime.evaluation import load_validation_samples
 from sheafmesh.runtime.fleet.revocations import read_revocations, write_revocations
+from sheafmesh.serving.outliers import Matrix
 from sheafmesh.storage.disk import DiskStore
 from sheafmesh.storage.errors import CorruptStorageError, StorageError
 from sheafmesh.storage.schema import Manifest
@@ -77,6 +78,9 @@ class NodeDriver:
         self._training_executor = ThreadPoolExecutor(1, "training")
         self._scheduler = ThreadScheduler(config.fleet.round_seconds)
         self.core_wait_rounds = 0.0  # Of the latest job.
+        # By sensor, of the samples behind the latest commit. Any thread may read them.
+        self.reading_sketches: Mapping[str, Matrix] = {}
+        self._fitted_sketches: Mapping[str, Matrix] = {}
         self.on_new_model: Callable[[], object] = lambda: None
         self._job_task: asyncio.Task[None] | None = None
         self._storage_executor = ThreadPoolExecutor(1, "storage")
@@ -453,6 +457,7 @@ class NodeDriver:
 
     async def _run_job(self, job: Callable[[], JobResult]) -> None:
         result = await self._loop.run_in_executor(self._training_executor, self._train_on_leased_core, job)
+        self._fitted_sketches = dict(zip(self.config.sensors, result.reading_sketches, strict=False))
         self.node.finish_job(result, read_node_seconds())
         self._drain_node()
 
@@ -465,7 +470,7 @@ class NodeDriver:
             return job()
 
     async def _write_commit(self, commit: Commit) -> None:
-        failure, withdrawn_count = None, self._fitted_withdrawn_count
+        failure, withdrawn_count, sketches = None, self._fitted_withdrawn_count, self._fitted_sketches
         external_record, is_serving = self.node.create_external_record(time.time()), self.node.served is not None
         failure_record = self.node.create_failure_record(external_record)
         member_record = self.node.get_member_record()
@@ -489,6 +494,7 @@ class NodeDriver:
         except StorageError as error:
             self.node.fail_commit(str(failure := error), read_node_seconds())
         else:
+            self.reading_sketches = sketches
             self.node.finish_commit(read_node_seconds())
             if not self.stopped.done():
                 self.on_new_model()

@@ -16,6 +16,7 @@ from sheafmesh.runtime.errors import OverloadError
 from sheafmesh.runtime.fleet.revocations import decode_revocations, encode_revocations
 from sheafmesh.runtime.http import tensors
 from sheafmesh.runtime.http.bodies import read_body
+from sheafmesh.runtime.http.feedback import FeedbackRoutes
 from sheafmesh.runtime.http.metrics import CONTENT_TYPE, NodeMetrics
 from sheafmesh.runtime.http.middleware import (
     RESPONSE_ENCODINGS,
@@ -50,6 +51,7 @@ def build_application(driver: NodeDriver, service: PredictionService, guard: Req
     inference = InferenceRoutes(driver, service)
     management = ManagementRoutes(driver, guard.metrics)
     samples = SampleRoutes(driver, management.get_write_slot)
+    feedback = FeedbackRoutes(driver, service, management.get_write_slot)
     models = ModelRoutes(driver, management.get_write_slot)
     application = web.Application(client_max_size=MAX_BODY_BYTES, middlewares=[guard.build_middleware()])
     for suffix, path in (("latest", "/v2/models/{task}"), ("versioned", "/v2/models/{task}/versions/{version}")):
@@ -69,6 +71,7 @@ def build_application(driver: NodeDriver, service: PredictionService, guard: Req
             web.post("/v2/repository/index", inference.list_models, name="metadata.index"),
             web.get("/v1/status", management.get_status, name="status"),
             web.post("/v1/samples", samples.add_samples, name="samples"),
+            web.post("/v1/feedback", feedback.add_feedback, name="feedback"),
             web.get("/v1/samples", samples.list_samples, name="samples_read.list"),
             web.get("/v1/samples/export", samples.export_samples, name="samples_read.export"),
             web.post("/v1/samples/compare", samples.compare_rows, name="samples_read.compare"),

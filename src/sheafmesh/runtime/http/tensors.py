@@ -2,6 +2,7 @@
 
 import json
 import math
+import re
 import struct
 from collections.abc import Mapping
 from functools import lru_cache
@@ -15,6 +16,8 @@ from sheafmesh.config import InputError, NodeConfig, check_unique, convert_table
 from sheafmesh.data.readings import MAX_READING_MAGNITUDE, find_rows_with_readings, matches_input_shape
 from sheafmesh.runtime.errors import SizeLimitError
 from sheafmesh.runtime.samples.arrays import convert_readings
+from sheafmesh.serving import advice
+from sheafmesh.serving.beam_sets import MAX_COVERAGE, CoverageTarget
 from sheafmesh.storage.types import FloatArray, Readings
 from sheafmesh.tasks import get_tasks
 
@@ -34,6 +37,9 @@ NUMPY_TYPES = {
 _FP32 = np.dtype(NUMPY_TYPES["FP32"])
 # The last byte of a float32 holds its sign and most of its exponent. With one of these, the value is a usable reading.
 _USABLE_HIGH_BYTES = bytes(byte for byte in range(256) if byte & 0x7F < struct.pack("<f", MAX_READING_MAGNITUDE)[3])
+# Clients write the id first. Without it, a header repeats in every request.
+_ID_PREFIX = re.compile(rb'\{"id": ?"([ !#-\[\]-~]{0,128})",')
+_DATATYPES = {"f": "FP32", "i": "INT32", "b": "BOOL"}
 
 Headers = tuple[tuple[str, str], ...]
 JSON_HEADERS: Headers = (("Content-Type", "application/json"),)
@@ -48,6 +54,12 @@ class _Parameters(msgspec.Struct, frozen=True):
     binary_data_output: bool = False
     classification: NonNegativeInt = 0
     shared_memory_region: Literal[None] = None
+
+
+class _RequestParameters(_Parameters, frozen=True):
+    coverage: Annotated[float, msgspec.Meta(ge=0.5, le=MAX_COVERAGE)] = advice.DEFAULT_COVERAGE
+    tolerance_db: Annotated[float, msgspec.Meta(ge=0, le=30)] = advice.DEFAULT_TOLERANCE_DB
+    sweep_size: Annotated[int, msgspec.Meta(ge=2)] = advice.DEFAULT_SWEEP_SIZE
 
 
 class _InputTensor(msgspec.Struct):
@@ -65,9 +77,9 @@ class _RequestedOutput(msgspec.Struct):
 
 class _RequestHeader(msgspec.Struct):
     inputs: Annotated[list[_InputTensor], msgspec.Meta(min_length=1)]
-    outputs: Annotated[list[_RequestedOutput], msgspec.Meta(max_length=1)] = []
+    outputs: Annotated[list[_RequestedOutput], msgspec.Meta(max_length=4)] = []
     id: Annotated[str, msgspec.Meta(max_length=1024, pattern=r"^[^\ud800-\udfff]*\Z")] | None = None
-    parameters: _Parameters = _Parameters()
+    parameters: _RequestParameters = _RequestParameters()
 
 
 class InferenceRequest(msgspec.Struct, frozen=True):
@@ -83,6 +95,7 @@ class InferenceRequest(msgspec.Struct, frozen=True):
     missing_row_count: int
     input_format: str  # Equal for requests whose `inputs` can be concatenated.
     is_complete: bool = False  # True only if every value is a usable reading.
+    advice_request: advice.AdviceRequest | None = None  # None if only the task's own output is requested.
 
 
 class _BinaryLayout(NamedTuple):
@@ -117,18 +130,20 @@ class RequestDecoder:
 
     def __init__(self, config: NodeConfig) -> None:
         self._config = config
-        self._layouts: dict[tuple[str, bytes, int], _BinaryLayout] = {}
+        self._layouts: dict[tuple[str, bool, bytes, int], _BinaryLayout] = {}
 
     def decode_request(self, task: str, body: bytes, json_length: str | None) -> InferenceRequest:
         """Parse a request body, whose `JSON_LENGTH_HEADER` is `json_length`, or raise `InputError`."""
         offset = _parse_json_length(len(body), json_length)
         json_data = body[:offset]
-        key = (task, json_data, len(body))
+        id_match = _ID_PREFIX.match(json_data)
+        key = (task, not id_match, json_data[id_match.end() :] if id_match else json_data, len(body) - offset)
         # Unlike a NumPy reduction, this check of the values keeps the GIL.
         if (layout := self._layouts.get(key)) and not body[offset + 3 :: 4].translate(None, _USABLE_HIGH_BYTES):
             data = body[offset:]  # The copy aligns the values.
             inputs = {sensor: np.ndarray(shape, _FP32, data, start) for sensor, start, shape in layout.tensors}
-            return msgspec.structs.replace(layout.request, inputs=inputs)
+            request_id = id_match[1].decode() if id_match else layout.request.id
+            return msgspec.structs.replace(layout.request, inputs=inputs, id=request_id)
         is_raw = json_length is not None and offset == 0
         table = _build_raw_header(self._config, len(body)) if is_raw else parse_json(json_data)
         header = convert_table(table, _RequestHeader, "request")
@@ -189,17 +204,35 @@ def _decode_request(config: NodeConfig, task: str, header: _RequestHeader, binar
     if offset != len(binary_data):
         raise InputError(f"the body has {len(binary_data) - offset} bytes after its last tensor")
     output_name = get_tasks(config)[task].output_name
-    output = header.outputs[0] if header.outputs else _RequestedOutput(output_name)
-    if output.name != output_name:
-        raise InputError(f"outputs[0].name = {output.name!r:.80}: the output of model {task} is {output_name!r}")
-    is_binary = output.parameters.binary_data
-    is_binary = header.parameters.binary_data_output if is_binary is None else is_binary
-    row_count, class_count = header.inputs[0].shape[0], output.parameters.classification
+    outputs, parameters = _list_outputs(config, task, header), header.parameters
+    advice_request = None
+    if list(outputs) != [output_name]:
+        target = CoverageTarget(parameters.coverage, parameters.tolerance_db)
+        advice_request = advice.AdviceRequest(outputs, target, parameters.sweep_size)
+    row_count, is_binary = header.inputs[0].shape[0], outputs.get(output_name, False)
+    class_count = sum(output.parameters.classification for output in header.outputs)
     missing_row_count = row_count - int(np.count_nonzero(find_rows_with_readings(config, inputs)))
     input_format = repr([(sensor, rows.shape[1:], rows.dtype.str) for sensor, rows in inputs.items()])
-    return InferenceRequest(
-        header.id, task, output_name, inputs, row_count, is_binary, class_count, missing_row_count, input_format
-    )
+    fields = (header.id, task, output_name, inputs, row_count, is_binary, class_count, missing_row_count, input_format)
+    return InferenceRequest(*fields, advice_request=advice_request)
+
+
+def _list_outputs(config: NodeConfig, task: str, header: _RequestHeader) -> dict[str, bool]:
+    """Return whether each requested output is binary, by name."""
+    default_name, *other_names = advice.list_output_names(get_tasks(config)[task])
+    check_unique("outputs", (output.name for output in header.outputs))
+    outputs = {}
+    for index, output in enumerate(header.outputs or [_RequestedOutput(default_name)]):
+        if output.name != default_name and output.name not in other_names:
+            raise InputError(
+                f"outputs[{index}].name = {output.name!r:.80}: the output of model {task} is {default_name!r}, "
+                f"and on request {', '.join(other_names)}"
+            )
+        if output.name != default_name and output.parameters.classification:
+            raise InputError(f"outputs[{index}].parameters.classification applies only to {default_name!r}")
+        is_binary = output.parameters.binary_data
+        outputs[output.name] = header.parameters.binary_data_output if is_binary is None else is_binary
+    return outputs
 
 
 def _check_tensor(config: NodeConfig, tensor: _InputTensor, first_tensor: _InputTensor) -> None:
@@ -248,36 +281,67 @@ def _convert_json_data(tensor: _InputTensor) -> NDArray[np.float64]:
 
 
 def encode_inference_response(
-    request: InferenceRequest, values: FloatArray, round_number: int, is_in_sync: bool
+    request: InferenceRequest,
+    values: FloatArray,
+    round_number: int,
+    is_in_sync: bool,
+    advice_outputs: Mapping[str, NDArray[Any]] | None = None,
 ) -> tuple[bytes, Headers]:
     """Return the body and the headers that answer `request` with `values`, of shape (row_count, outputs)."""
-    datatype, shape = "FP32", values.shape
-    if request.class_count:
-        indices = np.argsort(-values, axis=1, kind="stable")[:, : min(request.class_count, values.shape[1])]
+    response = (request.task, round_number, is_in_sync, request.missing_row_count)
+    values = values.astype(_FP32, copy=False)
+    if request.is_binary_output and not (request.class_count or request.advice_request):
+        json_data, headers = _encode_plain_header(*response, request.output_name, values.shape)
+        if request.id is not None:
+            json_data = b'{"id":%b,%b' % (msgspec.json.encode(request.id), json_data[1:])
+            headers = _build_binary_headers(len(json_data))
+        return json_data + values.tobytes(), headers
+    arrays = {**(advice_outputs or {}), request.output_name: values}
+    formats = (
+        request.advice_request.outputs if request.advice_request else {request.output_name: request.is_binary_output}
+    )
+    outputs, binary_parts = [], []
+    for name, is_binary in formats.items():
+        output, data = _encode_tensor(arrays[name], request.class_count * (name == request.output_name), is_binary)
+        outputs.append({"name": name, **output})
+        binary_parts += [data] * is_binary
+    json_data = _encode_response_json(request.id, *response, outputs)
+    return b"".join([json_data, *binary_parts]), _build_binary_headers(len(json_data)) if binary_parts else JSON_HEADERS
+
+
+def _encode_tensor(values: NDArray[Any], class_count: int, is_binary: bool) -> tuple[dict[str, Any], bytes]:
+    """Return an output's JSON fields, and its binary data."""
+    datatype, shape, labels = _DATATYPES[values.dtype.kind], values.shape, []
+    if class_count:
+        indices = np.argsort(-values, axis=1, kind="stable")[:, : min(class_count, values.shape[1])]
         labels = [f"{values[row, index]:f}:{index}" for row in range(len(values)) for index in indices[row]]
         datatype, shape = "BYTES", indices.shape
-        binary_data = b"".join(struct.pack("<I", len(label)) + label.encode() for label in labels)
-    else:
-        binary_data = values.astype(_FP32, copy=False).tobytes()
-    response = (request.id, request.task, round_number, is_in_sync, request.missing_row_count)
-    output = (request.output_name, datatype, shape)
-    if not request.is_binary_output:
-        data = labels if request.class_count else values.ravel().tolist()
-        return _encode_response_json(*response, *output, {"data": data}), JSON_HEADERS
-    json_data, headers = _encode_binary_response_json(len(binary_data), *response, *output)
-    return json_data + binary_data, headers
+    if not is_binary:
+        return {"datatype": datatype, "shape": shape, "data": labels or values.ravel().tolist()}, b""
+    data = b"".join(struct.pack("<I", len(label)) + label.encode() for label in labels) or values.tobytes()
+    return {"datatype": datatype, "shape": shape, "parameters": {"binary_data_size": len(data)}}, data
 
 
 @lru_cache(MAX_CACHED_HEADERS)
-def _encode_binary_response_json(size_bytes: int, *fields: Any) -> tuple[bytes, Headers]:
-    data = _encode_response_json(*fields, {"parameters": {"binary_data_size": size_bytes}})
-    return data, (("Content-Type", "application/octet-stream"), (JSON_LENGTH_HEADER, str(len(data))))
+def _encode_plain_header(
+    task: str, round_number: int, is_in_sync: bool, missing_row_count: int, name: str, shape: tuple[int, ...]
+) -> tuple[bytes, Headers]:
+    """Return the JSON, without an id, and the headers of a response with one binary FP32 output."""
+    parameters = {"binary_data_size": _FP32.itemsize * math.prod(shape)}
+    output = {"name": name, "datatype": "FP32", "shape": shape, "parameters": parameters}
+    data = _encode_response_json(None, task, round_number, is_in_sync, missing_row_count, [output])
+    return data, _build_binary_headers(len(data))
 
 
-def _encode_response_json(*fields: Any) -> bytes:
-    request_id, task, round_number, is_in_sync, missing_row_count, name, datatype, shape, content = fields
+def _build_binary_headers(json_length: int) -> Headers:
+    return ("Content-Type", "application/octet-stream"), (JSON_LENGTH_HEADER, str(json_length))
+
+
+def _encode_response_json(
+    request_id: str | None, task: str, round_number: int, is_in_sync: bool, missing_row_count: int, outputs: list[Any]
+) -> bytes:
     parameters = {"encoders_in_sync": is_in_sync, "prior_row_count": missing_row_count}
     header = {"model_name": task, "model_version": str(round_number), "parameters": parameters}
     if request_id is not None:
         header["id"] = request_id
-    return msgspec.json.encode({**header, "outputs": [{"name": name, "datatype": datatype, "shape": shape, **content}]})
+    return msgspec.json.encode({**header, "outputs": outputs})

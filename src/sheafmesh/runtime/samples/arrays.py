@@ -44,6 +44,30 @@ def _has_masked_item(values: object) -> bool:
     return not set(map(type, values)) <= {float, int, str} and any(map(_has_masked_item, values))
 
 
+def _convert_integer_ids(values: Any) -> Any:
+    """Return integers and strings as strings, since NumPy would round an integer that does not fit 64 bits."""
+    items = values.tolist() if isinstance(values, np.ndarray) else list(values)
+    if isinstance(items, list) and all(type(item) in (int, str) or isinstance(item, np.integer) for item in items):
+        return list(map(str, items))
+    return values
+
+
+def convert_column(name: str, values: Any) -> NDArray[Any]:
+    """Like `convert_to_array`, for a column of samples. Booleans with missing rows keep their type."""
+    if name == "id" and isinstance(values, list | tuple | np.ndarray):
+        values = _convert_integer_ids(values)
+    array = convert_to_array(name, values)
+    is_plain_array = type(values) is np.ndarray and values.dtype != object
+    if is_plain_array or array.dtype.kind not in "if" or array.shape not in ((array.size,), (array.size, 1)):
+        return array
+    cells = np.array(values.tolist() if isinstance(values, np.ndarray) else values, object).ravel()
+    is_boolean = np.array([isinstance(cell, bool | np.bool_) for cell in cells], np.bool_)
+    others = array.ravel()[~is_boolean]
+    if is_boolean.any() and (np.isnan(others) | (others == -1)).all():
+        return unpack_rows(array.ravel()[is_boolean] == 1, is_boolean.astype(np.intp))
+    return array
+
+
 def is_missing_value(value: object) -> bool:
     """Return whether `value` stands for a whole missing row."""
     return value is None or value is np.ma.masked or (isinstance(value, float) and math.isnan(value))

@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sheafmesh.storage.types import FloatArray
+from sheafmesh.tasks.beam.completion import complete_powers
 from sheafmesh.tasks.beam.ordering import estimate_beam_order
 from sheafmesh.tasks.stalk import LabelCode, Matrix
 
@@ -131,9 +132,10 @@ class BeamStalk:
 
 @lru_cache(maxsize=4)
 def _compute_statistics(data: bytes, beam_count: int) -> _Statistics:
-    """Take the bytes of float32 labels, which stay the same over most rounds. An unmeasured beam has no power."""
-    powers = np.fmax(np.frombuffer(data, np.float32).reshape(-1, beam_count).astype(np.float64), 0)
-    is_measured = np.count_nonzero(powers, axis=1) > beam_count // 2
+    """Take the bytes of float32 labels, which stay the same over most rounds."""
+    labels = np.frombuffer(data, np.float32).reshape(-1, beam_count)
+    powers = complete_powers(labels).astype(np.float64).clip(min=0)
+    is_measured = np.count_nonzero(labels > 0, axis=1) > beam_count // 2
     order = np.arange(beam_count)
     if is_measured.any():
         order = estimate_beam_order(powers[is_measured], order)

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from sheafmesh.config import NodeConfig
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks.base import SCORE_METRIC, CorrectedLabels, LabelHistory, Metrics, Task
+from sheafmesh.tasks.beam.completion import complete_powers
 from sheafmesh.tasks.beam.correction import correct_beam_labels
 from sheafmesh.tasks.beam.stalk import BeamStalk
 from sheafmesh.tasks.drift.reports import RotationPrior
@@ -72,12 +73,12 @@ class BeamTask(Task):
     def compute_targets(self, labels: FloatArray) -> FloatArray:
         """Raise the powers to `choose_exponent`: real adjacent beams differ too little for a squared error.
 
-        An unmeasured beam has the target 0. A row with one power on all measured beams, as in an outage, names no best
+        Unmeasured powers are estimated. A row with one power on all measured beams, as in an outage, names no best
         beam and has no target.
         """
-        is_flat, labels = _find_flat_rows(labels), np.nan_to_num(labels)
+        is_flat = _find_flat_rows(labels)
+        labels = complete_powers(np.where(is_flat[:, None], np.nan, labels) if is_flat.any() else labels)
         exponent = choose_exponent(labels[~is_flat])
-        labels[is_flat] = np.nan
         return labels if exponent == 1 else _normalize_powers(labels, exponent) ** np.float32(exponent)
 
     def get_feature_scales(self, embedding_size: int) -> FloatArray:

@@ -1,0 +1,114 @@
+"""Decides from readings alone whether a row is unlike the node's training samples.
+
+A reading is an outlier if the distance from its sketch to the nearest sample's exceeds a multiple of the distance that
+most samples have from each other. Samples that are close in time are not compared, since the frames of one drive are
+closer than a new drive is. It needs no model, so it also holds where the model is confidently wrong.
+journal/radio-loop.md has the figures.
+"""
+
+import threading
+from collections.abc import Callable, Mapping
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from sheafmesh.config import NodeConfig
+from sheafmesh.data.readings import find_usable_readings, has_variable_length
+from sheafmesh.data.sketches import compute_similarity_sketches
+from sheafmesh.storage.ragged import split_readings
+from sheafmesh.storage.types import Readings
+
+Matrix = NDArray[np.float64]
+
+MIN_REFERENCE_ROW_COUNT = 8
+MAX_REFERENCE_ROW_COUNT = 1024
+# A higher quantile would follow the few samples that are outliers themselves.
+DISTANCE_QUANTILE = 0.9
+DISTANCE_FACTOR = 3.0
+MAX_EXCLUDED_NEIGHBOR_COUNT = 32  # On each side, and at most a sixteenth of the rows.
+# Discrete readings have a distance of 0. These two allow for a request's rounding to float32.
+MIN_DISTANCE = 1e-2
+CONSTANT_SCALE_FRACTION = 1e-4
+CHUNK_ROW_COUNT = 256
+
+
+class SensorReference(NamedTuple):
+    """Standardised sketches of one sensor's samples, and the squared distance beyond which a reading is an outlier."""
+
+    centre: Matrix
+    scales: Matrix
+    points: Matrix
+    squared_norms: Matrix
+    max_squared_distance: float
+
+    def compute_squared_distances(self, points: Matrix) -> Matrix:
+        """Return the (rows, samples) distances of standardised `points`."""
+        return np.asarray(np.vecdot(points, points)[:, None] + self.squared_norms - 2 * points @ self.points.T)
+
+    def find_outliers(self, sketches: Matrix) -> NDArray[np.bool_]:
+        """Return whether each row of `sketches` is far from every sample."""
+        points = (sketches - self.centre) / self.scales
+        chunks = (points[start : start + CHUNK_ROW_COUNT] for start in range(0, len(points), CHUNK_ROW_COUNT))
+        distances = np.concatenate([self.compute_squared_distances(chunk).min(axis=1) for chunk in chunks])
+        return np.asarray(distances > self.max_squared_distance)
+
+
+def fit_reference(sketches: Matrix) -> SensorReference | None:
+    """Take the similarity sketches of the samples in order of arrival, with NaN rows. Return None for too few."""
+    rows = np.flatnonzero(~np.isnan(sketches[:, :1]).all(axis=1))
+    if len(rows) < MIN_REFERENCE_ROW_COUNT:
+        return None
+    sketches = sketches[rows[np.linspace(0, len(rows) - 1, min(len(rows), MAX_REFERENCE_ROW_COUNT)).astype(np.intp)]]
+    low, centre, high = np.quantile(sketches, [0.1, 0.5, 0.9], axis=0)
+    scales = np.where(high > low, high - low, np.ptp(sketches, axis=0))
+    scales = np.where(scales > 0, scales, np.maximum(CONSTANT_SCALE_FRACTION * np.abs(centre), 1e-12))
+    points = (sketches - centre) / scales
+    reference = SensorReference(centre, scales, points, np.vecdot(points, points), 0.0)
+    distances, indices = reference.compute_squared_distances(points), np.arange(len(points))
+    distances[np.abs(indices[:, None] - indices) <= min(len(points) // 16, MAX_EXCLUDED_NEIGHBOR_COUNT)] = np.inf
+    limit = DISTANCE_FACTOR**2 * float(np.quantile(distances.min(axis=1), DISTANCE_QUANTILE))
+    return reference._replace(max_squared_distance=max(limit, MIN_DISTANCE**2))
+
+
+class ReferenceCache:
+    """The references for the latest result of `get_sketches`. A node whose clients never ask for them fits none."""
+
+    def __init__(self, get_sketches: Callable[[], Mapping[str, Matrix]]) -> None:
+        self._get_sketches, self._lock = get_sketches, threading.Lock()
+        self._sketches: Mapping[str, Matrix] = {}
+        self._references: dict[str, SensorReference] | None = None
+
+    def get_references(self) -> Mapping[str, SensorReference]:
+        """Return the reference of each sensor that has enough samples. Only the first call fits them."""
+        return self._fit_references() if self._references is None else self._references
+
+    def refresh_references(self) -> None:
+        """Follow a change of the samples. Call it on another thread than `get_references`."""
+        with self._lock:
+            is_used = self._references is not None
+        if is_used:
+            self._fit_references()
+
+    def _fit_references(self) -> Mapping[str, SensorReference]:
+        with self._lock:
+            sketches = self._get_sketches()
+            if self._references is None or any(rows is not self._sketches.get(name) for name, rows in sketches.items()):
+                self._references = {name: item for name, rows in sketches.items() if (item := fit_reference(rows))}
+            self._sketches = sketches
+            return self._references
+
+
+def find_out_of_distribution_rows(
+    config: NodeConfig, references: Mapping[str, SensorReference], inputs: Mapping[str, Readings]
+) -> NDArray[np.bool_]:
+    """Return whether each row has an outlier among its readings, or no usable reading with a reference."""
+    is_compared, is_outlier = np.zeros((2, len(next(iter(inputs.values())))), np.bool_)
+    for sensor in inputs.keys() & references.keys():
+        is_variable = has_variable_length(config, sensor)
+        if (is_usable := find_usable_readings(inputs[sensor], is_variable)).any():
+            readings = inputs[sensor][is_usable]
+            sketches = compute_similarity_sketches(split_readings(readings) if is_variable else readings)
+            is_outlier[is_usable] |= references[sensor].find_outliers(sketches)
+            is_compared |= is_usable
+    return np.asarray(is_outlier | ~is_compared)

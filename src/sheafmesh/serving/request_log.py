@@ -1,0 +1,75 @@
+"""The recent prediction requests that had an id, so that feedback can label their readings. It is not durable."""
+
+import secrets
+from collections import OrderedDict
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from itertools import count
+
+import numpy as np
+
+from sheafmesh.storage.types import FloatArray, Readings
+
+MAX_AGE_SECONDS = 600.0
+MAX_LOG_BYTES = 64 * 2**20
+ENTRY_OVERHEAD_BYTES = 1536  # The Python objects of an entry, and of its arrays.
+
+
+@dataclass(slots=True)
+class LoggedRequest:
+    """`predictions` are by task. It `is_ambiguous` once a request with other readings has used its id."""
+
+    number: int
+    arrival_seconds: float
+    inputs: Mapping[str, Readings]
+    size_bytes: int
+    predictions: dict[str, FloatArray] = field(default_factory=dict)
+    is_ambiguous: bool = False
+
+
+class RequestLog:
+    """Drops entries beyond `MAX_AGE_SECONDS` or `MAX_LOG_BYTES`. A row gets up to `prediction_size` predictions."""
+
+    def __init__(self, prediction_size: int) -> None:
+        self._entries: OrderedDict[str, LoggedRequest] = OrderedDict()
+        self._prediction_row_bytes = prediction_size * np.dtype(np.float32).itemsize
+        self._numbers, self._boot_id = count(), secrets.token_hex(8)
+        self.size_bytes = 0
+
+    def add_request(self, request_id: str, inputs: Mapping[str, Readings], now: float) -> LoggedRequest:
+        """Return the request's entry. A retry, or a request for another task, shares that of its first request."""
+        self.remove_expired_requests(now)
+        if (entry := self._entries.get(request_id)) is not None:
+            if not _are_equal(entry.inputs, inputs):  # The id stays unusable until it has not been sent for long.
+                entry.is_ambiguous, entry.arrival_seconds = True, now
+                self._entries.move_to_end(request_id)
+            return entry
+        size_bytes = ENTRY_OVERHEAD_BYTES + 4 * len(request_id)
+        for readings in inputs.values():
+            size_bytes += readings.nbytes + len(readings) * self._prediction_row_bytes
+        entry = self._entries[request_id] = LoggedRequest(next(self._numbers), now, inputs, size_bytes)
+        self.size_bytes += size_bytes
+        while self.size_bytes > MAX_LOG_BYTES:
+            self.size_bytes -= self._entries.popitem(last=False)[1].size_bytes
+        return entry
+
+    def get_request(self, request_id: str, now: float) -> LoggedRequest | None:
+        """Return the entry of `request_id`, or None if it is unknown or has expired."""
+        self.remove_expired_requests(now)
+        return self._entries.get(request_id)
+
+    def remove_expired_requests(self, now: float) -> None:
+        """Drop the entries that are older than `MAX_AGE_SECONDS`."""
+        while self._entries and next(iter(self._entries.values())).arrival_seconds < now - MAX_AGE_SECONDS:
+            self.size_bytes -= self._entries.popitem(last=False)[1].size_bytes
+
+    def list_sample_ids(self, entry: LoggedRequest) -> list[str]:
+        """Return the id of each row's sample. They never recur, even if a client's request ids do after a restart."""
+        row_count = len(next(iter(entry.inputs.values())))
+        return [f"feedback-{self._boot_id}-{entry.number}-{row}" for row in range(row_count)]
+
+
+def _are_equal(first: Mapping[str, Readings], second: Mapping[str, Readings]) -> bool:
+    return first.keys() == second.keys() and all(
+        np.array_equal(readings, second[sensor], equal_nan=True) for sensor, readings in first.items()
+    )

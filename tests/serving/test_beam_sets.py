@@ -1,0 +1,67 @@
+"""Beam sets reach their coverage on a stream, also after a shift, with few beams."""
+
+import math
+
+import numpy as np
+import pytest
+
+from sheafmesh.serving.beam_sets import MAX_TRACKER_COUNT, BeamSetCalibrator, CoverageTarget, select_beam_sets
+
+BEST_BEAM = CoverageTarget(0.95, 0)
+
+
+def create_stream(errors, seed):
+    """Return scores and powers of 64 beams. The scores' peak is off by Gaussian noise with the deviations `errors`."""
+    rng = np.random.default_rng(seed)
+    centres = rng.uniform(16, 48, (len(errors), 1))
+    peaks = centres + np.c_[errors] * rng.normal(size=centres.shape)
+    scores, powers = (1 / (1 + np.square(np.arange(64) - item) / 16).astype(np.float32) for item in (peaks, centres))
+    return scores, powers / powers.max(axis=1, keepdims=True)
+
+
+def run_stream(target, scores, powers):
+    """Return whether each set was a hit, and its size."""
+    calibrator, sets = BeamSetCalibrator(), []
+    for row in range(len(scores)):
+        sets.append(select_beam_sets(scores[[row]], calibrator.get_threshold(target))[0])
+        calibrator.add_rows(scores[[row]], powers[[row]])
+    return (np.array(sets) & (powers >= 10 ** (-target.tolerance_db / 10))).any(axis=1), np.sum(sets, axis=1)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("target", [BEST_BEAM, CoverageTarget(0.95, 1), CoverageTarget(0.8, 0)])
+@pytest.mark.parametrize("errors", [(2, 2), (0.1, 5), (5, 2)])
+def test_coverage_holds_from_50_labels_after_a_shift(errors, target, seed):
+    is_hit, sizes = run_stream(target, *create_stream(np.repeat(errors, 1000), seed))
+    assert is_hit[1050:].mean() == pytest.approx(target.coverage, abs=0.02)
+    assert sizes.min() >= 1
+    assert sizes[1050:].mean() < 5 * errors[1]
+
+
+def test_sets_are_smaller_than_any_fixed_size_with_that_coverage():
+    scores, powers = create_stream(np.repeat([0.5, 6, 0.5, 1], 500), 0)
+    is_hit, sizes = run_stream(BEST_BEAM, scores, powers)
+    best_ranks = np.sum(scores >= scores[np.arange(2000), powers.argmax(axis=1), None], axis=1)
+    assert is_hit.mean() >= 0.94
+    assert sizes.mean() < 0.7 * np.quantile(best_ranks, 0.95)
+
+
+@pytest.mark.parametrize(("coverage", "row_count"), [(0.95, 19), (0.99, 99)])
+def test_sets_have_all_beams_until_the_rows_can_show_the_coverage(coverage, row_count):
+    _, sizes = run_stream(CoverageTarget(coverage, 0), *create_stream(np.zeros(row_count + 1), 0))
+    assert sizes.tolist() == [64] * row_count + [1]
+
+
+def test_new_target_has_the_threshold_of_one_that_followed_the_stream():
+    followed, replayed, stream = BeamSetCalibrator(), BeamSetCalibrator(), create_stream(np.full(200, 2), 0)
+    assert followed.get_threshold(BEST_BEAM) == math.inf
+    for calibrator in (followed, replayed):
+        calibrator.add_rows(*stream)
+    thresholds = [replayed.get_threshold(CoverageTarget(0.5 + index / 50, 0)) for index in range(20)]
+    assert thresholds[0] < thresholds[-1] < replayed.get_threshold(BEST_BEAM) == followed.get_threshold(BEST_BEAM)
+    assert len(replayed._trackers) == MAX_TRACKER_COUNT
+
+
+@pytest.mark.parametrize("value", [0, -1, 1e30])
+def test_equal_scores_give_a_set(value):
+    assert select_beam_sets(np.full((2, 4), value, np.float32), 0).tolist() == [[True, False, False, False]] * 2

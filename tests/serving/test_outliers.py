@@ -1,0 +1,92 @@
+"""Rows are out of distribution if their readings are unlike the samples', in any unit and format."""
+
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+from sheafmesh.data.retention import summarize_readings
+from sheafmesh.serving.outliers import ReferenceCache, find_out_of_distribution_rows, fit_reference
+from sheafmesh.storage.ragged import build_ragged, pad_readings
+from tests.data.support import build_config
+from tests.support import CONFIG
+
+
+def create_drives(drive_count, seed):
+    """Return latitudes and longitudes of 100 frames a drive, each drive with a bias of its own."""
+    biases = np.random.default_rng(seed).normal(0, 0.02, (drive_count, 1, 2))
+    return (33.4, -111.9) + 5e-4 * (np.linspace((0, 0), (1, 0.5), 100) + biases).reshape(-1, 2)
+
+
+def create_images(row_count, seed):
+    rng = np.random.default_rng(seed)
+    images = np.random.default_rng(0).uniform(50, 200, (16, 24)) + rng.normal(0, 3, (row_count, 16, 24))
+    for image, column in zip(images, rng.integers(20, size=row_count), strict=True):
+        image[6:10, column : column + 4] = 255
+    return images.astype(np.uint8)
+
+
+def create_clouds(row_count, seed):
+    rng = np.random.default_rng(seed)
+    return build_ragged([rng.normal(rng.uniform(0, 5), 1, (rng.integers(30, 60), 3)) for _ in range(row_count)])
+
+
+def find_outliers(samples, requests, input_shape=None):
+    references = ReferenceCache(lambda: summarize_readings({"sensor": samples}).sketches).get_references()
+    config = build_config(input_shape or samples.shape[1:])
+    return find_out_of_distribution_rows(config, references, {"sensor": pad_readings(requests)})
+
+
+@pytest.mark.parametrize(
+    ("create_readings", "count", "input_shape", "shift_readings"),
+    [
+        (create_drives, 20, None, lambda positions: positions + np.array([0, 4e-4])),
+        (create_images, 2000, None, lambda images: images // 4),
+        (create_clouds, 300, (-1, 3), lambda clouds: 10 * pad_readings(clouds)),
+    ],
+)
+def test_shifted_readings_are_outliers_and_new_ones_are_not(create_readings, count, input_shape, shift_readings):
+    samples, requests = create_readings(count, 1), create_readings(count, 2)
+    assert find_outliers(samples, requests, input_shape).mean() < 0.1
+    assert find_outliers(samples, shift_readings(requests), input_shape).mean() > 0.95
+
+
+def test_few_distant_samples_do_not_hide_a_shift():
+    samples = create_drives(20, 1)
+    samples[::200] = 0
+    assert find_outliers(samples, create_drives(3, 2) + np.array([0, 4e-4])).mean() > 0.95
+
+
+def test_discrete_readings_are_known_in_any_precision():
+    samples = np.c_[np.arange(100) % 3 * 0.1, np.full(100, 33.4)]
+    requests = np.array([[0.1, 33.4], [0.15, 33.4], [0.1, 33.5], [np.nan, 0]], np.float32)
+    assert find_outliers(samples, requests).tolist() == [False, True, True, True]
+
+
+def test_too_few_samples_make_every_row_an_outlier():
+    assert fit_reference(np.empty((0, 0))) is None
+    assert find_outliers(np.ones((7, 2)), np.ones((2, 2))).all()
+
+
+def test_any_present_sensor_can_make_a_row_an_outlier():
+    rng = np.random.default_rng(0)
+    samples = {"position": rng.random((200, 2)), "radar": rng.random((200, 2, 3))}
+    references = ReferenceCache(lambda: summarize_readings(samples).sketches).get_references()
+    requests = {sensor: rows[:4].copy() for sensor, rows in samples.items()}
+    requests["radar"][1:3], requests["position"][2:] = np.nan, 9
+    assert find_out_of_distribution_rows(CONFIG, references, requests).tolist() == [False, False, True, True]
+
+
+def test_references_are_fitted_only_once_used_and_then_follow_the_samples():
+    versions = [{"sensor": np.full((10, 2), float(value))} for value in range(3)]
+    cache = ReferenceCache(lambda: versions.pop(0))
+    cache.refresh_references()
+    assert [cache.get_references()["sensor"].centre[0] for _ in range(2)] == [0, 0]
+    cache.refresh_references()
+    assert cache.get_references()["sensor"].centre[0] == 1
+
+
+def test_serving_modules_import_no_pytorch():
+    script = "import sys, sheafmesh.serving.advice, sheafmesh.serving.request_log; print('torch' in sys.modules)"
+    assert subprocess.check_output([sys.executable, "-c", script], text=True) == "False\n"

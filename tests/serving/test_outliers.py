@@ -81,8 +81,9 @@ def test_any_present_sensor_can_make_a_row_an_outlier():
 def test_references_are_fitted_only_once_used_and_then_follow_the_samples():
     versions = [{"sensor": np.full((10, 2), float(value))} for value in range(3)]
     cache = ReferenceCache(lambda: versions.pop(0))
-    cache.refresh_references()
+    assert not cache.is_used
     assert [cache.get_references()["sensor"].centre[0] for _ in range(2)] == [0, 0]
+    assert cache.is_used
     cache.refresh_references()
     assert cache.get_references()["sensor"].centre[0] == 1
 

@@ -15,5 +15,5 @@ def test_sweep_has_distinct_beams_by_descending_score(beam_count, sweep_size):
     ranks, size = beam_count - 1 - scores[beams], min(sweep_size, beam_count)
     assert beams.shape == (3000, size)
     assert (np.diff(ranks) > 0).all()
-    assert (ranks[:, : (size + 1) // 2] == np.arange((size + 1) // 2)).all()
+    assert (ranks[:, : -(-3 * size // 8)] == np.arange(-(-3 * size // 8))).all()
     assert len(np.unique(beams)) == beam_count

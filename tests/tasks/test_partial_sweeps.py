@@ -103,3 +103,12 @@ def test_unmeasured_powers_are_interpolated_only_in_angular_order(is_numbered_by
     assert np.isnan(completed[1]).all()
     expected = powers if is_numbered_by_angle else np.where(is_measured, powers, 0.2)
     np.testing.assert_allclose(completed[2:], expected[2:], atol=0.1)
+
+
+def test_sweep_that_missed_the_main_lobe_does_not_outweigh_the_others():
+    powers = create_sweeps(50, 32)[1]
+    powers[0] = np.where(np.arange(32) % 4, NAN, -90 + np.arange(32) / 100)
+    labels = TASK.convert_labels(powers)
+    stored, norms = labels.copy(), np.linalg.norm(TASK.compute_targets(labels), axis=1)
+    assert norms[0] < norms[1:].min()
+    np.testing.assert_array_equal(labels, stored)

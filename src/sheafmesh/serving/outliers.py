@@ -79,18 +79,17 @@ class ReferenceCache:
         self._sketches: Mapping[str, Matrix] = {}
         self._references: dict[str, SensorReference] | None = None
 
+    @property
+    def is_used(self) -> bool:
+        """Whether `get_references` has been called, so that a change of the samples needs `refresh_references`."""
+        return self._references is not None
+
     def get_references(self) -> Mapping[str, SensorReference]:
         """Return the reference of each sensor that has enough samples. Only the first call fits them."""
-        return self._fit_references() if self._references is None else self._references
+        return self.refresh_references() if self._references is None else self._references
 
-    def refresh_references(self) -> None:
-        """Follow a change of the samples. Call it on another thread than `get_references`."""
-        with self._lock:
-            is_used = self._references is not None
-        if is_used:
-            self._fit_references()
-
-    def _fit_references(self) -> Mapping[str, SensorReference]:
+    def refresh_references(self) -> Mapping[str, SensorReference]:
+        """Fit the references again if the samples have changed. It takes milliseconds, and any thread may call it."""
         with self._lock:
             sketches = self._get_sketches()
             if self._references is None or any(rows is not self._sketches.get(name) for name, rows in sketches.items()):

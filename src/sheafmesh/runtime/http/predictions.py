@@ -100,7 +100,8 @@ class PredictionService:
 
     def _load_served_model(self) -> None:
         self.request_log.remove_expired_requests(read_node_seconds())
-        asyncio.get_running_loop().run_in_executor(None, self._references.refresh_references)
+        if self._references.is_used:
+            asyncio.get_running_loop().run_in_executor(None, self._references.refresh_references)
         if served := self._node.served:
             self._batcher.load_model(served.model)
 

@@ -76,10 +76,13 @@ class BeamTask(Task):
         Unmeasured powers are estimated. A row with one power on all measured beams, as in an outage, names no best
         beam and has no target.
         """
-        is_flat = _find_flat_rows(labels)
+        is_flat, is_partial = _find_flat_rows(labels), np.isnan(labels).any(axis=1)
         labels = complete_powers(np.where(is_flat[:, None], np.nan, labels) if is_flat.any() else labels)
         exponent = choose_exponent(labels[~is_flat])
-        return labels if exponent == 1 else _normalize_powers(labels, exponent) ** np.float32(exponent)
+        targets = labels if exponent == 1 else _normalize_powers(labels, exponent) ** np.float32(exponent)
+        if is_partial.any():  # A sweep that has missed the main lobe is nearly flat, and would outweigh the others.
+            targets[is_partial] /= (targets[is_partial].sum(axis=1, keepdims=True) / TARGET_WIDTH_BEAMS).clip(min=1)
+        return targets
 
     def get_feature_scales(self, embedding_size: int) -> FloatArray:
         return partition_features(embedding_size, favors_first_quarter=False)

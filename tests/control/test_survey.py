@@ -25,7 +25,7 @@ def test_fleet_that_nobody_asks_sends_nothing():
 @pytest.mark.parametrize("loss", [0, 0.15])
 def test_each_node_counts_once(seed, loss):
     network = Network(nx.connected_watts_strogatz_graph(40, 4, 0.1, seed=seed), loss, seed)
-    (summary,) = ask_nodes(network, ["7"], SURVEY.interval_rounds - 0.2)
+    (summary,) = ask_nodes(network, ["7"], SURVEY.deadline_rounds + 0.2)
     assert (summary.node_count, summary.releases) == (40, dict.fromkeys(network.members, 1))
 
 
@@ -49,7 +49,7 @@ def test_part_takes_another_neighbour_when_its_parent_dies():
     network.run_rounds(0.3)
     network.blocked_directions = set()
     del network.members["1"]
-    (summary,) = ask_nodes(network, ["0"], 4.5)
+    (summary,) = ask_nodes(network, ["0"], SURVEY.deadline_rounds + 0.2)
     assert summary.releases.keys() == network.members.keys()
 
 
@@ -76,3 +76,14 @@ def test_unknown_kind_is_skipped_and_a_short_message_is_refused():
     member.receive_payload("1", FrameType.SURVEY, bytes([200, *bytes(20)]))
     with pytest.raises(ValueError, match="3 bytes is shorter"):
         member.receive_payload("1", FrameType.SURVEY, bytes(3))
+
+
+def test_outage_delays_the_total_and_a_lasting_partition_lowers_it():
+    network = Network(nx.path_graph(10))
+    assert ask_nodes(network, ["0"], 4.9)[0].node_count == 10
+    network.blocked_directions = {("3", "2")}
+    assert ask_nodes(network, ["0"], 4)[0].node_count == 10
+    network.blocked_directions = set()
+    assert ask_nodes(network, ["0"], 3)[0].node_count == 10
+    network.blocked_directions = {("3", "2")}
+    assert ask_nodes(network, ["0"], 13)[0].node_count == 3

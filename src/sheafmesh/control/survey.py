@@ -1,12 +1,16 @@
 """Collects the fleet's summary on demand, with an echo wave. While nobody asks, it sends nothing.
 
-    WAVE      the sender has joined the wave, at this depth. A repeated one asks for a WAVE or a JOIN.
+    WAVE      the sender has joined the wave, at this height. A repeated one asks for a WAVE or a JOIN.
     JOIN      the sender wants the receiver as its parent, which then waits for it. A WAVE ends that wait.
-    OFFER     the sender has a part for any neighbour that is nearer to the root
-    ACCEPT    the answer to both, which shows that the link works in both directions
+    OFFER     the sender has a part for any lower neighbour. A neighbour that is not lower answers with a WAVE.
+    ACCEPT    the answer to a JOIN or an OFFER, which shows that the link works in both directions
     PART      a summary of nodes that no other part counts. It is repeated to one neighbour until its ACK.
     WANT      the sender wants the wave's total, since a second wave would cost the whole fleet
     TOTAL     the answer to that
+
+A node's height starts as its depth. If no lower neighbour answers, it rises, so its part finds a way around the outage.
+If a node gives up on a child, the root cannot tell when the last part has arrived. It then waits for `min_coverage` of
+the previous total's nodes, or until its deadline.
 
 Invariant: a node is in at most one part, so loss can lower the count but never raise it.
 """
@@ -29,20 +33,24 @@ class SurveyParameters:
 
     interval_rounds: float = 5.0
     """No wave starts sooner after another."""
-    deadline_rounds: float = 4.0
-    """The root waits this long for its children. A node at `max_depth` does not wait."""
-    max_depth: int = 250
+    deadline_rounds: float = 8.0
+    min_coverage: float = 0.98
+    attempt_count: int = 2
+    """A node rises after this many unanswered offers to each lower neighbour."""
+    max_rise: int = 2
+    """Without a limit, a part wanders in the region behind a failed link, and misses its recovery."""
     answer_timeout_rounds: float = 0.3
     """How long a node waits to learn whether a neighbour is its child."""
-    child_timeout_rounds: float = 1.0
-    """How long it waits for a child that does not answer. By then, the child's part has taken another route."""
-    min_retry_rounds: float = 0.04
+    child_timeout_rounds: float = 0.6
+    """How long it waits for a child that does not answer. The child's part then follows by itself."""
+    min_retry_rounds: float = 0.03
     max_retry_rounds: float = 0.3
     lifetime_rounds: float = 10.0
 
 
 SURVEY = SurveyParameters()
-_HEADER = struct.Struct("!BI4sB")
+_HEADER = struct.Struct("!BI4sH")
+_MAX_HEIGHT = 2**16 - 1
 _TICKS_PER_ROUND = 32
 _TICK_MODULUS = 2**32
 
@@ -80,32 +88,31 @@ class _Retry:
 
 @dataclass
 class _Wave:
-    """One node's state in a wave. `depth` is None until a parent has accepted the node."""
+    """One node's state in a wave. `height` is None until a parent has accepted the node, and 0 at the root."""
 
     start_tick: int
     root_tag: bytes
     start_time: float
-    depth: int | None = None
+    height: int | None = None
+    max_height: int = 0
+    timer: float = inf
     join_time: float = inf
-    peer_depths: dict[str, int] = field(default_factory=dict)
-    upstream_ids: list[str] = field(default_factory=list)
-    answered_ids: set[str] = field(default_factory=set)
-    child_times: dict[str, float] = field(default_factory=dict)
     parent_id: str | None = None
+    peer_heights: dict[str, int] = field(default_factory=dict)
+    child_times: dict[str, float] = field(default_factory=dict)
+    answered_ids: set[str] = field(default_factory=set)
+    tried_ids: list[str] = field(default_factory=list)
     received_parts: set[tuple[str, int]] = field(default_factory=set)
     collected: FleetSummary = field(default_factory=FleetSummary)
     is_collecting: bool = True
+    has_timed_out: bool = False
     part_index: int = 0
     part: tuple[str, bytes] | None = None
     is_total_wanted: bool = False
     subscriber_ids: set[str] = field(default_factory=set)
     total: FleetSummary | None = None
     upstream_retry: _Retry = field(default_factory=_Retry)
-    wave_retry: _Retry = field(default_factory=_Retry)
-
-    @property
-    def deadline(self) -> float:
-        return self.start_time + SURVEY.deadline_rounds * (1 - (self.depth or 0) / SURVEY.max_depth)
+    probe_retry: _Retry = field(default_factory=_Retry)
 
 
 class Survey:
@@ -118,138 +125,179 @@ class Survey:
         summarize_node: Callable[[], FleetSummary],
         get_mesh_time: Callable[[], float],
     ) -> None:
+        self._node_id = node_id
         self._tag = compute_sender_tag(node_id)
         self._port = port
         self._summarize_node = summarize_node
         self._get_mesh_time = get_mesh_time
-        self._wave: _Wave | None = None
+        self._waves: list[_Wave] = []  # The latest, after at most one that is still collecting late parts.
         self.result: SurveyResult | None = None
-        self.timer = inf
+
+    @property
+    def timer(self) -> float:
+        """When `handle_timer` next has work."""
+        return min([wave.timer for wave in self._waves], default=inf)
 
     def request_summary(self, time: float) -> None:
         """Make `result` that of a recent wave. Call it again until it is."""
-        wave = self._wave
-        if wave is None or time >= wave.start_time + SURVEY.interval_rounds:
-            self._wave = wave = _Wave(self._get_tick(), self._tag, time)
-            self._join_wave(wave, 0, time)
-        wave.is_total_wanted = True
-        self._advance_wave(wave, time)
+        if not self._waves or time >= self._waves[-1].start_time + SURVEY.interval_rounds:
+            self._add_wave(_Wave(self._get_tick(), self._tag, time))
+            self._join_wave(self._waves[-1], None, time)
+        self._waves[-1].is_total_wanted = True
+        self._advance_wave(self._waves[-1], time)
 
     def handle_timer(self, time: float) -> None:
         """Repeat what has had no answer."""
-        if self._wave and time >= self._wave.start_time + SURVEY.lifetime_rounds:
-            self._wave, self.timer = None, inf
-        elif self._wave:
-            self._advance_wave(self._wave, time)
+        self._waves = [wave for wave in self._waves if time < wave.start_time + SURVEY.lifetime_rounds]
+        for wave in self._waves:
+            self._advance_wave(wave, time)
 
     def receive_payload(self, peer_id: str, payload: bytes, time: float) -> None:
         """Handle a neighbour's message, or raise `ValueError`. An unknown kind is skipped."""
         if len(payload) < _HEADER.size:
             raise ValueError(f"a message of {len(payload)} bytes is shorter than its header of {_HEADER.size}")
         kind, start_tick, root_tag, number = _HEADER.unpack_from(payload)
-        wave, age_rounds = self._wave, self._compute_age(start_tick)
-        is_latest = wave is None or (-age_rounds, root_tag) > (-self._compute_age(wave.start_tick), wave.root_tag)
-        if kind in (_Kind.WAVE, _Kind.REPEATED_WAVE) and is_latest and -1 < age_rounds < SURVEY.interval_rounds:
-            self._wave = wave = _Wave(start_tick, root_tag, time - age_rounds)
-        if wave and (start_tick, root_tag) == (wave.start_tick, wave.root_tag):
-            self._handle_message(wave, peer_id, kind, number, payload[_HEADER.size :], time)
-            self._advance_wave(wave, time)
+        age_rounds = self._compute_age(start_tick)
+        is_latest = all((-age_rounds, root_tag) > (-self._compute_age(w.start_tick), w.root_tag) for w in self._waves)
+        if kind in (_Kind.WAVE, _Kind.REPEATED_WAVE) and is_latest and -1 < age_rounds < SURVEY.deadline_rounds:
+            self._add_wave(_Wave(start_tick, root_tag, time - age_rounds))
+        for wave in self._waves:
+            if (start_tick, root_tag) == (wave.start_tick, wave.root_tag):
+                self._handle_message(wave, peer_id, kind, number, payload[_HEADER.size :], time)
+                self._advance_wave(wave, time)
+
+    def _add_wave(self, wave: _Wave) -> None:
+        """A wave replaces one that started at about the same time."""
+        earlier = [item for item in self._waves if item.start_time < wave.start_time - SURVEY.interval_rounds / 2]
+        self._waves = [*earlier[-1:], wave]
+
+    def _is_total_ready(self, wave: _Wave) -> bool:
+        """Return whether the root need not wait for late parts."""
+        if self.result and wave.collected.node_count >= SURVEY.min_coverage * self.result.summary.node_count:
+            return not wave.is_collecting and (wave.collected.node_count > 1 or not wave.has_timed_out)
+        return not (wave.is_collecting or wave.has_timed_out)
 
     def _handle_message(self, wave: _Wave, peer_id: str, kind: int, number: int, body: bytes, time: float) -> None:
         match kind:
             case _Kind.WAVE | _Kind.REPEATED_WAVE:
-                if peer_id not in wave.peer_depths and (wave.depth is None or number < wave.depth):
-                    wave.upstream_ids.append(peer_id)
-                wave.peer_depths[peer_id] = number
+                wave.peer_heights[peer_id] = number
                 wave.answered_ids.add(peer_id)
                 wave.child_times.pop(peer_id, None)
-                if kind == _Kind.REPEATED_WAVE and wave.depth is not None and peer_id != wave.parent_id:
-                    self._send_message(wave, peer_id, _Kind.WAVE, wave.depth)
-                elif kind == _Kind.REPEATED_WAVE and wave.depth is not None and not wave.part_index:
-                    self._send_message(wave, peer_id, _Kind.JOIN, 1)
-            case _Kind.JOIN | _Kind.OFFER if wave.depth is not None:
-                if peer_id in wave.child_times or (kind == _Kind.JOIN and peer_id not in wave.answered_ids):
+                if kind == _Kind.REPEATED_WAVE and wave.height is not None:
+                    if peer_id != wave.parent_id:
+                        self._send_message(wave, peer_id, _Kind.WAVE, wave.height)
+                    elif wave.is_collecting:  # After that, the part ends the parent's wait, or else its timeout.
+                        self._send_message(wave, peer_id, _Kind.JOIN, wave.height)
+            case _Kind.JOIN if wave.height is not None:
+                if peer_id in wave.child_times or peer_id not in wave.answered_ids:
                     wave.child_times[peer_id] = time
+                    wave.peer_heights[peer_id] = number or wave.height + 1
                 wave.answered_ids.add(peer_id)
-                if not number:  # Otherwise the child has its parent already.
+                if not number:
                     self._send_message(wave, peer_id, _Kind.ACCEPT)
-            case _Kind.ACCEPT if peer_id in wave.upstream_ids:
-                wave.upstream_ids.sort(key=lambda upstream_id: upstream_id != peer_id)
-                wave.upstream_retry = _Retry()
-                if wave.depth is None:
-                    self._join_wave(wave, min(wave.peer_depths[peer_id] + 1, 255), time)
+            case _Kind.OFFER if wave.height is not None:
+                wave.peer_heights[peer_id] = number
+                is_lower = not self._is_lower(wave, peer_id)
+                self._send_message(wave, peer_id, _Kind.ACCEPT if is_lower else _Kind.WAVE, wave.height)
+            case _Kind.ACCEPT if peer_id in wave.tried_ids:
+                wave.tried_ids, wave.upstream_retry = [], _Retry()
+                if wave.height is None:
+                    self._join_wave(wave, peer_id, time)
                 elif wave.part is None and not wave.is_collecting and wave.collected.node_count:
-                    wave.part, wave.collected = (peer_id, encode_summary(wave.collected)), FleetSummary()
-            case _Kind.PART if wave.depth is not None:
+                    body = bytes([wave.has_timed_out]) + encode_summary(wave.collected)
+                    wave.part, wave.collected = (peer_id, body), FleetSummary()
+            case _Kind.PART if wave.height is not None:
                 if (peer_id, number) not in wave.received_parts:
-                    wave.collected = merge_summaries(wave.collected, decode_summary(body))
+                    wave.collected = merge_summaries(wave.collected, decode_summary(body[1:]))
+                    wave.has_timed_out |= bool(body[0])
                     wave.received_parts.add((peer_id, number))
                 wave.child_times.pop(peer_id, None)
                 self._send_message(wave, peer_id, _Kind.ACK, number)
-            case _Kind.ACK if wave.part and (peer_id, number) == (wave.part[0], wave.part_index % 256):
+            case _Kind.ACK if wave.part and (peer_id, number) == (wave.part[0], wave.part_index % _MAX_HEIGHT):
                 wave.part, wave.part_index, wave.upstream_retry = None, wave.part_index + 1, _Retry()
             case _Kind.WANT:
                 wave.subscriber_ids.add(peer_id)
                 wave.is_total_wanted = True
-            case _Kind.TOTAL if wave.depth != 0:
+            case _Kind.TOTAL if wave.height != 0:
                 wave.total = decode_summary(body)
 
-    def _join_wave(self, wave: _Wave, depth: int, time: float) -> None:
-        wave.depth, wave.join_time, wave.collected = depth, time, self._summarize_node()
-        wave.parent_id = next(iter(wave.upstream_ids), None)
-        wave.upstream_ids = [i for i in wave.upstream_ids if i == wave.parent_id or wave.peer_depths[i] < depth]
+    def _join_wave(self, wave: _Wave, parent_id: str | None, time: float) -> None:
+        wave.height = 0 if parent_id is None else min(wave.peer_heights[parent_id] + 1, _MAX_HEIGHT)
+        wave.max_height = min(wave.height + SURVEY.max_rise, _MAX_HEIGHT)
+        wave.parent_id, wave.join_time, wave.collected = parent_id, time, self._summarize_node()
         for peer_id in self._port.get_live_peers():
-            if peer_id != wave.parent_id:
-                self._send_message(wave, peer_id, _Kind.WAVE, depth)
-        wave.wave_retry = _Retry(count=1)
-        wave.wave_retry.schedule_next(time)
+            if peer_id != parent_id:
+                self._send_message(wave, peer_id, _Kind.WAVE, wave.height)
+        wave.probe_retry = _Retry(count=1)
+        wave.probe_retry.schedule_next(time)
 
     def _advance_wave(self, wave: _Wave, time: float) -> None:
         """Send what is due, and set the timer."""
+        deadline = wave.start_time + SURVEY.deadline_rounds
         wake_times = [wave.start_time + SURVEY.lifetime_rounds]
-        if wave.depth is not None:
+        if wave.height is not None:
             silent_ids = [i for i in self._port.get_live_peers() if i not in wave.answered_ids]
-            if time >= wave.wave_retry.time:
-                quiet_ids = [i for i, heard in wave.child_times.items() if time >= heard + SURVEY.max_retry_rounds]
+            if time >= wave.probe_retry.time:
+                quiet_ids = [i for i, heard in wave.child_times.items() if time >= heard + SURVEY.max_retry_rounds / 2]
                 for peer_id in silent_ids + quiet_ids * wave.is_collecting:
-                    self._send_message(wave, peer_id, _Kind.REPEATED_WAVE, wave.depth)
-                wave.wave_retry.schedule_next(time)
-                if time >= wave.deadline:
-                    wave.wave_retry = _Retry()
-            answer_time = wave.join_time + SURVEY.answer_timeout_rounds
+                    self._send_message(wave, peer_id, _Kind.REPEATED_WAVE, wave.height)
+                wave.probe_retry.schedule_next(time)
+                if time >= deadline or not (silent_ids or wave.is_collecting):
+                    wave.probe_retry = _Retry()
+            answer_time = wave.join_time + SURVEY.answer_timeout_rounds if silent_ids else -inf
             child_time = max(wave.child_times.values(), default=-inf) + SURVEY.child_timeout_rounds
-            report_time = max(answer_time if silent_ids else -inf, min(wave.deadline, child_time))
-            wave.is_collecting &= time < report_time
-            wake_times += [wave.wave_retry.time, report_time if wave.is_collecting else inf]
-        if wave.depth == 0 and not wave.is_collecting:
+            if time < (report_time := min(deadline, max(answer_time, child_time))) and wave.is_collecting:
+                wake_times.append(report_time)
+            elif wave.is_collecting:
+                wave.is_collecting = False
+                wave.has_timed_out |= bool(wave.child_times or silent_ids)
+            wake_times.append(wave.probe_retry.time)
+        if wave.height != 0:
+            self._send_upstream(wave, time)
+        elif time >= deadline or wave.total or self._is_total_ready(wave):
             wave.total = wave.collected
+        else:
+            wake_times.append(deadline)
         if wave.total:
-            self.result = SurveyResult(wave.total, wave.start_time)
+            if self.result is None or wave.start_time >= self.result.start_time:
+                self.result = SurveyResult(wave.total, wave.start_time)
             while wave.subscriber_ids:
                 self._send_message(wave, wave.subscriber_ids.pop(), _Kind.TOTAL, body=encode_summary(wave.total))
-        if wave.depth != 0:
-            self._send_upstream(wave, time)
-        self.timer = min(*wake_times, wave.upstream_retry.time)
+        wave.timer = min(*wake_times, wave.upstream_retry.time)
 
     def _send_upstream(self, wave: _Wave, time: float) -> None:
-        """Send the one message that awaits an answer. A repetition goes to the next neighbour, except a PART's."""
-        retry = wave.upstream_retry
-        if time < retry.time < inf:
+        """Send the one message that awaits an answer. A repetition goes to another neighbour, except a PART's."""
+        if time < wave.upstream_retry.time < inf:
             return
-        if retry.count and wave.part is None:
-            wave.upstream_ids.append(wave.upstream_ids.pop(0))
         if wave.part:
-            self._send_message(wave, wave.part[0], _Kind.PART, wave.part_index % 256, wave.part[1])
-        elif wave.depth is None:
-            self._send_message(wave, wave.upstream_ids[0], _Kind.JOIN)
+            self._send_message(wave, wave.part[0], _Kind.PART, wave.part_index % _MAX_HEIGHT, wave.part[1])
+        elif wave.height is None:
+            self._send_message(wave, self._select_upstream_peer(wave), _Kind.JOIN)
         elif not wave.is_collecting and wave.collected.node_count:
-            self._send_message(wave, wave.upstream_ids[0], _Kind.OFFER)
+            peer_id = self._select_upstream_peer(wave, may_rise=True)
+            self._send_message(wave, peer_id, _Kind.OFFER, wave.height)
         elif not wave.is_collecting and wave.is_total_wanted and wave.total is None:
-            self._send_message(wave, wave.upstream_ids[0], _Kind.WANT)
+            self._send_message(wave, self._select_upstream_peer(wave), _Kind.WANT)
         else:
             wave.upstream_retry = _Retry()
             return
-        retry.schedule_next(time)
+        wave.upstream_retry.schedule_next(time)
+
+    def _select_upstream_peer(self, wave: _Wave, may_rise: bool = False) -> str:
+        """Return the lower neighbour with the fewest attempts: the parent first, and then the lowest."""
+        lower_ids = [i for i in wave.peer_heights if self._is_lower(wave, i)]
+        higher_ids = [i for i in wave.peer_heights if i not in lower_ids and wave.peer_heights[i] < wave.max_height]
+        is_stuck = all(wave.tried_ids.count(i) >= SURVEY.attempt_count for i in lower_ids)
+        if higher_ids and is_stuck and (may_rise or not lower_ids):
+            lower_ids.append(min(higher_ids, key=wave.peer_heights.__getitem__))
+            wave.height = wave.peer_heights[lower_ids[-1]] + 1
+        peer_id = min(lower_ids or wave.peer_heights, key=lambda i: (wave.tried_ids.count(i), i != wave.parent_id, wave.peer_heights[i]))
+        wave.tried_ids.append(peer_id)
+        wave.upstream_retry.count = wave.tried_ids.count(peer_id) - 1
+        return peer_id
+
+    def _is_lower(self, wave: _Wave, peer_id: str) -> bool:
+        return wave.height is None or (wave.peer_heights[peer_id], peer_id) < (wave.height, self._node_id)
 
     def _get_tick(self) -> int:
         return int(self._get_mesh_time() * _TICKS_PER_ROUND) % _TICK_MODULUS

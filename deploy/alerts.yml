@@ -104,3 +104,32 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The p99 prediction time of {{ $labels.instance }} is {{ $value | humanizeDuration }}."
+      - alert: SheafmeshManifestRejected
+        expr: sheafmesh_manifest_rejected == 1
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot apply the latest manifest. `sheafmesh status` gives the reason."
+  - name: sheafmesh-mesh
+    rules:
+      - alert: SheafmeshMeshNodesMissing
+        expr: max_over_time(sheafmesh_mesh_nodes[5m]) < 0.95 * max_over_time(sheafmesh_mesh_nodes[1d])
+        labels: {severity: critical}
+        annotations:
+          summary: "The fleet's summary reaches only {{ $value }} nodes. Look for a partition or a power cut."
+      - alert: SheafmeshMeshNodeQuarantined
+        expr: sheafmesh_mesh_quarantined == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Node {{ $labels.node }} miscomputes, and is in quarantine."
+      - alert: SheafmeshMeshProblems
+        expr: sheafmesh_mesh_problem_nodes{problem=~"not ready|manifest rejected|scoring badly"} > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} nodes have the problem '{{ $labels.problem }}'. `sheafmesh status --mesh` names the worst."
+      - alert: SheafmeshMeshSummaryStale
+        expr: sheafmesh_mesh_summary_age_seconds > 300
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has had no new summary of the fleet for {{ $value | humanizeDuration }}."

@@ -73,7 +73,9 @@ def test_added_node_is_linked_and_a_stopped_one_is_named(fleet):
     fleet.deploy_node("new")
     fleet.run_command("publish fleet --via a/node.toml")
     wait_until(lambda: fleet.get_mesh_status("a")["node_count"] == 3)
-    assert "new" in [node["id"] for node in fleet.get_mesh_status("a")["worst_nodes"] if "not ready" in node["problem"]]
+    assert "new" in [
+        node["id"] for node in fleet.get_mesh_status("a")["worst_nodes"] if "not ready" in str(node["problem"])
+    ]
     fleet.kill_node("new")
     wait_until(lambda: fleet.get_mesh_status("a")["unreachable_ids"] == ["new"])
     assert "links down to  new" in fleet.run_command("status a/node.toml --mesh")

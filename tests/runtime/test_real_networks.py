@@ -103,7 +103,10 @@ def test_revocation_reaches_a_stopped_node_survives_a_crash_and_admits_a_reissue
         body = (tmp_path / "revocations.json").read_bytes()
         for added_count in (1, 0):
             status, answer = first.send_request("POST", "/v1/revocations", body)
-            assert (status, json.loads(answer)) == (200, {"added_count": added_count, "revoked_count": 1})
+            assert (status, json.loads(answer)) == (
+                200,
+                {"added_count": added_count, "revoked_count": 1, "is_durable": True},
+            )
         assert "c" not in get_live_links(first)
         first.kill_process()
         first.start_process()
@@ -135,7 +138,7 @@ def test_bad_revocations_are_refused_and_a_failed_write_is_repeated(tmp_path):
         assert node.send_request("POST", "/v1/revocations", body.ljust(2**20 + 1))[0] == 413
         assert json.loads(node.send_request("GET", "/v1/revocations")[1]) == {"revocations": []}
         path.with_suffix(".new").mkdir()
-        assert node.send_request("POST", "/v1/revocations", body)[0] == 503
+        assert node.send_request("POST", "/v1/revocations", body)[0] == 202
         path.with_suffix(".new").rmdir()
         wait_until(path.exists)
         node.kill_process()

@@ -7,6 +7,7 @@ from typing import Annotated
 import typer
 
 from sheafmesh.cli import (
+    backup,
     cluster,
     demo,
     enroll,
@@ -61,6 +62,7 @@ app.add_typer(samples.app, name="samples")
 app.add_typer(models.app, name="models")
 app.command("status")(status.run_status_command)
 app.command("evaluate")(evaluate.run_evaluate_command)
+app.command("backup")(backup.run_backup_command)
 app.command("export")(export.run_export_command)
 
 

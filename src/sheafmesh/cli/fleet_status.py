@@ -6,6 +6,7 @@ from collections.abc import Mapping, Sequence
 from typing import TYPE_CHECKING
 
 from sheafmesh.cli.mesh_status import format_columns
+from sheafmesh.node.problems import PROBLEMS
 
 if TYPE_CHECKING:
     from sheafmesh.runtime.monitoring.health import NodeHealth
@@ -13,8 +14,6 @@ if TYPE_CHECKING:
 
 def format_fleet_table(nodes: Sequence["NodeHealth"], row_limit: int) -> str:
     """Return a summary and the first `row_limit` of `nodes`, or all if it is 0. Rich needs seconds for 12,000 rows."""
-    from sheafmesh.runtime.monitoring.health import PROBLEMS
-
     counts = Counter(problem for node in nodes for problem in node.problems or [_describe_health(node)])
     summary = ", ".join(
         f"{counts[name]:,} {name}" for name in ("healthy", "without a score", *PROBLEMS) if counts[name]

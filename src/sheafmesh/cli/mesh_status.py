@@ -20,12 +20,12 @@ def format_mesh_status(status: Mapping[str, Any]) -> str:
         ("quarantined", ", ".join(status["quarantined_ids"]) or "none"),
         ("links down to", ", ".join(status["unreachable_ids"]) or "none"),
     ]
-    worst = [(node["id"], _format_score(node), node["problem"] or "") for node in status["worst_nodes"]]
+    worst = [(node["id"], _format_score(node["score"]), node["problem"] or "") for node in status["worst_nodes"]]
     sections = [
         f"{status['node_count']:,} nodes: {status['healthy_count']:,} healthy{problems}",
         format_columns(summary),
         format_columns([("served encoder", "nodes", "live score"), *_list_encoder_rows(status["encoders"])]),
-        *([format_columns([("worst nodes", "live score", "problem"), *worst])] if worst else []),
+        *([format_columns([("worst nodes", "score", "problem"), *worst])] if worst else []),
     ]
     return "\n\n".join(sections)
 
@@ -51,7 +51,7 @@ def format_columns(rows: Sequence[Sequence[str]]) -> str:
 
 def _list_encoder_rows(encoders: Mapping[str, Mapping[str, Any]]) -> list[tuple[str, str, str]]:
     return [
-        (name, f"{item['node_count']:,}", f"{_format_score(item)} on {item['scored_node_count']:,} nodes")
+        (name, f"{item['node_count']:,}", f"{_format_score(item['live_score'])} on {item['scored_node_count']:,} nodes")
         for name, item in encoders.items()
     ]
 
@@ -60,5 +60,5 @@ def _format_counts(counts: Mapping[str, int]) -> str:
     return ", ".join(f"{name} ({count:,})" for name, count in counts.items()) or "none"
 
 
-def _format_score(item: Mapping[str, Any]) -> str:
-    return "-" if item["live_score"] is None else f"{item['live_score']:.1f}"
+def _format_score(score: float | None) -> str:
+    return "-" if score is None else f"{score:.1f}"

@@ -291,7 +291,10 @@ class Survey:
         if higher_ids and is_stuck and (may_rise or not lower_ids):
             lower_ids.append(min(higher_ids, key=wave.peer_heights.__getitem__))
             wave.height = wave.peer_heights[lower_ids[-1]] + 1
-        peer_id = min(lower_ids or wave.peer_heights, key=lambda i: (wave.tried_ids.count(i), i != wave.parent_id, wave.peer_heights[i]))
+        peer_id = min(
+            lower_ids or wave.peer_heights,
+            key=lambda i: (wave.tried_ids.count(i), i != wave.parent_id, wave.peer_heights[i]),
+        )
         wave.tried_ids.append(peer_id)
         wave.upstream_retry.count = wave.tried_ids.count(peer_id) - 1
         return peer_id

@@ -455,7 +455,7 @@ class NodeClient:
             raise NodeRequestError(f"no answer from {self.url}: {error}") from error
         finally:
             connection.close()
-        if response.status != http.client.OK:
+        if response.status not in (http.client.OK, http.client.ACCEPTED):
             is_json = response.headers.get_content_type() == "application/json"
             reason = json.loads(content).get("error") if is_json else response.reason
             raise NodeRequestError(f"{self.url} answered {response.status}: {reason}", response.status)

@@ -76,6 +76,11 @@ class StoreReader:
         if config is not None and manifest.owner not in ("", owner := describe_owner(config)):
             raise StorageError(f"{self._location} belongs to node {manifest.owner}, not to node {owner}")
 
+    def copy_database(self, path: Path) -> None:
+        """Write the database, as of one transaction, to the empty file `path`. The node can commit meanwhile."""
+        with self._begin_transaction(), closing(sqlite3.connect(path)) as copy:
+            self._connection.backup(copy)
+
     def set_class_order(self, config: NodeConfig) -> None:
         """List and export labels in the order of the configured classes, which the store adopts at its next start."""
         class_lists = self.load_manifest().class_lists

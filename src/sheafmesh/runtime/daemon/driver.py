@@ -242,15 +242,17 @@ class NodeDriver:
         await self.run_on_storage_thread(self._store.save_peers, self.config.peers, peers)
         self.update_node(lambda: self._apply_peers(peers))
 
-    async def add_revocations(self, revocations: list[Revocation]) -> tuple[int, int]:
-        """Enforce, spread and store `revocations`. Return the number of new ones, and of all that are stored."""
+    async def add_revocations(self, revocations: list[Revocation]) -> tuple[int, int, bool]:
+        """Enforce, spread and store `revocations`. Return the new and total counts, and whether all are durable."""
+        self.verify_running()
         try:
             added_count = self.node.revocations.add_revocations(revocations, read_node_seconds())
         except ValueError as error:
             raise InputError(f"revocations: {error}") from error
         self.update_node()
-        await self._store_revocations()
-        return added_count, self._stored_revocation_count
+        total_count = len(self.node.revocations)
+        await self._store_revocations_or_log()
+        return added_count, total_count, self._stored_revocation_count >= total_count
 
     async def list_models(self) -> dict[str, object]:
         """Return the saved models, and the round of the pinned one."""

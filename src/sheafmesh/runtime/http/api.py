@@ -240,8 +240,9 @@ class ManagementRoutes:
         tensors.check_json_size(body, "send the revocations in parts")
         revocations = decode_revocations(body)
         async with self.get_write_slot():
-            added_count, total_count = await self._driver.run_on_node_loop(self._driver.add_revocations(revocations))
-        return build_json_response({"added_count": added_count, "revoked_count": total_count})
+            *counts, is_durable = await self._driver.run_on_node_loop(self._driver.add_revocations(revocations))
+        answer = dict(zip(("added_count", "revoked_count"), counts, strict=True))
+        return build_json_response(answer | {"is_durable": is_durable}, 200 if is_durable else 202)
 
     async def _encode_revocations(self) -> bytes:
         return encode_revocations(self._driver.node.revocations.list_revocations())

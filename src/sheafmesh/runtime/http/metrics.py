@@ -103,6 +103,8 @@ class NodeMetrics(Collector):
             ("mesh_gain", "Held-out score minus that of training alone.", gain.points if gain else None),
             ("mesh_gain_margin", "Its 95% margin of error.", gain.margin if gain else None),
             ("late_round_fraction", "Late fraction of the last 20 rounds.", status.late_round_fraction),
+            ("manifest_version", "Version of the applied manifest; 0 for none.", status.manifest.applied_version),
+            ("manifest_rejected", "1 if the latest manifest cannot be applied.", status.manifest.state == "rejected"),
             ("pinned_round", "Round of the pinned model.", status.pinned_round),
             ("rollout", "1 while the previous encoders serve.", rollout is not None),
             ("rollout_gain", "New model's score minus the served one's.", rollout.gain if rollout else None),

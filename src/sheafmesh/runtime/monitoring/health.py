@@ -5,28 +5,19 @@ import statistics
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any
 
 import networkx as nx
 
-from sheafmesh.node.lateness import MAX_LATE_FRACTION
+from sheafmesh.node.problems import (
+    MAX_SCORE_DEFICIT_POINTS,
+    PROBLEMS,
+    Status,
+    find_own_problems,
+    get_score_and_margin,
+    sort_problems,
+)
 from sheafmesh.runtime.monitoring.polling import PollResult
 
-# From the most severe to the least.
-PROBLEMS = (
-    "quarantined",
-    "down",
-    "not ready",
-    "cut off",
-    "late",
-    "suspect",
-    "behind",
-    "scoring badly",
-    "better alone",
-    "no answer",
-)
-
-Status = Mapping[str, Any]
 Link = tuple[str, str]
 
 
@@ -35,8 +26,7 @@ class HealthLimits:
     """A node is compared with the fleet's median round, and with the median score of the nodes that have its tasks."""
 
     max_round_lag: int = 3
-    max_late_round_fraction: float = MAX_LATE_FRACTION
-    max_score_deficit_points: float = 20.0
+    max_score_deficit_points: float = MAX_SCORE_DEFICIT_POINTS
 
 
 @dataclass(frozen=True)
@@ -105,7 +95,7 @@ class _FleetView:
                     self._refusing_ids[peer_id].add(node_id)
         scores = defaultdict(list)
         for status in statuses.values():
-            if estimate := _get_score_and_margin(status):
+            if estimate := get_score_and_margin(status):
                 scores[frozenset(status["tasks"])].append(estimate)
         self._median_scores = {tasks: statistics.median_high(values) for tasks, values in scores.items()}
 
@@ -116,53 +106,36 @@ class _FleetView:
         return NodeHealth(result.id, {"down": result.error})
 
     def assess_node(self, status: Status, is_ready: bool, limits: HealthLimits) -> NodeHealth:
-        problems = dict(self._find_problems(status, is_ready, limits))
+        problems = sort_problems(
+            dict([*find_own_problems(status), *self._compare_with_fleet(status, is_ready, limits)])
+        )
         links = [link["is_up"] for link in status["links"]]
         is_pinned, is_local = status.get("pinned_round") is not None, "local" in status.get("served_sources", ())
         return NodeHealth(
             status["id"],
             problems,
             status["round"],
-            estimate[0] if (estimate := _get_score_and_margin(status)) else None,
+            estimate[0] if (estimate := get_score_and_margin(status)) else None,
             sum(links),
             len(links),
             status.get("mesh_gain"),
             "pinned" if is_pinned else "previous" if status.get("rollout") else "local" if is_local else "latest",
         )
 
-    def _find_problems(self, status: Status, is_ready: bool, limits: HealthLimits) -> Iterator[tuple[str, str]]:
-        faults = status.get("faults", {}).items()
-        if quarantines := [f"{sensor}: {item['quarantine']}" for sensor, item in faults if item["quarantine"]]:
-            yield "quarantined", ", ".join(quarantines)
-        if not status["is_ready"]:
-            yield "not ready", "catching up" if status.get("is_catching_up") else "no model yet"
-        elif not is_ready:
+    def _compare_with_fleet(self, status: Status, is_ready: bool, limits: HealthLimits) -> Iterator[tuple[str, str]]:
+        if status["is_ready"] and not is_ready:
             yield "not ready", "a task has no model"
         size = self._component_sizes[status["id"]]
         if self._node_count > 1 and (size == 1 or status["id"] not in self._main_component):
             yield "cut off", "alone" if size == 1 else f"in a component of {size} nodes"
         if (lag := self._round_lags.get(status["id"], 0)) > limits.max_round_lag:
             yield "late", f"{lag} rounds behind the fleet"
-        elif (late_fraction := status.get("late_round_fraction", 0)) > limits.max_late_round_fraction:
-            yield "late", f"in {late_fraction:.0%} of its recent rounds"
         if refusing_ids := self._refusing_ids.get(status["id"]):
             yield "suspect", f"its sums are refused by {', '.join(sorted(refusing_ids))}"
-        elif sensors := [sensor for sensor, item in faults if item["is_disputed"]]:
-            yield "suspect", f"no other holder computes its {'+'.join(sensors)} weights"
-        if sensors := [sensor for sensor, encoder in status["encoders"].items() if not encoder["is_in_sync"]]:
-            yield "behind", "+".join(sensors)
-        if (drop := status.get("live_score_drop") or 0) > limits.max_score_deficit_points:
-            yield "scoring badly", f"its live score dropped by {drop:.0f} points"
-        elif estimate := _get_score_and_margin(status):
+        if (estimate := get_score_and_margin(status)) and (
+            status.get("live_score_drop") or 0
+        ) <= MAX_SCORE_DEFICIT_POINTS:
             score, margin = estimate
             median_score, median_margin = self._median_scores[frozenset(status["tasks"])]
             if median_score - score > max(limits.max_score_deficit_points, math.hypot(margin, median_margin)):
                 yield "scoring badly", f"the median for its tasks is {median_score:.0f}"
-        if (gain := status.get("mesh_gain")) and gain["points"] < -gain["margin"]:
-            yield "better alone", f"by {-gain['points']:.0f} points"
-
-
-def _get_score_and_margin(status: Status) -> tuple[float, float] | None:
-    """Return the live score, or the held-out score of a node without recent labels."""
-    name = "held_out_score" if status.get("live_score") is None else "live_score"
-    return None if status[name] is None else (status[name], status.get(f"{name}_margin") or 0.0)

@@ -28,7 +28,7 @@ def describe_summary(summary: FleetSummary, age_rounds: float, round_seconds: fl
         "encoders": encoders,
         "live_score_histogram": [summary.score_bins.get(str(index), 0) for index in range(SCORE_BIN_COUNT)],
         "worst_nodes": [
-            {"id": node.id, "live_score": node.score, "problem": node.problem or None} for node in summary.worst_nodes
+            {"id": node.id, "score": node.score, "problem": node.problem or None} for node in summary.worst_nodes
         ],
         "quarantined_ids": summary.quarantined_ids,
         "unreachable_ids": summary.unreachable_ids,

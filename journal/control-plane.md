@@ -1,0 +1,35 @@
+# Publishing changes through the mesh
+
+## Problem
+
+A change took a copy and a restart on each node. The operator can reach only one.
+
+## Decisions
+
+| question | chosen | rejected, and why |
+| --- | --- | --- |
+| What a manifest holds | The whole fleet definition, and each node's keys that differ from its first enrolment | The whole inventory: about 600 kB at 12,000 nodes. Differences between manifests: a node that missed one could not apply the next. |
+| Where it applies | An overlay beside `identity_file`, which `load_node_config` reads | Rewriting the node's files: they may be read-only. |
+| Files against a manifest | The manifest wins | The newer wins: a node that was enrolled during a canary would keep the canary. |
+| How it applies | A new driver in the same process, while the old HTTP server answers | `exec`: the node is silent while PyTorch imports. Changing a live node: every package would need its own reconfiguration. |
+| Verifying files | Each block holds the hash of the next | One hash: nothing can be passed on before the end. A list of hashes: 41 kB in the manifest for 45 MB. |
+| A canary's log | All nodes relay both logs, from digests and layouts in the manifest | Connected groups only: an operator does not choose sites by topology. |
+| A cut-off | Revert, and try again after doubling intervals | One final revert: a partition during the trial would leave the node behind for good. |
+
+None of the rejected options was built, so they have no measurements.
+
+The intervals of `AgentParameters` are reasoned, not tuned. A link times out after 3 rounds, and a restarted node is silent for one, so 12 rounds leave a
+neighbour time for its own reload and an outage. A reload waits for the neighbours to confirm the manifest, since it would otherwise interrupt the flood.
+
+## What failed
+
+The first canary put the other revision's log among the node's encoder digests. A canary node then loaded the stable log's records as its own, and sent entries that its
+neighbours could not decode. Only the engine now knows those logs.
+
+## Open
+
+- The simulator and the fault search do not publish, and the testbed's budget checker does not know `file_budget_bytes`. `tests/control/test_plane.py` checks both budgets.
+- A node that has never had a manifest still builds all encoders, since `enroll` writes no layouts.
+- Snapshots still have their own transfer.
+- A node that is deployed afresh during a published rollout has no `fleet.earlier-*.toml` unless `enroll` wrote one.
+- Nothing shrinks `nodes` in the manifest. At 256 KiB the operator must redeploy the nodes, and delete `baselines.json` and the manifests.

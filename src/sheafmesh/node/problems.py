@@ -1,0 +1,49 @@
+"""What the body of one node's `GET /v1/status` shows to be wrong with it."""
+
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+from sheafmesh.node.lateness import MAX_LATE_FRACTION
+
+# From the most severe to the least. Only a poll of several nodes finds "down" and "no answer".
+PROBLEMS = (
+    *("quarantined", "down", "not ready", "cut off", "manifest rejected", "late"),
+    *("suspect", "behind", "scoring badly", "better alone", "no answer"),
+)
+MAX_SCORE_DEFICIT_POINTS = 20.0
+
+Status = Mapping[str, Any]
+
+
+def find_own_problems(status: Status) -> Iterator[tuple[str, str]]:
+    """Yield members of `PROBLEMS` with their details. An earlier release's status lacks some fields."""
+    faults = status.get("faults", {}).items()
+    if quarantines := [f"{sensor}: {item['quarantine']}" for sensor, item in faults if item["quarantine"]]:
+        yield "quarantined", ", ".join(quarantines)
+    if not status["is_ready"]:
+        yield "not ready", "catching up" if status.get("is_catching_up") else "no model yet"
+    elif status.get("unavailable_tasks"):
+        yield "not ready", "a task has no model"
+    if (manifest := status.get("manifest")) and manifest["state"] == "rejected":
+        yield "manifest rejected", manifest["detail"]
+    if (late_fraction := status.get("late_round_fraction", 0)) > MAX_LATE_FRACTION:
+        yield "late", f"in {late_fraction:.0%} of its recent rounds"
+    if sensors := [sensor for sensor, item in faults if item["is_disputed"]]:
+        yield "suspect", f"no other holder computes its {'+'.join(sensors)} weights"
+    if sensors := [sensor for sensor, encoder in status["encoders"].items() if not encoder["is_in_sync"]]:
+        yield "behind", "+".join(sensors)
+    if (drop := status.get("live_score_drop") or 0) > MAX_SCORE_DEFICIT_POINTS:
+        yield "scoring badly", f"its live score dropped by {drop:.0f} points"
+    if (gain := status.get("mesh_gain")) and gain["points"] < -gain["margin"]:
+        yield "better alone", f"by {-gain['points']:.0f} points"
+
+
+def sort_problems(problems: Mapping[str, str]) -> dict[str, str]:
+    """Return `problems` in the order of `PROBLEMS`."""
+    return {name: problems[name] for name in PROBLEMS if name in problems}
+
+
+def get_score_and_margin(status: Status) -> tuple[float, float] | None:
+    """Return the live score, or the held-out score of a node without recent labels."""
+    name = "held_out_score" if status.get("live_score") is None else "live_score"
+    return None if status[name] is None else (status[name], status.get(f"{name}_margin") or 0.0)

@@ -69,13 +69,13 @@ def test_overstated_weight_reaches_no_entry_and_its_sender_is_named(has_own_chec
 
 
 def test_votes_revert_and_replace_a_sequencer_whose_own_check_misses_its_wrong_steps():
-    event = {"kind": "faulty_compute", "round_range": [14, 60], "targets": ["n"], "factor": -1, "role": "sequencer"}
+    event = {"kind": "faulty_compute", "round_range": [10, 60], "targets": ["n"], "factor": -1, "role": "sequencer"}
     simulation = create_fleet(14, event=[event])
-    run_round(simulation, 13)
+    run_round(simulation, 9)
     faulty_index = get_sequencer_index(simulation)
     get_relay(simulation, faulty_index).inspector.verify_step = lambda *_: True
     assert count_events(simulation, "reverts") == 0
-    run_round(simulation, 30)
+    run_round(simulation, 24)
     assert count_events(simulation, "reverts") == 1
     assert get_sequencer_index(simulation) != faulty_index
     assert all(status.is_in_sync for status in get_encoder_statuses(simulation).values())

@@ -4,6 +4,7 @@ import pytest
 
 from sheafmesh.sync import outer
 from sheafmesh.sync.engine import Fault
+from sheafmesh.sync.log import builder
 from sheafmesh.sync.log.messages import Complaint
 from sheafmesh.sync.log.parameters import CHECKS
 from sheafmesh.sync.log.tally import Revert
@@ -73,7 +74,8 @@ def test_votes_revert_and_replace_a_sequencer_whose_own_check_misses_its_wrong_s
     simulation = create_fleet(14, event=[event])
     run_round(simulation, 9)
     faulty_index = get_sequencer_index(simulation)
-    get_relay(simulation, faulty_index).inspector.verify_step = lambda *_: True
+    inspector = get_relay(simulation, faulty_index).inspector
+    inspector.verify_total = inspector.verify_step = lambda *_: True
     assert count_events(simulation, "reverts") == 0
     run_round(simulation, 24)
     assert count_events(simulation, "reverts") == 1
@@ -118,6 +120,23 @@ def test_of_two_holders_the_one_that_contradicts_itself_is_named(monkeypatch, is
     run_round(simulation, 16 + CHECKS.min_quarantine_rounds)
     assert get_findings(simulation, 1 - faulty_index).is_disputed
     assert "replica_drifts" not in simulation.hosts[1 - faulty_index].get_status().counters
+
+
+@pytest.mark.parametrize("step_factor", [-1, 5])
+def test_sequencer_discards_a_wrong_step_from_a_correct_total(monkeypatch, step_factor):
+    simulation = create_fleet(3)
+    run_round(simulation, 5)
+    faulty_index = get_sequencer_index(simulation)
+
+    def build_wrong_factor(codec, total, weight, basis, plan, *arguments):
+        plan = plan._replace(step_size=step_factor * plan.step_size)
+        return outer.build_entry_factor(codec, total, weight, basis, plan, *arguments)
+
+    monkeypatch.setattr(builder, "build_entry_factor", build_wrong_factor)
+    digests = get_digests(simulation)
+    run_round(simulation, 7)
+    assert get_faults(simulation) == {faulty_index: Fault.WRONG_STEP}
+    assert get_digests(simulation) == digests
 
 
 def test_relay_without_the_sensor_reports_its_wrong_sums():

@@ -9,11 +9,12 @@ import logging
 
 from sheafmesh.sync.engine import Fault
 from sheafmesh.sync.log.channel import Channel
-from sheafmesh.sync.log.entry import Entry
+from sheafmesh.sync.log.entry import FRACTION_UNITS, Entry
 from sheafmesh.sync.log.messages import Complaint, SubtreeStatistics, Sum
 from sheafmesh.sync.log.parameters import CHECKS, FLOOD
 from sheafmesh.sync.log.quarantine import Quarantine
 from sheafmesh.sync.log.ranges import (
+    compute_step_size,
     compute_sum_size,
     find_sum_violation,
     find_survey_violation,
@@ -23,6 +24,7 @@ from sheafmesh.sync.log.ranges import (
 from sheafmesh.sync.log.store import ObjectStore, put_item
 from sheafmesh.sync.log.sums import Accumulator, Part
 from sheafmesh.sync.outer import compute_step_alignment
+from sheafmesh.sync.plan import compute_step_plan
 
 _logger = logging.getLogger(__name__)
 
@@ -85,14 +87,23 @@ class Inspector:
             return True
         return False
 
-    def verify_step(self, entry: Entry, parent: Entry, time: float) -> bool:
-        """Return whether the step of the `entry` that this node has just built follows the accumulator's inputs."""
-        codec, basis = self._store.codec, self._store.get_basis(parent)
-        inputs = [factor for _, factor in self._accumulator.last_inputs]
-        alignment = compute_step_alignment(codec, codec.decode_factor(entry.fields.factor, basis), inputs, basis)
-        if not (is_aligned := alignment >= CHECKS.min_step_alignment):
+    def verify_total(self, total: Part, time: float) -> bool:
+        """Return whether the `total` that the sequencer has just taken is the sum of the accumulator's inputs."""
+        if is_altered := is_sum_altered(total.values, [factor for _, factor in self._accumulator.last_inputs]):
             self.quarantine.record_failure(Fault.WRONG_STEP, time)
-        return is_aligned
+        return not is_altered
+
+    def verify_step(self, entry: Entry, parent: Entry, time: float) -> bool:
+        """Return whether the `entry` that this node has just built steps along its inputs, and as far as planned."""
+        codec, basis, fields = self._store.codec, self._store.get_basis(parent), entry.fields
+        inputs = [factor for _, factor in self._accumulator.last_inputs]
+        step = codec.decode_factor(fields.factor, basis)
+        plan = compute_step_plan(fields.progress, fields.mean_lag / FRACTION_UNITS, fields.weight)
+        is_correct = compute_step_alignment(codec, step, inputs, basis) >= CHECKS.min_step_alignment
+        is_correct &= compute_step_size(codec, step, basis) <= CHECKS.max_step_size_ratio * plan.step_size
+        if not is_correct:
+            self.quarantine.record_failure(Fault.WRONG_STEP, time)
+        return is_correct
 
     def trace_entry(self, entry: Entry, time: float) -> None:
         """Find the inputs of this node's last sum that opposed the new head `entry`, if that asks for a trace."""

@@ -242,6 +242,8 @@ class CheckParameters:
     # A step's sides have about this cosine with those of its total. A sequencer discards one below the minimum.
     step_cosine: float = 0.85
     min_step_alignment: float = 0.3
+    # It also discards one that is this multiple of the planned size. A large matrix's correct step has up to 1.5.
+    max_step_size_ratio: float = 3.0
 
     # Holders vote on one entry in this many. Restore points are as far apart, and later up to the maximum.
     vote_interval: int = 4

@@ -31,6 +31,13 @@ def compute_sum_size(codec: FactorCodec, factor: Factor, basis: Basis, weight: i
     return norm / max(weight, CHECKS.min_size_weight) * cancellation
 
 
+def compute_step_size(codec: FactorCodec, step: Factor, basis: Basis) -> float:
+    """Return the greatest `StepPlan.step_size` that a side of one of the matrices of `step` corresponds to."""
+    parts = zip(codec.layout, codec.split_factor(step, basis.shape), strict=True)
+    sides = (side for shape, part in parts if min(shape) > 1 for side in part if side.size)
+    return max((float(np.linalg.norm(side)) / math.pow(min(side.shape), 0.25) for side in sides), default=0.0)
+
+
 def compute_sending_scale(size: float, size_level: int | None) -> float:
     """Return the factor of at most 1 with which a correct node's sum of `size` is in range at the next hop."""
     max_size = math.inf if size_level is None else CHECKS.max_sent_size_ratio * decode_size(size_level)

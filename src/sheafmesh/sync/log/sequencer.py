@@ -104,6 +104,8 @@ class Sequencer:
         is_recent = role is not Role.FOLLOWER or time - position.arrival_time < ELECTION.min_partition_timeout_rounds
         is_deferred = self._builder.is_step_deferred(position.head.fields, statistics)
         total = relay.accumulator.take_total(position.head) if is_usable and is_recent and not is_deferred else None
+        if total is not None and not relay.inspector.verify_total(total, time):
+            total = None
         if total is not None and self._deferred_count:
             # The sums of several rounds are one step. Their whole weight would multiply its size.
             age_rounds = max(0, position.head.fields.round - total.oldest_round)

@@ -17,7 +17,7 @@ def create_head(holder_count):
 
 
 def create_votes(error_ratios):
-    return reduce(VoteTally.merge, (VoteTally.create(20, ratio) for ratio in error_ratios))
+    return reduce(VoteTally.merge, (VoteTally.create(20, ratio, 100) for ratio in error_ratios))
 
 
 @pytest.mark.parametrize(
@@ -55,6 +55,12 @@ def test_revert_needs_enough_voters_and_two_thirds_harmed(holder_count, error_ra
 @pytest.mark.parametrize(("error_ratios", "expected_index"), [([0.9, 1.01], 20), ([1.01, 1.01], 16), ([2.0, 2.0], 16)])
 def test_point_is_approved_if_at_most_half_are_worse(error_ratios, expected_index):
     assert advance_checks(create_head(2), Tally(votes=create_votes(error_ratios)), 21).good_index == expected_index
+
+
+def test_large_holder_that_gains_more_than_the_small_ones_forget_prevents_a_revert():
+    votes = create_votes([1.15] * 13)
+    assert is_revert_due(create_head(14), votes)
+    assert not is_revert_due(create_head(14), votes.merge(VoteTally.create(20, 0.5, 400)))
 
 
 def test_restarted_schedule_has_no_approved_point():

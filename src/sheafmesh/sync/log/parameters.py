@@ -252,6 +252,10 @@ class CheckParameters:
     # A holder is harmed if its error is this multiple of that at the good entry. That fraction of voters reverts.
     harmful_error_ratio: float = 1.05
     revert_vote_fraction: float = 2 / 3
+    # The geometric mean of that multiple over the voters' labels must exceed this too. One voter's part is bounded.
+    harmful_mean_error_ratio: float = 1.1
+    max_error_ratio: float = 4.0
+    max_vote_label_count: int = 1024
     # A revert needs the votes of half the holders, within this range. A few sites can all get worse by chance.
     min_voter_count: int = 12
     max_vote_quorum: int = 100

@@ -50,17 +50,25 @@ class DigestTally(msgspec.Struct, array_like=True, frozen=True):
 
 
 class VoteTally(msgspec.Struct, array_like=True, frozen=True):
-    """Of `voter_count` holders, those for which entry `entry_index` is worse than the good entry, and much worse."""
+    """Of `voter_count` holders, those for which entry `entry_index` is worse than the good entry, and much worse.
+
+    `log_ratio_sum` adds the base-2 logarithm of a holder's error ratio for each of its labels, of `label_count` in all.
+    """
 
     entry_index: Count = 0
     voter_count: Count = 0
     worse_count: Count = 0
     harmed_count: Count = 0
+    label_count: Count = 0
+    log_ratio_sum: int = 0
 
     @classmethod
-    def create(cls, entry_index: int, error_ratio: float) -> "VoteTally":
+    def create(cls, entry_index: int, error_ratio: float, label_count: int) -> "VoteTally":
         """Return the vote of a holder whose error is `error_ratio` times that at the good entry."""
-        return cls(entry_index, 1, int(error_ratio > 1), int(error_ratio > CHECKS.harmful_error_ratio))
+        label_count = min(label_count, CHECKS.max_vote_label_count)
+        log_ratio = math.log2(min(max(error_ratio, 1 / CHECKS.max_error_ratio), CHECKS.max_error_ratio))
+        is_worse, is_harmed = error_ratio > 1, error_ratio > CHECKS.harmful_error_ratio
+        return cls(entry_index, 1, int(is_worse), int(is_harmed), label_count, round(label_count * log_ratio))
 
     def merge(self, other: "VoteTally") -> "VoteTally":
         """Return the sum of two tallies of one entry, or else the tally of the later entry."""
@@ -71,12 +79,18 @@ class VoteTally(msgspec.Struct, array_like=True, frozen=True):
             self.voter_count + other.voter_count,
             self.worse_count + other.worse_count,
             self.harmed_count + other.harmed_count,
+            self.label_count + other.label_count,
+            self.log_ratio_sum + other.log_ratio_sum,
         )
 
     @property
     def is_against(self) -> bool:
-        """Whether enough of the voters are harmed for a revert."""
-        return self.harmed_count >= CHECKS.revert_vote_fraction * self.voter_count > 0
+        """Whether enough of the voters are harmed for a revert, and so is the fleet's mean label.
+
+        Small holders all forget their memorised rows when a large one joins, whose own gain outweighs that.
+        """
+        is_fleet_harmed = self.log_ratio_sum > self.label_count * math.log2(CHECKS.harmful_mean_error_ratio)
+        return is_fleet_harmed and self.harmed_count >= CHECKS.revert_vote_fraction * self.voter_count > 0
 
 
 class Tally(msgspec.Struct, array_like=True, frozen=True):

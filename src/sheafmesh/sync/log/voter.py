@@ -44,7 +44,7 @@ class Voter:
         size = compute_update_size(update.delta, self._relay.store.codec.layout)
         self._size_level = encode_size(size) if size else None
         if update.error_ratio is not None:
-            self._votes = VoteTally.create(tip.index, update.error_ratio)
+            self._votes = VoteTally.create(tip.index, update.error_ratio, update.label_count)
         if update.verdict is UpdateVerdict.FAULTY:
             self._relay.quarantine.record_failure(Fault.HARMFUL_UPDATE, time)
 

@@ -50,9 +50,12 @@ def test_rounds_to_score_is_the_round_from_which_the_score_stays_at_the_target(t
     ("events", "recovery_rounds", "expected_verdict", "expected_rounds"),
     [
         ([], 0, "failed", 16),
-        ([create_event("pause", 15, 15)], 0, "passed", 6),
-        ([create_event("pause", 11, 12)], 3, "passed", 6),
-        ([create_event("pause", 11, 12)], 2, "failed", 16),
+        ([create_event("pause", 15, 15, "ab")], 0, "passed", 6),
+        ([create_event("pause", 15, 15)], 0, "failed", 16),
+        ([create_event("pause", 15, 15, "ab", fraction=0.5)], 0, "failed", 16),
+        ([create_event("partition", 15, 15)], 0, "passed", 6),
+        ([create_event("pause", 11, 12, "ab")], 3, "passed", 6),
+        ([create_event("pause", 11, 12, "ab")], 2, "failed", 16),
         ([create_event("replay", 11, 16)], 3, "failed", 16),
         ([create_event("surge", 11, 16, factor=2)], 3, "failed", 16),
     ],
@@ -65,6 +68,24 @@ def test_a_dip_after_the_deadline_fails_unless_exempt(
     report = synthetic.add_models(lambda number, _: {5: 55.0, 15: 70.0}.get(number, 79.0)).build_report()
     assert get_verdicts(report) == {"min_gap_closed": expected_verdict}
     assert (report.passed, report.rounds_to_target) == (expected_verdict == "passed", expected_rounds)
+
+
+def test_an_event_exempts_the_dip_of_the_nodes_that_it_affects(tmp_path):
+    expect = {"min_gap_closed": 0.9, "min_group_gap_closed": 0.9, "deadline_round": 10}
+    synthetic = SyntheticRun(tmp_path, event=[create_event("pause", 15, 15)], expect=expect)
+    synthetic.add_models(lambda number, index: 50.0 if number == 15 and index < 10 else 79.0)
+    assert set(get_verdicts(synthetic.build_report()).values()) == {"passed"}
+
+
+@pytest.mark.parametrize(("dip_round", "expected"), [(5, "failed"), (8, "passed"), (10, "failed"), (15, "passed")])
+def test_an_input_shift_exempts_only_the_recovery_from_its_start_and_from_its_end(tmp_path, dip_round, expected):
+    event = create_event("input_shift", 5, 13, (), sensor="radar", factor=0.5)
+    groups = [group | {"sensor_sets": ["radar"]} for group in TWO_GROUPS["group"]]
+    expect = {"min_gap_closed": 0.9, "deadline_round": 1, "recovery_rounds": 3}
+    synthetic = SyntheticRun(tmp_path, group=groups, event=[event], expect=expect)
+    report = synthetic.add_models(lambda number, _: 60.0 if number == dip_round else 79.0).build_report()
+    assert get_verdicts(report) == {"min_gap_closed": expected}
+    assert list_reference_rounds(synthetic.deployment, synthetic.schedule) == [5, 6, 9, 14, 15, 18, 20]
 
 
 def test_a_gap_under_5_points_is_inconclusive_and_not_a_pass(tmp_path):

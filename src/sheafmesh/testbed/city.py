@@ -102,8 +102,11 @@ class City:
         return location.area, location.position
 
     def is_target(self, event: Event, index: int, time: float) -> bool:
-        """Return whether `event.targets` names the node's group, or the area that it is in at `time`."""
-        return self.nodes[index].group.name in event.targets or self.get_location(index, time)[0] in event.targets
+        """Return whether `event.targets` names the node's group, or its area at `time`, and it has any `sensor`."""
+        node = self.nodes[index]
+        if event.sensor is not None and event.sensor not in node.sensors:
+            return False
+        return not event.targets or not {node.group.name, self.get_location(index, time)[0]}.isdisjoint(event.targets)
 
     def list_targets(self, event: Event) -> list[int]:
         """Return the targets at the start of `event`."""

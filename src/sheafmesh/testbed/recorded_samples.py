@@ -35,7 +35,7 @@ class RecordedEvaluation:
 class RecordedSamples(SampleSource):
     """Batches are views of the recordings wherever their rows are evenly spaced."""
 
-    def get_evaluation(self, config: NodeConfig, time: float) -> RecordedEvaluation:
+    def _get_unshifted_evaluation(self, config: NodeConfig, time: float) -> RecordedEvaluation:
         """A long test file is thinned by the largest stride that leaves `TEST_SAMPLE_COUNT` rows."""
         index = self._city.index_by_id[config.id]
         recording = self._get_recording(index)

@@ -1,4 +1,4 @@
-"""Each node's samples, with the events `dead_sensor` and `bad_labels`, from the synthetic city or from recordings.
+"""Each node's samples, from the synthetic city or from recordings, with the events that change them and partial sweeps.
 
 A node's samples are numbered from 0 in order of arrival. Those of round 0 are its initial samples; those of round
 r >= 1 arrive at time r. A bus carries its site with it: a move changes its links, not its data.
@@ -7,17 +7,19 @@ r >= 1 arrive at time r. A bus carries its site with it: a move changes its link
 from abc import ABC, abstractmethod
 from collections import defaultdict
 from collections.abc import Sequence
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from typing import Protocol
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from sheafmesh.config import NodeConfig
+from sheafmesh.config import InputError, NodeConfig
 from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.testbed.city import City
+from sheafmesh.testbed.input_shifts import shift_batch
 from sheafmesh.testbed.scenario import Event
-from sheafmesh.testbed.seeding import derive_rng
+from sheafmesh.testbed.seeding import derive_rng, derive_seed
 
 
 class Evaluation(Protocol):
@@ -33,6 +35,30 @@ class Evaluation(Protocol):
         """Return bytes that determine the samples."""
 
 
+@dataclass(frozen=True)
+class ShiftedEvaluation:
+    """The samples of `original` during the `input_shift` `events`."""
+
+    original: Evaluation
+    events: Sequence[Event]
+    seed: int
+
+    def render_test_samples(self) -> SampleBatch:
+        return self._shift_samples(self.original.render_test_samples())
+
+    def render_folds(self) -> list[tuple[SampleBatch, SampleBatch | None]]:
+        return [
+            (self._shift_samples(validation), None if test is None else self._shift_samples(test))
+            for validation, test in self.original.render_folds()
+        ]
+
+    def compute_digest(self) -> bytes:
+        return self.original.compute_digest() + msgspec.json.encode((self.events, self.seed))
+
+    def _shift_samples(self, batch: SampleBatch) -> SampleBatch:
+        return shift_batch(batch, self.events, derive_rng(self.seed, len(batch)))
+
+
 class SampleSource(ABC):
     """Training samples, test samples and requests. Equal arguments give equal samples in any process."""
 
@@ -41,12 +67,18 @@ class SampleSource(ABC):
         self._scenario = city.scenario
         self._sample_counts: dict[int, NDArray[np.int32]] = {}
         self._dead_sensor_events: dict[int, list[Event]] = defaultdict(list)
+        self._shift_events: dict[int, list[Event]] = defaultdict(list)
         self.bad_label_nodes: set[int] = set()
         """The nodes whose training labels are all random, for the whole run."""
         for event_index, event in enumerate(self._scenario.events):
             if event.kind == "dead_sensor":
                 for index in city.draw_targets(event_index):
                     self._dead_sensor_events[index].append(event)
+            elif event.kind == "input_shift":
+                if not city.list_targets(event):
+                    raise InputError(f"event[{event_index}].sensor = {event.sensor!r}, but no target has that sensor")
+                for index in city.draw_targets(event_index):
+                    self._shift_events[index].append(event)
             elif event.kind == "bad_labels":
                 self.bad_label_nodes.update(city.draw_targets(event_index))
 
@@ -74,7 +106,12 @@ class SampleSource(ABC):
             rng = derive_rng(self._scenario.seed, "bad_labels", index, round_number)
             labels = {task: self._randomize_labels(index, task, values, rng) for task, values in batch.labels.items()}
             batch = replace(batch, labels=labels)
-        return self._mask_dead_sensor(batch, index, round_number) if round_number > 0 else batch
+        if round_number == 0:
+            return batch
+        batch = self._shift_inputs(
+            self._mask_unswept_beams(batch, index, round_number), "training", index, round_number
+        )
+        return self._mask_dead_sensor(batch, index, round_number)
 
     def render_training_samples(self, index: int, last_round: int) -> SampleBatch:
         """Return all training samples that have arrived by `last_round`, in order."""
@@ -84,15 +121,24 @@ class SampleSource(ABC):
     def render_request_inputs(self, index: int, round_number: int, count: int) -> dict[str, FloatArray]:
         """Return the inputs of prediction requests in that round."""
         batch = self._render_stream("requests", index, round_number, count)
+        batch = self._shift_inputs(batch, "requests", index, round_number)
         return dict(self._mask_dead_sensor(batch, index, round_number).inputs)
 
     def render_validation_samples(self, index: int, round_number: int, count: int) -> SampleBatch:
         """Return samples from the node's site at that round on which no node trains."""
-        return self._render_stream("validation", index, round_number, count)
+        batch = self._render_stream("validation", index, round_number, count)
+        return self._shift_inputs(batch, "validation", index, round_number)
+
+    def get_evaluation(self, config: NodeConfig, time: float) -> Evaluation:
+        """Return the samples for scoring the node of `config` at `time`, which ends the round that it served."""
+        index, evaluation = self._city.index_by_id[config.id], self._get_unshifted_evaluation(config, time)
+        events = [event for event in self._shift_events.get(index, ()) if event.start_time < time <= event.end_time]
+        seed = derive_seed(self._scenario.seed, "input_shift", index)
+        return ShiftedEvaluation(evaluation, events, seed) if events else evaluation
 
     @abstractmethod
-    def get_evaluation(self, config: NodeConfig, time: float) -> Evaluation:
-        """Return the samples for scoring the node of `config` at `time`."""
+    def _get_unshifted_evaluation(self, config: NodeConfig, time: float) -> Evaluation:
+        """Return the result of `get_evaluation` without any `input_shift`."""
 
     @abstractmethod
     def _render_arrivals(self, index: int, round_number: int) -> SampleBatch:
@@ -105,6 +151,23 @@ class SampleSource(ABC):
     @abstractmethod
     def _randomize_labels(self, index: int, task: str, labels: FloatArray, rng: np.random.Generator) -> FloatArray:
         """Return well-formed labels of the same shape that are independent of the inputs."""
+
+    def _shift_inputs(self, batch: SampleBatch, stream: str, index: int, round_number: int) -> SampleBatch:
+        events = [item for item in self._shift_events.get(index, ()) if item.start_time <= round_number < item.end_time]
+        if not events:
+            return batch
+        return shift_batch(batch, events, derive_rng(self._scenario.seed, "input_shift", stream, index, round_number))
+
+    def _mask_unswept_beams(self, batch: SampleBatch, index: int, round_number: int) -> SampleBatch:
+        """Keep the powers of `swept_beam_count` random beams of each row, relative to the strongest of those."""
+        swept_count = self._city.nodes[index].group.swept_beam_count
+        if swept_count is None or "beam" not in batch.labels:
+            return batch
+        powers, rng = batch.labels["beam"], derive_rng(self._scenario.seed, "sweeps", index, round_number)
+        is_swept = rng.permuted(np.broadcast_to(np.arange(powers.shape[1]) < swept_count, powers.shape), axis=1)
+        powers = np.where(is_swept, powers, np.float32("nan"))
+        peaks = np.fmax.reduce(powers, axis=1, keepdims=True)
+        return replace(batch, labels={**batch.labels, "beam": powers / np.where(peaks > 0, peaks, np.float32("nan"))})
 
     def _mask_dead_sensor(self, batch: SampleBatch, index: int, round_number: int) -> SampleBatch:
         events = self._dead_sensor_events.get(index, ())

@@ -48,9 +48,10 @@ EventKind = Literal[
     "full_disk",
     "restore_disk",
     "faulty_compute",
+    "input_shift",
 ]
 _KINDS_WITHOUT_FRACTION = ("partition", "one_way", "join", "surge", "kill_sequencers")
-_KINDS_WITH_FACTOR = ("surge", "kill_sequencers", "clock_step", "faulty_compute")
+_KINDS_WITH_FACTOR = ("surge", "kill_sequencers", "clock_step", "faulty_compute", "input_shift")
 
 
 class Group(Section, frozen=True, kw_only=True):
@@ -67,6 +68,7 @@ class Group(Section, frozen=True, kw_only=True):
     task_sets: Names | None = None
     sample_count_range: tuple[SampleCount, SampleCount] | None = None
     sample_rate_per_round: Annotated[float, Meta(ge=0, le=10_000)] = 0.0
+    swept_beam_count: Annotated[int, Meta(ge=2, le=1_000_000)] | None = None
     uplink_kbps_range: tuple[Positive, Positive] = (200.0, 2000.0)
     outage_fraction: Annotated[float, Meta(ge=0, lt=1)] = 0.0
     mean_outage_seconds: Annotated[float, Meta(ge=0.01, le=1e9)] = 10.0
@@ -94,10 +96,13 @@ class Event(Section, frozen=True, kw_only=True):
 
     kind: EventKind
     round_range: tuple[Round, Round]
-    targets: Annotated[tuple[str, ...], Meta(min_length=1)]
+    targets: tuple[str, ...] = ()  # Without any, an `input_shift` reaches the whole fleet.
     fraction: Fraction = 1.0
     factor: Finite | None = None
     role: Literal["holder", "relay", "sequencer"] | None = None
+    sensor: str | None = None
+    offset: Finite = 0.0
+    noise: NonNegative = 0.0
 
     def __post_init__(self) -> None:
         _validate_range("round_range", self.round_range)
@@ -105,6 +110,14 @@ class Event(Section, frozen=True, kw_only=True):
             raise ValueError(f"kind = {self.kind!r} takes no fraction, but fraction = {self.fraction}")
         if self.role is not None and self.kind != "faulty_compute":
             raise ValueError(f"kind = {self.kind!r} takes no role, but role = {self.role!r}")
+        if self.kind != "input_shift":
+            if not self.targets:
+                raise ValueError(f"kind = {self.kind!r} needs targets")
+            for key, value in (("sensor", self.sensor), ("offset", self.offset), ("noise", self.noise)):
+                if value:
+                    raise ValueError(f"kind = {self.kind!r} takes no {key}, but {key} = {value!r}")
+        elif self.sensor is None:
+            raise ValueError("kind = 'input_shift' needs a sensor")
         if self.factor is None:
             if self.kind in _KINDS_WITH_FACTOR:
                 raise ValueError(f"kind = {self.kind!r} needs a factor")

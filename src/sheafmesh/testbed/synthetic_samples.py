@@ -63,7 +63,7 @@ class SyntheticSamples(SampleSource):
         start_time = min((event.start_time for _, event in self._drifts.get(index, ())), default=time)
         return self.get_sample_count(index, int(start_time)) if start_time < time else None
 
-    def get_evaluation(self, config: NodeConfig, time: float) -> SyntheticEvaluation:
+    def _get_unshifted_evaluation(self, config: NodeConfig, time: float) -> SyntheticEvaluation:
         return SyntheticEvaluation(config, self.get_site(self._city.index_by_id[config.id], time), self._scenario.seed)
 
     def _render_arrivals(self, index: int, round_number: int) -> SampleBatch:

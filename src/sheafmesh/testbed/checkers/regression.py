@@ -104,12 +104,13 @@ def select_scores(run: Run, scores: Iterable[NodeScore]) -> tuple[list[NodeScore
 
 
 def _list_data_changes(run: Run) -> dict[int, list[tuple[int, int]]]:
-    """Return each node's intervals of `drift` or `dead_sensor` with their recovery. `bad_labels` is never scored."""
-    city, intervals = run.deployment.city, defaultdict(list)
+    """Return each node's open intervals of changed data with their recovery. `bad_labels` is never scored."""
+    intervals = defaultdict(list)
     for event_index, event in enumerate(run.scenario.events):
-        if event.kind in ("drift", "dead_sensor"):
-            for node in city.list_targets(event) if event.kind == "drift" else city.draw_targets(event_index):
-                intervals[node].append((event.start_time, event.end_time + run.scenario.expect.recovery_rounds))
+        if event.kind in ("drift", "dead_sensor", "input_shift"):
+            for node in run.schedule.list_affected_nodes(event_index):
+                for rounds in run.schedule.list_exempt_rounds(event):
+                    intervals[node].append((rounds.start - (event.kind == "input_shift"), rounds.stop))
     return intervals
 
 

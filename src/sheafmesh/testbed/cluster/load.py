@@ -93,7 +93,7 @@ class LoadGenerator:
             index: RequestPool((LOOPBACK_HOST, shard.http_ports[index]), partial(self._record_result, index), limits)
             for index in self._node_indices
         }
-        events = [event for event in scenario.events if event.kind == "dead_sensor"]
+        events = [event for event in scenario.events if event.kind in ("dead_sensor", "input_shift")]
         self._input_rounds = {0, *(time for event in events for time in (event.start_time, event.end_time))}
         self._requests = {
             (index, round_number): self._encode_requests(index, round_number)

@@ -78,7 +78,7 @@ class ProgressDisplay:
         time = min(self._shard.get_time(), scenario.round_count)
         heading = f"round {math.floor(time)}/{scenario.round_count}" if time >= 0 else "starting"
         active_events = [event for event in scenario.events if event.start_time <= time < event.end_time]
-        events = "; ".join(f"{event.kind}: {', '.join(event.targets)}" for event in active_events)
+        events = "; ".join(f"{event.kind}: {', '.join(event.targets) or 'all'}" for event in active_events)
         if self._console.is_terminal:
             seconds = self._shard.get_delay_seconds(scenario.round_count)
             panel = Group(

@@ -1,7 +1,7 @@
 """Which nodes are scored, probed and searched for leaks, and in which rounds. All shards derive the same schedule."""
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from functools import cached_property
 from itertools import pairwise
 from typing import NamedTuple
@@ -26,6 +26,8 @@ FINE_PROBE_ROUND_COUNT = 20
 
 HEALING_KINDS = ("partition", "one_way", "power_cut", "wipe", "join", "restore_disk")
 NON_EXEMPTING_KINDS = ("replay", "bad_labels", "surge")
+# These cut every node off from some of the labels that `central` has, or revert every holder's encoder.
+FLEET_WIDE_KINDS = ("partition", "one_way", "join", "faulty_compute")
 
 
 class Heal(NamedTuple):
@@ -65,13 +67,35 @@ class Schedule:
         return turn is not None and (self._deployment.city.index_by_id[node_id] - turn) % self._capture_stride == 0
 
     def is_exempt(self, round_number: int) -> bool:
-        """Return whether an event, or the recovery after it, exempts the scores of that round."""
+        """Return whether an event, or the recovery after it, exempts the score of any node in that round."""
+        return bool(self.find_exempt_nodes(round_number))
+
+    def find_exempt_nodes(self, round_number: int) -> set[int]:
+        """Return the nodes that an event affects in that round, or that are recovering from one."""
+        return {index for rounds, nodes in self._exemptions if round_number in rounds for index in nodes}
+
+    def list_exempt_rounds(self, event: Event) -> list[range]:
+        """Return the event's rounds with their recovery. Nodes must also learn during an `input_shift`."""
         recovery_rounds = self._scenario.expect.recovery_rounds
-        return any(
-            event.start_time <= round_number < event.end_time + recovery_rounds
-            for event in self._scenario.events
-            if event.kind not in NON_EXEMPTING_KINDS
-        )
+        if event.kind == "input_shift":
+            return [range(time + 1, time + 1 + recovery_rounds) for time in (event.start_time, event.end_time)]
+        return [] if event.kind in NON_EXEMPTING_KINDS else [range(event.start_time, event.end_time + recovery_rounds)]
+
+    def list_affected_nodes(self, event_index: int) -> Sequence[int]:
+        """Return the nodes whose scores the event may lower."""
+        city, event = self._deployment.city, self._scenario.events[event_index]
+        if event.kind in FLEET_WIDE_KINDS:
+            return range(self._scenario.node_count)
+        is_drawn = event.kind not in ("drift", "crash_mid_exchange")  # Their `fraction` is not one of the nodes.
+        return city.draw_targets(event_index) if is_drawn else city.list_targets(event)
+
+    @cached_property
+    def _exemptions(self) -> list[tuple[range, Sequence[int]]]:
+        return [
+            (rounds, self.list_affected_nodes(index))
+            for index, event in enumerate(self._scenario.events)
+            for rounds in self.list_exempt_rounds(event)
+        ]
 
     @cached_property
     def scored_weights(self) -> dict[int, float]:

@@ -49,9 +49,7 @@ def evaluate_expectations(
     expect = run.scenario.expect
     deadline_round = run.scenario.round_count if expect.deadline_round is None else expect.deadline_round
     evaluated_sets = {
-        number: scores
-        for number, scores in score_sets.items()
-        if number >= deadline_round and not run.schedule.is_exempt(number)
+        number: scores for number, scores in _select_judged_scores(run, score_sets).items() if number >= deadline_round
     }
 
     def measure_rounds(measure: Callable[[ScoreSet], Measurement]) -> list[Measurement]:
@@ -61,11 +59,14 @@ def evaluate_expectations(
         }
         return [(value, f"round {number}: {text}") for number, (value, text) in measurements.items()]
 
-    group_names = {run.deployment.city.nodes[index].group.name for index in run.schedule.scored_weights}
+    def list_judged_groups(number: int) -> set[str]:
+        indices = run.schedule.scored_weights.keys() - run.schedule.find_exempt_nodes(number)
+        return {run.deployment.city.nodes[index].group.name for index in indices}
+
     unscored_groups: list[Measurement] = [
         (None, f"round {number}: no node of group {name} was scored")
         for number, scores in evaluated_sets.items()
-        for name in sorted(group_names - scores.split_groups().keys())
+        for name in sorted(list_judged_groups(number) - scores.split_groups().keys())
     ]
     is_timed = run.manifest.mode == "cluster" and run.manifest.speed == 1
     all_exempt = "every scored round from the deadline on is exempt"
@@ -84,13 +85,13 @@ def evaluate_expectations(
 
 
 def find_rounds_to_target(run: Run, score_sets: Mapping[int, ScoreSet]) -> int | None:
-    """Return the first scored round from which the gap closed stays at the target, exempt rounds aside."""
-    first_round = None
+    """Return the first scored round from which the gap closed stays at the target, exempt nodes aside."""
+    first_round, judged_sets = None, _select_judged_scores(run, score_sets)
     for round_number in sorted(score_sets, reverse=True):
-        gap_closed = score_sets[round_number].compute_gap_closed()
+        gap_closed = judged_sets.get(round_number, score_sets[round_number]).compute_gap_closed()
         if gap_closed is not None and gap_closed >= TARGET_GAP_CLOSED:
             first_round = round_number
-        elif not run.schedule.is_exempt(round_number):
+        elif round_number in judged_sets:
             break
     return first_round
 
@@ -104,6 +105,17 @@ def find_rounds_to_score(score_sets: Mapping[int, ScoreSet], target_score: float
             break
         first_round = round_number
     return first_round
+
+
+def _select_judged_scores(run: Run, score_sets: Mapping[int, ScoreSet]) -> dict[int, ScoreSet]:
+    """Return the scores without the exempt nodes. Omit a round if that leaves too small a gap to judge."""
+    judged_sets = {}
+    for number, scores in score_sets.items():
+        exempt_nodes = run.schedule.find_exempt_nodes(number)
+        judged = ScoreSet([node for node in scores.nodes if node.index not in exempt_nodes])
+        if not exempt_nodes or judged.compute_gap_points() >= MIN_CONCLUSIVE_GAP_POINTS:
+            judged_sets[number] = judged
+    return judged_sets
 
 
 def _evaluate_condition(

@@ -33,6 +33,11 @@ def list_reference_rounds(deployment: Deployment, schedule: Schedule) -> list[in
             # Recovery is concave, so interpolation would understate the references at the first non-exempt round.
             for time in (event.end_time, event.end_time + scenario.expect.recovery_rounds):
                 rounds.add(min((number for number in scored_rounds if number >= time), default=scored_rounds[-1]))
+        elif event.kind == "input_shift":  # The test samples change abruptly, so nothing is interpolated across that.
+            for exempt_rounds in schedule.list_exempt_rounds(event):
+                rounds.update([number for number in scored_rounds if number < exempt_rounds.start][-1:])
+                for time in (exempt_rounds.start, exempt_rounds.stop):
+                    rounds.update([number for number in scored_rounds if number >= time][:1])
     if not schedule.scored_weights or not any(group.sample_rate_per_round for group in scenario.groups):
         return sorted(rounds)
 

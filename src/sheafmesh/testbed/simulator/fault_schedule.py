@@ -35,7 +35,7 @@ FAULTY_COMPUTE_INTERVAL = 9
 CLOCK_STEPS_SECONDS = (-3600, 3600, -25, 25, -4, 4)
 
 _NETWORK_KINDS = ("partition", "one_way")
-_EVENT_KINDS = [kind for kind in get_args(EventKind) if kind not in ("drift", "surge", "faulty_compute")]
+_EVENT_KINDS = [kind for kind in get_args(EventKind) if kind not in ("drift", "surge", "faulty_compute", "input_shift")]
 
 
 class Fault(NamedTuple):

@@ -84,7 +84,7 @@ function formatName(name) {
 }
 
 function describeEvent({ kind, targets, round_range: [first, last] }) {
-  return `${formatName(kind)} of ${targets.join(", ")}, rounds ${first} to ${last}`;
+  return `${formatName(kind)} of ${targets.join(", ") || "all nodes"}, rounds ${first} to ${last}`;
 }
 
 function formatNumber(value, digits = 0, unit = "") {

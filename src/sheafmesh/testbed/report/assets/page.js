@@ -163,7 +163,7 @@ function renderEvents(city) {
     }),
     formatNumber(first),
     formatNumber(last),
-    targets.join(", "),
+    targets.join(", ") || "all nodes",
     formatShare(fraction),
     formatNumber(factor, 1),
   ]);

@@ -20,13 +20,15 @@ def fill_buffer(config, *readings):
     return buffer
 
 
-def test_buffer_keeps_the_newest_rows_and_never_writes_to_published_ones(monkeypatch):
+def test_buffer_keeps_the_newest_rows_and_a_history_and_never_writes_to_published_ones(monkeypatch):
     monkeypatch.setattr(buffer_module, "MAX_BUFFERED_ROWS", 10)
-    buffer, (_, samples) = SampleBuffer(CONFIG), create_samples(60)
+    buffer, (_, samples) = SampleBuffer(replace(CONFIG, tasks=("beam",))), create_samples(60)
     snapshots = []
     for start in range(0, 60, 3):
         buffer.add_samples(samples.select_rows(slice(start, start + 3)))
-        snapshots.append((buffer.samples, slice(max(start - 7, 0), start + 3)))
+        snapshots.append((buffer.samples, buffer.get_rows().sequences.tolist()))
+        assert len(buffer.samples) == min(start + 3, 10)
+        assert snapshots[-1][1][-5:] == [*range(start + 3)][-5:]
 
     assert len(buffer.samples) == 10
     for snapshot, rows in snapshots:
@@ -40,7 +42,8 @@ def test_images_stay_uint8_within_the_byte_limit():
     buffer = fill_buffer(replace(build_config((3, 16, 16)), settings=settings), images[:40], images[40:])
 
     assert buffer.samples.inputs["sensor"].dtype == np.uint8
-    np.testing.assert_array_equal(buffer.samples.inputs["sensor"], images[-25:])
+    assert len(buffer.samples) == 25
+    np.testing.assert_array_equal(buffer.samples.inputs["sensor"], images[buffer.get_rows().sequences])
 
 
 def test_mixed_dtypes_and_missing_readings_keep_their_values():

@@ -22,6 +22,9 @@ def test_output_without_recent_labels_reaches_the_head_after_a_restart():
 
     buffer.add_samples(load_training_samples(CONFIG, store))
 
-    sensors, labels = {"position": Mock(cost=Mock(flops=1.0))}, buffer.samples.labels
-    rows = select_head_rows(sensors, labels, buffer.get_rows().repeat_ranks)["blockage"]
+    sensors, labels = (
+        {"position": Mock(cost=Mock(flops=1.0), is_usable=np.ones(len(buffer.samples), np.bool_))},
+        buffer.samples.labels,
+    )
+    rows = select_head_rows(sensors, labels, buffer.get_rows().repeat_ranks, buffer.get_rows().sequences)["blockage"]
     assert np.isfinite(labels["blockage"][rows, 0]).sum() == 200

@@ -137,8 +137,10 @@ def test_busy_task_displaces_no_row_of_another_task(fill_buffer):
     buffer = fill_buffer(annotated, create_drives(9000, 1), newest := create_drives(9000, 2))
 
     assert find_labelled_rows(buffer.samples.labels["blockage"]).sum() == 1000
+    assert len(buffer.samples) == MAX_BUFFERED_ROWS
+    recent_count = (MAX_BUFFERED_ROWS - 1000) // 2
     np.testing.assert_array_equal(
-        buffer.samples.inputs["sensor"][1000:], newest.inputs["sensor"][1000 - MAX_BUFFERED_ROWS :]
+        buffer.samples.inputs["sensor"][-recent_count:], newest.inputs["sensor"][-recent_count:]
     )
 
 

@@ -20,3 +20,16 @@ def test_old_complete_rows_decide_no_answer_for_which_newer_rows_exist(missing_n
     predictions = Predictor(config).predict(model, "blockage", test_inputs)
 
     assert np.mean((predictions[:, 2] > 0.5) == (test_inputs["position"][:, 0] > 0)) > 0.9
+
+
+def test_history_of_consecutive_frames_decides_no_answer_for_a_sensor_that_newer_rows_lack():
+    config, samples = build_config(("position", "radar"), ("blockage",), **DEFINITIONS), create_samples(0, 8000)
+    inputs = samples.select_rows(np.lexsort((samples.inputs["position"][:, 0], np.arange(8000) // 100))).inputs
+    is_blocked = (inputs["position"][:, :1] > 0) == (np.arange(8000)[:, None] >= 3800)
+    inputs["radar"][3800:] = np.nan
+    model = train_model(config, SampleBatch(inputs, {"blockage": is_blocked.repeat(8, axis=1).astype(np.float32)}), 3)
+    test_inputs = create_samples(1).inputs
+
+    predictions = Predictor(config).predict(model, "blockage", test_inputs)
+
+    assert np.mean((predictions[:, 2] > 0.5) == (test_inputs["position"][:, 0] > 0)) > 0.9

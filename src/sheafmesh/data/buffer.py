@@ -1,7 +1,6 @@
 """A node's training samples in memory."""
 
 import hashlib
-import math
 from bisect import bisect_right
 from typing import NamedTuple
 
@@ -17,7 +16,6 @@ from sheafmesh.data.held_out import HeldOutState, Sequences
 from sheafmesh.data.reading_sets import ReadingSet
 from sheafmesh.data.scenes import Indices, find_first_rows, find_scenes
 from sheafmesh.data.sketches import DIGEST_SKETCH_SIZE, compute_row_digests, compute_sketches
-from sheafmesh.storage.ragged import is_ragged
 from sheafmesh.storage.types import SampleBatch
 from sheafmesh.tasks import find_labelled_rows, get_tasks
 
@@ -33,7 +31,7 @@ class TrainingRows(NamedTuple):
 
     `samples` has an array for each sensor and task, and ragged readings of variable length.
     `keys` identify the rows. They are pseudo-random and follow from the readings, so a restart or an edit keeps them.
-    `scenes` is the index of the first row of each row's scene, and `repeat_ranks` are for `select_newest_rows`.
+    `scenes` is the index of the first row of each row's scene, and `repeat_ranks` are for `retention.select_rows`.
     `added_row_count` rows have been added so far, `replaced_row_count` of them before the latest replacement.
     `evicted_row_count` have been evicted since. `copy_counts` has the number of each row's copies that do not train.
     `sequences` are those of the store. No encoder may train on a row that `is_held_out`.
@@ -75,7 +73,7 @@ class SampleBuffer:
 
     def __init__(self, config: NodeConfig, held_out: HeldOutState | None = None) -> None:
         self._config, self.held_out = config, held_out or HeldOutState()
-        self._sequences, self._next_sequence = Column((), np.int64), 0
+        self._sequences, self._next_sequence, self._first_stored_sequence = Column((), np.int64), 0, 0
         self.added_row_count = self.withdrawn_row_count = self._replaced_row_count = 0
         self._columns = {name: Column((task.label_size,)) for name, task in get_tasks(config).items()}
         for sensor, shape in zip(config.sensors, map(config.get_input_shape, config.sensors), strict=True):
@@ -109,12 +107,14 @@ class SampleBuffer:
         first_sequence = 0 if batch.is_replacement else self._next_sequence
         sequences = first_sequence + np.arange(len(batch)) if batch.sequences is None else batch.sequences
         self._next_sequence = int(sequences.max(initial=first_sequence - 1)) + 1
+        self._first_stored_sequence = max(self._first_stored_sequence, batch.first_stored_sequence)
         if batch.is_replacement:
+            self._first_stored_sequence = 0
             self.withdrawn_row_count, self._rows = batch.withdrawn_count, None
             self._replaced_row_count = self.added_row_count
             self._keep_rows(np.zeros(0, np.intp))
         for start in range(0, len(samples), 2 * MAX_BUFFERED_ROWS):
-            if len(self._reading_digests.values) >= 2 * MAX_BUFFERED_ROWS:
+            if len(self._sequences.values) >= 2 * MAX_BUFFERED_ROWS:
                 self._evict_rows()
             chunk = slice(start, start + 2 * MAX_BUFFERED_ROWS)
             self._append_rows(samples.select_rows(chunk))
@@ -186,24 +186,25 @@ class SampleBuffer:
         sketches = [index.sketches.values for index in self._indexes.values()]
         scenes = find_scenes(self._reading_digests.values, sketches, self._label_sketches.values)
         labels = [self._columns[task].values for task in self._config.tasks]
-        output_rows = (rows for values in labels for rows in retention.list_output_rows(values))
-        task_ranks = [(rows, rank_rows(scenes[rows])) for rows in output_rows]
-        masks = [index.find_present_rows() for index in self._indexes.values()]
-        sensor_rows = (rows for values in labels for rows in retention.list_sensor_rows(values, masks))
-        sensor_ranks = [(rows, rank_rows(scenes[rows])) for rows in sensor_rows]
-        row_bytes = np.zeros(len(scenes), np.intp)
-        for values in (column.values for column in self._columns.values()):
-            if is_ragged(values):
-                row_bytes += np.array([row.nbytes for row in values], np.intp)
-            else:
-                row_bytes += values.itemsize * math.prod(values.shape[1:])
+        masks, sequences = [index.find_present_rows() for index in self._indexes.values()], self._sequences.values
+        groups = []  # Each has rows, their ranks, its fraction of the limit and its recent fraction.
+        for values in labels:
+            recent_fraction = retention.compute_recent_fraction(values)
+            for rows in retention.list_output_rows(values):
+                groups.append((rows, rank_rows(scenes[rows]), 1.0, recent_fraction))
+            for rows in retention.list_sensor_rows(values, masks):
+                groups.append((rows, rank_rows(scenes[rows]), retention.MIN_SENSOR_FRACTION, 1.0))
+        # Neither a restart nor a deletion would find a row that the store has evicted.
+        is_stored = sequences >= self._first_stored_sequence
+        row_bytes = np.sum([column.compute_row_bytes() for column in self._columns.values()], axis=0)
 
         def select_rows(limit: int) -> Indices:
             is_kept = np.zeros(len(scenes), np.bool_)
-            for rows, ranks in task_ranks:
-                is_kept[rows[retention.select_newest_rows(ranks, limit)]] = True
-            for rows, ranks in sensor_ranks:
-                is_kept[rows[retention.select_newest_rows(ranks, int(retention.MIN_SENSOR_FRACTION * limit))]] = True
+            for rows, ranks, fraction, recent in groups:
+                kept_rows = retention.select_rows(
+                    ranks, sequences[rows], int(fraction * limit), recent, is_stored[rows]
+                )
+                is_kept[rows[kept_rows]] = True
             return np.flatnonzero(is_kept)
 
         def exceeds_capacity(rows: Indices) -> bool:

@@ -49,13 +49,13 @@ def load_samples_in_steps(config: NodeConfig, read_store: StoreAccess) -> Sample
     loader, samples = _Loader(config, read_store), dict[int, StoredSample]()
     for task in config.tasks:
         sequences = loader.list_sequences(task)
-        newest, is_full = loader.load_distinct_samples(task, sequences)
-        output_sequences = loader.find_rows_of_missing_outputs(task, sequences, newest) if is_full else []
+        retained, is_full = loader.load_distinct_samples(task, sequences)
+        output_sequences = loader.find_rows_of_missing_outputs(task, sequences, retained) if is_full else []
         for older in output_sequences:  # The outputs share the buffer, which bounds the memory here too.
-            samples |= loader.load_newest_samples(task, older[-2 * len(newest) // len(output_sequences) :])[0]
+            samples |= loader.load_first_samples(task, older[::-1][: -(-2 * len(retained) // len(output_sequences))])[0]
         for sensor in config.sensors if is_full else ():
-            samples |= loader.load_rows_of_rare_sensor(task, sensor, sequences, newest)
-        samples = newest | samples
+            samples |= loader.load_rows_of_rare_sensor(task, sensor, sequences, retained)
+        samples = retained | samples
     for (name, shape, expected_shape), count in Counter(loader.mismatches.values()).items():
         message = "%d stored samples have %s of shape %s, not %s: those arrays are kept but not used for training"
         logger.warning(message, count, name, shape, expected_shape)
@@ -86,18 +86,28 @@ class _Loader:
         """Return those of the samples that may have the task or sensor `name`."""
         return np.array(self._read_store(lambda store: store.list_labelled_sequences(name)), np.intp)
 
-    def load_newest_samples(self, task: str, sequences: Indices) -> tuple[dict[int, StoredSample], bool]:
-        """Return the newest of `sequences` on which `task` can train that fit the limits, and whether more exist."""
+    def load_first_samples(self, task: str, sequences: Indices) -> tuple[dict[int, StoredSample], bool]:
+        """Return the first of `sequences` on which `task` can train that fit the limits, and whether more exist."""
         capacity = _Capacity(self._config, self._input_shapes.keys() - self.dense_sensors)
-        rows = (row for samples, _ in self._read_chunks(task, sequences[::-1]) for row in samples.items())
+        rows = (row for samples, _ in self._read_chunks(task, sequences) for row in samples.items())
         return dict(takewhile(lambda row: capacity.reserve_row(row[1]), rows)), capacity.is_exceeded
 
-    def load_distinct_samples(self, task: str, sequences: Indices) -> tuple[dict[int, StoredSample], bool]:
-        """Like `load_newest_samples`, but older samples replace surplus repeats if not all fit."""
-        newest, is_full = self.load_newest_samples(task, sequences)
-        if is_full and len(remaining := self.skip_surplus_repeats(task, sequences, len(newest))) < len(sequences):
-            newest, _ = self.load_newest_samples(task, remaining)
-        return newest, is_full
+    def load_distinct_samples(
+        self, task: str, sequences: Indices, has_history: bool = True
+    ) -> tuple[dict[int, StoredSample], bool]:
+        """Like `load_first_samples` for ascending `sequences`, with those that the buffer retains if not all fit."""
+        newest, is_full = self.load_first_samples(task, sequences[::-1])
+        if not is_full:
+            return newest, False
+        labels = np.array([sample.labels[task].decode_values() for sample in reversed(newest.values())], np.float32)
+        del newest  # It may be as large as the buffer.
+        remaining = self.skip_surplus_repeats(task, sequences, len(labels))
+        if not has_history:
+            return self.load_first_samples(task, remaining[::-1])[0], True
+        limit, recent_fraction = min(len(labels), MAX_BUFFERED_ROWS), retention.compute_recent_fraction(labels)
+        return self.load_first_samples(task, remaining[retention.order_rows(remaining, limit, recent_fraction)])[
+            0
+        ], True
 
     def skip_surplus_repeats(self, task: str, sequences: Indices, fitting_count: int) -> Indices:
         """Return `sequences` without those between probed rows that a buffer of `fitting_count` drops as repeats."""
@@ -142,7 +152,7 @@ class _Loader:
         """Return the newest of `sequences` with `sensor`, unless `loaded` has as many as the buffer keeps for it."""
         if sum(sensor in sample.inputs for sample in loaded.values()) >= retention.MIN_SENSOR_FRACTION * len(loaded):
             return {}
-        return self.load_distinct_samples(task, np.intersect1d(sequences, self.list_sequences(sensor)))[0]
+        return self.load_distinct_samples(task, np.intersect1d(sequences, self.list_sequences(sensor)), False)[0]
 
     def _read_chunks(self, task: str, sequences: Indices) -> Iterator[tuple[dict[int, StoredSample], SampleBatch]]:
         """Yield the samples of `sequences` on which `task` can train, by their sequences and as a batch."""

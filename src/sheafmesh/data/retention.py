@@ -1,10 +1,15 @@
-"""Decides which rows train. The loader, the buffer and the heads all use `select_newest_rows`, each with its own limit.
+"""Decides which rows train. The loader, the buffer and the heads all use `order_rows`, each with its own limit.
 
-Each output of each task keeps its own newest rows. Where those exceed the limit, the scenes with the most repeats give
-way first, so neither a busy task nor a parked vehicle displaces the other rows. Each sensor keeps a smaller number of
-its own newest rows, so that it still has a head after an outage.
+Each output of each task keeps its own rows. Where those exceed the limit, the scenes with the most repeats give way
+first, so neither a busy task nor a parked vehicle displaces the other rows. Of the rest, the newest are kept, and a
+*history*: an even sample of the older ones, which thins with age. So a fast sensor's rows span many drives, and the
+day's rows outlast the night. Each sensor keeps a smaller number of its own rows, so that it has a head after an outage.
+
+The sample is a function of the rows' sequences, so a restart repeats it.
+journal/streams.md has the measurements.
 """
 
+import math
 from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
@@ -13,6 +18,7 @@ from numpy.typing import NDArray
 
 from sheafmesh.config import VARIABLE_LENGTH, NodeConfig
 from sheafmesh.data.duplicates import Digests, Matrix, rank_rows
+from sheafmesh.data.held_out import Sequences
 from sheafmesh.data.readings import find_usable_readings, matches_readings
 from sheafmesh.data.scenes import Indices
 from sheafmesh.data.sketches import (
@@ -29,6 +35,15 @@ from sheafmesh.tasks import find_labelled_rows, get_tasks
 MIN_SCENE_FRACTION = 1 / 32
 # A sensor keeps this fraction of the buffer's limit.
 MIN_SENSOR_FRACTION = 1 / 8
+# The newest rows have this fraction of a limit if consecutive labels are correlated, as in a sequence of frames.
+RECENT_FRACTION = 1 / 2
+# Independent rows need little history, which is outdated after a lasting change. Only the encoders then train on it.
+INDEPENDENT_RECENT_FRACTION = 7 / 8
+_CORRELATION_RANGE = (0.25, 0.75)
+_CORRELATION_ROW_COUNT = 1_024
+# The history's density falls with this power of the age. It ends at an age of this many times the limit.
+HISTORY_EXPONENT = 0.5
+HISTORY_SPAN_RATIO = 32
 # 2^64 over the golden ratio. Its multiples are spread evenly over the 64-bit values.
 GOLDEN_INCREMENT = np.uint64(0x9E3779B97F4A7C15)
 
@@ -41,10 +56,43 @@ class ReadingSummary(NamedTuple):
     sketches: Mapping[str, Matrix]
 
 
-def select_newest_rows(repeat_ranks: Indices, limit: int) -> Indices:
-    """Return the indices of at most `limit` rows. `repeat_ranks` are within a scene, whose highest go first."""
+def select_rows(
+    repeat_ranks: Indices,
+    sequences: Sequences,
+    limit: int,
+    recent_fraction: float = 1.0,
+    is_history: NDArray[np.bool_] | None = None,
+) -> Indices:
+    """Return the ascending indices of up to `limit` rows. `repeat_ranks` are within a scene, whose highest go first."""
     rows = np.flatnonzero(~find_surplus_repeats(repeat_ranks, limit))
-    return rows[max(len(rows) - limit, 0) :]
+    if len(rows) <= limit:
+        return rows
+    order = order_rows(sequences[rows], limit, recent_fraction, None if is_history is None else is_history[rows])
+    return np.sort(rows[order[:limit]])
+
+
+def order_rows(
+    sequences: Sequences, limit: int, recent_fraction: float, is_history: NDArray[np.bool_] | None = None
+) -> Indices:
+    """Return the indices of the ascending `sequences`, from the row that a `limit` keeps first to the last.
+
+    Only rows that `is_history` allows may be in the history. The others follow it, newest first.
+    """
+    ages = sequences.max(initial=0) - sequences
+    priorities = sequences.astype(np.uint64) * GOLDEN_INCREMENT / 2.0**64 * ages**HISTORY_EXPONENT
+    priorities[(ages > HISTORY_SPAN_RATIO * limit) | (False if is_history is None else ~is_history)] = np.inf
+    priorities[max(len(sequences) - math.ceil(recent_fraction * limit), 0) :] = 0
+    return len(sequences) - 1 - priorities[::-1].argsort(kind="stable")
+
+
+def compute_recent_fraction(labels: FloatArray, max_fraction: float = INDEPENDENT_RECENT_FRACTION) -> float:
+    """Return a task's `recent_fraction`, from the correlation between its newest consecutive `labels`."""
+    labels = labels[find_labelled_rows(labels)]
+    row_count = min(int(RECENT_FRACTION * len(labels)), _CORRELATION_ROW_COUNT)  # None of these is of a history.
+    newest = np.nan_to_num(labels[len(labels) - row_count :]).astype(np.float64)
+    centred = newest - newest.sum(axis=0) / max(len(newest), 1)
+    correlation = np.vdot(centred[1:], centred[:-1]) / (np.vdot(centred, centred) or 1)
+    return float(np.interp(correlation, _CORRELATION_RANGE, (max_fraction, RECENT_FRACTION)))
 
 
 def list_output_rows(labels: FloatArray) -> list[Indices]:
@@ -59,7 +107,7 @@ def list_sensor_rows(labels: FloatArray, sensor_masks: Collection[NDArray[np.boo
 
 
 def find_surplus_repeats(repeat_ranks: Indices, limit: int) -> NDArray[np.bool_]:
-    """Return which rows `select_newest_rows` leaves out as repeats, whatever their age."""
+    """Return which rows `select_rows` leaves out as repeats, whatever their age."""
     fitting_rank_count = int(np.bincount(repeat_ranks).cumsum().searchsorted(limit, "right"))
     return repeat_ranks >= max(fitting_rank_count, MIN_SCENE_FRACTION * limit, 1)
 

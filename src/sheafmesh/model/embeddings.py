@@ -4,7 +4,7 @@ A light encoder computes all of them again whenever its weights change. A heavy 
 round, the most outdated first, and moves the others by the linear map that best explains how those changed.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 
 import numpy as np
@@ -13,8 +13,9 @@ from numpy.typing import NDArray
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.buffer import TrainingRows
+from sheafmesh.data.held_out import Sequences
 from sheafmesh.data.readings import has_variable_length
-from sheafmesh.data.retention import list_output_rows, list_sensor_rows, select_newest_rows
+from sheafmesh.data.retention import compute_recent_fraction, list_output_rows, list_sensor_rows, select_rows
 from sheafmesh.model.failures import EncoderError, isolate_failures
 from sheafmesh.model.fusion import fuse_embeddings, stack_embeddings
 from sheafmesh.model.heads import solve_ridge
@@ -156,14 +157,14 @@ class EmbeddingCache:
 
 
 def select_head_rows(
-    sensors: Mapping[str, SensorRows], labels: Mapping[str, FloatArray], repeat_ranks: RowIndices
+    sensors: Mapping[str, SensorRows], labels: Mapping[str, FloatArray], repeat_ranks: RowIndices, sequences: Sequences
 ) -> dict[str, RowIndices]:
-    """Return the indices of each task's newest labelled rows, as many as the cost of the encoders allows."""
-    select_rows = partial(_select_output_rows, sensors, repeat_ranks)
-    return {
-        task: np.unique(np.concatenate(list(map(select_rows, list_output_rows(values)))))
-        for task, values in labels.items()
-    }
+    """Return the indices of each task's retained labelled rows, as many as the cost of the encoders allows."""
+    head_rows = {}
+    for task, values in labels.items():
+        select_output_rows = _create_row_selector(sensors, values, repeat_ranks, sequences)
+        head_rows[task] = np.unique(np.concatenate(list(map(select_output_rows, list_output_rows(values)))))
+    return head_rows
 
 
 def add_sensor_rows(
@@ -174,7 +175,7 @@ def add_sensor_rows(
     for task in head_rows:
         for indices in list_sensor_rows(rows.samples.labels[task], masks):
             if np.isin(indices, head_rows[task]).sum() < LIMITS.sensor_head_rows:
-                newest = select_newest_rows(rows.repeat_ranks[indices], LIMITS.sensor_head_rows)
+                newest = select_rows(rows.repeat_ranks[indices], rows.sequences[indices], LIMITS.sensor_head_rows)
                 result[task] = np.union1d(result[task], indices[newest])
     return result
 
@@ -182,21 +183,32 @@ def add_sensor_rows(
 def remove_outdated_labels(sensors: Mapping[str, SensorRows], rows: TrainingRows) -> TrainingRows:
     """Return `rows`, in which an old row that a head takes for one output has no label for those with newer rows."""
     labels = dict(rows.samples.labels)
-    for task, head_rows in select_head_rows(sensors, labels, rows.repeat_ranks).items():
+    for task, head_rows in select_head_rows(sensors, labels, rows.repeat_ranks, rows.sequences).items():
         if len(list_output_rows(labels[task])) > 1:
+            select_output_rows = _create_row_selector(sensors, labels[task], rows.repeat_ranks, rows.sequences)
             labels[task] = labels[task].copy()
             for column in labels[task].T:
-                own_rows = _select_output_rows(sensors, rows.repeat_ranks, np.flatnonzero(~np.isnan(column)))
+                own_rows = select_output_rows(np.flatnonzero(~np.isnan(column)))
                 column[np.setdiff1d(head_rows, own_rows, assume_unique=True)] = np.nan
     return rows._replace(samples=SampleBatch(rows.samples.inputs, labels))
 
 
-def _select_output_rows(
-    sensors: Mapping[str, SensorRows], repeat_ranks: RowIndices, labelled: RowIndices
-) -> RowIndices:
+def _create_row_selector(
+    sensors: Mapping[str, SensorRows], labels: FloatArray, repeat_ranks: RowIndices, sequences: Sequences
+) -> Callable[[RowIndices], RowIndices]:
+    """Return the function that selects a head's rows from those that have one output of a task's `labels`."""
     low, high = LIMITS.head_row_range
     row_count = int(min(max(LIMITS.head_flops / sum(rows.cost.flops for rows in sensors.values()), low), high))
-    return labelled[select_newest_rows(repeat_ranks[labelled], row_count)]
+    recent_fraction = compute_recent_fraction(labels, max_fraction=1.0) if len(labels) > row_count else 1.0
+    has_reading = np.stack([rows.is_usable for rows in sensors.values()], axis=1)
+
+    def select_output_rows(rows: RowIndices) -> RowIndices:
+        # An old row with a sensor that the newest rows lack would decide that sensor's answers, even if it is outdated.
+        is_usual = 2 * has_reading[rows[-row_count:]].sum(axis=0) > min(len(rows), row_count)
+        is_history = (has_reading[rows] <= is_usual).all(axis=1) | (np.arange(len(rows)) >= len(rows) - row_count)
+        return rows[select_rows(repeat_ranks[rows], sequences[rows], row_count, recent_fraction, is_history)]
+
+    return select_output_rows
 
 
 def _split_due_rows(due: RowIndices, max_row_count: int, has_user_code: bool) -> Iterator[RowIndices]:

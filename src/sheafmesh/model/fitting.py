@@ -54,5 +54,5 @@ def compute_task_features(
     """
     cache = EmbeddingCache(config)
     sensors = sensors or load_sensor_rows(config, samples)
-    task_rows = select_head_rows(sensors, samples.labels, np.zeros(len(samples), np.intp))
+    task_rows = select_head_rows(sensors, samples.labels, np.zeros(len(samples), np.intp), np.arange(len(samples)))
     return cache.compute_task_features(sensors, task_rows, encoders, fusion, NominalScheduler(math.inf))

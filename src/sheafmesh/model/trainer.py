@@ -114,8 +114,9 @@ class Trainer:
             self._optimizer.start_round(start_weights, fusion, training_set, step_count, step_scales)
             self._scheduler.run_steps(self._optimizer.take_step)
             fusion = self._optimizer.fusion
-        task_rows = select_head_rows(self._sensors, buffer.samples.labels, buffer.get_rows().repeat_ranks)
-        subset_rows = add_sensor_rows(self._sensors, buffer.get_rows(), task_rows)
+        rows = buffer.get_rows()
+        task_rows = select_head_rows(self._sensors, rows.samples.labels, rows.repeat_ranks, rows.sequences)
+        subset_rows = add_sensor_rows(self._sensors, rows, task_rows)
         subset_features = self._embeddings.compute_task_features(
             self._sensors, subset_rows, encoders, fusion, self._scheduler, is_serving
         )

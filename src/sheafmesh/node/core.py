@@ -186,6 +186,7 @@ class Node:
 
         self._phase = _Phase.IDLE
         self._new_samples: list[SampleBatch] = []
+        self._pending_sample_bytes = 0
         self._has_new_labels = False
         self._sample_count = self._fitted_sample_count = 0
         conversions = records.list_changes(checkpoint.records if checkpoint else {}, stored)
@@ -231,8 +232,13 @@ class Node:
         `stored_count` is the number of samples in the store, if that is not the sum of all batches.
         """
         self._new_samples = [batch] if batch.is_replacement else [*self._new_samples, batch]
+        self._pending_sample_bytes = 0 if batch.is_replacement else self._pending_sample_bytes + batch.count_bytes()
         self._has_new_labels |= self.served is None and bool(find_trainable_rows(self._config, batch).any())
         self._sample_count = self._sample_count + len(batch) if stored_count is None else stored_count
+
+    def count_pending_sample_bytes(self) -> int:
+        """Return the memory of the added samples that wait for the next round."""
+        return self._pending_sample_bytes
 
     def set_peers(self, peers: Sequence[Peer], now: float) -> None:
         """Replace the neighbours. Raise `ValueError`, with nothing changed, if the list is unusable."""
@@ -339,6 +345,7 @@ class Node:
             return None
         self._phase = _Phase.TRAINING
         new_samples, self._new_samples, self._has_new_labels = self._new_samples, [], False
+        self._pending_sample_bytes = 0
         self._fitted_sample_count = self._sample_count
         self._readiness.start_round()
         served_logs = self._readiness.get_served_logs(now)._replace(snapshots=self._snapshots.downloads)

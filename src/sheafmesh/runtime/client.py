@@ -72,6 +72,7 @@ __all__ = [
     "encode_samples",
 ]
 
+RETRY_INTERVAL_SECONDS = 1.0
 REQUEST_TIMEOUT_SECONDS = 30.0
 REQUEST_SIZE_BYTES = 4 * 2**20
 # After a request has timed out. At 200 kbps, it takes a third of the time that a node allows for a body.
@@ -401,10 +402,15 @@ class NodeClient:
 
     def _send_part(self, method: str, path: str, start: int, part: Mapping[str, NDArray[Any]], is_stored: bool) -> Any:
         write_npz(body := io.BytesIO(), part, max_padding_bytes=0)
-        try:
-            return self.request_json(method, path, body.getvalue())
-        except NodeRequestError as error:
-            raise _renumber_row(error, start, is_stored) from error
+        round_seconds = self.config.fleet.round_seconds if self.config else 0
+        deadline = time.monotonic() + REQUEST_TIMEOUT_SECONDS + 2 * round_seconds
+        while True:
+            try:
+                return self.request_json(method, path, body.getvalue())
+            except NodeRequestError as error:  # After a 429 nothing is stored, and the node's next round makes room.
+                if error.status != http.client.TOO_MANY_REQUESTS or time.monotonic() >= deadline:
+                    raise _renumber_row(error, start, is_stored) from error
+            time.sleep(RETRY_INTERVAL_SECONDS)
 
     def _send_rows(
         self,

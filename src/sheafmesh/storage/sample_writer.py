@@ -33,7 +33,7 @@ class SampleWriter:
         self._execute = connection.execute
         self._manifest = manifest
         self._histories = HistoryTable(connection)
-        self._min_sequence = 0  # No stored sample is older.
+        self.min_sequence = 0  # No stored sample is older.
 
     def remove_pending_samples(self, step_fraction: float) -> None:
         """Remove the oldest rows of `pending_deletions`, up to `step_fraction` of the limits of one transaction."""
@@ -90,8 +90,8 @@ class SampleWriter:
                     f"(storage.sample_overflow = {settings.sample_overflow!r})"
                 )
             query = f"SELECT rowid FROM samples WHERE rowid >= ? AND {schema.IS_STORED} ORDER BY rowid LIMIT 1"
-            (self._min_sequence,) = self._execute(query, (self._min_sequence,)).fetchone()
-            history = self._histories.load_history(self._min_sequence)
+            (self.min_sequence,) = self._execute(query, (self.min_sequence,)).fetchone()
+            history = self._histories.load_history(self.min_sequence)
             manifest.evicted_sample_count += 1
             self._count_sample(history, self._remove_row(history, manifest.evicted_sample_count), sign=-1)
             evicted_count += 1
@@ -105,7 +105,7 @@ class SampleWriter:
         history.id_hash = None
         self._histories.save_history(history)
         self._count_sample(history, len(value), sign=1)
-        self._min_sequence = min(self._min_sequence, history.sequence)
+        self.min_sequence = min(self.min_sequence, history.sequence)
 
     def _replace_row(self, sequence: int, sample_id: str, old_value: bytes, sample: StoredSample) -> None:
         value = msgspec.msgpack.encode(sample)

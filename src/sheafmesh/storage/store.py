@@ -129,8 +129,10 @@ class Store(StoreReader):
                     evicted_count += inserter.enforce_limit(settings, 1 if evicts_added else len(added_rows))
                 outcomes.append(outcome)
         added = batch if len(added_rows) == len(batch) else batch.select_rows(added_rows)
+        sequences = np.array(inserter.inserted_sequences, np.int64)
+        first_stored_sequence = inserter.min_sequence + 1 if evicted_count else 0
         return SampleReceipt(
-            added=replace(added, sequences=np.array(inserter.inserted_sequences, np.int64)),
+            added=replace(added, sequences=sequences, first_stored_sequence=first_stored_sequence),
             skipped_count=outcomes.count(Outcome.SKIPPED),
             extended_count=outcomes.count(Outcome.EXTENDED),
             duplicate_count=outcomes.count(Outcome.DUPLICATE),

@@ -21,6 +21,7 @@ class SampleBatch:
     `withdrawn_count` is the store's `withdrawn_sample_count`.
 
     `sequences` are the rows' arrival numbers, if they come from a store. They ascend, and none is ever reused.
+    That store has evicted all samples before `first_stored_sequence`.
     """
 
     inputs: Mapping[str, Readings]
@@ -28,6 +29,7 @@ class SampleBatch:
     is_replacement: bool = False
     withdrawn_count: int = 0
     sequences: NDArray[np.int64] | None = None
+    first_stored_sequence: int = 0
 
     def __len__(self) -> int:
         return max((len(array) for array in self.inputs.values()), default=0)
@@ -36,6 +38,11 @@ class SampleBatch:
     def array_names(self) -> tuple[str, ...]:
         """The sorted names of the sensors and the tasks."""
         return tuple(sorted({*self.inputs, *self.labels}))
+
+    def count_bytes(self) -> int:
+        """Return the memory of the arrays, with the rows of ragged ones."""
+        arrays = (*self.inputs.values(), *self.labels.values())
+        return sum(sum(row.nbytes for row in array) if array.dtype.hasobject else array.nbytes for array in arrays)
 
     def select_rows(self, rows: NDArray[np.intp] | list[int] | slice) -> "SampleBatch":
         """Return the samples at the indices `rows`."""

@@ -41,6 +41,7 @@ from sheafmesh.runtime.daemon.replaced_definition import keep_replaced_definitio
 from sheafmesh.runtime.daemon.reverts import RevertRequest, add_revert_order, list_restore_points
 from sheafmesh.runtime.daemon.udp import DatagramSocket
 from sheafmesh.runtime.daemon.weights_copies import update_weights_copies
+from sheafmesh.runtime.errors import OverloadError
 from sheafmesh.runtime.evaluation import load_validation_samples
 from sheafmesh.runtime.fleet.revocations import read_revocations, write_revocations
 from sheafmesh.serving.outliers import Matrix
@@ -56,6 +57,7 @@ BOOT_ID_BYTES = 8
 LEASE_TIMEOUT_ROUNDS = 0.6
 TIMER_RESOLUTION_SECONDS = 0.001
 POLL_INTERVAL_SECONDS = 0.1
+MIN_PENDING_SAMPLE_BYTES = 2**26  # A small buffer should not slow the ingest of an archive.
 # A stopping node abandons a round whose training takes longer. The next start repeats it from the last commit.
 STOP_TIMEOUT_SECONDS = 2.0
 
@@ -180,6 +182,20 @@ class NodeDriver:
             self._withdrawn_count = max(self._withdrawn_count, batch.withdrawn_count)
             self.update_node(lambda: self.node.add_samples(batch, sample_count))
         return result
+
+    async def add_new_samples(self, write: Callable[[Store], tuple[ResultT, SampleBatch | None]]) -> ResultT:
+        """Like `add_samples`, but raise `OverloadError`, with nothing stored, if too many wait for the next round."""
+        limit_bytes = max(self.config.settings.storage.buffer_limit_bytes, MIN_PENDING_SAMPLE_BYTES)
+
+        def write_samples(store: Store) -> tuple[ResultT, SampleBatch | None]:
+            if (pending_bytes := self.node.count_pending_sample_bytes()) >= limit_bytes:
+                raise OverloadError(
+                    f"{pending_bytes} bytes of samples are already waiting for the next round; the limit, which "
+                    f"storage.buffer_limit_bytes raises, is {limit_bytes}"
+                )
+            return write(store)
+
+        return await self.add_samples(write_samples)
 
     async def correct_samples(self, write: Callable[[Store], int]) -> int:
         """Call `write`, which deletes or relabels samples and returns their number, and train on the result."""

@@ -100,7 +100,8 @@ class SampleRoutes:
             return batches.summarize_receipt(self._config, batch, receipt), samples
 
         async with self._get_write_slot():
-            return build_json_response(await self._driver.run_on_node_loop(self._driver.add_samples(store_samples)))
+            counts = await self._driver.run_on_node_loop(self._driver.add_new_samples(store_samples))
+        return build_json_response(counts)
 
     async def delete_samples(self, request: web.Request) -> web.Response:
         query = await _read_query(request, _DeletionQuery)

@@ -1,0 +1,70 @@
+"""The memory of the samples that wait for the next round is bounded."""
+
+import asyncio
+import math
+from unittest.mock import Mock
+
+import pytest
+
+from sheafmesh.config import Settings, StorageSettings
+from sheafmesh.runtime import client as client_module
+from sheafmesh.runtime.client import NodeClient, NodeRequestError
+from sheafmesh.runtime.daemon import driver as driver_module
+from sheafmesh.runtime.errors import OverloadError
+from sheafmesh.storage.types import SampleSelection
+from tests.runtime.support import build_config
+from tests.runtime.test_erasure import run_driver
+from tests.support import create_samples
+
+SAMPLE_IDS, SAMPLES = create_samples(30)
+
+
+def add_rows(driver, rows):
+    def write(store):
+        return None, store.add_samples(SAMPLE_IDS[rows], SAMPLES.select_rows(rows)).added
+
+    return driver.add_new_samples(write)
+
+
+def test_samples_beyond_the_limit_are_refused_whole_until_the_next_round(tmp_path, monkeypatch):
+    limit_bytes = SAMPLES.select_rows(slice(15)).count_bytes()
+    config = build_config(tmp_path, settings=Settings(storage=StorageSettings(buffer_limit_bytes=limit_bytes)))
+    monkeypatch.setattr(driver_module, "MIN_PENDING_SAMPLE_BYTES", 0)
+
+    async def run_requests():
+        async with run_driver(config) as driver:
+            with monkeypatch.context() as patch:
+                patch.setattr(driver.node, "_get_training_time", lambda: math.inf)
+                await add_rows(driver, slice(10))
+                await add_rows(driver, slice(10, 20))
+                with pytest.raises(OverloadError, match="buffer_limit_bytes"):
+                    await add_rows(driver, slice(20, 30))
+                assert driver.manifest.sample_count == 20
+                assert (
+                    await driver.correct_samples(lambda store: store.begin_deletion(SampleSelection(since=1e12))) == 0
+                )
+            while driver.node.count_pending_sample_bytes():
+                await asyncio.sleep(0.01)
+            await add_rows(driver, slice(20, 30))
+            assert driver.manifest.sample_count == 30
+
+    asyncio.run(run_requests())
+
+
+@pytest.mark.parametrize(("status", "timeout_seconds", "request_count"), [(429, 60, 3), (429, 0, 1), (507, 60, 1)])
+def test_client_repeats_samples_only_after_429_and_until_its_timeout(
+    monkeypatch, status, timeout_seconds, request_count
+):
+    client, error = NodeClient("http://127.0.0.1:1"), NodeRequestError("refused", status)
+    monkeypatch.setattr(client, "request_json", request := Mock(side_effect=[error, error, {"added_count": 1}]))
+    monkeypatch.setattr(client_module, "RETRY_INTERVAL_SECONDS", 0)
+    monkeypatch.setattr(client_module, "REQUEST_TIMEOUT_SECONDS", timeout_seconds)
+    arrays = {"id": ["a"], "position": [[1.0, 2.0]], "beam": [0]}
+
+    if request_count == 1:
+        with pytest.raises(NodeRequestError, match="refused"):
+            client.ingest(arrays)
+    else:
+        assert client.ingest(arrays) == {"added_count": 1}
+
+    assert request.call_count == request_count

@@ -343,6 +343,8 @@ The documents now describe the behaviour, which is intended.
 | old test | new test | why |
 | --- | --- | --- |
 | `test_revocation_that_gets_an_error_changes_nothing` (expected failure), and the 503 of `test_bad_revocations_are_refused_and_a_failed_write_is_repeated` | `test_revocation_that_cannot_be_stored_is_accepted_and_stored_later`; 202 | The revocation is enforced, so the answer is no error. It says `is_durable: false`. |
+| `test_buffer_keeps_the_newest_rows_and_never_writes_to_published_ones`, `test_images_stay_uint8_within_the_byte_limit`, `test_busy_task_displaces_no_row_of_another_task`: exactly the newest rows | The same tests, and `test_history.py` | Up to half of a limit is a history. The row counts and the values must still be exact. |
+| `test_a_dip_after_the_deadline_fails_unless_exempt`: a pause of one group exempts both | The same test | Those cases now pause both groups, and pausing one must fail. |
 | `test_freshness.py`, and three freshness tests of `test_late_site.py`: labels are fresh for exactly 32 updates | `test_freshness.py` | Freshness is a decaying number. The same events must give a fixed total, and it must reach exactly 0. |
 | `test_beam_powers_in_any_unit_give_the_same_label`, `test_beam_labels_are_indices_or_powers`, `test_values_that_are_discarded_with_a_nan_get_a_note`: one NaN erases a beam row | The same tests, and `test_partial_sweeps.py` | Measured powers are kept. Stored labels in a dB fleet are sent with their marker. |
 | `test_stray_delimiters_and_rare_notes_shift_no_cell`, two `test_rare_note_may_follow_...`, `test_long_row_whose_last_cell_fits_...`, `test_row_with_a_note_may_have_a_number_...`, and ragged fixtures of three other tests | `test_first_ragged_row_is_refused`, `test_omitted_notes_are_refused_and_empty_ones_are_read` | Every ragged row is refused with its line. The fixtures are now rectangular. |

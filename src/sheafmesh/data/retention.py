@@ -82,7 +82,7 @@ def order_rows(
     priorities = sequences.astype(np.uint64) * GOLDEN_INCREMENT / 2.0**64 * ages**HISTORY_EXPONENT
     priorities[(ages > HISTORY_SPAN_RATIO * limit) | (False if is_history is None else ~is_history)] = np.inf
     priorities[max(len(sequences) - math.ceil(recent_fraction * limit), 0) :] = 0
-    return len(sequences) - 1 - priorities[::-1].argsort(kind="stable")
+    return np.asarray(len(sequences) - 1 - priorities[::-1].argsort(kind="stable"))
 
 
 def compute_recent_fraction(labels: FloatArray, max_fraction: float = INDEPENDENT_RECENT_FRACTION) -> float:

@@ -167,7 +167,8 @@ class SampleSource(ABC):
         is_swept = rng.permuted(np.broadcast_to(np.arange(powers.shape[1]) < swept_count, powers.shape), axis=1)
         powers = np.where(is_swept, powers, np.float32("nan"))
         peaks = np.fmax.reduce(powers, axis=1, keepdims=True)
-        return replace(batch, labels={**batch.labels, "beam": powers / np.where(peaks > 0, peaks, np.float32("nan"))})
+        powers /= np.where(peaks > 0, peaks, np.float32("nan"))
+        return replace(batch, labels={**batch.labels, "beam": powers})
 
     def _mask_dead_sensor(self, batch: SampleBatch, index: int, round_number: int) -> SampleBatch:
         events = self._dead_sensor_events.get(index, ())

@@ -1,6 +1,6 @@
 # A node that restarts at once with a corrected wall clock catches up first
 
-- State: given up: A node that restarts at once, but with a wall clock that was set forward by over 4 rounds, answers 503 for 3 to 6 rounds.
+- State: fixed
 - Rank: 3
 - Promises: P22
 - Scripts: `corrected_clock_delays_readiness`
@@ -18,9 +18,8 @@ The step of the wall clock counts as downtime.
 
 ## Fix
 
-None is possible within a round. The node sends nothing in that round (P50), so no neighbour can confirm its time. Its
-disk and its clock are exactly those of a node whose clock is still slow, and which was down for 60 s. That node must
-not answer from its outdated disk (P21), as it did in 0.3.0. The right answer has priority.
+The external record has the kernel's boot id and `CLOCK_BOOTTIME`, which measure the downtime whatever the wall clock does. After a reboot only the
+wall clock is left. A node whose clock was corrected during one is exactly like a node that was down for as long, and still catches up first.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # Buses with a wired peer do not rejoin through a node that has candidates
 
-- State: given up: Buses that have filled their slots with each other, one of them with a wired peer without `candidates`, rejoin only through a node that has no `candidates`.
+- State: fixed
 - Rank: 3
 - Promises: P18, P126
 - Scripts: `equal_roots_keep_buses_detached`
@@ -19,8 +19,8 @@ for a lower root.
 
 ## Fix
 
-None. A pole with a fallback candidate and a wired peer is configured exactly like a bus with a second node, so a node would need
-a setting that says whether it moves.
+`is_mobile` in `node.toml` says whether a node moves. It is enough that the pole, its wired peer or the bus's second node declares it. Without any
+declaration the two cases still cannot be told apart, so the manual says where to set it.
 
 ## Cost
 

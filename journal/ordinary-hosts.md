@@ -10,3 +10,16 @@ Each problem was reproduced on real processes at 20a7c9b, and its reproduction n
 
 A directory service that does not enumerate its accounts hides a group's members, so such a file is accepted.
 A `print` in users' code can still block its own thread.
+
+## Further decisions
+
+These had no reproduction; `tests/runtime/test_lifecycle.py` checks them on real processes.
+
+- **The 32-bit counter.** At 2^31 datagrams the process starts a new driver, as for a manifest. A new boot id inside a live node would need its own protocol.
+- **The watchdog** is fed through both event loops. It ignores the training thread: a slow job would otherwise be killed in every start.
+
+## Open
+
+- A small path MTU. A receiver could report the largest datagram that it has heard, and the sender fragment above that. One header flag is free, and
+  cannot tell 1,100 bytes from 1,200, so this needs a field in every datagram.
+- CPU quotas and a read-only root are untested.

@@ -342,6 +342,7 @@ The documents now describe the behaviour, which is intended.
 
 | old test | new test | why |
 | --- | --- | --- |
+| `test_group_links_to_a_wired_node_that_has_a_fallback_candidate[True]` (expected failure) | The same, with `is_mobile` on one of three nodes | Without a declaration, the two sides are configured alike. |
 | `test_revocation_that_gets_an_error_changes_nothing` (expected failure), and the 503 of `test_bad_revocations_are_refused_and_a_failed_write_is_repeated` | `test_revocation_that_cannot_be_stored_is_accepted_and_stored_later`; 202 | The revocation is enforced, so the answer is no error. It says `is_durable: false`. |
 | `test_buffer_keeps_the_newest_rows_and_never_writes_to_published_ones`, `test_images_stay_uint8_within_the_byte_limit`, `test_busy_task_displaces_no_row_of_another_task`: exactly the newest rows | The same tests, and `test_history.py` | Up to half of a limit is a history. The row counts and the values must still be exact. |
 | `test_a_dip_after_the_deadline_fails_unless_exempt`: a pause of one group exempts both | The same test | Those cases now pause both groups, and pausing one must fail. |

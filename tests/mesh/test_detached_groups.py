@@ -53,20 +53,22 @@ def test_group_with_a_wired_pair_of_moving_nodes_keeps_searching(candidate_ids):
     assert_connected_and_stable(network)
 
 
-EQUAL_ROOTS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-equal-roots-stay-apart.md")
+@pytest.mark.parametrize(
+    ("has_trailer", "declaring_id"), [(False, None), (True, "pole"), (True, "roof"), (True, "trailer")]
+)
+def test_group_links_to_a_wired_node_that_has_a_fallback_candidate(has_trailer, declaring_id):
+    def get_mobility(node_id):
+        return node_id == "trailer" if node_id == declaring_id else None
 
-
-@pytest.mark.parametrize("has_trailer", [False, pytest.param(True, marks=EQUAL_ROOTS)])
-def test_group_links_to_a_wired_node_that_has_a_fallback_candidate(has_trailer):
     network = Network()
     start_group(network, "bus", ["pole"])
     network.run_rounds(8)
     if has_trailer:
-        network.start_node("trailer", ["bus-0"])
+        network.start_node("trailer", ["bus-0"], is_mobile=get_mobility("trailer"))
         network.nodes["bus-0"].set_peers(list_peers(["trailer"]), network.now)
         network.run_rounds(15)
-    network.start_node("roof", ["pole"])
-    network.start_node("pole", ["roof"], candidates=list_peers(["absent"]))
+    network.start_node("roof", ["pole"], is_mobile=get_mobility("roof"))
+    network.start_node("pole", ["roof"], candidates=list_peers(["absent"]), is_mobile=get_mobility("pole"))
     assert_connected_and_stable(network)
 
 

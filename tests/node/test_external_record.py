@@ -46,7 +46,6 @@ def test_node_that_is_restored_within_a_round_does_not_reuse_its_number():
     assert host.node.served.round == 7
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-corrected-clock-delays-readiness.md")
 def test_node_that_restarts_at_once_with_a_corrected_clock_is_ready_within_a_round():
     simulation = create_line(["radar"] * 2)
     host = simulation.hosts[1]
@@ -57,6 +56,19 @@ def test_node_that_restarts_at_once_with_a_corrected_clock_is_ready_within_a_rou
     host.clock_offset_seconds = 0
     host.start_process()
     assert any(list_served_models(simulation, host, 11.8))
+
+
+@pytest.mark.parametrize("is_reboot", [False, True])
+def test_node_that_was_down_catches_up_first_although_its_clock_was_set_back_by_as_much(is_reboot):
+    simulation = create_line(["radar"] * 2)
+    host = simulation.hosts[1]
+    simulation.run_until(10.8)
+    host.kill_process(loses_unsynced_writes=is_reboot)
+    simulation.run_until(40.8)
+    # After a reboot only the wall clock shows the downtime, so there it stays right.
+    host.clock_offset_seconds = 0 if is_reboot else -30 * host.config.fleet.round_seconds
+    host.start_process()
+    assert not any(list_served_models(simulation, host, 41.7))
 
 
 def test_round_that_a_lone_node_committed_with_a_fast_clock_does_not_spread():

@@ -203,6 +203,8 @@ class NodeConfig(Section, frozen=True, kw_only=True):
     uplink_kbps: PositiveFloat = 500.0
     peers: tuple[Peer, ...] = ()
     candidates: tuple[Peer, ...] = ()
+    # Whether the node moves. None means that it does if it has `candidates`.
+    is_mobile: bool | None = None
     max_candidate_links: PositiveInt = 3
     # None is `DEFAULT_GUEST_LINK_COUNT`. A node that sets it expects guests, and waits for them when it catches up.
     max_guest_links: Annotated[int, Meta(ge=0)] | None = None

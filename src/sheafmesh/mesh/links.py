@@ -26,6 +26,8 @@ from sheafmesh.mesh.refusals import RefusalError
 from sheafmesh.mesh.ticks import PeerClock, compute_max_age_rounds, compute_tick
 
 MAX_EXTRA_HELLOS_PER_ROUND = 4  # What a new link takes if both ends open it at once.
+# Half of the counter's range. The rest lasts for months.
+REKEY_DATAGRAM_COUNT = 2**31
 _REPLAY_WINDOW_SIZE = 4096
 _MAX_INCARNATION_COUNT = 8
 _MAX_STANDBY_GUEST_COUNT = 64
@@ -136,6 +138,11 @@ class LinkTable:
         self.links: dict[str, Link] = {}
         self._standby_links: dict[str, Link] = {}
         self._verify_introduction(identity.node_id, self._introduction)
+
+    @property
+    def needs_new_boot_id(self) -> bool:
+        """Whether the counter, which is a part of each nonce, is nearing its limit."""
+        return self._counter >= REKEY_DATAGRAM_COUNT
 
     def set_peers(self, peers: Sequence[Peer]) -> None:
         """Replace the peer list, keeping the state of the links that remain. A peer is neither candidate nor guest."""

@@ -1,8 +1,8 @@
 """Tells a node with candidates whether its links lead to the rest of the mesh, or only to other such nodes.
 
-A node's *root* is the lowest number within `MAX_HOPS`. A node without candidates has the number 0, and any other a
+A node's *root* is the lowest number within `MAX_HOPS`. A stationary node has the number 0, and a mobile one a
 hash of its id. So a candidate that announces a lower root reaches a part of the mesh that this node does not. A node
-without candidates announces nothing to its peers. They count it as 1, since it may travel with them.
+that has neither candidates nor `is_mobile` announces nothing to its peers. They count it as 1, since it may travel too.
 """
 
 import struct
@@ -30,7 +30,9 @@ class RootTable:
     """The roots that the other ends of the links have announced."""
 
     def __init__(self, config: NodeConfig, link_table: LinkTable) -> None:
-        self._own_root = Root(int.from_bytes(wire.compute_sender_tag(config.id)) if config.candidates else 0, 0)
+        is_mobile = bool(config.candidates) if config.is_mobile is None else config.is_mobile
+        self._own_root = Root(int.from_bytes(wire.compute_sender_tag(config.id)) if is_mobile else 0, 0)
+        self._is_mobility_known = is_mobile or config.is_mobile is not None
         self._table = link_table
         self._roots: dict[str, Root] = {}
 
@@ -50,7 +52,7 @@ class RootTable:
 
     def is_announced(self, link: Link) -> bool:
         """Return whether the hellos on `link` carry the root."""
-        return link.role is not LinkRole.PEER or self._own_root.number != 0
+        return link.role is not LinkRole.PEER or self._is_mobility_known
 
     def encode_payload(self, now: float) -> bytes:
         """Return the payload of a ROOT frame."""

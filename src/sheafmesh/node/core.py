@@ -55,7 +55,7 @@ from sheafmesh.node.definition import (
 )
 from sheafmesh.node.engines import ENGINES
 from sheafmesh.node.exchange import Exchange
-from sheafmesh.node.external_record import CommitHistory
+from sheafmesh.node.external_record import CommitHistory, HostTime
 from sheafmesh.node.lateness import LatenessMonitor
 from sheafmesh.node.learner import JobInput, JobResult, Learner
 from sheafmesh.node.ledger import MARKS_RECORD, UpdateLedger, encode_time_base, select_marks
@@ -98,6 +98,7 @@ class Node:
     """One incarnation of a node. `boot_id` is 8 random bytes, from which all of its randomness derives.
 
     `external_record` is the last result of `create_external_record` that an earlier incarnation made durable.
+    Incarnations with the same `host_boot_id` read `now` from the same clock.
     """
 
     def __init__(
@@ -111,6 +112,7 @@ class Node:
         scheduler: Scheduler | None = None,
         external_record: bytes | None = None,
         blob_store: BlobStore | None = None,
+        host_boot_id: str | None = None,
     ) -> None:
         fleet = config.fleet
         if identity.node_id != config.id:
@@ -128,7 +130,9 @@ class Node:
         private = records.decode_private(config, stored)
         self._selector = Selector(config, digests, stored)
         had_model = checkpoint is not None and records.has_model(checkpoint.records)
-        self._history = history = CommitHistory(config, checkpoint, external_record, boot_id, unix_time)
+        self._host_boot_id = host_boot_id
+        history = CommitHistory(config, checkpoint, external_record, boot_id, unix_time, self._get_host_time(now))
+        self._history = history
         history.records = merge_exposure_records(history.records, stored)
         durable_round = checkpoint.round if checkpoint else None
         self._rounds = RoundCounter(self._clock, durable_round, had_model, history.first_unused_round)
@@ -282,6 +286,11 @@ class Node:
         """Whether a pin or a promotion awaits the next commit. It is durable after that, or dropped if that fails."""
         return self._selector.has_pending_request
 
+    @property
+    def needs_new_boot_id(self) -> bool:
+        """Whether the driver must start another incarnation, because this one is running out of nonces."""
+        return self._transport.link_table.needs_new_boot_id
+
     def receive_datagram(self, data: bytes, now: float, source_address: str | None = None) -> None:
         """Process a datagram, or count and log its refusal. Without `source_address`, no link follows its peer."""
         time_before = self._advance_time(now)
@@ -425,7 +434,9 @@ class Node:
     def create_external_record(self, unix_time: float) -> bytes:
         """Return what must be durable outside the data directory before the result of `take_commit` is written."""
         has_model = self._resumed_model is not None or self._selector.has_prepared_model()
-        return self._history.create_record(self._commit.round, has_model, unix_time)
+        return self._history.create_record(
+            self._commit.round, has_model, unix_time, self._get_host_time(self._exchange.now)
+        )
 
     def create_failure_record(self, external_record: bytes) -> bytes:
         """Return what should replace `external_record` if its commit fails."""
@@ -539,6 +550,9 @@ class Node:
                 "dropped_frames": outbox.dropped_count,
             },
         )
+
+    def _get_host_time(self, now: float) -> HostTime | None:
+        return HostTime(self._host_boot_id, now) if self._host_boot_id else None
 
     def _receive_control_frame(self, frame_type: FrameType, peer_id: str, payload: bytes, time: float) -> None:
         self.control.receive_frame(peer_id, (frame_type, payload), self._exchange.now)

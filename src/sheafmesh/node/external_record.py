@@ -4,6 +4,8 @@ Invariant: the driver makes the record of a commit durable before that commit. S
 round that the node has served, and a checkpoint with neither of the record's commit ids is an old copy.
 """
 
+from typing import NamedTuple
+
 import msgspec
 from msgspec.structs import replace
 
@@ -11,6 +13,13 @@ from sheafmesh.config import NodeConfig
 from sheafmesh.storage.types import Checkpoint
 
 COMMIT_ID_RECORD = "commit_id"
+
+
+class HostTime(NamedTuple):
+    """A reading of a monotonic clock that all processes share until the host reboots and changes `boot_id`."""
+
+    boot_id: str
+    seconds: float
 
 
 class ExternalRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -26,6 +35,7 @@ class ExternalRecord(msgspec.Struct, frozen=True, kw_only=True):
     previous_commit_id: bytes
     unix_time: float
     records: dict[str, bytes]
+    host_time: HostTime | None = None
 
 
 class CommitHistory:
@@ -36,7 +46,13 @@ class CommitHistory:
     """
 
     def __init__(
-        self, config: NodeConfig, checkpoint: Checkpoint | None, record: bytes | None, boot_id: bytes, unix_time: float
+        self,
+        config: NodeConfig,
+        checkpoint: Checkpoint | None,
+        record: bytes | None,
+        boot_id: bytes,
+        unix_time: float,
+        host_time: HostTime | None = None,
     ) -> None:
         self._owner = (config.id, config.fleet.authority_key)
         last = msgspec.msgpack.decode(record, type=ExternalRecord) if record else None
@@ -56,10 +72,13 @@ class CommitHistory:
             last and checkpoint and self._durable_id in (last.commit_id, last.previous_commit_id)
         )
         self.min_disk_age_rounds: float | None = None
-        """The rounds that the checkpoint lacks, plus the downtime by the wall clock; None if neither is known."""
+        """The rounds that the checkpoint lacks, plus the downtime; None if neither is known."""
         if last is not None:
             missing_rounds = max(0, last.round - (checkpoint.round if checkpoint else 0))
-            downtime_rounds = (unix_time - last.unix_time) / config.fleet.round_seconds
+            downtime_seconds = unix_time - last.unix_time
+            if host_time and last.host_time and host_time.boot_id == last.host_time.boot_id:
+                downtime_seconds = host_time.seconds - last.host_time.seconds  # The wall clock may have been set.
+            downtime_rounds = downtime_seconds / config.fleet.round_seconds
             if downtime_rounds > -1 or not self.is_disk_intact:
                 self.min_disk_age_rounds = missing_rounds + max(0.0, downtime_rounds)
 
@@ -73,7 +92,9 @@ class CommitHistory:
         """Note that the commit of the last `begin_commit` is durable."""
         self._durable_id, self.is_disk_latest = self._commit_id, True
 
-    def create_record(self, round_number: int, has_model: bool, unix_time: float) -> bytes:
+    def create_record(
+        self, round_number: int, has_model: bool, unix_time: float, host_time: HostTime | None = None
+    ) -> bytes:
         """Return the encoded external record for the commit of the last `begin_commit`."""
         record = ExternalRecord(
             owner=self._owner,
@@ -83,6 +104,7 @@ class CommitHistory:
             previous_commit_id=self._durable_id,
             unix_time=unix_time,
             records=self.records,
+            host_time=host_time,
         )
         return msgspec.msgpack.encode(record)
 

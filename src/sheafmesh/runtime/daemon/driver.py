@@ -34,7 +34,7 @@ from sheafmesh.runtime.daemon.core_lease import lease_core
 from sheafmesh.runtime.daemon.erasure import Erasure, build_erasure_error
 from sheafmesh.runtime.daemon.member_file import MemberFile
 from sheafmesh.runtime.daemon.model_archive import ModelArchive
-from sheafmesh.runtime.daemon.node_clock import read_node_seconds
+from sheafmesh.runtime.daemon.node_clock import read_host_boot_id, read_node_seconds
 from sheafmesh.runtime.daemon.published_files import PublishedFiles
 from sheafmesh.runtime.daemon.record_file import RecordFile
 from sheafmesh.runtime.daemon.replaced_definition import keep_replaced_definition
@@ -77,6 +77,7 @@ class NodeDriver:
         self._store = store
         self._loop = asyncio.get_running_loop()
         self.stopped: asyncio.Future[None] = self._loop.create_future()
+        self.needs_successor = False  # Whether the process must start another driver once this one has stopped.
         self._training_executor = ThreadPoolExecutor(1, "training")
         self._scheduler = ThreadScheduler(config.fleet.round_seconds)
         self.core_wait_rounds = 0.0  # Of the latest job.
@@ -120,6 +121,7 @@ class NodeDriver:
                 self._scheduler,
                 self._record_file.record,
                 PublishedFiles(config),
+                read_host_boot_id(),
             )
             self.node.restore_members(self._member_file.read_members())
             keep_replaced_definition(config, checkpoint.records if checkpoint else {})
@@ -164,6 +166,11 @@ class NodeDriver:
         """Make `run_until_stopped` return."""
         if not self.stopped.done():
             self.stopped.set_result(None)
+
+    def request_successor(self) -> None:
+        """Stop, so that another driver takes over."""
+        self.needs_successor = True
+        self.request_stop()
 
     def close(self) -> None:
         """Wait for the storage thread. The store may be closed afterwards."""
@@ -447,6 +454,8 @@ class NodeDriver:
         """Act on the node's outputs. A stopping node only commits, and a failed one does nothing."""
         if self.stopped.done() and self.stopped.exception() is not None:
             return
+        if self.node.needs_new_boot_id and not self.stopped.done():
+            self.request_successor()
         is_running = not self.stopped.done()
         if len(self.node.revocations) > self._submitted_revocation_count:
             self._submitted_revocation_count = len(self.node.revocations)

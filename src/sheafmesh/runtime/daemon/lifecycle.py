@@ -1,4 +1,4 @@
-"""Runs one driver after another in a process: a new one for each published change of the configuration.
+"""Runs one driver after another in a process: a new one for each published change, and for new nonces.
 
 The HTTP server answers predictions from the stopped driver's model until its successor has one.
 """
@@ -42,6 +42,7 @@ class NodeLifecycle:
 
     def __init__(self, config: NodeConfig, config_path: Path | None, identity: Identity, token: str | None) -> None:
         self._config = config
+        self._has_config_file = config_path is not None
         self._identity = identity
         self._token = token
         self._trials = OverlayTrials(config, config_path)
@@ -65,7 +66,7 @@ class NodeLifecycle:
                         raise
                     logger.exception("node %s failed under a new manifest", self._config.id)
                     self._trials.revert_trial(str(error) or type(error).__name__)
-                needs_reload = True
+                needs_reload = self._has_config_file
 
     async def _run_driver(self, config: NodeConfig) -> bool:
         """Return whether another driver must follow."""
@@ -90,7 +91,7 @@ class NodeLifecycle:
             finally:
                 await asyncio.gather(*tasks)
         logger.info("node %s stopped at durable round %s", config.id, driver.manifest.round)
-        return agent.needs_restart
+        return driver.needs_successor
 
     async def _start_serving(self, driver: NodeDriver, agent: ManifestAgent) -> None:
         for signal_number in (signal.SIGTERM, signal.SIGINT):

@@ -42,7 +42,7 @@ AGENT = AgentParameters()
 
 
 class ManifestAgent:
-    """Belongs to one driver. After it has stopped that with `needs_restart`, the next one gets another overlay."""
+    """Belongs to one driver. When the overlay changes, it requests that driver's successor."""
 
     def __init__(self, driver: NodeDriver, trials: OverlayTrials) -> None:
         self._driver = driver
@@ -57,7 +57,7 @@ class ManifestAgent:
         self._failure: str | None = None
         self._progress: str | None = None
         self._store_lock = asyncio.Lock()
-        self.needs_restart = False
+        self._needs_restart = False
         if self._stored_manifest:
             self._control.add_manifest(self._stored_manifest, self._start_seconds)
         self._update_status()
@@ -70,8 +70,8 @@ class ManifestAgent:
             except OSError as error:
                 self._record_failure(f"cannot write the published files: {error}")
             self._update_status()
-            if self.needs_restart:
-                self._driver.request_stop()
+            if self._needs_restart:
+                self._driver.request_successor()
             interval_seconds = AGENT.poll_interval_rounds * self._driver.config.fleet.round_seconds
             await asyncio.wait([self._driver.stopped], timeout=interval_seconds)
 
@@ -170,7 +170,7 @@ class ManifestAgent:
         elif had_links and not has_links and self._get_age_rounds() > AGENT.trial_timeout_rounds:
             reason = f"no link was up for {AGENT.trial_timeout_rounds:g} rounds under it"
             await asyncio.to_thread(self._trials.revert_trial, reason, True)
-            self.needs_restart = True
+            self._needs_restart = True
 
     async def _is_attempt_due(self, manifest: SignedManifest) -> bool:
         age_rounds, rejection = self._get_age_rounds(), self._trials.state.rejection
@@ -211,7 +211,7 @@ class ManifestAgent:
             had_links = self._first_link_rounds < inf or bool(rejection and rejection.is_cut_off)
             await asyncio.to_thread(trials.begin_trial, overlay, had_links)
             logger.info("node %s reloads its configuration for manifest %d", config.id, overlay.version)
-            self.needs_restart = True
+            self._needs_restart = True
         self._failure = self._progress = None
 
     def _record_failure(self, reason: str) -> None:
@@ -222,14 +222,14 @@ class ManifestAgent:
     def _update_status(self) -> None:
         state, manifest = self._trials.state, self._distributor.manifest
         version = manifest.header.version if manifest else 0
-        running = state.trial.previous if state.trial and self.needs_restart else state.applied
+        running = state.trial.previous if state.trial and self._needs_restart else state.applied
         versions = {"version": version, "applied_version": running.version if running else 0}
         rejection, reason = state.rejection, self._failure if manifest is self._seen_manifest else None
         if manifest and rejection and rejection.manifest_id == manifest.header.encode_id():
             reason = reason or rejection.reason
-        if state.trial and not self.needs_restart:
+        if state.trial and not self._needs_restart:
             status = ManifestStatus(state="trial", detail=None, **versions)
-        elif manifest is None or not (self.needs_restart or self._is_unapplied(manifest)):
+        elif manifest is None or not (self._needs_restart or self._is_unapplied(manifest)):
             status = ManifestStatus(state="applied", detail=None, **versions)
         elif reason:
             status = ManifestStatus(state="rejected", detail=reason, **versions)

@@ -17,7 +17,7 @@ FIXED_FLEET_KEYS = ("name", "authority_key", "epoch_unix_seconds", "round_second
 # The other keys of `node.toml` describe the node's host.
 PUBLISHED_NODE_KEYS = (
     *("sensors", "tasks", "beam_count", "adapters", "settings", "uplink_kbps", "listen_address"),
-    *("peers", "candidates", "max_candidate_links", "max_guest_links", "shared_antenna_peer_ids"),
+    *("peers", "candidates", "is_mobile", "max_candidate_links", "max_guest_links", "shared_antenna_peer_ids"),
 )
 
 

@@ -12,6 +12,7 @@ from aiohttp import web
 
 from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.daemon.manifest_agent import ManifestAgent
+from sheafmesh.runtime.daemon.watchdog import feed_watchdog
 from sheafmesh.runtime.http.api import build_application
 from sheafmesh.runtime.http.connection import PredictionEndpoint
 from sheafmesh.runtime.http.control_routes import list_control_routes
@@ -86,6 +87,7 @@ async def _run_server(
     )
     await runner.setup()
     assert runner.server is not None
+    watchdog = asyncio.create_task(feed_watchdog(driver))
     try:
         endpoint = PredictionEndpoint(driver.config.tasks, service, guard, runner.server)
         listener = HttpListener(
@@ -98,5 +100,6 @@ async def _run_server(
         with closing(endpoint), closing(listener):
             await asyncio.wrap_future(stop_request)
     finally:
+        watchdog.cancel()
         await runner.cleanup()
         logger.removeFilter(guard.filter_server_log)

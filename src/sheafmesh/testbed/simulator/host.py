@@ -94,6 +94,7 @@ class Host:
         self.clock_offset_seconds = 0.0
         """An error of the wall clock beyond the plan's, for tests."""
         self.external_record: bytes | None = None
+        self._power_loss_count = 0
         """Outlives `replace_disk`, as the file beside a node's identity does."""
         self.member_backup: bytes | None = None
         """Outlives `replace_disk` too."""
@@ -129,7 +130,17 @@ class Host:
         config = deployment.build_node_config(self.index, deployment.build_peers(self.index, time, format_address))
         identity, checkpoint = deployment.get_identity(self.index), self.store.load_checkpoint()
         boot_id, now = self._rng.randbytes(8), self._read_clock()
-        self.node = Node(config, identity, checkpoint, boot_id, now, unix_time, None, self.external_record)
+        self.node = Node(
+            config,
+            identity,
+            checkpoint,
+            boot_id,
+            now,
+            unix_time,
+            None,
+            self.external_record,
+            host_boot_id=str(self._power_loss_count),
+        )
         self.node.restore_members(decode_member_backup(self.member_backup) if self.member_backup else ())
         inject_faulty_compute(self.node, deployment.city, self.index)
         self.node.revocations.add_revocations(self._revocations, self._now)
@@ -139,6 +150,7 @@ class Host:
 
     def kill_process(self, loses_unsynced_writes: bool = False, is_provoked: bool = True) -> None:
         """End the process. A commit in progress may still reach the disk, unless `loses_unsynced_writes`."""
+        self._power_loss_count += loses_unsynced_writes
         if self.node is None:
             return
         self._environment.observer.observe_process_event(

@@ -151,3 +151,14 @@ def test_partial_sweeps_that_miss_the_best_beam_are_no_rotation(first_partial_ro
     labels = np.where(is_measured, labels, np.float32(np.nan))
 
     assert correct_labels(readings, labels).labels is labels
+
+
+@pytest.mark.parametrize("row_count", [40, 90, 1500])
+def test_labels_that_the_readings_have_never_predicted_stay(row_count):
+    for seed in SEEDS:
+        rng = np.random.default_rng(seed)
+        labels = create_powers(rng.normal(18, 4, row_count).clip(0, 31))
+        features, sketches = rng.normal(size=(2, row_count, 16)).astype(np.float32)
+        history = LabelHistory(features, labels, np.zeros(row_count, np.bool_), sketches)
+
+        assert TASK.correct_labels(history, RotationPrior()).labels is labels

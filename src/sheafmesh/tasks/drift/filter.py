@@ -36,6 +36,7 @@ REPORTED_ROTATION_ODDS = 0.01  # For a report weight of 1.
 MIN_BLOCK_COUNT = 4
 MIN_OLD_BLOCK_COUNT = 16  # Before a change. Fewer, as of the first drives, do not yet predict the next ones.
 MIN_UNREPORTED_ROTATION_BLOCK_COUNT = 8
+MIN_OLD_INFORMATION = 10.0  # Labels that the readings have never predicted cannot show a change.
 # The evidence by which a task's estimate of a rotation must exceed a probable hypothesis. It was fitted to the labels,
 # so it must clearly beat faulty ones. It reads whole labels, so a rotation of outcomes must clearly beat it.
 ESTIMATE_EVIDENCE_MARGINS = {Kind.ROTATION: -2.0, Kind.LOCAL: 0.0, Kind.RANDOM: 3.0, Kind.STUCK: 3.0}
@@ -146,7 +147,7 @@ def _find_best_hypothesis(
     def search_points(points: Indices) -> tuple[HypothesisSearch, Hypothesis]:
         search = HypothesisSearch(neighbors, np.unique(points.clip(first_row, len(neighbors.blocks) - 1)))
         old_counts = neighbors.blocks[search.points]
-        is_calibrated = old_counts >= MIN_OLD_BLOCK_COUNT
+        is_calibrated = (old_counts >= MIN_OLD_BLOCK_COUNT) & (search.old_information >= MIN_OLD_INFORMATION)
         odds = dict.fromkeys((Kind.LOCAL, Kind.RANDOM), CHANGE_ODDS * is_calibrated)
         odds[Kind.STUCK] = CHANGE_ODDS * (old_counts >= MIN_BLOCK_COUNT)
         hypotheses = search.find_changes(model.confusions[0], odds, MIN_BLOCK_COUNT)

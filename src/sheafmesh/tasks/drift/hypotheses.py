@@ -81,6 +81,12 @@ class HypothesisSearch:
         self._old_mass = self._weights @ (1 - is_new) + prior_mass
         self._mass = self._old_mass[:, :1] + self._new_mass[:, :1]
         self._unchanged = compute_log_ratios((self._old_hits + self._new_hits)[:, :1] / self._mass, self._base)
+        # Random labels are of any outcome, or have the frequencies of the other rows.
+        counts = np.bincount(model.outcomes, minlength=len(model.base)) - 0.5
+        self._frequencies = (counts[outcomes, None] / (row_count - 1 + len(counts) / 2)).astype(np.float32)
+        gains = (self._unchanged - compute_log_ratios(self._frequencies, self._base))[:, 0] * self._shares
+        # The evidence that the readings predict the outcomes before each change point at all.
+        self.old_information = gains @ (1 - self._is_after)
 
     def score_outcomes(self, outcomes: Indices, start: int) -> float:
         """Return the evidence, on the rows from `start` on, that the corrected `outcomes` have no change."""
@@ -95,13 +101,9 @@ class HypothesisSearch:
         """Return the most probable hypothesis of each kind but `ROTATION`, for each change point's prior `odds`."""
         factors = ((self.points[:, None] < self._bounds) & (self.block_counts >= min_block_count)).astype(np.float32)
         factors[:, :-1] *= END_ODDS
-        # Random labels are of any outcome, or are the labels of other rows.
-        frequencies = (np.bincount(self.model.outcomes) / len(self.model.outcomes))[self._outcomes, None].astype(
-            np.float32
-        )
         evidences = {
             Kind.LOCAL: self._sum_evidence(self._predict_local_change()),
-            Kind.RANDOM: np.maximum(self._sum_evidence(self._base), self._sum_evidence(frequencies)),
+            Kind.RANDOM: np.maximum(self._sum_evidence(self._base), self._sum_evidence(self._frequencies)),
             Kind.STUCK: self._score_stuck_labels(stuck_confusion),
         }
         resumption_evidence, hypotheses = self._score_resumptions(), []

@@ -63,6 +63,9 @@ class VirtualNode:
     def get_status(self):
         return self._node.get_status(self._now)
 
+    def get_model(self):
+        return self._node.served.model
+
     def compute_metrics(self, arrays):
         """Return what `sheafmesh evaluate` reports for the node's only task."""
         (evaluation,) = evaluate_model(self.config, self._node.served.model, [self._convert_arrays(arrays)]).values()

@@ -1,11 +1,20 @@
+import re
 from dataclasses import replace
+from pathlib import Path
 
+import msgspec
 import numpy as np
 import pytest
 
 from benchmarks.task_study.node import VirtualNode
 from sheafmesh.config import EncoderDefinition, TaskDefinition
+from sheafmesh.node.live_score import score_predictions
+from sheafmesh.runtime.monitoring.health import HealthLimits, assess_fleet
+from sheafmesh.runtime.monitoring.polling import PollResult
 from sheafmesh.testbed.samples import concatenate_batches
+from tests.tasks.test_beam_powers import TASK, create_powers
+
+ALERTS_PATH = Path(__file__).parents[2] / "deploy" / "alerts.yml"
 
 
 @pytest.fixture
@@ -32,8 +41,11 @@ def test_restart_keeps_the_window_and_predicts_no_loaded_row(node):
     expected = node.get_status().live_task_scores["beam"]
 
     node.restart_node()
+    restored = node.get_status()
     node.run_rounds(2)
 
+    assert (restored.live_task_scores["beam"], restored.held_out_score) == (expected, None)
+    assert restored.live_score_drop > 70
     assert node.get_status().live_task_scores["beam"] == expected
 
 
@@ -43,3 +55,45 @@ def test_deleted_rows_leave_the_window_and_reloaded_rows_do_not_enter(node):
 
     status = node.get_status()
     assert (status.live_task_scores["beam"].row_count, status.live_score_drop) == (32, 0)
+
+
+def test_shift_makes_the_node_unhealthy_and_exceeds_the_limit_of_the_alert(node):
+    status = msgspec.to_builtins(node.get_status())
+    alert = re.search(r"sheafmesh_(live_score_drop) > (\d+)", ALERTS_PATH.read_text())
+
+    (health,) = assess_fleet([PollResult("node", status, is_ready=True)], HealthLimits())
+
+    assert ("scoring badly" in health.problems, health.score) == (True, 0)
+    assert status[alert[1]] > int(alert[2]) == HealthLimits().max_score_deficit_points
+
+
+def test_replaced_random_labels_do_not_raise_the_live_score():
+    node = VirtualNode({"position": EncoderDefinition(input_shape=(2,))}, {"beam": TaskDefinition()}, 0, 8)
+    rng = np.random.default_rng(0)
+    points = rng.random((332, 2))
+    node.add_samples({"position": points[:300], "beam": (8 * points[:300, 0]).astype(int)})
+    node.run_rounds(12)
+
+    node.add_samples({"position": points[300:], "beam": rng.integers(8, size=32)})
+    node.run_rounds(10)
+
+    assert node.get_status().live_score < 30
+
+
+def draw_drives(rng, drive_count, row_count):
+    """Return predictions and powers of drives, on each third of which the model is right with probability 0.8."""
+    beams = np.tile(np.linspace(4, 27, row_count), drive_count)
+    is_wrong = (rng.random(3 * drive_count) > 0.8).repeat(row_count // 3)
+    return create_powers(beams + 4 * is_wrong), create_powers(rng.normal(beams, 0.2))
+
+
+@pytest.mark.parametrize(("is_shuffled", "max_mean_margin"), [(False, 50), (True, 8)])
+def test_margin_covers_the_true_score(is_shuffled, max_mean_margin):
+    rng, scores = np.random.default_rng(0), []
+    predictions, labels = draw_drives(rng, 400, 63)
+    true_score = TASK.compute_metrics(predictions, labels)["score"]
+    for rows in (rng.permutation if is_shuffled else np.arange)(len(labels)).reshape(100, -1):
+        scores.append(score_predictions(TASK, predictions[rows], labels[rows], labels[:1000]))
+
+    assert sum(abs(score.metrics["score"] - true_score) <= score.margin for score in scores) >= 90
+    assert np.mean([score.margin for score in scores]) < max_mean_margin

@@ -60,7 +60,7 @@ from sheafmesh.node.lateness import LatenessMonitor
 from sheafmesh.node.learner import JobInput, JobResult, Learner
 from sheafmesh.node.ledger import MARKS_RECORD, UpdateLedger, encode_time_base, select_marks
 from sheafmesh.node.limits import compute_max_link_count, verify_budget
-from sheafmesh.node.live_score import LIVE_SCORE_RECORD, LiveScores
+from sheafmesh.node.live_score import LIVE_SCORE_RECORD, decode_live_scores
 from sheafmesh.node.readiness import READINESS, Readiness
 from sheafmesh.node.reports import ReportTable
 from sheafmesh.node.rounds import RoundCounter, decode_confirmed_round, decode_mesh_round, encode_round_records
@@ -161,6 +161,7 @@ class Node:
             config, stored, self._reports, self._engine, self._transport, self._clock, history, now
         )
         self._live_score_record = stored.get(LIVE_SCORE_RECORD)
+        self._stored_live_scores = decode_live_scores(config, self._live_score_record)
         self._learner = Learner(
             config,
             private,
@@ -490,7 +491,7 @@ class Node:
         """Return what the node reports about itself."""
         result, table, outbox = self._committed_result, self._transport.link_table, self._transport.outbox
         link_weights = result.link_weights if result else {}
-        live, estimates = result.live_scores if result else LiveScores(), self._selector.get_task_scores()
+        live, estimates = result.live_scores if result else self._stored_live_scores, self._selector.get_task_scores()
         task_scores = live.select_consistent_scores(estimates)
         is_consistent = len(task_scores) == len(estimates)
         held_out_scores = task_scores.values() if is_consistent else ()

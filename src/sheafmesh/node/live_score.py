@@ -34,6 +34,7 @@ MAX_ROUND_ROW_COUNT = 32
 # A prediction expires after as many rounds as the node had served, within this range, since a young model changes fast.
 LIFETIME_ROUND_RANGE = (4, 360)
 REFERENCE_LIFETIME_ROUNDS = 8_640
+MAX_OBSERVATION_PATH_LENGTH = 6.0  # In the unit of `compute_steps`. It is about one drive (journal/live-score.md).
 
 
 class LiveScores(NamedTuple):
@@ -75,6 +76,7 @@ class _Window(msgspec.Struct, frozen=True):
     predictions: tuple[_Prediction, ...] = ()
     reference: TaskScore | None = None
     reference_round: int = 0
+    score: TaskScore | None = None
 
 
 class LiveScorer:
@@ -82,15 +84,8 @@ class LiveScorer:
 
     def __init__(self, config: NodeConfig, record: bytes | None) -> None:
         self._tasks, self._predictor = get_tasks(config), Predictor(config)
-        stored = msgspec.msgpack.decode(record, type=dict[str, _Window]) if record else {}
-        self._windows: dict[str, _Window] = {}
-        for name, task in self._tasks.items():
-            empty = _Window(msgspec.msgpack.encode((config.fleet.tasks[name], task.output_size), order="sorted"))
-            self._windows[name] = (
-                stored[name] if name in stored and stored[name].definition == empty.definition else empty
-            )
+        self._windows = _decode_windows(config, record)
         self._rows: TrainingRows | None = None
-        self._scores: dict[str, TaskScore | None] = {}
 
     def score_round(self, round_number: int, rows: TrainingRows, model: ModelState | None) -> LiveScores:
         """Predict the new ones of `rows` with `model`, which served before this job, and score the windows."""
@@ -106,14 +101,11 @@ class LiveScorer:
             }
             window = replace(window, predictions=tuple(predictions.values())[-MAX_WINDOW_ROW_COUNT:])
             if rows is not self._rows or window != previous:
-                self._scores[name] = _score_window(self._tasks[name], window, rows.keys, rows.samples.labels[name])
-            self._windows[name] = _update_reference(window, self._scores[name], round_number)
+                score = _score_window(self._tasks[name], window, rows.keys, rows.samples.labels[name])
+                window = replace(window, score=score)
+            self._windows[name] = _update_reference(window, round_number)
         self._rows = rows
-        return LiveScores(
-            {name: score for name, score in self._scores.items() if score},
-            {name: window.reference for name, window in self._windows.items() if window.reference},
-            msgspec.msgpack.encode(self._windows),
-        )
+        return _collect_scores(self._windows)
 
     def _predict_new_rows(
         self, task: str, rows: TrainingRows, model: ModelState | None, last_round: int
@@ -135,10 +127,26 @@ class LiveScorer:
         ]
 
 
+def decode_live_scores(config: NodeConfig, record: bytes | None) -> LiveScores:
+    """Return the scores of a stored `LiveScores.record`, which a node reports until its first commit."""
+    return _collect_scores(_decode_windows(config, record))
+
+
 def compute_significant_difference(first: TaskScore, second: TaskScore) -> float:
     """Return the points of `first` minus those of `second`, or 0 if their margins explain the difference."""
     difference = first.metrics[SCORE_METRIC] - second.metrics[SCORE_METRIC]
     return difference if abs(difference) > math.hypot(first.margin, second.margin) else 0.0
+
+
+def score_predictions(
+    task: Task, predictions: FloatArray, labels: FloatArray, population: FloatArray
+) -> TaskScore | None:
+    """Return the live score of `predictions` in order of arrival. `population` has all of the node's labels."""
+    steps = compute_steps(labels.astype(np.float64), population.astype(np.float64))
+    # Equal labels, as from a stuck receiver or of a frequent class, do not show whether the readings changed.
+    is_equal = steps == 0
+    steps[is_equal] = compute_steps(predictions, predictions)[is_equal]
+    return estimate_recent_score(task, predictions, labels, steps)
 
 
 def estimate_recent_score(
@@ -148,7 +156,7 @@ def estimate_recent_score(
 
     def score_rows(start: int, stop: int) -> TaskScore | None:
         numbers = np.arange(start, stop)
-        lag = max(round(len(numbers) / (1 + float(steps[start : stop - 1].sum()))), 1)
+        lag = compute_lag(steps[start : stop - 1])
         return estimate_score(task, ScoredRows(numbers, predictions[numbers], labels[numbers], numbers >= 0, lag))
 
     row_count, newest_count = len(labels), MIN_WINDOW_ROW_COUNT
@@ -161,14 +169,37 @@ def estimate_recent_score(
     return score_rows(0, row_count)
 
 
-def compute_steps(values: FloatArray, population: FloatArray) -> FloatArray:
-    """Return the effective rows that each row of `values` adds to its predecessor: on average 1 if independent.
+def compute_lag(steps: FloatArray) -> int:
+    """Return the number of consecutive rows that count as one, at most half of them, for the `steps` between them.
 
-    That is their distance over the mean distance between random rows of `population`.
+    That is (1 + r) / (1 - r) for the lag-1 autocorrelation r, and 1 - r is the squared mean step. A smooth path is less
+    correlated than that, so `MAX_OBSERVATION_PATH_LENGTH` bounds the result.
     """
+    step = (1 + float(steps.sum())) / (len(steps) + 1)
+    return max(min(round(min(2 / step**2 - 1, MAX_OBSERVATION_PATH_LENGTH / step)), (len(steps) + 1) // 2), 1)
+
+
+def compute_steps(values: FloatArray, population: FloatArray) -> FloatArray:
+    """Return each row's distance from its predecessor, over the mean distance between random rows of `population`."""
     first, second = np.random.default_rng(0).integers(len(population), size=(2, MAX_WINDOW_ROW_COUNT))
     unit = np.linalg.norm(np.nan_to_num(population[first]) - np.nan_to_num(population[second]), axis=1).mean()
     return np.asarray(np.linalg.norm(np.diff(np.nan_to_num(values), axis=0), axis=1) / max(unit, 1e-12), np.float32)
+
+
+def _decode_windows(config: NodeConfig, record: bytes | None) -> dict[str, _Window]:
+    stored, windows = msgspec.msgpack.decode(record, type=dict[str, _Window]) if record else {}, {}
+    for name, task in get_tasks(config).items():
+        empty = _Window(msgspec.msgpack.encode((config.fleet.tasks[name], task.output_size), order="sorted"))
+        windows[name] = stored[name] if name in stored and stored[name].definition == empty.definition else empty
+    return windows
+
+
+def _collect_scores(windows: Mapping[str, _Window]) -> LiveScores:
+    return LiveScores(
+        {name: window.score for name, window in windows.items() if window.score},
+        {name: window.reference for name, window in windows.items() if window.reference},
+        msgspec.msgpack.encode(windows),
+    )
 
 
 def _find_new_rows(task: str, previous: TrainingRows, rows: TrainingRows) -> RowIndices:
@@ -187,20 +218,16 @@ def _score_window(task: Task, window: _Window, keys: Digests, labels: FloatArray
     if not len(indices):
         return None
     predictions = np.stack([np.frombuffer(values[key], "<f4") for key in keys[indices].tolist()])
-    steps = compute_steps(labels[indices].astype(np.float64), labels[is_labelled].astype(np.float64))
-    # Equal labels, as from a stuck receiver or of a frequent class, do not show whether the readings changed.
-    is_equal = steps == 0
-    steps[is_equal] = compute_steps(predictions, predictions)[is_equal]
-    return estimate_recent_score(task, predictions, labels[indices], steps)
+    return score_predictions(task, predictions, labels[indices], labels[is_labelled])
 
 
-def _update_reference(window: _Window, score: TaskScore | None, round_number: int) -> _Window:
+def _update_reference(window: _Window, round_number: int) -> _Window:
     """The reference is the score with the highest lower bound, until it expires."""
 
     def compute_lower_bound(item: TaskScore | None) -> float:
         return item.metrics[SCORE_METRIC] - item.margin if item else -math.inf
 
     has_expired = window.reference and abs(round_number - window.reference_round) > REFERENCE_LIFETIME_ROUNDS
-    if has_expired or compute_lower_bound(score) > compute_lower_bound(window.reference):
-        return replace(window, reference=score, reference_round=round_number)
+    if has_expired or compute_lower_bound(window.score) > compute_lower_bound(window.reference):
+        return replace(window, reference=window.score, reference_round=round_number)
     return window

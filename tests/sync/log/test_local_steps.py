@@ -6,9 +6,9 @@ from tests.sync.log.support import UNLIMITED_SAMPLE_COUNT, create_line, run_roun
 def test_holders_take_fewer_local_steps_once_their_log_is_long(monkeypatch):
     step_counts, start_round = [], LocalOptimizer.start_round
 
-    def record_step_count(instance, weights, fusion, samples, step_count):
+    def record_step_count(instance, weights, fusion, samples, step_count, step_scales):
         step_counts.append(step_count)
-        start_round(instance, weights, fusion, samples, step_count)
+        start_round(instance, weights, fusion, samples, step_count, step_scales)
 
     monkeypatch.setattr(LocalOptimizer, "start_round", record_step_count)
     monkeypatch.setattr(plan, "PARAMETERS", plan.PlanParameters(full_rate_step_count=2, rate_exponent=2))

@@ -28,7 +28,7 @@ neighbours could not decode. Only the engine now knows those logs.
 
 ## Open
 
-- The simulator and the fault search do not publish, and the testbed's budget checker does not know `file_budget_bytes`. `tests/control/test_plane.py` checks both budgets.
+- The simulator and the fault search do not publish. `ManifestAgent` would need a core without I/O for that.
 - A node that has never had a manifest still builds all encoders, since `enroll` writes no layouts.
 - Snapshots still have their own transfer.
 - A node that is deployed afresh during a published rollout has no `fleet.earlier-*.toml` unless `enroll` wrote one.

@@ -8,6 +8,7 @@ import pytest
 
 from sheafmesh.mesh.budget import BudgetWindow, Priority
 from sheafmesh.mesh.transport import Transport
+from sheafmesh.mesh.wire import FrameType
 from sheafmesh.node.checkpoint import get_initial_weights
 from sheafmesh.node.core import Node
 from sheafmesh.node.exchange import Exchange
@@ -73,6 +74,18 @@ def test_budget_fails_if_the_gate_charges_nothing(count_violations, wrap_method,
     assert "budget" not in count_violations(round_count=4)
     monkeypatch.setattr(BudgetWindow, "charge_bytes", lambda window, *charge: None)
     assert count_violations(round_count=4).keys() == {"budget"}
+
+
+def test_budget_fails_if_files_exceed_their_own(count_violations, wrap_method, monkeypatch):
+    def send_files(finish_commit, node, now):
+        finish_commit(node, now)
+        for peer_id in node._exchange.get_live_peers() * 60:
+            node._transport.send_file_frame(peer_id, (FrameType.BLOB, bytes([255]) * 1100), np.inf, now)
+
+    wrap_method(Node, "finish_commit", send_files)
+    assert "budget" not in count_violations(round_count=4, file_budget_bytes=45_000)
+    monkeypatch.setattr(BudgetWindow, "charge_bytes", lambda window, *charge: None)
+    assert count_violations(round_count=4, file_budget_bytes=45_000).keys() == {"budget"}
 
 
 def test_duplicate_fails_if_a_projection_is_kept_and_there_is_no_high_water_mark(count_violations, wrap_method):

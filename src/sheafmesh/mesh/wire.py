@@ -163,6 +163,11 @@ def read_sender_tag(data: bytes) -> bytes:
     return data[_SENDER_TAG]
 
 
+def is_file_datagram(data: bytes) -> bool:
+    """Return `Header.is_file`, without validating the datagram."""
+    return len(data) > 1 and bool(data[1] & _IS_FILE)
+
+
 def parse_header(data: bytes) -> Header:
     """Read the header, which is not yet authenticated."""
     if not _HEADER.size <= len(data) <= MAX_DATAGRAM_BYTES:

@@ -52,6 +52,7 @@ class Deployment:
             epoch_unix_seconds=epoch_unix_seconds,
             round_seconds=scenario.round_seconds / speed,
             budget_bytes=scenario.budget_bytes,
+            file_budget_bytes=scenario.file_budget_bytes,
             max_stale_rounds=scenario.max_stale_rounds,
             seed=scenario.seed,
             embedding_size=choose_embedding_size(scenario.parameter_count),

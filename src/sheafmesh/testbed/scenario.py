@@ -10,6 +10,7 @@ import msgspec
 from msgspec import Meta, field
 
 from sheafmesh.config import InputError, Section, convert_table, read_toml
+from sheafmesh.config.schema import MIN_FILE_BUDGET_BYTES
 from sheafmesh.testbed.sizing import INPUT_SHAPES, MIN_PARAMETER_COUNT
 
 SENSORS = tuple(INPUT_SHAPES)
@@ -160,6 +161,7 @@ class Scenario(Section, frozen=True, kw_only=True):
     round_seconds: Positive = 10.0
     parameter_count: Annotated[int, Meta(ge=MIN_PARAMETER_COUNT, le=100_000_000)] = 100_000
     budget_bytes: Count = 32_000
+    file_budget_bytes: Annotated[int, Meta(ge=MIN_FILE_BUDGET_BYTES)] | None = None
     max_stale_rounds: Count = 4
     restart_rate_per_hour: Annotated[float, Meta(ge=0, le=3600)] = 0.0
     mean_degree: Annotated[float, Meta(gt=0, le=64)] = 6.0

@@ -8,9 +8,9 @@ from sheafmesh.testbed.checkers.run import Run
 from sheafmesh.testbed.record.format import Finding, IntTable
 
 
-def sum_sent_bytes(run: Run) -> tuple[int, IntTable]:
+def sum_sent_bytes(run: Run, table_name: str = "sent") -> tuple[int, IntTable]:
     """Return the first round with traffic, at most 0, and the (rounds, nodes) bytes that were sent from then on."""
-    rounds, nodes, byte_counts = run.tables["sent"].T
+    rounds, nodes, byte_counts = run.tables[table_name].T
     first_round = int(rounds.min(initial=0))
     last_round = int(rounds.max(initial=run.scenario.round_count - 1))
     totals = np.zeros((last_round - first_round + 1, run.scenario.node_count), np.int64)
@@ -19,12 +19,12 @@ def sum_sent_bytes(run: Run) -> tuple[int, IntTable]:
 
 
 def check_budget(run: Run) -> Iterable[Finding]:
-    """Find each node and round with more than `budget_bytes` at the link."""
-    first_round, totals = sum_sent_bytes(run)
-    budget_bytes = run.scenario.budget_bytes
-    for row, node in np.argwhere(totals > budget_bytes).tolist():
-        detail = f"sent {totals[row, node]} bytes; budget_bytes is {budget_bytes}"
-        yield Finding("budget", first_round + row, node, detail)
+    """Find each node and round with more than `budget_bytes` at the link, or more than `file_budget_bytes` of files."""
+    for table_name, key in (("sent", "budget_bytes"), ("file_sent", "file_budget_bytes")):
+        first_round, totals = sum_sent_bytes(run, table_name)
+        budget_bytes = getattr(run.scenario, key) or 0
+        for row, node in np.argwhere(totals > budget_bytes).tolist():
+            yield Finding("budget", first_round + row, node, f"sent {totals[row, node]} bytes; {key} is {budget_bytes}")
 
 
 def check_privacy(run: Run) -> Iterable[Finding]:

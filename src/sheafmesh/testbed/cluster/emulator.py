@@ -19,7 +19,7 @@ from itertools import count
 
 import msgspec
 
-from sheafmesh.mesh.wire import IP_UDP_HEADER_BYTES, open_captured_datagram
+from sheafmesh.mesh.wire import IP_UDP_HEADER_BYTES, is_file_datagram, open_captured_datagram
 from sheafmesh.testbed.city import City
 from sheafmesh.testbed.cluster.processes import send_signal
 from sheafmesh.testbed.cluster.recording import BackgroundRecorder
@@ -118,7 +118,9 @@ class Emulator:
         seconds, nanoseconds = _TIMESPEC.unpack(values[_SO_TIMESTAMPNS])
         time = self._shard.convert_time(seconds + nanoseconds / 1e9)
         sender_id = self._node_ids[sender]
-        self._recorder.submit_call(Recorder.record_sent, sender_id, time, len(data) + IP_UDP_HEADER_BYTES)
+        self._recorder.submit_call(
+            Recorder.record_sent, sender_id, time, len(data) + IP_UDP_HEADER_BYTES, is_file_datagram(data)
+        )
         self._counts["emulator_datagrams"] += 1
         if self._schedule.is_captured(sender_id, time):
             try:

@@ -37,6 +37,7 @@ ERROR_BIN = 401
 # The columns of each integer table. `node` is an index into the scenario's nodes, `link` one into the part's links.
 TABLE_COLUMNS = {
     "sent": ("round", "node", "byte_count"),
+    "file_sent": ("round", "node", "byte_count"),
     "reported": ("round", "node", "min_round", "max_round"),
     "requests": ("node", "due_slot", "latency_bin", "request_count"),
     "delivered": ("sent_round", "link"),

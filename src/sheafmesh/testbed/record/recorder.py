@@ -49,13 +49,15 @@ class Recorder:
         self._sync_flags: dict[int, bool] = {}
         self._resources: dict[int, tuple[int, float, float, int]] = {}
         self._sent_bytes: Counter[tuple[int, int]] = Counter()
+        self._file_bytes: Counter[tuple[int, int]] = Counter()
         self._request_counts: Counter[tuple[int, int, int]] = Counter()
         self._reported: dict[tuple[int, int], list[int]] = {}
         self._rows: defaultdict[str, set[tuple[int, ...]]] = defaultdict(set)
 
-    def record_sent(self, sender_id: str, time: float, byte_count: int) -> None:
+    def record_sent(self, sender_id: str, time: float, byte_count: int, is_file: bool = False) -> None:
         """Charge a datagram that left the sender, delivered or not. `byte_count` includes IP and UDP headers."""
-        self._sent_bytes[math.floor(time), self.node_indices[sender_id]] += byte_count
+        totals = self._file_bytes if is_file else self._sent_bytes
+        totals[math.floor(time), self.node_indices[sender_id]] += byte_count
 
     def record_delivery(self, sender_id: str, receiver_id: str, sent_time: float) -> None:
         """Note that the link delivers a datagram. For a replayed one, `sent_time` is that of the original."""
@@ -161,12 +163,13 @@ class Recorder:
     def flush(self) -> None:
         """Append what was recorded since the last flush. In a cluster it is durable on return."""
         self._rows["sent"] = {(*key, count) for key, count in self._sent_bytes.items()}
+        self._rows["file_sent"] = {(*key, count) for key, count in self._file_bytes.items()}
         self._rows["requests"] = {(*key, count) for key, count in self._request_counts.items()}
         self._rows["reported"] = {(*key, *bounds) for key, bounds in self._reported.items()}
         self.block.tables = {name: encode_table(rows) for name, rows in self._rows.items() if rows}
         self._writer.append_block(self.block, self._is_synced)
         self.block = Block()
-        for pending in (self._rows, self._sent_bytes, self._request_counts, self._reported):
+        for pending in (self._rows, self._sent_bytes, self._file_bytes, self._request_counts, self._reported):
             pending.clear()
 
     def close(self) -> None:

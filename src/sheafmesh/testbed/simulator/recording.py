@@ -4,7 +4,7 @@ import logging
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
-from sheafmesh.mesh.wire import IP_UDP_HEADER_BYTES
+from sheafmesh.mesh.wire import IP_UDP_HEADER_BYTES, is_file_datagram
 from sheafmesh.model.failures import EncoderError
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.state import ModelState
@@ -34,7 +34,7 @@ class RecordingObserver(Observer):
 
     def observe_datagram(self, sender: int, receiver: int, data: bytes, time: float, is_delivered: bool) -> None:
         sender_id, receiver_id = self._node_ids[sender], self._node_ids[receiver]
-        self._recorder.record_sent(sender_id, time, len(data) + IP_UDP_HEADER_BYTES)
+        self._recorder.record_sent(sender_id, time, len(data) + IP_UDP_HEADER_BYTES, is_file_datagram(data))
         if is_delivered:
             self._recorder.record_delivery(sender_id, receiver_id, time)
         if self._is_captured(sender_id, time):

@@ -29,7 +29,7 @@ neighbours could not decode. Only the engine now knows those logs.
 ## Open
 
 - The simulator and the fault search do not publish. `ManifestAgent` would need a core without I/O for that.
-- A node that has never had a manifest still builds all encoders, since `enroll` writes no layouts.
+- `enroll` still copies each weights file into every node's directory, although only holders need it.
 - Snapshots still have their own transfer.
 - A node that is deployed afresh during a published rollout has no `fleet.earlier-*.toml` unless `enroll` wrote one.
 - Nothing shrinks `nodes` in the manifest. At 256 KiB the operator must redeploy the nodes, and delete `baselines.json` and the manifests.

@@ -1,5 +1,6 @@
 """`publish`, `rollout` and `status --mesh` on real processes."""
 
+import importlib
 import json
 import shutil
 import threading
@@ -153,6 +154,26 @@ def test_only_holders_need_the_factory_and_a_missing_one_is_reported(fleet, monk
         get_digest("radar")
     }
     wait_until(lambda: fleet.get_status("c")["encoders"]["radar"]["holder_count"] == 2)
+
+
+def test_enrolled_relay_starts_without_the_factory_and_the_weights(fleet, monkeypatch):
+    Path("enrolled_encoder.py").write_text(FACTORY)
+    monkeypatch.syspath_prepend(Path.cwd())
+    module = importlib.import_module("enrolled_encoder").build_encoder((2, 3), 48)
+    safetensors.torch.save_file(module.state_dict(), "fleet/weights.safetensors")
+    fleet.edit_encoder("radar", factory="enrolled_encoder:build_encoder", pretrained_weights="weights.safetensors")
+    fleet.add_row("relay")
+    fleet.enroll_nodes()
+    shutil.copytree("fleet/nodes/relay", "relay", ignore=shutil.ignore_patterns("*.safetensors"))
+    Path("enrolled_encoder.py").unlink()
+    fleet.start_node("relay")
+    assert wait_until(lambda: fleet.get_status("relay"))["encoder_digests"]["radar"] == get_digest("radar")
+    fleet.run_command("publish fleet --via relay/node.toml")
+    fleet.wait_for_manifest(1)
+    path = Path("fleet/nodes/relay/fleet.toml")
+    assert load_node_config(path.with_name("node.toml")).fleet.relayed_logs.keys() == {"radar"}
+    path.write_text(path.read_text().replace("enrolled_encoder:", "edited_encoder:"))
+    assert load_node_config(path.with_name("node.toml")).fleet.relayed_logs is None
 
 
 def test_weights_file_spreads_by_hash_and_resumes_after_a_kill(fleet):

@@ -8,6 +8,7 @@ import msgspec
 from msgspec.structs import replace
 
 from sheafmesh.config.overlay import Overlay, get_overlay_path, read_overlay_state
+from sheafmesh.config.relayed_logs import add_relayed_logs
 from sheafmesh.config.schema import (
     DEFAULT_IDENTITY_FILE,
     FLEET_FORMAT_VERSION,
@@ -71,6 +72,7 @@ def load_with_overlay(path: Path, overlay: Overlay | None) -> NodeConfig:
     earlier_paths = list_earlier_fleet_paths(directory, (directory / config.identity_file).parent)
     return replace(
         config,
+        fleet=add_relayed_logs(config.fleet, config.sensors, directory),
         tls=tls,
         earlier_fleets=tuple(map(load_fleet_definition, earlier_paths)),
         data_directory=str(directory / config.data_directory),

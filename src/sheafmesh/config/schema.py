@@ -136,7 +136,7 @@ class FleetDefinition(Section, frozen=True, kw_only=True):
     )
     # The default of each node's `settings`, key by key.
     settings: dict[str, dict[str, Any]] | None = None
-    # Only a manifest sets it: the logs that the node relays without building their encoders.
+    # Not for operators: the logs that the node relays without building their encoders.
     relayed_logs: dict[str, RelayedLog] | None = None
 
 

@@ -10,6 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from sheafmesh.config import AdapterDefinition, EncoderDefinition, FleetDefinition, NodeConfig, TaskDefinition
+from sheafmesh.config.schema import RelayedLog
 from sheafmesh.data.adapters import get_adapter
 from sheafmesh.model.encoders import get_encoder_layout, get_prototype
 from sheafmesh.model.manifest import hash_weights_file
@@ -59,6 +60,12 @@ def compute_encoder_digests(fleet: FleetDefinition) -> dict[str, str]:
 def compute_log_digests(fleet: FleetDefinition) -> dict[str, str]:
     """Return the digest for each name of `get_layouts`. Beside the encoders' logs, a node may relay a canary's."""
     return {name: compute_encoder_digest(fleet, name) for name in get_layouts(fleet)}
+
+
+def describe_logs(fleet: FleetDefinition) -> dict[str, RelayedLog]:
+    """Return what a relay must know of each of the fleet's encoders."""
+    layouts, digests = get_layouts(fleet), compute_encoder_digests(fleet)
+    return {sensor: RelayedLog(digest=digest, layout=layouts[sensor]) for sensor, digest in digests.items()}
 
 
 def get_log_ids(digests: Mapping[str, str]) -> dict[str, int]:

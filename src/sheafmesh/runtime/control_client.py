@@ -27,9 +27,10 @@ class ControlClient:
         document = self._client.request_json("GET", "/v1/manifest")["document"]
         return base64.b64decode(document) if document else None
 
-    def get_revision(self) -> FleetRevision:
-        """Return the fleet definition that the node runs."""
-        return msgspec.convert(self._client.request_json("GET", "/v1/manifest/revision"), FleetRevision)
+    def get_revision(self, has_files: bool) -> FleetRevision:
+        """Return the fleet definition that the node runs. For `has_files`, it must have all the weights files."""
+        path = f"/v1/manifest/revision?files={str(has_files).lower()}"
+        return msgspec.convert(self._client.request_json("GET", path), FleetRevision)
 
     def put_document(self, document: bytes) -> None:
         self._client.request_json("PUT", "/v1/manifest", document)

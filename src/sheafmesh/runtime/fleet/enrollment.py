@@ -19,7 +19,8 @@ from msgspec.structs import replace
 from sheafmesh import config as configuration
 from sheafmesh.config import FleetDefinition, InputError, NodeConfig, TlsFiles, convert_table, format_toml, read_toml
 from sheafmesh.config.loading import add_fleet_settings
-from sheafmesh.config.schema import DEFAULT_GUEST_LINK_COUNT
+from sheafmesh.config.relayed_logs import RELAYED_LOGS_FILENAME, hash_definition
+from sheafmesh.config.schema import DEFAULT_GUEST_LINK_COUNT, FLEET_FORMAT_VERSION, RelayedLog
 from sheafmesh.mesh.identity import KEY_BYTES, Authority
 from sheafmesh.mesh.revocation import Revocation
 from sheafmesh.runtime.fleet.baselines import keep_baselines
@@ -158,6 +159,7 @@ def _enroll_nodes(
         changes["The token_file holds the token of a revoked node. Replace it, and restart the node."] = exposed_ids
     registry.removed_ids = removed_ids
     result = EnrollmentResult(configs, issued_ids, sorted(excluded_ids & inventory.nodes.keys()), changes)
+    logs = _describe_logs(fleet) if configs else {}
     if is_dry_run:
         return result
 
@@ -175,7 +177,7 @@ def _enroll_nodes(
             (node_directory / TOKEN_FILENAME).unlink(missing_ok=True)
             if config.tls == ISSUED_TLS_FILES:
                 (node_directory / ISSUED_TLS_FILES.certificate_file).unlink(missing_ok=True)
-        _write_node_files(node_directory, table, fleet_table, config)
+        _write_node_files(node_directory, table, fleet_table, config, logs)
         if config.id not in registry.issued_keys or config.id in reissued_ids:
             registry.issued_keys[config.id] = _issue_key(node_directory, config, authority)
     _write_toml(directory / REGISTRY_FILENAME, registry)
@@ -322,7 +324,11 @@ def _validate_node_table(table: dict[str, Any], fleet: FleetDefinition, inventor
 
 
 def _write_node_files(
-    node_directory: Path, table: dict[str, Any], fleet_table: dict[str, Any], config: NodeConfig
+    node_directory: Path,
+    table: dict[str, Any],
+    fleet_table: dict[str, Any],
+    config: NodeConfig,
+    logs: dict[str, RelayedLog],
 ) -> None:
     """Write all but the identity. The directory is self-contained, so it can be copied to the node's machine."""
     node_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -332,10 +338,21 @@ def _write_node_files(
             filename = _copy_weights(Path(encoder.pretrained_weights), node_directory, sensor)
             encoders[sensor] = encoders[sensor] | {"pretrained_weights": filename}
     _write_toml(node_directory / FLEET_FILENAME, fleet_table | {"encoders": encoders})
+    deployed = msgspec.convert(fleet_table | {"encoders": encoders}, FleetDefinition) if logs else config.fleet
+    if relayed := {hash_definition(deployed, name): log for name, log in logs.items() if name not in config.sensors}:
+        _write_toml(node_directory / RELAYED_LOGS_FILENAME, relayed)
     _write_toml(node_directory / NODE_FILENAME, table)
     if config.token_file == TOKEN_FILENAME and not _has_content(node_directory / TOKEN_FILENAME):
         (node_directory / TOKEN_FILENAME).unlink(missing_ok=True)
         write_private_file(node_directory / TOKEN_FILENAME, secrets.token_urlsafe().encode())
+
+
+def _describe_logs(fleet: FleetDefinition) -> dict[str, RelayedLog]:
+    """An earlier format is converted by building its encoders, so its nodes need them all."""
+    from sheafmesh.migrations.fleets import upgrade_fleet
+    from sheafmesh.node.definition import describe_logs  # Imports PyTorch.
+
+    return describe_logs(upgrade_fleet(fleet, {})) if fleet.format_version == FLEET_FORMAT_VERSION else {}
 
 
 def _copy_weights(path: Path, node_directory: Path, sensor: str) -> str:

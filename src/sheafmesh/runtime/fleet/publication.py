@@ -38,7 +38,7 @@ def publish_fleet(directory: Path, client: ControlClient, groups: Sequence[str] 
         _validate_nodes(manifest, tables)
         return replace(manifest, nodes=_list_node_changes(directory, tables, previous.nodes))
 
-    signed = _publish_manifest(directory, client, build_manifest)
+    signed = _publish_manifest(directory, client, build_manifest, is_canary=bool(groups))
     for encoder in fleet.encoders.values():
         if encoder.pretrained_weights is not None:
             client.put_file(Path(encoder.pretrained_weights).read_bytes())
@@ -62,7 +62,10 @@ def end_canary(directory: Path, client: ControlClient, is_promoted: bool) -> Sig
 
 
 def _publish_manifest(
-    directory: Path, client: ControlClient, build_manifest: Callable[[FleetManifest], FleetManifest]
+    directory: Path,
+    client: ControlClient,
+    build_manifest: Callable[[FleetManifest], FleetManifest],
+    is_canary: bool = False,
 ) -> SignedManifest:
     """The previous manifest is the later of the directory's and the node's, since either may be behind."""
     fleet, path = load_fleet_definition(directory / enrollment.FLEET_FILENAME), directory / MANIFEST_FILENAME
@@ -72,7 +75,8 @@ def _publish_manifest(
     try:
         documents = filter(None, (client.get_document(), path.read_bytes() if path.exists() else None))
         latest = max((verify_document(document, fleet.authority_key) for document in documents), default=None)
-        manifest = build_manifest(latest.decode_content() if latest else FleetManifest(stable=client.get_revision()))
+        previous = latest.decode_content() if latest else FleetManifest(stable=client.get_revision(has_files=is_canary))
+        manifest = build_manifest(previous)
         signed = sign_manifest(manifest, latest.header.version + 1 if latest else 1, authority)
         replace_file(path, signed.encode_document())  # First, so that no version is signed twice.
         sync_path(directory)

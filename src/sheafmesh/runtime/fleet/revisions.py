@@ -6,11 +6,10 @@ from msgspec.structs import replace
 
 from sheafmesh.config import FleetDefinition, InputError, NodeConfig
 from sheafmesh.config.overlay import Overlay
-from sheafmesh.config.schema import RelayedLog
 from sheafmesh.config.tables import convert_to_table
 from sheafmesh.control.blobs import BlobInfo, encode_blocks
 from sheafmesh.control.manifest import FleetRevision, SignedManifest
-from sheafmesh.node.definition import compute_encoder_digests, get_layouts
+from sheafmesh.node.definition import describe_logs
 
 # Neighbours must agree on the last two, so a node that missed their change could never receive it.
 FIXED_FLEET_KEYS = ("name", "authority_key", "epoch_unix_seconds", "round_seconds")
@@ -21,22 +20,17 @@ PUBLISHED_NODE_KEYS = (
 )
 
 
-def describe_revision(fleet: FleetDefinition) -> FleetRevision:
-    """Build the fleet's encoders, and return its revision. Raise `InputError` if one cannot be built."""
+def describe_revision(fleet: FleetDefinition, has_files: bool = True) -> FleetRevision:
+    """Build the fleet's encoders, and return its revision. Raise `InputError` if one or its file is unusable."""
+    paths = {sensor: item.pretrained_weights for sensor, item in fleet.encoders.items() if has_files}
     try:
-        digests, layouts = compute_encoder_digests(fleet), get_layouts(fleet)
-    except ValueError as error:
-        raise InputError(str(error)) from error
+        logs = describe_logs(fleet)
+        files = {sensor: encode_blocks(Path(path).read_bytes())[0] for sensor, path in paths.items() if path}
+    except (OSError, ValueError) as error:
+        raise InputError(f"cannot describe the fleet's encoders: {error}") from error
     encoders = {sensor: replace(encoder, pretrained_weights=None) for sensor, encoder in fleet.encoders.items()}
-    return FleetRevision(
-        table=convert_to_table(replace(fleet, encoders=encoders, revoked_keys=(), relayed_logs=None)),
-        logs={sensor: RelayedLog(digest=digests[sensor], layout=layouts[sensor]) for sensor in fleet.encoders},
-        files={
-            sensor: encode_blocks(Path(encoder.pretrained_weights).read_bytes())[0]
-            for sensor, encoder in fleet.encoders.items()
-            if encoder.pretrained_weights is not None
-        },
-    )
+    table = convert_to_table(replace(fleet, encoders=encoders, revoked_keys=(), relayed_logs=None))
+    return FleetRevision(table=table, logs=logs, files=files)
 
 
 def get_weights_filename(info: BlobInfo) -> str:

@@ -90,7 +90,8 @@ class _ManifestRoutes:
         return await self.get_manifest(request)
 
     async def get_revision(self, request: web.Request) -> web.Response:
-        return build_json_response(await asyncio.to_thread(describe_revision, self._driver.config.fleet))
+        has_files = request.query.get("files") != "false"
+        return build_json_response(await asyncio.to_thread(describe_revision, self._driver.config.fleet, has_files))
 
     async def put_blocks(self, request: web.Request) -> web.Response:
         query = convert_table(dict(request.query), _BlockQuery, "query", strict=False)

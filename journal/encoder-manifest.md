@@ -38,6 +38,11 @@ which 0.4.0 was wrong is refused. Deleting that module and its call restores the
 constants, which only a new definition is checked for. The other six led to two corrections: a cache's slot depended on the
 check of row independence, and versions 2 and 3 shared infinite buffers.
 
+The 11 encoders of the three recorded datasets and the ray-traced city have the initial weights, scales and layouts of 0.4.0, bit
+for bit, and so do the recorded sites' input states. Nodes that 0.2.0, 0.3.0 and 0.4.0 had trained with four custom encoders (a division, a
+logarithm, a moving average and a zero output layer) kept their accuracy within 1 point through the upgrade and through
+`sheafmesh upgrade`. The exception was 0.2.0's uncentred logarithm, which rose from 28 to 34.
+
 ## Open
 
 - The probe sees normalised inputs only, so it misses a division before a bounded function, such as Fourier features of `x / 500`,

@@ -23,6 +23,7 @@ So `migrations/held_out.py` keeps the held-out rows unless one of these holds:
 
 - A trained, retained or pinned model has `format_version` 1.
 - Samples were deleted or relabelled under 0.2.0 or 0.3.0.
+- The node comes directly from 0.2.0 or 0.3.0, and its buffer omits samples between others. Those releases chose other rows, and so other blocks.
 - None of 0.4.0's hashes matches, as after a change of sensors together with the upgrade.
 
 ## Cost

@@ -82,6 +82,16 @@ def test_known_history_keeps_its_held_out_rows(row_count, format_version, delete
     assert after.tolist() == before[before >= deleted_count].tolist()
 
 
+def test_blocks_are_not_recomputed_from_a_thinned_buffer():
+    samples = create_samples(2000, 0, has_sequences=True)
+    learner = Learner(samples)
+    learner.train_rounds(1)
+
+    upgrade_learner(learner, samples.select_rows(np.r_[0:1000:2, 1000:2000]), format_version=3)
+
+    assert not learner.train_rounds(1).scored_rows
+
+
 def test_saved_model_loses_its_hashes_of_readings():
     private = safetensors.numpy.save({key: np.ones(3, np.float32) for key in ("kind", "rows/keys", "rows/keys/moved")})
 

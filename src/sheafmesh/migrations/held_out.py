@@ -2,7 +2,8 @@
 
 A sample stays held out only if the checkpoint shows that it never trained:
 - Release 0.1.0 trained on every sample. Its encoders are those of `format_version` 1, also after later upgrades.
-- Releases 0.2.0 and 0.3.0 recomputed the blocks in each round, so a deletion moved them onto trained samples.
+- Releases 0.2.0 and 0.3.0 recomputed the blocks in each round, so a deletion moved them onto trained samples. They
+  also chose other rows for a buffer that omits some, so the blocks can be recomputed only from consecutive samples.
 - Release 0.4.0 stored markers of the blocks, and `_MOVED_KEY` while any of them may have moved.
 """
 
@@ -41,7 +42,9 @@ def derive_held_out_record(config: NodeConfig, stored: Mapping[str, bytes], samp
     row_count, is_held_out = len(rows.keys), rows.is_held_out
     if _MARKERS_KEY in private:
         row_count, is_held_out = _decode_markers(private[_MARKERS_KEY], rows.keys)
-    has_moved_blocks = _MOVED_KEY in private if _MARKERS_KEY in private else samples.withdrawn_count > 0
+        has_moved_blocks = _MOVED_KEY in private
+    else:
+        has_moved_blocks = samples.withdrawn_count > 0 or bool((np.diff(rows.sequences) != 1).any())
     if has_moved_blocks or any(definition["format_version"] == 1 for definition in definitions):
         is_held_out = np.zeros_like(is_held_out)
     state = HeldOutState().add_rows(rows.sequences[:row_count], is_held_out[:row_count])

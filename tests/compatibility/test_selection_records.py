@@ -8,11 +8,13 @@ import pytest
 from msgspec.structs import replace
 
 from sheafmesh.migrations.models import upgrade_checkpoint
+from sheafmesh.mixture.comparison import Comparison
+from sheafmesh.mixture.selection import Source
 from sheafmesh.node import checkpoint
 from sheafmesh.node.saved_model import encode_arrays, save_model
-from sheafmesh.node.selection import Source
 from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.storage.types import Commit
+from tests.node.lone_node import fix_comparisons
 from tests.node.test_sensor_changes import commit_round, start_node
 from tests.support import CONFIG
 
@@ -29,7 +31,8 @@ CHANGED_FLEET = replace(CONFIG.fleet, seed=CONFIG.fleet.seed + 1)
         ("pinned", CONFIG.fleet, Source.PINNED),
     ],
 )
-def test_private_copy_keeps_serving_wherever_it_was_stored(key, fleet, expected_source, tmp_path):
+def test_private_copy_keeps_serving_wherever_it_was_stored(key, fleet, expected_source, tmp_path, monkeypatch):
+    fix_comparisons(monkeypatch, Comparison())  # The new encoders are as untrained as the copy.
     store = MemoryStore()
     config, node = start_node(store, SENSORS)
     commit_round(store, node)
@@ -39,8 +42,9 @@ def test_private_copy_keeps_serving_wherever_it_was_stored(key, fleet, expected_
     records = {key: private if key == "private" else msgspec.msgpack.encode(replace(saved, private=private))}
     if key == "previous/model":
         commit_round(store, start_node(store, SENSORS, fleet=fleet)[1])
+        records["previous/sheaf"] = b""
         records["previous/private"] = msgspec.msgpack.encode((saved.definition, private))
-    store.write_commit(Commit(store.load_checkpoint().round, records | {"selection": None, "serving": None}, ()))
+    store.write_commit(Commit(store.load_checkpoint().round, records | {"mixture": None, "serving": None}, ()))
     if key == "pinned":
         (tmp_path / "pinned.model").write_bytes(zlib.crc32(records[key]).to_bytes(4) + records[key])
     upgraded = upgrade_checkpoint(replace(config, fleet=fleet, data_directory=str(tmp_path)), store.load_checkpoint())

@@ -5,10 +5,11 @@ from functools import cache
 import msgspec
 import pytest
 
+from sheafmesh.mixture import stacking
+from sheafmesh.mixture.records import store_selection
+from sheafmesh.mixture.selection import Origin, Selection, Slot
 from sheafmesh.model import served_head
-from sheafmesh.node import checkpoint as records
-from sheafmesh.node.saved_model import PinnedModel, save_model
-from sheafmesh.node.selection import Selection
+from sheafmesh.node.saved_model import PinnedModel, encode_slot_heads, encode_slot_model, save_model
 from sheafmesh.storage.types import Commit
 from sheafmesh.sync.log.engine import LogEngine
 from tests.node.lone_node import LoneNode, change_fleet
@@ -29,16 +30,18 @@ def train_node(sources):
         served = lone.run_rounds(100 if sources == "local" else 30)[-1]
         stop_log_training(monkeypatch)
         saved = save_model(lone.config, served)
-        if sources == "shared+retained":  # As after the loss of a fork to an untrained log.
+        if sources == "lost_branch":  # The winning log is untrained.
             changes = dict.fromkeys(key for key in lone.store.load_checkpoint().records if key.startswith("encoder/"))
-            changes |= records.encode_retained_model(saved, b"")
-            changes[records.SELECTION_RECORD] = msgspec.msgpack.encode(Selection(blend_round_count=1))
+            digests, weights = saved.definition.digests, {"beam": {"": 0.5}}
+            slot = Slot(round=saved.round, origin=Origin.DISCONTINUITY, digests=digests, weights=weights)
+            changes |= store_selection({}, Selection(slots={1: slot})) | encode_slot_model(1, saved, b"")
+            changes |= encode_slot_heads(1, saved.definition, served.model.private)
             lone.store.write_commit(Commit(served.round + 1, changes, ()))
         elif sources == "pinned":
             lone.node.set_pinned_model(PinnedModel.restore(lone.config, msgspec.msgpack.encode(saved)))
             lone.run_rounds(2)
         lone.restart_node(change_fleet(lone.config, seed=int(sources in ("retained", "pinned"))))
-        assert "+".join(lone.run_rounds(4)[-1].sources) == sources
+        assert "+".join(lone.run_rounds(4)[-1].sources) == sources.replace("lost_branch", "retained")
     return lone.config, lone.store.load_checkpoint()
 
 
@@ -53,3 +56,9 @@ def start_node(monkeypatch):
         return lone
 
     return start_trained_node
+
+
+@pytest.fixture
+def prior_weights(monkeypatch):
+    """Keep the weights at their priors, as on a node whose rows cannot tell the models apart."""
+    monkeypatch.setattr(stacking, "PRIOR_ROW_COUNT", 10**6)

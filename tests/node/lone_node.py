@@ -4,7 +4,10 @@ import numpy as np
 from msgspec.structs import replace
 
 from sheafmesh.config import EncoderDefinition
+from sheafmesh.mixture.comparison import Comparison
+from sheafmesh.mixture.stacking import compute_error_model
 from sheafmesh.model.predictor import Predictor
+from sheafmesh.node import candidates
 from sheafmesh.node.core import Node
 from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.storage.types import Commit, SampleBatch
@@ -81,3 +84,23 @@ class LoneNode:
         samples = create_noisy_samples(self.config, 1000, seed=2)
         beams = Predictor(self.config).predict(model, "beam", samples.inputs).argmax(axis=1)
         return 100 * float(np.mean(beams == samples.labels["beam"].argmax(axis=1)))
+
+
+def fix_comparisons(monkeypatch, gain, error_ratio=1.0, min_row_count=0):
+    """Give each comparison on over `min_row_count` rows the result `gain`, and the others no rows.
+
+    The current model's residuals are `error_ratio` times those of each frozen one.
+    """
+
+    def compare_candidates(tasks, first, *_):
+        has_rows = any(len(rows.numbers) > min_row_count for rows in first.scored_rows.values())
+        return gain if has_rows else Comparison()
+
+    def compute_task_errors(models):
+        row_count = int(gain.row_count) * any(len(item.numbers) > min_row_count for item in models[0].values())
+        residuals = np.ones((len(models), row_count, 1))
+        residuals[0] *= error_ratio
+        return {"": compute_error_model(residuals, 1.0)}
+
+    monkeypatch.setattr(candidates, "compare_candidates", compare_candidates)
+    monkeypatch.setattr(candidates, "compute_task_errors", compute_task_errors)

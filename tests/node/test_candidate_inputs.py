@@ -5,29 +5,30 @@ import dataclasses
 import pytest
 
 from sheafmesh.model.state import LogEvidence
-from sheafmesh.node import candidates, local_model
+from sheafmesh.node import local_model
 from sheafmesh.node.checkpoint import get_initial_weights
 from sheafmesh.sheaf.coupling import Sheaf
 from sheafmesh.sync.log.engine import LogEngine
 from sheafmesh.tasks.drift import tracking
-from tests.node.lone_node import change_fleet
+from tests.node.lone_node import change_fleet, create_noisy_samples
 
 
-@pytest.mark.parametrize("sources", ["local", "retained", "shared+retained"])
+@pytest.mark.parametrize("sources", ["local", "retained", "lost_branch"])
 def test_every_fitted_candidate_gets_the_rotation_reports(start_node, monkeypatch, sources):
     lone, received, start_round = start_node(sources), [], tracking.start_round
     lone.run_rounds(2)
+    lone.node.add_samples(create_noisy_samples(lone.config, 1, seed=3))  # A slot is refitted only for new rows.
     monkeypatch.setattr(Sheaf, "get_rotation_reports", lambda _: [1.0])
     monkeypatch.setattr(tracking, "start_round", lambda *items: received.append(list(items[2])) or start_round(*items))
 
     commit_count = len(lone.run_rounds(1))
 
-    assert len(received) >= 2 * commit_count > 0
+    assert len(received) >= commit_count + (1 if sources == "lost_branch" else commit_count) > 1
     assert all(reports == [1.0] for reports in received)
 
 
-def test_status_scores_the_blend_and_not_its_worse_half(start_node):
-    lone = start_node("shared+retained")
+def test_status_scores_the_mixture_and_not_the_current_model(start_node):
+    lone = start_node("lost_branch")
     accuracy = lone.measure_accuracy(lone.run_rounds(2)[-1].model)
 
     assert lone.node.get_status(lone.now).task_scores["beam"].metrics["top_1"] == pytest.approx(accuracy, abs=5)
@@ -51,23 +52,20 @@ def lose_fork(lone, monkeypatch):
     evidence |= dict.fromkeys(lone.config.sensors, LogEvidence(1e6, 1e6))
 
 
-def test_lost_branch_that_scores_better_is_blended_whatever_the_evidence_of_the_winner(start_node, monkeypatch):
+def test_lost_branch_that_scores_better_serves_whatever_the_evidence_of_the_winner(start_node, monkeypatch):
     lone = start_node("shared")
     lose_fork(lone, monkeypatch)
 
-    assert {served.sources for served in lone.run_rounds(12)} == {("shared", "retained")}
+    assert {served.sources for served in lone.run_rounds(12)} == {("retained",)}
 
 
-def test_local_replaces_a_lost_branch_with_little_evidence_once_it_scores_as_well(start_node, monkeypatch):
+def test_local_joins_a_lost_branch_once_it_scores_about_as_well(start_node, monkeypatch):
     monkeypatch.setattr(local_model, "LOCAL", local_model.LocalParameters(interval_round_range=(1, 1)))
     lone = start_node("shared")
+    accuracy = lone.measure_accuracy(lone.run_rounds(2)[-1].model)
     lose_fork(lone, monkeypatch)
-    compare_candidates = candidates.compare_candidates
 
-    def compare_local_as_equal(tasks, first, second, *flags):
-        return compare_candidates(tasks, second if first.source == "local" else first, second, *flags)
+    served_models = lone.run_rounds(40)
 
-    lone.run_rounds(12)
-    monkeypatch.setattr(candidates, "compare_candidates", compare_local_as_equal)
-
-    assert lone.run_rounds(14)[-1].sources == ("local",)
+    assert served_models[-1].sources[0] == "local"
+    assert min(lone.measure_accuracy(served.model) for served in served_models) >= accuracy - 2

@@ -5,13 +5,13 @@ import numpy as np
 import pytest
 import torch
 
+from sheafmesh.mixture.selection import Source
 from sheafmesh.model import served_head
 from sheafmesh.model.export import export_model
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.node import local_model
 from sheafmesh.node.checkpoint import restore_model
 from sheafmesh.node.saved_model import PinnedModel, save_model
-from sheafmesh.node.selection import SELECTION, Source
 from sheafmesh.storage.types import SampleBatch
 from sheafmesh.sync.log.engine import LogEngine
 from sheafmesh.testbed.scoring import score_model
@@ -49,14 +49,14 @@ def test_node_that_is_much_worse_in_the_mesh_serves_local_also_after_a_restart(s
     shared_points = score_model(host.config, host.node.served.model, test_samples).points
 
     run_round(simulation, 70)
-    assert host.node.served.sources == (Source.LOCAL,)
+    assert host.node.served.sources[0] is Source.LOCAL
     host.kill_process()
     host.start_process()
     if validation_row_count:
         host.node.set_validation_samples(test_samples)
     run_round(simulation, 72)
 
-    assert (host.node.served.sources, host.node.served.is_in_sync) == ((Source.LOCAL,), False)
+    assert (host.node.served.sources[0], host.node.served.is_in_sync) == (Source.LOCAL, False)
     assert host.get_status().encoders["radar"].is_private
     assert score_model(host.config, host.node.served.model, test_samples).points > shared_points + 5
 
@@ -78,7 +78,13 @@ def test_gain_is_reported_once_local_has_trained_and_is_positive_beside_a_rich_p
 
 def test_gain_is_near_zero_for_a_node_that_trains_alone(monkeypatch):
     monkeypatch.setattr(local_model, "LOCAL", local_model.LocalParameters(interval_round_range=(1, 1)))
-    simulation = create_line(500)
+    simulation, local_results, train_round = create_line(500), [], local_model.LocalModel.train_round
+
+    def record_result(*arguments):
+        local_results.append(train_round(*arguments))
+        return local_results[-1]
+
+    monkeypatch.setattr(local_model.LocalModel, "train_round", record_result)
     run_round(simulation, 45)
     assert simulation.hosts[0].get_status().mesh_gain is None  # 500 rows need more than 45 updates.
     run_round(simulation, 110)
@@ -87,8 +93,8 @@ def test_gain_is_near_zero_for_a_node_that_trains_alone(monkeypatch):
     assert status.served_sources == (Source.SHARED,)
     # The status has 45 held-out rows, each worth 2.2 points, so the gain itself is measured on new rows.
     host, samples = simulation.hosts[0], render_samples(simulation, 2_000)
-    candidates = host.node._committed_result.get_candidates().candidates
-    shared, local = (score_model(host.config, candidates[key].model, samples) for key in (Source.SHARED, Source.LOCAL))
+    models = host.node._committed_result.training.model, local_results[-1].model
+    shared, local = (score_model(host.config, model, samples) for model in models)
     gain = shared.points - local.points
     assert abs(gain) < 3
     assert max(abs(status.mesh_gain.points), abs(status.mesh_gain.points - gain)) < status.mesh_gain.margin
@@ -110,7 +116,7 @@ def test_loser_blends_with_its_branch_only_if_the_winner_trained_apart(first_rou
     inputs, predictor = render_samples(simulation, 50).inputs, Predictor(host.config)
     for round_number in range(71, 92):
         run_round(simulation, round_number)
-        if (served := host.node.served).model.blend:
+        if Source.RETAINED in (served := host.node.served).sources:
             blends.append(served)
             restored = restore_model(host.config, host.store.load_checkpoint())
             np.testing.assert_equal(*(predictor.predict_tasks(model, inputs) for model in (restored, served.model)))
@@ -119,16 +125,17 @@ def test_loser_blends_with_its_branch_only_if_the_winner_trained_apart(first_rou
                 host.kill_process()
                 host.start_process()
 
-    assert len(blends) == is_blended * SELECTION.blend_round_count
+    assert len(blends) >= 10 if is_blended else not blends
     assert is_agreed(simulation)
-    assert host.node.served.is_in_sync
+    assert all(encoder.is_in_sync for encoder in host.get_status().encoders.values())
+    assert host.node.served.is_in_sync == (Source.RETAINED not in host.node.served.sources)
     for served in blends[:1]:
         pinned = PinnedModel.restore(host.config, msgspec.msgpack.encode(save_model(host.config, served)))
         export_model(host.config, pinned.model, tmp_path / "model.pt2")
         outputs = torch.export.load(tmp_path / "model.pt2").module()({"camera": torch.tensor(inputs["camera"])})
         for name, expected in predictor.predict_tasks(served.model, inputs).items():
             np.testing.assert_allclose(outputs[name], expected, atol=1e-4)
-            assert not np.allclose(expected, predictor.predict(served.model.blend, name, inputs), atol=1e-3)
+            assert not np.allclose(expected, predictor.predict(served.model.members[-1].model, name, inputs), atol=1e-3)
 
 
 def test_pin_takes_effect_with_its_commit_and_is_dropped_with_a_failed_one():

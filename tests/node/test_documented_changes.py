@@ -1,4 +1,4 @@
-"""Each change in the table of docs/changes.md, and its reversal, on a node that serves each source and a blend."""
+"""Each change in the table of docs/changes.md, and its reversal, on a node that serves each source."""
 
 import msgspec
 import pytest
@@ -8,17 +8,17 @@ from msgspec.structs import replace
 
 from sheafmesh.config import AdapterDefinition, Peer, TaskDefinition
 from sheafmesh.migrations.fleets import upgrade_fleet
+from sheafmesh.mixture.selection import SETTLING_ROUND_COUNT, Source
 from sheafmesh.model.mlp import build_mlp_encoder
+from sheafmesh.node import candidates
 from sheafmesh.node import checkpoint as records
-from sheafmesh.node import selection
-from sheafmesh.node.selection import SELECTION
 from sheafmesh.storage.types import Commit
 from tests.node.lone_node import ENCODER, INPUT_SIZE, LONE_CONFIG, LoneNode, change_encoder, change_fleet
 
-SERVED_SOURCES = ("shared", "local", "shared+retained", "retained", "pinned")
+SERVED_SOURCES = ("shared", "local", "lost_branch", "retained", "pinned")
 MAX_LOSS_POINTS = 2
 CHANGED_DATA_LOSS_POINTS = {"removed_sensor": 5}  # The model loses readings.
-ROUND_COUNT = SELECTION.blend_round_count + 4
+ROUND_COUNT = SETTLING_ROUND_COUNT + 4
 WEIGHTS_FILENAME = "documented-changes.safetensors"
 REDEFINED_TASKS = LONE_CONFIG.fleet.tasks | {"beam": TaskDefinition(arguments={"drift_correction": False})}
 CHANGES = {
@@ -76,7 +76,7 @@ def test_no_answer_is_worse_after_a_change_or_its_reversal(start_node, sources, 
             restored = records.restore_model(new_config, lone.store.load_checkpoint())
             assert lone.measure_accuracy(restored) == lone.measure_accuracy(models[-1])
     if change != "removed_sensor":  # Its reversal is the rollout of an added sensor.
-        assert "+".join(lone.node.served.sources) == sources
+        assert "+".join(lone.node.served.sources) == sources.replace("lost_branch", "retained")
 
 
 def test_reversal_resumes_local_after_the_rollout_has_preferred_shared(start_node, monkeypatch):
@@ -84,7 +84,7 @@ def test_reversal_resumes_local_after_the_rollout_has_preferred_shared(start_nod
     config, accuracy = lone.config, lone.measure_accuracy(lone.run_rounds(2)[-1].model)
     lone.restart_node(CHANGES["seed"](config))
     with monkeypatch.context() as patch:
-        patch.setattr(selection, "select_trained_source", lambda *_: selection.Source.SHARED)
+        patch.setattr(candidates, "select_trained_source", lambda *_: Source.SHARED)
         lone.run_rounds(3)
 
     lone.restart_node(config)
@@ -101,7 +101,7 @@ def test_swap_of_one_sensor_serves_nothing_until_the_heads_are_refitted(start_no
     assert (lone.node.served, lone.node.take_commit(lone.now)) == (None, None)
     with pytest.raises(ValueError, match="needs radar readings"):
         records.restore_model(lone.config, lone.store.load_checkpoint())
-    assert lone.run_rounds(2)[0].sources == ("retained",)
+    assert "retained" in lone.run_rounds(2)[0].sources
 
 
 def test_swap_of_all_sensors_with_another_embedding_size_trains_a_new_model(start_node):

@@ -1,14 +1,11 @@
 """A node with 700 labels loses a fork to a log with four times as many, from a site with other features."""
 
-import pytest
-
 from tests.sync.log.radar_fleet import create_star, measure_accuracy, store_site_samples
 from tests.sync.log.support import cut_link, run_round
 
 MAX_DROP_POINTS = 2 + 100 / 700**0.5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-fork-loser-discards-better-model.md")
 def test_loser_keeps_its_accuracy():
     simulation = create_star(3, seed=7)
     hub, main, loser = simulation.hosts.values()

@@ -9,8 +9,8 @@ from sheafmesh.config import EncoderDefinition
 from sheafmesh.model.state import LogEvidence, TrainingPlan
 from sheafmesh.node.definition import compute_encoder_digests
 from sheafmesh.node.learner import JobInput, Learner
+from sheafmesh.node.replaced_logs import ServedLogs
 from sheafmesh.node.selector import Selector
-from sheafmesh.node.substitute_model import ServedLogs
 from sheafmesh.storage.types import SampleBatch
 from tests.model.support import build_config, train_model
 

@@ -98,7 +98,7 @@ def test_private_encoder_is_deleted_when_the_shared_log_has_learned_from_more_la
     assert not [key for key in records if "/private/" in key or key.startswith("local")]
 
 
-def test_switch_from_local_to_shared_is_blended_with_the_local_model():
+def test_switch_from_local_to_shared_is_mixed_with_the_local_model():
     mesh, _, _ = join_hub(200, 200)
     served = []
     for round_number in range(SOLO_ROUND_COUNT + 2, 60):
@@ -108,10 +108,9 @@ def test_switch_from_local_to_shared_is_blended_with_the_local_model():
     assert [sources for sources, _ in groupby(item.sources for item in served)] == [
         ("local",),
         ("shared", "retained"),
-        ("shared",),
-    ]
-    before, after = next(pair for pair in pairwise(served) if pair[1].model.blend)
-    np.testing.assert_array_equal(after.model.blend.encoders["position"], before.model.encoders["position"])
+    ]  # The log has only twice as many labels, so it is not clearly better.
+    before, after = next(pair for pair in pairwise(served) if pair[1].sources[0] == "shared")
+    np.testing.assert_array_equal(after.model.members[-1].model.encoders["position"], before.model.encoders["position"])
 
 
 def test_encoder_is_shared_if_its_samples_need_no_budget():

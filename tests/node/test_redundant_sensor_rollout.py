@@ -11,7 +11,6 @@ from tests.sync.log.support import run_round
 
 ROW_COUNT = 1000
 POSITION_ERRORS = {"radar": 0.15, "lidar": 0.02}
-HIDDEN_LOSS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gain is measured with all sensors")
 
 
 def create_samples(config, seed, sensors):
@@ -25,7 +24,7 @@ def create_samples(config, seed, sensors):
     return SampleBatch(inputs, {"beam": np.eye(32, dtype=np.float32)[beams]})
 
 
-@pytest.mark.parametrize("is_validated", [pytest.param(False, marks=HIDDEN_LOSS), True])
+@pytest.mark.parametrize("is_validated", [False, True])
 def test_rollout_keeps_the_score_of_requests_with_only_the_replaced_sensor(is_validated):
     group = {"name": "all", "node_count": 2, "sensor_sets": ["radar+lidar"], "task_sets": ["beam"]}
     group |= {"sample_count_range": [0, 0], "packet_loss": 0}

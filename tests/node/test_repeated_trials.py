@@ -5,11 +5,11 @@ import pytest
 from msgspec.structs import replace
 
 from sheafmesh.migrations.models import upgrade_checkpoint
-from sheafmesh.node import candidates
-from sheafmesh.node.checkpoint import SELECTION_RECORD
-from sheafmesh.node.selection import Comparison, Source
+from sheafmesh.mixture.comparison import Comparison
+from sheafmesh.mixture.records import SELECTION_RECORD
+from sheafmesh.mixture.selection import Source
 from sheafmesh.storage.types import Commit
-from tests.node.lone_node import change_encoder
+from tests.node.lone_node import change_encoder, fix_comparisons
 from tests.node.test_rollout import Fleet
 
 
@@ -34,14 +34,14 @@ def test_trial_node_returns_to_the_log_that_its_neighbours_have_kept(promotion_c
 
 def test_node_that_an_earlier_release_promoted_returns_to_the_earlier_encoders(start_node, monkeypatch):
     lone = start_node("shared")
-    monkeypatch.setattr(candidates, "compare_candidates", lambda *_: Comparison())
+    fix_comparisons(monkeypatch, Comparison())
     config = lone.config
     lone.restart_node(change_encoder(config, "radar", arguments={"hidden_sizes": [1]}))
     lone.node.finish_rollout()
     promoted = lone.run_rounds(4)[-1]
     assert promoted.sources == (Source.SHARED,)
     record = msgspec.msgpack.encode({"trained_source": "shared", "is_rollout_open": False})
-    lone.store.write_commit(Commit(promoted.round + 1, {SELECTION_RECORD: record}, ()))
+    lone.store.write_commit(Commit(promoted.round + 1, {"selection": record, SELECTION_RECORD: None}, ()))
     upgraded = upgrade_checkpoint(lone.config, lone.store.load_checkpoint())
     lone.store.write_commit(Commit(upgraded.round, upgraded.records, ()))
     lone.restart_node(lone.config)

@@ -5,15 +5,15 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from sheafmesh.node import checkpoint, substitute_model
+from sheafmesh.mixture.selection import Source
+from sheafmesh.node import checkpoint
 from sheafmesh.node.definition import compute_encoder_digests, get_log_ids
-from sheafmesh.node.selection import Comparison, Source
 from sheafmesh.node.stored_logs import StoredLogs, decode_log_snapshot
 from sheafmesh.sync.log.contributor import get_private_log_key
 from sheafmesh.sync.records import get_engine_key
 from sheafmesh.testbed.scoring import score_model
+from tests.node.test_replaced_logs import keep_first_definition, wipe_node
 from tests.node.test_rollout import Fleet
-from tests.node.test_substitute import keep_first_definition, wipe_node
 from tests.sync.log.test_forks import compute_distance
 
 MAX_LOSS_POINTS = 2
@@ -97,16 +97,6 @@ def test_disk_from_the_first_rounds_also_replaces_an_encoder_that_the_rollout_le
 
     assert host.node.served.sources == (Source.RETAINED,)
     assert compute_distance(*(item.node.served.model.encoders["position"] for item in fleet.hosts[1:3])) < 0.25
-
-
-def test_substitute_returns_to_its_own_weights_if_they_score_better(monkeypatch):
-    fleet = roll_out_narrow_encoder(keep_first_definition(Fleet()))
-    monkeypatch.setattr(substitute_model, "compare_candidates", lambda *_: Comparison(-20, 5, 300, -50, 5))
-
-    assert wipe_node(fleet, fleet.hosts[0])[-1] == (Source.RETAINED,)
-
-    assert measure_distance(*fleet.hosts[:2]) > 0.25
-    fleet.run_rounds(2)
 
 
 @pytest.mark.parametrize("is_private", [False, True])

@@ -1,7 +1,7 @@
-from sheafmesh.node.selection import Source
+from sheafmesh.mixture.selection import Source
+from tests.node.test_replaced_logs import keep_first_definition, wipe_node
 from tests.node.test_retained_snapshots import measure_points, roll_out_narrow_encoder
 from tests.node.test_rollout import Fleet
-from tests.node.test_substitute import keep_first_definition, wipe_node
 
 
 def test_fetched_substitute_gains_from_samples_that_return_after_it_began_to_serve():

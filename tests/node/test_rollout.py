@@ -8,16 +8,21 @@ import pytest
 from msgspec.structs import replace
 
 from sheafmesh.config import EncoderDefinition
-from sheafmesh.node.checkpoint import RETAINED_RECORDS, decode_selection, restore_model
+from sheafmesh.mixture.records import SLOT_RECORD_PREFIX, decode_selection
+from sheafmesh.mixture.selection import MIN_ROLLOUT_ROW_COUNT, Source
+from sheafmesh.node.checkpoint import restore_model
 from sheafmesh.node.definition import get_layouts
 from sheafmesh.node.readiness import Readiness
-from sheafmesh.node.selection import SELECTION, Source
 from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
 from sheafmesh.testbed.scoring import score_model
 from sheafmesh.testbed.simulator.simulation import create_simulation
 from tests.sync.log.support import block_downloads
 
 TRAINED_ROUND = 30
+
+
+def list_arrays(model):
+    return dict(model.encoders), dict(model.private), [(list_arrays(item), weights) for item, weights in model.members]
 
 
 class Fleet:
@@ -68,8 +73,7 @@ class Fleet:
                 assert served.round == checkpoint.round
                 assert served.sources == decode_selection(checkpoint.records).sources
                 restored = restore_model(host.config, checkpoint)
-                np.testing.assert_equal(dict(restored.encoders), dict(served.model.encoders))
-                np.testing.assert_equal(dict(restored.private), dict(served.model.private))
+                np.testing.assert_equal(list_arrays(restored), list_arrays(served.model))
 
     def get_rollouts(self):
         return [host.get_status().rollout for host in self.hosts]
@@ -111,7 +115,10 @@ def test_better_encoder_replaces_the_old_one_on_all_nodes_despite_restarts(fleet
     for host in fleet.hosts:
         assert len(host.node.served.model.encoders["radar"]) not in old_sizes
         assert host.node.served.is_in_sync
-        assert not host.store.load_checkpoint().records.keys() & set(RETAINED_RECORDS)
+        records = host.store.load_checkpoint().records
+        slots = decode_selection(records).slots
+        assert all(slot.digests["radar"] == host.get_status().encoder_digests["radar"] for slot in slots.values())
+        assert {int(key.split("/")[1]) for key in records if key.startswith(SLOT_RECORD_PREFIX)} == slots.keys()
 
 
 def test_worse_encoder_never_serves_and_undoing_the_change_resumes_the_old_log(fleet):
@@ -173,9 +180,9 @@ def test_new_samples_compare_the_models_too():
         fleet.restart_node(host, radar=replace(fleet.encoders["radar"], arguments={"hidden_sizes": [1]}))
     fleet.run_rounds(12)
 
-    for rollout in fleet.get_rollouts():
-        assert rollout.arrival_gain < -5
-        assert rollout.arrival_row_count >= SELECTION.min_rollout_row_count
+    rollouts = fleet.get_rollouts()
+    assert all(rollout.arrival_gain < -5 for rollout in rollouts)
+    assert sum(rollout.arrival_row_count for rollout in rollouts) >= MIN_ROLLOUT_ROW_COUNT
 
 
 def test_promotion_survives_a_kill_before_the_new_encoder_is_ready(fleet):

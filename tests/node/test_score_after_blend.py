@@ -3,7 +3,7 @@
 import pytest
 
 from sheafmesh.tasks import SCORE_METRIC, get_tasks
-from tests.node.test_ensemble import create_pair, get_members, predict_beams, render_samples
+from tests.node.test_slots import create_pair, get_members, predict_beams, render_samples
 from tests.sync.log.support import run_round
 
 HEAL_ROUND = 16

@@ -17,7 +17,7 @@ def redefine_beam(config, **arguments):
     return change_fleet(config, tasks=config.fleet.tasks | {"beam": TaskDefinition(arguments=arguments)})
 
 
-@pytest.mark.parametrize("sources", ["shared", "local", "shared+retained"])
+@pytest.mark.parametrize("sources", ["shared", "local", "lost_branch"])
 def test_head_of_a_redefined_task_is_not_restored(start_node, sources):
     lone = start_node(sources)
     task = TaskDefinition(factory="classification", arguments={"class_count": lone.config.beam_count})

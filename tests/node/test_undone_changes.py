@@ -1,15 +1,12 @@
 """Restoring the earlier definition resumes the model that served, also after a trial or the loss of a sensor."""
 
-import msgspec
 import pytest
 from msgspec.structs import replace
 
-from sheafmesh.node import candidates
-from sheafmesh.node import checkpoint as records
-from sheafmesh.node.selection import Comparison
+from sheafmesh.mixture.comparison import Comparison
 from sheafmesh.storage.types import Commit
 from sheafmesh.sync.records import get_engine_digest
-from tests.node.lone_node import change_encoder, change_fleet
+from tests.node.lone_node import change_encoder, change_fleet, fix_comparisons
 
 MAX_LOSS_POINTS = 2
 
@@ -24,7 +21,7 @@ def narrow_encoders(config):
 def lone(start_node, monkeypatch):
     """A node with too few labels to compare two models."""
     lone = start_node("shared")
-    monkeypatch.setattr(candidates, "compare_candidates", lambda *_: Comparison())
+    fix_comparisons(monkeypatch, Comparison())
     return lone
 
 
@@ -48,11 +45,11 @@ def test_node_that_was_promoted_on_trial_returns_to_the_earlier_encoders(lone):
 
 def test_rollback_withdraws_encoders_that_score_better_and_a_second_trial_is_compared(lone, monkeypatch):
     config, trial_config = lone.config, change_fleet(lone.config, seed=5)
-    monkeypatch.setattr(candidates, "compare_candidates", lambda *_: Comparison(30, 5, 300, 50, 5))
+    fix_comparisons(monkeypatch, Comparison(30, 5, 300, 50, 5), 0.5)
     lone.restart_node(trial_config)
     assert lone.run_rounds(14)[-1].sources == ("shared",)
 
-    monkeypatch.setattr(candidates, "compare_candidates", lambda *_: Comparison(-30, 5, 300, -50, 5))
+    fix_comparisons(monkeypatch, Comparison(-30, 5, 300, -50, 5), 2)
     lone.restart_node(config)
     assert lone.run_rounds(3)[-1].sources == ("shared",)
 
@@ -97,9 +94,7 @@ def test_return_after_a_promotion_is_compared_if_the_earlier_log_is_gone(lone, c
         lone.run_rounds(3)
     else:
         stored = lone.store.load_checkpoint()
-        selection = replace(records.decode_selection(stored.records), evidence=dict.fromkeys(config.sensors, 500))
         changes = dict.fromkeys(filter(get_engine_digest, stored.records))
-        changes[records.SELECTION_RECORD] = msgspec.msgpack.encode(selection)
         lone.store.write_commit(Commit(stored.round + 1, changes, ()))
 
     lone.restart_node(config)

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from sheafmesh.config import AdapterDefinition, InputError
 from sheafmesh.migrations.models import upgrade_checkpoint
+from sheafmesh.mixture.records import decode_selection
 from sheafmesh.model.predictor import Predictor
-from sheafmesh.node.checkpoint import decode_selection
 from sheafmesh.runtime.client import NodeRequestError
 from sheafmesh.runtime.daemon.model_archive import ModelArchive, select_rounds
 from sheafmesh.runtime.evaluation import load_durable_model, load_validation_samples

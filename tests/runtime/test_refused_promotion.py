@@ -5,10 +5,10 @@ from unittest.mock import AsyncMock
 
 from msgspec.structs import replace
 
-from sheafmesh.node.checkpoint import decode_selection
+from sheafmesh.mixture.records import decode_selection
 from sheafmesh.runtime.daemon import driver
-from tests.node.test_ensemble import ROW_COUNT, create_pair
-from tests.node.test_member_backup import delete_samples
+from tests.node.test_slot_backup import delete_samples
+from tests.node.test_slots import ROW_COUNT, create_pair
 from tests.sync.log.support import run_round
 
 
@@ -29,5 +29,5 @@ def test_promotion_in_the_round_of_a_deletion_of_all_samples_is_refused(monkeypa
     refusal = asyncio.run(driver.NodeDriver.finish_rollout(instance))
 
     selection = decode_selection(host.store.load_checkpoint().records)
-    assert (selection.is_rollout_open, selection.is_promoted, selection.pre_trial_digests) == (True, False, {})
+    assert (selection.is_rollout_open, selection.is_promoted) == (True, False)
     assert "no labelled readings" in refusal

@@ -11,8 +11,8 @@ from msgspec.structs import replace
 from sheafmesh.config import AdapterDefinition
 from sheafmesh.config.loading import list_earlier_fleet_paths, load_fleet_definition
 from sheafmesh.migrations.early_records import PIN_FILENAME
+from sheafmesh.mixture.records import PINNED_RECORD
 from sheafmesh.model.mlp import build_mlp_encoder
-from sheafmesh.node.checkpoint import PINNED_RECORD
 from sheafmesh.node.definition import compute_encoder_digests
 from sheafmesh.runtime.daemon.model_archive import LIMITS
 from sheafmesh.runtime.evaluation import load_durable_model

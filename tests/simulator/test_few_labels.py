@@ -31,7 +31,6 @@ def score_small_node(overrides):
     return score_model(host.config, host.node.served.model, samples).points
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a few held-out rows cannot show that SHARED is worse")
 def test_small_node_scores_as_well_in_the_mesh_as_alone():
     assert score_small_node([]) >= score_small_node(["encoder.sync=none", "sheaf.mode=off"]) - 2
 
@@ -53,12 +52,10 @@ def test_small_node_keeps_its_score_through_a_wipe():
     assert run_eroding_fleet(30) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the earlier models recover only a part of a loss")
 def test_no_node_falls_below_its_best_in_fault_free_fleets():
     for seed in (62033, 34):
         assert run_eroding_fleet(seed=seed) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="45 held-out rows cannot show a loss of 5 points")
-def test_loser_of_a_fork_keeps_its_score_when_its_blend_ends():
+def test_loser_of_a_fork_keeps_its_score_although_its_rows_cannot_show_the_loss():
     assert run_seed(81018, "log").failures == []

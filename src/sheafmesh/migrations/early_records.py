@@ -37,7 +37,7 @@ def upgrade_early_records(config: NodeConfig, stored: Mapping[str, bytes]) -> di
         records |= _derive_selection(records)
     selection = decode(records["selection"])
     if "pre_trial_digests" not in selection:
-        digests = {} if selection.get("is_rollout_open") else _infer_pre_trial_digests(records)
+        digests = {} if selection.get("is_rollout_open") else infer_replaced_digests(records)
         records["selection"] = encode(selection | {"pre_trial_digests": digests})
     if "pinned" in records:
         records["pinned"] = move_private_encoders(records["pinned"])
@@ -132,8 +132,8 @@ def _derive_selection(records: Mapping[str, bytes]) -> dict[str, bytes]:
     return changes
 
 
-def _infer_pre_trial_digests(records: Mapping[str, bytes]) -> dict[str, str]:
-    """Promotions were not recorded, so any rollout that has ended counts as one."""
+def infer_replaced_digests(records: Mapping[str, bytes]) -> dict[str, str]:
+    """Return the encoders that the last finished rollout has replaced, whose logs are still stored, or none."""
     digests: dict[str, str] = decode(records["definition"])["digests"]
     logs = (key.split("/")[1:3] for key in records if key.startswith(_ENGINE_PREFIX))
     replaced = {sensor: digest for digest, sensor in logs if digests.get(sensor, digest) != digest}

@@ -6,12 +6,16 @@ next commit, in one transaction. Each step returns records of a later form uncha
 
 from collections.abc import Callable, Mapping
 
+import msgspec
+
 from sheafmesh.config import NodeConfig
 from sheafmesh.migrations.definitions import upgrade_definitions, upgrade_record
 from sheafmesh.migrations.early_records import move_private_encoders, upgrade_early_records
 from sheafmesh.migrations.first_logs import upgrade_first_logs
 from sheafmesh.migrations.held_out import derive_held_out_record, remove_markers, remove_pinned_markers
 from sheafmesh.migrations.logs import upgrade_logs
+from sheafmesh.migrations.mixtures import convert_members, move_members, upgrade_mixture
+from sheafmesh.node.slot_backup import SavedSlot, decode_backup, verify_backup
 from sheafmesh.storage.types import Checkpoint, SampleBatch
 
 CHECKPOINT_STEPS: tuple[Callable[[NodeConfig, Mapping[str, bytes]], dict[str, bytes]], ...] = (
@@ -20,6 +24,7 @@ CHECKPOINT_STEPS: tuple[Callable[[NodeConfig, Mapping[str, bytes]], dict[str, by
     upgrade_definitions,
     upgrade_first_logs,
     upgrade_logs,
+    upgrade_mixture,
 )
 
 
@@ -38,4 +43,12 @@ def upgrade_checkpoint(config: NodeConfig, checkpoint: Checkpoint, samples: Samp
 
 def upgrade_saved_model(config: NodeConfig, record: bytes) -> bytes:
     """Return the content of a `round-N.model` file in the current format."""
-    return upgrade_record(config, remove_markers(move_private_encoders(record)))
+    return move_members(upgrade_record(config, remove_markers(move_private_encoders(record))))
+
+
+def upgrade_backup(config: NodeConfig, backup: bytes) -> list[SavedSlot]:
+    """Return the slots in the file beside `identity_file`. Raise `ValueError` if it is damaged."""
+    try:
+        return decode_backup(backup)
+    except msgspec.ValidationError:
+        return convert_members(upgrade_record(config, verify_backup(backup)))

@@ -43,7 +43,7 @@ def export_model(config: NodeConfig, model: ModelState, output_path: Path) -> No
     if not any(task in model.private for task in config.tasks):
         raise ValueError(f"the model has no head for {' or '.join(config.tasks)}; it needs labelled samples")
     encoders = {sensor: copy_encoder(config, sensor, model.encoders[sensor]) for sensor in config.sensors}
-    module = _ExportedModel(config, encoders, model.private, config.tasks, model.blend)
+    module = _ExportedModel(config, encoders, model.private, config.tasks, model.members)
     module.eval().requires_grad_(False)
     _wrap_script_modules(module)
     dynamic_axes = {

@@ -19,7 +19,7 @@ from sheafmesh.model.kernel_head import READINGS, SHARED, STEPPED, KernelContext
 from sheafmesh.model.progress import PROGRESS_KEY, HeadProgress, advance_progress, compute_novelty
 from sheafmesh.model.served_head import ServedHead, fit_served_head
 from sheafmesh.model.subset_fitting import create_subset_rows, fit_subset_heads
-from sheafmesh.model.validation import FitErrors, ScoredRows, TaskScore, UnseenRows
+from sheafmesh.model.validation import ALL_SENSORS, Residuals, ScoredRows, TaskScore, UnseenRows
 from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks import SCORE_METRIC, Task, get_tasks
 from sheafmesh.tasks.drift import tracking
@@ -39,6 +39,8 @@ _SEQUENCE_BASE = 2**24  # float32 holds each digit exactly.
 
 _logger = logging.getLogger(__name__)
 
+_Block = tuple[slice, FloatArray]  # Fitted rows, and their outputs from the head without them.
+
 
 class HeadResult(NamedTuple):
     """The heads to serve, and what the node reports about them. `task_scores` omits a task whose score is unknown."""
@@ -49,7 +51,7 @@ class HeadResult(NamedTuple):
     held_out_score: float | None
     rotation_report: float
     scored_rows: Mapping[str, ScoredRows]
-    fit_errors: Mapping[str, FitErrors]
+    residuals: Mapping[str, Mapping[str, Residuals]]
     drift: tracking.DriftState
     novelty: float
 
@@ -148,7 +150,7 @@ class HeadTrainer:
         samples = SampleBatch(self._samples.inputs, labels)
         context = context._replace(untrained_rows=np.flatnonzero(self._is_untrained), row_keys=self._keys)
         heads: dict[str, FloatArray] = {}
-        errors, scores, scored_rows, fit_errors = np.zeros(2), {}, {}, {}
+        errors, scores, scored_rows, residuals = np.zeros(2), {}, {}, {}
         last_repeats = np.full(len(samples), -1)
         row_errors = np.zeros(len(samples))
         np.maximum.at(last_repeats, self._scenes, np.arange(len(samples)))
@@ -169,12 +171,17 @@ class HeadTrainer:
             head = fit_served_head(self._config, name, sources, samples, coupler, context)
             self._readings_fits[name] = problem, head.kernels.get(READINGS)
             errors, heads = errors + head.fit.compute_errors(), heads | head.encode_arrays(name)
-            heads |= self._fit_subset_heads(name, head, rows, labels[name][rows], subset_features[name], fusion)
+            arrays, subsets = self._fit_subset_heads(
+                name, head, rows, labels[name][rows], subset_features[name], fusion
+            )
+            heads |= arrays
             row_errors[rows] += np.square(head.fit.held_out_outputs - head.fit.targets).sum(axis=1)
-            fit_errors[name] = head.compute_fit_errors()
+            held_out = validation.list_blocks(self._is_held_out[rows])
+            blocks = [(block, head.predict_without_block(block)) for block in held_out]
+            residuals[name] = self._select_residuals(head, rows, blocks, subsets)
             inputs = _ScoringInputs(head, rows + self._drift.rows.start, last_repeats[rows] - rows, features)
             scorer.predict_arrivals(inputs, int(rows.searchsorted(self._first_arrival)), self._drift.round_count)
-            if scored := scorer.select_rows(inputs, self._is_held_out[rows], labels[name], self._drift.rows.start):
+            if scored := scorer.select_rows(inputs, blocks, labels[name], self._drift.rows.start):
                 scored_rows[name] = scored
                 if score := scorer.estimate_score(scored):
                     scores[name] = score
@@ -183,7 +190,7 @@ class HeadTrainer:
         # Encoders without label evidence have discarded no features.
         if scores and context.encoder_label_count and explained_fraction < RELIABLE_EXPLAINED_VARIANCE:
             skills = [validation.estimate_skill(self._tasks[name], scored_rows[name], scores[name]) for name in scores]
-            explained_fraction = max(explained_fraction, sum(skills) / len(fit_errors))
+            explained_fraction = max(explained_fraction, sum(skills) / len(residuals))
         progress = self.progress._replace(unexplained_fraction=unexplained_fraction).encode_array()
         arrivals = tracking.encode_arrivals(self._drift)
         history = {ARRIVALS_KEY: arrivals, SEQUENCES_KEY: _encode_sequences(arrivals, self._sequences)}
@@ -194,10 +201,23 @@ class HeadTrainer:
             validation.compute_mean_score(scores.values()),
             compute_report(self._drift.reports),
             scored_rows,
-            fit_errors,
+            residuals,
             self._drift,
             compute_novelty(row_errors, self._is_new),
         )
+
+    def _select_residuals(
+        self, head: ServedHead, rows: NDArray[np.intp], blocks: Sequence[_Block], subsets: Mapping[str, Residuals]
+    ) -> dict[str, Residuals]:
+        """Return the residuals on the held-out `blocks` of `rows`, and those of `subsets` on the held-out rows."""
+        targets, (scale, offset), is_held_out = head.fit.targets, head.calibration, self._is_held_out[rows]
+        outputs = np.concatenate([targets[:0], *(outputs for _, outputs in blocks)])
+        values = (outputs - offset) / np.where(np.equal(scale, 0), 1, scale) - targets[is_held_out]
+        independence, residuals = validation.estimate_independence(targets), {}
+        for subset, item in {ALL_SENSORS: Residuals(rows[is_held_out], values.astype(np.float32)), **subsets}.items():
+            is_kept, first_row = self._is_held_out[item.numbers], self._drift.rows.start
+            residuals[subset] = Residuals(item.numbers[is_kept] + first_row, item.values[is_kept], independence)
+        return residuals
 
     def _fit_subset_heads(
         self,
@@ -207,7 +227,7 @@ class HeadTrainer:
         head_labels: FloatArray,
         features: TaskFeatures,
         fusion: FloatArray,
-    ) -> dict[str, FloatArray]:
+    ) -> tuple[dict[str, FloatArray], dict[str, Residuals]]:
         """The drift correction covers only `head_rows`, so the other rows of `features` have their stored labels."""
         task, labels = self._tasks[name], self._samples.labels[name][features.rows]
         labels[features.rows.searchsorted(head_rows)] = head_labels
@@ -279,17 +299,18 @@ class _Scorer:
                 round_count + parameters.max_arrival_age_rounds, round_count * parameters.max_arrival_growth
             )
             last_row_number = numbers[0] + (numbers[first_index] - numbers[0]) * parameters.max_arrival_growth
-            rows = self._predict_block(inputs, slice(first_index, len(numbers)), has_trained=True)
+            block = slice(first_index, len(numbers))
+            rows = self._convert_block(inputs, block, inputs.head.predict_without_block(block, has_trained=True))
             self._arrivals.append(_Arrival(rows, last_round, last_row_number))
         self._arrivals = [
             item for item in self._arrivals if round_count <= item.last_round and numbers[-1] <= item.last_row_number
         ]
 
     def select_rows(
-        self, inputs: _ScoringInputs, is_held_out: NDArray[np.bool_], labels: FloatArray, first_row: int
+        self, inputs: _ScoringInputs, blocks: Sequence[_Block], labels: FloatArray, first_row: int
     ) -> ScoredRows | None:
         """Return the held-out fitted rows and the recent arrivals. `labels` start at the number `first_row`."""
-        held_out = [self._predict_block(inputs, block) for block in validation.list_blocks(is_held_out)]
+        held_out = [self._convert_block(inputs, *block) for block in blocks]
         arrivals = [arrival.rows for arrival in self._arrivals]
         features, is_first = inputs.head.fit.features, inputs.scene_spans >= 0
         if np.allclose(features, features[0]):  # Only the readings then show which rows are correlated.
@@ -307,8 +328,7 @@ class _Scorer:
             self._warn_on_fall(score)
         return score
 
-    def _predict_block(self, inputs: _ScoringInputs, block: slice, has_trained: bool = False) -> UnseenRows:
-        outputs = inputs.head.predict_without_block(block, has_trained)
+    def _convert_block(self, inputs: _ScoringInputs, block: slice, outputs: FloatArray) -> UnseenRows:
         predictions = self._task.convert_outputs(torch.from_numpy(outputs)).numpy()
         distances = validation.compute_distances(block, inputs.scene_spans >= 0)
         return UnseenRows(inputs.row_numbers[block], distances, predictions)

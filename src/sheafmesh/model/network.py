@@ -3,7 +3,7 @@
 Serving runs it and export traces it. Training runs the same parts one by one, so that it can cache their results.
 """
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from functools import partial
 from typing import Any
 
@@ -17,13 +17,13 @@ from sheafmesh.data.readings import MAX_READING_MAGNITUDE, has_variable_length
 from sheafmesh.data.stage import InputStage, copy_tensor, get_state_key
 from sheafmesh.model.code_head import load_code_head
 from sheafmesh.model.encoders import Encoder, get_prototype
-from sheafmesh.model.ensemble import WEIGHT_KEY_PREFIX, list_members
 from sheafmesh.model.fusion import FUSION_KEY, fuse_embeddings, stack_embeddings
 from sheafmesh.model.kernel_head import STEPPED, STEPPED_KEY_PREFIX, load_kernel_heads
 from sheafmesh.model.layers import run_encoder, sketch_readings
 from sheafmesh.model.recall_head import RecallHead
-from sheafmesh.model.state import ModelState
+from sheafmesh.model.state import Member
 from sheafmesh.model.subset_heads import SubsetHeads, list_sensor_priorities, select_used_sensors
+from sheafmesh.model.validation import ALL_SENSORS, join_subset, split_subset
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks import get_tasks
 from sheafmesh.tasks.features import scale_task_features
@@ -43,16 +43,13 @@ class NodeModel(nn.Module):
         encoders: Mapping[str, nn.Module],
         private: Mapping[str, FloatArray],
         tasks: Collection[str],
-        blend: ModelState | None = None,
+        members: Sequence[Member] = (),
     ) -> None:
         super().__init__()
-        self.blend: NodeModel | None = None
-        if blend and any(task in blend.private for task in tasks):
-            self.blend = _copy_model(config, encoders, blend, tasks)
         self.members = nn.ModuleList(
-            _Member(_copy_model(config, encoders, member, names), member.private)
-            for member in list_members(private)
-            if (names := [name for name in tasks if name in private and WEIGHT_KEY_PREFIX + name in member.private])
+            _Member(member, list(encoders), names)
+            for member in members
+            if (names := [name for name in tasks if name in private and _has_weight(member, name, encoders)])
         )
         self.sensors = list(encoders)
         self.tasks = {name: task for name, task in get_tasks(config).items() if name in tasks and name in private}
@@ -91,11 +88,12 @@ class NodeModel(nn.Module):
         the outputs before `Task.convert_outputs` are appended to `intermediates`. Nothing writes to `inputs`.
         """
         intermediates = [] if intermediates is None else intermediates
-        blended = {} if self.blend is None else self.blend.compute_outputs(inputs, is_complete, intermediates)
         outputs = self.compute_outputs(inputs, is_complete, intermediates)
-        names = [name for name in outputs if name in blended and blended[name].shape[1] == outputs[name].shape[1]]
-        outputs |= {name: (outputs[name] + blended[name]) / 2 for name in names}
-        for changes in [member(inputs, is_complete, intermediates, outputs) for member in self.members]:
+        is_present = None
+        if self.members and not is_complete:
+            flags = zip(self.sensors, self.variable_length_flags, strict=True)
+            is_present = torch.stack([_find_present_rows(inputs[sensor], flag) for sensor, flag in flags], 1)
+        for changes in [member(inputs, is_present, intermediates, outputs) for member in self.members]:
             outputs |= {name: outputs[name] + change for name, change in changes.items()}
         return {name: task.convert_outputs(outputs[name]) for name, task in self.tasks.items()}
 
@@ -179,27 +177,58 @@ class NodeModel(nn.Module):
 
 
 class _Member(nn.Module):
-    """A member of `ensemble.py`."""
+    """A `Member` for requests with `sensors`. It has no weight for a row that lacks all of its own sensors."""
 
-    def __init__(self, model: NodeModel, private: Mapping[str, FloatArray]) -> None:
+    def __init__(self, member: Member, sensors: Sequence[str], tasks: Collection[str]) -> None:
         super().__init__()
-        self.model = model
-        self.weights = nn.ParameterList(
-            nn.Parameter(torch.tensor(private[WEIGHT_KEY_PREFIX + name]), requires_grad=False) for name in model.tasks
-        )
+        model, config = member.model, member.model.config
+        assert config is not None
+        encoders = {
+            name: copy_encoder(config, name, model.encoders[name]) for name in sensors if name in model.encoders
+        }
+        self.model, self.sensors = NodeModel(config, encoders, model.private, tasks), list(sensors)
+        self._serves_complete_rows = False
+        for index, task in enumerate(self.model.tasks):
+            patterns, weights = zip(*_list_weights(member, task, sensors), strict=True)
+            self.register_buffer(f"patterns_{index}", torch.tensor(patterns))
+            self.register_buffer(
+                f"weights_{index}", torch.tensor([*weights, member.weights[task][ALL_SENSORS]]).float()
+            )
+            self._serves_complete_rows |= weights[0] > 0
 
     def forward(
-        self, inputs: dict[str, Tensor], is_complete: bool, intermediates: list[Tensor], current: dict[str, Tensor]
+        self, inputs: dict[str, Tensor], is_present: Tensor | None, intermediates: list[Tensor], base: dict[str, Tensor]
     ) -> dict[str, Tensor]:
-        """Return the weighted difference of its outputs from the `current` model's."""
-        outputs = self.model.compute_outputs(inputs, is_complete, intermediates)
-        pairs = zip(outputs, self.weights.parameters(), strict=True)
-        return {name: weight * (outputs[name] - current[name]) for name, weight in pairs}
+        """Return the weighted difference of its outputs from `base`. `is_present` is None if no reading is missing."""
+        if is_present is None and not self._serves_complete_rows:
+            return {}
+        changes, outputs = {}, self.model.compute_outputs(inputs, is_present is None, intermediates)
+        for index, task in enumerate(outputs):
+            weights = self.get_buffer(f"weights_{index}")
+            weight = weights[:1]
+            if is_present is not None:
+                is_match = (is_present[:, None] == self.get_buffer(f"patterns_{index}")).all(dim=2).float()
+                weight = weights[-1:] + (is_match * (weights[:-1] - weights[-1:])).sum(dim=1, keepdim=True)
+            if is_present is not None and self.model.sensors != self.sensors:
+                columns = [is_present[:, self.sensors.index(sensor)] for sensor in self.model.sensors]
+                weight = weight * torch.stack(columns, 1).float().amax(dim=1, keepdim=True)
+            changes[task] = weight * (outputs[task] - base[task])
+        return changes
 
 
-def _copy_model(config: NodeConfig, sensors: Collection[str], model: ModelState, tasks: Collection[str]) -> NodeModel:
-    encoders = {sensor: copy_encoder(config, sensor, model.get_weights(sensor)) for sensor in sensors}
-    return NodeModel(config, encoders, model.private, tasks)
+def _list_weights(member: Member, task: str, sensors: Collection[str]) -> list[tuple[list[bool], float]]:
+    """Return each pattern of present `sensors` with its weight. The first has all sensors."""
+    weights, usable = member.weights[task], [sensor for sensor in sensors if sensor in member.model.encoders]
+    subsets = [subset for subset in map(split_subset, weights) if subset and set(subset) < set(sensors)]
+    return [
+        ([sensor in subset for sensor in sensors], weights.get(join_subset(subset), weights[ALL_SENSORS]))
+        for subset in ([list(sensors), *subsets] if usable else [])
+    ]
+
+
+def _has_weight(member: Member, task: str, sensors: Collection[str]) -> bool:
+    is_fitted = task in member.weights and task in member.model.private
+    return is_fitted and any(weight for _, weight in _list_weights(member, task, sensors))
 
 
 def copy_encoder(config: NodeConfig, sensor: str, weights: FloatArray) -> nn.Module:

@@ -142,7 +142,7 @@ class Predictor:
             thread.encoders[sensor].bind(model.encoders[sensor])
         if (sensors, tasks) not in thread.modules:
             encoders = {sensor: thread.encoders[sensor].module for sensor in sensors}
-            thread.modules[sensors, tasks] = NodeModel(self._config, encoders, model.private, tasks, model.blend)
+            thread.modules[sensors, tasks] = NodeModel(self._config, encoders, model.private, tasks, model.members)
         return thread.modules[sensors, tasks]
 
     def _run_model(

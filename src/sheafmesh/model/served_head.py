@@ -24,7 +24,6 @@ from sheafmesh.model.kernel_head import (
 )
 from sheafmesh.model.mixing import compute_kernel_weight, compute_source_weights
 from sheafmesh.model.progress import PROGRESS_KEY
-from sheafmesh.model.validation import FitErrors
 from sheafmesh.storage.types import FloatArray, SampleBatch
 from sheafmesh.tasks import Calibration, get_tasks
 from sheafmesh.tasks.features import TaskFeatures
@@ -50,17 +49,6 @@ class ServedHead(NamedTuple):
             arrays |= kernel.encode_arrays(get_kernel_prefix(task, source), weight * scale, added_head)
             arrays[f"{TUNING_KEY_PREFIX}{task}/{source}"] = kernel.features.tuning
         return arrays | self.code.encode_arrays(task) if self.code else arrays
-
-    def compute_fit_errors(self) -> FitErrors:
-        """Return the errors on the rows of the kernel heads, or on all rows without those."""
-        rows = self.kernels[SHARED].is_complete if self.weights else slice(None)
-        targets, outputs = self.fit.targets[rows], {key: self.kernels[key].predict_held_out() for key in self.weights}
-        kernel_weight = sum(self.weights.values())
-        served = (1 - kernel_weight) * self.fit.held_out_outputs[rows]
-        served += sum(weight * outputs[source] for source, weight in self.weights.items())
-        variance = float(targets.var(axis=0).mean()) or np.inf
-        errors = [float(np.square(part - targets).mean()) / variance for part in (served, outputs.get(SHARED, served))]
-        return FitErrors(errors[0], errors[1], kernel_weight)
 
     def predict_without_block(self, block: slice, has_trained: bool = False) -> FloatArray:
         """Return the outputs for the fitted rows `block`, without their own labels' effect on the fits.

@@ -11,13 +11,15 @@ from numpy.typing import NDArray
 from sheafmesh.config import NodeConfig
 from sheafmesh.data.reading_sets import ReadingSet
 from sheafmesh.model.parameters import STEPS
-from sheafmesh.model.validation import FitErrors, ScoredRows, TaskScore
+from sheafmesh.model.validation import Residuals, ScoredRows, TaskScore
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks.drift.tracking import DriftState
 
 # An encoder's weights are one flat vector: the row-major concatenation of matrices of these (rows, columns) shapes.
 EncoderLayout = tuple[tuple[int, int], ...]
 RowIndices = NDArray[np.intp]
+# By task and subset of sensors. The weight of `validation.ALL_SENSORS` also applies to a subset that has none.
+MemberWeights = dict[str, dict[str, float]]
 
 
 def list_matrix_sizes(layout: EncoderLayout) -> list[int]:
@@ -44,17 +46,24 @@ class ModelState:
     """A node's model: flat encoder weights by sensor, and its private heads and fusion parameters by name.
 
     `config` has the sensors and encoders of a model that was trained under another configuration than the node's.
-    `blend` is a second model with the same `config`; the heads' outputs of the two are averaged.
+    The outputs are a weighted mean with those of the `members`, in which this model has the weight that they leave.
     """
 
     encoders: Mapping[str, FloatArray]
     private: Mapping[str, FloatArray]
     config: NodeConfig | None = None
-    blend: "ModelState | None" = None
+    members: tuple["Member", ...] = ()
 
     def get_weights(self, sensor: str) -> FloatArray:
         """Return the weights on which the heads are fitted."""
         return self.encoders[sensor]
+
+
+class Member(NamedTuple):
+    """A further model of a mixture. It has its own `config`, and no members."""
+
+    model: ModelState
+    weights: MemberWeights
 
 
 class UpdateVerdict(Enum):
@@ -155,6 +164,6 @@ class TrainingResult:
     rotation_report: float = 0.0
     failed_reading_count: int = 0
     scored_rows: Mapping[str, ScoredRows] = field(default_factory=dict)
-    fit_errors: Mapping[str, FitErrors] = field(default_factory=dict)
+    residuals: Mapping[str, Mapping[str, Residuals]] = field(default_factory=dict)  # By task and subset of sensors.
     drift: DriftState | None = None
     reliability: float = 0.0  # As in `EncoderUpdate`, also of a round without updates.

@@ -23,6 +23,7 @@ from sheafmesh.model.parameters import LIMITS
 from sheafmesh.model.served_head import ServedHead
 from sheafmesh.model.state import RowIndices
 from sheafmesh.model.subset_heads import FALLBACK_KEY_PREFIX, SUBSET_KEY_PREFIX, UNTRAINED_KEY_PREFIX
+from sheafmesh.model.validation import Residuals, join_subset
 from sheafmesh.storage.types import FloatArray
 from sheafmesh.tasks import Task, find_labelled_rows
 from sheafmesh.tasks.features import RIDGE, TaskFeatures, scale_task_features
@@ -69,8 +70,9 @@ def create_subset_rows(
 
 def fit_subset_heads(
     task: Task, name: str, sensors: Sequence[str], served: ServedHead, rows: SubsetRows, fusion: FloatArray
-) -> dict[str, FloatArray]:
-    """Return the entries of `ModelState.private`."""
+) -> tuple[dict[str, FloatArray], dict[str, Residuals]]:
+    """Return the entries of `ModelState.private`, and each subset's leave-one-out residuals by row index."""
+    residuals = {}
     is_present, is_fused = rows.features.find_readings().numpy(), _find_fused_sensors(rows)
     fused, arrays = np.flatnonzero(is_fused).tolist(), dict[str, FloatArray]()
     sizes = range(1, len(fused)) if len(fused) <= MAX_ENUMERATED_SENSORS else (1, len(fused) - 1)
@@ -89,6 +91,7 @@ def fit_subset_heads(
         embeddings = rows.features.layers[:, subset, 0][torch.from_numpy(indices)]
         values = scale_task_features(task, fuse_embeddings(embeddings, None, torch.from_numpy(fusion[subset])))
         fit, head = _fit_head(task, served, rows, indices, values)
+        residuals[join_subset(names)] = Residuals(rows.features.rows[indices], fit.held_out_outputs - fit.targets)
         change = head - heads.calibrate_head(served.coupled_head, served.calibration)
         scales = np.abs(change).max(axis=1, keepdims=True).clip(min=1e-30)
         fields = {"head": (change / scales).astype(np.float16), "scales": scales}
@@ -99,7 +102,7 @@ def fit_subset_heads(
             weight = known_fraction * estimate_weight(fit, code_outputs[indices], len(subset) == 1)
             fields["weight"] = weight - served.code.model.weight
         arrays |= {f"{SUBSET_KEY_PREFIX}{name}/{field}/{'/'.join(names)}": array for field, array in fields.items()}
-    return arrays
+    return arrays, residuals
 
 
 def _get_min_row_count(rows: SubsetRows) -> float:

@@ -171,7 +171,7 @@ class Trainer:
             fitted.rotation_report,
             sum(rows.failures.finish_round() for rows in self._sensors.values()),
             fitted.scored_rows,
-            fitted.fit_errors,
+            fitted.residuals,
             fitted.drift,
             reliability=fitted.reliability,
         )

@@ -45,6 +45,7 @@ class ValidationParameters:
 
 
 PARAMETERS = ValidationParameters()
+ALL_SENSORS = ""  # In place of a result of `join_subset`.
 _CHANCE_ORDER_COUNT = 3
 
 
@@ -74,16 +75,33 @@ class ScoredRows(NamedTuple):
     lag: int
 
 
-class FitErrors(NamedTuple):
-    """Squared leave-one-out errors on all fitted rows, over the targets' variance. Memorised rows lower them.
+class Residuals(NamedTuple):
+    """A model's outputs minus the targets, on the held-out rows with these ascending `numbers`.
 
-    `served` is that of the task's mixture of heads. `shared` is that of the head on the encoders alone.
-    `kernel_weight` is that of all kernel heads in the mixture.
+    The rows count as the fraction `independence` of as many independent ones.
     """
 
-    served: float
-    shared: float
-    kernel_weight: float
+    numbers: NDArray[np.intp]
+    values: FloatArray
+    independence: float = 1.0
+
+
+def join_subset(sensors: Collection[str]) -> str:
+    """Return the name of a proper subset of a model's sensors."""
+    return "/".join(sorted(sensors))
+
+
+def split_subset(subset: str) -> list[str]:
+    """Return the inverse of `join_subset`, which is empty for `ALL_SENSORS`."""
+    return subset.split("/") if subset else []
+
+
+def estimate_independence(targets: FloatArray) -> float:
+    """Return the effective fraction of rows, from the lag-1 autocorrelation of `targets` beyond its sampling error."""
+    centred, margin = targets - targets.mean(axis=0), PARAMETERS.margin_standard_errors / math.sqrt(len(targets))
+    autocorrelation = float(np.vdot(centred[1:], centred[:-1]) / (np.vdot(centred, centred) + 1e-30))
+    autocorrelation = max(autocorrelation - margin, 0) / max(1 - margin, 0.1)
+    return (1 - autocorrelation) / (1 + autocorrelation)
 
 
 def list_blocks(is_selected: NDArray[np.bool_]) -> list[slice]:

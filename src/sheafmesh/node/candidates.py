@@ -1,94 +1,57 @@
-"""Fits a round's LOCAL and RETAINED candidates beside SHARED, and compares them. It runs on the worker thread."""
+"""Fits a round's LOCAL and frozen models beside SHARED, and compares them. It runs on the worker thread."""
 
-import logging
-from collections.abc import Mapping
-from dataclasses import dataclass
+from collections.abc import Collection, Mapping
+from dataclasses import replace
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
 from sheafmesh.config import NodeConfig
+from sheafmesh.mixture.comparison import (
+    Comparison,
+    compare_candidates,
+    compute_residuals,
+    compute_task_errors,
+    select_trained_source,
+)
+from sheafmesh.mixture.selection import Case, Observation, Selection, Source
+from sheafmesh.mixture.stacking import ErrorModel
 from sheafmesh.model.encoders import get_prototype
 from sheafmesh.model.parameters import LIMITS
 from sheafmesh.model.predictor import Predictor
-from sheafmesh.model.state import TrainingResult
+from sheafmesh.model.state import ModelState, TrainingResult
+from sheafmesh.model.validation import ALL_SENSORS, Residuals, ScoredRows, estimate_score
 from sheafmesh.model.validation import PARAMETERS as VALIDATION
-from sheafmesh.model.validation import ScoredRows, TaskScore, estimate_score
-from sheafmesh.node import checkpoint
-from sheafmesh.node.definition import describe_model, get_log_ids
-from sheafmesh.node.ensemble_trainer import CurrentModel, Ensemble, EnsembleTrainer
-from sheafmesh.node.local_model import LocalModel, SharedRound, compute_sufficient_evidence
-from sheafmesh.node.retained_model import RetainedModel, score_blend
-from sheafmesh.node.saved_model import SavedModel
-from sheafmesh.node.selection import (
-    Candidate,
-    Comparison,
-    LocalObservation,
-    Observation,
-    RetainedObservation,
-    Selection,
-    Source,
-    SubstituteObservation,
-    compare_candidates,
-    count_blend_rounds,
-    select_trained_source,
-)
-from sheafmesh.node.substitute_model import ServedLogs, SubstituteFinder, SubstituteModel, estimate_substitute_loss
-from sheafmesh.storage.types import FloatArray, SampleBatch
+from sheafmesh.node.definition import describe_model
+from sheafmesh.node.local_model import LocalModel, SharedRound
+from sheafmesh.node.replaced_logs import ReplacedLogs, ServedLogs
+from sheafmesh.node.slots import SlotTable
+from sheafmesh.storage.types import SampleBatch
 from sheafmesh.tasks import find_labelled_rows, get_tasks
 
-_logger = logging.getLogger(__name__)
-
-
-@dataclass(frozen=True)
-class JumpParameters:
-    """When the model from before a lost fork, or a switch between LOCAL and SHARED, is retained."""
-
-    min_distance: float = 0.25
-    """Of an encoder's new weights from its old ones, over the norm of those. Anchored branches stay closer."""
-    min_evidence_fraction: float = 0.25
-    """An encoder with less than this fraction of a log's evidence is kept only while it scores better."""
-
-
-JUMP = JumpParameters()
+_FETCHED_SLOT_ID = 0
 
 
 class RoundCandidates(NamedTuple):
-    """The candidates that a round has fitted, and their records. `baseline_gain` is SHARED's over training alone.
+    """The models that a round has fitted, and their records. `frozen` is by slot id.
 
-    `local_reliability` is that of LOCAL's updates, once LOCAL has scored significantly higher than SHARED. The labels
-    then only look random, since the shared encoders have discarded what they depend on. `required_logs` has the least
-    evidence of each snapshot that RETAINED or a substitute needs, by log id. `trainer_records` are stored whichever
-    candidate serves.
+    `baseline_gain` is SHARED's over training alone. `rollout_gains` are the current model's over the replaced one, on
+    all scored rows and on the new samples among them. `local_reliability` is that of LOCAL's updates, once LOCAL has
+    scored significantly higher than SHARED. The labels then only look random, since the shared encoders have discarded
+    what they depend on. The last three fields are from `ReplacedLogs`.
     """
 
-    candidates: Mapping[Source, Candidate]
+    current: TrainingResult = TrainingResult(ModelState({}, {}), {}, None)
+    frozen: Mapping[int, TrainingResult] = {}
     observation: Observation = Observation()
-    records: Mapping[Source, Mapping[str, bytes]] = {}
+    records: Mapping[str, bytes] = {}
     baseline_gain: Comparison | None = None
-    substitute: tuple[Candidate, Mapping[str, bytes]] | None = None
+    rollout_gains: tuple[Comparison, ...] = (Comparison(), Comparison())
     local_reliability: float = 0.0
-    blend_scores: Mapping[str, TaskScore] = {}
     required_logs: Mapping[int, float] = {}
-    ensemble: Ensemble = Ensemble()
-    trainer_records: Mapping[str, bytes] = {}
-
-    def retain_substitute(self) -> "RoundCandidates":
-        """Return the candidates with the substitute, if one was fitted, as RETAINED."""
-        if self.substitute is None:
-            return self
-        candidate, records = self.substitute
-        candidates = {**self.candidates, Source.RETAINED: candidate}
-        return self._replace(candidates=candidates, records={**self.records, Source.RETAINED: records})
-
-
-class _TrainedRound(NamedTuple):
-    """The chosen one of SHARED and LOCAL, the evidence behind its encoders, and its sheaf, which LOCAL lacks."""
-
-    round: int
-    candidate: Candidate
-    evidence: Mapping[str, float]
-    sheaf_state: bytes
+    is_fetching: bool = False
+    tolerated_loss_points: float = 0.0
 
 
 class CandidateTrainer:
@@ -98,17 +61,9 @@ class CandidateTrainer:
         self._config, self._tasks = config, get_tasks(config)
         self._definition = describe_model(config, digests)
         self._local = LocalModel(config, digests, records)
-        model_type = SubstituteModel if checkpoint.SUBSTITUTE_PROGRESS_RECORD in records else RetainedModel
-        self._retained = model_type(config, records) if checkpoint.RETAINED_MODEL_RECORD in records else None
-        selection = checkpoint.decode_selection(records)
-        if earlier_half := self._retained.blend if self._retained and selection.is_rollout_open else self._retained:
-            earlier_half.excluded_tasks = tuple(task for task in selection.unblended_tasks if task in config.tasks)
-        self._substitutes = SubstituteFinder(config, digests)
-        self.ensemble = EnsembleTrainer(config, records)
-        self._retained_evidence: Mapping[str, float] = {}
-        self._required_logs: Mapping[int, float] = {}
-        self._outgrown_candidate: Candidate | None = None
-        self._previous: _TrainedRound | None = None
+        self.slots = SlotTable(config, self._definition, records)
+        self._replaced_logs = ReplacedLogs(config, digests)
+        self._frozen: dict[int, TrainingResult] = {}
         self._baseline_gain: Comparison | None = None
         self._local_reliability = 0.0
         self._validation: tuple[SampleBatch, Predictor] | None = None
@@ -126,180 +81,109 @@ class CandidateTrainer:
             rows = np.union1d(rows, remaining[np.arange(count) * len(remaining) // max(count, 1)])
         self._validation = batch.select_rows(rows), Predictor(self._config)
 
-    def train_round(self, selection: Selection, served: ServedLogs, shared: SharedRound) -> RoundCandidates:
-        """Fit the candidates that `selection`, which is the last round's, needs or may switch to.
-
-        `served` is empty unless the node may need a substitute for RETAINED.
-        """
-        candidates = {Source.SHARED: self._create_candidate(Source.SHARED, shared.result)}
-        records: dict[Source, Mapping[str, bytes]] = {}
-        local = retained = substitute = fitted_substitute = None
-        blend_scores: Mapping[str, TaskScore] = {}
-        earlier_tasks = self._local.list_fitted_tasks()
-        is_scored = bool(candidates[Source.SHARED].task_scores)
-        if result := self._local.train_round(shared, selection.trained_source is Source.LOCAL, is_scored):
-            candidates[Source.LOCAL] = self._create_candidate(Source.LOCAL, result)
-            records[Source.LOCAL] = self._local.encode_records(result)
-            gain = compare_candidates(self._tasks, candidates[Source.SHARED], candidates[Source.LOCAL])
-            local = LocalObservation(
-                gain, bool(self._local.required_evidence), self._replaces_blend(candidates[Source.LOCAL])
-            )
-            self._baseline_gain = gain if self._local.is_baseline and gain.row_count else None
-            is_better = gain.points < -gain.margin and gain.error_gain < -gain.error_margin
-            if self._local_reliability or is_better:
-                self._local_reliability = result.reliability
-        trained = candidates[select_trained_source(selection, local)]
-        blend_rows = trained.scored_rows
-        has_jumped = self._update_retained_model(selection, trained, shared)
-        if self._retained is None and selection.trained_source is trained.source is Source.LOCAL:
-            has_jumped = self._retain_earlier_tasks(earlier_tasks, trained, shared.round)
-        may_be_outdated = selection.is_substitute or served.is_disk_outdated or bool(self._required_logs)
-        self._required_logs, frozen = {}, self._retained
-        if self._retained:
-            if selection.is_rollout_open and (may_be_outdated or self._retained.adopted_evidence):
-                self._adopt_snapshots(self._retained, served, shared, selection.evidence)
-            result = self._retained.fit_heads(shared, selection.evidence)
-            candidates[Source.RETAINED] = self._create_candidate(Source.RETAINED, result)
-            records[Source.RETAINED] = self._retained.encode_records()
-            blend_scores, blend_rows = score_blend(self._tasks, blend_rows, candidates[Source.RETAINED].scored_rows)
-            retained = self._compare_retained(trained, candidates[Source.RETAINED], self._retained)
-        if not selection.is_rollout_open and (found := self._substitutes.find_model(served, shared.round)):
-            frozen, is_attested = found
-            self._adopt_snapshots(frozen, served, shared, {})
-            candidate = self._create_candidate(Source.RETAINED, frozen.fit_heads(shared, {}))
-            if candidate.model.private:
-                substitute = SubstituteObservation(compare_candidates(self._tasks, trained, candidate), is_attested)
-                fitted_substitute = candidate, frozen.encode_records()
-        evidence = {sensor: round(item.learned) for sensor, item in shared.plan.evidence.items()}
-        is_outgrown = _is_outgrown(self._retained_evidence, evidence)
-        self._outgrown_candidate = candidates.get(Source.RETAINED) if is_outgrown else None
-        if retained and is_outgrown and not retained.gains[0].is_probably_negative:
-            self._retained, self._retained_evidence, retained, has_jumped = None, {}, None, False
-        is_fetched = isinstance(frozen, SubstituteModel) and not frozen.trained_sensors
-        is_trained_alone = (substitute or selection.is_substitute) and not is_fetched
-        loss_points = estimate_substitute_loss(shared) if is_trained_alone else 0.0
-        adopted = dict(frozen.adopted_evidence) if frozen else {}
-        observation = Observation(evidence, local, retained, has_jumped, substitute, loss_points, is_fetched, adopted)
-        observation = observation._replace(unblended_tasks=self._retained.excluded_tasks if self._retained else ())
-        sheaf_state = shared.sheaf_state if trained.source is Source.SHARED else b""
-        served_rows = blend_rows if count_blend_rounds(selection, observation) else trained.scored_rows
-        current = CurrentModel(trained, served_rows, self._definition, evidence, sheaf_state)
-        if selection.is_rollout_open and self._retained:
-            candidate = candidates[Source.RETAINED]
-            current = CurrentModel(candidate, candidate.scored_rows, self._retained.definition, selection.evidence, b"")
-            current = current._replace(has_logs=current.definition.digests == self._definition.digests)
-        may_add_member = bool(evidence) and shared.is_serving and not selection.is_rollout_open
-        may_add_member &= not (trained.source is Source.LOCAL and self._local.is_retraining)
+    def train_round(
+        self, selection: Selection, removed_ids: Collection[int], served: ServedLogs, shared: SharedRound
+    ) -> RoundCandidates:
+        """Fit the round's models. The last commit has chosen `selection`, and removed the slots `removed_ids`."""
+        source, current, records = self._train_current_model(selection.trained_source, shared)
+        slots, logs = self.slots, self._replaced_logs
+        slots.remove_slots(removed_ids)
+        if slots.replaced:
+            logs.update_encoders(slots.replaced, served, shared)
+        elif fetched := logs.fetch_model(_FETCHED_SLOT_ID, served, shared, partial(self._is_worse, current)):
+            slots.models[_FETCHED_SLOT_ID] = fetched
+        is_retraining = source is Source.LOCAL and self._local.is_retraining
+        slots.update_slots(
+            selection, source, replace(current.model, private={}) if is_retraining else current.model, shared
+        )
+        # New encoders may be too untrained to detect a drift.
+        drift, frozen, gains = None if slots.replaced else current.drift, {}, RoundCandidates().rollout_gains
+        for key, model in sorted(slots.models.items(), key=lambda item: item[1] is not slots.replaced):
+            is_refitted = model.fit_heads(shared, drift)
+            frozen[key] = self._apply_validation(model.result) if is_refitted else self._frozen[key]
+            records |= model.records
+            if model is slots.replaced:
+                drift = model.result.drift
+                gains = tuple(compare_candidates(self._tasks, current, frozen[key], flag) for flag in (False, True))
+        self._frozen = frozen
+        observation = self._create_observation(source, current, shared, gains[0].points)
         return RoundCandidates(
-            candidates,
+            current,
+            frozen,
             observation,
             records,
             self._baseline_gain,
-            fitted_substitute,
+            gains,
             self._local_reliability,
-            blend_scores,
-            self._required_logs,
-            self.ensemble.train_round(current, shared, may_add_member, self._create_candidate),
-            self.ensemble.pending.encode_records(),
+            logs.required_logs,
+            logs.is_fetching,
+            logs.tolerated_loss_points,
         )
 
-    def _adopt_snapshots(
-        self, model: RetainedModel, served: ServedLogs, shared: SharedRound, evidence: Mapping[str, int]
-    ) -> None:
-        """Then require a snapshot of each encoder that has no evidence, or under half of the other holders'."""
-        model.adopt_snapshots(served.snapshots, self._definition.digests, shared, evidence)
-        evidence, digests = {**evidence, **model.adopted_evidence}, model.definition.digests
-        count_samples = shared.buffer.count_distinct_samples
-        self._required_logs = {
-            log_id: max(served.required_evidence.get(sensor, 1), compute_sufficient_evidence(count_samples(sensor)))
-            for sensor, log_id in get_log_ids(digests).items()
-            if digests[sensor] != self._definition.digests[sensor]
-            if sensor not in evidence or 2 * evidence[sensor] < served.required_evidence.get(sensor, 0)
-        }
+    def _is_worse(self, current: TrainingResult, other: TrainingResult) -> bool:
+        return compare_candidates(self._tasks, current, self._apply_validation(other)).points < 0
 
-    def _update_retained_model(self, selection: Selection, trained: Candidate, shared: SharedRound) -> bool:
-        """Retain the last round's model if `trained` does not continue it, and return whether that is so.
+    def _train_current_model(
+        self, previous: Source, shared: SharedRound
+    ) -> tuple[Source, TrainingResult, dict[str, bytes]]:
+        """Return the choice of SHARED or LOCAL, that model, and the records of LOCAL if it must survive a restart."""
+        result = self._apply_validation(shared.result)
+        if not (local := self._local.train_round(shared, previous is Source.LOCAL, bool(result.task_scores))):
+            return Source.SHARED, result, {}
+        local, is_log_weaker = self._apply_validation(local), bool(self._local.required_evidence)
+        gain = compare_candidates(self._tasks, result, local)
+        self._baseline_gain = gain if self._local.is_baseline and gain.row_count else None
+        if self._local_reliability or (gain.points < -gain.margin and gain.error_gain < -gain.error_margin):
+            self._local_reliability = local.reliability
+        source = select_trained_source(previous, gain, is_log_weaker)
+        records = self._local.encode_records(local) if is_log_weaker or source is Source.LOCAL else {}
+        return source, local if source is Source.LOCAL else result, records
 
-        Delete a RETAINED that `selection` does not use.
-        """
-        is_shared, logs = trained.source is Source.SHARED, shared.plan.evidence
-        evidence = {sensor: item.learned for sensor, item in logs.items()}
-        own_evidence = {} if is_shared else self._local.required_evidence
-        previous, self._previous = (
-            self._previous,
-            _TrainedRound(shared.round, trained, evidence | own_evidence, shared.sheaf_state if is_shared else b""),
-        )
-        if selection.is_rollout_open:
-            if self._substitutes.model:  # The last commit has opened the rollout.
-                self._retained, self._retained_evidence, self._substitutes.model = self._substitutes.model, {}, None
-            return False
-        if self._retained and self._retained.blend:  # `trained` continues the later half.
-            self._retained = self._retained.blend
-        if not selection.blend_round_count:
-            self._retained, self._retained_evidence = None, {}
-        if previous is None:
-            return False
-        old, is_switched = previous.candidate.model, trained.source is not previous.candidate.source
-        lost_evidence = {
-            sensor: previous.evidence.get(sensor, 0.0)
-            for sensor, log in logs.items()
-            if (is_switched or log.has_lost_fork) and is_distant(old.encoders[sensor], trained.model.encoders[sensor])
-        }
-        if not old.private or not lost_evidence:
-            return False
-        if self._retained is None:
-            saved = SavedModel.create(previous.round, self._definition, old)
-            self._retained = RetainedModel(self._config, checkpoint.encode_retained_model(saved, previous.sheaf_state))
-            self._retained_evidence = lost_evidence
-        return True
-
-    def _retain_earlier_tasks(self, tasks: tuple[str, ...], local: Candidate, round_number: int) -> bool:
-        """Retain `local` for `tasks` if its encoders are about to train for a further one, and return whether so."""
-        new_tasks = tuple(task for task in self._local.list_fitted_tasks() if task not in tasks)
-        if not tasks or not new_tasks:
-            return False
-        saved = SavedModel.create(round_number, self._definition, local.model)
-        self._retained = RetainedModel(self._config, checkpoint.encode_retained_model(saved, b""))
-        self._retained.excluded_tasks = new_tasks
-        return True
-
-    def _replaces_blend(self, local: Candidate) -> bool:
-        if self._outgrown_candidate is None:
-            return False
-        gain = compare_candidates(self._tasks, local, self._outgrown_candidate)
-        return gain.row_count > 0 and gain.points >= 0
-
-    def _compare_retained(self, trained: Candidate, retained: Candidate, model: RetainedModel) -> RetainedObservation:
-        row_fraction = model.added_row_fraction
-        gain, arrival_gain = (compare_candidates(self._tasks, trained, retained, flag) for flag in (False, True))
-        return RetainedObservation(
-            (gain._replace(row_count=row_fraction * gain.row_count), arrival_gain),
-            has_readings=row_fraction > 0 and bool(trained.model.private),
-            is_validated=self._validation is not None and gain.row_count > 0,
-            is_undone=model.definition.digests == self._definition.digests,
-            is_blend=model.blend is not None,
-            has_heads=bool(trained.model.private),
+    def _create_observation(
+        self, source: Source, current: TrainingResult, shared: SharedRound, gain_points: float
+    ) -> Observation:
+        task_slot_ids, errors, replaced = {}, dict[Case, ErrorModel](), self.slots.replaced
+        for task in self._tasks:
+            fitted = {key: result for key, result in self._frozen.items() if task in result.model.private}
+            if not fitted:
+                continue
+            base = current if task in current.model.private else next(iter(fitted.values()))
+            # A user's task may derive its number of targets from the labels.
+            target_count = len(base.model.private[task])
+            keys = [key for key, result in fitted.items() if len(result.model.private[task]) == target_count]
+            residuals = [result.residuals.get(task, {}) for result in (base, *(fitted[key] for key in keys))]
+            task_slot_ids[task] = keys
+            errors |= {(task, subset): item for subset, item in compute_task_errors(residuals).items()}
+        added_sensors = set(self._config.sensors).difference(replaced.config.sensors) if replaced else ()
+        return Observation(
+            trained_source=source,
+            digests=self._definition.digests,
+            evidence={sensor: round(item.learned) for sensor, item in shared.plan.evidence.items()},
+            snapshot_age=self.slots.snapshot_age,
+            withdrawn_count=self.slots.withdrawn_count,
+            pending_slots={item.slot.round: item.slot.withdrawn_count or 0 for item in self.slots.pending},
+            slots={key: model.slot for key, model in self.slots.models.items()},
+            task_slot_ids=task_slot_ids,
+            errors=errors,
+            gain_points=gain_points,
+            current_tasks=tuple(task for task in self._tasks if task in current.model.private),
+            has_readings=bool(current.model.private) and all(map(shared.buffer.count_distinct_samples, added_sensors)),
+            is_validated=self._validation is not None,
         )
 
-    def _create_candidate(self, source: Source, result: TrainingResult) -> Candidate:
+    def _apply_validation(self, result: TrainingResult) -> TrainingResult:
         """The validation samples replace the held-out rows of each task for which they have labels."""
-        scores, scored_rows = dict(result.task_scores), dict(result.scored_rows)
-        if self._validation:
-            batch, predictor = self._validation
-            predictions = predictor.predict_rows(result.model, batch.inputs)
-            for name in predictions.keys() & batch.labels.keys():
-                rows = np.flatnonzero(find_labelled_rows(batch.labels[name]) & find_labelled_rows(predictions[name]))
-                # Negative numbers never pair with those of stored samples.
-                columns = (rows - len(batch), predictions[name][rows], batch.labels[name][rows], rows >= 0)
-                if score := estimate_score(self._tasks[name], scored := ScoredRows(*columns, lag=1)):
-                    scores[name], scored_rows[name] = score, scored
-        return Candidate(source, result.model, scores, scored_rows, result.fit_errors, result.drift)
-
-
-def is_distant(old: FloatArray, new: FloatArray) -> bool:
-    return bool(np.linalg.norm(new - old) > JUMP.min_distance * np.linalg.norm(old))
-
-
-def _is_outgrown(old: Mapping[str, float], new: Mapping[str, float]) -> bool:
-    """Return whether each encoder of `old` has far less evidence than in `new`. It is unknown after a restart."""
-    return bool(old) and all(value <= JUMP.min_evidence_fraction * new.get(name, 0) for name, value in old.items())
+        if not self._validation:
+            return result
+        scores, scored_rows, residuals = dict(result.task_scores), dict(result.scored_rows), dict(result.residuals)
+        batch, predictor = self._validation
+        predictions = predictor.predict_rows(result.model, batch.inputs)
+        for name in predictions.keys() & batch.labels.keys():
+            rows = np.flatnonzero(find_labelled_rows(batch.labels[name]) & find_labelled_rows(predictions[name]))
+            # Negative numbers never pair with those of stored samples.
+            columns = (rows - len(batch), predictions[name][rows], batch.labels[name][rows], rows >= 0)
+            if score := estimate_score(self._tasks[name], scored := ScoredRows(*columns, lag=1)):
+                values = compute_residuals(self._tasks[name], scored.labels, scored.predictions)
+                scores[name], scored_rows[name] = score, scored
+                residuals[name] = {ALL_SENSORS: Residuals(scored.numbers, values)}
+        return replace(result, task_scores=scores, scored_rows=scored_rows, residuals=residuals)

@@ -64,8 +64,9 @@ from sheafmesh.node.live_score import LIVE_SCORE_RECORD, decode_live_scores
 from sheafmesh.node.readiness import READINESS, Readiness
 from sheafmesh.node.reports import ReportTable
 from sheafmesh.node.rounds import RoundCounter, decode_confirmed_round, decode_mesh_round, encode_round_records
-from sheafmesh.node.saved_model import PinnedModel, SavedMember
+from sheafmesh.node.saved_model import PinnedModel
 from sheafmesh.node.selector import Selector
+from sheafmesh.node.slot_backup import SavedSlot
 from sheafmesh.node.snapshot_transfer import SnapshotTransfer
 from sheafmesh.node.status import LinkStatus, ManifestStatus, NodeStatus, ServedModel
 from sheafmesh.node.stored_logs import StoredLogs
@@ -258,13 +259,13 @@ class Node:
         """Score and select the candidates on `batch`, which is never trained on. Call it before the first job."""
         self._selector.trainer.set_validation_samples(batch)
 
-    def restore_members(self, members: Sequence[SavedMember]) -> None:
-        """Take the members of `member_backup.py`, for a wiped or restored disk. Call it before the first job."""
-        self._selector.trainer.ensemble.pending.load_backup(members, self._history.is_disk_intact)
+    def restore_slots(self, backup: Sequence[SavedSlot]) -> None:
+        """Take the slots of `slot_backup.py`, for a wiped or restored disk. Call it before the first job."""
+        self._selector.restore_slots(backup, self._history.is_disk_intact)
 
-    def get_member_record(self) -> bytes | None:
+    def get_slot_backup(self) -> bytes | None:
         """Return what to back up once the result of `take_commit` is durable, or None if the backup must remain."""
-        return self._selector.get_prepared_members()
+        return self._selector.get_prepared_backup()
 
     def finish_rollout(self, is_deferrable: bool = True) -> bool:
         """Request that the new encoders serve once ready, whatever they score. Return whether there are any."""
@@ -578,14 +579,12 @@ class Node:
 
     def _select_candidate(self, is_fitted: bool, now: float) -> dict[str, bytes | None]:
         """Decide which model the round's commit names and whether it serves, and return the record changes for that."""
-        reports = list(self._reports.get_recent_reports(self._clock.get_time(now)).values())
         fitted = self._result.get_candidates()
-        self._readiness.substitute_loss_points = fitted.observation.substitute_loss_points
-        self._readiness.pooled_losses = self._selector.gain_pool.pool_losses(reports)
+        self._readiness.is_fetching = fitted.is_fetching
+        self._readiness.tolerated_loss_points = fitted.tolerated_loss_points
+        self._readiness.pooled_losses = self._selector.pool_losses(self._reports.list_gains(self._clock.get_time(now)))
         self._readiness.finish_round(fitted.observation.evidence, is_fitted, now)
-        mesh = self._readiness.get_mesh_state(fitted.observation.evidence, now)
-        mesh = mesh._replace(is_serving=self.served is not None, has_served=self._has_served)
-        changes = self._selector.prepare_commit(fitted, mesh, reports)
+        changes = self._selector.prepare_commit(fitted, self._readiness.get_mesh_state(now))
         selection = self._selector.prepared_selection
         if self._selector.selection.is_rollout_open and not selection.is_rollout_open:
             self._readiness.verify_provisional_encoders()
@@ -602,8 +601,8 @@ class Node:
         self._readiness.retained_log_ids = self._selector.retained_log_ids
 
     def _encode_report(self, now: float) -> bytes:
-        reports = self._reports.get_recent_reports(self._clock.get_time(now))
-        return self._readiness.encode_report(self._selector.gain_pool.pool_gains(list(reports.values())), now)
+        gains = self._selector.pool_gains(self._reports.list_gains(self._clock.get_time(now)))
+        return self._readiness.encode_report(gains, now)
 
     def _update_readiness(self, now: float) -> None:
         """Pass on news that neighbours may be waiting for, and stop serving if the node has turned out to be behind."""

@@ -13,13 +13,13 @@ from sheafmesh.model.scheduling import Scheduler
 from sheafmesh.model.state import ModelState, TrainingPlan, TrainingResult
 from sheafmesh.model.trainer import Trainer
 from sheafmesh.node import checkpoint
-from sheafmesh.node.candidates import RoundCandidates, is_distant
+from sheafmesh.node.candidates import RoundCandidates
 from sheafmesh.node.definition import compute_encoder_digests, get_log_ids
 from sheafmesh.node.engines import STALKS
 from sheafmesh.node.live_score import LiveScorer, LiveScores
 from sheafmesh.node.local_model import LabelCoupler, SharedRound
 from sheafmesh.node.saved_model import encode_arrays
-from sheafmesh.node.selection import Candidate, Source
+from sheafmesh.node.slots import is_distant
 from sheafmesh.node.snapshot_transfer import LogSnapshot
 from sheafmesh.sheaf.coupling import Sheaf
 from sheafmesh.sheaf.records import SHEAF_RECORD
@@ -61,7 +61,7 @@ class JobResult:
 
     def get_candidates(self) -> RoundCandidates:
         """Return `fitted`, or SHARED alone if the job had no other candidates."""
-        return self.fitted or RoundCandidates({Source.SHARED: Candidate(Source.SHARED, self.training.model)})
+        return self.fitted or RoundCandidates(self.training)
 
 
 class Learner:

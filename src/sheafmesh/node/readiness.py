@@ -38,14 +38,14 @@ from sheafmesh.mesh.clock import MeshClock
 from sheafmesh.mesh.links import LinkRole
 from sheafmesh.mesh.paths import LINK_TIMEOUT_ROUNDS
 from sheafmesh.mesh.transport import Transport
+from sheafmesh.mixture.selection import MIN_GAIN_POINTS, MeshState
+from sheafmesh.mixture.stacking import Gain
 from sheafmesh.node import checkpoint
 from sheafmesh.node.definition import get_layouts
 from sheafmesh.node.external_record import CommitHistory
-from sheafmesh.node.gains import Gain
+from sheafmesh.node.replaced_logs import ServedLogs
 from sheafmesh.node.reports import MAX_RADIUS_HOPS, Claim, ReportTable, Subject
 from sheafmesh.node.rounds import decode_mesh_round
-from sheafmesh.node.selection import SELECTION, MeshState, has_final_weight
-from sheafmesh.node.substitute_model import ServedLogs
 from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
 from sheafmesh.sync.engine import EncoderStatus, SyncEngine
 
@@ -74,6 +74,8 @@ class ReadinessParameters:
     min_fleet_holder_count: int = 16
     min_fleet_entry_count: int = 64
     """A provisional log with this many holders and entries is the fleet's, even if some peers never start."""
+    min_evidence_fraction: float = 0.9
+    """An encoder is as trained as the one that other holders retain if it has this fraction of its evidence."""
     min_fitted_fraction: float = 0.9
     """A node becomes ready only with heads that were fitted on this fraction of its stored samples."""
 
@@ -141,7 +143,7 @@ class Readiness:
         self.rollout_evidence: Mapping[str, int] = {}
         self.retained_log_ids: Mapping[str, int] = {}
         self.pooled_losses: Mapping[str, Gain] = {}
-        self.substitute_loss_points = 0.0  # A log that has lost less is the better choice for this node.
+        self.is_fetching, self.tolerated_loss_points = False, 0.0  # As in `ReplacedLogs`.
 
     @property
     def is_catching_up(self) -> bool:
@@ -206,40 +208,39 @@ class Readiness:
             self._compute_radius(now), values, gains, time, self._compute_search_radius(now)
         )
 
-    def get_mesh_state(self, log_evidence: Mapping[str, int], now: float) -> MeshState:
-        """Return what the selection needs to know, after `finish_round` with the same `log_evidence`."""
-        attested, retained = self._reports.list_live_subjects(self._clock.get_time(now)), self.rollout_evidence
-        required = {sensor: self._get_required_evidence(sensor, now) for sensor in retained}
-        is_behind = all(Subject(sensor) in attested or retained[sensor] < required[sensor] for sensor in retained)
-        uncompared = [sensor for sensor in self._states if not has_final_weight(self.pooled_losses.get(sensor, Gain()))]
-        is_log_unproved = any(self._is_log_unproved(name, log_evidence.get(name, 0), now) for name in self._states)
+    def get_mesh_state(self, now: float) -> MeshState:
+        """Return what the selection needs to know, after `finish_round`."""
+        time, statuses = self._clock.get_time(now), self._engine.get_status().values()
+        attested = self._reports.list_live_subjects(time)
+        is_served = all(Subject(name) in attested for name in self.rollout_evidence)
+        is_retained = any(Subject(name, Claim.RETAINED) in attested for name in self.rollout_evidence)
         return MeshState(
             is_catching_up=self.is_catching_up,
-            is_in_sync=all(
-                item.head_index is not None or item.entry_index is None for item in self._engine.get_status().values()
-            ),
-            has_missed_rollout=self.is_disk_outdated and is_behind,
-            is_overdue=self._is_overdue,
-            is_log_unproved=is_log_unproved,
-            is_log_uncompared=any(Subject(sensor, Claim.RETAINED) in attested for sensor in uncompared),
-            is_isolated=self.get_served_logs(now).is_incomplete,
-            is_retained_weak=any(2 * retained[sensor] < required[sensor] for sensor in self.retained_log_ids),
-            is_log_unserved=any(
-                Subject(name, Claim.REPLACEMENT) in attested and Subject(name) not in attested for name in self._states
-            ),
+            is_in_sync=all(item.head_index is not None or item.entry_index is None for item in statuses),
+            has_missed_rollout=self.is_disk_outdated and is_served,
+            is_replaced_unserved=is_served and not is_retained,
+            reports=self._reports.list_gains(time),
         )
 
     def get_served_logs(self, now: float) -> ServedLogs:
-        """Return what the node knows about the encoders that other holders serve."""
+        """Return what the node knows about the encoders that other holders serve in place of its unverified ones."""
         time = self._clock.get_time(now)
         attested = self._reports.list_live_subjects(time)
-        is_unreached = any(
-            state in (EncoderState.EMPTY, EncoderState.PROVISIONAL) and Subject(sensor) not in attested
-            for sensor, state in self._states.items()
+        empty = [
+            name for name, state in self._states.items() if state in (EncoderState.EMPTY, EncoderState.PROVISIONAL)
+        ]
+        is_unreached = any(Subject(sensor) not in attested for sensor in empty)
+        is_replaced = is_unreached or any(Subject(sensor, Claim.RETAINED) in attested for sensor in empty)
+        commit_time = now + self._config.fleet.round_seconds
+        return ServedLogs(
+            log_ids=self._reports.list_served_log_ids(time) if is_replaced else (),
+            is_disk_outdated=self.is_disk_outdated,
+            is_overdue=commit_time >= self._outdated_deadline,
+            required_evidence={sensor: self._get_required_evidence(sensor, now) for sensor in self._states},
+            is_unreached=is_unreached and self._has_peers(),
+            is_timed_out=commit_time >= self._connected_seconds + self._timeout_seconds,
+            loss_points=min((gain.points for gain in self.pooled_losses.values()), default=0.0),
         )
-        log_ids, is_incomplete = self._reports.list_served_log_ids(time), is_unreached and self._has_peers()
-        required = {sensor: self._get_required_evidence(sensor, now) for sensor in self._states}
-        return ServedLogs(log_ids, is_incomplete, self.is_disk_outdated, required)
 
     def verify_provisional_encoders(self) -> None:
         """Take note that the encoders are as good as the retained ones, so that serving never pauses for them."""
@@ -310,7 +311,7 @@ class Readiness:
         is_waiting = is_compared and self.is_disk_outdated and self._states[sensor] is EncoderState.EMPTY
         if not is_waiting:
             return False
-        if not self.rollout_evidence and self._is_log_unproved(sensor, log_evidence, now):
+        if self.is_fetching or (not self.rollout_evidence and self._is_log_unproved(sensor, log_evidence, now)):
             return True
         if self._is_overdue or self._reports.get_live_attestation(Subject(sensor), time):
             return False
@@ -322,18 +323,16 @@ class Readiness:
         """A holder that serves a rejected log has been promoted, possibly on trial."""
         time = self._clock.get_time(now)
         attested = self._reports.list_live_subjects(time)
-        loss = self.pooled_losses.get(sensor, Gain())
-        is_rejected = loss.points < min(SELECTION.min_loss_points, -self.substitute_loss_points)
+        is_rejected = self.pooled_losses.get(sensor, Gain()).points < min(MIN_GAIN_POINTS, -self.tolerated_loss_points)
         if is_rejected and Subject(sensor, Claim.RETAINED) in attested:
             return True
         # Evidence trails accuracy: it reaches half within the smallest bound, and 90% only some 10 entries later.
         is_untrained = 2 * log_evidence < self._get_required_evidence(sensor, now)
-        is_untrained &= not (self.substitute_loss_points and has_final_weight(loss))
         return Subject(sensor) not in attested and (is_untrained or sensor in self._reports.list_replaced_sensors(time))
 
     def _get_required_evidence(self, sensor: str, now: float) -> float:
         attestation = self._reports.get_live_attestation(Subject(sensor, Claim.REPLACEMENT), self._clock.get_time(now))
-        return SELECTION.min_evidence_fraction * attestation.value if attestation else 0.0
+        return READINESS.min_evidence_fraction * attestation.value if attestation else 0.0
 
     def _compute_next_state(self, sensor: str, status: EncoderStatus, now: float) -> EncoderState:
         state = self._states[sensor]

@@ -14,7 +14,7 @@ Each hello carries a `Report` with three things:
   A link to a peer that does not know all of the node's logs counts as down.
 - The *search radius*: `MAX_RADIUS_HOPS` at a starting holder that has no attestation to follow, and otherwise one less
   than the greatest of the neighbours'. A node within it reports each increase of its connected radius at once.
-- The pooled `Gain` of each encoder that has been rolled out (rollout.py).
+- The pooled `Gain` of each comparison with a frozen model (mixture/pool.py).
 """
 
 from collections.abc import Iterable, Mapping
@@ -26,7 +26,8 @@ import msgspec
 from msgspec.structs import replace
 
 from sheafmesh.mesh.paths import LINK_TIMEOUT_ROUNDS
-from sheafmesh.node.gains import Gain, decode_gain, encode_gain
+from sheafmesh.mixture.pool import decode_gain, encode_gain
+from sheafmesh.mixture.stacking import Gain
 
 MAX_RADIUS_HOPS = 12
 _DOWN_RADIUS_HOPS = -1
@@ -164,6 +165,10 @@ class ReportTable:
                 elif items[Claim.VERIFIED.value]:
                     log_ids.add(log_id)
         return log_ids
+
+    def list_gains(self, time: float) -> list[dict[int, Gain]]:
+        """Return the gains in each neighbour's report."""
+        return [report.gains for report in self.get_recent_reports(time).values()]
 
     def encode_report(
         self,

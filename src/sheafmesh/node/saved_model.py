@@ -1,7 +1,6 @@
 """A complete model together with its definition, so that it can be served under a later configuration."""
 
 from collections.abc import Mapping, Sequence
-from dataclasses import replace
 from typing import NamedTuple
 
 import msgspec
@@ -9,10 +8,10 @@ import numpy as np
 import safetensors.numpy
 
 from sheafmesh.config import NodeConfig
-from sheafmesh.model.ensemble import MEMBER_KEY_PREFIX, list_members, remove_member_prefix
+from sheafmesh.mixture.records import get_slot_keys
 from sheafmesh.model.fusion import FUSION_KEY
-from sheafmesh.model.kernel_head import KERNEL_KEY_PREFIX, has_kernel_head
-from sheafmesh.model.state import ModelState
+from sheafmesh.model.kernel_head import KERNEL_KEY_PREFIX, STEPPED_KEY_PREFIX, has_kernel_head
+from sheafmesh.model.state import Member, MemberWeights, ModelState
 from sheafmesh.model.subset_heads import has_subset_heads
 from sheafmesh.node.definition import (
     ModelDefinition,
@@ -34,7 +33,7 @@ class SavedModel(msgspec.Struct, frozen=True, kw_only=True):
     encoders: bytes
     private: bytes
     score: float | None = None
-    blend: "SavedModel | None" = None
+    members: tuple[tuple["SavedModel", MemberWeights], ...] = ()
 
     @classmethod
     def create(
@@ -47,17 +46,20 @@ class SavedModel(msgspec.Struct, frozen=True, kw_only=True):
             encoders=encode_arrays(model.encoders),
             private=encode_arrays(model.private),
             score=score,
-            blend=cls.create(round_number, definition, model.blend) if model.blend else None,
+            members=tuple(
+                (cls.create(round_number, _describe_config(item.config) if item.config else definition, item), weights)
+                for item, weights in model.members
+            ),
         )
 
     def remove_kernel_heads(self) -> "SavedModel":
         """Return the model without its sketches of readings. Its linear heads then answer."""
         arrays = safetensors.numpy.load(self.private)
-        prefixes = KERNEL_KEY_PREFIX, MEMBER_KEY_PREFIX
-        private = encode_arrays({key: array for key, array in arrays.items() if not key.startswith(prefixes)})
-        blend = self.blend.remove_kernel_heads() if self.blend else None
-        score = None if has_kernel_head(arrays) or list_members(arrays) else self.score
-        return msgspec.structs.replace(self, private=private, score=score, blend=blend)
+        private = encode_arrays({key: array for key, array in arrays.items() if not key.startswith(KERNEL_KEY_PREFIX)})
+        members = tuple((member.remove_kernel_heads(), weights) for member, weights in self.members)
+        has_sketches = any(has_kernel_head(safetensors.numpy.load(member.private)) for member, _ in self.members)
+        score = None if has_sketches or has_kernel_head(arrays) else self.score
+        return msgspec.structs.replace(self, private=private, score=score, members=members)
 
     def restore_state(self, config: NodeConfig) -> ModelState:
         """Return the part of the model that a node with `config` can serve. Raise `ValueError` if there is none."""
@@ -66,8 +68,8 @@ class SavedModel(msgspec.Struct, frozen=True, kw_only=True):
         private = select_private(applied, list(self.definition.digests), private)
         for name in list_redefined_tasks(config, self.definition):
             private.pop(name, None)
-        blend = replace(self.blend.restore_state(config), config=None) if self.blend else None
-        return ModelState({sensor: encoders[sensor] for sensor in applied.sensors}, private, applied, blend)
+        members = tuple(Member(member.restore_state(config), weights) for member, weights in self.members)
+        return ModelState({sensor: encoders[sensor] for sensor in applied.sensors}, private, applied, members)
 
     def restore_fitted_state(self, config: NodeConfig, allows_subset: bool = False) -> ModelState:
         """Return `restore_state`. Raise `ValueError` unless the heads get the inputs for which they were fitted.
@@ -78,32 +80,12 @@ class SavedModel(msgspec.Struct, frozen=True, kw_only=True):
         model = self.restore_state(config)
         for sensor in self.definition.digests:
             if sensor not in model.encoders:
-                if allows_subset and all(has_subset_heads(part.private) for part in (model, model.blend) if part):
+                if allows_subset and has_subset_heads(model.private):
                     continue
                 raise ValueError(f"the model of round {self.round} needs {sensor} readings of its earlier input_shape")
             if (model.config or config).adapters.get(sensor) != self.definition.adapters.get(sensor):
                 raise ValueError(f"adapters.{sensor} has changed since round {self.round}")
         return model
-
-
-class SavedMember(NamedTuple):
-    """A member of an ensemble with its latest heads. The other fields are from the round in which it was frozen.
-
-    `entry_ids` names the log entry behind each encoder. It is empty unless the node's logs descend from all of them.
-    `restored_label_count` is 0, or the labels on which its stepped weights trained after it returned from the backup.
-    """
-
-    model: SavedModel
-    sheaf_state: bytes
-    evidence: dict[str, int]
-    label_counts: dict[str, int]
-    withdrawn_count: int
-    entry_ids: Mapping[str, tuple[int, int, int]] = {}
-    restored_label_count: int = 0
-
-    def remove_private_arrays(self) -> "SavedMember":
-        """Return the member without its heads and stepped weights."""
-        return self._replace(model=msgspec.structs.replace(self.model, private=encode_arrays({})))
 
 
 class PinnedModel(NamedTuple):
@@ -122,10 +104,54 @@ class PinnedModel(NamedTuple):
 
 def save_model(config: NodeConfig, served: ServedModel) -> SavedModel:
     """Return the durable form of the model that a node with `config` serves."""
-    config = served.model.config or config
-    digests = {sensor: compute_encoder_digest(config.fleet, sensor) for sensor in config.sensors}
     round_number = served.round if served.pinned_round is None else served.pinned_round
-    return SavedModel.create(round_number, describe_model(config, digests), served.model, served.score)
+    return SavedModel.create(round_number, _describe_config(served.model.config or config), served.model, served.score)
+
+
+def encode_slot_model(slot_id: int, saved: SavedModel, sheaf_state: bytes) -> dict[str, bytes]:
+    """Return the records of a slot without its heads, which may hold sketches of samples that are deleted later."""
+    fusion = {key: array for key, array in safetensors.numpy.load(saved.private).items() if key == FUSION_KEY}
+    keys, saved = get_slot_keys(slot_id), msgspec.structs.replace(saved, private=encode_arrays(fusion))
+    return {keys.model: msgspec.msgpack.encode(saved), keys.sheaf: sheaf_state}
+
+
+def encode_slot_heads(slot_id: int, definition: ModelDefinition, private: Mapping[str, FloatArray]) -> dict[str, bytes]:
+    """Return the other records of a slot, whose heads were fitted under `definition`."""
+    keys, heads = get_slot_keys(slot_id), dict(private)
+    stepped = {key: heads.pop(key) for key in private if key.startswith(STEPPED_KEY_PREFIX)}
+    return {
+        keys.stepped: encode_arrays(stepped),
+        keys.heads: msgspec.msgpack.encode((definition, encode_arrays(heads))),
+    }
+
+
+def decode_slot_model(records: Mapping[str, bytes], slot_id: int) -> SavedModel:
+    """Return the model of a slot with its latest heads."""
+    keys = get_slot_keys(slot_id)
+    definition, heads = msgspec.msgpack.decode(records[keys.heads], type=tuple[ModelDefinition, bytes])
+    private = encode_arrays(safetensors.numpy.load(heads) | safetensors.numpy.load(records[keys.stepped]))
+    return msgspec.structs.replace(decode_saved_model(records[keys.model]), definition=definition, private=private)
+
+
+def decode_whole_slot_model(records: Mapping[str, bytes], slot_id: int) -> SavedModel:
+    """Return `decode_slot_model`, also with the sensors that its latest heads lack. Those need a refit."""
+    latest, frozen = decode_slot_model(records, slot_id), decode_saved_model(records[get_slot_keys(slot_id).model])
+    definition, private = frozen.definition, safetensors.numpy.load(latest.private)
+    lost_sensors = definition.digests.keys() - latest.definition.digests.keys()
+    if not lost_sensors or not lost_sensors <= safetensors.numpy.load(frozen.encoders).keys():
+        return latest
+    if private:
+        rows = dict(zip(latest.definition.digests, private[FUSION_KEY], strict=True))
+        private[FUSION_KEY] = np.array([rows.get(sensor, 0 * private[FUSION_KEY][0]) for sensor in definition.digests])
+        private |= safetensors.numpy.load(frozen.private)
+    adapters = {sensor: adapter for sensor, adapter in definition.adapters.items() if sensor in lost_sensors}
+    adapters, tasks = latest.definition.adapters | adapters, latest.definition.tasks
+    definition = msgspec.structs.replace(definition, adapters=adapters, tasks=tasks)
+    return msgspec.structs.replace(latest, definition=definition, private=encode_arrays(private))
+
+
+def _describe_config(config: NodeConfig) -> ModelDefinition:
+    return describe_model(config, {sensor: compute_encoder_digest(config.fleet, sensor) for sensor in config.sensors})
 
 
 def decode_saved_model(record: bytes) -> SavedModel:
@@ -140,10 +166,9 @@ def encode_arrays(arrays: Mapping[str, FloatArray]) -> bytes:
 
 def select_private(config: NodeConfig, sensors: Sequence[str], private: dict[str, FloatArray]) -> dict[str, FloatArray]:
     """Return what applies to `config` of the heads and the fusion parameters that were fitted for `sensors`."""
-    for key in [key for key in private if remove_member_prefix(key) == FUSION_KEY]:
-        rows = dict(zip(sensors, private[key], strict=True))
-        new_row = np.zeros_like(private[key][0])
-        private = private | {key: np.array([rows.get(sensor, new_row) for sensor in config.sensors])}
+    if FUSION_KEY in private:
+        rows, new_row = dict(zip(sensors, private[FUSION_KEY], strict=True)), np.zeros_like(private[FUSION_KEY][0])
+        private = private | {FUSION_KEY: np.array([rows.get(sensor, new_row) for sensor in config.sensors])}
     for name, task in get_tasks(config).items():
         # A head for another number of labels would give wrong answers until labels of the new size arrive.
         targets = task.compute_targets(np.eye(1, task.label_size, dtype="f4"))

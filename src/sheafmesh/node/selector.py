@@ -9,37 +9,37 @@ from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from typing import NamedTuple
 
-import msgspec
 from msgspec import structs
 
 from sheafmesh.config import NodeConfig
-from sheafmesh.model.ensemble import add_members
-from sheafmesh.model.state import ModelState
-from sheafmesh.model.validation import TaskScore, compute_mean_score
-from sheafmesh.node import checkpoint
-from sheafmesh.node.candidates import CandidateTrainer, RoundCandidates
-from sheafmesh.node.definition import get_log_ids, list_usable_sensors
-from sheafmesh.node.ensemble_trainer import Ensemble
-from sheafmesh.node.gains import Gain
-from sheafmesh.node.local_model import SharedRound
-from sheafmesh.node.reports import Report
-from sheafmesh.node.rollout import GainPool
-from sheafmesh.node.saved_model import PinnedModel
-from sheafmesh.node.selection import (
-    SELECTION,
+from sheafmesh.mixture import pool
+from sheafmesh.mixture.comparison import mix_scored_rows
+from sheafmesh.mixture.records import PINNED_RECORD, decode_selection, store_selection
+from sheafmesh.mixture.selection import (
+    MIN_ROLLOUT_ROW_COUNT,
     MeshState,
     Selection,
+    Slot,
     Source,
-    blend_models,
-    is_favorable,
-    list_passed_gains,
-    select_candidate,
+    build_mixture,
+    pool_rollout_gains,
+    select_mixture,
 )
-from sheafmesh.node.status import MeshGain, RolloutStatus, ServedModel
-from sheafmesh.node.substitute_model import ServedLogs
+from sheafmesh.mixture.stacking import Gain
+from sheafmesh.model.state import ModelState
+from sheafmesh.model.validation import ALL_SENSORS, TaskScore, compute_mean_score, estimate_score
+from sheafmesh.node import checkpoint
+from sheafmesh.node.candidates import CandidateTrainer, RoundCandidates
+from sheafmesh.node.definition import get_log_ids
+from sheafmesh.node.local_model import SharedRound
+from sheafmesh.node.replaced_logs import ServedLogs
+from sheafmesh.node.saved_model import PinnedModel
+from sheafmesh.node.slot_backup import SavedSlot, describe_backup, encode_backup, list_pending_slots
+from sheafmesh.node.status import EarlierModel, MeshGain, RolloutStatus, ServedModel
+from sheafmesh.tasks import get_tasks
 
 _UNDECIDABLE_ROLLOUT_ACTION = (
-    "the rollout has too few independent labelled rows to exclude a loss so far, and consecutive frames have none: "
+    "the rollout has too few independent labelled rows to compare the encoders so far: "
     "set validation_file in node.toml, or run `sheafmesh models promote`"
 )
 
@@ -52,8 +52,9 @@ class _Choice(NamedTuple):
     selection: Selection
     records: Mapping[str, bytes]
     pinned_model: ModelState | None
-    fitted: RoundCandidates = RoundCandidates({})
-    pooled_gains: tuple[Gain, ...] = (Gain(), Gain())
+    fitted: RoundCandidates = RoundCandidates()
+    rollout_gain: Gain = Gain()
+    task_scores: Mapping[str, TaskScore] = {}
 
 
 class Selector:
@@ -61,20 +62,18 @@ class Selector:
 
     def __init__(self, config: NodeConfig, digests: Mapping[str, str], records: Mapping[str, bytes]) -> None:
         self._config, self._own_digests = config, {sensor: digests[sensor] for sensor in config.sensors}
-        selection, pinned_model = checkpoint.decode_selection(records), None
+        selection, pinned_model = decode_selection(records), None
         if selection.pinned_round is not None:
             try:
-                pinned_model = PinnedModel.restore(config, records[checkpoint.PINNED_RECORD]).model
+                pinned_model = PinnedModel.restore(config, records[PINNED_RECORD]).model
             except ValueError as error:
                 _logger.error("node %s answers no prediction until it is unpinned: %s", config.id, error)
-        self._retained_round, self._retained_digests = 0, self._own_digests
-        if selection.is_rollout_open:
-            self._load_rollout(records)
+        self._log_ids = get_log_ids(self._own_digests)
         own_records = checkpoint.select_selection_records(records, digests)
         self._durable = self._committing = _Choice(selection, own_records, pinned_model)
         self._requested_pin: tuple[PinnedModel | None] | None = None
         self._is_promotion_requested = self._is_promotion_deferrable = self._is_request_committing = False
-        self.gain_pool = GainPool(config, digests, records.get(checkpoint.GAINS_RECORD))
+        self._backup = dict[int, Slot](), encode_backup({}, {})
         self.trainer = CandidateTrainer(config, digests, records)
 
     @property
@@ -93,26 +92,41 @@ class Selector:
 
     @property
     def rollout_evidence(self) -> dict[str, int]:
-        """For each sensor in an open rollout, the evidence of its RETAINED encoder, or 0 if there is none."""
-        sensors = self._new_sensors if self.selection.is_rollout_open else ()
-        return {sensor: self.selection.evidence.get(sensor, 0) for sensor in sensors}
+        """For each sensor in an open rollout, the evidence of its replaced encoder, or 0 if there is none."""
+        slot, digests = self._replaced_slot, self._own_digests.items()
+        return {
+            name: slot.evidence.get(name, 0) for name, digest in digests if slot and slot.digests.get(name) != digest
+        }
 
     @property
     def retained_log_ids(self) -> dict[str, int]:
-        """The log of each RETAINED encoder that an open rollout replaces, unless it is a substitute or withdrawn."""
-        is_omitted = self.selection.is_substitute or self.selection.is_trial_undone
-        log_ids = {} if is_omitted else get_log_ids(self._retained_digests)
+        """The log of each encoder that an open rollout replaces, unless that is withdrawn or fetched."""
+        slot = self._replaced_slot
+        is_announced = slot and not slot.is_fetched and self.selection.rollback_evidence is None
+        log_ids = get_log_ids(slot.digests) if slot and is_announced else {}
         return {sensor: log_ids[sensor] for sensor in self.rollout_evidence if sensor in log_ids}
 
     @property
-    def _new_sensors(self) -> tuple[str, ...]:
-        return tuple(name for name, digest in self._own_digests.items() if self._retained_digests.get(name) != digest)
+    def _replaced_slot(self) -> Slot | None:
+        return None if (slot_id := self.selection.replaced_id) is None else self.selection.slots[slot_id]
 
     @property
     def has_new_heads(self) -> bool:
-        """Whether the last commit's trained candidate has heads."""
-        compared = self._durable.fitted.observation.retained
-        return compared is not None and compared.has_heads
+        """Whether the last commit's current model has heads."""
+        return bool(self._durable.fitted.observation.current_tasks)
+
+    def restore_slots(self, backup: Sequence[SavedSlot], is_disk_intact: bool) -> None:
+        """Take the slots of the backup. Call it before the first job."""
+        self.trainer.slots.pending = list_pending_slots(backup, self.selection, is_disk_intact)
+
+    def get_prepared_backup(self) -> bytes | None:
+        """Return the backup for the latest `prepare_commit`, or None while the stored one must remain."""
+        choice = self._committing
+        if choice.selection.pending_slots or not choice.fitted.observation.digests:
+            return None
+        if (slots := describe_backup(choice.selection)) != self._backup[0]:
+            self._backup = slots, encode_backup(slots, choice.records)
+        return self._backup[1]
 
     def request_pin(self, pinned: PinnedModel | None) -> None:
         """Pin a model, or remove the pin for None."""
@@ -127,58 +141,48 @@ class Selector:
         self._is_promotion_requested = self.selection.is_rollout_open
         return self._is_promotion_requested
 
-    def prepare_training(self, served: ServedLogs) -> Callable[[SharedRound], RoundCandidates]:
-        """Return the function that fits a round's candidates. Those of a failed commit are kept as well."""
-        is_blend_pending = self._committing.selection.blend_round_count > self.selection.blend_round_count
-        selection = (self._committing if is_blend_pending else self._durable).selection
-        is_decided = selection.has_finished_rollout or self._config.settings.encoder.rollout == "immediate"
-        return partial(self.trainer.train_round, selection, ServedLogs() if is_decided else served)
+    def pool_gains(self, reports: Sequence[pool.Gains]) -> dict[int, Gain]:
+        """Return the gains for this node's report.
 
-    def prepare_commit(
-        self, fitted: RoundCandidates, mesh: MeshState, reports: Sequence[Report]
-    ) -> dict[str, bytes | None]:
-        """Choose among `fitted`, and return the record changes. `mesh.pooled_gains` is computed from `reports`."""
+        The key of a *loss* is the id of a new log, and its points are 0 unless they are significantly negative. It only
+        keeps a node that lacks the replaced encoder from serving that log.
+        """
+        gain = self._durable.fitted.rollout_gains[0]
+        is_negative = gain.points < -gain.margin or (gain.points <= 0 and gain.error_gain < -gain.error_margin)
+        loss = Gain(gain.row_count, points=gain.points * is_negative)
+        losses = {self._log_ids[sensor]: loss for sensor in self.retained_log_ids}
+        return pool.pool_gains(self.selection.gains | self.selection.final_gains | losses, reports)
+
+    def pool_losses(self, reports: Sequence[pool.Gains]) -> dict[str, Gain]:
+        """Return the neighbours' loss from each sensor's encoder."""
+        return {sensor: pool.pool_neighbor_gains([log_id], reports) for sensor, log_id in self._log_ids.items()}
+
+    def prepare_training(self, served: ServedLogs) -> Callable[[SharedRound], RoundCandidates]:
+        """Return the function that fits a round's models. A slot that a failed commit has added is kept."""
+        removed_ids = self._durable.fitted.frozen.keys() - self.selection.slots.keys()
+        served = ServedLogs() if self._config.settings.encoder.rollout == "immediate" else served
+        return partial(self.trainer.train_round, self.selection, removed_ids, served)
+
+    def prepare_commit(self, fitted: RoundCandidates, mesh: MeshState) -> dict[str, bytes | None]:
+        """Choose the weights of `fitted`, and return the record changes."""
         previous, pinned_model, observation = self.selection, self._durable.pinned_model, fitted.observation
-        pin_record = self._durable.records.get(checkpoint.PINNED_RECORD)
+        pin_record = self._durable.records.get(PINNED_RECORD)
         self._is_request_committing = self.has_pending_request
         if self._requested_pin:
             pinned_round, pinned_model, pin_record = self._requested_pin[0] or (None, None, None)
             previous = structs.replace(previous, pinned_round=pinned_round)
         if is_promotion_requested := self._is_promotion_requested:
-            previous = structs.replace(previous, is_promoted=True, pre_trial_digests=self._retained_digests)
-        if fitted.substitute and observation.substitute and observation.substitute.is_attested:
-            digests = checkpoint.decode_retained_model(fitted.substitute[1]).definition.digests
-            previous = structs.replace(previous, pre_trial_digests=digests)
+            previous = structs.replace(previous, is_promoted=previous.is_rollout_open)
         self._requested_pin, self._is_promotion_requested = None, False
-        if self._committing.selection.blend_round_count > previous.blend_round_count:
-            observation = observation._replace(has_jumped=True)
-        if compared := observation.retained if previous.is_rollout_open else None:
-            is_reported = not (compared.is_undone or previous.is_substitute or mesh.is_retained_weak)
-            pooled_gains = self.gain_pool.add_own_gains(self._retained_digests, compared.gains, reports, is_reported)
-            mesh = mesh._replace(pooled_gains=pooled_gains)
-        selection = select_candidate(previous, observation, mesh)
-        if is_promotion_requested and selection.is_promoted and not self._is_promotion_deferrable:
-            digests = self.selection.pre_trial_digests
-            selection = structs.replace(selection, is_promoted=False, pre_trial_digests=digests)
-        if compared and not selection.is_rollout_open:
-            self.gain_pool.finish_rollout(mesh.pooled_gains, list_passed_gains(compared, mesh))
-            is_rollback = previous.is_trial_undone or compared.is_undone
-            selection = structs.replace(selection, pre_trial_digests={} if is_rollback else self._retained_digests)
-        fitted = fitted.retain_substitute() if selection.is_rollout_open else fitted
-        # The members are those of the candidate that `previous` names.
-        if not (
-            previous.is_rollout_open if selection.is_rollout_open else fitted.ensemble.digests == self._own_digests
-        ):
-            fitted = fitted._replace(ensemble=Ensemble())
-        kept = {selection.trained_source, *selection.unpinned_sources}
-        if observation.local and observation.local.is_log_weaker:
-            kept.add(Source.LOCAL)
-        optional = {checkpoint.PINNED_RECORD: pin_record, checkpoint.GAINS_RECORD: self.gain_pool.record}
-        records = {key: value for source in kept for key, value in fitted.records.get(source, {}).items()}
-        records |= {key: value for key, value in optional.items() if value}
-        records |= {**fitted.ensemble.records, **fitted.trainer_records}
-        records[checkpoint.SELECTION_RECORD] = msgspec.msgpack.encode(selection)
-        self._committing = _Choice(selection, records, pinned_model, fitted, mesh.pooled_gains)
+        selection = select_mixture(previous, observation, mesh)
+        if is_promotion_requested and not self._is_promotion_deferrable:
+            selection = structs.replace(selection, is_promoted=False)
+        gains = {} if selection.replaced_id is None else pool_rollout_gains(selection.replaced_id, observation, mesh)
+        gain = pool.combine_gains(gains.values(), do_rows_overlap=True)
+        records = store_selection(fitted.records, selection) | ({PINNED_RECORD: pin_record} if pin_record else {})
+        self._committing = _Choice(
+            selection, records, pinned_model, fitted, gain, self._score_mixture(selection, fitted)
+        )
         return checkpoint.list_changes(self._durable.records, records)
 
     def finish_commit(self, is_durable: bool) -> None:
@@ -187,8 +191,6 @@ class Selector:
         if is_durable:
             if (sources := self._committing.selection.sources) != self.selection.sources:
                 _logger.info("node %s selects the model: %s", self._config.id, " and ".join(sources))
-            if self._committing.selection.is_rollout_open and not self.selection.is_rollout_open:
-                self._load_rollout(self._committing.records)
             self._durable = self._committing
 
     def get_model(self) -> ModelState | None:
@@ -199,29 +201,27 @@ class Selector:
         """Return whether the commit from `prepare_commit` names a model."""
         return self._get_chosen_model(self._committing) is not None
 
-    def get_prepared_members(self) -> bytes | None:
-        """Return the prepared `MEMBERS_RECORD`, which may be empty, or None while the backup may have other members."""
-        records = self._committing.records
-        if not self._committing.fitted.candidates or checkpoint.PENDING_MEMBERS_RECORD in records:
-            return None
-        return records.get(checkpoint.MEMBERS_RECORD, b"")
-
     @staticmethod
     def _get_chosen_model(choice: _Choice) -> ModelState | None:
         if choice.selection.pinned_round is not None:
             return choice.pinned_model
-        models = [choice.fitted.candidates[source].model for source in choice.selection.sources]
-        model = blend_models(*models) if len(models) > 1 else models[0]
-        ensemble = choice.fitted.ensemble
-        return add_members(model, ensemble.members, ensemble.weights) if model.private else None
+        frozen = {key: result.model for key, result in choice.fitted.frozen.items()}
+        model = build_mixture(choice.selection, choice.fitted.current.model, frozen)
+        return model if model.private else None
 
     def create_served_model(self, round_number: int, model: ModelState, is_log_in_sync: bool) -> ServedModel:
         """Describe `model`, which the commit of `round_number` names."""
         sources, pinned_round = self.selection.sources, self.selection.pinned_round
         score = compute_mean_score(self.get_task_scores().values()) if pinned_round is None else None
-        earlier_models = checkpoint.list_earlier_models(self._durable.records) if pinned_round is None else ()
-        if sources == (Source.SHARED,) and any(item.source is Source.RETAINED for item in earlier_models):
-            sources += (Source.RETAINED,)
+        earlier_models = tuple(
+            EarlierModel(
+                round=slot.round,
+                source=Source.SHARED if slot.entry_ids else Source.RETAINED,
+                weights={task: weights[ALL_SENSORS] for task, weights in slot.weights.items()},
+            )
+            for slot in self.selection.slots.values()
+            if slot.has_weight and pinned_round is None
+        )
         is_in_sync = is_log_in_sync and sources == (Source.SHARED,)
         private_sensors = checkpoint.list_private_sensors(self._durable.records, self._own_digests)
         return ServedModel(
@@ -229,11 +229,8 @@ class Selector:
         )
 
     def get_task_scores(self) -> Mapping[str, TaskScore]:
-        """Return the scores of the candidate that serves, or that would serve without the pin."""
-        fitted, sources = self._durable.fitted, self.selection.unpinned_sources
-        candidate = fitted.candidates.get(sources[0])
-        scores = fitted.blend_scores if len(sources) > 1 else candidate.task_scores if candidate else {}
-        return {**scores, **fitted.ensemble.task_scores}
+        """Return the scores of the mixture that serves, or that would serve without the pin."""
+        return self._durable.task_scores
 
     def get_mesh_gain(self) -> MeshGain | None:
         """Return the trained candidate's gain over training alone, which is 0 for LOCAL."""
@@ -243,28 +240,34 @@ class Selector:
 
     def get_rollout_status(self) -> RolloutStatus | None:
         """Return the progress of the open rollout, if there is one."""
-        if not self.selection.is_rollout_open:
+        if (slot := self._replaced_slot) is None:
             return None
-        held_out, arrivals = self._durable.pooled_gains
-        compared, row_count = self._durable.fitted.observation.retained, max(held_out.row_count, arrivals.row_count)
-        is_inconclusive = not self.selection.passed_round_count and any(
-            is_favorable(pooled) and pooled.row_count >= SELECTION.min_rollout_row_count and not own.is_negative
-            for own, pooled in zip(compared.gains if compared else (), (held_out, arrivals), strict=False)
+        fitted, gain = self._durable.fitted, self._durable.rollout_gain
+        arrivals = fitted.rollout_gains[1]
+        is_undecidable = (
+            fitted.frozen and not fitted.observation.is_validated and gain.row_count < MIN_ROLLOUT_ROW_COUNT
         )
-        is_inconclusive |= row_count < SELECTION.min_rollout_row_count
-        is_undecidable = compared and not compared.is_validated and is_inconclusive
         return RolloutStatus(
-            sensors=self._new_sensors,
-            previous_round=self._retained_round,
-            gain=held_out.points if held_out.row_count else None,
-            row_count=round(held_out.row_count),
+            sensors=tuple(self.rollout_evidence),
+            previous_round=slot.round,
+            gain=gain.points if gain.row_count else None,
+            row_count=round(gain.row_count),
             arrival_gain=arrivals.points if arrivals.row_count else None,
             arrival_row_count=round(arrivals.row_count),
             required_action=_UNDECIDABLE_ROLLOUT_ACTION if is_undecidable else None,
         )
 
-    def _load_rollout(self, records: Mapping[str, bytes]) -> None:
-        saved = checkpoint.decode_whole_retained_model(records)
-        sensors = list_usable_sensors(self._config, saved.definition)
-        self._retained_round = saved.round
-        self._retained_digests = {sensor: saved.definition.digests[sensor] for sensor in sensors}
+    def _score_mixture(self, selection: Selection, fitted: RoundCandidates) -> dict[str, TaskScore]:
+        scores = {}
+        for name, task in get_tasks(self._config).items():
+            slots = selection.slots.items()
+            parts = [
+                (fitted.frozen[key], slot.weights[name][ALL_SENSORS]) for key, slot in slots if name in slot.weights
+            ]
+            parts.append((fitted.current, 1 - sum(weight for _, weight in parts)))
+            parts = sorted((part for part in parts if part[1] > 1e-6), key=lambda part: -part[1])
+            rows = [(item.scored_rows[name], weight) for item, weight in parts if name in item.scored_rows]
+            score = estimate_score(task, mix_scored_rows(rows)) if rows[1:] else parts[0][0].task_scores.get(name)
+            if score:
+                scores[name] = score
+        return scores

@@ -6,14 +6,14 @@ from typing import Literal
 
 from msgspec import Struct
 
+from sheafmesh.mixture.selection import Source
 from sheafmesh.model.state import ModelState
 from sheafmesh.model.validation import TaskScore
-from sheafmesh.node.selection import Source
 from sheafmesh.sync.engine import EncoderStatus, FaultStatus
 
 
 class EarlierModel(Struct, frozen=True, kw_only=True):
-    """A member of the served ensemble: the `round` of its encoders, and its share of the outputs of each task.
+    """A frozen model in the served mixture: the `round` of its encoders, and its share of the outputs of each task.
 
     Its `source` is SHARED if the node's logs descend from those encoders, and otherwise RETAINED.
     """
@@ -60,11 +60,11 @@ class LinkStatus(Struct, frozen=True, kw_only=True):
 
 
 class RolloutStatus(Struct, frozen=True, kw_only=True):
-    """The node trains new encoders for `sensors`, and serves the encoders of `previous_round`.
+    """The node trains new encoders for `sensors`, and mixes them with the encoders of `previous_round`.
 
-    `gain` is the new model's score minus the served one's, pooled over the nodes nearby with the weight `row_count`.
-    It is measured on held-out rows, and `arrival_gain` on new samples. `required_action` is set while the rows are
-    too few to end the rollout.
+    `gain` is the new model's score minus the replaced one's, pooled over the nodes nearby with the weight `row_count`.
+    It is measured on held-out rows, and `arrival_gain` on the node's new samples. `required_action` is set while the
+    rows are too few to end the rollout.
     """
 
     sensors: tuple[str, ...]

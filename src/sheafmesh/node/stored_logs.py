@@ -12,6 +12,7 @@ import msgspec
 
 from sheafmesh.config import NodeConfig
 from sheafmesh.mesh.wire import MAX_PAYLOAD_BYTES
+from sheafmesh.mixture.records import decode_selection, get_slot_keys
 from sheafmesh.model.encoders import create_initial_weights, get_encoder_layout
 from sheafmesh.node import checkpoint
 from sheafmesh.node.definition import apply_definition, describe_model, get_log_ids, list_earlier_definitions
@@ -27,7 +28,6 @@ from sheafmesh.sync.log.store import create_codec
 from sheafmesh.sync.records import get_engine_digest, get_engine_records
 from sheafmesh.sync.snapshot import decode_snapshot, encode_snapshot
 
-_SHEAF_KEYS = (SHEAF_RECORD, checkpoint.RETAINED_SHEAF_RECORD, checkpoint.RETAINED_MODEL_RECORD)
 _LINK_ID = "snapshot"
 
 _logger = logging.getLogger(__name__)
@@ -39,6 +39,12 @@ class StoredLogs:
     def __init__(self, config: NodeConfig, digests: Mapping[str, str], records: Mapping[str, bytes]) -> None:
         self._config = config
         self._definitions = [describe_model(config, digests), *checkpoint.list_definitions(records)]
+        selection = decode_selection(records)
+        # The record with the sections that rest on each log's encoder.
+        self._sheaf_keys = dict.fromkeys(get_log_ids(self._definitions[0].digests).values(), SHEAF_RECORD)
+        if (slot_id := selection.replaced_id) is not None:
+            log_ids = get_log_ids(selection.slots[slot_id].digests).values()
+            self._sheaf_keys = dict.fromkeys(log_ids, get_slot_keys(slot_id).sheaf) | self._sheaf_keys
         self._records: dict[str, bytes] = {}
         self._unusable_log_ids: set[int] = set()
         self.apply_changes(records)
@@ -48,7 +54,9 @@ class StoredLogs:
         if self._config.settings.encoder.sync == "log":
             items = {**self._records, **changes}.items()
             self._records = {
-                key: value for key, value in items if value and (key in _SHEAF_KEYS or get_engine_digest(key))
+                key: value
+                for key, value in items
+                if value and (key in self._sheaf_keys.values() or get_engine_digest(key))
             }
 
     def has_log(self, log_id: int) -> bool:
@@ -86,11 +94,7 @@ class StoredLogs:
 
     def _encode_sections(self, records: Mapping[str, bytes], log_id: int) -> list[bytes]:
         """Return sheaf messages with all stored sections that rest on the log's encoder."""
-        state = None
-        if log_id in get_log_ids(self._definitions[0].digests).values():
-            state = records.get(SHEAF_RECORD)
-        elif any(log_id in get_log_ids(item.digests).values() for item in checkpoint.list_definitions(records)):
-            state = records.get(checkpoint.RETAINED_SHEAF_RECORD)
+        state = records.get(self._sheaf_keys.get(log_id, ""))
         payloads: list[bytes] = []
         sheaf, keys = _create_sheaf(self._config, state), set[object]()
         while True:

@@ -10,11 +10,11 @@ from msgspec import Struct
 from sheafmesh.config import InputError, NodeConfig, prefix_input_errors
 from sheafmesh.migrations.database import open_store_reader
 from sheafmesh.migrations.models import upgrade_checkpoint
-from sheafmesh.model.ensemble import list_members
+from sheafmesh.mixture.records import decode_selection
 from sheafmesh.model.kernel_head import has_kernel_head
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.state import ModelState
-from sheafmesh.node.checkpoint import ServingState, decode_selection, decode_serving_state, restore_model
+from sheafmesh.node.checkpoint import ServingState, decode_serving_state, restore_model
 from sheafmesh.runtime.ingestion import read_sample_files
 from sheafmesh.storage.reader import StoreReader
 from sheafmesh.storage.schema import DATABASE_FILENAME
@@ -84,8 +84,8 @@ def load_exportable_model(config: NodeConfig) -> tuple[int, ModelState]:
             time.sleep(POLL_INTERVAL_SECONDS)
         checkpoint = _load_checkpoint(config, reader)
     round_number, model = _restore_durable_model(config, checkpoint)
-    parts = model, model.blend, *list_members(model.private)
-    if checkpoint and any(has_kernel_head(part.private) for part in parts if part):
+    parts = model, *(member.model for member in model.members)
+    if checkpoint and any(has_kernel_head(part.private) for part in parts):
         problem = "holds sketches of deleted or relabelled samples"
         if (pinned_round := decode_selection(checkpoint.records).pinned_round) is None:
             if manifest.fitted_withdrawn_count < withdrawn_count:

@@ -23,8 +23,9 @@ from sheafmesh.data.loading import load_samples_in_steps, load_training_samples
 from sheafmesh.mesh.identity import Identity
 from sheafmesh.mesh.revocation import Revocation
 from sheafmesh.migrations.models import upgrade_checkpoint
+from sheafmesh.mixture.records import PINNED_RECORD
 from sheafmesh.model.scheduling import ThreadScheduler
-from sheafmesh.node.checkpoint import PINNED_RECORD, list_changes, list_definitions
+from sheafmesh.node.checkpoint import list_changes, list_definitions
 from sheafmesh.node.core import Node
 from sheafmesh.node.definition import compute_encoder_digests, describe_model
 from sheafmesh.node.learner import JobResult
@@ -32,13 +33,13 @@ from sheafmesh.node.limits import verify_peers
 from sheafmesh.node.status import ServedModel
 from sheafmesh.runtime.daemon.core_lease import lease_core
 from sheafmesh.runtime.daemon.erasure import Erasure, build_erasure_error
-from sheafmesh.runtime.daemon.member_file import MemberFile
 from sheafmesh.runtime.daemon.model_archive import ModelArchive
 from sheafmesh.runtime.daemon.node_clock import read_host_boot_id, read_node_seconds
 from sheafmesh.runtime.daemon.published_files import PublishedFiles
 from sheafmesh.runtime.daemon.record_file import RecordFile
 from sheafmesh.runtime.daemon.replaced_definition import keep_replaced_definition
 from sheafmesh.runtime.daemon.reverts import RevertRequest, add_revert_order, list_restore_points
+from sheafmesh.runtime.daemon.slot_file import SlotFile
 from sheafmesh.runtime.daemon.udp import DatagramSocket
 from sheafmesh.runtime.daemon.weights_copies import update_weights_copies
 from sheafmesh.runtime.errors import OverloadError
@@ -95,7 +96,7 @@ class NodeDriver:
         self._timer_deadline = math.inf
         self._archive = ModelArchive(config)
         self._record_file = RecordFile(config)
-        self._member_file = MemberFile(config)
+        self._slot_file = SlotFile(config)
         self._commits_ended: asyncio.Future[None] = self._loop.create_future()
         self._request_outcome: asyncio.Future[StorageError | None] | None = None
         stored = store.load_checkpoint()
@@ -123,7 +124,7 @@ class NodeDriver:
                 PublishedFiles(config),
                 read_host_boot_id(),
             )
-            self.node.restore_members(self._member_file.read_members())
+            self.node.restore_slots(self._slot_file.read_slots())
             keep_replaced_definition(config, checkpoint.records if checkpoint else {})
             if config.validation_file is not None:
                 self.node.set_validation_samples(load_validation_samples(config, config.validation_file))
@@ -500,7 +501,7 @@ class NodeDriver:
         failure, withdrawn_count, sketches = None, self._fitted_withdrawn_count, self._fitted_sketches
         external_record, is_serving = self.node.create_external_record(time.time()), self.node.served is not None
         failure_record = self.node.create_failure_record(external_record)
-        member_record = self.node.get_member_record()
+        slot_backup = self.node.get_slot_backup()
 
         def store_commit() -> None:
             self._record_file.write_record(external_record)
@@ -513,8 +514,8 @@ class NodeDriver:
                     self._record_file.write_record(failure_record)
                 raise
             self._migrated_records = {}
-            if member_record is not None:
-                self._member_file.write_members(member_record)
+            if slot_backup is not None:
+                self._slot_file.write_backup(slot_backup)
 
         try:
             await self.run_on_storage_thread(store_commit)

@@ -11,6 +11,7 @@ import msgspec
 from sheafmesh.config import InputError, NodeConfig
 from sheafmesh.migrations.early_records import PIN_FILENAME
 from sheafmesh.migrations.held_out import remove_markers
+from sheafmesh.migrations.mixtures import move_members
 from sheafmesh.migrations.models import upgrade_saved_model
 from sheafmesh.node.definition import ModelDefinition
 from sheafmesh.node.saved_model import PinnedModel, SavedModel, decode_saved_model, save_model
@@ -83,7 +84,8 @@ class ModelArchive:
                 if (record := _read_file(path)) is None:
                     path.unlink()
                     continue
-                erased = msgspec.msgpack.encode(decode_saved_model(remove_markers(record)).remove_kernel_heads())
+                saved = decode_saved_model(move_members(remove_markers(record)))
+                erased = msgspec.msgpack.encode(saved.remove_kernel_heads())
                 if erased != record:
                     status = path.stat()
                     self._write_file(path, erased)

@@ -7,8 +7,10 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from sheafmesh.config import NodeConfig, format_toml
+from sheafmesh.mixture.records import decode_selection
 from sheafmesh.node import checkpoint
 from sheafmesh.node.definition import build_fleet, compute_encoder_digests
+from sheafmesh.node.saved_model import decode_slot_model
 from sheafmesh.runtime.fleet.changes import find_replaced_sensors
 from sheafmesh.runtime.fleet.earlier_fleets import create_earlier_filename
 from sheafmesh.storage.files import replace_file, sync_path
@@ -21,8 +23,8 @@ def keep_replaced_definition(config: NodeConfig, records: Mapping[str, bytes]) -
     if checkpoint.DEFINITION_RECORD not in records:
         return
     definition = checkpoint.decode_definition(records)
-    if checkpoint.RETAINED_MODEL_RECORD in records:
-        definition = checkpoint.decode_retained_model(records).definition
+    if (slot_id := decode_selection(records).replaced_id) is not None:
+        definition = decode_slot_model(records, slot_id).definition
     # A removed sensor's name may now be a task's, which `validate_fleet` would refuse.
     kept_encoders = {sensor: item for sensor, item in definition.encoders.items() if sensor not in config.fleet.tasks}
     fleet = build_fleet(config.fleet, definition, kept_encoders)

@@ -15,7 +15,7 @@ from typing import Protocol
 from sheafmesh.data.loading import load_training_samples
 from sheafmesh.mesh.revocation import Revocation
 from sheafmesh.node.core import JobResult, Node
-from sheafmesh.node.member_backup import decode_member_backup, encode_member_backup
+from sheafmesh.node.slot_backup import decode_backup
 from sheafmesh.node.status import NodeStatus
 from sheafmesh.storage.memory import MemoryStore
 from sheafmesh.storage.store import Store
@@ -96,7 +96,7 @@ class Host:
         self.external_record: bytes | None = None
         self._power_loss_count = 0
         """Outlives `replace_disk`, as the file beside a node's identity does."""
-        self.member_backup: bytes | None = None
+        self.slot_backup: bytes | None = None
         """Outlives `replace_disk` too."""
         self._pending_record = b""
         self._revocations: list[Revocation] = []
@@ -141,7 +141,7 @@ class Host:
             self.external_record,
             host_boot_id=str(self._power_loss_count),
         )
-        self.node.restore_members(decode_member_backup(self.member_backup) if self.member_backup else ())
+        self.node.restore_slots(decode_backup(self.slot_backup) if self.slot_backup else ())
         inject_faulty_compute(self.node, deployment.city, self.index)
         self.node.revocations.add_revocations(self._revocations, self._now)
         self._environment.observer.observe_process_event(self, time, "start")
@@ -340,8 +340,8 @@ class Host:
     def _store_commit(self, commit: Commit) -> None:
         self.external_record = self._pending_record
         self.store.write_commit(commit)
-        if self.node and (member_record := self.node.get_member_record()) is not None:
-            self.member_backup = encode_member_backup(member_record)
+        if self.node and (backup := self.node.get_slot_backup()) is not None:
+            self.slot_backup = backup
         self._environment.observer.observe_commit(self, self._environment.time, commit)
 
     def _ingest_samples(self, node: Node) -> None:

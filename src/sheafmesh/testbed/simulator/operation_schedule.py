@@ -135,7 +135,7 @@ class OperatedDeployment(Deployment):
     def build_node_config(self, index: int, peers: tuple[Peer, ...] = ()) -> NodeConfig:
         config = replace(super().build_node_config(index, peers), fleet=self.fleets.get(index, self.fleet))
         if index in self.fleets:  # `enroll` keeps the definition that it replaces.
-            config = replace(config, earlier_fleets=tuple(item for item in self.list_fleets() if item != config.fleet))
+            config = replace(config, earlier_fleets=tuple(self.list_fleets()[: 1 + (config.fleet == self.fleet)]))
         if self.operations.discovering_nodes:
             config = replace(config, max_guest_links=len(self.operations.discovering_nodes))
         if index not in self.operations.discovering_nodes:

@@ -67,4 +67,6 @@ def _load_digest(host: Host, round_number: int) -> bytes | None:
 
 def _compute_digest(model: ModelState) -> bytes:
     arrays = sorted({**model.encoders, **model.private}.items())
-    return hashlib.sha256(b"".join(name.encode() + array.tobytes() for name, array in arrays)).digest()
+    parts = [name.encode() + array.tobytes() for name, array in arrays]
+    parts += [_compute_digest(member.model) + repr(member.weights).encode() for member in model.members]
+    return hashlib.sha256(b"".join(parts)).digest()

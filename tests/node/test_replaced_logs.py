@@ -3,14 +3,14 @@
 import pytest
 from msgspec.structs import replace
 
-from sheafmesh.node import candidates
-from sheafmesh.node.definition import compute_encoder_digests, get_layouts, get_log_ids
-from sheafmesh.node.selection import Comparison, Source
+from sheafmesh.mixture.comparison import Comparison
+from sheafmesh.mixture.selection import Source
+from sheafmesh.node.checkpoint import list_replaced_definitions
+from sheafmesh.node.definition import compute_encoder_digests, get_layouts
 from sheafmesh.node.stored_logs import StoredLogs
-from sheafmesh.node.substitute_model import ServedLogs, SubstituteFinder
 from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
 from sheafmesh.testbed.simulator.fault_search import run_seed
-from tests.node.lone_node import LoneNode, change_fleet
+from tests.node.lone_node import LoneNode, change_fleet, fix_comparisons
 from tests.node.test_rollout import Fleet, roll_out_larger_encoder
 from tests.sync.log.support import cut_link
 from tests.sync.log.test_forks import compute_distance
@@ -74,19 +74,10 @@ def test_wiped_node_regains_the_retained_weights_of_its_neighbours(fleet):
     assert compute_distance(*(host.node.served.model.encoders["radar"] for host in fleet.hosts[:2])) < 0.25
 
 
-def fix_comparisons(monkeypatch, gain):
-    """Give `gain` to the large nodes. The small one has too few rows."""
-
-    def compare_candidates(tasks, first, *_):
-        return gain if any(len(rows.numbers) > 10 for rows in first.scored_rows.values()) else Comparison()
-
-    monkeypatch.setattr(candidates, "compare_candidates", compare_candidates)
-
-
 @pytest.mark.usefixtures("no_snapshots")
 @pytest.mark.parametrize("gain", [Comparison(), Comparison(-10, 5, 300)], ids=["uncompared", "slightly_worse"])
 def test_wiped_node_with_few_labels_takes_a_trained_log(fleet, monkeypatch, gain):
-    fix_comparisons(monkeypatch, gain)
+    fix_comparisons(monkeypatch, gain, 1.1, min_row_count=10)
     for host in fleet.hosts:
         fleet.restart_node(host, radar=replace(fleet.encoders["radar"], arguments={"hidden_sizes": [96]}))
     fleet.run_rounds(10)
@@ -110,7 +101,7 @@ def test_wiped_node_that_took_the_new_log_follows_the_reversal(fleet, monkeypatc
 
 @pytest.mark.usefixtures("no_snapshots")
 def test_substitute_trains_on_samples_that_return_after_it_began_to_serve(fleet, monkeypatch):
-    fix_comparisons(monkeypatch, Comparison(-50, 5, 300))
+    fix_comparisons(monkeypatch, Comparison(-50, 5, 300), 2, min_row_count=10)
     host = fleet.hosts[3]
     for item in fleet.hosts:
         fleet.restart_node(item, radar=replace(fleet.encoders["radar"], arguments={"hidden_sizes": [1]}))
@@ -126,7 +117,7 @@ def test_substitute_trains_on_samples_that_return_after_it_began_to_serve(fleet,
 
 
 def test_substitute_ends_once_no_other_holder_retains_an_encoder(fleet, monkeypatch):
-    monkeypatch.setattr(candidates, "compare_candidates", lambda *_: Comparison())
+    fix_comparisons(monkeypatch, Comparison())
     wiped, *others = fleet.hosts
     for host in fleet.hosts:
         fleet.restart_node(host, radar=replace(fleet.encoders["radar"], arguments={"hidden_sizes": [96]}))
@@ -167,8 +158,7 @@ def test_withdrawn_definition_is_no_substitute_although_a_neighbour_serves_it(se
     initial_config = LoneNode().config
     *earlier, config = (change_fleet(initial_config, seed=seed) for seed in seeds)
     config = replace(config, earlier_fleets=tuple(item.fleet for item in earlier))
-    log_ids = get_log_ids(compute_encoder_digests(change_fleet(config, seed=1).fleet)).values()
 
-    found = SubstituteFinder(config, compute_encoder_digests(config.fleet)).find_model(ServedLogs(log_ids), 0)
+    fetchable, _ = list_replaced_definitions(config, compute_encoder_digests(config.fleet))
 
-    assert (found is not None) == is_substitute
+    assert (1 in [definition.seed for definition in fetchable]) == is_substitute

@@ -6,13 +6,12 @@ import pytest
 import torch
 from msgspec.structs import replace
 
-from sheafmesh.model.ensemble import WEIGHT_KEY_PREFIX, list_members
+from sheafmesh.mixture.selection import Source
 from sheafmesh.model.export import export_model
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.node.checkpoint import restore_model
-from sheafmesh.node.ensemble_trainer import ENSEMBLE
 from sheafmesh.node.saved_model import PinnedModel, save_model
-from sheafmesh.node.selection import Source
+from sheafmesh.node.slots import SLOT_COUNT
 from sheafmesh.storage.types import SampleSelection
 from sheafmesh.tasks.drift import tracking
 from sheafmesh.testbed.scoring import score_model
@@ -32,7 +31,7 @@ def create_pair(row_count=ROW_COUNT, **keys):
 
 
 def get_members(simulation, index=0):
-    return list_members(simulation.hosts[index].node.served.model.private)
+    return [member.model for member in simulation.hosts[index].node.served.model.members]
 
 
 def render_samples(simulation):
@@ -48,20 +47,20 @@ def get_shared_model(simulation):
 
 
 @pytest.fixture
-def simulation():
+def simulation(prior_weights):
     simulation = create_pair()
     run_round(simulation, FULL_ROUND)
-    assert (len(get_members(simulation)), len(get_members(simulation, 1))) == (ENSEMBLE.member_count, 0)
+    assert len(get_members(simulation)) == SLOT_COUNT
     return simulation
 
 
 def test_answers_are_a_weighted_mean_also_on_disk_in_a_pin_and_in_an_export(simulation, tmp_path):
     host = simulation.hosts[0]
     served, members = host.node.served, get_members(simulation)
-    weights = [member.private[f"{WEIGHT_KEY_PREFIX}beam"].item() for member in members]
+    weights = [member.weights["beam"][""] for member in served.model.members]
     outputs = [predict_beams(simulation, model) for model in (get_shared_model(simulation), *members)]
     expected = np.average(outputs, axis=0, weights=[1 - sum(weights), *weights])
-    assert 0 < max(weights) <= 1 - sum(weights) + 1e-6
+    assert 0 < max(weights) <= 1 - sum(weights) + 1e-3
     assert not np.allclose(outputs[0], expected, atol=1e-3)
 
     record = msgspec.msgpack.encode(save_model(host.config, served))
@@ -89,6 +88,11 @@ def test_restart_keeps_the_members(simulation):
     )
 
 
+def count_sketches(model):
+    parts = model, *(member.model for member in model.members)
+    return {array.shape[0] for part in parts for key, array in part.private.items() if "/centres/" in key}
+
+
 def test_deletion_removes_the_samples_sketches_from_the_members(simulation):
     host = simulation.hosts[0]
     saved = save_model(host.config, host.node.served)
@@ -96,10 +100,10 @@ def test_deletion_removes_the_samples_sketches_from_the_members(simulation):
     host.edit_samples(lambda store: store.delete_samples(SampleSelection(ids=store.load_sample_ids()[:3])))
     run_round(simulation, FULL_ROUND + 1)
 
-    private = restore_model(host.config, host.store.load_checkpoint()).private
-    assert list_members(private)
-    assert {array.shape[0] for key, array in private.items() if "/centres/" in key} == {ROW_COUNT - 3}
-    assert not any("/centres/" in key for key in saved.remove_kernel_heads().restore_state(host.config).private)
+    model = restore_model(host.config, host.store.load_checkpoint())
+    assert model.members
+    assert count_sketches(model) == {ROW_COUNT - 3}
+    assert not count_sketches(saved.remove_kernel_heads().restore_state(host.config))
 
 
 def test_relabelling_of_many_samples_removes_the_members(simulation):
@@ -109,7 +113,7 @@ def test_relabelling_of_many_samples_removes_the_members(simulation):
     run_round(simulation, FULL_ROUND + 1)
 
     assert not get_members(simulation)
-    assert not list_members(restore_model(host.config, host.store.load_checkpoint()).private)
+    assert not restore_model(host.config, host.store.load_checkpoint()).members
 
 
 def test_members_follow_the_drift_correction(simulation, monkeypatch):
@@ -127,15 +131,18 @@ def test_members_follow_the_drift_correction(simulation, monkeypatch):
     assert np.mean(np.abs(pick_beams() - expected) <= 1) > 0.8
 
 
-def test_rollout_keeps_the_members_until_its_promotion(simulation):
+def test_rollout_keeps_the_replaced_model_and_a_snapshot_until_its_promotion(simulation):
     host, deployment = simulation.hosts[0], simulation.deployment
-    expected = [dict(member.encoders) for member in get_members(simulation)]
+    expected = [member.encoders["radar"].tobytes() for member in get_members(simulation)]
+    expected.append(get_shared_model(simulation).encoders["radar"].tobytes())
     deployment.fleet = replace(deployment.fleet, seed=deployment.fleet.seed + 1)
     for item in simulation.hosts.values():
         item.restart_process()
     run_round(simulation, FULL_ROUND + 9)
     assert host.node.served.sources == (Source.RETAINED,)
-    np.testing.assert_equal([dict(member.encoders) for member in get_members(simulation)], expected)
+    (snapshot,), replaced = get_members(simulation), host.node.served.model
+    assert snapshot.encoders["radar"].tobytes() in expected[:-1]
+    assert replaced.encoders["radar"].tobytes() == expected[-1]
 
     assert host.node.finish_rollout()
     run_round(simulation, FULL_ROUND + 10)

@@ -2,13 +2,11 @@
 
 import pytest
 
-from sheafmesh.model.ensemble import WEIGHT_KEY_PREFIX
-from sheafmesh.node.ensemble_trainer import EnsembleTrainer
-from sheafmesh.node.selection import Source
-from tests.node.test_ensemble import FULL_ROUND, create_pair, get_members
+from sheafmesh.mixture.selection import Source
+from tests.node.test_slots import FULL_ROUND, create_pair, get_members
 from tests.sync.log.support import run_round
 
-BLEND = (Source.SHARED, Source.RETAINED)
+MIXED = (Source.SHARED, Source.RETAINED)
 
 
 def assert_sources_through_restart(simulation, expected):
@@ -18,22 +16,15 @@ def assert_sources_through_restart(simulation, expected):
             host.restart_process()
             run_round(simulation, int(simulation.time) + 6)
         status = host.get_status()
-        assert host.node.served.model.blend is None
         assert all(encoder.is_in_sync for encoder in status.encoders.values())
-        assert (status.served_sources, host.node.served.is_in_sync) == (expected, expected != BLEND)
+        assert (status.served_sources, host.node.served.is_in_sync) == (expected, expected != MIXED)
 
 
 def get_chain(host):
     return host.node._engine._holders["radar"]._weights.served_chain
 
 
-@pytest.fixture
-def lasting_members(monkeypatch):
-    """Keep the members, as on a node whose rows the later encoders do not fit."""
-    monkeypatch.setattr(EnsembleTrainer, "_is_outdated", lambda *_: False)
-
-
-@pytest.mark.usefixtures("lasting_members")
+@pytest.mark.usefixtures("prior_weights")
 def test_member_from_local_is_reported_as_retained():
     simulation = create_pair(20, event=[{"kind": "join", "round_range": [0, 18], "targets": ["large"]}])
     run_round(simulation, 18)
@@ -41,11 +32,11 @@ def test_member_from_local_is_reported_as_retained():
 
     run_round(simulation, 36)
 
-    assert_sources_through_restart(simulation, BLEND)
+    assert_sources_through_restart(simulation, MIXED)
 
 
-@pytest.mark.usefixtures("lasting_members")
-@pytest.mark.parametrize(("first_round", "expected"), [(0, BLEND), (5, BLEND), (FULL_ROUND, (Source.SHARED,))])
+@pytest.mark.usefixtures("prior_weights")
+@pytest.mark.parametrize(("first_round", "expected"), [(0, MIXED), (5, MIXED), (FULL_ROUND, (Source.SHARED,))])
 def test_member_is_retained_after_a_lost_fork_only_if_it_was_taken_on_the_lost_branch(first_round, expected):
     heal_round = first_round + 16
     event = {"kind": "partition", "round_range": [first_round, heal_round], "targets": ["small"]}
@@ -61,15 +52,15 @@ def test_member_is_retained_after_a_lost_fork_only_if_it_was_taken_on_the_lost_b
     assert_sources_through_restart(simulation, expected)
 
 
+@pytest.mark.usefixtures("prior_weights")
 def test_status_lists_the_members_that_answer():
     simulation = create_pair()
     run_round(simulation, FULL_ROUND)
-    weights = [member.private[f"{WEIGHT_KEY_PREFIX}beam"].item() for member in get_members(simulation)]
+    weights = [member.weights["beam"][""] for member in simulation.hosts[0].node.served.model.members]
 
     first, second = simulation.hosts[0].get_status().earlier_models
 
     assert 0 < first.round < second.round <= FULL_ROUND
     assert [first.weights["beam"], second.weights["beam"]] == pytest.approx(weights)
     assert (first.source, second.source) == (Source.SHARED, Source.SHARED)
-    assert simulation.hosts[1].get_status().earlier_models == ()
     assert_sources_through_restart(simulation, (Source.SHARED,))

@@ -2,8 +2,6 @@
 
 import numpy as np
 
-from sheafmesh.model.ensemble import list_members
-from sheafmesh.node.ensemble_trainer import ENSEMBLE
 from sheafmesh.node.local_model import count_earned_updates
 from sheafmesh.testbed.simulator.simulation import create_simulation
 from tests.sync.log.support import run_round
@@ -19,9 +17,9 @@ def test_encoders_that_await_their_retraining_become_no_members():
     run_round(simulation, RELABELLING_ROUND)
 
     host.edit_samples(lambda store: store.relabel_samples(store.load_sample_ids(), labels))
-    run_round(simulation, RELABELLING_ROUND + count_earned_updates(ROW_COUNT) + 3 * ENSEMBLE.interval_round_count)
+    run_round(simulation, RELABELLING_ROUND + count_earned_updates(ROW_COUNT) + 18)
 
     model = host.node.served.model
-    assert list_members(model.private)
-    for member in list_members(model.private):
+    assert model.members
+    for member, _ in model.members:
         np.testing.assert_allclose(member.encoders["radar"], model.encoders["radar"], atol=1e-3)

@@ -5,15 +5,15 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from sheafmesh.mixture.selection import Origin, Slot
 from sheafmesh.model.state import TrainingPlan
-from sheafmesh.node.checkpoint import encode_retained_model
 from sheafmesh.node.definition import compute_encoder_digests, describe_model
+from sheafmesh.node.frozen_model import FrozenModel
 from sheafmesh.node.local_model import LabelCoupler, SharedRound
-from sheafmesh.node.retained_model import RetainedModel
-from sheafmesh.node.saved_model import SavedModel
+from sheafmesh.node.saved_model import SavedModel, decode_whole_slot_model
 from tests.model.support import build_config, create_trainer, render_samples, train_model
-from tests.node.test_ensemble import FULL_ROUND, create_pair, get_members
-from tests.node.test_member_backup import delete_samples
+from tests.node.test_slot_backup import delete_samples
+from tests.node.test_slots import FULL_ROUND, create_pair, get_members
 from tests.sync.log.support import run_round
 
 CONFIG = build_config(("position",), ("beam",))
@@ -22,7 +22,11 @@ ROUND_COUNT = 12
 
 def create_retained_model(model):
     saved = SavedModel.create(0, describe_model(CONFIG, compute_encoder_digests(CONFIG.fleet)), model)
-    return RetainedModel(CONFIG, encode_retained_model(saved, b""))
+    return FrozenModel(CONFIG, 1, Slot(round=0, origin=Origin.ROLLOUT, digests={}), saved, b"")
+
+
+def reload_model(frozen):
+    return FrozenModel(CONFIG, 1, frozen.slot, decode_whole_slot_model(frozen.records, 1), b"")
 
 
 def run_rounds(model, retained, samples, round_count=ROUND_COUNT):
@@ -31,12 +35,13 @@ def run_rounds(model, retained, samples, round_count=ROUND_COUNT):
     for number in range(round_count):
         result = trainer.train_round(model.encoders, model.private, None)
         shared = SharedRound(number, result, model.encoders, TrainingPlan(), trainer.buffer, LabelCoupler({}), b"", ())
-        model, frozen = result.model, retained.fit_heads(shared, {}).model
+        retained.fit_heads(shared, None)
+        model, frozen = result.model, retained.result.model
     return model, frozen
 
 
 def run_deletion(round_count=ROUND_COUNT):
-    """Return the remaining samples, the RETAINED candidate, and the result of `run_rounds` after one deletion."""
+    """Return the remaining samples, the frozen model, and the result of `run_rounds` after one deletion."""
     samples = render_samples(CONFIG, 60)
     model = train_model(CONFIG, samples, 20)
     remaining = replace(samples.select_rows(slice(1, None)), is_replacement=True, withdrawn_count=1)
@@ -57,7 +62,7 @@ def test_stepped_weights_settle_after_a_deletion():
 def test_stepped_weights_settle_if_a_restart_follows_the_deletion(opens_rollout):
     samples, retained, (model, _) = run_deletion(round_count=1)
 
-    restarted = create_retained_model(model) if opens_rollout else RetainedModel(CONFIG, retained.encode_records())
+    restarted = create_retained_model(model) if opens_rollout else reload_model(retained)
 
     assert_settled(run_rounds(model, restarted, samples))
 
@@ -65,11 +70,12 @@ def test_stepped_weights_settle_if_a_restart_follows_the_deletion(opens_rollout)
 def test_restart_after_an_earlier_deletion_keeps_the_stepped_weights():
     samples, retained, (model, before) = run_deletion()
 
-    _, after = run_rounds(model, RetainedModel(CONFIG, retained.encode_records()), samples)
+    _, after = run_rounds(model, reload_model(retained), samples)
 
     np.testing.assert_array_equal(after.private["stepped/position"], before.private["stepped/position"])
 
 
+@pytest.mark.usefixtures("prior_weights")
 def test_members_take_several_rounds_of_steps_after_a_deletion_and_then_none():
     simulation, weights = create_pair(), []
     run_round(simulation, FULL_ROUND)
@@ -87,7 +93,7 @@ def test_stepped_weights_stay_settled_with_a_deletion_in_every_round():
 
     for count in range(2, 6):
         samples = replace(samples.select_rows(slice(1, None)), is_replacement=True, withdrawn_count=count)
-        retained = RetainedModel(CONFIG, retained.encode_records())  # Each call has a new buffer.
+        retained = reload_model(retained)  # Each call has a new buffer.
         model, frozen = run_rounds(model, retained, samples, round_count=1)
 
     assert_settled((settled, frozen))

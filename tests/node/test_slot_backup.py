@@ -5,17 +5,18 @@ import pytest
 import safetensors.numpy
 from msgspec.structs import replace
 
-from sheafmesh.node.checkpoint import MEMBERS_RECORD
-from sheafmesh.node.member_backup import decode_member_backup
-from sheafmesh.runtime.daemon.member_file import MemberFile
+from sheafmesh.node.slot_backup import decode_backup, encode_backup
+from sheafmesh.runtime.daemon.slot_file import SlotFile
 from sheafmesh.storage.types import SampleSelection
-from tests.node.test_ensemble import FULL_ROUND, ROW_COUNT, create_pair, get_members, render_samples
 from tests.node.test_readiness import wait_until_ready, wipe_hosts
+from tests.node.test_slots import FULL_ROUND, ROW_COUNT, create_pair, get_members, render_samples
 from tests.sync.log.support import run_round
+
+pytestmark = pytest.mark.usefixtures("prior_weights")
 
 
 @pytest.fixture
-def simulation():
+def simulation(prior_weights):
     simulation = create_pair()
     run_round(simulation, FULL_ROUND)
     return simulation
@@ -34,27 +35,27 @@ def test_first_model_after_a_wipe_has_the_members_of_the_log_that_it_follows(sim
 def test_file_has_no_private_arrays_and_its_faults_are_only_logged(simulation, tmp_path, caplog):
     host, path = simulation.hosts[0], tmp_path / "identity.key.models"
     config = replace(host.config, identity_file=str(tmp_path / "identity.key"))
-    record, member_file = host.store.load_checkpoint().records[MEMBERS_RECORD], MemberFile(config)
+    record, slot_file = host.slot_backup, SlotFile(config)
 
-    member_file.write_members(record)
+    slot_file.write_backup(record)
     inode = path.stat().st_ino
-    member_file.write_members(record)
+    slot_file.write_backup(record)
     assert path.stat().st_ino == inode
-    assert [safetensors.numpy.load(member.model.private) for member in member_file.read_members()] == [{}, {}]
+    assert [safetensors.numpy.load(member.model.private) for member in slot_file.read_slots()] == [{}, {}]
     content = path.read_bytes()
-    member_file.write_members(b"")
-    assert member_file.read_members() == [] and not caplog.messages
+    slot_file.write_backup(encode_backup({}, {}))
+    assert slot_file.read_slots() == [] and not caplog.messages
 
     for damaged in (b"", content[:-1], content[:1000] + bytes(8) + content[1008:]):
         path.write_bytes(damaged)
-        assert member_file.read_members() == []
-    failing_file = MemberFile(replace(config, identity_file=str(tmp_path / "missing/identity.key")))
+        assert slot_file.read_slots() == []
+    failing_file = SlotFile(replace(config, identity_file=str(tmp_path / "missing/identity.key")))
     for _ in range(2):
-        failing_file.write_members(record)
+        failing_file.write_backup(record)
     assert len(caplog.messages) == 4
     (tmp_path / "missing").mkdir()
-    failing_file.write_members(record)
-    assert len(failing_file.read_members()) == 2
+    failing_file.write_backup(record)
+    assert len(failing_file.read_slots()) == 2
 
 
 def test_members_do_not_return_after_a_deletion_on_a_stopped_node(simulation):
@@ -117,17 +118,17 @@ def test_backup_of_a_lost_log_is_replaced(simulation):
 
 def test_stale_backup_does_not_return_dropped_members_at_a_restart(simulation):
     host = simulation.hosts[0]
-    stale_backup = host.member_backup
+    stale_backup = host.slot_backup
     delete_samples(host, ROW_COUNT // 2)
     run_round(simulation, FULL_ROUND + 1)
     assert list_member_rounds(host) == []
 
     host.restart_process()
-    host.member_backup = stale_backup
+    host.slot_backup = stale_backup
     run_round(simulation, FULL_ROUND + 5)
 
     assert host.node.served and list_member_rounds(host) == []
-    assert decode_member_backup(host.member_backup) == []
+    assert decode_backup(host.slot_backup) == []
 
 
 def test_restored_disk_gets_the_member_that_it_lacks():

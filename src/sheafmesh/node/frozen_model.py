@@ -1,0 +1,133 @@
+"""The model in a slot of the mixture, and its stored form.
+
+Its encoders are frozen. Its heads are refitted whenever the samples change, so that corrected labels take effect. Its
+sheaf keeps the sections of the round in which it was frozen, since the neighbours' new ones are in another space.
+"""
+
+from collections.abc import Mapping
+from dataclasses import replace
+
+import safetensors.numpy
+from msgspec import structs
+
+from sheafmesh.config import NodeConfig
+from sheafmesh.data.buffer import SampleBuffer
+from sheafmesh.mixture.selection import Slot
+from sheafmesh.model.fusion import FUSION_KEY
+from sheafmesh.model.parameters import STEPS
+from sheafmesh.model.state import LogEvidence, TrainingPlan, TrainingResult
+from sheafmesh.model.stepped import are_steps_settling
+from sheafmesh.model.trainer import Trainer, has_new_withdrawals
+from sheafmesh.node.definition import describe_model
+from sheafmesh.node.engines import STALKS
+from sheafmesh.node.local_model import (
+    SharedRound,
+    compute_sufficient_evidence,
+    count_earned_updates,
+    select_row_history,
+)
+from sheafmesh.node.saved_model import SavedModel, encode_arrays, encode_slot_heads, encode_slot_model
+from sheafmesh.sheaf.coupling import Sheaf
+from sheafmesh.storage.types import FloatArray
+from sheafmesh.tasks.drift.tracking import DriftState
+
+# An encoder that could not be fetched asks for this many times the usual steps, which the round's length limits.
+_STEP_COUNT_FACTOR = 5
+
+
+class FrozenModel:
+    """Only the worker thread calls it. The constructor raises `ValueError` if an encoder can no longer be built.
+
+    `result` and `records` are those of the latest `fit_heads`.
+    """
+
+    def __init__(self, config: NodeConfig, slot_id: int, slot: Slot, saved: SavedModel, sheaf_state: bytes) -> None:
+        self._id, self.slot, self._saved = slot_id, slot, saved
+        self._model = saved.restore_state(config)
+        self.config = self._model.config or config
+        self._definition = describe_model(self.config, saved.definition.digests)
+        self.slot = structs.replace(slot, digests=self._definition.digests)
+        self.records = encode_slot_model(slot_id, saved, sheaf_state)
+        self._load_sheaf(sheaf_state)
+        self._trainer: Trainer | None = None
+        self._drift: DriftState | None = None
+        self._deltas: Mapping[str, FloatArray] = {}
+        self.result: TrainingResult
+
+    @property
+    def is_private(self) -> bool:
+        """Whether the node has chosen these weights over those of the logs."""
+        return not (self._sheaf_state or self.slot.is_fetched)
+
+    def list_unfetched_sensors(self, buffer: SampleBuffer) -> list[str]:
+        """Return the sensors of a fetched slot that train alone, for lack of a log with enough evidence."""
+        return [
+            sensor
+            for sensor in (self.config.sensors if self.slot.is_fetched else ())
+            if self.slot.evidence.get(sensor, 0) < compute_sufficient_evidence(buffer.count_distinct_samples(sensor))
+        ]
+
+    def adopt_weights(self, sensor: str, weights: FloatArray, evidence: int, sheaf_state: bytes | None) -> None:
+        """Replace an encoder by a log's, with that log's sections if they are given. The heads start anew."""
+        private = self._model.private
+        private = select_row_history(private) | {key: private[key] for key in private.keys() & {FUSION_KEY}}
+        self._model, self._drift, self._deltas = replace(self._model, private=private), None, {}
+        self.slot = structs.replace(self.slot, evidence=self.slot.evidence | {sensor: evidence})
+        self._load_sheaf(self._sheaf_state if sheaf_state is None else sheaf_state)
+        self._replace_encoders({sensor: weights})
+
+    def restart_steps(self, label_count: int) -> None:
+        """Discard the heads and the stepped weights of a restored slot if it now has more of its labels back."""
+        if label_count > self.slot.restored_label_count:
+            self.slot = structs.replace(self.slot, restored_label_count=label_count)
+            self._model, self._drift = replace(self._model, private=select_row_history(self._model.private)), None
+
+    def fit_heads(self, shared: SharedRound, drift: DriftState | None) -> bool:
+        """Refit the heads if the rows or the current model's `drift` correction have changed, and return whether so.
+
+        Without `drift`, the model estimates its own correction in every round.
+        """
+        previous, self._drift, buffer = self._drift, drift, shared.buffer
+        if deltas := self._deltas:
+            self._replace_encoders({sensor: self._model.encoders[sensor] + delta for sensor, delta in deltas.items()})
+        unfetched = self.list_unfetched_sensors(buffer)
+        plan = self._plan_training(buffer) if unfetched else self._plan_refit(buffer, drift)
+        is_unchanged = previous and drift and previous.rows == drift.rows and previous.correction is drift.correction
+        if is_unchanged and plan.is_frozen:
+            return False
+        self._trainer = self._trainer or Trainer(self.config, 0, buffer=buffer)
+        self._sheaf.start_round(shared.round, {}, {})
+        model, coupler = self._model, self._sheaf if self._sheaf_state else shared.coupler
+        result = self._trainer.train_round(model.encoders, model.private, coupler, plan, shared.neighbor_reports)
+        self._model = replace(result.model, config=self.config)
+        self.result = replace(result, model=self._model)
+        self.records = self.records | encode_slot_heads(self._id, self._definition, self._model.private)
+        self._deltas = {name: item.delta for name, item in result.updates.items() if name in unfetched}
+        self.slot = structs.replace(self.slot, due_update_count=max(self.slot.due_update_count - bool(self._deltas), 0))
+        return True
+
+    def _replace_encoders(self, encoders: Mapping[str, FloatArray]) -> None:
+        self._model = replace(self._model, encoders={**self._model.encoders, **encoders})
+        stored = encode_arrays({**safetensors.numpy.load(self._saved.encoders), **encoders})
+        self._saved = structs.replace(self._saved, encoders=stored)
+        self.records = self.records | encode_slot_model(self._id, self._saved, self._sheaf_state)
+
+    def _load_sheaf(self, state: bytes) -> None:
+        self._sheaf_state = state
+        self._sheaf = Sheaf(self.config, STALKS[self.config.settings.sheaf.mode], state, 0, self._model.private)
+
+    def _plan_training(self, buffer: SampleBuffer) -> TrainingPlan:
+        """New rows earn their fraction of the updates, as in LOCAL."""
+        row_count, slot = len(buffer.samples), self.slot
+        if new_count := count_earned_updates(row_count) * max(row_count - slot.label_count, 0) // max(row_count, 1):
+            self.slot = structs.replace(slot, label_count=row_count, due_update_count=slot.due_update_count + new_count)
+        return TrainingPlan(step_count=_STEP_COUNT_FACTOR * STEPS.step_count, is_frozen=not self.slot.due_update_count)
+
+    def _plan_refit(self, buffer: SampleBuffer, drift: DriftState | None) -> TrainingPlan:
+        """After a withdrawal, the stepped weights start anew. A first round's are too distant, so more are averaged."""
+        private, slot = self._model.private, self.slot
+        has_restarted = slot.is_fetched or slot.restored_label_count > 0 or buffer.withdrawn_row_count > 0
+        has_due_steps = private.keys().isdisjoint(self.config.tasks) or has_new_withdrawals(private, buffer)
+        has_due_steps |= has_restarted and are_steps_settling(private)
+        logs = {sensor: LogEvidence(count, count) for sensor, count in self.slot.evidence.items()}
+        return TrainingPlan(is_frozen=not has_due_steps, evidence=logs, drift=drift)

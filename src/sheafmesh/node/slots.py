@@ -1,0 +1,216 @@
+"""Decides when a model is frozen into a slot of the mixture, and when its labels make it leave.
+
+    a model is frozen                           it leaves
+    in its 6th and 12th round of training       once the node's labels have doubled
+    before a lost fork or a switch of source    when a further one is frozen, if it has the least weight
+    before a log retrains after a deletion      once that log has relearned this node's labels
+
+Each also leaves once it has learned many of this node's labels that were since deleted, and once a log has relearned
+after another holder's deletion. `mixture/selection.py` removes the slots that have no weight, and those of a finished
+rollout.
+"""
+
+from collections.abc import Collection, Mapping, Sequence
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from sheafmesh.config import NodeConfig
+from sheafmesh.data.buffer import SampleBuffer
+from sheafmesh.mixture.records import decode_selection, get_slot_keys
+from sheafmesh.mixture.selection import Origin, Selection, Slot, Source
+from sheafmesh.model.state import ModelState
+from sheafmesh.model.stepped import has_stepped_weights
+from sheafmesh.node.checkpoint import ServingState, decode_serving_state
+from sheafmesh.node.definition import ModelDefinition
+from sheafmesh.node.frozen_model import FrozenModel
+from sheafmesh.node.local_model import LOCAL, SharedRound
+from sheafmesh.node.saved_model import SavedModel, decode_whole_slot_model
+from sheafmesh.node.slot_backup import SavedSlot
+from sheafmesh.storage.types import FloatArray
+from sheafmesh.tasks import find_labelled_rows
+
+SLOT_COUNT = 2
+SNAPSHOT_ORIGINS = {6: Origin.FIRST_SNAPSHOT, 12: Origin.SECOND_SNAPSHOT}  # By rounds with finished local steps.
+MAX_LABEL_GROWTH = 2
+# Of an encoder's new weights from its old ones, over their norm. Anchored branches are closer.
+MIN_JUMP_DISTANCE = 0.25
+
+
+class _Round(NamedTuple):
+    """The current model of a round."""
+
+    source: Source
+    model: ModelState
+    shared: SharedRound
+
+    @property
+    def unlearning_ids(self) -> dict[str, int]:
+        """Those of the logs from which the encoders come."""
+        logs = self.shared.plan.evidence if self.source is Source.SHARED else {}
+        return {sensor: log.unlearning_id for sensor, log in logs.items()}
+
+
+class SlotTable:
+    """Starts from a checkpoint's converted `records`. Only the worker thread calls it. `models` are by slot id.
+
+    The `pending` slots are from the backup. They return once the logs descend from them or a rollout replaces their
+    encoders, and displace those that the node has frozen since.
+    They are discarded once it is in sync with other logs and has slots from those.
+    The node had withdrawn `withdrawn_count` samples when a log last began to retrain.
+    """
+
+    def __init__(self, config: NodeConfig, definition: ModelDefinition, records: Mapping[str, bytes]) -> None:
+        self._config, self._definition, selection = config, definition, decode_selection(records)
+        self.models: dict[int, FrozenModel] = {}
+        for key, slot in selection.slots.items():
+            saved = decode_whole_slot_model(records, key)
+            self.models[key] = FrozenModel(config, key, slot, saved, records[get_slot_keys(key).sheaf])
+        self.pending: Sequence[SavedSlot] = ()
+        self.snapshot_age, self.withdrawn_count = selection.snapshot_age, selection.withdrawn_count
+        self._next_id = max(self.models, default=0) + 1
+        self._has_served = decode_serving_state(records) is not ServingState.NEVER_SERVED
+        self._previous: _Round | None = None
+
+    @property
+    def replaced(self) -> FrozenModel | None:
+        """The model that an open rollout replaces."""
+        return next((model for model in self.models.values() if model.slot.origin is Origin.ROLLOUT), None)
+
+    def remove_slots(self, slot_ids: Collection[int]) -> None:
+        self.models = {key: model for key, model in self.models.items() if key not in slot_ids}
+
+    def update_slots(self, selection: Selection, source: Source, model: ModelState, shared: SharedRound) -> None:
+        """Take the round's current `model`. `selection` is the last round's choice."""
+        previous = self._previous
+        current = self._previous = _Round(source, model, shared)
+        self._has_served |= shared.is_serving
+        for item in self.models.values():
+            self._update_description(item, shared)
+        if previous and previous.model.private and not self.replaced:
+            self._freeze_previous_model(previous, current)
+        restored_ids = self._restore_slots(current)
+        outdated_ids = [key for key, item in self.models.items() if self._is_outdated(item.slot, shared)]
+        self.remove_slots(outdated_ids)
+        if outdated_ids or self.replaced or not (model.private and shared.plan.evidence):
+            self.snapshot_age = 0
+        elif shared.result.updates and shared.is_serving and self.snapshot_age < max(SNAPSHOT_ORIGINS):
+            self.snapshot_age += 1
+            origin = SNAPSHOT_ORIGINS.get(self.snapshot_age)
+            # A model has no stepped weights if its encoders are costly, or if the shared ones explain its labels.
+            if origin and len(self.models) < SLOT_COUNT and has_stepped_weights(model.private):
+                self._freeze_model(current, origin)
+
+        def rank_slot(key: int) -> tuple[bool, bool, bool, float]:
+            origin, slot = self.models[key].slot.origin, selection.slots.get(key)
+            weight = sum(sum(item.values()) for item in slot.weights.values()) if slot else np.inf
+            return origin is Origin.ROLLOUT, key in restored_ids, not origin.is_snapshot, weight
+
+        self.remove_slots(sorted(self.models, key=rank_slot)[:-SLOT_COUNT])
+
+    def _freeze_previous_model(self, previous: _Round, current: _Round) -> None:
+        """Freeze `previous` if `current` does not continue it."""
+        shared = current.shared
+        logs, previous_ids = shared.plan.evidence, previous.unlearning_ids.items()
+        if any(name in logs and logs[name].unlearning_id != value for name, value in previous_ids):
+            if self._has_served and not _has_many_withdrawals(self.withdrawn_count, shared.buffer):
+                self._freeze_model(previous, Origin.DISCONTINUITY)
+            self.withdrawn_count = shared.buffer.withdrawn_row_count
+        elif shared.is_serving and _has_jumped(previous, current):
+            self._freeze_model(previous, Origin.DISCONTINUITY)
+
+    def _freeze_model(self, current: _Round, origin: Origin) -> None:
+        shared, is_shared = current.shared, current.source is Source.SHARED
+        has_entries = is_shared and origin.is_snapshot and not shared.plan.retired_logs
+        slot = Slot(
+            round=shared.round,
+            origin=origin,
+            digests=self._definition.digests,
+            evidence={sensor: round(log.learned) for sensor, log in shared.plan.evidence.items()},
+            label_count=_count_labels(shared.buffer),
+            withdrawn_count=shared.buffer.withdrawn_row_count,
+            entry_ids={sensor: item.entry_id for sensor, item in shared.plan.positions.items() if has_entries},
+            unlearning_ids=current.unlearning_ids,
+        )
+        saved = SavedModel.create(shared.round, self._definition, current.model)
+        self._add_slot(SavedSlot(slot, saved, shared.sheaf_state if is_shared else b""))
+
+    def _add_slot(self, saved: SavedSlot) -> int:
+        slot_id, self._next_id = self._next_id, self._next_id + 1
+        self.models[slot_id] = FrozenModel(self._config, slot_id, *saved)
+        return slot_id
+
+    def _restore_slots(self, current: _Round) -> list[int]:
+        """Add the pending slots that apply, and return their ids. A wipe has reset the count of withdrawn samples."""
+        shared, pending, slot_ids = current.shared, [], []
+        label_count = _count_labels(shared.buffer) if self.pending else 0
+        for item in self.pending:
+            slot = replace(
+                item.slot, withdrawn_count=min(item.slot.withdrawn_count or 0, shared.buffer.withdrawn_row_count)
+            )
+            if _has_many_withdrawals(slot.withdrawn_count, shared.buffer):
+                continue
+            is_replaced = self.replaced is not None and slot.digests == self.replaced.slot.digests
+            is_current = slot.digests == self._definition.digests and _is_ancestor(slot, shared)
+            if current.model.private and (is_current or is_replaced):
+                slot = replace(slot, label_count=max(slot.label_count, label_count), restored_label_count=label_count)
+                slot_ids.append(self._add_slot(item._replace(slot=slot)))
+                age = next(age for age, origin in SNAPSHOT_ORIGINS.items() if origin is slot.origin)
+                self.snapshot_age = max(self.snapshot_age, age)
+            else:
+                pending.append(item._replace(slot=slot))
+        self.pending = () if self.models and shared.is_in_sync else pending
+        return slot_ids
+
+    def _update_description(self, model: FrozenModel, shared: SharedRound) -> None:
+        """Clear `entry_ids` once a log has left one of them. A log names only its recent terms."""
+        slot = model.slot
+        if slot.digests == self._definition.digests and not _is_ancestor(slot, shared):
+            model.slot = replace(slot, entry_ids={})
+        if slot.withdrawn_count is None:
+            model.slot = replace(model.slot, withdrawn_count=shared.buffer.withdrawn_row_count)
+        if slot.restored_label_count:
+            model.restart_steps(min(_count_labels(shared.buffer), slot.label_count))
+
+    def _is_outdated(self, slot: Slot, shared: SharedRound) -> bool:
+        """The model that a rollout replaces stays, since the node may have no other trained one."""
+        retrained_logs = [
+            log
+            for name, log in shared.plan.evidence.items()
+            if slot.digests.get(name) == self._definition.digests[name]
+            if slot.unlearning_ids.get(name, log.unlearning_id) != log.unlearning_id
+        ]
+        return slot.origin is not Origin.ROLLOUT and (
+            _has_many_withdrawals(slot.withdrawn_count, shared.buffer)
+            or (bool(retrained_logs) and not any(log.is_relearning for log in retrained_logs))
+            or (slot.origin.is_snapshot and _count_labels(shared.buffer) > MAX_LABEL_GROWTH * slot.label_count)
+        )
+
+
+def is_distant(old: FloatArray, new: FloatArray) -> bool:
+    return bool(np.linalg.norm(new - old) > MIN_JUMP_DISTANCE * np.linalg.norm(old))
+
+
+def _has_jumped(previous: _Round, current: _Round) -> bool:
+    """Return whether `current` does not continue `previous`, or is a LOCAL that begins to train for a further task."""
+    old, new, is_switched = previous.model, current.model, current.source is not previous.source
+    has_further_task = any(task in new.private and task not in old.private for task in current.shared.result.residuals)
+    return (has_further_task and current.source is Source.LOCAL) or any(
+        (is_switched or log.has_lost_fork) and is_distant(old.encoders[sensor], new.encoders[sensor])
+        for sensor, log in current.shared.plan.evidence.items()
+    )
+
+
+def _is_ancestor(slot: Slot, shared: SharedRound) -> bool:
+    positions = shared.plan.positions
+    return all(name in positions and positions[name].has_ancestor(item) for name, item in slot.entry_ids.items())
+
+
+def _has_many_withdrawals(earlier_count: int | None, buffer: SampleBuffer) -> bool:
+    """Return whether `retraining_fraction` of the rows have been deleted or relabelled since `earlier_count` had."""
+    return buffer.withdrawn_row_count - (earlier_count or 0) >= max(LOCAL.retraining_fraction * len(buffer.samples), 1)
+
+
+def _count_labels(buffer: SampleBuffer) -> int:
+    return sum(int(find_labelled_rows(labels).sum()) for labels in buffer.samples.labels.values())

@@ -1,0 +1,60 @@
+"""When a model is frozen into a slot, and when deleted labels make it leave."""
+
+from dataclasses import replace
+
+import pytest
+
+from sheafmesh.mixture.selection import Selection, Source
+from sheafmesh.model.state import LogEvidence, LogPosition, TrainingPlan
+from sheafmesh.node.definition import compute_encoder_digests, describe_model
+from sheafmesh.node.local_model import LabelCoupler, SharedRound
+from sheafmesh.node.slots import SlotTable
+from tests.model.support import build_config, create_encoders, create_trainer, render_samples
+
+CONFIG = build_config(("position",), ("beam",))
+ROW_COUNT = 40
+TRAINED = LogEvidence(600, 600)
+RELEARNING = LogEvidence(600, 600, unlearning_id=15, is_relearning=True)
+RELEARNED = RELEARNING._replace(is_relearning=False)
+
+
+def list_slot_rounds(logs, step_interval=1, deletion_round=None, last_serving_round=1000):
+    """Return the rounds of the last slots. The model is constant, so only the history of `logs` decides on them."""
+    samples, encoders = render_samples(CONFIG, ROW_COUNT), create_encoders(CONFIG)
+    trainer = create_trainer(CONFIG, samples)
+    trained = trainer.train_round(encoders, {}, None)
+    slots = SlotTable(CONFIG, describe_model(CONFIG, compute_encoder_digests(CONFIG.fleet)), {})
+    for number, log in enumerate(logs, 1):
+        if number == deletion_round:
+            trainer.add_samples(replace(samples.select_rows(slice(20)), is_replacement=True, withdrawn_count=20))
+        plan = TrainingPlan(evidence={"position": log}, positions={"position": LogPosition((1, 1, number), bool)})
+        result = replace(trained, updates={}) if number % step_interval else trained
+        shared = SharedRound(number, result, encoders, plan, trainer.buffer, LabelCoupler({}), b"", ())
+        shared = shared._replace(is_serving=number <= last_serving_round)
+        slots.update_slots(Selection(), Source.SHARED, trained.model, shared)
+    return [model.slot.round for model in slots.models.values()]
+
+
+@pytest.mark.parametrize(("step_interval", "expected"), [(1, [6, 12]), (3, [18, 36])])
+def test_rounds_whose_steps_do_not_finish_delay_the_snapshots(step_interval, expected):
+    assert list_slot_rounds([TRAINED] * 40, step_interval) == expected
+
+
+@pytest.mark.parametrize("last_serving_round", [1000, 14], ids=["serving", "catching_up"])
+def test_model_from_before_a_retraining_stays_while_the_log_relearns(last_serving_round):
+    assert 14 in list_slot_rounds([TRAINED] * 14 + [RELEARNING] * 50, last_serving_round=last_serving_round)
+
+
+def test_models_that_have_learned_deleted_labels_leave_once_the_log_has_relearned():
+    logs = [TRAINED] * 14 + [RELEARNING] * 5
+
+    assert list_slot_rounds([*logs, RELEARNED]) == []
+    assert list_slot_rounds(logs + [RELEARNED] * 20) == [26, 32]
+
+
+def test_node_keeps_no_model_that_has_learned_its_own_deleted_labels():
+    assert list_slot_rounds([TRAINED] * 16 + [RELEARNING], deletion_round=14) == []
+
+
+def test_node_that_has_never_served_freezes_nothing():
+    assert list_slot_rounds([TRAINED] * 14 + [RELEARNING], last_serving_round=0) == []

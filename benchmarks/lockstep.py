@@ -25,7 +25,7 @@ from sheafmesh.allocator import configure_allocator
 from sheafmesh.model.encoders import create_initial_weights, get_encoder_layout
 from sheafmesh.model.state import EncoderUpdate, ModelState, TrainingPlan
 from sheafmesh.model.trainer import Trainer
-from sheafmesh.sync import outer, privacy
+from sheafmesh.sync import denoising, outer, privacy
 from sheafmesh.sync.feedback import ErrorFeedback
 from sheafmesh.sync.freshness import FreshnessTracker
 from sheafmesh.sync.log.labels import LabelSummary
@@ -70,6 +70,8 @@ class EncoderLog:
         self.rng = np.random.default_rng([options.seed, len(sensor)])
         holders = [node.index for node in deployment.city.nodes if sensor in node.sensors]
         self.feedback = {index: ErrorFeedback(self.codec) for index in holders}
+        input_shape = deployment.fleet.encoders[sensor].input_shape
+        self.filters = {index: denoising.NoiseFilter(self.codec, input_shape) for index in holders}
         self.accounts = {index: privacy.PrivacyAccount() for index in holders}
         self.freshness = {index: FreshnessTracker(sensor, {}) for index in holders}
         candidates = self.rng.permutation(holders)[:16].tolist()
@@ -85,6 +87,7 @@ class EncoderLog:
 
     def build_contribution(self, index: int, update: EncoderUpdate) -> PartialSum | None:
         """Return the holder's factor, if its privacy budget allows one."""
+        self.accounts[index].record_update(update)
         snr = math.inf if self.options.no_privacy else self.accounts[index].compute_snr(update, self.basis)
         has_contributed, freshness = self.accounts[index].exposure > 0, self.freshness[index].record_update(update)
         self.labels = self.labels.merge(LabelSummary.from_update(update, snr, has_contributed, freshness=freshness))
@@ -95,6 +98,7 @@ class EncoderLog:
         weighted_update = self.feedback[index].add_residual(privacy.discount_weight(update, snr), self.basis)
         delta, weight = outer.weigh_update(weighted_update)
         factor = privacy.add_noise(self.codec.project(delta, self.basis), snr, self.codec, self.basis, self.rng)
+        factor = self.filters[index].filter_factor(factor, snr, self.basis, self.rng)
         return PartialSum(factor, weight)
 
     def append_entry(self, contributions: dict[int, PartialSum]) -> None:

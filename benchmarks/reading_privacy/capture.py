@@ -1,7 +1,8 @@
 """Runs a hub and its leaf on the production `Node` in virtual time, and records every update that the leaf releases.
 
 The record is taken where the leaf's contribution enters its accumulator, and is quantised as a sum. It is therefore all
-that any peer can learn, whether the leaf's sums arrive or are lost, and whichever node is the sequencer.
+that any peer can learn, whether the leaf's sums arrive or are lost, and whichever node is the sequencer. It omits the
+filter of `sync/denoising.py`, which adds no information, and would only spoil the attacks' model of the noise.
 """
 
 import heapq
@@ -22,6 +23,7 @@ from sheafmesh.node.core import Node
 from sheafmesh.sheaf.messages import Projection, decode_message
 from sheafmesh.storage.types import Checkpoint, FloatArray, SampleBatch
 from sheafmesh.sync.lowrank import Subspace
+from sheafmesh.sync.privacy import add_noise
 from sheafmesh.testbed.scenes import INPUT_SHAPES, draw_sites, render_samples
 
 TASKS = ("beam", "blockage")
@@ -171,7 +173,8 @@ def record_contributions(node: Node, sensor: str, observations: list[Observation
     def record_part(part: Any) -> None:
         if part.encoded is None:
             basis = holder._relay.store.get_basis(part.entry)
-            factor = codec.decode_factor(codec.encode_sum(accumulator._convert_part(part, part.entry), basis), basis)
+            factor = add_noise(codec.project(part.values, basis), part.snr, codec, basis, accumulator._noise_rng)
+            factor = codec.decode_factor(codec.encode_sum(factor, basis), basis)
             weights = split_matrices(holder._weights.trained.replica.weights, codec.layout)
             parts = codec.split_factor(factor, basis.shape)
             observations.append(Observation(weights, basis.subspaces, parts, part.snr))

@@ -9,6 +9,7 @@ from math import ceil, floor, inf
 import numpy as np
 
 from sheafmesh.storage.types import FloatArray
+from sheafmesh.sync.denoising import NoiseFilter
 from sheafmesh.sync.log.entry import GENESIS, Entry
 from sheafmesh.sync.log.messages import Sum
 from sheafmesh.sync.log.parameters import SUMS
@@ -54,10 +55,17 @@ class Accumulator:
     `last_inputs` are the factors behind the latest total, on the basis of `last_entry`, each after its sender's id.
     """
 
-    def __init__(self, store: ObjectStore, max_stale_rounds: int, noise_rng: np.random.Generator) -> None:
+    def __init__(
+        self,
+        store: ObjectStore,
+        max_stale_rounds: int,
+        noise_rng: np.random.Generator,
+        input_shape: tuple[int, ...] = (1,),
+    ) -> None:
         self.last_entry = GENESIS
         self.last_inputs: list[tuple[str | None, Factor]] = []
         self._noise_rng = noise_rng
+        self._noise_filter = NoiseFilter(store.codec, input_shape)
         self._store = store
         self._max_stale_rounds = max_stale_rounds
         self._parts: list[Part] = []
@@ -143,6 +151,7 @@ class Accumulator:
         codec, basis = self._store.codec, self._get_whole_basis(entry)
         if part.encoded is None:
             factor = add_noise(codec.project(part.values, basis), part.snr, codec, basis, self._noise_rng)
+            factor = self._noise_filter.filter_factor(factor, part.snr, basis, self._noise_rng)
             return factor * self._compute_scale(factor, entry, part.weight, part.contributor_count)
         if part.entry.hash == entry.hash:
             return part.values

@@ -1,13 +1,12 @@
 """Sets of beams that hold a good one in a requested fraction of the requests, whatever the model and the stream.
 
 A beam's nonconformity is its rank by score, plus the fraction by which its score is below the highest. A labelled row's
-is the least of its good beams'. A set has the beams whose nonconformity is at most the (1 - level) quantile of the
-recent rows'. After each row,
+is the least of its good beams'. A set has the beams whose nonconformity is at most a threshold. After each row,
 
-    level += step * (1 - coverage - is_missed),
+    log(1 + threshold) += STEP * (is_missed - (1 - coverage)).
 
-so the long-run fraction of misses is 1 - coverage even after a shift (adaptive conformal inference, by Gibbs and
-Candes). journal/radio-loop.md compares the nonconformities and the constants.
+That value is bounded, so the fraction of misses tends to 1 - coverage on any stream. This is adaptive conformal
+prediction in the form of quantile tracking. journal/radio-loop.md compares it with a quantile of recent rows.
 """
 
 import math
@@ -20,9 +19,10 @@ from numpy.typing import NDArray
 from sheafmesh.storage.types import FloatArray
 
 MAX_COVERAGE = 0.99
-WINDOW_MISS_COUNT = 3  # A window has the rows in which this many misses are expected: 60 at a coverage of 0.95.
-STEP_FRACTION = 0.05  # Of 1 - coverage.
-MAX_CALIBRATION_ROW_COUNT = round(WINDOW_MISS_COUNT / (1 - MAX_COVERAGE))
+STEP = 0.4  # A miss widens the sets by about half. A smaller step follows a shift later, and a larger one overshoots.
+# Sets of one beam cannot shrink. Without this limit, their hits would delay the response to a shift indefinitely.
+MIN_LOG_SIZE = -1.0
+MAX_CALIBRATION_ROW_COUNT = 300
 MAX_TRACKER_COUNT = 8
 MIN_SCORE = 1e-6
 
@@ -46,24 +46,27 @@ def select_beam_sets(scores: FloatArray, threshold: float) -> NDArray[np.bool_]:
     return np.asarray(compute_nonconformities(scores) <= threshold)
 
 
-class _LevelTracker:
-    """The threshold for one target. It is infinite, so that sets have all beams, until there are enough rows."""
+class _ThresholdTracker:
+    """Follows one target. It starts at the largest nonconformity of the fewest rows that can show the coverage."""
 
     def __init__(self, target: CoverageTarget) -> None:
         self._min_power = np.float32(10 ** (-target.tolerance_db / 10))
-        self._miss_fraction = self._level = 1 - target.coverage
-        self._window: deque[float] = deque(maxlen=round(WINDOW_MISS_COUNT / self._miss_fraction))
-        self.threshold = math.inf
+        self._miss_fraction = 1 - target.coverage
+        self._missing_row_count = math.ceil(target.coverage / self._miss_fraction - 1e-9)
+        self._log_size = 0.0
+
+    @property
+    def threshold(self) -> float:
+        return math.inf if self._missing_row_count else max(math.expm1(self._log_size), 0.0)
 
     def add_rows(self, nonconformities: FloatArray, powers: FloatArray) -> None:
         for value in np.where(powers >= self._min_power, nonconformities, np.inf).min(axis=1).tolist():
-            is_missed = value > self.threshold
-            # Hits of sets that cannot shrink, or that lack rows, would be credit against the next shift's misses.
-            if is_missed or (self.threshold > 0 and len(self._window) + 1 >= 1 / self._miss_fraction):
-                self._level += STEP_FRACTION * self._miss_fraction * (self._miss_fraction - is_missed)
-            self._window.append(value)
-            rank = max(math.ceil((len(self._window) + 1) * (1 - self._level) - 1e-9), 1)
-            self.threshold = sorted(self._window)[rank - 1] if rank <= len(self._window) else math.inf
+            if self._missing_row_count:
+                self._missing_row_count -= 1
+                self._log_size = max(self._log_size, math.log1p(value))
+            else:
+                change = STEP * ((value > self.threshold) - self._miss_fraction)
+                self._log_size = max(self._log_size + change, MIN_LOG_SIZE)
 
 
 class BeamSetCalibrator:
@@ -71,7 +74,7 @@ class BeamSetCalibrator:
 
     def __init__(self) -> None:
         self._rows: deque[FloatArray] = deque(maxlen=MAX_CALIBRATION_ROW_COUNT)
-        self._trackers: OrderedDict[CoverageTarget, _LevelTracker] = OrderedDict()
+        self._trackers: OrderedDict[CoverageTarget, _ThresholdTracker] = OrderedDict()
 
     def add_rows(self, scores: FloatArray, labels: FloatArray) -> None:
         """Take the `scores` that were served, and the stored labels of rows whose best beam was measured."""
@@ -86,7 +89,7 @@ class BeamSetCalibrator:
         if target not in self._trackers:
             if len(self._trackers) >= MAX_TRACKER_COUNT:
                 self._trackers.popitem(last=False)
-            self._trackers[target] = _LevelTracker(target)
+            self._trackers[target] = _ThresholdTracker(target)
             if self._rows:
                 self._trackers[target].add_rows(*np.stack(self._rows, axis=1))
         self._trackers.move_to_end(target)

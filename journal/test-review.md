@@ -391,3 +391,4 @@ The change-point filter, in `tests/tasks`:
 | `test_held_out_rows_that_the_encoder_fits_worse_...`: the control that such rows are a change if they have trained | Removed; the assertion for held-out rows stays | Labels that only the features fail to predict are never replaced. |
 | `test_reported_turn_outlasts_a_restart` | Its samples have `sequences` | Rows are found by their sequence after a restart, as a store provides it. |
 | `test_idle_scenes_beside_events_keep_the_budget` | `test_idle_scenes_that_hold_all_label_variance_earn_no_budget`, `test_idle_scenes_beside_rows_with_varied_labels_keep_the_budget` | It required the leak: an unlimited budget for a gradient that three scenes carry. The expected failure beside it now passes. |
+| `test_stored_model_serves_until_a_rollout_replaces_its_layout`: the stored model serves alone after 3 rounds | The same test: it serves alone at first, and no commit of those rounds loses 2 points | The mixture rightly gives its weight to the new encoder by round 3, which scores 90.5 against 90.0. |

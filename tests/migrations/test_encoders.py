@@ -68,11 +68,11 @@ def test_stored_model_serves_until_a_rollout_replaces_its_layout():
 
     lone.store.write_commit(Commit(stored.round, upgrade_checkpoint(config, lone.store.load_checkpoint()).records, ()))
     lone.restart_node(config)
-    after = lone.run_rounds(3)[-1]
+    after, *later = lone.run_rounds(3)
 
     assert after.sources == ("retained",)
     np.testing.assert_equal(dict(after.model.encoders), dict(before.model.encoders))
-    assert lone.measure_accuracy(after.model) >= accuracy - 2
+    assert min(lone.measure_accuracy(served.model) for served in (after, *later)) >= accuracy - 2
     restored = save_model(config, after).restore_fitted_state(config)
     assert lone.measure_accuracy(restored) == lone.measure_accuracy(after.model)
     lone.restart_node(config)

@@ -21,6 +21,20 @@ None of the rejected options was built, so they have no measurements.
 The intervals of `AgentParameters` are reasoned, not tuned. A link times out after 3 rounds, and a restarted node is silent for one, so 12 rounds leave a
 neighbour time for its own reload and an outage. A reload waits for the neighbours to confirm the manifest, since it would otherwise interrupt the flood.
 
+## The transfer
+
+Rounds until 99% of `district` has 2.25 MB at 100 kbps, on seeds 1 and 2, by `benchmarks/control_plane.py`:
+
+| change, each on top of the kept ones | rounds | kept |
+| --- | --- | --- |
+| A sender serves its requests in turn | 110 and 147 | |
+| It serves the latest block first | 108 and 123 | yes |
+| A gap is requested again when the block's last chunk arrives | 76 and 89 | yes |
+| Timeouts of 0.1 to 0.4 rounds, for 0.25 to 1 | 71 and 83, with 5% more bytes | no: without a file budget, chunks are 0.25 rounds apart |
+| The same, and another source after each block | 73 and 85 | no |
+
+The guess that a source's fan-out was the limit was mostly wrong: waiting for lost chunks was. Now the busiest nodes send their whole file budget.
+
 ## What failed
 
 The first canary put the other revision's log among the node's encoder digests. A canary node then loaded the stable log's records as its own, and sent entries that its

@@ -23,6 +23,7 @@ _logger = logging.getLogger(__name__)
 # After this long without a chunk, the next source is asked. Each further timeout doubles it, up to the maximum.
 _TIMEOUT_ROUNDS = {Lane.URGENT: 0.03, Lane.FILES: 0.25}
 _MAX_TIMEOUT_ROUNDS = 1.0
+_REORDER_ROUNDS = 0.025
 _REQUEST_LIFETIME_ROUNDS = 1.0
 _TAG_BYTES = 4
 _PROGRESS = struct.Struct(f"!{_TAG_BYTES}sH")
@@ -126,7 +127,8 @@ class BlobTransfer:
         for download in self._downloads.values():
             if time >= download.retry_time:
                 download.timeout_count += 1
-                self._switch_source(download, time)
+                is_source_working = download.chunks and download.timeout_count == 1
+                (self._request_block if is_source_working else self._switch_source)(download, time)
         if time >= self._upload_time:
             self._send_chunks(time)
 
@@ -162,7 +164,9 @@ class BlobTransfer:
             return
         download.chunks[chunk_index], download.timeout_count = body[_CHUNK.size :], 0
         download.restart_timeout(time)
-        if download.list_missing_chunks():
+        if missing := download.list_missing_chunks():
+            if missing[-1] < chunk_index:  # Chunks are sent in order, so those were lost or reordered.
+                download.retry_time = time + _REORDER_ROUNDS
             return
         block, download.chunks = b"".join(chunk for _, chunk in sorted(download.chunks.items())), {}
         try:
@@ -178,9 +182,10 @@ class BlobTransfer:
             self._on_complete(download.blob, time)
 
     def _send_chunks(self, time: float) -> None:
-        """Serve the requests in turn, one chunk each."""
+        """Serve the request for the latest block first. That peer gets ahead, and becomes a source itself."""
         self._upload_time, blocked_lanes = inf, set()
-        while key := next((k for k in self._uploads if self._downloads[k[1]].lane not in blocked_lanes), None):
+        while keys := [key for key in self._uploads if self._downloads[key[1]].lane not in blocked_lanes]:
+            key = max(keys, key=lambda item: self._uploads[item].block_index)
             (peer_id, tag), upload, download = key, self._uploads[key], self._downloads[key[1]]
             index = (upload.chunk_mask & -upload.chunk_mask).bit_length() - 1
             chunk_bytes = min(CHUNK_BYTES, download.blob.info.get_block_bytes(upload.block_index) - index * CHUNK_BYTES)
@@ -194,6 +199,5 @@ class BlobTransfer:
                 header = bytes([_Kind.CHUNK]) + _CHUNK.pack(tag, upload.block_index, index)
                 self._port.send_payload(peer_id, FrameType.BLOB, header + chunk, download.lane)
                 upload.chunk_mask &= upload.chunk_mask - 1
-                del self._uploads[key]
-                if upload.chunk_mask:
-                    self._uploads[key] = upload
+                if not upload.chunk_mask:
+                    del self._uploads[key]

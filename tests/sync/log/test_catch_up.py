@@ -49,6 +49,7 @@ def create_entries(count, snapshot_indices=(), term_nonce=1):
             support=index,
             snapshot_index=max((other for other in snapshot_indices if other <= index), default=0),
             next_factor_bytes=850,
+            logged_bytes=0 if index in snapshot_indices else entries[-1].fields.logged_bytes + 850,
         )
         entries.append(Entry.create(fields))
     return entries
@@ -239,3 +240,13 @@ def test_losing_side_replays_the_winner_although_both_took_snapshots(monkeypatch
     run_round(simulation, 36)
     assert count_events(simulation, "snapshot_downloads") == 0
     assert is_agreed(simulation)
+
+
+def test_nearly_complete_snapshot_is_kept_if_the_entries_after_it_are_small():
+    entries = create_entries(30, snapshot_indices=(20, 30))
+    own_tip = Entry.create(replace(create_entries(1, term_nonce=2)[1].fields, next_factor_bytes=8000))
+    object_store, key = create_store(entries[20], *entries[24:]), (Kind.SNAPSHOT, entries[20].term_id, 20)
+    for chunk in create_chunks(key, bytes(10_000))[:-1]:
+        object_store.add_chunk(chunk, 0.0)
+    keys = CatchUp(Chain((GENESIS, own_tip)), object_store).follow_head(entries[30], 0)
+    assert set(keys) == {key, *(entry.key for entry in entries[21:24])}

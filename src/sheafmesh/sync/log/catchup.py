@@ -110,11 +110,16 @@ class CatchUp:
         entry_bytes = estimate_message_bytes(max(head.fields.next_factor_bytes, tip.fields.next_factor_bytes))
         keys: list[ObjectKey] = []
         entries: list[Entry | None] = []
+        gap_bytes = later_bytes = 0
         for key, entry, oldest in self._list_ancestors(head):
             index = key[2]
             entries.append(entry)
             keys += [] if entry else [key]
-            missing_bytes = len(keys) * entry_bytes
+            if entry is None:
+                gap_bytes = _estimate_gap_bytes(oldest, index, entry_bytes)
+            else:
+                gap_bytes, later_bytes = 0, later_bytes + gap_bytes
+            missing_bytes = later_bytes + gap_bytes
             is_own = entry is not None and (entry is GENESIS or entry.hash in self.chain.offsets)
             is_allowed = index >= self._min_start_index or not (keys or self._is_rejected)
             if missing_bytes >= best.missing_bytes or not is_allowed:
@@ -132,7 +137,7 @@ class CatchUp:
             return best
         # The walk has reached an earlier term, of which nothing is known. At best it continues this node's chain.
         fork_index = tip.index if tip.index < index else tip.fields.term_start_index - 1
-        missing_bytes = entry_bytes * (len(keys) + max(0, index - 1 - fork_index))
+        missing_bytes = later_bytes + gap_bytes + entry_bytes * max(0, index - 1 - fork_index)
         return min(best, _Plan(missing_bytes, keys, []), key=lambda plan: plan.missing_bytes)
 
     def _build_chain(self, plan: _Plan) -> Chain | None:
@@ -150,6 +155,14 @@ class CatchUp:
         return (
             self.chain.append_entries(entries[1:]) if entries[0].hash in self.chain.offsets else Chain(tuple(entries))
         )
+
+
+def _estimate_gap_bytes(entry: Entry, first_index: int, entry_bytes: int) -> int:
+    """Return the size of the ancestors of `entry` from `first_index` on. Its `logged_bytes` limit the latest ones."""
+    count = entry.index - first_index
+    logged_count = max(0, min(count, entry.index - 1 - entry.fields.snapshot_index))
+    max_logged_bytes = entry.fields.logged_bytes + logged_count * estimate_message_bytes(0)
+    return (count - logged_count) * entry_bytes + min(logged_count * entry_bytes, max_logged_bytes)
 
 
 def _get_snapshot_key(entry: Entry, index: int | None = None) -> ObjectKey:

@@ -159,6 +159,7 @@ class Flood:
         """Push a new head to the neighbours whose requests include it, and begin to announce it to the others."""
         position, key = self._state.position, self._state.position.head.key
         self._unannounced_peers = peer_ids = self.list_uninformed_peers(key) if position.is_flooded else []
+        self._uploader.holder_counts[self._modality] = position.head.fields.mean_holder_count
         self._generator.shuffle(peer_ids)
         peer_ids.sort(key=lambda peer_id: peer_id in self.announcements and not self.announcements[peer_id].is_at_head)
         parent = self._store.get_header(position.head.fields.parent) or position.head

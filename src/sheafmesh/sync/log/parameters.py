@@ -171,6 +171,8 @@ class EntryParameters:
     relay_budget_fraction: float = 0.75
     # Each neighbour behind which a holder lags needs its own copy of the backlog, and leaves them this part of that.
     lagging_relay_fraction: float = 0.7
+    # That, and a relay's congestion, count in full only if this fraction of a log's holders awaits its backlog.
+    local_holder_fraction: float = 0.02
     new_log_entry_count: int = 6
     min_snapshot_interval: int = 4
     # A fleet with lagging holders takes its periodic snapshot from this interval on, once a survey has this fraction.

@@ -86,6 +86,7 @@ class Uploader:
 
     def __init__(self, channel: Channel, max_backlog_bytes: float) -> None:
         self.uploads: dict[int, dict[str, Upload]] = {}
+        self.holder_counts: dict[int, int] = {}  # By modality.
         self.timer = inf
         self._channel = channel
         self._max_backlog_bytes = max(max_backlog_bytes, CATCH_UP.min_congested_rounds * channel.budget_bytes)
@@ -117,6 +118,16 @@ class Uploader:
             self._excess_time, self._congestion_end_time = time, max(self._congestion_end_time, end_time)
         return time < self._congestion_end_time and backlog_bytes > budget_bytes
 
+    def compute_backlog_priority(self, time: float) -> float:
+        """Return, from 0 to 1, how far the whole fleet yields to this node's backlog: by the holders that await it."""
+        priority, recent_time = 0.0, time - FLOOD.lasting_overload_rounds
+        for modality, uploads in self.uploads.items():
+            recent = (upload for upload in uploads.values() if upload.request_time > recent_time)
+            waiting_count = sum(upload.request.lagging_count or bool(upload.count_backlog_bytes()) for upload in recent)
+            local_count = ENTRIES.local_holder_fraction * self.holder_counts.get(modality, 0)
+            priority = max(priority, waiting_count / max(1.0, local_count))
+        return min(1.0, priority)
+
     def compute_max_factor_bytes(self, time: float) -> int | None:
         """Return the factor size at which this node's entries and sums fit, or None if it needs no such limit."""
         channel, recent_time = self._channel, time - FLOOD.lasting_overload_rounds
@@ -130,7 +141,7 @@ class Uploader:
             for peer_id, upload in items.items()
             if upload.request.lagging_count and upload.request_time > recent_time
         }
-        round_bytes *= ENTRIES.lagging_relay_fraction ** len(lagging_peers)
+        round_bytes *= ENTRIES.lagging_relay_fraction ** (len(lagging_peers) * self.compute_backlog_priority(time))
         message_count = len(self.uploads) + sum(upload.admission_time > recent_time for upload in uploads)
         message_count = max(message_count, SUMS.messages_per_modality * len(self.uploads))
         return max(1, int(ENTRIES.relay_budget_fraction * round_bytes / message_count) - SUMS.message_overhead_bytes)

@@ -1,0 +1,35 @@
+"""How far one relay's backlog limits the entries of the whole fleet."""
+
+from unittest.mock import Mock
+
+import pytest
+
+from sheafmesh.sync.log.messages import Request
+from sheafmesh.sync.log.upload import Upload, Uploader
+
+BUDGET_BYTES = 32_000
+
+
+def create_uploader(holder_count, lagging_counts):
+    """Return a relay of one log, whose uplink limits it, and whose neighbours report `lagging_counts`."""
+    uploader = Uploader(Mock(budget_bytes=2 * BUDGET_BYTES, uplink_bytes_per_round=BUDGET_BYTES), 140_000)
+    requests = [Request(0, (), lagging_count=count) for count in lagging_counts]
+    uploader.uploads[0] = {
+        f"peer-{index}": Upload(Mock(snapshot_bytes=0), request, request_time=10, admission_time=10)
+        for index, request in enumerate(requests)
+    }
+    uploader.holder_counts[0] = holder_count
+    return uploader
+
+
+def test_few_lagging_holders_of_a_large_fleet_hardly_shrink_its_entries():
+    usual, lagging = (create_uploader(1200, [count] * 3) for count in (0, 1))
+    assert lagging.compute_max_factor_bytes(10) > 0.85 * usual.compute_max_factor_bytes(10)
+    assert lagging.compute_backlog_priority(10) == 0.125
+
+
+@pytest.mark.parametrize(("holder_count", "lagging_count"), [(50, 1), (1200, 8)], ids=["small fleet", "district"])
+def test_fleet_yields_in_full_to_a_backlog_that_many_of_its_holders_await(holder_count, lagging_count):
+    usual, lagging = (create_uploader(holder_count, [count] * 3) for count in (0, lagging_count))
+    assert lagging.compute_max_factor_bytes(10) < 0.35 * usual.compute_max_factor_bytes(10)
+    assert (lagging.compute_backlog_priority(10), lagging.compute_backlog_priority(13)) == (1, 0)

@@ -174,7 +174,9 @@ class EntryBuilder:
     def _is_snapshot_granted(self, parent: EntryFields, statistics: SubtreeStatistics) -> bool:
         is_worthwhile = parent.logged_bytes >= CATCH_UP.snapshot_request_fraction * self._store.snapshot_bytes
         min_interval = ENTRIES.min_snapshot_interval * (1 if is_worthwhile else 3)
-        return statistics.needs_snapshot and parent.index + 1 - parent.snapshot_index >= min_interval
+        # Each leaf of a congested relay would otherwise fetch the last snapshot and all entries after it.
+        is_needed = statistics.needs_snapshot or (is_worthwhile and _yields_to_backlog(parent, statistics))
+        return is_needed and parent.index + 1 - parent.snapshot_index >= min_interval
 
     def _choose_factor_bytes(
         self, parent: EntryFields, progress: Progress, statistics: SubtreeStatistics, max_rate: float

@@ -26,6 +26,8 @@ class FloodParameters:
     overload_phase: float = 0.6
     # An overload that has recurred for this long, without a gap of this length, limits the size of all entries.
     lasting_overload_rounds: float = 1.9
+    # One for which few of the fleet's holders wait must last up to this long, which a local fault's catch-up does not.
+    local_overload_rounds: float = 12.0
     # The limit outlasts the overload by this long, since entries would otherwise grow until it returns.
     size_limit_rounds: float = 256.0
     # A child that asks this often has no other source.
@@ -171,8 +173,6 @@ class EntryParameters:
     relay_budget_fraction: float = 0.75
     # Each neighbour behind which a holder lags needs its own copy of the backlog, and leaves them this part of that.
     lagging_relay_fraction: float = 0.7
-    # That, and a relay's congestion, count in full only if this fraction of a log's holders awaits its backlog.
-    local_holder_fraction: float = 0.02
     new_log_entry_count: int = 6
     min_snapshot_interval: int = 4
     # A fleet with lagging holders takes its periodic snapshot from this interval on, once a survey has this fraction.

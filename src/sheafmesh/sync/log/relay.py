@@ -165,7 +165,7 @@ class Relay:
             needs_snapshot=needs_snapshot,
             overloaded_count=self._uploader.count_overloaded_peers(time),
             max_factor_bytes=self._uploader.compute_max_factor_bytes(time),
-            is_congested=self._uploader.update_congestion(time) and self._uploader.compute_backlog_priority(time) == 1,
+            is_congested=self._uploader.update_congestion(time) and self._uploader.compute_waiting_share(time) == 1,
         )
         statistics = self._participant.extend_statistics(self.echo.take_statistics().merge(below), time)
         self.downloader.record_subtree(statistics.holder_count)

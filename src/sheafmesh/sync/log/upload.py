@@ -64,6 +64,10 @@ class Upload:
         byte_count = sum(blob.count_bytes(mask) for blob, mask in blobs if blob)
         return max(byte_count, self.request.needs_snapshot * self.store.snapshot_bytes)
 
+    def count_waiting_holders(self, time: float) -> int:
+        """Return how many holders, from this neighbour down, are known to wait for chunks."""
+        return self.request.lagging_count or int(time <= self.overload_end_time or self.count_backlog_bytes() > 0)
+
     def find_chunk(self) -> tuple[int, ObjectKey, Blob, int] | None:
         """Return the next chunk's class (0 admitted, 1 first copy, 2 further copy), key, object and index."""
         best = None
@@ -118,15 +122,15 @@ class Uploader:
             self._excess_time, self._congestion_end_time = time, max(self._congestion_end_time, end_time)
         return time < self._congestion_end_time and backlog_bytes > budget_bytes
 
-    def compute_backlog_priority(self, time: float) -> float:
-        """Return, from 0 to 1, how far the whole fleet yields to this node's backlog: by the holders that await it."""
-        priority, recent_time = 0.0, time - FLOOD.lasting_overload_rounds
+    def compute_waiting_share(self, time: float) -> float:
+        """Return how far the whole fleet yields to this node: 1 if `max_lagging_fraction` of its holders wait here."""
+        share, recent_time = 0.0, time - FLOOD.lasting_overload_rounds
         for modality, uploads in self.uploads.items():
             recent = (upload for upload in uploads.values() if upload.request_time > recent_time)
-            waiting_count = sum(upload.request.lagging_count or bool(upload.count_backlog_bytes()) for upload in recent)
-            local_count = ENTRIES.local_holder_fraction * self.holder_counts.get(modality, 0)
-            priority = max(priority, waiting_count / max(1.0, local_count))
-        return min(1.0, priority)
+            waiting_count = sum(upload.count_waiting_holders(time) for upload in recent)
+            local_count = ENTRIES.max_lagging_fraction * self.holder_counts.get(modality, 0)
+            share = max(share, waiting_count / max(1.0, local_count))
+        return min(1.0, share)
 
     def compute_max_factor_bytes(self, time: float) -> int | None:
         """Return the factor size at which this node's entries and sums fit, or None if it needs no such limit."""
@@ -141,10 +145,21 @@ class Uploader:
             for peer_id, upload in items.items()
             if upload.request.lagging_count and upload.request_time > recent_time
         }
-        round_bytes *= ENTRIES.lagging_relay_fraction ** (len(lagging_peers) * self.compute_backlog_priority(time))
+        round_bytes *= ENTRIES.lagging_relay_fraction ** (len(lagging_peers) * self.compute_waiting_share(time))
         message_count = len(self.uploads) + sum(upload.admission_time > recent_time for upload in uploads)
         message_count = max(message_count, SUMS.messages_per_modality * len(self.uploads))
         return max(1, int(ENTRIES.relay_budget_fraction * round_bytes / message_count) - SUMS.message_overhead_bytes)
+
+    def record_overload(self, time: float) -> None:
+        """Note that a chunk waits for the budget. The fewer holders wait, the later the fleet's entries shrink."""
+        if time > self._overload_time + FLOOD.lasting_overload_rounds:
+            self._overload_start_time = time
+        self._overload_time, duration = time, time - self._overload_start_time
+        if (
+            duration >= FLOOD.local_overload_rounds
+            or duration * self.compute_waiting_share(time) >= FLOOD.lasting_overload_rounds
+        ):
+            self._limit_end_time = time + FLOOD.size_limit_rounds
 
     def _has_only_backlog_budget(self, time: float) -> bool:
         port = self._channel.port
@@ -171,13 +186,11 @@ class Uploader:
             send_time = max(self._channel.port.get_send_time(priority, len(data)), copy_time)
             self.timer = min(send_time, time + FLOOD.budget_poll_rounds)
             # The window releases the last round's bytes late, so a wait early in a round is no overload.
-            for *_, waiting, _ in choices if send_time > self.timer and time % 1 > FLOOD.overload_phase else ():
+            is_overloaded = send_time > self.timer and time % 1 > FLOOD.overload_phase
+            for *_, waiting, _ in choices if is_overloaded else ():
                 waiting.overload_end_time = time + FLOOD.overload_phase
-                if time > self._overload_time + FLOOD.lasting_overload_rounds:
-                    self._overload_start_time = time
-                self._overload_time = time
-                if time >= self._overload_start_time + FLOOD.lasting_overload_rounds:
-                    self._limit_end_time = time + FLOOD.size_limit_rounds
+            if is_overloaded:
+                self.record_overload(time)
             if self.timer <= time:
                 if upload.announcement is not None:
                     self._channel.send_message(peer_id, upload.announcement, time, priority)

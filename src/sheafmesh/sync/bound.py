@@ -19,17 +19,29 @@ _MAX_SNAPSHOT_BYTES_PER_PARAMETER = 0.7
 SPARE_BUDGET_SHARE = 0.4
 # A relay on the catch-up path sends each snapshot to this many neighbours.
 _SNAPSHOT_COPY_COUNT = 2
+# A *hub* has more branches that need their own copy than the whole budget could serve in the time of those two.
+MAX_RELAY_BRANCH_COUNT = round(_SNAPSHOT_COPY_COUNT / SPARE_BUDGET_SHARE)
+# What empty entries, announcements and hellos leave of a congested hub's budget.
+_HUB_BUDGET_SHARE = 0.5
 _HOP_SECONDS = 0.15
 
 
 def compute_reconvergence_bound_rounds(
-    fleet: FleetDefinition, layouts: Mapping[str, EncoderLayout], diameter_hops: int, waiting_rounds: float = 0.0
+    fleet: FleetDefinition,
+    layouts: Mapping[str, EncoderLayout],
+    diameter_hops: int,
+    waiting_rounds: float = 0.0,
+    branch_count: int = 0,
 ) -> int:
     """Return detection + election + catch-up bytes / spare budget + depth x hop latency + `waiting_rounds`.
 
     `waiting_rounds` is the time that link outages add to the transfers of `list_transfer_rounds`.
+    `branch_count` is the most healed parts of the mesh that one node alone connects.
     """
     transfer_rounds = list_transfer_rounds(fleet, layouts)
+    if branch_count > MAX_RELAY_BRANCH_COUNT:
+        hub_bytes = branch_count * compute_backlog_bytes(layouts) / _SNAPSHOT_COPY_COUNT
+        transfer_rounds = *transfer_rounds[:-1], hub_bytes / (_HUB_BUDGET_SHARE * fleet.budget_bytes)
     path_rounds = len(transfer_rounds) * diameter_hops * _HOP_SECONDS / fleet.round_seconds
     fixed_rounds = _DETECTION_ROUNDS + _ELECTION_ROUNDS + _SNAPSHOT_REQUEST_ROUNDS
     return ceil(fixed_rounds + sum(transfer_rounds) + path_rounds + waiting_rounds)

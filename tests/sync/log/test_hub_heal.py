@@ -1,10 +1,12 @@
 """A hub sends each of its leaves its own copy of a snapshot."""
 
+import networkx as nx
 import pytest
 
 from sheafmesh.node.definition import get_layouts
 from sheafmesh.node.exchange import Exchange
-from sheafmesh.sync.bound import compute_reconvergence_bound_rounds
+from sheafmesh.sync.bound import compute_least_transfer_rounds, compute_reconvergence_bound_rounds
+from sheafmesh.testbed.record.schedule import count_hub_branches
 from tests.sync.log.radar_fleet import create_star, store_site_samples
 from tests.sync.log.support import cut_link, get_encoder_statuses, get_relay, run_round
 
@@ -42,15 +44,38 @@ def test_new_entries_leave_most_of_the_budget_to_the_backlog_of_many_leaves():
     assert LEAF_COUNT * factor_bytes < 0.1 * simulation.deployment.fleet.budget_bytes
 
 
-EXCESS_COPIES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the snapshots exceed the spare budget")
-
-
 @pytest.mark.parametrize(
     ("leaf_count", "cut_round", "leaf_row_count"),
-    [(6, 14, 450), (8, 14, 450), (7, 25, 450), pytest.param(16, 14, 0, marks=EXCESS_COPIES)],
+    [(6, 14, 450), (8, 14, 450), (7, 25, 450)],
 )
 def test_leaves_of_a_hub_catch_up_within_the_bound(leaf_count, cut_round, leaf_row_count):
     simulation = create_healed_star(leaf_count, cut_round, leaf_row_count)
     fleet = simulation.deployment.fleet
     run_round(simulation, HEAL_ROUND + compute_reconvergence_bound_rounds(fleet, get_layouts(fleet), 2) - 1)
     assert len({status.entry_hash for status in get_encoder_statuses(simulation, "radar").values()}) == 1
+
+
+def test_hub_whose_snapshots_exceed_the_usual_bound_heals_within_four_fifths_of_its_own():
+    simulation = create_healed_star(16, 14, 0)
+    fleet = simulation.deployment.fleet
+    usual_rounds, hub_rounds = (
+        compute_reconvergence_bound_rounds(fleet, get_layouts(fleet), 2, branch_count=count) for count in (5, 16)
+    )
+    assert (usual_rounds, hub_rounds) == (24, 84)
+    assert 16 * compute_least_transfer_rounds(fleet, get_layouts(fleet)) > usual_rounds
+    run_round(simulation, HEAL_ROUND + int(0.8 * hub_rounds) - 1)
+    assert len({status.entry_hash for status in get_encoder_statuses(simulation, "radar").values()}) == 1
+
+
+@pytest.mark.parametrize(
+    ("graph", "targets", "branch_count"),
+    [
+        (nx.star_graph(8), {0}, 8),
+        (nx.star_graph(8), set(range(1, 8)), 7),
+        (nx.star_graph(8), {1}, 1),
+        (nx.star_graph(5), {0}, 0),
+        (nx.wheel_graph(9), {0}, 0),
+    ],
+)
+def test_only_healed_parts_without_another_route_count_as_branches_of_a_hub(graph, targets, branch_count):
+    assert count_hub_branches(graph, targets) == branch_count

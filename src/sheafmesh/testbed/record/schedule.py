@@ -1,6 +1,7 @@
 """Which nodes are scored, probed and searched for leaks, and in which rounds. All shards derive the same schedule."""
 
 import math
+from collections import Counter
 from collections.abc import Collection, Sequence
 from functools import cached_property
 from itertools import pairwise
@@ -9,7 +10,12 @@ from typing import NamedTuple
 import networkx as nx
 
 from sheafmesh.node.definition import get_layouts
-from sheafmesh.sync.bound import compute_least_transfer_rounds, compute_reconvergence_bound_rounds, list_transfer_rounds
+from sheafmesh.sync.bound import (
+    MAX_RELAY_BRANCH_COUNT,
+    compute_least_transfer_rounds,
+    compute_reconvergence_bound_rounds,
+    list_transfer_rounds,
+)
 from sheafmesh.testbed.deployment import Deployment
 from sheafmesh.testbed.scenario import Event
 from sheafmesh.testbed.seeding import derive_rng
@@ -171,12 +177,28 @@ class Schedule:
         least_waiting_rounds = traversal.compute_waiting_rounds([least_rounds])
         if waiting_rounds is None or least_waiting_rounds is None:
             return Heal(event, diameter_hops, None, None, first_evaluated_round)
-        bound_rounds = compute_reconvergence_bound_rounds(fleet, layouts, diameter_hops, waiting_rounds)
+        targets = {node for node in graph if self._deployment.city.is_target(event, node, event.end_time)}
+        branch_count = count_hub_branches(graph, targets)
+        bound_rounds = compute_reconvergence_bound_rounds(fleet, layouts, diameter_hops, waiting_rounds, branch_count)
         return Heal(event, diameter_hops, bound_rounds, least_rounds + least_waiting_rounds, first_evaluated_round)
 
     def _build_graph(self, time: float) -> "nx.Graph[int]":
         city = self._deployment.city
         return nx.Graph({node.index: city.get_neighbors(node.index, time) for node in city.nodes})
+
+
+def count_hub_branches(graph: "nx.Graph[int]", targets: set[int]) -> int:
+    """Return the most parts that one hub alone connects and that have nodes of one side of a fault, or 0 without hubs.
+
+    The other side than `targets` counts only at a hub among them.
+    """
+    block_counts = Counter(node for block in nx.biconnected_components(graph) for node in block)
+    branch_count = 0
+    for hub in (node for node, count in block_counts.items() if count > MAX_RELAY_BRANCH_COUNT):
+        parts = list(nx.connected_components(nx.restricted_view(graph, [hub], [])))
+        other_count = sum(not part <= targets for part in parts) if hub in targets else 0
+        branch_count = max(branch_count, sum(bool(part & targets) for part in parts), other_count)
+    return branch_count
 
 
 def _estimate_diameter(graph: "nx.Graph[int]") -> int | None:

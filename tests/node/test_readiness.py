@@ -207,7 +207,8 @@ def test_fleet_that_starts_together_is_in_sync_before_the_timeout(is_wiped):
     simulation.run_until(100)
     for host in hosts:
         host.start_process()
-    wait_until_ready(simulation, hosts, 4.2)
+    wait_until_ready(simulation, hosts, 4.2 if is_wiped else 3)
+    simulation.run_until(104.2)
     assert all(host.node.served.is_in_sync for host in hosts)
 
 
@@ -220,8 +221,26 @@ def test_fleet_that_restarts_without_one_node_is_in_sync_after_the_timeout():
     hosts = [simulation.hosts[0], simulation.hosts[1]]
     for host in hosts:
         host.start_process()
-    wait_until_ready(simulation, hosts, TIMEOUT_ROUNDS + 1.2)
+    wait_until_ready(simulation, hosts, 3)
+    models = list_served_models(simulation, hosts[0], 100 + TIMEOUT_ROUNDS - 0.1)
+    assert all(model and not model.is_in_sync for model in models)
+    assert all(list_served_models(simulation, hosts[1], 100 + TIMEOUT_ROUNDS + 1.2))
     assert all(host.node.served.is_in_sync for host in hosts)
+
+
+def test_node_that_was_down_before_a_blackout_fetches_the_later_entries_before_it_serves():
+    simulation = create_line(["radar"] * 3)
+    first, second, absent = simulation.hosts.values()
+    simulation.run_until(6)
+    absent.kill_process()
+    simulation.run_until(25)
+    entry_index = get_entry_index(second)
+    for host in (first, second):
+        host.kill_process()
+    simulation.run_until(100)
+    for host in (second, absent):
+        host.start_process()
+    assert wait_until_ready(simulation, [absent], TIMEOUT_ROUNDS + 3)[0] >= entry_index
 
 
 @pytest.mark.parametrize("phase", [0.0, 0.3, 0.55, 0.7])

@@ -57,6 +57,7 @@ class CommitHistory:
         self._owner = (config.id, config.fleet.authority_key)
         last = msgspec.msgpack.decode(record, type=ExternalRecord) if record else None
         last = last if last and last.owner == self._owner else None
+        self.is_first_start = last is None and checkpoint is None
         self._boot_id = boot_id
         self._commit_count = 0
         self._commit_id = self._durable_id = checkpoint.records.get(COMMIT_ID_RECORD, b"") if checkpoint else b""

@@ -12,8 +12,9 @@ a verified encoder OUTDATED, and one that the disk lacks EMPTY. The node is read
     PROVISIONAL  in sync with a log that has many holders and many entries    VERIFIED
     PROVISIONAL  it replaces the RETAINED candidate in a rollout              VERIFIED
 
-A node whose disk is intact, and which reaches nobody after its start, is *cut off*. It serves the encoders that it
-served before, and waits only if it reaches a holder with later ones before the timeout.
+A node whose disk is intact is *cut off* if it reaches nobody after its start, or as after a blackout only nodes that
+know of no later encoders. It serves the encoders that it served before, and waits only if it reaches a verified holder
+with later ones before the timeout. A node that has never served may do so from the timeout on (`joining.py`).
 
 The timeout runs only while no holder with a better disk is reachable, and ends no download from a reachable peer. A
 PROVISIONAL encoder is served but never reported as in sync: the fleet's log may lie behind a link that is down.
@@ -43,6 +44,7 @@ from sheafmesh.mixture.stacking import Gain
 from sheafmesh.node import checkpoint
 from sheafmesh.node.definition import get_layouts
 from sheafmesh.node.external_record import CommitHistory
+from sheafmesh.node.joining import JOINING_RECORD, JoiningState
 from sheafmesh.node.replaced_logs import ServedLogs
 from sheafmesh.node.reports import MAX_RADIUS_HOPS, Claim, ReportTable, Subject
 from sheafmesh.node.rounds import decode_mesh_round
@@ -138,7 +140,9 @@ class Readiness:
         self._was_disk_outdated = _OUTDATED_RECORD in records
         # A node with only guests cannot ask them, and a bus may take several rounds to ask it.
         has_only_guests = bool(config.max_guest_links) and not config.peers and not config.candidates
-        self._may_be_cut_off = history.is_disk_intact and not self._was_disk_outdated and not has_only_guests
+        self._is_disk_servable = history.is_disk_intact and not self._was_disk_outdated and not has_only_guests
+        self._may_be_cut_off = self._is_disk_servable
+        self._joining = JoiningState(config.id, records, history)
         self.is_disk_outdated = self._was_disk_outdated or not self._is_disk_current()
         self.rollout_evidence: Mapping[str, int] = {}
         self.retained_log_ids: Mapping[str, int] = {}
@@ -156,7 +160,7 @@ class Readiness:
     def may_serve(self, is_frozen: bool) -> bool:
         """A frozen model needs no log. It awaits the catch-up only on an outdated disk, and at most for the bound."""
         is_wait_over = self._is_overdue or self._is_cut_off or not self.is_disk_outdated
-        return not self.is_catching_up or (is_frozen and is_wait_over)
+        return not self.is_catching_up or (is_frozen and is_wait_over) or self._joining.is_admitted
 
     def may_serve_stored_model(self, now: float) -> bool:
         """Without a commit, an outdated disk cannot catch up. So it serves only while the node reaches nobody."""
@@ -169,7 +173,7 @@ class Readiness:
 
     def detect_isolation(self, now: float) -> None:
         """Decide, before a commit, whether the node is cut off."""
-        self._is_cut_off |= now >= self._get_cut_off_time()
+        self._is_cut_off |= now >= self._get_cut_off_time() or self._is_outage_shared(now)
 
     def get_first_commit_time(self) -> float:
         """Return when a round may be committed. Without a current disk, the clock first awaits confirmation."""
@@ -204,8 +208,9 @@ class Readiness:
         evidence |= {} if self.is_disk_outdated else self.rollout_evidence
         values |= {Subject(sensor, Claim.REPLACEMENT): value for sensor, value in evidence.items()}
         values |= {Subject(sensor, Claim.RETAINED): log_id for sensor, log_id in self.retained_log_ids.items()}
+        joining = self._joining.is_new, self._joining.list_confirmed_peers(self._reports.get_recent_reports(time))
         return self._reports.encode_report(
-            self._compute_radius(now), values, gains, time, self._compute_search_radius(now)
+            self._compute_radius(now), values, gains, time, self._compute_search_radius(now), joining
         )
 
     def get_mesh_state(self, now: float) -> MeshState:
@@ -296,6 +301,9 @@ class Readiness:
             if is_fitted and not self._is_awaiting_replacement(sensor, log_evidence.get(sensor, 0), now):
                 self._set_state(sensor, self._compute_next_state(sensor, statuses[sensor], now))
         self._committed_statuses = statuses
+        reports = self._reports.get_recent_reports(self._clock.get_time(now))
+        is_due = is_fitted and now >= self._boot_seconds + self._timeout_seconds
+        self._joining.finish_round(reports, self.is_catching_up, is_due)
 
     def encode_records(self) -> dict[str, bytes | None]:
         """Return the durable form of the states."""
@@ -304,6 +312,7 @@ class Readiness:
         return {
             checkpoint.READINESS_RECORD: msgspec.msgpack.encode(states),
             _OUTDATED_RECORD: b"1" if is_waiting else None,
+            JOINING_RECORD: self._joining.encode_record(),
         }
 
     def _is_awaiting_replacement(self, sensor: str, log_evidence: int, now: float) -> bool:
@@ -380,6 +389,22 @@ class Readiness:
             # No job can return a later entry than the head at its start, however many rounds it takes.
             return status.head_index >= min_index
         return status.is_in_sync and served_index >= min_index
+
+    def _is_outage_shared(self, now: float) -> bool:
+        """Return whether the neighbours have reported, and know of no verified holder and of no later entries."""
+        elapsed_rounds = (now - self._boot_seconds) / self._config.fleet.round_seconds
+        if not (self._is_disk_servable and READINESS.contact_rounds <= elapsed_rounds < READINESS.timeout_rounds):
+            return False
+        time, live_ids = self._clock.get_time(now), set(self._transport.get_live_peers(now))
+        if not live_ids or not live_ids <= self._reports.get_recent_reports(time).keys():
+            return False
+        statuses = self._engine.get_status()
+        for sensor in self._list_unverified_sensors():
+            latest = self._reports.get_live_attestation(Subject(sensor, Claim.UNVERIFIED), time)
+            lag_entries = latest.value - (statuses[sensor].entry_index or 0) if latest else 0
+            if lag_entries > READINESS.max_lag_entries or self._reports.get_live_attestation(Subject(sensor), time):
+                return False
+        return True
 
     def _get_cut_off_time(self) -> float:
         """Return when the node counts as cut off if no link comes up. A peer that it hears has longer to answer."""

@@ -15,6 +15,7 @@ Each hello carries a `Report` with three things:
 - The *search radius*: `MAX_RADIUS_HOPS` at a starting holder that has no attestation to follow, and otherwise one less
   than the greatest of the neighbours'. A node within it reports each increase of its connected radius at once.
 - The pooled `Gain` of each comparison with a frozen model (mixture/pool.py).
+- Whether the sender's identity has never served, and of which neighbours it confirms that (joining.py).
 """
 
 from collections.abc import Iterable, Mapping
@@ -49,6 +50,8 @@ class Report(msgspec.Struct, array_like=True, frozen=True, omit_defaults=True):
     attestations: dict[int, tuple[_EncodedAttestation, _EncodedAttestation, _EncodedAttestation, _EncodedAttestation]]
     gains: dict[int, Gain] = {}
     search_hops: Annotated[int, msgspec.Meta(ge=0, le=MAX_RADIUS_HOPS)] = 0
+    is_new: bool = False
+    confirmed_peers: tuple[_Count, ...] = ()
 
 
 class _EncodedReport(Report, frozen=True):
@@ -84,7 +87,9 @@ _REPORT_DECODER = msgspec.msgpack.Decoder(_EncodedReport)
 def _decode_report(payload: bytes) -> Report:
     report = _REPORT_DECODER.decode(payload)
     gains = {key: decode_gain(gain) for key, gain in report.gains.items()}
-    return Report(report.radius_hops, report.attestations, gains, report.search_hops)
+    return Report(
+        report.radius_hops, report.attestations, gains, report.search_hops, report.is_new, report.confirmed_peers
+    )
 
 
 class ReportTable:
@@ -177,8 +182,9 @@ class ReportTable:
         gains: Mapping[int, Gain],
         time: float,
         search_hops: int = 0,
+        joining: tuple[bool, tuple[int, ...]] = (False, ()),
     ) -> bytes:
-        """Return this node's report. `own_values` has what the node attests itself."""
+        """Return this node's report. `own_values` has what it attests itself, and `joining` the last two fields."""
         own = {subject: Attestation(floor(time), value) for subject, value in own_values.items()}
         latest = self._attestations | own
         items = [
@@ -189,4 +195,4 @@ class ReportTable:
         claims = zip(items[::4], items[1::4], items[2::4], items[3::4], strict=True)
         attestations = dict(zip(log_ids, claims, strict=True))
         encoded_gains = {key: encode_gain(gain) for key, gain in gains.items()}
-        return msgspec.msgpack.encode(_EncodedReport(radius_hops, attestations, encoded_gains, search_hops))
+        return msgspec.msgpack.encode(_EncodedReport(radius_hops, attestations, encoded_gains, search_hops, *joining))

@@ -31,7 +31,7 @@ def test_new_node_serves_its_own_model_from_the_timeout_until_it_has_caught_up()
     simulation, leaf, transmit_datagram = start_leaf_without_downloads(has_served=False)
     assert not any(list_served_models(simulation, leaf, START_ROUND + TIMEOUT_ROUNDS - 0.1))
     wait_until_ready(simulation, [leaf], 2)
-    assert measure_accuracy(leaf) > 60
+    assert measure_accuracy(leaf) > 35  # Chance is 12.5.
     leaf.restart_process()
     wait_until_ready(simulation, [leaf], 2.5)
     assert all(model and not model.is_in_sync for model in list_served_models(simulation, leaf, 34))

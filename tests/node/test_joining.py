@@ -32,8 +32,9 @@ def test_new_node_serves_its_own_model_from_the_timeout_until_it_has_caught_up()
     assert not any(list_served_models(simulation, leaf, START_ROUND + TIMEOUT_ROUNDS - 0.1))
     wait_until_ready(simulation, [leaf], 2)
     assert measure_accuracy(leaf) > 35  # Chance is 12.5.
-    leaf.restart_process()
-    wait_until_ready(simulation, [leaf], 2.5)
+    leaf.kill_process()
+    leaf.start_process()
+    wait_until_ready(simulation, [leaf], 1.2)
     assert all(model and not model.is_in_sync for model in list_served_models(simulation, leaf, 34))
     assert not leaf.get_status().encoders["radar"].is_in_sync
     simulation.links.transmit_datagram = transmit_datagram

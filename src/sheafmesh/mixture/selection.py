@@ -287,33 +287,28 @@ def _stack_slots(
     """Return the weights of each slot, and whether the current model has any.
 
     In a rollout, the current model has the prior 0, and no weight while it is worse than the replaced one. Without any
-    rows to compare them on, slots keep their `stored` weights.
+    rows to compare them on, a slot keeps its `stored` weight until its prior fades below that.
     """
     weights: dict[int, MemberWeights] = {key: {} for key in selection.slots}
-    has_current_weight, stacked_tasks = False, set()
+    has_current_weight, stacked_tasks, is_open = False, set(), selection.is_rollout_open
     for (task, subset), errors in observation.errors.items():
         slot_ids = observation.task_slot_ids[task]
         if not (indices := [index for index, key in enumerate(slot_ids) if key in weights]):
             continue
         slots = [selection.slots[slot_ids[index]] for index in indices]
-        priors = [_compute_prior(slot, observation) for slot in slots]
-        prior = np.array([not selection.is_rollout_open, *priors])
         own = ErrorModel(errors.row_count, errors.slopes[indices], errors.curvatures[indices][:, indices])
         gains = [_pool_gain(slot, (task, subset), observation, mesh) for slot in slots]
-        kept = [stored[key].weights.get(task, {}).get(subset) if key in stored else None for key in weights]
-        if (
-            not (own.row_count or any(gain.row_count for gain in gains))
-            and None not in kept
-            and len(kept) == len(slots)
-        ):
-            prior = np.array([max(1 - sum(filter(None, kept)), 0), *kept])
+        prior = np.array([not is_open, *(_compute_prior(slot, observation) for slot in slots)], np.float64)
+        prior /= prior.sum()
+        if not (own.row_count or is_open or any(gain.row_count for gain in gains)):
+            limits = [stored.get(slot_ids[index], selection.slots[slot_ids[index]]).weights for index in indices]
+            prior[1:] = np.minimum(prior[1:], [item.get(task, {}).get(subset, 1) for item in limits])
+            prior[0] = 1 - prior[1:].sum()
         total = add_pooled_gains(own, gains)
-        replaced = [
-            index for index, slot in enumerate(slots) if selection.is_rollout_open and not slot.origin.is_snapshot
-        ]
+        replaced = [index for index, slot in enumerate(slots) if is_open and not slot.origin.is_snapshot]
         is_worse = any(total.get_gain(index).error_gain < 0 for index in replaced)
         may_serve = has_current and task in observation.current_tasks and not is_worse
-        current, *frozen = compute_weights(total, prior / prior.sum(), may_serve)
+        current, *frozen = compute_weights(total, prior, may_serve)
         has_current_weight |= bool(current)
         stacked_tasks.add(task)
         for index, weight in zip(indices, frozen, strict=True):

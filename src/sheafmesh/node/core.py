@@ -473,6 +473,7 @@ class Node:
         self._snapshots.set_required_logs(result.get_candidates().required_logs, time)
         is_in_sync = self._are_logs_in_sync(now)
         served = self._selector.create_served_model(self._commit.round, model, is_in_sync) if model else None
+        served = replace(served, score=None) if served and self.is_estimate_contradicted else served
         self.served = replace(served, in_sync_deadline=self._in_sync_deadline) if served and self._may_serve() else None
         self._exchange.send_projections(result.round, result.projections)
 
@@ -488,13 +489,19 @@ class Node:
             if model := self._restore_model(stored, records.restore_encoders(self._config, self._digests, stored)):
                 self.served = self._selector.create_served_model(self._fallback.round, model, is_log_in_sync=False)
 
+    @property
+    def is_estimate_contradicted(self) -> bool:
+        """Whether the live score shows that held-out rows no longer represent the node's new samples."""
+        live = self._committed_result.live_scores if self._committed_result else self._stored_live_scores
+        return len(live.select_consistent_scores(estimates := self._selector.get_task_scores())) < len(estimates)
+
     def get_status(self, now: float) -> NodeStatus:
         """Return what the node reports about itself."""
         result, table, outbox = self._committed_result, self._transport.link_table, self._transport.outbox
         link_weights = result.link_weights if result else {}
         live, estimates = result.live_scores if result else self._stored_live_scores, self._selector.get_task_scores()
         task_scores = live.select_consistent_scores(estimates)
-        is_consistent = len(task_scores) == len(estimates)
+        is_consistent = not self.is_estimate_contradicted
         held_out_scores = task_scores.values() if is_consistent else ()
         private_sensors = self.served.private_sensors if self.served else ()
         served = self.served

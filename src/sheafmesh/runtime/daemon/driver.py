@@ -16,6 +16,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import TypeVar
 
+import msgspec
+
 from sheafmesh.config import InputError, NodeConfig, Peer, validate_peers
 from sheafmesh.config.schema import PROMOTION_WAIT_ROUNDS
 from sheafmesh.data.adapters import get_adapter
@@ -281,6 +283,8 @@ class NodeDriver:
     async def list_models(self) -> dict[str, object]:
         """Return the saved models, and the round of the pinned one."""
         models = await self.run_on_storage_thread(self._archive.list_models)
+        if self.node.is_estimate_contradicted:
+            models = [msgspec.structs.replace(model, held_out_score=None) for model in models]
         return {"models": models, "pinned_round": self.node.get_status(read_node_seconds()).pinned_round}
 
     async def pin_model(self, round_number: int | None) -> int:

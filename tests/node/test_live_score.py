@@ -1,6 +1,8 @@
+import asyncio
 import re
 from dataclasses import replace
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import msgspec
 import numpy as np
@@ -9,6 +11,8 @@ import pytest
 from benchmarks.task_study.node import VirtualNode
 from sheafmesh.config import EncoderDefinition, TaskDefinition
 from sheafmesh.node.live_score import score_predictions
+from sheafmesh.runtime.daemon.driver import NodeDriver
+from sheafmesh.runtime.daemon.model_archive import ArchiveEntry
 from sheafmesh.runtime.monitoring.health import HealthLimits, assess_fleet
 from sheafmesh.runtime.monitoring.polling import PollResult
 from sheafmesh.testbed.samples import concatenate_batches
@@ -97,3 +101,13 @@ def test_margin_covers_the_true_score(is_shuffled, max_mean_margin):
 
     assert sum(abs(score.metrics["score"] - true_score) <= score.margin for score in scores) >= 90
     assert np.mean([score.margin for score in scores]) < max_mean_margin
+
+
+def test_no_saved_model_has_a_score_that_the_live_score_contradicts(node):
+    entries = [ArchiveEntry(round=1, unix_time=0, held_out_score=98)]
+    instance = AsyncMock(node=node._node, run_on_storage_thread=AsyncMock(return_value=entries))
+
+    answer = asyncio.run(NodeDriver.list_models(instance))
+
+    assert [entry.held_out_score for entry in answer["models"]] == [None]
+    assert node._node.served.score is None

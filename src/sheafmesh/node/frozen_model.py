@@ -130,4 +130,6 @@ class FrozenModel:
         has_due_steps = private.keys().isdisjoint(self.config.tasks) or has_new_withdrawals(private, buffer)
         has_due_steps |= has_restarted and are_steps_settling(private)
         logs = {sensor: LogEvidence(count, count) for sensor, count in self.slot.evidence.items()}
-        return TrainingPlan(is_frozen=not has_due_steps, evidence=logs, drift=drift)
+        return TrainingPlan(
+            is_frozen=not has_due_steps, has_outer_optimizer=not self.is_private, evidence=logs, drift=drift
+        )

@@ -136,7 +136,7 @@ def _convert_member(member: _OldMember, origin: Origin) -> SavedSlot:
         origin=origin,
         digests=member.model.definition.digests,
         evidence=member.evidence,
-        label_count=sum(member.label_counts.values()),
+        label_count=max(member.label_counts.values(), default=0),
         withdrawn_count=member.withdrawn_count,
         entry_ids=member.entry_ids,
         unlearning_ids=dict.fromkeys(member.model.definition.digests if member.sheaf_state else (), 0),

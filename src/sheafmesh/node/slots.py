@@ -213,4 +213,5 @@ def _has_many_withdrawals(earlier_count: int | None, buffer: SampleBuffer) -> bo
 
 
 def _count_labels(buffer: SampleBuffer) -> int:
-    return sum(int(find_labelled_rows(labels).sum()) for labels in buffer.samples.labels.values())
+    """Return those of the task that has the most."""
+    return max((int(find_labelled_rows(labels).sum()) for labels in buffer.samples.labels.values()), default=0)

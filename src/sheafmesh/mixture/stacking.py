@@ -13,6 +13,7 @@ reasons for the constants.
     [1.0, 0.0]
 """
 
+import math
 from collections.abc import Sequence
 from itertools import combinations
 from typing import NamedTuple
@@ -98,6 +99,14 @@ def compute_weights(errors: ErrorModel, prior: Array, has_current: bool = True) 
         indices.remove(int(np.where(is_small, weights, 1).argmin()))
         weights = _minimize_on_simplex(matrix, vector, indices)
     return weights
+
+
+def compute_loss_bound(row_count: float) -> float:
+    """Return the points by which 95% of the nodes with `row_count` independent rows end below their best model at most.
+
+    The bound is calibrated on simulated fleets (benchmarks/mixture_bound.py), not proved.
+    """
+    return max(2.0, 20 / math.sqrt(row_count + PRIOR_ROW_COUNT))
 
 
 def _minimize_on_simplex(matrix: Array, vector: Array, indices: Sequence[int]) -> Array:

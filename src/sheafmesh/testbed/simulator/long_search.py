@@ -2,7 +2,7 @@
 
 import tempfile
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
 from statistics import fmean
@@ -62,15 +62,20 @@ def draw_scenario(seed: int) -> Scenario:
 
 def run_seed(seed: int, overrides: Sequence[str] = (), has_faults: bool = True) -> SeedResult:
     """Simulate and evaluate the seed's schedule, or without `has_faults` its fleet alone, as a control."""
+    return run_schedule(draw_schedule(seed) if has_faults else draw_control_schedule(seed), overrides)
+
+
+def draw_control_schedule(seed: int) -> LongSchedule:
+    """Return the seed's fleet without its faults."""
     schedule = draw_schedule(seed)
-    if not has_faults:
-        round_count = min(schedule.round_count, CONTROL_ROUNDS)
-        schedule = LongSchedule(seed, schedule.rng, schedule.sensors, schedule.groups, round_count=round_count)
-    return run_schedule(schedule, overrides)
+    round_count = min(schedule.round_count, CONTROL_ROUNDS)
+    return LongSchedule(seed, schedule.rng, schedule.sensors, schedule.groups, round_count=round_count)
 
 
-def run_schedule(schedule: LongSchedule, overrides: Sequence[str] = ()) -> SeedResult:
-    """Simulate and evaluate `schedule`."""
+def run_schedule(
+    schedule: LongSchedule, overrides: Sequence[str] = (), inspect_end: Callable[[Simulation], None] | None = None
+) -> SeedResult:
+    """Simulate and evaluate `schedule`. `inspect_end` gets the finished simulation."""
     result, start_seconds = SeedResult(schedule.seed), time.process_time()
     result.coverage.update(f"episode.{name}" for name in schedule.episodes)
     deployment = Deployment(schedule.build_scenario(), overrides)
@@ -82,6 +87,8 @@ def run_schedule(schedule: LongSchedule, overrides: Sequence[str] = ()) -> SeedR
         _schedule_extra_samples(simulation, schedule)
         if not run_to_end(simulation, recording, result):
             return result
+        if inspect_end:
+            inspect_end(simulation)
         result.failures += serving.failures
         run = Run([Path(directory)])
         for findings in find_violations(run).values():

@@ -213,3 +213,13 @@ def test_node_reports_nothing_about_a_local_model_or_a_few_rows(row_count, sourc
     observation = observe(row_count, 1.2, NEW_RADAR, origin=Origin.DISCONTINUITY, trained_source=source)
 
     assert bool(run_rounds(observation)[0].gains) == is_reported
+
+
+def test_rollout_does_not_end_on_41_rows_that_a_relay_returns():
+    observation, report = observe(41, 0.9), {}
+    selection = Selection(slots=observation.slots)
+    for _ in range(50):
+        selection = select_mixture(selection, observation, MeshState(reports=[report]))
+        report = pool_gains({}, [pool_gains(selection.gains, [report])])
+
+        assert selection.is_rollout_open

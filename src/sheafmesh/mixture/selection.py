@@ -31,6 +31,7 @@ MIN_ROLLOUT_ROW_COUNT = 100  # Pooled rows on which new encoders must be as good
 MIN_ERROR_GAIN = -0.05  # They are as good down to this `Gain.error_gain`,
 MIN_GAIN_POINTS = -2.0  # and down to this score.
 FINAL_ROW_COUNT = 200.0  # Of a gain that has ended a rollout. It suffices for a neighbour that has few rows.
+MAX_ECHO_RATIO = 1.9  # Pooled rows up to this multiple of a node's own may be those own rows, returned by relays.
 MAX_HISTORY_LENGTH = 8
 REPORT_DECAY = 0.95  # The factor per round on the rows of a reported gain whose slot has left.
 
@@ -249,7 +250,8 @@ def pool_rollout_gains(slot_id: int, observation: Observation, mesh: MeshState) 
             own = min(own_gains, key=lambda gain: gain.error_gain)
             pooled = _pool_gain(slot, (task, subset), observation, mesh)
             gain = combine_gains([own._replace(points=observation.gain_points), limit_pooled_rows(pooled)])
-            gains[task, subset] = gain._replace(row_count=own.row_count + pooled.row_count)
+            has_other_rows = pooled.row_count > MAX_ECHO_RATIO * own.row_count
+            gains[task, subset] = gain._replace(row_count=own.row_count + has_other_rows * pooled.row_count)
     return gains
 
 

@@ -11,6 +11,7 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
+from sheafmesh.model.predictor import Predictor
 from sheafmesh.runtime.client import NodeRequestError, create_client
 from sheafmesh.runtime.daemon import erasure
 from sheafmesh.runtime.daemon.driver import NodeDriver
@@ -178,35 +179,56 @@ def test_relabelling_whose_erasure_fails_has_changed_nothing(config, monkeypatch
         assert store.manifest.erased_sample_count == store.manifest.withdrawn_sample_count
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a running node refits its heads")
-def test_stopped_node_is_exported_after_a_deletion(config):
-    delete_first_sample(config)
-    model = None
-    with suppress(ValueError):
-        model = load_exportable_model(config)
-    assert model is not None
+def list_sketches(model):
+    """Return the kernel centres on the readings, which do not depend on the encoders."""
+    parts = model, *(member.model for member in model.members)
+    arrays = [
+        array for part in parts for key, array in part.private.items() if "/centres/" in key and "readings" in key
+    ]
+    return {row.tobytes() for array in arrays for row in array}
 
 
-@pytest.mark.parametrize("is_pinned", [False, True])
-def test_model_with_sketches_of_deleted_samples_is_not_exported(config, is_pinned):
+def test_stopped_node_is_exported_after_a_deletion_without_the_deleted_samples(config):
+    _, before = load_exportable_model(config)
+    with DiskStore(config) as store:
+        StoppedNode(config, store).delete_samples(SampleSelection(ids=SAMPLE_IDS[:100]))
+
+    _, refitted = load_exportable_model(config)
+
+    with NodeProcess(config) as node:
+        node.wait_until_ready()
+        _, served = load_exportable_model(config)
+    assert list_sketches(before) - list_sketches(served)
+    assert list_sketches(refitted) == list_sketches(served)
+    beams = [Predictor(config).predict(model, "beam", BATCH.inputs).argmax(axis=1) for model in (refitted, served)]
+    assert np.mean(beams[0] == beams[1]) > 0.9
+
+
+def test_stopped_node_without_samples_is_not_exported(config):
+    with DiskStore(config) as store:
+        StoppedNode(config, store).delete_samples(SampleSelection(ids=SAMPLE_IDS))
+
+    with pytest.raises(ValueError, match="no labelled samples remain"):
+        load_exportable_model(config)
+
+
+def test_pinned_model_with_sketches_of_deleted_samples_is_not_exported(config):
     def is_refitted():
         with open_reader(config.data_directory) as reader:
             return reader.load_manifest().first_refitted_round is not None
 
-    if is_pinned:
-        with NodeProcess(config) as node:
-            node.wait_until_ready()
-            node.client.pin_model()
+    with NodeProcess(config) as node:
+        node.wait_until_ready()
+        node.client.pin_model()
     load_exportable_model(config)
     delete_first_sample(config)
     with pytest.raises(ValueError, match="holds sketches of deleted"):
         load_exportable_model(config)
     with NodeProcess(config) as node:
         wait_until(is_refitted)
-        if is_pinned:
-            with pytest.raises(ValueError, match="unpin it"):
-                load_exportable_model(config)
-            node.client.remove_pin()
+        with pytest.raises(ValueError, match="unpin it"):
+            load_exportable_model(config)
+        node.client.remove_pin()
     load_exportable_model(config)
 
 

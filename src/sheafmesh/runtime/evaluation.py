@@ -1,5 +1,6 @@
 """Scores a node's durable model on labelled samples."""
 
+import logging
 import time
 from collections.abc import Sequence
 from pathlib import Path
@@ -8,6 +9,7 @@ import numpy as np
 from msgspec import Struct
 
 from sheafmesh.config import InputError, NodeConfig, prefix_input_errors
+from sheafmesh.data.loading import load_training_samples
 from sheafmesh.migrations.database import open_store_reader
 from sheafmesh.migrations.models import upgrade_checkpoint
 from sheafmesh.mixture.records import decode_selection
@@ -15,6 +17,7 @@ from sheafmesh.model.kernel_head import has_kernel_head
 from sheafmesh.model.predictor import Predictor
 from sheafmesh.model.state import ModelState
 from sheafmesh.node.checkpoint import ServingState, decode_serving_state, restore_model
+from sheafmesh.node.refit import refit_mixture
 from sheafmesh.runtime.ingestion import read_sample_files
 from sheafmesh.storage.reader import StoreReader
 from sheafmesh.storage.schema import DATABASE_FILENAME
@@ -26,6 +29,8 @@ from sheafmesh.tasks import SCORE_METRIC, Metrics, find_labelled_rows, get_tasks
 REFIT_TIMEOUT_ROUNDS = 4
 MIN_REFIT_TIMEOUT_SECONDS = 15.0
 POLL_INTERVAL_SECONDS = 0.1
+
+_logger = logging.getLogger(__name__)
 
 
 class TaskEvaluation(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -70,7 +75,11 @@ def _restore_durable_model(config: NodeConfig, checkpoint: Checkpoint | None) ->
 
 
 def load_exportable_model(config: NodeConfig) -> tuple[int, ModelState]:
-    """Return `load_durable_model`. Raise `ValueError` if it may hold sketches of deleted or relabelled samples."""
+    """Return `load_durable_model`, without sketches of deleted or relabelled samples.
+
+    If the node has not refitted its heads since those samples were withdrawn, they are refitted here. A pinned
+    model is never changed, so one that may hold such sketches raises `ValueError`.
+    """
     # A node that has stopped cleanly will not refit its model. It deletes the log's index, which a reader creates.
     may_be_running = Path(config.data_directory, f"{DATABASE_FILENAME}-shm").exists()
     with open_store_reader(config) as reader:
@@ -83,15 +92,21 @@ def load_exportable_model(config: NodeConfig) -> tuple[int, ModelState]:
         ).fitted_withdrawn_count < withdrawn_count and time.monotonic() < deadline:
             time.sleep(POLL_INTERVAL_SECONDS)
         checkpoint = _load_checkpoint(config, reader)
-    round_number, model = _restore_durable_model(config, checkpoint)
-    parts = model, *(member.model for member in model.members)
-    if checkpoint and any(has_kernel_head(part.private) for part in parts):
-        problem = "holds sketches of deleted or relabelled samples"
-        if (pinned_round := decode_selection(checkpoint.records).pinned_round) is None:
-            if manifest.fitted_withdrawn_count < withdrawn_count:
-                raise ValueError(f"the model of round {round_number} {problem}; let the node run for a round")
-        elif manifest.pin_refitted_round is None or pinned_round < manifest.pin_refitted_round:
-            raise ValueError(f"the model of round {pinned_round} {problem}; unpin it, or pin a saved model")
+        round_number, model = _restore_durable_model(config, checkpoint)
+        parts = model, *(member.model for member in model.members)
+        if checkpoint is None or not any(has_kernel_head(part.private) for part in parts):
+            return round_number, model
+        if (pinned_round := decode_selection(checkpoint.records).pinned_round) is not None:
+            if manifest.pin_refitted_round is None or pinned_round < manifest.pin_refitted_round:
+                raise ValueError(
+                    f"the model of round {pinned_round} holds sketches of deleted or relabelled samples; "
+                    "unpin it, or pin a saved model"
+                )
+        elif manifest.fitted_withdrawn_count < withdrawn_count:
+            _logger.warning("the heads of round %d are refitted without the withdrawn samples", round_number)
+            model = refit_mixture(config, checkpoint, model, load_training_samples(config, reader))
+    if not model.private:
+        raise ValueError("no labelled samples remain; ingest some and let it run for a round")
     return round_number, model
 
 

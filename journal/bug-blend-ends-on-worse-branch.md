@@ -1,11 +1,15 @@
 # A fork's loser ends its blend although the winning branch is worse for it
 
-- State: open: a node with a few hundred labels that loses a fork can settle 7 points below its best score, because its held-out rows cannot show that its own branch was better.
+- State: fixed
 - Rank: 2
 - Promises: P63, P65
 - Scripts: none
 - Found by: the fault search, in seed 81018, which was the only failure among 81000 to 81023
-- Tests: `tests/simulator/test_few_labels.py::test_loser_of_a_fork_keeps_its_score_when_its_blend_ends`
+- Tests: `tests/simulator/test_few_labels.py::test_loser_of_a_fork_keeps_its_score_although_its_rows_cannot_show_the_loss`
+
+## Resolution
+
+There is no blend that ends. The lost branch keeps its weight in [the mixture](mixture.md) until the winner is clearly better.
 
 ## How it showed
 

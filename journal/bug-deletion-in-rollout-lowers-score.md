@@ -5,7 +5,7 @@
 - Promises: P63, P140
 - Scripts: `deletion_in_rollout_lowers_score`, `restart_after_deletion_in_rollout`, `sample_window_in_rollout_lowers_score`
 - Found by: an independent model that tested changes and upgrades
-- Tests: `tests/node/test_retained_withdrawals.py`
+- Tests: `tests/node/test_frozen_model.py`
 
 ## How it showed
 

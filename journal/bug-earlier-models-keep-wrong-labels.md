@@ -5,7 +5,7 @@
 - Promises: P88, P109
 - Scripts: `private_copy_keeps_corrected_labels`
 - Found by: the model that examined why that script failed on some runs
-- Tests: `tests/node/test_members_after_relabelling.py`
+- Tests: `tests/node/test_slots_after_relabelling.py`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - Promises: P109
 - Scripts: `deletion_freezes_shared_encoder`
 - Found by: a model that ran that script again on a busy machine
-- Tests: `tests/node/test_member_timing.py`, `tests/node/test_neighbour_correction.py`
+- Tests: `tests/node/test_slot_timing.py`, `tests/node/test_neighbour_correction.py`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - Promises: P87
 - Scripts: `deleted_readings_stay_in_checkpoint`
 - Found by: the journal
-- Tests: `tests/runtime/test_erasure.py::test_model_with_sketches_of_deleted_samples_is_not_exported`
+- Tests: `tests/runtime/test_erasure.py::test_pinned_model_with_sketches_of_deleted_samples_is_not_exported`
 
 ## How it showed
 

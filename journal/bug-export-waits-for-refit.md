@@ -1,11 +1,15 @@
 # After a deletion, a stopped node or a pinned model cannot be exported
 
-- State: given up: After a deletion or relabelling, `export` refuses a stopped node until it has run for a round, and a model that was pinned before it until `unpin`.
+- State: given up: After a deletion or relabelling, `export` refuses a model that was pinned before it until `unpin`.
 - Rank: 3
 - Promises: P148
 - Scripts: none
 - Found by: a model that reviewed the changed promises
-- Tests: `tests/runtime/test_erasure.py::test_stopped_node_is_exported_after_a_deletion`
+- Tests: `tests/runtime/test_erasure.py::test_stopped_node_is_exported_after_a_deletion_without_the_deleted_samples`
+
+## Resolution
+
+For a stopped node, `export` refits the heads itself and says that the file differs from the stored round. A pin names one exact model, so it is still refused.
 
 ## How it showed
 

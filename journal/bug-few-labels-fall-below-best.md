@@ -5,7 +5,7 @@
 - Promises: P63, P65
 - Scripts: none
 - Found by: the fault search (K6)
-- Tests: `tests/simulator/test_few_labels.py::test_fault_schedule_with_few_labels_has_no_failure`, `tests/simulator/test_few_labels.py::test_small_node_keeps_its_score_while_the_shared_encoder_gets_worse_for_it`, `tests/node/test_ensemble.py`, `tests/simulator/test_few_labels.py::test_no_node_falls_below_its_best_in_fault_free_fleets`, `tests/simulator/test_fault_search.py::test_fault_schedule_of_an_open_bug_breaks_no_promise`
+- Tests: `tests/simulator/test_few_labels.py::test_fault_schedule_with_few_labels_has_no_failure`, `tests/simulator/test_few_labels.py::test_small_node_keeps_its_score_while_the_shared_encoder_gets_worse_for_it`, `tests/node/test_slots.py`, `tests/simulator/test_few_labels.py::test_no_node_falls_below_its_best_in_fault_free_fleets`, `tests/simulator/test_fault_search.py::test_fault_schedule_of_an_open_bug_breaks_no_promise`
 
 ## How it showed
 

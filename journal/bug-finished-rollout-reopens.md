@@ -5,7 +5,7 @@
 - Promises: P25, P63
 - Scripts: `finished_rollout_reopens`
 - Found by: an independent model that tested [the substitute](bug-wiped-node-in-rollout.md), which caused it
-- Tests: `tests/node/test_substitute.py::test_substitute_ends_once_no_other_holder_retains_an_encoder`
+- Tests: `tests/node/test_replaced_logs.py::test_substitute_ends_once_no_other_holder_retains_an_encoder`
 
 ## How it showed
 

@@ -1,11 +1,15 @@
 # A fork's loser discards a better model that its held-out rows cannot tell from the winner's
 
-- State: open: a node with several hundred labels that loses a fork to a much larger, unlike site can fall by 9 to 17 points, and stay up to 10 below its best.
+- State: fixed
 - Rank: 2
 - Promises: P31, P63, P65
 - Scripts: none
 - Found by: an independent model that recorded fleets under faults, and reproduced in the simulator
 - Tests: `tests/node/test_fork_loser.py::test_loser_keeps_its_accuracy`
+
+## Resolution
+
+The lost branch stays in [the mixture](mixture.md), and loses weight only as far as held-out rows show that the winner is better.
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - Promises: P141
 - Scripts: `added_sensor_gain_ends_other_rollout`, `second_sensor_hides_worse_encoder`
 - Found by: independent models that tested the operator's tools and recorded histories (K7)
-- Tests: `tests/node/test_gain_pool.py::test_other_comparison_is_not_pooled`
+- Tests: `tests/mixture/test_selection.py`
 
 ## How it showed
 

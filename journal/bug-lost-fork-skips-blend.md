@@ -5,7 +5,7 @@
 - Promises: P31, P63
 - Scripts: `lost_fork_skips_blend`
 - Found by: an independent model that tested the mesh under faults
-- Tests: `tests/node/test_candidate_inputs.py::test_lost_branch_that_scores_better_is_blended_whatever_the_evidence_of_the_winner`
+- Tests: `tests/node/test_candidate_inputs.py::test_lost_branch_that_scores_better_serves_whatever_the_evidence_of_the_winner`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - Promises: P141
 - Scripts: `regression_rollout_never_ends`
 - Found by: an independent model that tested sample files
-- Tests: `tests/node/test_rollout_evidence.py::test_regression_error_gain_does_not_depend_on_the_unit`
+- Tests: `tests/mixture/test_comparison.py::test_regression_error_gain_does_not_depend_on_the_unit`
 
 ## How it showed
 

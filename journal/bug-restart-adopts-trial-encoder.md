@@ -5,7 +5,7 @@
 - Promises: P141
 - Scripts: `restart_adopts_trial_encoder`
 - Found by: an independent model that tested the operator's tools
-- Tests: `tests/node/test_rollout_evidence.py::test_outdated_disk_does_not_follow_a_promoted_neighbour_without_a_comparison`, `tests/node/test_rollout_evidence.py::test_reboot_does_not_shorten_a_rollout_in_which_the_node_has_served`
+- Tests: `tests/mixture/test_selection.py`
 
 ## How it showed
 

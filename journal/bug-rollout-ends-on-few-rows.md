@@ -5,7 +5,7 @@
 - Promises: P141, P174
 - Scripts: none
 - Found by: `audit changes --seed 302 --round-seconds 2`, in one run
-- Tests: `tests/node/test_gain_pool.py::test_rollout_does_not_end_on_41_rows_that_cannot_exclude_a_loss`, `tests/node/test_gain_margins.py`
+- Tests: `tests/mixture/test_selection.py`
 
 ## How it showed
 

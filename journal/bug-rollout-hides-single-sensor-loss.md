@@ -1,11 +1,15 @@
 # A rollout ends although requests with only the replaced sensor get worse
 
-- State: open: on a node with redundant sensors, a rollout can switch to a far worse encoder, which shows only in requests without the other sensor; a `validation_file` with only the replaced sensor prevents it.
+- State: fixed
 - Rank: 3
 - Promises: P69, P141
 - Scripts: `rollout_hides_single_sensor_loss`
 - Found by: an independent model that tested changes and upgrades
 - Tests: `tests/node/test_redundant_sensor_rollout.py::test_rollout_keeps_the_score_of_requests_with_only_the_replaced_sensor`
+
+## Resolution
+
+The subset heads give leave-one-out residuals. [The mixture](mixture.md) has weights for each subset, and a rollout ends only if each replaced sensor alone is as good.
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - Promises: P141
 - Scripts: none
 - Found by: `benchmarks.fleet_upgrade --seed 301`
-- Tests: `tests/node/test_gain_pool.py::test_addition_to_other_sensors_only_confirms_a_gain`, `tests/node/test_gain_pool.py::test_node_without_rows_follows_the_worst_of_its_encoders_on_nodes_with_one_sensor`
+- Tests: `tests/mixture/test_selection.py`, `tests/mixture/test_selection.py::test_node_without_rows_follows_the_worst_of_its_encoders_on_nodes_with_one_sensor`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - Promises: P63
 - Scripts: none
 - Found by: an independent model that read [the fix for wipes](bug-wipe-erases-earlier-models.md)
-- Tests: `tests/node/test_member_backup.py::test_stale_backup_does_not_return_dropped_members_at_a_restart`, `tests/node/test_member_backup.py::test_file_has_no_private_arrays_and_its_faults_are_only_logged`
+- Tests: `tests/node/test_slot_backup.py::test_stale_backup_does_not_return_dropped_members_at_a_restart`, `tests/node/test_slot_backup.py::test_file_has_no_private_arrays_and_its_faults_are_only_logged`
 
 ## How it showed
 

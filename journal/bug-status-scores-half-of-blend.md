@@ -5,7 +5,7 @@
 - Promises: P33, P112
 - Scripts: none
 - Found by: the model that fixed [lost forks](bug-lost-fork-skips-blend.md)
-- Tests: `tests/node/test_candidate_inputs.py::test_status_scores_the_blend_and_not_its_worse_half`
+- Tests: `tests/node/test_candidate_inputs.py::test_status_scores_the_mixture_and_not_the_current_model`
 
 ## How it showed
 

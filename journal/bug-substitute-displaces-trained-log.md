@@ -5,7 +5,7 @@
 - Promises: P26, P63
 - Scripts: `substitute_displaces_trained_log`, `substitute_displaces_weaker_log`
 - Found by: an independent model that tested [the substitute](bug-wiped-node-in-rollout.md), which caused it
-- Tests: `tests/node/test_substitute.py::test_wiped_node_with_few_labels_takes_a_trained_log`, `tests/node/test_rollout_evidence.py::test_label_evidence_decides_between_a_substitute_and_an_uncompared_log`
+- Tests: `tests/node/test_replaced_logs.py::test_wiped_node_with_few_labels_takes_a_trained_log`, `tests/mixture/test_selection.py`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - Promises: P26, P63
 - Scripts: `substitute_frozen_on_first_labels`
 - Found by: an independent model that tested [the substitute](bug-wiped-node-in-rollout.md)
-- Tests: `tests/node/test_substitute.py::test_substitute_trains_on_samples_that_return_after_it_began_to_serve`
+- Tests: `tests/node/test_replaced_logs.py::test_substitute_trains_on_samples_that_return_after_it_began_to_serve`
 
 ## How it showed
 

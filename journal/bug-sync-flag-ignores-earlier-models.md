@@ -5,7 +5,7 @@
 - Promises: P32
 - Scripts: none
 - Found by: an independent model that reviewed [the ensemble](ensemble.md)
-- Tests: `tests/node/test_member_origins.py`
+- Tests: `tests/node/test_slot_origins.py`
 
 ## How it showed
 

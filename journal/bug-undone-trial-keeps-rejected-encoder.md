@@ -5,7 +5,7 @@
 - Promises: P142
 - Scripts: `undone_trial_keeps_rejected_encoder`, `wiped_node_keeps_undone_encoder`
 - Found by: an independent model that tested upgrades and changes
-- Tests: `tests/node/test_undone_changes.py::test_node_that_was_promoted_on_trial_returns_to_the_earlier_encoders`, `tests/node/test_substitute.py::test_wiped_node_that_took_the_new_log_follows_the_reversal`
+- Tests: `tests/node/test_undone_changes.py::test_node_that_was_promoted_on_trial_returns_to_the_earlier_encoders`, `tests/node/test_replaced_logs.py::test_wiped_node_that_took_the_new_log_follows_the_reversal`
 
 **How it showed.** A node with 60 labels went from 57 to 29, and stayed there until a second `promote`.
 

@@ -5,7 +5,7 @@
 - Promises: P63, P174
 - Scripts: `deleted_earlier_models_return`
 - Found by: a test of [the fix for K6](bug-few-labels-fall-below-best.md)
-- Tests: `tests/simulator/test_few_labels.py::test_small_node_keeps_its_score_through_a_wipe`, `tests/node/test_member_backup.py`
+- Tests: `tests/simulator/test_few_labels.py::test_small_node_keeps_its_score_through_a_wipe`, `tests/node/test_slot_backup.py`
 
 ## How it showed
 

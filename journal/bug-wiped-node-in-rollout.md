@@ -5,7 +5,7 @@
 - Promises: P17, P26
 - Scripts: `wiped_node_serves_rejected_encoder`, `wiped_node_refuses_throughout_rollout`
 - Found by: the fault search (K4)
-- Tests: `tests/node/test_substitute.py`, `tests/cli/test_earlier_fleets.py::test_enroll_keeps_each_definition_with_a_replaced_encoder_also_for_new_nodes`
+- Tests: `tests/node/test_replaced_logs.py`, `tests/cli/test_earlier_fleets.py::test_enroll_keeps_each_definition_with_a_replaced_encoder_also_for_new_nodes`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - Promises: P26, P63
 - Scripts: none
 - Found by: the fault search (K4, seed 7538)
-- Tests: `tests/node/test_substitute.py::test_wiped_node_regains_the_retained_weights_of_its_neighbours`, `tests/node/test_retained_snapshots.py`
+- Tests: `tests/node/test_replaced_logs.py::test_wiped_node_regains_the_retained_weights_of_its_neighbours`, `tests/node/test_retained_snapshots.py`
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - Promises: P63
 - Scripts: `wiped_node_overwrites_member_backup`
 - Found by: an independent model that tested [the fix for wipes](bug-wipe-erases-earlier-models.md)
-- Tests: `tests/node/test_member_backup.py::test_members_return_to_a_wiped_node_that_starts_cut_off`, `tests/node/test_member_backup.py::test_restored_disk_gets_the_member_that_it_lacks`, `tests/node/test_member_backup.py::test_members_stay_and_train_on_samples_that_return_in_two_parts`
+- Tests: `tests/node/test_slot_backup.py::test_members_return_to_a_wiped_node_that_starts_cut_off`, `tests/node/test_slot_backup.py::test_restored_disk_gets_the_member_that_it_lacks`, `tests/node/test_slot_backup.py::test_members_stay_and_train_on_samples_that_return_in_two_parts`
 
 ## How it showed
 

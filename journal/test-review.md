@@ -392,3 +392,21 @@ The change-point filter, in `tests/tasks`:
 | `test_reported_turn_outlasts_a_restart` | Its samples have `sequences` | Rows are found by their sequence after a restart, as a store provides it. |
 | `test_idle_scenes_beside_events_keep_the_budget` | `test_idle_scenes_that_hold_all_label_variance_earn_no_budget`, `test_idle_scenes_beside_rows_with_varied_labels_keep_the_budget` | It required the leak: an unlimited budget for a gradient that three scenes carry. The expected failure beside it now passes. |
 | `test_stored_model_serves_until_a_rollout_replaces_its_layout`: the stored model serves alone after 3 rounds | The same test: it serves alone at first, and no commit of those rounds loses 2 points | The mixture rightly gives its weight to the new encoder by round 3, which scores 90.5 against 90.0. |
+
+
+[The mixture](mixture.md), in `tests/node` and `tests/mixture`:
+
+| old test | new test | why |
+| --- | --- | --- |
+| `test_selection.py`, `test_gain_pool.py`, `test_gain_margins.py`, `test_rollout_evidence.py` | `tests/mixture` | The modules are replaced. The cases of comparisons, keys, relays, validation, promotion and outdated disks carry over. Narrower: a pooled gain has no margin, so nothing checks that one excludes a loss of 2 points; arrivals alone and another node's added sensor end no rollout; a restart with an outdated disk shortens a rollout also on a node that has served in it. |
+| `test_small_node_does_not_follow_its_neighbours_...`, an expected failure on two rows | `test_node_that_is_much_worse_on_its_own_rows_does_not_follow_...`, on six rows | Two rows still cannot overrule the neighbours, and no test shows that now. |
+| `test_ensemble.py`, `test_member_backup.py`, `test_member_origins.py`, `test_retained_withdrawals.py` | `test_slots.py`, `test_slot_backup.py`, `test_slot_origins.py`, `test_frozen_model.py` | The same assertions, with the weights held at their priors where a test needs both slots. A large node may now have slots. A rollout keeps one snapshot, since the replaced model takes the other slot. |
+| `test_member_timing.py`: immediate replacements and limits of evidence | `test_slot_timing.py` | Those rules are gone. Models from before a retraining leave whatever their evidence. |
+| `test_loser_blends_with_its_branch_...`, `test_switch_from_local_to_shared_...`, `test_node_that_is_much_worse_in_the_mesh_...`: the blend ends after 10 rounds | The same, without that end | The rule changed: the earlier model stays until the new one is clearly better. The encoders must be in sync, and the limits on scores are unchanged. |
+| The source `shared+retained` of `conftest.py`; `test_local_replaces_a_lost_branch_...` | `lost_branch`; `test_local_joins_a_lost_branch_...`, which also bounds the score | An untrained winner has no weight. |
+| `test_every_fitted_candidate_gets_the_rotation_reports`, a lost branch in every round | The same, for a new row | A slot is refitted only when the rows or their correction change. |
+| Patches of `compare_candidates` | `fix_comparisons`, which also sets the residuals | The weights read residuals. |
+| `test_substitute_returns_to_its_own_weights_if_they_score_better` | Removed | No copy trains beside a fetched encoder. The node's `local` model remains. |
+| `test_new_samples_compare_the_models_too`, 100 pooled rows on each node | The same gain on each node, and 100 rows in total | `arrival_gain` is not pooled. |
+| `test_swap_of_one_sensor_...`: `retained` alone | `retained` among the sources | The new model has a sensor that the replaced one lacks, and is better at once. |
+| `test_model_with_sketches_of_deleted_samples_is_not_exported[False]` | `test_stopped_node_is_exported_after_a_deletion_without_the_deleted_samples` | The export is refitted, and must hold exactly the sketches of the running node. |

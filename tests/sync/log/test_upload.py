@@ -4,6 +4,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from sheafmesh.sync.log.flood import Flood
 from sheafmesh.sync.log.messages import Request
 from sheafmesh.sync.log.upload import Upload, Uploader
 
@@ -44,3 +45,11 @@ def test_overload_limits_the_entries_later_the_fewer_of_the_holders_wait(holder_
         uploader.record_overload(time)
         is_limited.append(uploader.compute_max_factor_bytes(time) is not None)
     assert is_limited.index(True) == expected_duration
+
+
+def test_lagging_holders_that_a_parent_reports_are_not_reported_back_to_it():
+    uploader = create_uploader(100, [3, 5])
+    uploads = uploader.uploads[0]
+    flood = Flood(0, Mock(position=Mock(upstream=("peer-0",))), Mock(), Mock(), uploader, Mock())
+    flood.uploads.update(uploads)
+    assert flood.summarize_requests(10).lagging_count == 5

@@ -210,15 +210,19 @@ class Flood:
             self._admit_request(peer_id, head_key, time, is_forced=not 0 < request.attempt < FLOOD.forcing_attempt)
 
     def summarize_requests(self, time: float) -> SubtreeStatistics:
-        """Return what the open requests say about the holders below. Unlike offers, they outlast a link's outage."""
-        uploads = [
-            upload
-            for upload in self.uploads.values()
+        """Return what the open requests say about the holders below. Unlike offers, they outlast a link's outage.
+
+        A holder may fetch its backlog from below. That count would return to it, and grow with each request.
+        """
+        requests = {
+            peer_id: upload.request
+            for peer_id, upload in self.uploads.items()
             if time < upload.request_time + (FLOOD.standing_entry_count if upload.pending else 1)
-        ]
+        }
+        upstream = self._state.position.upstream
         return SubtreeStatistics(
-            lagging_count=sum(upload.request.lagging_count for upload in uploads),
-            needs_snapshot=any(upload.request.needs_snapshot for upload in uploads),
+            lagging_count=sum(item.lagging_count for peer_id, item in requests.items() if peer_id not in upstream),
+            needs_snapshot=any(item.needs_snapshot for item in requests.values()),
         )
 
     def _admit_request(self, peer_id: str, key: ObjectKey, time: float, is_forced: bool) -> None:

@@ -410,3 +410,10 @@ The change-point filter, in `tests/tasks`:
 | `test_new_samples_compare_the_models_too`, 100 pooled rows on each node | The same gain on each node, and 100 rows in total | `arrival_gain` is not pooled. |
 | `test_swap_of_one_sensor_...`: `retained` alone | `retained` among the sources | The new model has a sensor that the replaced one lacks, and is better at once. |
 | `test_model_with_sketches_of_deleted_samples_is_not_exported[False]` | `test_stopped_node_is_exported_after_a_deletion_without_the_deleted_samples` | The export is refitted, and must hold exactly the sketches of the running node. |
+
+Hubs and blackouts:
+
+| old test | new test | why |
+| --- | --- | --- |
+| `test_leaves_of_a_hub_catch_up_within_the_bound[16-14-0]`, an expected failure; the `reconvergence` checker's bound | `test_hub_whose_snapshots_exceed_the_usual_bound_heals_within_four_fifths_of_its_own` | **The bound is larger** where one node alone connects more than five healed parts. [The arithmetic](bug-hub-heal-exceeds-bound.md#the-bound-of-a-hub) shows that the old one cannot hold there. |
+| `test_fleet_that_starts_together_is_in_sync_before_the_timeout`, `test_fleet_that_restarts_without_one_node_is_in_sync_after_the_timeout` | the same, with the same deadlines for being in sync | Intact disks must now be ready within 3 rounds, so their first model is not yet in sync. |

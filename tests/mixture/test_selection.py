@@ -183,6 +183,17 @@ def test_prior_of_a_snapshot_fades_with_the_evidence_of_the_logs(evidence, expec
     assert run_rounds(observation)[0].slots[1].weights["beam"][""] == pytest.approx(expected)
 
 
+@pytest.mark.parametrize(
+    ("frozen_weight", "stored_weight", "expected"),
+    [(100, 100, 0.5), (100, 80, 0.5), (100, 105, 0.31), (100, 120, 0), (0, 120, 0.5)],
+)
+def test_prior_of_a_snapshot_fades_as_the_holders_store_more_labels(frozen_weight, stored_weight, expected):
+    observation = observe(0, 1, NEW_RADAR, origin=Origin.FIRST_SNAPSHOT, stored_weight=stored_weight)
+    observation = replace(observation, slots={1: replace(observation.slots[1], stored_weight=frozen_weight)})
+
+    assert run_rounds(observation)[0].slots[1].weights["beam"][""] == pytest.approx(expected, abs=0.01)
+
+
 def test_each_task_has_its_own_weights():
     observation = observe(50, 0.5, NEW_RADAR, origin=Origin.DISCONTINUITY, current_tasks=("beam", "blockage"))
     errors = {**observation.errors, ("blockage", ""): create_errors(50, 2)}

@@ -25,6 +25,8 @@ from sheafmesh.model.validation import ALL_SENSORS, split_subset
 
 FADING_EVIDENCE = 2_000  # Labels behind the shared encoders, above which a snapshot's prior fades.
 OUTGROWN_EVIDENCE_RATIO = 4  # Of the logs over a model from which they do not descend, above which its prior fades.
+# A snapshot guards against memorising the same labels. Its prior halves for each 9% more that the fleet stores.
+LABEL_GROWTH_EXPONENT = 16
 MIN_REPORTED_ROW_COUNT = 5  # Outside a rollout, a node reports no statistic of fewer held-out rows.
 SETTLING_ROUND_COUNT = 10  # A slot leaves once it has been unnecessary for this many consecutive rounds.
 MIN_ROLLOUT_ROW_COUNT = 100  # Pooled rows on which new encoders must be as good as the replaced ones.
@@ -82,6 +84,7 @@ class Slot(Struct, frozen=True, kw_only=True):
     due_update_count: int = 0
     weights: MemberWeights = {}
     idle_round_count: int = 0
+    stored_weight: int = 0  # The sum of the logs' `LogEvidence.stored_weight`, or 0 if it is unknown.
 
     @property
     def is_shared(self) -> bool:
@@ -164,6 +167,7 @@ class Observation(Struct, frozen=True, kw_only=True):
     current_tasks: tuple[str, ...] = ()
     has_readings: bool = False
     is_validated: bool = False
+    stored_weight: int = 0
 
 
 class MeshState(NamedTuple):
@@ -327,7 +331,10 @@ def _compute_prior(slot: Slot, observation: Observation) -> float:
     limit = OUTGROWN_EVIDENCE_RATIO * max(own_evidence, 1 if slot.is_shared else slot.label_count)
     if slot.origin.is_snapshot:
         limit = FADING_EVIDENCE if slot.is_shared else min(limit, FADING_EVIDENCE)
-    return min(limit / max(evidence, 1), 1) ** 2
+    prior = min(limit / max(evidence, 1), 1) ** 2
+    if slot.origin.is_snapshot and 0 < slot.stored_weight < observation.stored_weight:
+        prior *= (slot.stored_weight / observation.stored_weight) ** LABEL_GROWTH_EXPONENT
+    return prior
 
 
 def _list_changed_sensors(slot: Slot, digests: Digests) -> list[str]:

@@ -112,6 +112,7 @@ class LogEvidence(NamedTuple):
     has_lost_fork: bool = False
     unlearning_id: int = 0
     is_relearning: bool = False
+    stored_weight: int = 0  # The sum over the holders of the root of their label count.
 
 
 class LogPosition(NamedTuple):

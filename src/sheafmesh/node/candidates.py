@@ -159,6 +159,7 @@ class CandidateTrainer:
             trained_source=source,
             digests=self._definition.digests,
             evidence={sensor: round(item.learned) for sensor, item in shared.plan.evidence.items()},
+            stored_weight=sum(item.stored_weight for item in shared.plan.evidence.values()),
             snapshot_age=self.slots.snapshot_age,
             withdrawn_count=self.slots.withdrawn_count,
             pending_slots={item.slot.round: item.slot.withdrawn_count or 0 for item in self.slots.pending},

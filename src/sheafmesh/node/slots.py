@@ -128,6 +128,7 @@ class SlotTable:
             origin=origin,
             digests=self._definition.digests,
             evidence={sensor: round(log.learned) for sensor, log in shared.plan.evidence.items()},
+            stored_weight=sum(log.stored_weight for log in shared.plan.evidence.values()),
             label_count=_count_labels(shared.buffer),
             withdrawn_count=shared.buffer.withdrawn_row_count,
             entry_ids={sensor: item.entry_id for sensor, item in shared.plan.positions.items() if has_entries},

@@ -134,7 +134,12 @@ class LogEngine:
                 holder = self._holders[sensor]
                 has_jumped = holder.has_lost_fork(item) or holder.is_retraining_new(item)
                 evidence[sensor] = LogEvidence(
-                    learned, expected, has_jumped, progress.retraining_round, holder.is_relearning(item)
+                    learned,
+                    expected,
+                    has_jumped,
+                    progress.retraining_round,
+                    holder.is_relearning(item),
+                    progress.known_stored_weight,
                 )
                 positions[sensor] = LogPosition(tip.id, item.chain.has_ancestor)
         return TrainingPlan(

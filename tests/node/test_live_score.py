@@ -10,7 +10,8 @@ import pytest
 
 from benchmarks.task_study.node import VirtualNode
 from sheafmesh.config import EncoderDefinition, TaskDefinition
-from sheafmesh.node.live_score import score_predictions
+from sheafmesh.model.validation import TaskScore
+from sheafmesh.node.live_score import is_contradicted, score_predictions
 from sheafmesh.runtime.daemon.driver import NodeDriver
 from sheafmesh.runtime.daemon.model_archive import ArchiveEntry
 from sheafmesh.runtime.monitoring.health import HealthLimits, assess_fleet
@@ -111,3 +112,14 @@ def test_no_saved_model_has_a_score_that_the_live_score_contradicts(node):
 
     assert [entry.held_out_score for entry in answer["models"]] == [None]
     assert node._node.served.score is None
+
+
+@pytest.mark.parametrize(
+    ("estimate_points", "live_points", "row_count", "expected"),
+    [(98, 80, 18, True), (98, 90, 40, False), (98, 75, 4, False), (40, 68, 40, False), (20, 90, 40, True)],
+)
+def test_correlated_rows_contradict_a_higher_estimate_sooner(estimate_points, live_points, row_count, expected):
+    estimate = TaskScore(metrics={"score": estimate_points}, row_count=150, margin=10)
+    live = TaskScore(metrics={"score": live_points}, row_count=row_count, margin=50)
+
+    assert is_contradicted(estimate, live) == expected

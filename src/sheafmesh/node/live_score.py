@@ -29,6 +29,7 @@ from sheafmesh.tasks import SCORE_METRIC, Task, find_labelled_rows, get_tasks
 LIVE_SCORE_RECORD = "live_score"
 MAX_WINDOW_ROW_COUNT = 256
 MIN_WINDOW_ROW_COUNT = 8
+MIN_DOUBTING_ROW_COUNT = 12  # Fewer rows contradict an estimate only by a significant difference.
 # More new rows are subsampled. It bounds the cost, and spreads a fast stream's window over 8 rounds.
 MAX_ROUND_ROW_COUNT = 32
 # A prediction expires after as many rounds as the node had served, within this range, since a young model changes fast.
@@ -49,7 +50,7 @@ class LiveScores(NamedTuple):
         return {
             task: estimate
             for task, estimate in estimates.items()
-            if task not in self.scores or not compute_significant_difference(estimate, self.scores[task])
+            if task not in self.scores or not is_contradicted(estimate, self.scores[task])
         }
 
     def compute_drop(self, estimates: Mapping[str, TaskScore]) -> float | None:
@@ -130,6 +131,17 @@ class LiveScorer:
 def decode_live_scores(config: NodeConfig, record: bytes | None) -> LiveScores:
     """Return the scores of a stored `LiveScores.record`, which a node reports until its first commit."""
     return _collect_scores(_decode_windows(config, record))
+
+
+def is_contradicted(estimate: TaskScore, live: TaskScore) -> bool:
+    """Return whether `estimate` differs significantly from `live`, or its whole interval lies above that score.
+
+    Frames of one drive take long to prove a drop, and an estimate that may be far too high is worse than none.
+    """
+    is_above = estimate.metrics[SCORE_METRIC] - estimate.margin > live.metrics[SCORE_METRIC]
+    return (is_above and live.row_count >= MIN_DOUBTING_ROW_COUNT) or bool(
+        compute_significant_difference(estimate, live)
+    )
 
 
 def compute_significant_difference(first: TaskScore, second: TaskScore) -> float:

@@ -1,0 +1,36 @@
+# The live score
+
+## Problem
+
+At nightfall a camera node answered 17% of requests correctly, and its status said 98 ± 14. The held-out rows were day frames.
+The live score predicts each new label before it trains. Its first margin had not been measured on correlated frames.
+
+## The margin
+
+`python -m benchmarks.task_study.live_score DIRECTORY` predicts unseen real drives with a fixed model. These figures are from tuning seeds 1 and 2
+with `--round-count 20`, on four position sites and one camera. s is the mean step between consecutive labels, over that between random ones.
+
+| rows per observation | coverage %, positions: every frame; every fourth | camera | false alerts %, every frame: positions; camera | labels until an alert: positions; camera |
+| --- | --- | --- | --- | --- |
+| 1 / s, the first version | 63; 56 | 66; 72 | 17.4; 7.0 | 8; 4 |
+| 1 / s² | 88; 70 | 96; 86 | 3.6; 4.5 | 32; 8 |
+| **2 / s² − 1** | 92; 81 | 96; 94 | 0.8; 4.0 | 120; 24 |
+
+In random order all three cover 95 to 97%, and alert after 4 to 8 labels. The errors of real drives stay correlated for 6 to 20 frames, and at one site
+for 60, where 1 / s gives 3. On a smooth simulated road the chosen formula left two observations in four drives, so it is bounded by 6 / s.
+
+## Withholding the held-out score
+
+With the wider margin, 27 hits in 40 night frames no longer differed significantly from 99 ± 11, so that score returned.
+Treating the frames as independent for this decision still failed, at 13 hits in 18. Now a held-out score is also withheld if its whole interval lies above
+a live score of 12 or more rows. That sometimes withholds a correct score, which costs little.
+
+## After a restart
+
+The status had no live score until the first commit, and showed the contradicted held-out score. The score is now stored with its window.
+
+## Open
+
+- Every fourth frame of position drives is covered in about 80% of windows, not 95%. Its labels look nearly independent, but a position error lasts for a drive.
+- If every frame is labelled at once, the model learns from the previous frames. At nightfall it then scored 72 to 76 on the next frame, and 22 on other night frames.
+- When labels stop, the window expires, and the held-out score returns.

@@ -155,7 +155,10 @@ def _find_best_hypothesis(
             prior = RotationPrior() if is_rotated else model.rotation.prior
             rotation_odds = _compute_rotation_odds(search, prior, is_estimated) * is_calibrated
             hypotheses.append(search.find_rotation(model.rotation.transitions, rotation_odds))
-        return search, max(hypotheses, key=lambda item: item.log_odds)
+        best = max(hypotheses, key=lambda item: item.log_odds)
+        if best.kind is Kind.STUCK:  # Against no change, it pays for the choice of its outcome.
+            best = best._replace(log_odds=best.log_odds - math.log(len(neighbors.base)))
+        return search, best
 
     ages = [1]
     while ages[-1] <= neighbors.blocks[-1]:

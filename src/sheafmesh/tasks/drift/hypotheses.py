@@ -164,7 +164,7 @@ class HypothesisSearch:
         squares = sum_intervals(np.vecdot(points, points)[:, None]) / counts
         variances = squares[..., 0] - np.square(sum_intervals(points) / counts).sum(axis=2)
         is_spread = variances >= MIN_STUCK_VARIANCE_FRACTION * self.model.kernel.points.var(axis=0).sum()
-        # The choice of the outcome costs nothing, so that equal labels count as stuck rather than as a local change.
+        # The choice of the outcome costs nothing here, so that equal labels are stuck ones and no local change.
         return np.where(is_spread, sum_intervals(ratios).max(axis=2), -np.inf)
 
     def _score_resumptions(self) -> FloatArray:

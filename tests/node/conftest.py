@@ -41,7 +41,7 @@ def train_node(sources):
             lone.node.set_pinned_model(PinnedModel.restore(lone.config, msgspec.msgpack.encode(saved)))
             lone.run_rounds(2)
         lone.restart_node(change_fleet(lone.config, seed=int(sources in ("retained", "pinned"))))
-        assert "+".join(lone.run_rounds(4)[-1].sources) == sources.replace("lost_branch", "retained")
+        assert "+".join(lone.run_rounds(4)[-1].sources) == sources.replace("lost_branch", "shared+retained")
     return lone.config, lone.store.load_checkpoint()
 
 

@@ -56,7 +56,10 @@ def test_lost_branch_that_scores_better_serves_whatever_the_evidence_of_the_winn
     lone = start_node("shared")
     lose_fork(lone, monkeypatch)
 
-    assert {served.sources for served in lone.run_rounds(12)} == {("retained",)}
+    served_models = lone.run_rounds(12)
+
+    assert {served.sources for served in served_models} == {("shared", "retained")}
+    assert min(served.earlier_models[-1].weights["beam"] for served in served_models) > 0.99
 
 
 def test_local_joins_a_lost_branch_once_it_scores_about_as_well(start_node, monkeypatch):

@@ -76,7 +76,7 @@ def test_no_answer_is_worse_after_a_change_or_its_reversal(start_node, sources, 
             restored = records.restore_model(new_config, lone.store.load_checkpoint())
             assert lone.measure_accuracy(restored) == lone.measure_accuracy(models[-1])
     if change != "removed_sensor":  # Its reversal is the rollout of an added sensor.
-        assert "+".join(lone.node.served.sources) == sources.replace("lost_branch", "retained")
+        assert "+".join(lone.node.served.sources) == sources.replace("lost_branch", "shared+retained")
 
 
 def test_reversal_resumes_local_after_the_rollout_has_preferred_shared(start_node, monkeypatch):

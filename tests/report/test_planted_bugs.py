@@ -50,7 +50,7 @@ def wrap_method(monkeypatch):
 
     def wrap_method(owner, name, wrapper):
         original = getattr(owner, name)
-        monkeypatch.setattr(owner, name, lambda *arguments: wrapper(original, *arguments))
+        monkeypatch.setattr(owner, name, lambda *arguments, **keys: wrapper(original, *arguments, **keys))
 
     return wrap_method
 
@@ -258,8 +258,8 @@ def test_reconvergence_fails_if_a_link_that_was_down_never_carries_encoders_agai
 def test_regression_fails_if_a_restarted_node_serves_its_initial_encoders(count_violations, wrap_method):
     restarted_nodes = set()
 
-    def note_restart(initialize, node, config, identity, checkpoint, *arguments):
-        initialize(node, config, identity, checkpoint, *arguments)
+    def note_restart(initialize, node, config, identity, checkpoint, *arguments, **keys):
+        initialize(node, config, identity, checkpoint, *arguments, **keys)
         if checkpoint is not None:
             restarted_nodes.add(node)
 

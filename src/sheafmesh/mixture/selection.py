@@ -131,10 +131,10 @@ class Selection(Struct, frozen=True, kw_only=True):
 
     @property
     def sources(self) -> tuple[Source, ...]:
-        """What serves. A slot counts as SHARED while the logs descend from its encoders."""
+        """What serves. A slot counts as SHARED while the logs descend from it. RETAINED is alone only in a rollout."""
         if self.pinned_round is not None:
             return (Source.PINNED,)
-        sources = {self.trained_source} if self.has_current_weight else set()
+        sources = set() if self.is_frozen else {self.trained_source}
         for slot in filter(lambda slot: slot.has_weight, self.slots.values()):
             is_earlier = slot.entry_ids if self.trained_source is Source.SHARED else slot.origin.is_snapshot
             sources.add(self.trained_source if is_earlier and not self.is_rollout_open else Source.RETAINED)
